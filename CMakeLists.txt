@@ -1,0 +1,24 @@
+cmake_minimum_required(VERSION 3.25)
+project(toruscast VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/settings.cmake)
+include(cmake/targets.cmake)
+
+# One target a folder. Each depends only on those above it.
+toruscast_folder(base      fmt::fmt tl::expected)
+toruscast_folder(torus     toruscast_base)
+toruscast_folder(wire      toruscast_base OpenSSL::Crypto PkgConfig::sodium PkgConfig::isal)
+toruscast_folder(broadcast toruscast_torus toruscast_wire)
+toruscast_folder(log       toruscast_broadcast Threads::Threads)
+toruscast_folder(net       toruscast_broadcast OpenSSL::SSL spdlog::spdlog)
+toruscast_folder(config    toruscast_log toruscast_net)
+toruscast_folder(daemon    toruscast_config nlohmann_json::nlohmann_json)
+toruscast_folder(client    toruscast_wire)
+toruscast_folder(cli       toruscast_client toruscast_config nlohmann_json::nlohmann_json)
+
+toruscast_program(toruscastd daemon)
+toruscast_program(toruscast  cli)
+
+enable_testing()
+add_subdirectory(lab)
+add_subdirectory(tests)

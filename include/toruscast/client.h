@@ -1,0 +1,95 @@
+// Talks to the toruscastd on this machine. Each object is one connection, for one thread, except
+// that a Publisher may send on one thread while it takes answers on another.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+namespace toruscast::client {
+
+// The daemon cannot be reached, went away, or turned the request down.
+struct Error : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct Message {
+  std::string topic;
+  std::string key;
+  std::string data;              // up to 65,536 bytes
+  std::string id;                // optional: a retry with the same id is not sent twice
+  uint64_t expires_unix_ms = 0;  // 0: never
+};
+
+struct Answer {
+  enum Outcome {
+    kAcknowledged,  // it can no longer be lost
+    kRefused,       // it will never be delivered
+    kUnknown,       // it may be delivered
+  };
+  Outcome outcome = kUnknown;
+  uint32_t source = 0;
+  uint64_t seq = 0;
+  std::string error;
+};
+
+class Publisher {
+ public:
+  explicit Publisher(const std::string& socket);
+  ~Publisher();
+
+  Answer publish(const Message& message);
+
+  // Pipelined: answers come in the order of the sends, one for each, also when the connection is
+  // lost. send() blocks while the cluster pushes back.
+  void send(const Message& message);
+  Answer next_answer();
+  // Wakes a blocked send() or next_answer(). What is unanswered becomes kUnknown.
+  void shutdown();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+struct Delivery {
+  uint32_t source = 0;
+  uint64_t seq = 0;
+  // Messages of this source, just before this one, that the node has trimmed or skipped.
+  uint64_t gap = 0;
+  // When the node's log had it on disk, by the node's wall clock; 0 if that is too long ago.
+  uint64_t durable_unix_ns = 0;
+  Message message;
+};
+
+struct Subscription {
+  bool from_start = false;             // otherwise from now on
+  std::map<uint32_t, uint64_t> after;  // for these sources: resume after this seq
+  std::vector<std::string> topics;     // empty: all
+  bool with_data = true;
+};
+
+class Subscriber {
+ public:
+  Subscriber(const std::string& socket, const Subscription& subscription);
+  ~Subscriber();
+
+  Delivery next();
+  std::optional<Delivery> next(std::chrono::milliseconds timeout);
+  int fd() const;  // for poll(), once next() has timed out
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// The node's status, as one JSON object.
+std::string status(const std::string& socket,
+                   std::chrono::milliseconds timeout = std::chrono::seconds(5));
+
+}  // namespace toruscast::client

@@ -1,0 +1,40 @@
+// The bound on every queue and every field that comes from outside.
+#pragma once
+
+#include "base/bytes.h"
+
+namespace toruscast {
+
+constexpr size_t kMaxAxes = 4;
+constexpr size_t kMaxLinks = 2 * kMaxAxes;
+
+constexpr size_t kMaxDataBytes = 64 * KiB;
+constexpr size_t kMaxTopicBytes = 64;
+constexpr size_t kMaxKeyBytes = 1024;
+constexpr size_t kMaxPublishIdBytes = 64;
+constexpr size_t kMaxSignatureBytes = 512;
+
+// An entry has room for the largest message, or for as many smaller ones as fit.
+constexpr size_t kMaxEntryBytes = 68 * KiB;
+constexpr size_t kMaxFrameBytes = kMaxEntryBytes + 64;
+
+// Undecided entries that a node keeps for each source.
+constexpr size_t kWindowEntries = 256;
+// Bytes of copies that a node keeps for one tree of one source, however much memory it is given.
+constexpr size_t kMaxLaneBytes = 512 * KiB;
+// Entries that a restarted controller takes from one neighbour, on its own signature alone.
+constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
+constexpr size_t kMaxTailBytes = 6 * MiB;
+// Messages that a controller has admitted and its neighbours have not yet staged.
+constexpr size_t kMaxUnstagedBytes = 2 * MiB;
+// How many of its latest publish ids a controller remembers.
+constexpr size_t kRememberedPublishIds = 65536;
+
+// Frames waiting for one link's socket.
+constexpr size_t kLinkQueueBytes = 256 * KiB;
+// Records waiting for the disk. Past this a node decides nothing more, but goes on relaying.
+constexpr size_t kLogBacklogBytes = 4 * MiB;
+// The newest entries stay in memory, for children and subscribers that are only a little behind.
+constexpr size_t kLogCacheBytes = 4 * MiB;
+
+}  // namespace toruscast

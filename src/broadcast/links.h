@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/ids.h"
+#include "wire/frames.h"
+
+namespace toruscast {
+
+// The protocol's way out to its neighbours. While a link is up it is authenticated, and loses,
+// alters and reorders nothing. What was under way when it went down is gone.
+class Links {
+ public:
+  virtual ~Links() = default;
+
+  // Queues a frame on a link that is up. Never blocks, and never calls back.
+  virtual void send(Port port, const Frame& frame) = 0;
+  // False while the link's queue is full. The protocol then sends nothing, and keeps its place.
+  virtual bool has_room(Port port) const = 0;
+};
+
+// The way in.
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+
+  virtual void link_up(Port port) = 0;
+  virtual void link_down(Port port) = 0;
+  // Any bytes at all: what is not a frame is counted against the link and dropped.
+  virtual void receive(Port port, ByteSpan frame) = 0;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,55 @@
+// One node's share of the protocol. It has no sockets, files, threads or clock.
+#pragma once
+
+#include <memory>
+
+#include "broadcast/links.h"
+#include "broadcast/settings.h"
+#include "broadcast/status.h"
+#include "broadcast/store.h"
+
+namespace toruscast {
+
+struct Refusal {
+  enum Kind {
+    kBusy,      // back-pressure: offer it again after the next step()
+    kNotReady,  // the controller is recovering
+    kInvalid,   // it will never be admitted
+  };
+  Kind kind;
+  std::string reason;
+};
+
+// Tell it what happened, then call step(). It sends frames and writes to the store as it goes.
+class Node final : public LinkListener {
+ public:
+  // `settings` has passed check_settings().
+  Node(Settings settings, Store& store, Links& links, Time now);
+  ~Node() override;
+
+  void link_up(Port port) override;
+  void link_down(Port port) override;
+  void receive(Port port, ByteSpan frame) override;
+
+  // The message's seq. Acknowledge it once store.delivered(*own_source()) has reached that. A
+  // publish id that was seen before gives its first seq again.
+  tl::expected<Seq, Refusal> publish(const MessageView& message);
+  // Before the first step(), show it the entries of its own source that the store holds.
+  void remember_publish_ids(const Entry& entry);
+  std::optional<Source> own_source() const;
+
+  // The operator's consent to skip what the neighbours no longer keep. False if there is no gap.
+  bool skip_gaps();
+
+  // Call after any of the above, after store.durable() has moved, after a link that had no room
+  // has drained, and at the time returned.
+  Time step(Time now);
+
+  Status status(Time now) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace toruscast

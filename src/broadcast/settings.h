@@ -1,0 +1,54 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "torus/shape.h"
+#include "wire/entry.h"
+
+namespace toruscast {
+
+struct ControllerKey {
+  std::shared_ptr<const Verifier> verifier;
+  // A revoked key still vouches for what it signed before, and for nothing after.
+  Seq last_seq{std::numeric_limits<uint64_t>::max()};
+};
+
+struct Controller {
+  Source source;
+  NodeId node;
+  std::vector<std::string> topics;
+  std::vector<ControllerKey> keys;
+
+  bool may_publish(std::string_view topic) const;
+  bool has_signed(const Entry& entry, const ClusterId& cluster) const;
+};
+
+struct Settings {
+  Shape shape;
+  NodeId self;
+  ClusterId cluster{};
+  size_t fault_budget = 0;  // at most shape.max_fault_budget()
+  std::vector<Controller> controllers;
+  // All undecided copies together. Split evenly among sources and trees.
+  size_t tally_bytes = 36 * MiB;
+  // Skip what the neighbours no longer keep, without waiting for an operator to say so.
+  bool skip_gaps = false;
+
+  // For a controller.
+  std::shared_ptr<const Signer> signer;
+  // A guess at an unused incarnation, such as the time. A bad guess costs a round trip.
+  Incarnation first_incarnation{1};
+  uint64_t nonce = 0;  // random, and new at every start
+
+  // What one tree of one source may hold.
+  size_t lane_bytes() const;
+};
+
+// Refuses a budget that the shape cannot give, too little memory, trees that fail the verifier and
+// controllers that contradict each other.
+Result<> check_settings(const Settings& settings);
+
+}  // namespace toruscast

@@ -1,0 +1,62 @@
+// What a node can tell an operator.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "wire/hash.h"
+
+namespace toruscast {
+
+enum class State {
+  kReady,
+  kCatchingUp,       // behind the trees, or has not heard from enough of them to know
+  kRecovering,       // a controller that its neighbours have not yet cleared to publish
+  kBehindRetention,  // needs entries that its neighbours no longer keep
+};
+
+std::string_view to_string(State state);  // "ready", "catching-up", ...
+
+// The entry that a stream is waiting for.
+struct Undecided {
+  Index index;
+  Seq first_seq;  // 0 if unknown, just after a gap
+  Duration age{};
+  // More trees have spoken than the fault budget, so this is not just a liar's invention.
+  bool credible = false;
+  std::string reason;
+  std::vector<std::optional<Digest>> votes;  // by tree
+  std::vector<Port> parents;                 // by tree
+};
+
+struct SourceStatus {
+  Source source;
+  Seq delivered;
+  size_t undecided = 0;  // open tallies
+  uint64_t lag_entries = 0;
+  State state = State::kReady;
+  std::optional<Undecided> waiting_for;
+  std::string alarm;  // evidence that the controller, or more than the budget, is compromised
+};
+
+struct PortStatus {
+  bool up = false;
+  uint64_t copies = 0;
+  // Outvoted. The fault is somewhere on the tree's path, not necessarily in this neighbour.
+  uint64_t bad_copies = 0;
+  // Malformed, or outside the window. No healthy neighbour sends these.
+  uint64_t bad_frames = 0;
+};
+
+struct Status {
+  State state = State::kCatchingUp;
+  std::string reason;  // empty when ready
+  std::vector<SourceStatus> sources;
+  std::vector<PortStatus> ports;
+  size_t tally_bytes = 0;
+};
+
+}  // namespace toruscast

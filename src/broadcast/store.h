@@ -1,0 +1,65 @@
+// What the protocol needs of a durable log.
+#pragma once
+
+#include <deque>
+
+#include "wire/entry.h"
+
+namespace toruscast {
+
+// A place in the order of writes. A write is on disk once durable() has reached the written() that
+// followed it. Writes survive a crash in order: none without all those before it.
+using Ticket = Number<struct TicketTag, uint64_t>;
+
+// What a node has promised a neighbouring controller.
+struct Pledge {
+  Incarnation promised;
+  uint64_t nonce = 0;
+  // The disk was lost or damaged, so this node may have promised or staged more than it knows.
+  bool forgot = false;
+  bool operator==(const Pledge&) const = default;
+};
+
+struct StagedEntry {
+  EntryPtr entry;
+  // It came from the incarnation that sealed it. Only then may it be passed on as a vote.
+  bool vouched = false;
+};
+
+// Every write shows at once in every query but delivered() and durable().
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // The lowest index that is neither held, nor trimmed, nor skipped. Entries beyond it are held
+  // only when damage has left a hole.
+  virtual Index next(Source) const = 0;
+  // Everything from floor() up to next() is held. It is 1 until something is trimmed or skipped.
+  virtual Index floor(Source) const = 0;
+  // Null if it is not held, or turns out damaged.
+  virtual EntryPtr read(Source, Index) = 0;
+  // The held entry with the highest index, or null. Retention never takes it.
+  virtual EntryPtr newest(Source) const = 0;
+  // The last seq before next() that is on disk: what subscribers may see.
+  virtual Seq delivered(Source) const = 0;
+
+  // Adds the decided entry at next(). Drops the staged entry at that index, and all staged entries
+  // if that one was a different entry.
+  virtual void append(EntryPtr) = 0;
+  // Gives up the entries from next() until `index`, or until the first that is held.
+  virtual void skip_to(Source, Index) = 0;
+
+  virtual Pledge pledge(Source) const = 0;
+  virtual void set_pledge(Source, Pledge) = 0;
+  // The undecided chain that follows newest().
+  virtual const std::deque<StagedEntry>& staged(Source) const = 0;
+  // Drops the staged entries from this one's index on, and adds it. It follows what remains.
+  virtual void stage(StagedEntry) = 0;
+
+  virtual Ticket written() const = 0;
+  virtual Ticket durable() const = 0;
+  // So much waits for the disk that nothing more should be appended or staged.
+  virtual bool congested() const = 0;
+};
+
+}  // namespace toruscast

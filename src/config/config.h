@@ -1,0 +1,51 @@
+// One node's config.toml.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "log/log.h"
+#include "net/mesh.h"
+
+namespace toruscast {
+
+struct ControllerConfig {
+  struct Key {
+    std::string public_key;
+    std::optional<Seq> last_seq;  // set when the key is revoked
+  };
+  NodeId node;
+  Source source;  // the node's id, unless the cluster has been renumbered
+  std::vector<std::string> topics;
+  std::vector<Key> keys;
+};
+
+// In the file, paths may be relative to its folder.
+struct Config {
+  std::string cluster;
+  uint64_t epoch = 1;
+  Shape shape;
+  NodeId node;
+  std::optional<size_t> fault_budget;  // by default, all that the shape gives
+  std::vector<ControllerConfig> controllers;
+
+  std::string listen;
+  std::vector<Neighbour> neighbours;  // by port
+  std::filesystem::path node_key_file;
+  std::filesystem::path signing_key_file;  // controllers only
+
+  std::filesystem::path data_dir;
+  std::filesystem::path socket;
+  uint32_t socket_mode = 0660;
+  std::filesystem::path pid_file;
+
+  uint64_t memory_bytes = 64 * MiB;
+  LogLimits log;
+  bool skip_gaps = false;
+};
+
+Result<Config> parse_config(std::string_view toml, const std::filesystem::path& folder);
+Result<Config> load_config(const std::filesystem::path& file);
+std::string to_toml(const Config& config);
+
+}  // namespace toruscast

@@ -1,0 +1,24 @@
+// Setting up a new cluster: keys, configs and first-boot records.
+#pragma once
+
+#include <functional>
+
+#include "config/config.h"
+
+namespace toruscast {
+
+struct ClusterPlan {
+  std::string name;
+  Shape shape;
+  std::vector<NodeId> controllers;
+  std::function<std::vector<std::string>(NodeId controller)> topics;
+  std::function<std::string(NodeId)> address;
+  // Optional: the last word on each node's config.
+  std::function<void(Config&)> adjust;
+};
+
+// Fills `nodes_dir`/I/ for each node I: config.toml, node.key, signing.key for a controller, and
+// data/ with the first-boot record. The config names client.sock and pid there too.
+Result<> provision(const ClusterPlan& plan, const std::filesystem::path& nodes_dir);
+
+}  // namespace toruscast

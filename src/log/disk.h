@@ -1,0 +1,46 @@
+// The operating system, as far as the log needs it: one flat directory.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace toruscast {
+
+// Writes start and end on a block, and come from memory that is aligned to one.
+constexpr size_t kBlockBytes = 4096;
+
+// One thread may read while another writes.
+class File {
+ public:
+  virtual ~File() = default;
+  virtual Result<uint64_t> size() = 0;
+  // Fewer bytes only at the end of the file.
+  virtual Result<size_t> read(uint64_t offset, std::span<uint8_t> into) = 0;
+  // Until sync() returns, a crash may keep any part of it.
+  virtual Result<> write(uint64_t offset, ByteSpan bytes) = 0;
+  virtual Result<> sync() = 0;
+  virtual Result<> resize(uint64_t size) = 0;
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  virtual Result<std::vector<std::string>> list() = 0;
+  virtual Result<std::shared_ptr<File>> open(const std::string& name) = 0;
+  // Until sync_directory() returns, a crash may undo any of these three.
+  virtual Result<std::shared_ptr<File>> create(const std::string& name) = 0;
+  virtual Result<> rename(const std::string& from, const std::string& to) = 0;
+  virtual Result<> remove(const std::string& name) = 0;
+  virtual Result<> sync_directory() = 0;
+};
+
+enum class Access { kReadOnly, kReadWrite };
+
+// For writing, it creates the directory if it must, and locks it against a second writer.
+Result<std::unique_ptr<Disk>> open_directory(const std::string& path, Access access);
+
+}  // namespace toruscast

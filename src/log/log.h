@@ -1,0 +1,74 @@
+// The durable log: checksummed records in segments, committed in groups.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/time.h"
+#include "broadcast/store.h"
+#include "log/disk.h"
+
+namespace toruscast {
+
+struct LogLimits {
+  uint64_t segment_bytes = 64 * MiB;
+  uint64_t retain_bytes = 8192 * MiB;  // 0: no limit
+  std::chrono::seconds retain_age{0};  // 0: no limit
+  // Segments written ahead at start, so that commits overwrite and do not allocate.
+  uint64_t spare_bytes = 0;
+};
+
+struct LogOptions {
+  ClusterId cluster{};
+  NodeId self;
+  LogLimits limits;
+  // The neighbouring controllers. If the disk is empty or damaged, their pledges are `forgot`.
+  std::vector<Source> staging_for;
+  uint64_t salt = 0;  // random
+  // Shown each intact decided entry while the log is opened.
+  std::function<void(const Entry&)> on_entry;
+};
+
+// The disk's share of one group commit. It may run on another thread while the log is in use.
+class Commit {
+ public:
+  virtual ~Commit() = default;
+  virtual Result<> run() = 0;
+};
+
+// Where a reader of the log stands in one source's stream.
+struct Cursor {
+  Source source;
+  Seq next{1};
+};
+
+class Log : public Store {
+ public:
+  // Writes the first-boot record, which tells a new cluster's disk from a lost one.
+  static Result<> found(Disk& disk, const ClusterId& cluster, NodeId self, WallTime now);
+  // Recovers. All that the log then holds is durable.
+  static Result<std::unique_ptr<Log>> open(Disk& disk, LogOptions options, WallTime now);
+  // Changes nothing, and needs no config.
+  static Result<std::unique_ptr<Log>> inspect(Disk& disk);
+
+  // All that waits to be written or trimmed, as one commit. Null if there is nothing, or while a
+  // commit is under way. Call it at least once a second, for retention by age.
+  virtual std::unique_ptr<Commit> begin_commit(WallTime now) = 0;
+  // The commit ran without error. After an error the log must not be used again.
+  virtual void finish_commit(std::unique_ptr<Commit> commit) = 0;
+
+  virtual std::vector<Source> sources() const = 0;
+  // Of the delivered entries that these cursors come to next, the one that was logged first; null
+  // when all are at the end. It may begin before its cursor, or after it where there is a gap.
+  virtual EntryPtr read_next(std::span<const Cursor> cursors) = 0;
+
+  // What opening found: damage, a torn tail, an empty disk. A sentence each.
+  virtual const std::vector<std::string>& findings() const = 0;
+  // Whether damage has taken entries that have not been fetched again.
+  virtual bool has_holes() const = 0;
+  // A read has met damage since the log was opened. Open it again to have that repaired.
+  virtual bool needs_reopening() const = 0;
+  virtual uint64_t disk_bytes() const = 0;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/time.h"
+
+namespace toruscast {
+
+// Level-triggered epoll, on one thread.
+class EventLoop {
+ public:
+  using Handler = std::function<void(uint32_t epoll_events)>;
+
+  EventLoop();
+  ~EventLoop();
+
+  void watch(int fd, uint32_t epoll_events, Handler handler);
+  void change(int fd, uint32_t epoll_events);
+  // Before the descriptor is closed. A handler may forget any descriptor, its own too.
+  void forget(int fd);
+
+  // Sleeps until a descriptor is ready or until `deadline`, and runs the handlers once.
+  void poll(Time deadline);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace toruscast

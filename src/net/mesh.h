@@ -1,0 +1,52 @@
+// A node's links to its torus neighbours: TLS 1.3 over TCP, reconnecting by themselves.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "broadcast/links.h"
+#include "net/event_loop.h"
+#include "torus/shape.h"
+
+namespace toruscast {
+
+struct Neighbour {
+  std::string address;                   // "host:port"
+  std::vector<std::string> public_keys;  // two while its key is being rotated
+};
+
+struct MeshOptions {
+  std::string cluster;
+  uint64_t epoch = 1;  // of the numbering
+  Shape shape;
+  NodeId self;
+  std::string listen;  // "host:port"
+  std::string secret_key;
+  std::vector<Neighbour> neighbours;  // by port
+};
+
+struct LinkStatus {
+  bool up = false;
+  std::string problem;  // why it is down or was refused
+  uint64_t bytes_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t connects = 0;
+};
+
+// Of a cable's two ends, the one on its + port dials; on a side of 2, the lower id.
+bool dials(const Shape& shape, NodeId node, Port port);
+
+class Mesh : public Links {
+ public:
+  static Result<std::unique_ptr<Mesh>> open(MeshOptions options, EventLoop& loop);
+
+  // Called from the loop's handlers and from step(). Set it before either runs.
+  virtual void set_listener(LinkListener& listener) = 0;
+  // Writes what is queued, dials, and minds heartbeats. Returns when to call it again, which is
+  // `now` if a link that had no room has some again, or one went down.
+  virtual Time step(Time now) = 0;
+  virtual LinkStatus status(Port port) const = 0;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,27 @@
+// Independent spanning trees: a node's paths to the root, one in each tree, share no other node.
+#pragma once
+
+#include <array>
+
+#include "torus/shape.h"
+
+namespace toruscast {
+
+// Part of the handshake. Two rules that are each valid do not mix.
+constexpr uint32_t kTreeRuleVersion = 1;
+
+// The port of `node` that leads to its parent. `node` is not the root.
+Port parent_port(const Shape& shape, NodeId root, NodeId node, Tree tree);
+
+// What one node needs to know of one root's trees: each link carries one tree in, and one out.
+//
+// No tree leads into the root. A link into it is given the tree that leaves by the same cable,
+// which is how a controller that lost its disk is sent its own stream.
+struct Routes {
+  std::array<Tree, kMaxLinks> in;   // by port
+  std::array<Tree, kMaxLinks> out;  // by port
+};
+
+Routes routes_at(const Shape& shape, NodeId root, NodeId node);
+
+}  // namespace toruscast

@@ -1,0 +1,113 @@
+// Little-endian fields, for every format in the system.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <concepts>
+#include <cstring>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace toruscast {
+
+static_assert(std::endian::native == std::endian::little);
+
+// Appends fields to a buffer. `out(a, b, c)` writes three.
+class Writer {
+ public:
+  explicit Writer(Bytes& out) : out_(out) {}
+
+  template <class... Fields>
+  void operator()(const Fields&... fields) {
+    (put(fields), ...);
+  }
+  void raw(ByteSpan bytes) { out_.insert(out_.end(), bytes.begin(), bytes.end()); }
+
+ private:
+  template <std::integral T>
+  void put(T value) {
+    raw({reinterpret_cast<const uint8_t*>(&value), sizeof value});
+  }
+  template <class Tag, class T>
+  void put(Number<Tag, T> number) {
+    put(number.value);
+  }
+  template <size_t N>
+  void put(const std::array<uint8_t, N>& fixed) {
+    raw(fixed);
+  }
+  // Byte strings follow their length, a u32.
+  void put(ByteSpan bytes) {
+    put(static_cast<uint32_t>(bytes.size()));
+    raw(bytes);
+  }
+  void put(std::string_view text) { put(as_bytes(text)); }
+
+  Bytes& out_;
+};
+
+// Reads what a Writer wrote. Past the end it gives zeros and remembers the failure, so a parser
+// reads all its fields and then asks once. Spans and views point into the input.
+class Reader {
+ public:
+  explicit Reader(ByteSpan in) : rest_(in) {}
+
+  template <class... Fields>
+  void operator()(Fields&... fields) {
+    (get(fields), ...);
+  }
+  ByteSpan raw(size_t size) {
+    if (size > rest_.size()) {
+      ok_ = false;
+      rest_ = {};
+      return {};
+    }
+    const ByteSpan taken = rest_.first(size);
+    rest_ = rest_.subspan(size);
+    return taken;
+  }
+
+  ByteSpan rest() const { return rest_; }
+  bool ok() const { return ok_; }
+  bool done() const { return ok_ && rest_.empty(); }
+
+ private:
+  template <std::integral T>
+  void get(T& value) {
+    std::array<uint8_t, sizeof(T)> bytes;
+    get(bytes);
+    value = std::bit_cast<T>(bytes);
+  }
+  void get(bool& flag) {
+    uint8_t byte;
+    get(byte);
+    ok_ = ok_ && byte <= 1;
+    flag = byte == 1;
+  }
+  template <class Tag, class T>
+  void get(Number<Tag, T>& number) {
+    get(number.value);
+  }
+  template <size_t N>
+  void get(std::array<uint8_t, N>& fixed) {
+    fixed = {};
+    std::ranges::copy(raw(N), fixed.begin());
+  }
+  void get(ByteSpan& bytes) {
+    uint32_t size;
+    get(size);
+    bytes = raw(size);
+  }
+  void get(std::string_view& text) {
+    ByteSpan bytes;
+    get(bytes);
+    text = as_text(bytes);
+  }
+
+  ByteSpan rest_;
+  bool ok_ = true;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,83 @@
+// The entry: a batch of one source's messages, signed and chained to the one before. It is what
+// the trees vote on and what the log stores.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "wire/hash.h"
+#include "wire/signing.h"
+
+namespace toruscast {
+
+// The hash of the cluster's name. Signatures and logs are bound to it.
+using ClusterId = Digest;
+ClusterId cluster_id(std::string_view name);
+
+// A message, pointing into memory that somebody else owns.
+struct MessageView {
+  std::string_view topic;
+  std::string_view key;
+  std::string_view publish_id;  // chosen by the client, so that a retry is not sent twice; or empty
+  uint64_t expires_unix_ms = 0;  // 0: never
+  ByteSpan data;
+};
+
+Result<> check_limits(const MessageView& message);
+size_t encoded_size(const MessageView& message);
+void append_message(Bytes& body, const MessageView& message);
+
+struct Header {
+  Source source;
+  Index index;
+  Incarnation incarnation;
+  Seq first_seq;
+  uint32_t count = 0;  // of messages; 0 in the entry that closes a recovery
+  Digest previous{};   // the digest of entry index - 1; zeros for the first
+  Digest body{};
+
+  Seq next_seq() const { return first_seq + count; }
+  Seq last_seq() const { return next_seq() - 1; }
+};
+
+class Entry;
+using EntryPtr = std::shared_ptr<const Entry>;
+
+// Immutable and well formed, but not by that authentic: see body_matches() and signed_by().
+class Entry {
+ public:
+  // The most that a body may hold.
+  static const size_t kMaxBodyBytes;
+
+  // Fills in header.body, and signs. `body` is header.count appended messages.
+  static EntryPtr seal(Header header, ByteSpan body, const ClusterId&, const Signer&);
+  // Null unless the bytes are a well-formed entry.
+  static EntryPtr decode(Bytes bytes);
+
+  const Header& header() const { return header_; }
+  Source source() const { return header_.source; }
+  Index index() const { return header_.index; }
+  // Of the header and the signature, and through them of the body and the whole stream before.
+  const Digest& digest() const { return digest_; }
+  ByteSpan bytes() const { return bytes_; }
+  std::vector<MessageView> messages() const;
+
+  bool body_matches() const;
+  bool signed_by(const ClusterId&, const Verifier&) const;
+  // Whether this comes right after `previous`, or is the first entry if `previous` is null.
+  bool follows(const Entry* previous) const;
+
+ private:
+  Entry() = default;
+
+  Bytes bytes_;
+  Header header_;
+  Digest digest_{};
+  ByteSpan signature_;
+  ByteSpan body_;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,102 @@
+// What neighbours say to each other. Spans point into the bytes that a frame was decoded from.
+#pragma once
+
+#include <optional>
+#include <tuple>
+#include <variant>
+
+#include "base/ids.h"
+#include "wire/hash.h"
+
+namespace toruscast {
+
+// Between any two neighbours. The link tells the tree, so no frame names one.
+
+// Parent to child: this tree's vote for an entry, and its piece of the payload.
+struct Copy {
+  Source source;
+  Index index;
+  Digest digest{};
+  uint32_t entry_bytes = 0;
+  ByteSpan piece;
+  auto fields() { return std::tie(source, index, digest, entry_bytes, piece); }
+};
+
+// Child to parent: send me entries from `next` on, up to `lane_bytes` of pieces. 0 closes it.
+struct Window {
+  Source source;
+  Index next;
+  uint32_t lane_bytes = 0;
+  auto fields() { return std::tie(source, next, lane_bytes); }
+};
+
+// Parent to child: as far as this tree knows the stream ends at `head`, and it has nothing before
+// `floor`.
+struct Extent {
+  Source source;
+  Index floor;
+  Index head;
+  auto fields() { return std::tie(source, floor, head); }
+};
+
+// From a controller to its neighbours. The link tells the source.
+
+// I have started again. Promise to stage nothing more for my earlier incarnations.
+struct Prepare {
+  Incarnation incarnation;
+  uint64_t nonce = 0;  // tells a repeated Prepare from another run's that picked the same number
+  auto fields() { return std::tie(incarnation, nonce); }
+};
+
+// Send me the entry of mine that you hold at `index`.
+struct Fetch {
+  Index index;
+  auto fields() { return std::tie(index); }
+};
+
+// I have recovered as `incarnation`, and my chain ends at `head`.
+struct Lead {
+  Incarnation incarnation;
+  Index head;
+  auto fields() { return std::tie(incarnation, head); }
+};
+
+// Put this on your disk, and only then pass it on.
+struct Stage {
+  ByteSpan entry;
+  auto fields() { return std::tie(entry); }
+};
+
+// From a controller's neighbours to it.
+
+// The answer to Prepare, once it is on disk.
+struct Promise {
+  uint64_t nonce = 0;    // of the Prepare that this answers
+  Incarnation promised;  // the highest that I have promised to anyone
+  bool granted = false;
+  bool forgot = false;  // my disk was lost or damaged, so I may have staged more than `tip`
+  ByteSpan tip;         // the last entry that I hold; empty if there is none
+  auto fields() { return std::tie(nonce, promised, granted, forgot, tip); }
+};
+
+// The answer to Fetch.
+struct Fetched {
+  ByteSpan entry;  // empty if I do not hold it
+  auto fields() { return std::tie(entry); }
+};
+
+// Your chain is on my disk up to this entry.
+struct Staged {
+  Index index;
+  Digest digest{};
+  auto fields() { return std::tie(index, digest); }
+};
+
+// A frame's first byte is its place in this list, counted from 1. Add only at the end.
+using Frame =
+    std::variant<Copy, Window, Extent, Prepare, Fetch, Lead, Stage, Promise, Fetched, Staged>;
+
+void encode_frame(Frame frame, Bytes& out);  // appends
+std::optional<Frame> decode_frame(ByteSpan bytes);
+
+}  // namespace toruscast

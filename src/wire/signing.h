@@ -1,0 +1,34 @@
+// A controller's signature: the second lock. It never stands in for a majority.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace toruscast {
+
+class Signer {
+ public:
+  virtual ~Signer() = default;
+  virtual Bytes sign(ByteSpan statement) const = 0;
+};
+
+class Verifier {
+ public:
+  virtual ~Verifier() = default;
+  virtual bool verify(ByteSpan statement, ByteSpan signature) const = 0;
+};
+
+// Keys are one line of text, "algorithm:base64".
+struct SigningKeyPair {
+  std::string secret_key;
+  std::string public_key;
+};
+
+SigningKeyPair generate_signing_key();
+Result<std::shared_ptr<const Signer>> parse_signer(std::string_view secret_key);
+Result<std::shared_ptr<const Verifier>> parse_verifier(std::string_view public_key);
+
+}  // namespace toruscast

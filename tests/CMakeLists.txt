@@ -1,0 +1,26 @@
+find_package(GTest REQUIRED)
+
+# One test program for each folder here, linked with the rest of the arguments.
+function(toruscast_unit_tests folder)
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
+  if(sources)
+    add_executable(${folder}_test ${sources})
+    set_target_properties(${folder}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+    target_include_directories(${folder}_test PRIVATE ${PROJECT_SOURCE_DIR})
+    target_link_libraries(${folder}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+    add_test(NAME ${folder} COMMAND ${folder}_test)
+    set_tests_properties(${folder} PROPERTIES LABELS unit)
+  endif()
+endfunction()
+
+toruscast_unit_tests(torus toruscast_torus)
+
+toruscast_unit_tests(wire toruscast_wire)
+
+toruscast_unit_tests(broadcast toruscast_broadcast)
+
+toruscast_unit_tests(log toruscast_log)
+
+toruscast_unit_tests(net toruscast_net)
+
+toruscast_unit_tests(config toruscast_config)
