@@ -1,0 +1,22 @@
+// The subcommands of toruscast-lab, one file each.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include <functional>
+
+#include "base/result.h"
+
+namespace toruscast::lab {
+
+// Runs once the options are parsed. An error goes to standard error, and the exit status is 1.
+using Action = std::function<Result<>()>;
+
+struct Command {
+  const char* name;
+  const char* summary;
+  // Adds the subcommand's options, and returns what to do with them.
+  Action (*define)(CLI::App& command);
+};
+
+}  // namespace toruscast::lab

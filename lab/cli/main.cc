@@ -1,0 +1,36 @@
+#include <csignal>
+#include <vector>
+
+#include "lab/cli/commands.h"
+
+namespace toruscast::lab {
+namespace {
+
+const std::vector<Command> kCommands = {
+    // Real clusters.
+
+    // The simulator and the rogue nodes.
+};
+
+int dispatch(int argc, char** argv) {
+  CLI::App app("Test clusters, faults and benchmarks for toruscast.", "toruscast-lab");
+  app.require_subcommand(1);
+  Action chosen;
+  for (const Command& command : kCommands) {
+    CLI::App* options = app.add_subcommand(command.name, command.summary);
+    options->callback([&chosen, action = command.define(*options)] { chosen = action; });
+  }
+  CLI11_PARSE(app, argc, argv);
+
+  const Result<> outcome = chosen();
+  if (!outcome) fmt::print(stderr, "toruscast-lab: {}\n", outcome.error());
+  return outcome ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace toruscast::lab
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  return toruscast::lab::dispatch(argc, argv);
+}
