@@ -1,0 +1,132 @@
+#include "wire/entry.h"
+
+#include "base/limits.h"
+#include "wire/codec.h"
+
+namespace toruscast {
+namespace {
+
+constexpr size_t kHeaderBytes = 96;
+
+// These two list the fields once, for a Reader and for a Writer.
+void header_fields(auto& io, auto& header) {
+  io(header.source, header.index, header.incarnation, header.first_seq, header.count,
+     header.previous, header.body);
+}
+
+void message_fields(auto& io, auto& message) {
+  io(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data);
+}
+
+// What a controller signs. The cluster is in it, so that a signature is worthless in another.
+Bytes statement(const ClusterId& cluster, const Header& header) {
+  Bytes bytes;
+  bytes.reserve(2 * kHeaderBytes);
+  Writer out(bytes);
+  out.raw(as_bytes("toruscast entry 1"));
+  out(cluster);
+  header_fields(out, header);
+  return bytes;
+}
+
+bool holds_messages(ByteSpan body, uint32_t count) {
+  Reader in(body);
+  for (; count > 0; --count) {
+    MessageView message;
+    message_fields(in, message);
+    if (!in.ok() || !check_limits(message)) return false;
+  }
+  return in.done();
+}
+
+}  // namespace
+
+ClusterId cluster_id(std::string_view name) { return sha256(as_bytes(name)); }
+
+Result<> check_limits(const MessageView& message) {
+  const auto at_most = [](std::string_view field, size_t size, size_t limit) -> Result<> {
+    if (size <= limit) return {};
+    return fail("the {} has {} bytes; shorten it to at most {}", field, size, limit);
+  };
+  if (message.topic.empty()) return fail("the message has no topic; give it one");
+  TRY(at_most("topic", message.topic.size(), kMaxTopicBytes));
+  TRY(at_most("key", message.key.size(), kMaxKeyBytes));
+  TRY(at_most("publish id", message.publish_id.size(), kMaxPublishIdBytes));
+  return at_most("message", message.data.size(), kMaxDataBytes);
+}
+
+size_t encoded_size(const MessageView& message) {
+  return 4 * sizeof(uint32_t) + sizeof message.expires_unix_ms + message.topic.size() +
+         message.key.size() + message.publish_id.size() + message.data.size();
+}
+
+void append_message(Bytes& body, const MessageView& message) {
+  Writer out(body);
+  message_fields(out, message);
+}
+
+const size_t Entry::kMaxBodyBytes =
+    kMaxEntryBytes - kHeaderBytes - sizeof(uint32_t) - kMaxSignatureBytes;
+
+EntryPtr Entry::seal(Header header, ByteSpan body, const ClusterId& cluster, const Signer& signer) {
+  header.body = sha256(body);
+  const Bytes signature = signer.sign(statement(cluster, header));
+
+  Bytes bytes;
+  bytes.reserve(kHeaderBytes + sizeof(uint32_t) + signature.size() + body.size());
+  Writer out(bytes);
+  header_fields(out, header);
+  out(ByteSpan(signature));
+  out.raw(body);
+
+  EntryPtr entry = decode(std::move(bytes));
+  INVARIANT(entry != nullptr);
+  return entry;
+}
+
+EntryPtr Entry::decode(Bytes bytes) {
+  if (bytes.size() > kMaxEntryBytes) return nullptr;
+  std::shared_ptr<Entry> entry(new Entry);
+  entry->bytes_ = std::move(bytes);
+
+  Reader in(entry->bytes_);
+  header_fields(in, entry->header_);
+  in(entry->signature_);
+  entry->body_ = in.rest();
+
+  // No counter may come near wrapping around.
+  constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
+  const Header& header = entry->header_;
+  if (!in.ok() || header.index.value - 1 >= kMaxCounter ||
+      header.first_seq.value - 1 >= kMaxCounter || entry->signature_.size() > kMaxSignatureBytes ||
+      !holds_messages(entry->body_, header.count)) {
+    return nullptr;
+  }
+  entry->digest_ = sha256(entry->bytes().first(entry->bytes_.size() - entry->body_.size()));
+  return entry;
+}
+
+std::vector<MessageView> Entry::messages() const {
+  std::vector<MessageView> messages(header_.count);
+  Reader in(body_);
+  for (MessageView& message : messages) message_fields(in, message);
+  return messages;
+}
+
+bool Entry::body_matches() const { return sha256(body_) == header_.body; }
+
+bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const {
+  return verifier.verify(statement(cluster, header_), signature_);
+}
+
+bool Entry::follows(const Entry* previous) const {
+  if (previous == nullptr) {
+    return index() == Index{1} && header_.first_seq == Seq{1} && header_.previous == Digest{};
+  }
+  const Header& before = previous->header_;
+  return source() == before.source && index() == before.index + 1 &&
+         header_.first_seq == before.next_seq() && header_.incarnation >= before.incarnation &&
+         header_.previous == previous->digest_;
+}
+
+}  // namespace toruscast
