@@ -12,6 +12,10 @@ namespace toruscast {
 
 using Coordinates = std::array<uint32_t, kMaxAxes>;
 
+// Every node verifies its shape's trees when it starts, at a cost of nodes times height.
+constexpr uint32_t kMaxSide = 4096;
+constexpr uint32_t kMaxNodes = 1 << 20;
+
 // One step along an axis.
 struct Direction {
   uint8_t axis = 0;
