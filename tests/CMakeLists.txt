@@ -13,7 +13,7 @@ function(toruscast_unit_tests folder)
   endif()
 endfunction()
 
-toruscast_unit_tests(torus toruscast_torus)
+toruscast_unit_tests(torus toruscast_torus toruscast_wire)
 
 toruscast_unit_tests(wire toruscast_wire)
 
