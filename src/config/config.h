@@ -1,4 +1,4 @@
-// One node's config.toml.
+// One node's config.toml. See docs/configuration.md.
 #pragma once
 
 #include <filesystem>
@@ -8,6 +8,10 @@
 #include "net/mesh.h"
 
 namespace toruscast {
+
+// Of `memory_bytes`, the part for all but the tallies: the program, its links, log and clients.
+constexpr uint64_t kFixedMemoryBytes = 28 * MiB;
+constexpr uint64_t kMinMemoryBytes = kFixedMemoryBytes + 1 * MiB;
 
 struct ControllerConfig {
   struct Key {
@@ -42,8 +46,11 @@ struct Config {
   uint64_t memory_bytes = 64 * MiB;
   LogLimits log;
   bool skip_gaps = false;
+
+  const ControllerConfig* own_controller() const;  // null unless this node is one
 };
 
+// Touches no file, and is safe for any bytes at all.
 Result<Config> parse_config(std::string_view toml, const std::filesystem::path& folder);
 Result<Config> load_config(const std::filesystem::path& file);
 std::string to_toml(const Config& config);

@@ -13,7 +13,7 @@ struct ClusterPlan {
   std::vector<NodeId> controllers;
   std::function<std::vector<std::string>(NodeId controller)> topics;
   std::function<std::string(NodeId)> address;
-  // Optional: the last word on each node's config.
+  // Optional: the last word on each node's config, whose paths are relative to the node's folder.
   std::function<void(Config&)> adjust;
 };
 

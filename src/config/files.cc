@@ -1,0 +1,62 @@
+#include "config/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <system_error>
+
+#include "base/bytes.h"
+#include "base/fd.h"
+
+namespace toruscast {
+namespace {
+
+constexpr size_t kMaxFileBytes = 1 * MiB;
+
+auto failed_to(std::string_view verb, const std::filesystem::path& file) {
+  const std::string why = std::generic_category().message(errno);
+  return fail("cannot {} {}: {}", verb, file.string(), why);
+}
+
+}  // namespace
+
+Result<std::string> read_small_file(const std::filesystem::path& file) {
+  const Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!fd) return failed_to("read", file);
+  std::string text;
+  char chunk[4 * KiB];
+  while (text.size() <= kMaxFileBytes) {
+    const ssize_t got = ::read(fd.get(), chunk, sizeof chunk);
+    if (got < 0) return failed_to("read", file);
+    if (got == 0) return text;
+    text.append(chunk, got);
+  }
+  return fail("{} is over {} bytes; check that it is the right file", file.string(), kMaxFileBytes);
+}
+
+Result<std::string> read_secret_key(const std::filesystem::path& file) {
+  struct stat about;
+  if (::stat(file.c_str(), &about) != 0) return failed_to("read the key", file);
+  if (about.st_mode & (S_IRWXO | S_IWGRP)) {
+    return fail("the secret key {0} is open to other users; run: chmod 600 {0}", file.string());
+  }
+  Result<std::string> key = read_small_file(file);
+  if (key) key->erase(key->find_last_not_of(" \t\r\n") + 1);
+  return key;
+}
+
+Result<> write_small_file(const std::filesystem::path& file, std::string_view text, unsigned mode) {
+  const std::string draft = file.string() + ".new";
+  ::unlink(draft.c_str());  // one that a crash left may have another mode
+  const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!fd) return failed_to("write", file);
+  while (!text.empty()) {
+    const ssize_t written = ::write(fd.get(), text.data(), text.size());
+    if (written < 0) return failed_to("write", file);
+    text.remove_prefix(written);
+  }
+  if (::rename(draft.c_str(), file.c_str()) != 0) return failed_to("write", file);
+  return {};
+}
+
+}  // namespace toruscast

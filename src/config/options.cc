@@ -1,0 +1,102 @@
+#include "config/options.h"
+
+#include <sys/random.h>
+
+#include <algorithm>
+
+#include "config/files.h"
+
+namespace toruscast {
+namespace {
+
+uint64_t random_number() {
+  uint64_t number = 0;
+  INVARIANT(::getentropy(&number, sizeof number) == 0);
+  return number;
+}
+
+Result<Controller> make_controller(const ControllerConfig& config) {
+  Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
+  for (const auto& [public_key, last_seq] : config.keys) {
+    const auto verifier = parse_verifier(public_key);
+    if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());
+    controller.keys.push_back({.verifier = *verifier});
+    if (last_seq) controller.keys.back().last_seq = *last_seq;
+  }
+  return controller;
+}
+
+// With any other key the controller would look well, and every node would drop what it sent.
+Result<std::shared_ptr<const Signer>> load_signer(const std::filesystem::path& file,
+                                                  const Controller& own) {
+  const Result<std::string> key = read_secret_key(file);
+  TRY(key);
+  const auto signer = parse_signer(*key);
+  if (!signer) return fail("{}: {}", file.string(), signer.error());
+
+  const ByteSpan probe = as_bytes("toruscast: is this our key?");
+  const Bytes signature = (*signer)->sign(probe);
+  const bool listed = std::ranges::any_of(own.keys, [&](const ControllerKey& candidate) {
+    return candidate.verifier->verify(probe, signature);
+  });
+  if (listed) return signer;
+  return fail(
+      "the signing key {} matches none of controller {}'s public keys; point signing_key_file at "
+      "the right key, or add this one's public key to every node's config",
+      file.string(), own.node);
+}
+
+}  // namespace
+
+Result<Settings> make_settings(const Config& config) {
+  const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
+  Settings settings{
+      .shape = config.shape,
+      .self = config.node,
+      .cluster = cluster_id(config.cluster),
+      .fault_budget = config.fault_budget.value_or(config.shape.max_fault_budget()),
+      .tally_bytes = config.memory_bytes - std::min(config.memory_bytes, kFixedMemoryBytes),
+      .skip_gaps = config.skip_gaps,
+      .first_incarnation = Incarnation(unix_time / 1ms),
+      .nonce = random_number(),
+  };
+  for (const ControllerConfig& listed : config.controllers) {
+    const Result<Controller> controller = make_controller(listed);
+    TRY(controller);
+    settings.controllers.push_back(*controller);
+    if (listed.node != config.node) continue;
+    const auto signer = load_signer(config.signing_key_file, *controller);
+    TRY(signer);
+    settings.signer = *signer;
+  }
+  TRY(check_settings(settings));
+  return settings;
+}
+
+Result<MeshOptions> make_mesh_options(const Config& config) {
+  const Result<std::string> key = read_secret_key(config.node_key_file);
+  TRY(key);
+  return MeshOptions{.cluster = config.cluster,
+                     .epoch = config.epoch,
+                     .shape = config.shape,
+                     .self = config.node,
+                     .listen = config.listen,
+                     .secret_key = *key,
+                     .neighbours = config.neighbours};
+}
+
+LogOptions make_log_options(const Config& config) {
+  LogOptions options{.cluster = cluster_id(config.cluster),
+                     .self = config.node,
+                     .limits = config.log,
+                     .salt = random_number()};
+  for (const ControllerConfig& controller : config.controllers) {
+    for (Port port; port.value < config.shape.links(); ++port) {
+      if (config.shape.neighbour(config.node, port) != controller.node) continue;
+      options.staging_for.push_back(controller.source);
+    }
+  }
+  return options;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,16 @@
+// What each part of a node is started with, made from its config and its key files.
+#pragma once
+
+#include "broadcast/settings.h"
+#include "config/config.h"
+
+namespace toruscast {
+
+// They have passed check_settings(). Each call gives a new nonce, and so is good for one start.
+Result<Settings> make_settings(const Config& config);
+
+Result<MeshOptions> make_mesh_options(const Config& config);
+
+LogOptions make_log_options(const Config& config);
+
+}  // namespace toruscast

@@ -1,0 +1,138 @@
+#include "config/provision.h"
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "config/files.h"
+#include "net/node_key.h"
+
+namespace toruscast {
+namespace {
+
+namespace fs = std::filesystem;
+
+// They mostly wait for syncs, which the file system can then commit together.
+constexpr uint32_t kThreads = 64;
+
+struct Keys {
+  std::vector<NodeKeyPair> nodes;
+  std::map<NodeId, SigningKeyPair> controllers;
+};
+
+// Stops at the first failure.
+Result<> for_each_node(const Shape& shape, const std::function<Result<>(NodeId)>& work) {
+  std::atomic<uint32_t> next = 0;
+  std::mutex mutex;
+  Result<> outcome;
+  const auto take_turns = [&] {
+    for (uint32_t node = next++; node < shape.nodes(); node = next++) {
+      if (Result<> done = work(NodeId(node)); !done) {
+        const std::lock_guard lock(mutex);
+        if (outcome) outcome = std::move(done);
+        next = shape.nodes();
+      }
+    }
+  };
+  std::vector<std::thread> threads(std::min(kThreads, shape.nodes()));
+  for (std::thread& thread : threads) thread = std::thread(take_turns);
+  for (std::thread& thread : threads) thread.join();
+  return outcome;
+}
+
+fs::path folder_of(const fs::path& nodes_dir, NodeId node) {
+  return nodes_dir / std::to_string(node.value);
+}
+
+Result<> check_plan(const ClusterPlan& plan, const fs::path& nodes_dir) {
+  if (plan.controllers.empty()) return fail("a cluster needs at least one controller");
+  for (const NodeId controller : plan.controllers) {
+    if (controller.value >= plan.shape.nodes()) {
+      return fail("controller {} is not a node of shape {}; use ids from 0 to {}", controller,
+                  plan.shape.to_string(), plan.shape.nodes() - 1);
+    }
+    if (std::ranges::count(plan.controllers, controller) > 1) {
+      return fail("controller {} is listed twice; list each once", controller);
+    }
+  }
+  // New keys would orphan its logs, and a first-boot record would hide a lost disk.
+  for (NodeId node; node.value < plan.shape.nodes(); ++node) {
+    std::error_code error;
+    if (!fs::exists(folder_of(nodes_dir, node) / "config.toml", error)) continue;
+    return fail("{} already holds a cluster; remove it, or choose another folder",
+                nodes_dir.string());
+  }
+  return {};
+}
+
+// All that the nodes' configs have in common.
+Config common_config(const ClusterPlan& plan, const Keys& keys) {
+  Config config{.cluster = plan.name,
+                .shape = plan.shape,
+                .node_key_file = "node.key",
+                .data_dir = "data",
+                .socket = "client.sock",
+                .pid_file = "pid"};
+  for (const auto& [node, key] : keys.controllers) {
+    config.controllers.push_back({.node = node,
+                                  .source = Source(node.value),
+                                  .topics = plan.topics(node),
+                                  .keys = {{.public_key = key.public_key}}});
+  }
+  return config;
+}
+
+Config config_for(NodeId node, Config config, const ClusterPlan& plan, const Keys& keys) {
+  config.node = node;
+  config.listen = plan.address(node);
+  if (config.own_controller()) config.signing_key_file = "signing.key";
+  for (Port port; port.value < plan.shape.links(); ++port) {
+    const NodeId neighbour = plan.shape.neighbour(node, port);
+    config.neighbours.push_back(
+        {plan.address(neighbour), {keys.nodes[neighbour.value].public_key}});
+  }
+  if (plan.adjust) plan.adjust(config);
+  return config;
+}
+
+Result<> write_node(const fs::path& folder, const Config& config, const Keys& keys, NodeId node) {
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (error) return fail("cannot create {}: {}", folder.string(), error.message());
+
+  const std::string& node_key = keys.nodes[node.value].secret_key;
+  TRY(write_small_file(folder / config.node_key_file, node_key + "\n", 0600));
+  if (keys.controllers.contains(node)) {
+    const std::string& signing_key = keys.controllers.at(node).secret_key;
+    TRY(write_small_file(folder / config.signing_key_file, signing_key + "\n", 0600));
+  }
+  const auto disk = open_directory(folder / config.data_dir, Access::kReadWrite);
+  TRY(disk);
+  TRY(Log::found(**disk, cluster_id(config.cluster), node, std::chrono::system_clock::now()));
+  return write_small_file(folder / "config.toml", to_toml(config), 0644);
+}
+
+}  // namespace
+
+Result<> provision(const ClusterPlan& plan, const fs::path& nodes_dir) {
+  TRY(check_plan(plan, nodes_dir));
+  Keys keys{.nodes = std::vector<NodeKeyPair>(plan.shape.nodes())};
+  for (const NodeId node : plan.controllers) keys.controllers[node] = generate_signing_key();
+  TRY(for_each_node(plan.shape, [&](NodeId node) {
+    keys.nodes[node.value] = generate_node_key();
+    return Result<>();
+  }));
+
+  const Config common = common_config(plan, keys);
+  std::mutex one_caller;  // the plan's functions need not be safe for threads
+  return for_each_node(plan.shape, [&](NodeId node) {
+    std::unique_lock lock(one_caller);
+    const Config config = config_for(node, common, plan, keys);
+    lock.unlock();
+    return write_node(folder_of(nodes_dir, node), config, keys, node);
+  });
+}
+
+}  // namespace toruscast

@@ -1,0 +1,88 @@
+// Written by hand, since the library would sort the keys, and this file is for people.
+#include <iterator>
+
+#include "config/config.h"
+
+namespace toruscast {
+namespace {
+
+std::string quote(std::string_view text) {
+  std::string quoted = "\"";
+  for (const unsigned char c : text) {
+    const bool plain = c >= ' ' && c != '"' && c != '\\' && c != 0x7f;
+    quoted += plain ? std::string(1, c) : fmt::format("\\u{:04x}", c);
+  }
+  return quoted + '"';
+}
+
+std::string list(const std::vector<std::string>& texts) {
+  std::string items;
+  for (const std::string& text : texts) items += (items.empty() ? "" : ", ") + quote(text);
+  return "[" + items + "]";
+}
+
+template <class... Args>
+void line(std::string& out, fmt::format_string<Args...> format, Args&&... args) {
+  fmt::format_to(std::back_inserter(out), format, std::forward<Args>(args)...);
+  out += '\n';
+}
+
+void path_line(std::string& out, std::string_view key, const std::filesystem::path& path) {
+  if (!path.empty()) line(out, "{} = {}", key, quote(path.string()));
+}
+
+void write_node(std::string& out, const Config& config) {
+  line(out, "cluster = {}", quote(config.cluster));
+  line(out, "epoch = {}", config.epoch);
+  line(out, "shape = {}", quote(config.shape.to_string()));
+  line(out, "node = {}", config.node);
+  if (config.fault_budget) line(out, "fault_budget = {}", *config.fault_budget);
+  line(out, "\nlisten = {}", quote(config.listen));
+  path_line(out, "node_key_file", config.node_key_file);
+  path_line(out, "signing_key_file", config.signing_key_file);
+  path_line(out, "data_dir", config.data_dir);
+  path_line(out, "pid_file", config.pid_file);
+  path_line(out, "socket", config.socket);
+  line(out, "socket_mode = 0o{:o}", config.socket_mode);
+  line(out, "memory_bytes = {}", config.memory_bytes);
+  line(out, "skip_gaps = {}", config.skip_gaps);
+}
+
+void write_log(std::string& out, const LogLimits& log) {
+  line(out, "\n[log]");
+  line(out, "segment_bytes = {}", log.segment_bytes);
+  line(out, "retain_bytes = {}", log.retain_bytes);
+  line(out, "retain_age_s = {}", log.retain_age.count());
+  line(out, "spare_bytes = {}", log.spare_bytes);
+}
+
+void write_controller(std::string& out, const ControllerConfig& controller) {
+  line(out, "\n[[controller]]");
+  line(out, "node = {}", controller.node);
+  if (controller.source.value != controller.node.value) line(out, "source = {}", controller.source);
+  line(out, "topics = {}", list(controller.topics));
+  std::vector<std::string> keys;
+  for (const auto& [public_key, last_seq] : controller.keys) {
+    keys.push_back(fmt::format("{{ public_key = {}{} }}", quote(public_key),
+                               last_seq ? fmt::format(", last_seq = {}", *last_seq) : ""));
+  }
+  line(out, "keys = [{}]", fmt::join(keys, ", "));
+}
+
+}  // namespace
+
+std::string to_toml(const Config& config) {
+  std::string out;
+  write_node(out, config);
+  write_log(out, config.log);
+  for (Port port; port.value < config.neighbours.size(); ++port) {
+    line(out, "\n[[neighbour]]  # node {}", config.shape.neighbour(config.node, port));
+    line(out, "port = {}", quote(config.shape.port_name(port)));
+    line(out, "address = {}", quote(config.neighbours[port.value].address));
+    line(out, "public_keys = {}", list(config.neighbours[port.value].public_keys));
+  }
+  for (const ControllerConfig& controller : config.controllers) write_controller(out, controller);
+  return out;
+}
+
+}  // namespace toruscast
