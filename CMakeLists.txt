@@ -13,8 +13,11 @@ toruscast_folder(log       toruscast_broadcast Threads::Threads)
 toruscast_folder(net       toruscast_broadcast OpenSSL::SSL spdlog::spdlog)
 toruscast_folder(config    toruscast_log toruscast_net)
 toruscast_folder(daemon    toruscast_config nlohmann_json::nlohmann_json)
-toruscast_folder(client    toruscast_wire)
+toruscast_folder(client    Threads::Threads)
 toruscast_folder(cli       toruscast_client toruscast_config nlohmann_json::nlohmann_json)
+
+# The client library takes one file from wire/, so that its users need link nothing else.
+target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)
 
 toruscast_program(toruscastd daemon)
 toruscast_program(toruscast  cli)

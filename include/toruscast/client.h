@@ -92,4 +92,9 @@ class Subscriber {
 std::string status(const std::string& socket,
                    std::chrono::milliseconds timeout = std::chrono::seconds(5));
 
+// Tells a node that is behind its neighbours' retention to give up what they no longer keep.
+// Throws if it has no such gap.
+void skip_gaps(const std::string& socket,
+               std::chrono::milliseconds timeout = std::chrono::seconds(5));
+
 }  // namespace toruscast::client

@@ -37,4 +37,16 @@ constexpr size_t kLogBacklogBytes = 4 * MiB;
 // The newest entries stay in memory, for children and subscribers that are only a little behind.
 constexpr size_t kLogCacheBytes = 4 * MiB;
 
+// One frame from a local client: the largest message, with room for its topic, key and id.
+constexpr size_t kMaxRequestBytes = 68 * KiB;
+// One frame to a local client. Only a status comes near it.
+constexpr size_t kMaxReplyBytes = 16 * MiB;
+constexpr size_t kMaxClients = 128;
+// A client with this much unread gets nothing more, and nothing more is read from it.
+constexpr size_t kClientQueueBytes = 32 * KiB;
+// Requests and replies of all clients together.
+constexpr size_t kAllClientsBytes = 8 * MiB;
+// Publishes that one client may have admitted and not yet answered.
+constexpr size_t kMaxUnansweredPublishes = 2048;
+
 }  // namespace toruscast

@@ -1,0 +1,136 @@
+#include "client/connection.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+
+#include "base/limits.h"
+#include "base/unix_socket.h"
+#include "toruscast/client.h"
+
+namespace toruscast::client {
+namespace {
+
+constexpr size_t kReadBytes = 32 * KiB;
+// connect() waits only when a stopped daemon's backlog is full.
+constexpr timeval kConnectTimeout{.tv_sec = 5};
+
+std::string_view advice(int error) {
+  if (error == EACCES) return "join the socket's group, or change socket_mode in the node's config";
+  return "check that toruscastd is running, and that this is the socket in its config";
+}
+
+}  // namespace
+
+Time deadline_after(std::chrono::milliseconds timeout) {
+  return timeout > 24h * 365 ? kNever : std::chrono::steady_clock::now() + timeout;
+}
+
+Connection::Connection(const std::string& socket)
+    : socket_(socket), fd_(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+  int error = fd_ ? 0 : errno;
+  if (error == 0) {
+    ::setsockopt(fd(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
+    error = at_unix_path(::connect, fd(), socket);
+  }
+  if (error != 0) {
+    throw Error("cannot connect to " + socket + ": " + std::generic_category().message(error) +
+                "; " + std::string(advice(error)));
+  }
+  write_some(as_bytes(kClientGreeting), 0ms);  // a new socket has room for it
+}
+
+ByteSpan Connection::write_some(ByteSpan bytes, std::chrono::milliseconds patience) {
+  while (!bytes.empty()) {
+    const ssize_t sent = ::send(fd(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (sent >= 0) {
+      bytes = bytes.subspan(sent);
+    } else if (errno != EAGAIN) {
+      ::shutdown(fd(), SHUT_WR);  // half a frame must not be followed by another
+      return {};
+    } else if (!wait_for(POLLOUT, deadline_after(patience))) {
+      break;
+    }
+  }
+  return bytes;
+}
+
+std::optional<Reply> Connection::read(Time deadline) {
+  if (!lost_.empty()) throw Error(lost_);
+  while (true) {
+    if (auto reply = take_reply()) return reply;
+    if (ended_) give_up("the connection to " + socket_ + " was lost");
+    if (!receive() && !wait_for(POLLIN, deadline)) return std::nullopt;
+  }
+}
+
+void Connection::read_ahead() {
+  while (!ended_ && receive()) continue;
+}
+
+Reply Connection::ask(const Request& request, std::chrono::milliseconds timeout) {
+  Bytes frame;
+  append_request(frame, request);
+  std::optional<Reply> reply;
+  if (write_some(frame, timeout).empty()) reply = read(deadline_after(timeout));
+  if (!reply) {
+    give_up("no answer from " + socket_ + " in " + std::to_string(timeout.count()) +
+            " ms; the daemon may be paused or overloaded");
+  }
+  if (auto* refused = std::get_if<reply::Refused>(&*reply)) give_up(std::string(refused->reason));
+  return *reply;
+}
+
+void Connection::shutdown() { ::shutdown(fd(), SHUT_RDWR); }
+
+void Connection::give_up(std::string reason) {
+  lost_ = std::move(reason);
+  shutdown();
+  throw Error(lost_);
+}
+
+void Connection::give_up_on_nonsense() {
+  give_up(socket_ + " does not speak this version of the toruscast client protocol");
+}
+
+std::optional<Reply> Connection::take_reply() {
+  const ByteSpan unread = ByteSpan(buffer_).subspan(begin_, end_ - begin_);
+  const std::optional<size_t> length = peek_length(unread);
+  if (length > kMaxReplyBytes) give_up_on_nonsense();
+  if (!length || unread.size() < kLengthBytes + *length) return std::nullopt;
+
+  begin_ += kLengthBytes + *length;
+  std::optional<Reply> reply = decode_reply(unread.subspan(kLengthBytes, *length));
+  if (!reply) give_up_on_nonsense();
+  if (auto* goodbye = std::get_if<reply::Goodbye>(&*reply)) give_up(std::string(goodbye->reason));
+  return reply;
+}
+
+// False if nothing has arrived, not even the end.
+bool Connection::receive() {
+  if (begin_ > 0) {
+    std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
+    end_ -= std::exchange(begin_, 0);
+  }
+  if (buffer_.size() < end_ + kReadBytes) buffer_.resize(end_ + kReadBytes);
+  const ssize_t got = ::recv(fd(), &buffer_[end_], buffer_.size() - end_, MSG_DONTWAIT);
+  if (got < 0 && errno == EAGAIN) return false;
+  if (got > 0) end_ += got;
+  ended_ = got <= 0;
+  return true;
+}
+
+bool Connection::wait_for(short events, Time deadline) const {
+  while (true) {
+    const Time now = std::chrono::steady_clock::now();
+    if (now >= deadline) return false;
+    const auto nap =
+        std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(deadline - now, 1h));
+    pollfd wanted{.fd = fd(), .events = events};
+    if (::poll(&wanted, 1, static_cast<int>(nap.count())) > 0) return true;
+  }
+}
+
+}  // namespace toruscast::client

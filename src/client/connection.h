@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string>
+
+#include "base/fd.h"
+#include "base/time.h"
+#include "wire/client_frames.h"
+
+namespace toruscast::client {
+
+constexpr Time kNever = Time::max();
+
+Time deadline_after(std::chrono::milliseconds timeout);
+
+// Frames to and from the daemon. One thread may write while another reads.
+class Connection {
+ public:
+  // Throws Error if no daemon listens there.
+  explicit Connection(const std::string& socket);
+
+  // Writes what the socket takes within `patience`, and returns the rest. Nothing is left once the
+  // connection is lost: the reader finds that out, after the replies that came before.
+  ByteSpan write_some(ByteSpan bytes, std::chrono::milliseconds patience);
+
+  // The next reply, valid until the next read, or nothing at the deadline. Throws Error, this time
+  // and every later time, if the connection is lost or the daemon says goodbye.
+  std::optional<Reply> read(Time deadline);
+  // Takes what has arrived into memory, without waiting.
+  void read_ahead();
+
+  // One request and its reply. Throws Error if it is refused or not answered in time.
+  Reply ask(const Request& request, std::chrono::milliseconds timeout);
+
+  void shutdown();
+  int fd() const { return fd_.get(); }
+  [[noreturn]] void give_up(std::string reason);
+  [[noreturn]] void give_up_on_nonsense();
+
+ private:
+  std::optional<Reply> take_reply();
+  bool receive();
+  bool wait_for(short events, Time deadline) const;
+
+  std::string socket_;
+  Fd fd_;
+  Bytes buffer_;
+  size_t begin_ = 0;  // of what is unread in buffer_
+  size_t end_ = 0;
+  bool ended_ = false;
+  std::string lost_;  // why, once it is
+};
+
+// A reply that must be of one kind.
+template <class Kind>
+Kind expect(Connection& connection, const Reply& reply) {
+  if (!std::holds_alternative<Kind>(reply)) connection.give_up_on_nonsense();
+  return std::get<Kind>(reply);
+}
+
+}  // namespace toruscast::client

@@ -1,0 +1,18 @@
+// The requests that an operator makes, each on a connection of its own.
+#include "client/connection.h"
+#include "toruscast/client.h"
+
+namespace toruscast::client {
+
+std::string status(const std::string& socket, std::chrono::milliseconds timeout) {
+  Connection connection(socket);
+  const Reply reply = connection.ask(request::Status{}, timeout);
+  return std::string(expect<reply::Status>(connection, reply).json);
+}
+
+void skip_gaps(const std::string& socket, std::chrono::milliseconds timeout) {
+  Connection connection(socket);
+  expect<reply::Done>(connection, connection.ask(request::SkipGaps{}, timeout));
+}
+
+}  // namespace toruscast::client

@@ -1,0 +1,66 @@
+#include <mutex>
+
+#include "base/limits.h"
+#include "client/connection.h"
+#include "toruscast/client.h"
+
+namespace toruscast::client {
+namespace {
+
+// A field this long is refused whatever follows, so the rest of it need not travel.
+std::string_view clipped(std::string_view field) { return field.substr(0, kMaxRequestBytes); }
+
+Answer to_answer(Connection& connection, const Reply& reply) {
+  if (auto* refused = std::get_if<reply::Refused>(&reply)) {
+    return {.outcome = Answer::kRefused, .error = std::string(refused->reason)};
+  }
+  if (auto* unknown = std::get_if<reply::Unknown>(&reply)) {
+    return {.outcome = Answer::kUnknown, .error = std::string(unknown->reason)};
+  }
+  const auto done = expect<reply::Acknowledged>(connection, reply);
+  return {.outcome = Answer::kAcknowledged, .source = done.source.value, .seq = done.seq.value};
+}
+
+}  // namespace
+
+struct Publisher::Parts {
+  Connection connection;
+  Bytes frame;
+  std::mutex reading;
+};
+
+Publisher::Publisher(const std::string& socket) : parts_(new Parts{Connection(socket)}) {}
+Publisher::~Publisher() = default;
+
+Answer Publisher::publish(const Message& message) {
+  send(message);
+  return next_answer();
+}
+
+void Publisher::send(const Message& message) {
+  auto& [connection, frame, reading] = *parts_;
+  frame.clear();
+  append_request(frame, request::Publish{{.topic = clipped(message.topic),
+                                          .key = clipped(message.key),
+                                          .publish_id = clipped(message.id),
+                                          .expires_unix_ms = message.expires_unix_ms,
+                                          .data = as_bytes(clipped(message.data))}});
+  ByteSpan rest = frame;
+  while (!(rest = connection.write_some(rest, 10ms)).empty()) {
+    // The daemon may be waiting for its answers to be taken, by a caller that sends first.
+    if (const std::unique_lock lock(reading, std::try_to_lock); lock) connection.read_ahead();
+  }
+}
+
+Answer Publisher::next_answer() {
+  const std::lock_guard lock(parts_->reading);
+  try {
+    return to_answer(parts_->connection, *parts_->connection.read(kNever));
+  } catch (const Error& lost) {
+    return {.outcome = Answer::kUnknown, .error = lost.what()};
+  }
+}
+
+void Publisher::shutdown() { parts_->connection.shutdown(); }
+
+}  // namespace toruscast::client

@@ -1,0 +1,49 @@
+#include "client/connection.h"
+#include "toruscast/client.h"
+
+namespace toruscast::client {
+namespace {
+
+constexpr auto kSubscribeTimeout = 30s;
+
+Delivery to_delivery(const reply::Delivery& frame) {
+  return {.source = frame.source.value,
+          .seq = frame.seq.value,
+          .gap = frame.gap,
+          .durable_unix_ns = frame.durable_unix_ns,
+          .message = {.topic = std::string(frame.message.topic),
+                      .key = std::string(frame.message.key),
+                      .data = std::string(as_text(frame.message.data)),
+                      .id = std::string(frame.message.publish_id),
+                      .expires_unix_ms = frame.message.expires_unix_ms}};
+}
+
+}  // namespace
+
+struct Subscriber::Parts {
+  Connection connection;
+};
+
+// Waits for the daemon's word, so that "from now on" misses nothing that is published next.
+Subscriber::Subscriber(const std::string& socket, const Subscription& subscription)
+    : parts_(new Parts{Connection(socket)}) {
+  request::Subscribe request{.from_start = subscription.from_start,
+                             .with_data = subscription.with_data};
+  for (const auto& [source, seq] : subscription.after) request.after.emplace_back(source, seq);
+  request.topics.assign(subscription.topics.begin(), subscription.topics.end());
+  expect<reply::Done>(parts_->connection, parts_->connection.ask(request, kSubscribeTimeout));
+}
+
+Subscriber::~Subscriber() = default;
+
+Delivery Subscriber::next() { return *next(std::chrono::milliseconds::max()); }
+
+std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
+  const std::optional<Reply> reply = parts_->connection.read(deadline_after(timeout));
+  if (!reply) return std::nullopt;
+  return to_delivery(expect<reply::Delivery>(parts_->connection, *reply));
+}
+
+int Subscriber::fd() const { return parts_->connection.fd(); }
+
+}  // namespace toruscast::client

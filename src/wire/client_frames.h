@@ -1,0 +1,87 @@
+// What a local client and its daemon say to each other. See docs/client-protocol.md.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "wire/entry.h"
+
+namespace toruscast {
+
+// A client's first bytes. The last of them is the protocol's version.
+constexpr std::string_view kClientGreeting = "TCC1";
+
+// Each frame is a u32 length, then that many bytes: its type, which is its place in the variant
+// counted from 1, and its fields. Decoded frames point into the bytes that they came from.
+constexpr size_t kLengthBytes = 4;
+
+namespace request {
+
+struct Publish {
+  MessageView message;
+};
+struct Subscribe {
+  bool from_start = false;
+  bool with_data = true;
+  std::vector<std::pair<Source, Seq>> after;
+  std::vector<std::string_view> topics;
+};
+struct Status {};
+struct SkipGaps {};
+
+}  // namespace request
+
+using Request =
+    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps>;
+
+namespace reply {
+
+struct Acknowledged {
+  Source source;
+  Seq seq;
+};
+// The request had no effect, and never will.
+struct Refused {
+  std::string_view reason;
+};
+// The publish may still be delivered.
+struct Unknown {
+  std::string_view reason;
+};
+struct Done {};
+struct Delivery {
+  Source source;
+  Seq seq;
+  uint64_t gap = 0;
+  uint64_t durable_unix_ns = 0;
+  MessageView message;
+};
+struct Status {
+  std::string_view json;
+};
+// The daemon hangs up after this.
+struct Goodbye {
+  std::string_view reason;
+};
+
+}  // namespace reply
+
+using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
+                           reply::Delivery, reply::Status, reply::Goodbye>;
+
+// These append a whole frame, its length first.
+void append_request(Bytes& out, const Request& request);
+void append_reply(Bytes& out, const Reply& reply);
+
+// The length of the frame that `stream` starts with, once that much has arrived.
+std::optional<size_t> peek_length(ByteSpan stream);
+
+// `frame` is what follows the length. Any bytes at all are safe.
+std::optional<Request> decode_request(ByteSpan frame);
+std::optional<Reply> decode_reply(ByteSpan frame);
+
+// Whether a frame that starts so is a publish. For frames that are too long to be read whole.
+bool is_publish(ByteSpan frame_start);
+
+}  // namespace toruscast
