@@ -20,12 +20,15 @@ class File {
   virtual Result<uint64_t> size() = 0;
   // Fewer bytes only at the end of the file.
   virtual Result<size_t> read(uint64_t offset, std::span<uint8_t> into) = 0;
+  // A hint that these bytes will soon be read. It does not wait for them.
+  virtual void prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
   // Until sync() returns, a crash may keep any part of it.
   virtual Result<> write(uint64_t offset, ByteSpan bytes) = 0;
   virtual Result<> sync() = 0;
   virtual Result<> resize(uint64_t size) = 0;
 };
 
+// One thread may open files while another changes the directory.
 class Disk {
  public:
   virtual ~Disk() = default;

@@ -14,7 +14,8 @@ struct LogLimits {
   uint64_t segment_bytes = 64 * MiB;
   uint64_t retain_bytes = 8192 * MiB;  // 0: no limit
   std::chrono::seconds retain_age{0};  // 0: no limit
-  // Segments written ahead at start, so that commits overwrite and do not allocate.
+  // Room written ahead at start, so that commits overwrite and do not allocate. What the log
+  // already holds counts towards it.
   uint64_t spare_bytes = 0;
 };
 
@@ -25,7 +26,7 @@ struct LogOptions {
   // The neighbouring controllers. If the disk is empty or damaged, their pledges are `forgot`.
   std::vector<Source> staging_for;
   uint64_t salt = 0;  // random
-  // Shown each intact decided entry while the log is opened.
+  // Shown each intact decided entry while the log is opened, in the order they were logged.
   std::function<void(const Entry&)> on_entry;
 };
 
@@ -56,6 +57,9 @@ class Log : public Store {
   virtual std::unique_ptr<Commit> begin_commit(WallTime now) = 0;
   // The commit ran without error. After an error the log must not be used again.
   virtual void finish_commit(std::unique_ptr<Commit> commit) = 0;
+  // Before a clean stop, call this and then commit until begin_commit() gives null. The last
+  // commit is then an empty one, so that damage to the one before is not taken for a torn write.
+  virtual void seal() = 0;
 
   virtual std::vector<Source> sources() const = 0;
   // Of the delivered entries that these cursors come to next, the one that was logged first; null
