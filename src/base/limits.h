@@ -24,7 +24,10 @@ constexpr size_t kWindowEntries = 256;
 constexpr size_t kMaxLaneBytes = 512 * KiB;
 // Entries that a restarted controller takes from one neighbour, on its own signature alone.
 constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
-constexpr size_t kMaxTailBytes = 6 * MiB;
+constexpr size_t kMaxTailBytes = 4 * MiB;
+// Undecided entries that a node holds whole for one neighbouring controller: a tail, and a window.
+constexpr size_t kMaxStagedEntries = 2 * kMaxTailEntries;
+constexpr size_t kMaxStagedBytes = 2 * kMaxTailBytes + MiB;
 // Messages that a controller has admitted and its neighbours have not yet staged.
 constexpr size_t kMaxUnstagedBytes = 2 * MiB;
 // How many of its latest publish ids a controller remembers.

@@ -11,6 +11,7 @@
 
 namespace toruscast {
 
+// From best to worst.
 enum class State {
   kReady,
   kCatchingUp,       // behind the trees, or has not heard from enough of them to know

@@ -36,7 +36,9 @@ struct Extent {
   Source source;
   Index floor;
   Index head;
-  auto fields() { return std::tie(source, floor, head); }
+  // 0 if this came down the tree from the source, else how many times it was patched on the way.
+  uint8_t hearsay = 0;
+  auto fields() { return std::tie(source, floor, head, hearsay); }
 };
 
 // From a controller to its neighbours. The link tells the source.
@@ -48,10 +50,11 @@ struct Prepare {
   auto fields() { return std::tie(incarnation, nonce); }
 };
 
-// Send me the entry of mine that you hold at `index`.
+// Send me the entries of mine that you hold, from `last` down to `first`.
 struct Fetch {
-  Index index;
-  auto fields() { return std::tie(index); }
+  Index first;
+  Index last;
+  auto fields() { return std::tie(first, last); }
 };
 
 // I have recovered as `incarnation`, and my chain ends at `head`.
@@ -79,9 +82,9 @@ struct Promise {
   auto fields() { return std::tie(nonce, promised, granted, forgot, tip); }
 };
 
-// The answer to Fetch.
+// One answer to Fetch. They end early if I lack an entry.
 struct Fetched {
-  ByteSpan entry;  // empty if I do not hold it
+  ByteSpan entry;
   auto fields() { return std::tie(entry); }
 };
 

@@ -1,0 +1,172 @@
+#include "broadcast/acceptor.h"
+
+#include <algorithm>
+
+namespace toruscast {
+
+Acceptor::Acceptor(Context& context, Stream& stream, Port port)
+    : context_(context),
+      store_(context.store),
+      stream_(stream),
+      source_(stream.source()),
+      port_(port) {
+  for (const StagedEntry& staged : store_.staged(source_)) {
+    if (staged.vouched) stream_.vote(port_, *staged.entry);
+  }
+}
+
+// The controller will say everything again, and a vote from before must not overwrite that.
+void Acceptor::link_up() { unsynced_.clear(); }
+
+void Acceptor::link_down() {
+  leader_.reset();
+  waiting_.clear();
+  answer_.reset();
+  fetch_.reset();
+  staged_.reset();
+}
+
+void Acceptor::receive(const Prepare& prepare) {
+  leader_.reset();
+  waiting_.clear();
+  fetch_.reset();
+
+  const Pledge pledge = store_.pledge(source_);
+  const bool repeated = prepare.incarnation == pledge.promised && prepare.nonce == pledge.nonce;
+  // One promise at a time waits for the disk, so that a flood of them cannot fill it.
+  const bool fresh = prepare.incarnation > promised() && !answer_;
+  if (fresh) store_.set_pledge(source_, {prepare.incarnation, prepare.nonce, pledge.forgot});
+  answer_ = {store_.written(), prepare.nonce, fresh || repeated};
+}
+
+void Acceptor::receive(const Fetch& fetch) {
+  if (fetch.first >= Index{1} && fetch.last - fetch.first < kMaxTailEntries) fetch_ = fetch;
+}
+
+void Acceptor::receive(const Lead& lead) {
+  if (leader_ || lead.incarnation < promised()) return;
+  const Pledge pledge = store_.pledge(source_);
+  if (lead.incarnation > pledge.promised) {
+    store_.set_pledge(source_, {lead.incarnation, 0, pledge.forgot});
+  }
+  leader_ = lead;
+  awaited_tip_.reset();
+}
+
+void Acceptor::receive(const Stage& stage) {
+  if (!leader_) return;
+  EntryPtr entry = Entry::decode(Bytes(stage.entry.begin(), stage.entry.end()));
+  if (!entry || entry->source() != source_ || entry->header().incarnation > leader_->incarnation ||
+      !has_room_for(*entry) || !entry->body_matches()) {
+    ++context_.port_status[port_.value].bad_frames;
+    return;
+  }
+  waiting_.push_back(std::move(entry));
+}
+
+EntryPtr Acceptor::tip() const {
+  const auto& staged = store_.staged(source_);
+  return staged.empty() ? store_.newest(source_) : staged.back().entry;
+}
+
+Incarnation Acceptor::promised() const {
+  const EntryPtr last = tip();
+  return std::max(store_.pledge(source_).promised,
+                  last ? last->header().incarnation : Incarnation{});
+}
+
+bool Acceptor::has_room_for(const Entry& entry) const {
+  const auto& staged = store_.staged(source_);
+  size_t bytes = entry.bytes().size();
+  for (const StagedEntry& held : staged) bytes += held.entry->bytes().size();
+  for (const EntryPtr& held : waiting_) bytes += held->bytes().size();
+  return bytes <= kMaxStagedBytes &&
+         std::max(staged.size(), unsynced_.size()) + waiting_.size() < kMaxStagedEntries;
+}
+
+void Acceptor::cast_votes() {
+  for (; has_votes(); unsynced_.pop_front()) {
+    const Entry& entry = *unsynced_.front().entry;
+    if (unsynced_.front().is_vote) stream_.vote(port_, entry);
+    if (leader_) staged_ = {entry.index(), entry.digest()};
+  }
+}
+
+void Acceptor::step() {
+  while (!waiting_.empty() && !store_.congested() && try_to_stage(waiting_.front())) {
+    waiting_.pop_front();
+  }
+  if (leader_) {
+    // The tip also moves when the trees decide an entry before the controller's own copy comes.
+    if (const EntryPtr last = tip(); last && last != awaited_tip_) await_disk(last, false);
+
+    // Once it holds all that the controller had sent, nothing that it forgot matters any more.
+    if (Pledge pledge = store_.pledge(source_); pledge.forgot && stream_.next() > leader_->head) {
+      pledge.forgot = false;
+      store_.set_pledge(source_, pledge);
+    }
+  }
+
+  if (staged_ && context_.can_send(port_)) context_.links.send(port_, *std::exchange(staged_, {}));
+  send_promise();
+  send_fetched();
+}
+
+// False if the entry must wait until the trees have decided those before it.
+bool Acceptor::try_to_stage(const EntryPtr& entry) {
+  const EntryPtr newest = store_.newest(source_);
+  const Index first_undecided = newest ? newest->index() + 1 : Index{1};
+  if (entry->index() < first_undecided) return true;
+
+  const auto& staged = store_.staged(source_);
+  const size_t place = entry->index() - first_undecided;
+  if (place > staged.size()) return false;
+  if (!entry->follows(place == 0 ? newest.get() : staged[place - 1].entry.get())) return false;
+
+  if (place < staged.size()) {
+    const StagedEntry& held = staged[place];
+    if (held.entry->digest() == entry->digest()) {
+      await_disk(held.entry, held.vouched);
+      return true;
+    }
+    if (held.entry->header().incarnation == entry->header().incarnation) {
+      stream_.raise_alarm(fmt::format("the controller sent two values for seq {} in incarnation {}",
+                                      entry->header().first_seq, entry->header().incarnation));
+      return true;
+    }
+  }
+  // An entry of an earlier incarnation is kept but not passed on. Votes for it from two
+  // incarnations could add up to a majority that no later recovery is bound to find.
+  const bool vouched = entry->header().incarnation == leader_->incarnation;
+  store_.stage({entry, vouched});
+  await_disk(entry, vouched);
+  return true;
+}
+
+void Acceptor::await_disk(const EntryPtr& entry, bool is_vote) {
+  unsynced_.push_back({store_.written(), entry, is_vote});
+  awaited_tip_ = entry;
+}
+
+void Acceptor::send_promise() {
+  if (!answer_ || answer_->ticket > store_.durable() || !context_.can_send(port_)) return;
+  const EntryPtr last = tip();
+  context_.links.send(
+      port_, Promise{answer_->nonce, promised(), answer_->granted, store_.pledge(source_).forgot,
+                     last ? last->bytes() : ByteSpan{}});
+  answer_.reset();
+}
+
+void Acceptor::send_fetched() {
+  while (fetch_ && context_.can_send(port_)) {
+    const auto& staged = store_.staged(source_);
+    const auto held = std::ranges::find(staged, fetch_->last,
+                                        [](const StagedEntry& s) { return s.entry->index(); });
+    const EntryPtr entry = held != staged.end() ? held->entry : store_.read(source_, fetch_->last);
+    if (entry) context_.links.send(port_, Fetched{entry->bytes()});
+    if (!entry || fetch_->last == fetch_->first) return fetch_.reset();
+    fetch_->last = fetch_->last - 1;
+  }
+}
+
+}  // namespace toruscast

@@ -1,0 +1,70 @@
+// What a controller's neighbour does for it: it is the controller's memory.
+#pragma once
+
+#include <deque>
+
+#include "broadcast/stream.h"
+
+namespace toruscast {
+
+// An entry enters a tree only after the tree's first node has it on disk. So whatever is delivered
+// anywhere is on the disks of enough neighbours for the controller to find it again, whatever has
+// happened to its own. See docs/protocol.md for the argument.
+class Acceptor {
+ public:
+  Acceptor(Context& context, Stream& stream, Port port);
+
+  void link_up();
+  void link_down();
+  void receive(const Prepare& prepare);
+  void receive(const Fetch& fetch);
+  void receive(const Lead& lead);
+  void receive(const Stage& stage);
+
+  // Before the stream decides: turns what has reached the disk into votes.
+  void cast_votes();
+  // After it has: stages what now follows its chain, and answers the controller.
+  void step();
+  // Whether cast_votes() has something to do right now.
+  bool has_votes() const {
+    return !unsynced_.empty() && unsynced_.front().ticket <= store_.durable();
+  }
+
+ private:
+  struct Unsynced {
+    Ticket ticket;
+    EntryPtr entry;
+    bool is_vote;
+  };
+  struct Answer {
+    Ticket ticket;
+    uint64_t nonce;
+    bool granted;
+  };
+
+  EntryPtr tip() const;
+  Incarnation promised() const;
+  bool has_room_for(const Entry& entry) const;
+  bool try_to_stage(const EntryPtr& entry);
+  void await_disk(const EntryPtr& entry, bool is_vote);
+  void send_promise();
+  void send_fetched();
+
+  Context& context_;
+  Store& store_;
+  Stream& stream_;
+  const Source source_;
+  const Port port_;
+
+  std::deque<Unsynced> unsynced_;
+
+  // These last as long as the link.
+  std::optional<Lead> leader_;
+  std::deque<EntryPtr> waiting_;  // for the entries before them to be decided
+  std::optional<Answer> answer_;
+  std::optional<Fetch> fetch_;
+  EntryPtr awaited_tip_;
+  std::optional<Staged> staged_;  // to be sent
+};
+
+}  // namespace toruscast

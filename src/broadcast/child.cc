@@ -1,0 +1,58 @@
+#include "broadcast/child.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace toruscast {
+
+void Child::move_window(const Window& window) {
+  if (window.next < next_) return;
+  forget(sent_.begin(), sent_.begin() + std::min<uint64_t>(window.next - next_, sent_.size()));
+  next_ = window.next;
+  lane_bytes_ = window.lane_bytes;
+}
+
+bool Child::has_room() const {
+  return sent_.size() < kWindowEntries && sent_bytes_ + cursor_bytes_ <= lane_bytes_;
+}
+
+bool Child::has_room_for(size_t piece_bytes) {
+  cursor_bytes_ = piece_bytes;
+  return has_room();
+}
+
+void Child::sent(Index index, size_t piece_bytes) {
+  const bool replaces = index != cursor();
+  Sent& sent = replaces ? sent_[index - next_] : sent_.emplace_back();
+  sent_bytes_ = sent_bytes_ - sent.piece_bytes + piece_bytes;
+  sent = {static_cast<uint32_t>(piece_bytes), false};
+  cursor_bytes_ = 0;
+
+  // A replacement that is larger makes the child drop copies from the far end of its lane.
+  while (replaces && sent_bytes_ > lane_bytes_) forget(sent_.end() - 1, sent_.end());
+}
+
+void Child::outdate(Index index) {
+  if (index == cursor()) cursor_bytes_ = 0;
+  if (index >= next_ && index - next_ < sent_.size()) sent_[index - next_].outdated = true;
+}
+
+std::optional<Index> Child::first_outdated() const {
+  const auto found = std::ranges::find(sent_, true, &Sent::outdated);
+  if (found == sent_.end()) return std::nullopt;
+  return next_ + (found - sent_.begin());
+}
+
+void Child::rewind(Index index) {
+  const uint64_t kept = index < next_ ? 0 : std::min<uint64_t>(index - next_, sent_.size());
+  forget(sent_.begin() + kept, sent_.end());
+}
+
+void Child::forget(SentList::iterator first, SentList::iterator last) {
+  for (auto sent = first; sent != last; ++sent) sent_bytes_ -= sent->piece_bytes;
+  sent_.erase(first, last);
+  cursor_bytes_ = 0;
+}
+
+}  // namespace toruscast

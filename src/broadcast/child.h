@@ -1,0 +1,50 @@
+// A parent's cursor into one child's window.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/frames.h"
+
+namespace toruscast {
+
+// It holds no copies, only what was sent, so a slow child costs no memory and holds nobody back.
+// The child's window is a claim: it decides what goes on that child's link, and nothing else.
+class Child {
+ public:
+  bool is_open() const { return lane_bytes_ > 0; }
+  // A window never moves back while its link stays up.
+  void move_window(const Window& window);
+
+  // The first index that has not been sent.
+  Index cursor() const { return next_ + sent_.size(); }
+  // Whether the copy at cursor() fits, as far as its size is known.
+  bool has_room() const;
+  // Remembers the size, so that the copy is not read again only to find that it does not fit.
+  bool has_room_for(size_t piece_bytes);
+  // The copy at cursor(), or an outdated one, has been sent.
+  void sent(Index index, size_t piece_bytes);
+
+  // What was sent for `index`, if anything, is not what would be sent now.
+  void outdate(Index index);
+  std::optional<Index> first_outdated() const;
+  // Sends everything from `index` on again.
+  void rewind(Index index);
+
+ private:
+  struct Sent {
+    uint32_t piece_bytes;
+    bool outdated;
+  };
+  using SentList = std::vector<Sent>;
+
+  void forget(SentList::iterator first, SentList::iterator last);
+
+  Index next_{1};
+  size_t lane_bytes_ = 0;
+  SentList sent_;  // from next_ on
+  size_t sent_bytes_ = 0;
+  size_t cursor_bytes_ = 0;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,90 @@
+#include "broadcast/horizon.h"
+
+#include "broadcast/claims.h"
+
+namespace toruscast {
+namespace {
+
+// The first trees to speak may be the liars, so the rest get a moment.
+constexpr Duration kSettle = 300ms;
+// Every node is a little behind now and then. This long without drawing level is catching up.
+constexpr Duration kMostLag = 1s;
+
+}  // namespace
+
+Horizon::Horizon(const Settings& settings)
+    : trees_(settings.shape.links()),
+      majority_(settings.shape.majority()),
+      fault_budget_(settings.fault_budget) {
+  heard_.fill({.hearsay = kUnknown});
+}
+
+void Horizon::hear(Tree tree, const Extent& extent) {
+  if (extent.hearsay >= kUnknown) return forget(tree);
+  heard_[tree.value] = extent;
+}
+
+void Horizon::forget(Tree tree) { heard_[tree.value] = {.hearsay = kUnknown}; }
+
+Extent Horizon::pass_on(Tree tree, Extent own, Index next) const {
+  const Extent& parent = heard_[tree.value];
+  own.head = std::max(own.head, has_heard(tree) ? parent.head : head());
+  if (parent.floor > next) own.floor = parent.floor;
+  own.hearsay = std::min<uint8_t>(parent.hearsay, hearsay() + 1);
+  return own;
+}
+
+uint8_t Horizon::hearsay() const {
+  Claims<uint8_t> freshness;
+  for (size_t tree = 0; tree < trees_; ++tree) freshness.add(kUnknown - heard_[tree].hearsay);
+  return kUnknown - freshness.reached_by(majority_);
+}
+
+Index Horizon::head() const {
+  Claims<Index> heads;
+  for (size_t tree = 0; tree < trees_; ++tree) heads.add(heard_[tree].head);
+  return heads.reached_by(fault_budget_ + 1);
+}
+
+bool Horizon::out_of_reach(Index next) const {
+  const size_t lacking =
+      std::ranges::count_if(heard_, [&](const Extent& extent) { return extent.floor > next; });
+  return trees_ - lacking < majority_;
+}
+
+Index Horizon::next_foothold(Index next) const {
+  Claims<Index> floors;
+  for (const Extent& extent : heard_) {
+    if (extent.floor > next) floors.add(extent.floor);
+  }
+  if (floors.size() == 0) return next;
+  const Index foothold = floors.reached_by(std::min(floors.size(), trees_ - majority_ + 1));
+  return std::max(next, std::min(foothold, head()));  // a liar's floor may be past the end
+}
+
+Time Horizon::update(Index next, Time now) {
+  if (!in_touch()) {
+    caught_up_ = false;
+    settled_at_.reset();
+    return Time::max();
+  }
+  if (!settled_at_) settled_at_ = now + kSettle;
+  if (now < *settled_at_) return *settled_at_;
+
+  const Index end = head();
+  if (next > end) {
+    caught_up_ = true;
+    behind_since_.reset();
+    return Time::max();
+  }
+  if (!behind_since_) behind_since_ = now;
+  if (now >= *behind_since_ + kMostLag || end - next >= kWindowEntries) caught_up_ = false;
+  return caught_up_ ? *behind_since_ + kMostLag : Time::max();
+}
+
+void Horizon::doubt(Time now) {
+  caught_up_ = false;
+  settled_at_ = now + kSettle;
+}
+
+}  // namespace toruscast

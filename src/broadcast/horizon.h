@@ -1,0 +1,58 @@
+// Where the trees say that a stream begins and ends, and so whether this node has caught up.
+#pragma once
+
+#include <array>
+
+#include "base/time.h"
+#include "broadcast/settings.h"
+#include "wire/frames.h"
+
+namespace toruscast {
+
+// Extents go down the trees as copies do, so a liar taints only its own. They steer status and
+// skipping, and never a delivery.
+//
+// A node in touch with a majority of the trees patches the broken ones. Each patch adds to the
+// extent's hearsay, so nodes that are cut off together cannot reassure each other for ever.
+class Horizon {
+ public:
+  static constexpr uint8_t kUnknown = 4;  // this much hearsay is worth nothing
+
+  explicit Horizon(const Settings& settings);
+
+  void hear(Tree tree, const Extent& extent);
+  void forget(Tree tree);
+  bool has_heard(Tree tree) const { return heard_[tree.value].hearsay < kUnknown; }
+  // What to tell the children in `tree`, given what this node holds itself.
+  Extent pass_on(Tree tree, Extent own, Index next) const;
+
+  // Whether a majority of the trees are heard from.
+  bool in_touch() const { return hearsay() < kUnknown; }
+  // The source has sent at least this much.
+  Index head() const;
+
+  // Too few trees still have `next` to make a majority.
+  bool out_of_reach(Index next) const;
+  // The nearest index past `next` at which more trees can take part; else `next`.
+  Index next_foothold(Index next) const;
+
+  // Returns when to call it again, if nothing else happens.
+  Time update(Index next, Time now);
+  bool caught_up() const { return caught_up_; }
+  // This node was asleep, so what it has heard is old.
+  void doubt(Time now);
+
+ private:
+  uint8_t hearsay() const;
+
+  size_t trees_;
+  size_t majority_;
+  size_t fault_budget_;
+  std::array<Extent, kMaxLinks> heard_;  // by tree
+
+  bool caught_up_ = false;
+  std::optional<Time> settled_at_;  // when the stragglers have had their time to speak
+  std::optional<Time> behind_since_;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,206 @@
+#include "broadcast/node.h"
+
+#include <algorithm>
+
+#include "broadcast/acceptor.h"
+#include "broadcast/origin.h"
+
+namespace toruscast {
+namespace {
+
+// How often the neighbours hear news that nobody is waiting for.
+constexpr Duration kTick = 200ms;
+// A step this much later than asked for, or than the longest rest, means the node was paused.
+constexpr Duration kOverslept = 500ms;
+constexpr Duration kLongestRest = 1s;
+
+}  // namespace
+
+struct Node::Parts {
+  Parts(Settings settings, Store& store, Links& links, Time now);
+
+  Stream* find(Source source);
+  // False if this neighbour has no business sending such a frame.
+  template <class Kind>
+  bool route(Port port, const Kind& frame);
+  Time step_streams(Time now);
+
+  Context context;
+  std::vector<std::unique_ptr<Stream>> streams;                // by source
+  std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
+  std::unique_ptr<Origin> origin;                              // if this node is one
+
+  std::vector<Stream*> active;
+  size_t turn = 0;
+  Time next_tick;
+  Time wake_at;
+};
+
+Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
+    : context(std::move(settings), store, links), next_tick(now), wake_at(now) {
+  for (const Controller& controller : context.settings.controllers) {
+    Stream& stream = *streams.emplace_back(std::make_unique<Stream>(context, controller, now));
+    if (controller.node == context.settings.self) {
+      origin = std::make_unique<Origin>(context, stream, now);
+    } else if (const auto port = context.settings.port_to(controller.node)) {
+      acceptors[port->value] = std::make_unique<Acceptor>(context, stream, *port);
+    }
+  }
+  std::ranges::sort(streams, {}, &Stream::source);
+}
+
+Stream* Node::Parts::find(Source source) {
+  const auto found = std::ranges::lower_bound(streams, source, {}, &Stream::source);
+  return found != streams.end() && (*found)->source() == source ? found->get() : nullptr;
+}
+
+template <class Kind>
+bool Node::Parts::route(Port port, const Kind& frame) {
+  if constexpr (requires(Stream stream) { stream.receive(port, frame); }) {
+    Stream* stream = find(frame.source);
+    if (stream) stream->receive(port, frame);
+    // While a controller is being added, a neighbour may ask for a source before this node has it.
+    return stream || std::is_same_v<Kind, Window>;
+  } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
+    if (acceptors[port.value]) acceptors[port.value]->receive(frame);
+    return acceptors[port.value] != nullptr;
+  } else {
+    if (origin) origin->receive(port, frame);
+    return origin != nullptr;
+  }
+}
+
+Time Node::Parts::step_streams(Time now) {
+  const bool tick = now >= next_tick;
+  if (tick) next_tick = now + kTick;
+
+  active.clear();
+  for (size_t i = 0; i < streams.size(); ++i) {
+    Stream& stream = *streams[(turn + i) % streams.size()];
+    if (!stream.needs_step(now) && !(tick && stream.has_news_for_tick())) continue;
+    while (stream.decide()) continue;
+    stream.report(now, tick);
+    active.push_back(&stream);
+  }
+  ++turn;
+
+  // Round by round, so that one source's burst or backlog takes only its share of a link.
+  while (!active.empty()) {
+    std::erase_if(active, [](Stream* stream) { return !stream->send_round(); });
+  }
+
+  Time wake = Time::max();
+  for (const auto& stream : streams) {
+    wake = std::min(wake, stream->wake_at());
+    if (stream->has_news_for_tick()) wake = std::min(wake, next_tick);
+  }
+  return wake;
+}
+
+Node::Node(Settings settings, Store& store, Links& links, Time now)
+    : parts_(std::make_unique<Parts>(std::move(settings), store, links, now)) {}
+
+Node::~Node() = default;
+
+void Node::link_up(Port port) {
+  parts_->context.port_status[port.value].up = true;
+  for (auto& stream : parts_->streams) stream->stir();
+  if (auto& acceptor = parts_->acceptors[port.value]) acceptor->link_up();
+}
+
+void Node::link_down(Port port) {
+  parts_->context.port_status[port.value].up = false;
+  for (auto& stream : parts_->streams) stream->link_down(port);
+  if (auto& acceptor = parts_->acceptors[port.value]) acceptor->link_down();
+  if (parts_->origin) parts_->origin->link_down(port);
+}
+
+void Node::receive(Port port, ByteSpan bytes) {
+  const std::optional<Frame> frame = decode_frame(bytes);
+  if (!frame || !std::visit([&](const auto& kind) { return parts_->route(port, kind); }, *frame)) {
+    ++parts_->context.port_status[port.value].bad_frames;
+  }
+}
+
+tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
+  if (parts_->origin) return parts_->origin->publish(message);
+  return tl::unexpected(
+      Refusal{Refusal::kInvalid, fmt::format("node {} is not a controller; publish on one that is",
+                                             parts_->context.settings.self)});
+}
+
+void Node::remember_publish_ids(const Entry& entry) {
+  if (entry.source() == own_source()) parts_->origin->remember_publish_ids(entry);
+}
+
+std::optional<Source> Node::own_source() const {
+  return parts_->origin ? std::optional(parts_->origin->source()) : std::nullopt;
+}
+
+bool Node::skip_gaps() {
+  bool any = false;
+  for (auto& stream : parts_->streams) any |= stream->consent_to_skip();
+  return any;
+}
+
+Time Node::step(Time now) {
+  Parts& parts = *parts_;
+  if (now > parts.wake_at + kOverslept) {
+    for (auto& stream : parts.streams) stream->doubt(now);
+  }
+
+  for (auto& acceptor : parts.acceptors) {
+    if (acceptor) acceptor->cast_votes();
+  }
+  Time wake = now + kLongestRest;
+  if (parts.origin) wake = std::min(wake, parts.origin->step(now));
+  wake = std::min(wake, parts.step_streams(now));
+  for (auto& acceptor : parts.acceptors) {
+    if (!acceptor) continue;
+    acceptor->step();
+    if (acceptor->has_votes()) wake = now;
+  }
+  return parts.wake_at = std::max(wake, now);
+}
+
+Status Node::status(Time now) const {
+  const Parts& parts = *parts_;
+  Status status{.state = State::kReady};
+  const auto worsen = [&](State state, std::string reason) {
+    if (state <= status.state) return;
+    status.state = state;
+    status.reason = std::move(reason);
+  };
+
+  if (now > parts.wake_at + kOverslept) worsen(State::kCatchingUp, "this node has been paused");
+  for (const auto& stream : parts.streams) {
+    const SourceStatus& source = status.sources.emplace_back(stream->status(now));
+    status.tally_bytes += stream->tally_bytes();
+    if (source.state == State::kBehindRetention) {
+      worsen(source.state,
+             fmt::format("the neighbours no longer keep what follows seq {} of source "
+                         "{}; `toruscast skip-gap` goes on without it",
+                         source.delivered, source.source));
+    } else if (source.lag_entries > 0) {
+      worsen(source.state,
+             fmt::format("{} entries behind source {}", source.lag_entries, source.source));
+    } else {
+      worsen(source.state,
+             fmt::format("too few trees of source {} have been heard from", source.source));
+    }
+  }
+  if (auto obstacle = parts.origin ? parts.origin->obstacle() : std::nullopt) {
+    worsen(State::kRecovering, std::move(*obstacle));
+  }
+  for (Port port : parts.context.ports) {
+    status.ports.push_back(parts.context.port_status[port.value]);
+  }
+  return status;
+}
+
+std::string_view to_string(State state) {
+  constexpr std::array kNames{"ready", "catching-up", "recovering", "behind-retention"};
+  return kNames[static_cast<size_t>(state)];
+}
+
+}  // namespace toruscast

@@ -1,0 +1,143 @@
+#include "broadcast/origin.h"
+
+#include <fmt/ranges.h>
+
+#include "broadcast/claims.h"
+
+namespace toruscast {
+
+Origin::Origin(Context& context, Stream& stream, Time now)
+    : context_(context),
+      stream_(stream),
+      proposed_(stream.relay().proposed()),
+      recovery_(std::in_place, context, stream, now),
+      neighbours_(context.ports.size()) {}
+
+void Origin::link_down(Port port) {
+  if (recovery_) recovery_->link_down(port);
+  neighbours_[port.value] = {};
+}
+
+void Origin::receive(Port port, const Promise& promise) {
+  if (recovery_) recovery_->receive(port, promise);
+}
+
+void Origin::receive(Port port, const Fetched& fetched) {
+  if (recovery_) recovery_->receive(port, fetched);
+}
+
+// Only entries of this incarnation are counted. Older ones are decided along with them.
+void Origin::receive(Port port, const Staged& staged) {
+  const uint64_t place = staged.index - stream_.next();
+  if (place < proposed_.size() && proposed_[place]->digest() == staged.digest &&
+      proposed_[place]->header().incarnation == incarnation_) {
+    Index& known = neighbours_[port.value].staged;
+    known = std::max(known, staged.index);
+  }
+}
+
+tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
+  const auto refuse = [](Refusal::Kind kind, std::string reason) {
+    return tl::unexpected(Refusal{kind, std::move(reason)});
+  };
+  if (const Result<> checked = check_limits(message); !checked) {
+    return refuse(Refusal::kInvalid, checked.error());
+  }
+  if (!stream_.controller().may_publish(message.topic)) {
+    return refuse(Refusal::kInvalid,
+                  fmt::format("this controller may publish only these topics: {}",
+                              fmt::join(stream_.controller().topics, ", ")));
+  }
+  if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
+  if (const auto seq = ids_.find(message.publish_id)) return *seq;
+  if (proposed_.size() >= kWindowEntries || context_.store.congested() ||
+      proposed_bytes_ + encoded_size(message) > kMaxUnstagedBytes) {
+    return refuse(Refusal::kBusy, "the neighbours have not yet staged the earlier messages");
+  }
+
+  const Seq seq = next_header().first_seq;
+  Bytes body;
+  append_message(body, message);
+  seal(body, 1);
+  ids_.remember(message.publish_id, seq);
+  return seq;
+}
+
+Time Origin::step(Time now) {
+  if (recovery_) {
+    while (const EntryPtr entry = stream_.decide()) ids_.remember(*entry);
+    auto outcome = recovery_->step(now);
+    if (!outcome) return recovery_->wake_at();
+    recovery_.reset();
+    lead(std::move(*outcome));
+  }
+  commit();
+  for (Port port : context_.ports) {
+    if (context_.can_send(port) && !std::exchange(neighbours_[port.value].told, true)) {
+      context_.links.send(port, Lead{incarnation_, next_header().index - 1});
+    }
+  }
+  return Time::max();
+}
+
+// An adopted tail is closed with an empty entry of the new incarnation. Once a majority has staged
+// that, no later recovery can prefer another chain.
+void Origin::lead(Recovery::Outcome outcome) {
+  incarnation_ = outcome.incarnation;
+  stream_.close_window();
+  if (outcome.tail.empty()) return;
+  for (EntryPtr& entry : outcome.tail) {
+    ids_.remember(*entry);
+    propose(std::move(entry));
+  }
+  seal({}, 0);
+  closing_ = true;
+  // No window moves until the tail is decided, and the tail may fill one.
+  stream_.relay().force_through(proposed_.back()->index());
+}
+
+Header Origin::next_header() const {
+  Header header{stream_.source(), Index{1}, incarnation_, Seq{1}};
+  if (const EntryPtr& last = proposed_.empty() ? stream_.previous() : proposed_.back()) {
+    header.index = last->index() + 1;
+    header.first_seq = last->header().next_seq();
+    header.previous = last->digest();
+  }
+  return header;
+}
+
+void Origin::seal(ByteSpan body, uint32_t count) {
+  Header header = next_header();
+  header.count = count;
+  propose(Entry::seal(header, body, context_.settings.cluster, *context_.settings.signer));
+}
+
+void Origin::propose(EntryPtr entry) {
+  proposed_bytes_ += entry->bytes().size();
+  proposed_.push_back(std::move(entry));
+  stream_.stir();
+}
+
+void Origin::commit() {
+  Claims<Index> staged;
+  for (const Neighbour& neighbour : neighbours_) staged.add(neighbour.staged);
+  const Index chosen = staged.reached_by(context_.settings.shape.majority());
+  if (chosen < stream_.next()) return;
+
+  // The neighbours held the tail back. Now that it is decided, they get it as ordinary copies.
+  if (std::exchange(closing_, false)) {
+    for (Port port : context_.ports) stream_.relay().child(port).rewind(stream_.next());
+  }
+  for (; stream_.next() <= chosen; proposed_.pop_front()) {
+    proposed_bytes_ -= proposed_.front()->bytes().size();
+    stream_.accept(proposed_.front());
+  }
+}
+
+std::optional<std::string> Origin::obstacle() const {
+  if (recovery_) return recovery_->obstacle();
+  if (closing_) return "this controller waits for its neighbours to stage its unfinished messages";
+  return std::nullopt;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,54 @@
+// A controller's own end of its stream.
+#pragma once
+
+#include "broadcast/node.h"
+#include "broadcast/publish_ids.h"
+#include "broadcast/recovery.h"
+
+namespace toruscast {
+
+// It recovers, and then leads: it seals entries, proposes them to its neighbours, and logs each
+// once a majority of them have staged it.
+class Origin {
+ public:
+  Origin(Context& context, Stream& stream, Time now);
+
+  void link_down(Port port);
+  void receive(Port port, const Promise& promise);
+  void receive(Port port, const Fetched& fetched);
+  void receive(Port port, const Staged& staged);
+
+  tl::expected<Seq, Refusal> publish(const MessageView& message);
+  void remember_publish_ids(const Entry& entry) { ids_.remember(entry); }
+
+  // Returns when to call it again.
+  Time step(Time now);
+
+  Source source() const { return stream_.source(); }
+  // Why it takes no publishes, if it does not.
+  std::optional<std::string> obstacle() const;
+
+ private:
+  struct Neighbour {
+    bool told = false;  // of this incarnation
+    Index staged;
+  };
+
+  void lead(Recovery::Outcome outcome);
+  void seal(ByteSpan body, uint32_t count);
+  void propose(EntryPtr entry);
+  void commit();
+  Header next_header() const;
+
+  Context& context_;
+  Stream& stream_;
+  std::deque<EntryPtr>& proposed_;
+  size_t proposed_bytes_ = 0;
+  std::optional<Recovery> recovery_;
+  Incarnation incarnation_;
+  bool closing_ = false;               // an adopted tail is not yet decided
+  std::vector<Neighbour> neighbours_;  // by port
+  PublishIds ids_;
+};
+
+}  // namespace toruscast

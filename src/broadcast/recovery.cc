@@ -1,0 +1,211 @@
+#include "broadcast/recovery.h"
+
+#include "broadcast/claims.h"
+
+namespace toruscast {
+namespace {
+
+// Doubles with each round, so that a liar's quick refusal cannot keep slow promises from counting.
+constexpr Duration kFirstRound = 100ms;
+// The majority gets this long to decide a tail, before it is taken on the signature alone.
+constexpr Duration kMajorityFirst = 100ms;
+constexpr Duration kFetchAgain = 5s;
+// Slack: with a quorum in hand, it still waits a little for the rest.
+constexpr Duration kWaitForAll = 300ms;
+
+std::pair<Incarnation, Index> rank(const EntryPtr& tip) {
+  return tip ? std::pair(tip->header().incarnation, tip->index()) : std::pair<Incarnation, Index>();
+}
+
+// Whatever was decided, a majority staged, of whom all but the fault budget are honest. This many
+// answers must include one of those.
+size_t quorum_size(const Settings& settings) {
+  return settings.shape.links() - (settings.shape.majority() - settings.fault_budget) + 1;
+}
+
+}  // namespace
+
+Recovery::Recovery(Context& context, const Stream& stream, Time now)
+    : context_(context), stream_(stream), nonce_(context.settings.nonce), progress_at_(now) {
+  const Incarnation last = std::max(context.store.pledge(stream.source()).promised,
+                                    rank(context.store.newest(stream.source())).first);
+  begin_round(std::max(context.settings.first_incarnation, last + 1), now);
+}
+
+void Recovery::begin_round(Incarnation incarnation, Time now) {
+  incarnation_ = incarnation;
+  ++nonce_;
+  ++rounds_;
+  round_began_ = now;
+  quorum_since_.reset();
+  neighbours_.assign(context_.ports.size(), {});
+  // Not needed for safety. It keeps a later start from bidding below a promise that only one
+  // neighbour heard, which would shut that neighbour out.
+  context_.store.set_pledge(stream_.source(), {incarnation, nonce_, false});
+  recorded_ = context_.store.written();
+}
+
+void Recovery::link_down(Port port) { neighbours_[port.value] = {}; }
+
+void Recovery::receive(Port port, const Promise& promise) {
+  Neighbour& neighbour = neighbours_[port.value];
+  if (!neighbour.asked || neighbour.answered || promise.nonce != nonce_) return;
+  if (!promise.tip.empty()) {
+    EntryPtr tip = Entry::decode(Bytes(promise.tip.begin(), promise.tip.end()));
+    if (!tip || tip->source() != stream_.source() || !tip->body_matches() ||
+        !stream_.controller().has_signed(*tip, context_.settings.cluster)) {
+      ++context_.port_status[port.value].bad_frames;
+      return;
+    }
+    neighbour.chain = {std::move(tip)};
+  }
+  neighbour.answered = true;
+  neighbour.granted = promise.granted;
+  neighbour.forgot = promise.forgot;
+  neighbour.promised = promise.promised;
+}
+
+// The tip is signed, and each entry names the one before it, so these need no signature check.
+void Recovery::receive(Port port, const Fetched& fetched) {
+  Neighbour& neighbour = neighbours_[port.value];
+  if (!neighbour.fetched_at || neighbour.chain.empty() ||
+      neighbour.chain.front()->index() <= stream_.next() ||
+      neighbour.chain_bytes + fetched.entry.size() > kMaxTailBytes) {
+    return;
+  }
+  EntryPtr entry = Entry::decode(Bytes(fetched.entry.begin(), fetched.entry.end()));
+  if (!entry || !neighbour.chain.front()->follows(entry.get()) || !entry->body_matches()) return;
+  neighbour.chain_bytes += entry->bytes().size();
+  neighbour.chain.push_front(std::move(entry));
+}
+
+std::optional<Recovery::Outcome> Recovery::step(Time now) {
+  wake_at_ = Time::max();
+  if (std::exchange(next_seen_, stream_.next()) != stream_.next()) progress_at_ = now;
+  if (is_outbid(now)) begin_round(higher_bid(), now);
+  for (Neighbour& neighbour : neighbours_) prune(neighbour);
+  for (Port port : context_.ports) ask(port, now);
+
+  const auto counts = [&](const Neighbour& n) { return n.granted && is_accounted_for(n); };
+  const Index newest = rank(context_.store.newest(stream_.source())).second;
+  const bool own_log_is_whole = stream_.next() == newest + 1 && is_anchored();
+  if (!own_log_is_whole || !is_quorum(counts)) return std::nullopt;
+  if (!quorum_since_) quorum_since_ = now;
+  if (!std::ranges::all_of(neighbours_, counts) && !waited(*quorum_since_, kWaitForAll, now)) {
+    return std::nullopt;
+  }
+
+  Outcome outcome{incarnation_, best() ? best()->chain : std::deque<EntryPtr>()};
+  const Incarnation last =
+      rank(outcome.tail.empty() ? stream_.previous() : outcome.tail.back()).first;
+  if (last < incarnation_) return outcome;
+  begin_round(last + 1, now);
+  return std::nullopt;
+}
+
+// In the first rounds any refusal is worth another try, to have all neighbours on board.
+bool Recovery::is_outbid(Time now) {
+  const auto refused = [](const Neighbour& n) { return n.answered && !n.granted; };
+  if (std::ranges::none_of(neighbours_, refused)) return false;
+  if (rounds_ > 2 && is_quorum([](const Neighbour& n) { return n.granted; })) return false;
+  return waited(round_began_, kFirstRound * (1 << std::min(rounds_ - 1, 5u)), now);
+}
+
+// One neighbour's word raises the bid only so far, or a liar could use up all the numbers.
+Incarnation Recovery::higher_bid() const {
+  Claims<Incarnation> promised;
+  for (const Neighbour& neighbour : neighbours_) promised.add(neighbour.promised);
+  const Incarnation trusted = std::min(promised.reached_by(context_.settings.fault_budget + 1),
+                                       Incarnation{uint64_t{1} << 63});
+  const Incarnation claimed = std::min(promised.reached_by(1), incarnation_ + (uint64_t{1} << 32));
+  return std::max({incarnation_, trusted, claimed}) + 1;
+}
+
+void Recovery::ask(Port port, Time now) {
+  Neighbour& neighbour = neighbours_[port.value];
+  if (context_.store.durable() < recorded_ || !context_.can_send(port)) return;
+  if (!std::exchange(neighbour.asked, true)) {
+    context_.links.send(port, Prepare{incarnation_, nonce_});
+  }
+  if (neighbour.granted && !is_accounted_for(neighbour) &&
+      neighbour.chain.back()->index() - stream_.next() < kMaxTailEntries &&
+      waited(progress_at_, kMajorityFirst, now) &&
+      (!neighbour.fetched_at || waited(*neighbour.fetched_at, kFetchAgain, now))) {
+    context_.links.send(port, Fetch{stream_.next(), neighbour.chain.front()->index() - 1});
+    neighbour.fetched_at = now;
+    wake_at_ = std::min(wake_at_, now + kFetchAgain);
+  }
+}
+
+// Drops what has been decided, and a whole chain that turns out to fork from the decided one:
+// whatever a majority staged of such a chain lies before the fork.
+void Recovery::prune(Neighbour& neighbour) const {
+  auto& chain = neighbour.chain;
+  while (!chain.empty() && chain.front()->index() < stream_.next()) {
+    neighbour.chain_bytes -= std::min(neighbour.chain_bytes, chain.front()->bytes().size());
+    chain.pop_front();
+  }
+  if (is_anchored() && !chain.empty() && chain.front()->index() == stream_.next() &&
+      !is_complete(neighbour)) {
+    chain.clear();
+  }
+}
+
+bool Recovery::is_anchored() const { return stream_.previous() || stream_.next() == Index{1}; }
+
+bool Recovery::is_complete(const Neighbour& neighbour) const {
+  return !neighbour.chain.empty() && neighbour.chain.front()->follows(stream_.previous().get());
+}
+
+const Recovery::Neighbour* Recovery::best() const {
+  const Neighbour* best = nullptr;
+  for (const Neighbour& neighbour : neighbours_) {
+    if (is_complete(neighbour) &&
+        (!best || rank(neighbour.chain.back()) > rank(best->chain.back()))) {
+      best = &neighbour;
+    }
+  }
+  return best;
+}
+
+// An answer counts once this node holds a chain at least as good. So a liar that names a tip and
+// withholds the rest has merely not answered.
+bool Recovery::is_accounted_for(const Neighbour& neighbour) const {
+  return neighbour.chain.empty() ||
+         rank(neighbour.chain.back()) <= rank(best() ? best()->chain.back() : stream_.previous());
+}
+
+// A neighbour that forgot is one of the budget's faults, and then all the others must answer.
+bool Recovery::is_quorum(auto counts) const {
+  const size_t all = std::ranges::count_if(neighbours_, counts);
+  const size_t remembering = std::ranges::count_if(
+      neighbours_, [&](const Neighbour& n) { return counts(n) && !n.forgot; });
+  return remembering >= quorum_size(context_.settings) ||
+         (all == neighbours_.size() && all - remembering <= context_.settings.fault_budget);
+}
+
+bool Recovery::waited(Time since, Duration wait, Time now) {
+  if (now < since + wait) wake_at_ = std::min(wake_at_, since + wait);
+  return now >= since + wait;
+}
+
+std::string Recovery::obstacle() const {
+  size_t promised = 0;
+  size_t forgot = 0;
+  for (const Neighbour& neighbour : neighbours_) {
+    promised += neighbour.granted;
+    forgot += neighbour.granted && neighbour.forgot;
+  }
+  if (is_quorum([](const Neighbour& n) { return n.granted; })) {
+    return "this controller is fetching its own stream from its neighbours";
+  }
+  const size_t budget = context_.settings.fault_budget;
+  return fmt::format(
+      "this controller needs to hear from {} neighbours that kept their disks, or from all {} with "
+      "at most {} that lost theirs; {} have answered, of which {} lost theirs. {}",
+      quorum_size(context_.settings), neighbours_.size(), budget, promised, forgot,
+      forgot > budget ? "Seed those with a copy of an up-to-date node's data folder"
+                      : "Bring up the others");
+}
+
+}  // namespace toruscast

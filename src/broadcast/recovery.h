@@ -1,0 +1,70 @@
+// How a controller finds out, at every start, what it may already have said.
+#pragma once
+
+#include <deque>
+
+#include "broadcast/stream.h"
+
+namespace toruscast {
+
+// It cannot tell whether its disk is old, so it never trusts it to be complete. It has its
+// neighbours promise a new incarnation, and adopts the best chain that they hold: highest
+// incarnation, then longest. Meanwhile the decided part of its stream comes back to it by majority.
+class Recovery {
+ public:
+  struct Outcome {
+    Incarnation incarnation;
+    std::deque<EntryPtr> tail;  // undecided, from the stream's next() on
+  };
+
+  Recovery(Context& context, const Stream& stream, Time now);
+
+  void link_down(Port port);
+  void receive(Port port, const Promise& promise);
+  void receive(Port port, const Fetched& fetched);
+
+  // An outcome once it is safe to go on.
+  std::optional<Outcome> step(Time now);
+  Time wake_at() const { return wake_at_; }
+  std::string obstacle() const;
+
+ private:
+  struct Neighbour {
+    bool asked = false;
+    bool answered = false;
+    bool granted = false;
+    bool forgot = false;
+    Incarnation promised;
+    std::deque<EntryPtr> chain;  // ends at its tip, and grows backwards as it is fetched
+    size_t chain_bytes = 0;
+    std::optional<Time> fetched_at;  // when it was last asked for the rest
+  };
+
+  void begin_round(Incarnation incarnation, Time now);
+  bool is_outbid(Time now);
+  Incarnation higher_bid() const;
+  void ask(Port port, Time now);
+  void prune(Neighbour& neighbour) const;
+  bool is_anchored() const;
+  bool is_complete(const Neighbour& neighbour) const;
+  const Neighbour* best() const;
+  bool is_accounted_for(const Neighbour& neighbour) const;
+  bool is_quorum(auto counts) const;
+  bool waited(Time since, Duration wait, Time now);
+
+  Context& context_;
+  const Stream& stream_;
+  std::vector<Neighbour> neighbours_;  // by port
+
+  Incarnation incarnation_;
+  uint64_t nonce_;
+  Ticket recorded_;  // of the incarnation, on this node's own disk
+  unsigned rounds_ = 0;
+  Time round_began_;
+  std::optional<Time> quorum_since_;
+  Index next_seen_;
+  Time progress_at_;
+  Time wake_at_ = Time::max();
+};
+
+}  // namespace toruscast

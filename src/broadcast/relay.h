@@ -1,0 +1,54 @@
+// Passing one source's stream on to the children.
+#pragma once
+
+#include <deque>
+
+#include "broadcast/child.h"
+#include "broadcast/context.h"
+#include "broadcast/tally.h"
+#include "torus/trees.h"
+
+namespace toruscast {
+
+// For each index in a child's window it sends the best that this node has:
+//
+//   decided      its own piece of the entry, whatever its parent in that tree said. This heals the
+//                tree below a fault, and is also how a child catches up.
+//   undecided    its parent's copy, as it came. That is no vote of this node's, and without it
+//                the nodes would all wait for each other.
+//   proposed     at the source, the whole entry, for the neighbour to stage.
+class Relay {
+ public:
+  Relay(Context& context, Source source, const Routes& routes, bool at_source);
+
+  Child& child(Port port) { return children_[port.value]; }
+  // This node now has something else for `index` than it may have sent down `tree`.
+  void outdate(Tree tree, Index index);
+
+  // Sends at most one frame to each child, so that sources take turns on a link. False if it
+  // sent nothing.
+  bool send_round(const Tally& tally);
+  // Whether the last round left something that waits only for room on a link.
+  bool is_blocked() const { return blocked_; }
+
+  // At the source: the undecided entries, from the tally's next() on.
+  std::deque<EntryPtr>& proposed() { return *proposed_; }
+  // At the source: proposals up to `index` are sent even past a child's window.
+  void force_through(Index index) { forced_ = index; }
+
+ private:
+  bool send_one(Port port, const Tally& tally);
+  bool send(Port port, Index index, const Tally& tally);
+
+  Context& context_;
+  Source source_;
+  const Routes& routes_;
+  std::vector<Child> children_;                   // by port
+  std::optional<std::deque<EntryPtr>> proposed_;  // only at the source
+  Index forced_;
+  bool blocked_ = false;
+};
+
+Copy copy_of(const Entry& entry, Tree tree, Context& context);
+
+}  // namespace toruscast

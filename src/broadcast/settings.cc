@@ -1,0 +1,85 @@
+#include "broadcast/settings.h"
+
+#include <algorithm>
+#include <set>
+
+#include "torus/verifier.h"
+#include "wire/carrier.h"
+
+namespace toruscast {
+
+bool Controller::may_publish(std::string_view topic) const {
+  return std::ranges::find(topics, topic) != topics.end();
+}
+
+bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const {
+  return std::ranges::any_of(keys, [&](const ControllerKey& key) {
+    return entry.header().last_seq() <= key.last_seq && entry.signed_by(cluster, *key.verifier);
+  });
+}
+
+size_t Settings::lane_bytes() const {
+  const size_t lanes = std::max<size_t>(1, controllers.size() * shape.links());
+  return std::min(kMaxLaneBytes, tally_bytes / lanes);
+}
+
+std::optional<Port> Settings::port_to(NodeId neighbour) const {
+  for (uint8_t port = 0; port < shape.links(); ++port) {
+    if (shape.neighbour(self, Port{port}) == neighbour) return Port{port};
+  }
+  return std::nullopt;
+}
+
+namespace {
+
+Result<> check_controllers(const Settings& settings) {
+  std::set<NodeId> nodes;
+  std::set<Source> sources;
+  for (const Controller& controller : settings.controllers) {
+    if (controller.node.value >= settings.shape.nodes()) {
+      return fail("controller {} is not a node of {}", controller.node, settings.shape.to_string());
+    }
+    if (!nodes.insert(controller.node).second || !sources.insert(controller.source).second) {
+      return fail("controller {} is listed twice; remove one", controller.node);
+    }
+    if (controller.keys.empty()) return fail("give controller {} a public key", controller.node);
+  }
+  if (nodes.contains(settings.self) && !settings.signer) {
+    return fail("node {} is a controller; give it its signing key", settings.self);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> check_settings(const Settings& settings) {
+  const Shape& shape = settings.shape;
+  if (shape.links() == 0) return fail("a torus of one node has no trees; choose a larger shape");
+  if (settings.self.value >= shape.nodes()) {
+    return fail("{} has no node {}; ids run from 0 to {}", shape.to_string(), settings.self,
+                shape.nodes() - 1);
+  }
+  if (settings.fault_budget > shape.max_fault_budget()) {
+    return fail(
+        "{} has {} trees, which cannot outvote {} faults; set the fault budget to {} or less",
+        shape.to_string(), shape.links(), settings.fault_budget, shape.max_fault_budget());
+  }
+  TRY(check_controllers(settings));
+
+  // Three quarters of a lane must hold the largest piece: a parent may not know of the rest.
+  const size_t least_lane = Carrier(shape.links()).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1;
+  if (settings.lane_bytes() < least_lane) {
+    const size_t needed = least_lane * settings.controllers.size() * shape.links();
+    return fail("too little memory for {} controllers; allow at least {} MiB more",
+                settings.controllers.size(), (needed - settings.tally_bytes) / MiB + 1);
+  }
+
+  // Every source's trees are those of node 0, moved.
+  if (const auto height = verify_trees(shape, NodeId{0}, parent_table(shape, NodeId{0})); !height) {
+    return fail("the trees of {} are not independent ({}); choose another shape", shape.to_string(),
+                height.error());
+  }
+  return {};
+}
+
+}  // namespace toruscast

@@ -1,0 +1,127 @@
+#include "broadcast/stream.h"
+
+#include <algorithm>
+
+namespace toruscast {
+
+Stream::Stream(Context& context, const Controller& controller, Time now)
+    : context_(context),
+      controller_(controller),
+      routes_(routes_at(context.settings.shape, controller.node, context.settings.self)),
+      lane_bytes_(context.settings.lane_bytes()),
+      tally_(context.ports.size(), lane_bytes_, context.store.next(source())),
+      relay_(context, source(), routes_, is_own()),
+      horizon_(context.settings),
+      source_port_(context.settings.port_to(controller.node)),
+      told_(context.ports.size()),
+      started_(now) {
+  follow_store();
+}
+
+void Stream::link_down(Port port) {
+  relay_.child(port) = {};
+  told_[port.value] = {};
+  // The tree's copies stay: they were its votes. A dead source's last word stays true.
+  if (port != source_port_) horizon_.forget(routes_.in[port.value]);
+  stir();
+}
+
+void Stream::receive(Port port, const Copy& copy) {
+  PortStatus& link = context_.port_status[port.value];
+  ++link.copies;
+  if (!window_open_) return;
+  // The link tells the tree, so a copy can count only for the tree in which its sender is parent.
+  if (count(routes_.in[port.value], copy) == Tally::Verdict::kRefused) ++link.bad_frames;
+}
+
+void Stream::receive(Port port, const Window& window) {
+  relay_.child(port).move_window(window);
+  stir();
+}
+
+void Stream::receive(Port port, const Extent& extent) {
+  horizon_.hear(routes_.in[port.value], extent);
+  stir();
+}
+
+void Stream::vote(Port port, const Entry& entry) {
+  const Tree tree = routes_.in[port.value];
+  count(tree, copy_of(entry, tree, context_));
+}
+
+Tally::Verdict Stream::count(Tree tree, const Copy& copy) {
+  const Tally::Verdict verdict = tally_.add(tree, copy, context_.carrier);
+  if (verdict == Tally::Verdict::kCounted) {
+    relay_.outdate(tree, copy.index);
+    stir();
+  }
+  return verdict;
+}
+
+EntryPtr Stream::decide() {
+  if (context_.store.congested()) return nullptr;
+  const EntryPtr entry = tally_.majority_entry(context_.carrier);
+  if (!entry) return nullptr;
+  if (const Result<> checked = check(*entry); !checked) {
+    objection_ = checked.error();
+    alarm_ = fmt::format("a majority of the trees agreed on entry {}, but {}", next(), objection_);
+    return nullptr;
+  }
+  accept(entry);
+  return entry;
+}
+
+// The second lock. Within the fault budget, and with an honest controller, it never has to hold.
+Result<> Stream::check(const Entry& entry) const {
+  const bool after_gap = !previous_ && next() > Index{1};
+  if (entry.source() != source() || entry.index() != next() ||
+      !(after_gap || entry.follows(previous_.get()))) {
+    return fail("it does not continue the stream");
+  }
+  for (const MessageView& message : entry.messages()) {
+    if (!controller_.may_publish(message.topic)) {
+      return fail("it has a topic that the controller may not publish");
+    }
+  }
+  if (!controller_.has_signed(entry, context_.settings.cluster)) {
+    return fail("it lacks the controller's signature");
+  }
+  return {};
+}
+
+void Stream::accept(const EntryPtr& entry) {
+  INVARIANT(entry->index() == next());
+  for (Port port : context_.ports) {
+    const Tree tree = routes_.in[port.value];
+    if (const Tally::Vote* vote = tally_.find(tree, next())) {
+      const Copy truth = copy_of(*entry, tree, context_);
+      if (vote->digest == truth.digest && vote->entry_bytes == truth.entry_bytes &&
+          std::ranges::equal(vote->piece, truth.piece)) {
+        continue;
+      }
+      ++context_.port_status[port.value].bad_copies;
+    }
+    if (!is_own()) relay_.outdate(tree, next());
+  }
+  context_.store.append(entry);
+  decided_bytes_ += context_.carrier.piece_bytes(entry->bytes().size());
+  follow_store();
+}
+
+// The store may move on by more than one entry: over a gap, or past what lay beyond a hole.
+void Stream::follow_store() {
+  tally_.advance(context_.store.next(source()));
+  const bool has_previous = next() > context_.store.floor(source());
+  previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;
+  waiting_since_.reset();
+  objection_.clear();
+  stir();
+}
+
+void Stream::close_window() {
+  window_open_ = false;
+  tally_.clear();
+  stir();
+}
+
+}  // namespace toruscast

@@ -1,0 +1,96 @@
+// One source's stream at one node: copies in, a majority, the log, copies out.
+#pragma once
+
+#include "broadcast/horizon.h"
+#include "broadcast/relay.h"
+
+namespace toruscast {
+
+class Stream {
+ public:
+  Stream(Context& context, const Controller& controller, Time now);
+  Stream(const Stream&) = delete;
+
+  const Controller& controller() const { return controller_; }
+  Source source() const { return controller_.source; }
+  Index next() const { return tally_.next(); }
+  // The decided entry before next(). Null at the start of the stream, and after a gap.
+  const EntryPtr& previous() const { return previous_; }
+  Relay& relay() { return relay_; }
+
+  void link_down(Port port);
+  void receive(Port port, const Copy& copy);
+  void receive(Port port, const Window& window);
+  void receive(Port port, const Extent& extent);
+  // This node has staged `entry` for the controller on `port`, and now speaks for that tree.
+  void vote(Port port, const Entry& entry);
+
+  // Logs and returns the next entry, if it has a majority and the controller's signature.
+  EntryPtr decide();
+  // Logs the next entry. The source calls this itself, once a majority has staged it.
+  void accept(const EntryPtr& entry);
+  // At the source, which needs its own stream sent to it only while it recovers.
+  void close_window();
+
+  // False if it is not behind retention.
+  bool consent_to_skip();
+  void raise_alarm(std::string alarm) { alarm_ = std::move(alarm); }
+  void doubt(Time now);
+
+  // A step is: decide() while it can, report(), then send_round() while it can.
+  bool needs_step(Time now) const { return stirred_ || relay_.is_blocked() || now >= wake_at_; }
+  void stir() { stirred_ = true; }
+  // Tells the neighbours of its window and extent: at once if they wait for it, else on a `tick`.
+  void report(Time now, bool tick);
+  bool send_round() { return relay_.send_round(tally_); }
+  Time wake_at() const { return wake_at_; }
+  bool has_news_for_tick() const { return news_for_tick_; }
+
+  SourceStatus status(Time now) const;
+  size_t tally_bytes() const { return tally_.bytes(); }
+
+ private:
+  // What the neighbour on one port has been told.
+  struct Told {
+    std::optional<Window> window;
+    uint64_t decided_bytes = 0;  // at the time of that window
+    Extent extent{.hearsay = Horizon::kUnknown};
+  };
+
+  bool is_own() const { return controller_.node == context_.settings.self; }
+  Tally::Verdict count(Tree tree, const Copy& copy);
+  Result<> check(const Entry& entry) const;
+  void follow_store();
+  void mind_horizon(Time now);
+  void mind_retention(Time now);
+  void report_window(Port port, bool tick);
+  void report_extent(Port port, bool tick);
+  std::optional<Undecided> undecided(Time now) const;
+
+  Context& context_;
+  const Controller& controller_;
+  const Routes routes_;
+  const size_t lane_bytes_;
+  Tally tally_;
+  Relay relay_;
+  Horizon horizon_;
+  EntryPtr previous_;
+  std::optional<Port> source_port_;  // if the source is a neighbour
+
+  std::vector<Told> told_;  // by port
+  uint64_t decided_bytes_ = 0;
+  bool window_open_ = true;
+  bool news_for_tick_ = false;
+
+  bool stirred_ = true;
+  Time wake_at_ = Time::max();
+  const Time started_;
+  std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
+  Ticket caught_up_at_;
+  bool behind_retention_ = false;
+  bool may_skip_ = false;
+  std::string objection_;  // to the majority's entry at next()
+  std::string alarm_;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,111 @@
+#include "broadcast/tally.h"
+
+#include <algorithm>
+#include <bitset>
+
+namespace toruscast {
+namespace {
+
+auto place_of(auto& votes, Index index) {
+  return std::ranges::lower_bound(votes, index, {}, &Tally::Vote::index);
+}
+
+}  // namespace
+
+Tally::Tally(size_t trees, size_t lane_bytes, Index next)
+    : lanes_(trees), lane_bytes_(lane_bytes), next_(next) {}
+
+void Tally::advance(Index next) {
+  INVARIANT(next >= next_);
+  next_ = next;
+  news_ = true;
+  for (Lane& lane : lanes_) {
+    const auto kept = place_of(lane.votes, next);
+    for (auto vote = lane.votes.begin(); vote != kept; ++vote) lane.bytes -= vote->piece.size();
+    lane.votes.erase(lane.votes.begin(), kept);
+  }
+}
+
+void Tally::clear() { std::ranges::fill(lanes_, Lane{}); }
+
+Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier) {
+  if (copy.index < next_) return Verdict::kLate;
+  if (copy.index - next_ >= kWindowEntries || copy.entry_bytes == 0 ||
+      copy.entry_bytes > kMaxEntryBytes ||
+      copy.piece.size() != carrier.piece_bytes(copy.entry_bytes)) {
+    return Verdict::kRefused;
+  }
+
+  // A later copy replaces an earlier one. Otherwise the forgeries of a liar that has long been
+  // repaired would block its tree for good.
+  Lane& lane = lanes_[tree.value];
+  auto place = place_of(lane.votes, copy.index);
+  if (place != lane.votes.end() && place->index == copy.index) {
+    if (place->digest == copy.digest && place->entry_bytes == copy.entry_bytes &&
+        std::ranges::equal(place->piece, copy.piece)) {
+      return Verdict::kRepeated;
+    }
+    lane.bytes -= place->piece.size();
+  } else {
+    place = lane.votes.emplace(place);
+  }
+  *place = {copy.index, copy.digest, copy.entry_bytes, {copy.piece.begin(), copy.piece.end()}};
+  lane.bytes += copy.piece.size();
+  news_ = news_ || copy.index == next_;
+
+  // The copies needed last go first. An honest parent counts alike, and will send them again.
+  while (lane.bytes > lane_bytes_) {
+    lane.bytes -= lane.votes.back().piece.size();
+    lane.votes.pop_back();
+  }
+  return find(tree, copy.index) ? Verdict::kCounted : Verdict::kRefused;
+}
+
+const Tally::Vote* Tally::find(Tree tree, Index index) const {
+  const auto& votes = lanes_[tree.value].votes;
+  const auto place = place_of(votes, index);
+  return place != votes.end() && place->index == index ? &*place : nullptr;
+}
+
+EntryPtr Tally::majority_entry(const Carrier& carrier) {
+  if (!std::exchange(news_, false)) return nullptr;
+  const size_t trees = lanes_.size();
+  const size_t majority = trees / 2 + 1;
+
+  std::array<const Vote*, kMaxLinks> votes{};
+  for (uint8_t tree = 0; tree < trees; ++tree) votes[tree] = find(Tree{tree}, next_);
+
+  for (const Vote* candidate : votes) {
+    if (candidate == nullptr) continue;
+    Pieces pieces{};
+    size_t agreeing = 0;
+    for (size_t tree = 0; tree < trees; ++tree) {
+      const Vote* vote = votes[tree];
+      if (vote && vote->digest == candidate->digest &&
+          vote->entry_bytes == candidate->entry_bytes) {
+        pieces[tree] = vote->piece;
+        ++agreeing;
+      }
+    }
+    if (agreeing >= majority) {
+      return carrier.rebuild(candidate->digest, candidate->entry_bytes, pieces);
+    }
+  }
+  return nullptr;
+}
+
+size_t Tally::open_tallies() const {
+  std::bitset<kWindowEntries> open;
+  for (const Lane& lane : lanes_) {
+    for (const Vote& vote : lane.votes) open.set(vote.index - next_);
+  }
+  return open.count();
+}
+
+size_t Tally::bytes() const {
+  size_t total = 0;
+  for (const Lane& lane : lanes_) total += lane.bytes;
+  return total;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,60 @@
+// The undecided copies of one source, and the majority rule.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/carrier.h"
+#include "wire/frames.h"
+
+namespace toruscast {
+
+// A fixed window of entries just past the log, with one lane for each tree. A lane has one place
+// for each index and a byte budget of its own, so a liar can crowd out only its own copies.
+class Tally {
+ public:
+  struct Vote {
+    Index index;
+    Digest digest;
+    uint32_t entry_bytes;
+    Bytes piece;
+  };
+
+  enum class Verdict {
+    kCounted,   // new, or in place of the tree's earlier copy
+    kRepeated,  // the tree had said just this
+    kLate,      // already decided
+    kRefused,   // beyond the window or the lane's budget, or a piece of the wrong size
+  };
+
+  Tally(size_t trees, size_t lane_bytes, Index next);
+
+  // The lowest undecided index.
+  Index next() const { return next_; }
+  // Forgets every copy before `next`.
+  void advance(Index next);
+  void clear();
+
+  Verdict add(Tree tree, const Copy& copy, const Carrier& carrier);
+  const Vote* find(Tree tree, Index index) const;
+
+  // The entry at next(), if a strict majority of the trees agree on it. Asked again, it answers
+  // null until a tree says something new about that index.
+  EntryPtr majority_entry(const Carrier& carrier);
+
+  size_t open_tallies() const;
+  size_t bytes() const;
+
+ private:
+  struct Lane {
+    std::vector<Vote> votes;  // by index
+    size_t bytes = 0;
+  };
+
+  std::vector<Lane> lanes_;  // by tree
+  size_t lane_bytes_;
+  Index next_;
+  bool news_ = false;  // about next_
+};
+
+}  // namespace toruscast
