@@ -44,7 +44,7 @@ class Mesh : public Links {
   // Called from the loop's handlers and from step(). Set it before either runs.
   virtual void set_listener(LinkListener& listener) = 0;
   // Writes what is queued, dials, and minds heartbeats. Returns when to call it again, which is
-  // `now` if a link that had no room has some again, or one went down.
+  // `now` if a link that had no room has some again, or one went down. Call it after each poll too.
   virtual Time step(Time now) = 0;
   virtual LinkStatus status(Port port) const = 0;
 };

@@ -1,7 +1,10 @@
 // A node's own Ed25519 key, with which it proves to its neighbours who it is.
 #pragma once
 
+#include <array>
 #include <string>
+
+#include "base/result.h"
 
 namespace toruscast {
 
@@ -12,5 +15,16 @@ struct NodeKeyPair {
 };
 
 NodeKeyPair generate_node_key();
+
+using NodeKeyBytes = std::array<uint8_t, 32>;
+
+// Either half of a pair.
+Result<NodeKeyBytes> parse_node_key(std::string_view text);
+std::string node_key_text(const NodeKeyBytes& key);
+NodeKeyBytes node_public_key(const NodeKeyBytes& secret);
+
+// A word that only the holders of these two keys can work out, the same from either end. It earns
+// a caller its own place in the queue for handshakes, and nothing more.
+Result<std::string> knock_between(const NodeKeyBytes& my_secret, const NodeKeyBytes& their_public);
 
 }  // namespace toruscast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace toruscast {
+
+// A rate limit: one unit each `interval`, of which `burst` may be saved up.
+class Budget {
+ public:
+  Budget(Duration interval, int64_t burst) : interval_(interval), slack_(interval * (burst - 1)) {}
+
+  Time available_at() const { return paid_until_ - slack_; }
+
+  // May run into debt.
+  void spend(int64_t units, Time now) {
+    paid_until_ = std::max(paid_until_, now) + interval_ * units;
+  }
+
+  bool try_spend(Time now) {
+    if (now < available_at()) return false;
+    spend(1, now);
+    return true;
+  }
+
+ private:
+  Duration interval_;
+  Duration slack_;
+  Time paid_until_;
+};
+
+}  // namespace toruscast

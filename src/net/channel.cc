@@ -1,0 +1,163 @@
+#include "net/channel.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/limits.h"
+#include "wire/codec.h"
+
+namespace toruscast {
+namespace {
+
+// The most that one link is read in a turn, before the others get theirs.
+constexpr size_t kReadBytes = 128 * KiB;
+
+// A link is read no faster than 400,000 units a second, where a unit is a TLS record, a frame or
+// 2 KiB. That is far above any honest load, and keeps a neighbour from taking the whole thread.
+constexpr Duration kUnitOfWork = 2500ns;
+constexpr size_t kBytesPerUnit = 2 * KiB;
+constexpr size_t kBurstUnits = 8192;
+
+// The protocol stops at kLinkQueueBytes. This is for answers that a peer asks for and never reads.
+constexpr size_t kMaxQueuedBytes = kMaxTailBytes + 4 * kLinkQueueBytes;
+
+// Shared by a thread's channels, so that it stays in cache. Pages are touched only as needed.
+struct Scratch {
+  std::array<uint8_t, kReadBytes> ciphertext;
+  std::array<uint8_t, kReadBytes + TlsSession::kCarryBytes> plain;
+};
+
+Scratch& scratch() {
+  thread_local const auto buffers = std::make_unique_for_overwrite<Scratch>();
+  return *buffers;
+}
+
+bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+Channel::Channel(EventLoop& loop, const TlsContext& tls, Fd socket, Receiver receiver)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      tls_(tls),
+      receiver_(std::move(receiver)),
+      watched_events_(EPOLLIN | EPOLLOUT),
+      read_budget_(kUnitOfWork, kBurstUnits) {
+  loop_.watch(socket_.get(), watched_events_, [this](uint32_t events) { handle(events); });
+}
+
+void Channel::call(std::string server_name) {
+  connecting_ = true;
+  server_name_ = std::move(server_name);
+}
+
+void Channel::answer(ByteSpan first_bytes) { take(first_bytes); }
+
+void Channel::queue(const Frame& frame) {
+  if (!can_queue()) return;
+  const size_t start = plain_.size();
+  Writer{plain_}(uint32_t{0});
+  encode_frame(frame, plain_);
+  const uint32_t length = plain_.size() - start - sizeof length;
+  std::memcpy(&plain_[start], &length, sizeof length);
+}
+
+void Channel::queue_bytes(ByteSpan frame) {
+  if (can_queue()) Writer{plain_}(frame);
+}
+
+bool Channel::can_queue() {
+  if (queued_bytes() > kMaxQueuedBytes) close("the other end does not read what it asks for");
+  return is_open();
+}
+
+Time Channel::flush(Time now) {
+  if (is_open() && !connecting_ && !socket_is_full_) write();
+  if (!is_open() || connecting_) return Time::max();
+
+  read_budget_.spend(std::exchange(unpaid_work_, 0), now);
+  const bool may_read = read_budget_.available_at() <= now;
+  const uint32_t events = (may_read ? +EPOLLIN : 0) | (socket_is_full_ ? +EPOLLOUT : 0);
+  if (std::exchange(watched_events_, events) != events) loop_.change(socket_.get(), events);
+  return may_read ? Time::max() : read_budget_.available_at();
+}
+
+void Channel::write() {
+  if (!plain_.empty() && tls_.is_established()) {
+    if (!check(tls_.encrypt(plain_))) return;
+    plain_.clear();
+  }
+  Bytes& output = tls_.output();
+  if (output.empty()) return;
+  const ssize_t count = send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
+  if (count < 0 && !would_block()) return close(std::strerror(errno));
+  if (count > 0) {
+    bytes_sent_ += count;
+    output.erase(output.begin(), output.begin() + count);
+  }
+  socket_is_full_ = !output.empty();
+}
+
+void Channel::handle(uint32_t epoll_events) {
+  if (connecting_) return finish_connecting();
+  if (epoll_events & EPOLLOUT) socket_is_full_ = false;
+  if (epoll_events & ~EPOLLOUT) read();
+}
+
+// TLS starts only now, so that dialling a node that is down costs no key generation.
+void Channel::finish_connecting() {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) return close(std::strerror(error));
+  connecting_ = false;
+  check(tls_.call(server_name_));
+}
+
+void Channel::read() {
+  if (!is_open() || connecting_) return;
+  auto& buffer = scratch().ciphertext;
+  const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (count > 0) return take(ByteSpan(buffer).first(count));
+  if (count == 0) return close("the other end closed the connection");
+  if (!would_block()) close(std::strerror(errno));
+}
+
+void Channel::take(ByteSpan ciphertext) {
+  bytes_received_ += ciphertext.size();
+  const auto decrypted = tls_.decrypt(ciphertext, scratch().plain);
+  if (!decrypted) return close(decrypted.error());
+  plain_bytes_received_ += decrypted->bytes;
+  unpaid_work_ += 1 + decrypted->work + ciphertext.size() / kBytesPerUnit;
+
+  ByteSpan plain = ByteSpan(scratch().plain).first(decrypted->bytes);
+  while (is_open()) {
+    const std::optional<ByteSpan> frame = splitter_.next(plain);
+    if (!frame) break;
+    ++unpaid_work_;
+    receiver_(*frame);
+  }
+  if (splitter_.is_broken()) close(fmt::format("a frame was over {} bytes long", kMaxFrameBytes));
+}
+
+void Channel::release_memory() {
+  plain_.shrink_to_fit();
+  tls_.output().shrink_to_fit();
+  splitter_.release_memory();
+}
+
+void Channel::close(std::string reason) {
+  if (!is_open()) return;
+  failure_ = std::move(reason);
+  loop_.forget(socket_.get());
+  socket_ = Fd();
+}
+
+bool Channel::check(const Result<>& outcome) {
+  if (!outcome) close(outcome.error());
+  return is_open();
+}
+
+}  // namespace toruscast

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+
+#include "base/fd.h"
+#include "net/budget.h"
+#include "net/event_loop.h"
+#include "net/splitter.h"
+#include "net/tls.h"
+#include "wire/frames.h"
+
+namespace toruscast {
+
+// Frames over TLS over one socket. A turn of the loop costs at most one recv and one send, however
+// many frames there are. Once it has failed it does nothing more, and waits to be destroyed.
+class Channel {
+ public:
+  // Is given heartbeats too, as empty frames. May close the channel, but not destroy it.
+  using Receiver = std::function<void(ByteSpan frame)>;
+
+  Channel(EventLoop& loop, const TlsContext& tls, Fd socket, Receiver receiver);
+  ~Channel() { close(""); }
+
+  // One of these comes first. The socket of a call may still be connecting.
+  void call(std::string server_name);
+  void answer(ByteSpan first_bytes);
+
+  void queue(const Frame& frame);
+  void queue_bytes(ByteSpan frame);
+  size_t queued_bytes() const { return plain_.size() + tls_.output().size(); }
+
+  // Writes what is queued. Returns when to call again, if no event comes sooner.
+  Time flush(Time now);
+  // The loop calls this when there is something to read, and anyone may.
+  void read();
+  // Frees buffers that a busy spell has grown.
+  void release_memory();
+
+  void close(std::string reason);
+  bool is_open() const { return static_cast<bool>(socket_); }
+  const std::string& failure() const { return failure_; }
+
+  bool is_connecting() const { return connecting_; }
+  const NodeKeyBytes& peer_key() const { return tls_.peer_key(); }  // once a frame has come
+  // Whole records that have passed their check. Damaged bytes are no sign of life.
+  uint64_t plain_bytes_received() const { return plain_bytes_received_; }
+  uint64_t bytes_received() const { return bytes_received_; }
+  uint64_t bytes_sent() const { return bytes_sent_; }
+
+ private:
+  void handle(uint32_t epoll_events);
+  void finish_connecting();
+  void take(ByteSpan ciphertext);
+  void write();
+  bool can_queue();
+  bool check(const Result<>& outcome);
+
+  EventLoop& loop_;
+  Fd socket_;
+  TlsSession tls_;
+  Receiver receiver_;
+  std::string server_name_;
+  std::string failure_;
+
+  uint32_t watched_events_;
+  bool connecting_ = false;
+  bool socket_is_full_ = false;
+  Bytes plain_;
+
+  Splitter splitter_;
+  Budget read_budget_;
+  size_t unpaid_work_ = 0;
+
+  uint64_t plain_bytes_received_ = 0;
+  uint64_t bytes_received_ = 0;
+  uint64_t bytes_sent_ = 0;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,81 @@
+#include "net/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/result.h"
+
+namespace toruscast {
+
+struct EventLoop::Parts {
+  struct Watch {
+    std::unique_ptr<Handler> handler;
+    // Tells this use of the descriptor from an earlier one whose event is still to be run.
+    uint32_t generation = 0;
+  };
+
+  void control(int operation, int fd, uint32_t epoll_events) {
+    epoll_event event{epoll_events, {.u64 = uint64_t{watches[fd].generation} << 32 | fd}};
+    INVARIANT(epoll_ctl(epoll.get(), operation, fd, &event) == 0);
+  }
+
+  int wait(Duration time) {
+    if (has_fine_timeouts) {
+      const timespec timeout{time / 1s, time % 1s / 1ns};
+      const long count =
+          syscall(SYS_epoll_pwait2, epoll.get(), ready.data(), ready.size(), &timeout, nullptr, 0);
+      if (count >= 0 || errno == EINTR) return count;
+      has_fine_timeouts = false;  // a kernel before 5.11, or a container's filter
+    }
+    // Rounded up, because waking early would be a busy loop.
+    return epoll_wait(epoll.get(), ready.data(), ready.size(), (time + 1ms - 1ns) / 1ms);
+  }
+
+  Fd epoll{epoll_create1(EPOLL_CLOEXEC)};
+  bool has_fine_timeouts = true;
+  std::vector<Watch> watches;  // by descriptor
+  // Kept to the end of the turn, since one of them may be running.
+  std::vector<std::unique_ptr<Handler>> forgotten;
+  std::array<epoll_event, 64> ready;
+};
+
+EventLoop::EventLoop() : parts_(std::make_unique<Parts>()) { INVARIANT(parts_->epoll); }
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::watch(int fd, uint32_t epoll_events, Handler handler) {
+  if (parts_->watches.size() <= static_cast<size_t>(fd)) parts_->watches.resize(fd + 1);
+  parts_->watches[fd].handler = std::make_unique<Handler>(std::move(handler));
+  parts_->control(EPOLL_CTL_ADD, fd, epoll_events);
+}
+
+void EventLoop::change(int fd, uint32_t epoll_events) {
+  parts_->control(EPOLL_CTL_MOD, fd, epoll_events);
+}
+
+void EventLoop::forget(int fd) {
+  if (static_cast<size_t>(fd) >= parts_->watches.size() || !parts_->watches[fd].handler) return;
+  parts_->control(EPOLL_CTL_DEL, fd, 0);
+  ++parts_->watches[fd].generation;
+  parts_->forgotten.push_back(std::move(parts_->watches[fd].handler));
+}
+
+void EventLoop::poll(Time deadline) {
+  const Time now = std::chrono::steady_clock::now();
+  const int count = parts_->wait(std::clamp(deadline, now, now + 24h) - now);
+  for (int i = 0; i < count; ++i) {
+    const epoll_event event = parts_->ready[i];
+    const Parts::Watch& watch = parts_->watches[static_cast<uint32_t>(event.data.u64)];
+    if (watch.generation == event.data.u64 >> 32) (*watch.handler)(event.events);
+  }
+  // A handler's destructor may forget more, so not clear().
+  std::exchange(parts_->forgotten, {});
+}
+
+}  // namespace toruscast

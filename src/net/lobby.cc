@@ -1,0 +1,78 @@
+#include "net/lobby.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+
+namespace toruscast {
+namespace {
+
+constexpr size_t kAcceptsPerTurn = 8;
+constexpr int kPatienceTicks = 5;
+constexpr size_t kMaxFirstBytes = 2 * KiB;
+
+bool holds_a_record(ByteSpan bytes) {
+  constexpr size_t kHeaderBytes = 5;  // type, version, and a big-endian length
+  return bytes.size() >= kHeaderBytes && bytes.size() >= kHeaderBytes + (bytes[3] << 8 | bytes[4]);
+}
+
+}  // namespace
+
+Lobby::Lobby(EventLoop& loop, Fd listener, Admit admit)
+    : loop_(loop), listener_(std::move(listener)), admit_(std::move(admit)) {
+  loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_some(); });
+}
+
+Lobby::~Lobby() {
+  while (!waiting_.empty()) remove(waiting_.begin());
+  loop_.forget(listener_.get());
+}
+
+void Lobby::tick() {
+  if (std::exchange(paused_, false)) loop_.change(listener_.get(), EPOLLIN);
+  for (Caller& caller : waiting_) ++caller.ticks;
+  while (!waiting_.empty() && waiting_.front().ticks >= kPatienceTicks) remove(waiting_.begin());
+}
+
+void Lobby::accept_some() {
+  for (size_t accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {
+    Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      // Out of descriptors or memory the listener stays readable, and the loop would spin.
+      paused_ = errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM;
+      if (paused_) loop_.change(listener_.get(), 0);
+      return;
+    }
+    const Place caller = waiting_.insert(waiting_.end(), {std::move(socket)});
+    loop_.watch(caller->socket.get(), EPOLLIN, [this, caller](uint32_t) { read(caller); });
+    // A neighbour's record is here already, so it leaves before a crowd can push it out.
+    read(caller);
+    if (waiting_.size() > kMaxWaiting) remove(waiting_.begin());
+  }
+}
+
+void Lobby::read(Place caller) {
+  Bytes& bytes = caller->first_bytes;
+  std::array<uint8_t, kMaxFirstBytes> buffer;
+  const ssize_t count = recv(caller->socket.get(), buffer.data(), buffer.size() - bytes.size(), 0);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count > 0) bytes.insert(bytes.end(), buffer.begin(), buffer.begin() + count);
+
+  if (holds_a_record(bytes)) {
+    Caller ready = remove(caller);
+    admit_(std::move(ready.socket), ready.first_bytes);
+  } else if (count <= 0 || bytes.size() == kMaxFirstBytes) {
+    remove(caller);
+  }
+}
+
+Lobby::Caller Lobby::remove(Place caller) {
+  loop_.forget(caller->socket.get());
+  Caller removed = std::move(*caller);
+  waiting_.erase(caller);
+  return removed;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,349 @@
+#include "net/mesh.h"
+
+#include <list>
+#include <random>
+
+#include "net/channel.h"
+#include "net/link_report.h"
+#include "net/lobby.h"
+#include "net/socket.h"
+#include "net/wiring.h"
+
+namespace toruscast {
+namespace {
+
+// Patience is counted in ticks, not read off the clock. A pause of this process, however long, is
+// then one tick, and is not blamed on its neighbours.
+constexpr Duration kTick = 1s;
+constexpr int kSilenceTicks = 5;
+constexpr int kConnectTicks = 2;
+
+constexpr Duration kFirstRedial = 50ms;
+constexpr Duration kLastRedial = 500ms;
+constexpr size_t kMaxStrangers = 4;
+constexpr size_t kMaxVerdictShown = 400;
+
+// A verdict is this byte alone, or any other followed by the reason for refusing.
+constexpr std::string_view kWelcome = "+";
+
+// One connection, from its first byte to its last.
+struct Call {
+  enum class Stage { kAwaitingHello, kAwaitingVerdict, kRefused, kUp };
+
+  std::optional<Channel> channel;
+  bool is_outgoing = false;
+  std::optional<Port> knock;  // whose budget an incoming call was let in on
+  Port port;                  // of an incoming call, known from its Hello on
+  Stage stage = Stage::kAwaitingHello;
+  uint64_t peer_run = 0;
+
+  int ticks = 0;
+  int silent_ticks = 0;
+  uint64_t heard_at_tick = 0;
+  Time last_sent;
+  uint64_t sent_by_then = 0;
+};
+
+struct Link {
+  LinkReport report;
+  std::string address;
+  Call* current = nullptr;
+
+  // If we dial.
+  std::optional<Destination> destination;
+  Time dial_at = Time::max();
+  Duration backoff = kFirstRedial;
+
+  // If we answer.
+  Budget handshakes{100ms, 8};
+  std::optional<uint64_t> ousted_run;
+};
+
+class TlsMesh final : public Mesh {
+ public:
+  TlsMesh(const MeshOptions& options, Wiring wiring, TlsContext tls, Fd listener, EventLoop& loop)
+      : loop_(loop),
+        wiring_(std::move(wiring)),
+        tls_(std::move(tls)),
+        lobby_(loop, std::move(listener), std::bind_front(&TlsMesh::answer, this)) {
+    for (Port port; port.value < options.shape.links(); ++port) add_link(options, port);
+  }
+
+  void set_listener(LinkListener& listener) override { listener_ = &listener; }
+
+  void send(Port port, const Frame& frame) override {
+    if (Call* call = links_[port.value].current) call->channel->queue(frame);
+  }
+
+  bool has_room(Port port) const override {
+    const Call* call = links_[port.value].current;
+    return call && call->channel->queued_bytes() < kLinkQueueBytes;
+  }
+
+  LinkStatus status(Port port) const override {
+    const Link& link = links_[port.value];
+    LinkStatus status = link.report.status();
+    if (link.current) {
+      status.bytes_received += link.current->channel->bytes_received();
+      status.bytes_sent += link.current->channel->bytes_sent();
+    }
+    return status;
+  }
+
+  Time step(Time now) override {
+    now_ = now;
+    Time next = Time::max();
+    listener_has_news_ = false;
+    if (now >= next_tick_) tick();
+    for (auto call = calls_.begin(); call != calls_.end();) {
+      next = std::min(next, flush(*call));
+      if (call->channel->is_open()) {
+        ++call;
+      } else {
+        end(*call);
+        call = calls_.erase(call);
+      }
+    }
+    for (Port port; port.value < links_.size(); ++port) {
+      if (now >= links_[port.value].dial_at) dial(port);
+      next = std::min(next, links_[port.value].dial_at);
+    }
+    return listener_has_news_ ? now : std::min(next, next_tick_);
+  }
+
+ private:
+  void add_link(const MeshOptions& options, Port port) {
+    const NodeId peer = options.shape.neighbour(options.self, port);
+    const bool we_dial = dials(options.shape, options.self, port);
+    const std::string& address = options.neighbours[port.value].address;
+    Link& link = links_.emplace_back(Link{
+        .report{fmt::format("link {} to node {}", options.shape.port_name(port), peer),
+                we_dial ? "dialling " + address : fmt::format("waiting for node {} to dial", peer)},
+        .address = address});
+    if (const Result<> distinct = wiring_.check_keys_are_distinct(port); !distinct) {
+      link.report.refused(distinct.error(), now_);
+    }
+    if (we_dial) {
+      link.destination.emplace(address);
+      link.dial_at = Time::min();
+    }
+  }
+
+  Call& add_call(Fd socket) {
+    Call& call = calls_.emplace_back();
+    call.channel.emplace(loop_, tls_, std::move(socket),
+                         [this, &call](ByteSpan frame) { receive(call, frame); });
+    return call;
+  }
+
+  void dial(Port port) {
+    Link& link = links_[port.value];
+    Result<Fd> socket = link.destination->dial(now_);
+    if (!socket) {
+      link.report.failed(socket.error(), now_);
+      return dial_later(link);
+    }
+    link.dial_at = Time::max();
+    Call& call = add_call(std::move(*socket));
+    call.is_outgoing = true;
+    call.port = port;
+    call.channel->call(wiring_.server_name(port));
+    call.channel->queue_bytes(encode_hello(wiring_.hello(port)));
+  }
+
+  void dial_later(Link& link) {
+    link.dial_at = now_ + link.backoff * std::uniform_int_distribution(70, 100)(random_) / 100;
+    link.backoff = std::min(2 * link.backoff, kLastRedial);
+  }
+
+  // Each neighbour has its own budget and its own place, and all strangers share another, so
+  // nobody's flood keeps out anybody else. A newer call takes the place of the oldest.
+  void answer(Fd socket, ByteSpan first_bytes) {
+    const std::optional<Port> knock = wiring_.port_knocked(first_bytes);
+    Budget& budget = knock ? links_[knock->value].handshakes : strangers_handshakes_;
+    if (!budget.try_spend(now_)) return;
+
+    const auto is_rival = [&](const Call& call) {
+      return !call.is_outgoing && call.knock == knock && call.stage != Call::Stage::kUp &&
+             call.channel->is_open();
+    };
+    if (std::ranges::count_if(calls_, is_rival) >= std::ptrdiff_t(knock ? 1 : kMaxStrangers)) {
+      std::ranges::find_if(calls_, is_rival)->channel->close("a newer call took its place");
+    }
+    Call& call = add_call(std::move(socket));
+    call.knock = knock;
+    call.channel->answer(first_bytes);
+  }
+
+  void receive(Call& call, ByteSpan frame) {
+    switch (call.stage) {
+      case Call::Stage::kUp:
+        if (!frame.empty()) listener_->receive(call.port, frame);
+        return;
+      case Call::Stage::kAwaitingHello:
+        return receive_hello(call, frame);
+      case Call::Stage::kAwaitingVerdict:
+        return receive_verdict(call, as_text(frame));
+      case Call::Stage::kRefused:
+        call.channel->flush(now_);  // our verdict, if theirs came in the same read as their Hello
+        return call.channel->close("refused");
+    }
+  }
+
+  void receive_hello(Call& call, ByteSpan frame) {
+    const std::optional<Hello> hello = decode_hello(frame);
+    if (!hello) return call.channel->close("its first frame was not a Hello");
+    const std::optional<Port> key_port = wiring_.port_of_key(call.channel->peer_key());
+    if (!call.is_outgoing) {
+      const std::optional<Port> port = key_port ? key_port : wiring_.port_claimed(*hello);
+      if (!port) return call.channel->close("it belongs on no port");
+      call.port = *port;
+      call.channel->queue_bytes(encode_hello(wiring_.hello(*port)));
+    }
+    call.peer_run = hello->run;
+    call.silent_ticks = 0;
+
+    const Result<> verdict = judge(call, *hello);
+    call.stage = verdict ? Call::Stage::kAwaitingVerdict : Call::Stage::kRefused;
+    call.channel->queue_bytes(as_bytes(verdict ? std::string(kWelcome) : "-" + verdict.error()));
+    if (verdict) return;
+    LinkReport& report = links_[call.port.value].report;
+    if (call.is_outgoing || key_port) return report.refused(verdict.error(), now_);
+    report.failed(verdict.error() + " (on the word of a caller whose key is not listed)", now_);
+  }
+
+  Result<> judge(const Call& call, const Hello& hello) const {
+    TRY(wiring_.check(call.port, call.channel->peer_key(), hello));
+    const Link& link = links_[call.port.value];
+    if (link.destination && !call.is_outgoing) {
+      return fail("node {} dialled a link that it should answer", hello.from);
+    }
+    // A restart ousts the old run for good. One that comes back is running beside the new one.
+    if (link.current && link.current->peer_run != hello.run && link.ousted_run == hello.run) {
+      return fail("a duplicated id: two daemons are running as node {} with its key; stop one",
+                  hello.from);
+    }
+    return {};
+  }
+
+  void receive_verdict(Call& call, std::string_view verdict) {
+    Link& link = links_[call.port.value];
+    if (verdict != kWelcome) {
+      if (!verdict.empty()) verdict.remove_prefix(1);
+      link.report.refused("the other end refuses: " + printable(verdict, kMaxVerdictShown), now_);
+      return call.channel->close("refused");
+    }
+    if (Call* old = link.current) {
+      if (old->peer_run != call.peer_run) link.ousted_run = old->peer_run;
+      old->channel->close("the other end connected again");
+      take_down(link);
+    }
+    call.stage = Call::Stage::kUp;
+    call.silent_ticks = 0;
+    link.current = &call;
+    link.report.up(now_);
+    listener_->link_up(call.port);
+  }
+
+  void take_down(Link& link) {
+    const Call& call = *std::exchange(link.current, nullptr);
+    link.report.count_bytes(call.channel->bytes_received(), call.channel->bytes_sent());
+    link.report.down(call.channel->failure(), now_);
+    // A link that falls as soon as it is up must not be redialled at full speed.
+    if (call.ticks >= 2) link.backoff = kFirstRedial;
+    listener_has_news_ = true;
+    listener_->link_down(call.port);
+  }
+
+  void end(const Call& call) {
+    const std::optional<Port> port =
+        call.is_outgoing || call.stage == Call::Stage::kUp ? call.port : call.knock;
+    if (!port) return;
+    Link& link = links_[port->value];
+    if (link.current == &call) {
+      take_down(link);
+    } else if (call.stage != Call::Stage::kUp) {
+      link.report.failed(fmt::format("no link with {}: {}", link.address, call.channel->failure()),
+                         now_);
+    }
+    if (call.is_outgoing) dial_later(link);
+  }
+
+  Time flush(Call& call) {
+    Channel& channel = *call.channel;
+    const bool was_full = channel.queued_bytes() >= kLinkQueueBytes;
+    const Time next = channel.flush(now_);
+    if (std::exchange(call.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
+      call.last_sent = now_;
+    }
+    return was_full && channel.queued_bytes() < kLinkQueueBytes ? now_ : next;
+  }
+
+  // All links share one tick, so an idle node sets one timer a second.
+  void tick() {
+    next_tick_ = now_ + kTick;
+    lobby_.tick();
+    for (Link& link : links_) link.report.tick(now_);
+    for (Call& call : calls_) {
+      ++call.ticks;
+      mind_silence(call);
+      const bool is_idle = call.channel->queued_bytes() == 0 && now_ - call.last_sent >= kTick / 2;
+      if (call.stage == Call::Stage::kUp && is_idle) {
+        call.channel->release_memory();
+        call.channel->queue_bytes({});
+      }
+    }
+  }
+
+  void mind_silence(Call& call) {
+    Channel& channel = *call.channel;
+    if (++call.silent_ticks >= kSilenceTicks) {
+      channel.read();  // its last chance, in case it is we who have not been listening
+      listener_has_news_ = true;
+    }
+    // Before it is up, only a step of the handshake counts, or a trickle would hold a place.
+    const uint64_t heard = channel.plain_bytes_received();
+    if (std::exchange(call.heard_at_tick, heard) != heard && call.stage == Call::Stage::kUp) {
+      call.silent_ticks = 1;
+    }
+    if (call.silent_ticks > (channel.is_connecting() ? kConnectTicks : kSilenceTicks - 1)) {
+      channel.close(call.stage == Call::Stage::kUp ? "the other end has been silent for 4 s"
+                                                   : "no answer in time");
+    }
+  }
+
+  EventLoop& loop_;
+  const Wiring wiring_;
+  const TlsContext tls_;
+  LinkListener* listener_ = nullptr;
+  bool listener_has_news_ = false;  // from within this step
+  std::vector<Link> links_;         // by port
+  std::list<Call> calls_;           // oldest first
+  Lobby lobby_;
+  Budget strangers_handshakes_{200ms, 8};
+  Time now_ = std::chrono::steady_clock::now();  // as of the last step
+  Time next_tick_;
+  std::minstd_rand random_{std::random_device()()};
+};
+
+}  // namespace
+
+bool dials(const Shape& shape, NodeId node, Port port) {
+  const Direction direction = shape.direction(port);
+  return shape.side(direction.axis) == 2 ? node < shape.neighbour(node, port) : direction.sign > 0;
+}
+
+Result<std::unique_ptr<Mesh>> Mesh::open(MeshOptions options, EventLoop& loop) {
+  const Result<NodeKeyBytes> secret_key = parse_node_key(options.secret_key);
+  if (!secret_key) return fail("this node's secret key is bad: {}", secret_key.error());
+  Result<Wiring> wiring = Wiring::create(options, *secret_key);
+  TRY(wiring);
+  Result<TlsContext> tls = TlsContext::create(*secret_key);
+  TRY(tls);
+  Result<Fd> listener = listen_on(options.listen);
+  TRY(listener);
+  return std::make_unique<TlsMesh>(options, std::move(*wiring), std::move(*tls),
+                                   std::move(*listener), loop);
+}
+
+}  // namespace toruscast

@@ -1,0 +1,109 @@
+#include "net/socket.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+#include <thread>
+
+namespace toruscast {
+namespace {
+
+constexpr Duration kLookupInterval = 5s;
+
+Result<std::vector<SocketAddress>> resolve(const std::string& address, int flags = 0) {
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos) return fail("the address \"{}\" is not host:port", address);
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), &address[colon + 1], &hints, &list)) {
+    return fail("cannot resolve {}: {}", address, gai_strerror(error));
+  }
+  std::vector<SocketAddress> found;
+  for (const addrinfo* entry = list; entry; entry = entry->ai_next) {
+    SocketAddress& next = found.emplace_back(SocketAddress{.size = entry->ai_addrlen});
+    std::memcpy(&next.bytes, entry->ai_addr, entry->ai_addrlen);
+  }
+  freeaddrinfo(list);
+  return found;
+}
+
+const sockaddr* as_sockaddr(const SocketAddress& address) {
+  return reinterpret_cast<const sockaddr*>(&address.bytes);
+}
+
+void turn_on(const Fd& socket, int level, int option) {
+  const int on = 1;
+  setsockopt(socket.get(), level, option, &on, sizeof on);
+}
+
+// Accepted sockets inherit these options from their listener.
+Fd open_socket(const SocketAddress& address) {
+  Fd socket(::socket(address.bytes.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return socket;
+  turn_on(socket, IPPROTO_TCP, TCP_NODELAY);
+  // When dialling too, or a passing source port would keep a node on this host from listening.
+  turn_on(socket, SOL_SOCKET, SO_REUSEADDR);
+  return socket;
+}
+
+}  // namespace
+
+Result<Fd> listen_on(const std::string& address) {
+  const auto found = resolve(address);
+  TRY(found);
+  int error = 0;
+  for (const SocketAddress& candidate : *found) {
+    Fd socket = open_socket(candidate);
+    if (socket && bind(socket.get(), as_sockaddr(candidate), candidate.size) == 0 &&
+        listen(socket.get(), 1024) == 0) {
+      // A caller is then usually accepted with its first bytes, which say who it is.
+      turn_on(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT);
+      return socket;
+    }
+    error = errno;
+  }
+  return fail("cannot listen on {}: {}", address, std::strerror(error));
+}
+
+Destination::Destination(std::string address)
+    : address_(std::move(address)), found_(resolve(address_, AI_NUMERICHOST)), is_name_(!found_) {
+  if (is_name_) found_ = resolve(address_);
+}
+
+Result<Fd> Destination::dial(Time now) {
+  if (is_name_ && dials_ > 0) refresh(now);
+  const size_t turn = dials_++;
+  TRY(found_);
+  const SocketAddress& address = (*found_)[turn % found_->size()];
+  Fd socket = open_socket(address);
+  if (!socket ||
+      (connect(socket.get(), as_sockaddr(address), address.size) != 0 && errno != EINPROGRESS)) {
+    return fail("cannot connect to {}: {}", address_, std::strerror(errno));
+  }
+  return socket;
+}
+
+void Destination::refresh(Time now) {
+  if (lookup_.valid()) {
+    if (lookup_.wait_for(0s) != std::future_status::ready) return;
+    // An old answer is better than none while the name server is away.
+    if (Lookup fresh = lookup_.get(); fresh || !found_) found_ = std::move(fresh);
+  }
+  if (now < next_lookup_) return;
+  next_lookup_ = now + kLookupInterval;
+  // Not std::async, whose future would make our destructor wait for the name server.
+  const auto answer = std::make_shared<std::promise<Lookup>>();
+  try {
+    std::thread([answer, address = address_] { answer->set_value(resolve(address)); }).detach();
+    lookup_ = answer->get_future();
+  } catch (const std::system_error&) {
+    // No thread to be had; a later dial tries again
+  }
+}
+
+}  // namespace toruscast

@@ -1,0 +1,46 @@
+// Non-blocking TCP sockets, and the names that lead to them.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <future>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace toruscast {
+
+struct SocketAddress {
+  sockaddr_storage bytes;
+  socklen_t size;
+};
+
+// `address` is "host:port" or "[v6]:port". May block on the name.
+Result<Fd> listen_on(const std::string& address);
+
+// A neighbour's address. Only the constructor may block: a name that stops leading anywhere is
+// looked up again on another thread.
+class Destination {
+ public:
+  explicit Destination(std::string address);
+
+  // Starts to connect, to each of the name's addresses in turn.
+  Result<Fd> dial(Time now);
+
+ private:
+  using Lookup = Result<std::vector<SocketAddress>>;
+
+  void refresh(Time now);
+
+  std::string address_;
+  Lookup found_;
+  bool is_name_;
+  std::future<Lookup> lookup_;
+  Time next_lookup_;
+  size_t dials_ = 0;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,45 @@
+#include "net/splitter.h"
+
+#include <utility>
+
+#include "base/limits.h"
+#include "wire/codec.h"
+
+namespace toruscast {
+
+constexpr size_t kLengthBytes = sizeof(uint32_t);
+
+std::optional<ByteSpan> Splitter::next(ByteSpan& input) {
+  if (broken_) return std::nullopt;
+  if (std::exchange(held_was_returned_, false)) held_.clear();
+
+  if (held_.empty() && input.size() >= kLengthBytes) {
+    if (const auto end = frame_end(input); end && *end <= input.size()) {
+      return std::exchange(input, input.subspan(*end)).first(*end).subspan(kLengthBytes);
+    }
+  }
+
+  if (!hold(input, kLengthBytes)) return std::nullopt;
+  if (const auto end = frame_end(held_); !end || !hold(input, *end)) return std::nullopt;
+  held_was_returned_ = true;
+  return ByteSpan(held_).subspan(kLengthBytes);
+}
+
+// True once that many bytes are held.
+bool Splitter::hold(ByteSpan& input, size_t up_to) {
+  if (held_.size() >= up_to) return true;
+  const size_t count = std::min(input.size(), up_to - held_.size());
+  held_.insert(held_.end(), input.begin(), input.begin() + count);
+  input = input.subspan(count);
+  return held_.size() == up_to;
+}
+
+std::optional<size_t> Splitter::frame_end(ByteSpan start) {
+  uint32_t length;
+  Reader{start}(length);
+  broken_ = length > kMaxFrameBytes;
+  if (broken_) return std::nullopt;
+  return kLengthBytes + length;
+}
+
+}  // namespace toruscast
