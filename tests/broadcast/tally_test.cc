@@ -1,0 +1,108 @@
+#include "broadcast/tally.h"
+
+#include <gtest/gtest.h>
+
+#include "broadcast/child.h"
+#include "tests/wire/sample_entries.h"
+
+namespace toruscast {
+namespace {
+
+using Verdict = Tally::Verdict;
+
+struct TallyTest : testing::Test {
+  static constexpr size_t kLaneBytes = 10 * KiB;
+
+  Copy copy(const EntryPtr& entry, uint8_t tree) {
+    return {entry->source(), entry->index(), entry->digest(),
+            static_cast<uint32_t>(entry->bytes().size()), carrier.cut(*entry, Tree{tree}, scratch)};
+  }
+  void say(const EntryPtr& entry, std::initializer_list<uint8_t> trees) {
+    for (uint8_t tree : trees) tally.add(Tree{tree}, copy(entry, tree), carrier);
+  }
+  Verdict invent(uint8_t tree, uint64_t index, uint32_t entry_bytes) {
+    const Bytes piece(carrier.piece_bytes(entry_bytes), static_cast<uint8_t>(++inventions));
+    return tally.add(Tree{tree}, {Source{7}, Index{index}, Digest{}, entry_bytes, piece}, carrier);
+  }
+  std::optional<Digest> decision() {
+    const EntryPtr entry = tally.majority_entry(carrier);
+    return entry ? std::optional(entry->digest()) : std::nullopt;
+  }
+
+  Carrier carrier{6};
+  Tally tally{6, kLaneBytes, Index{1}};
+  Bytes scratch;
+  unsigned inventions = 0;
+  EntryPtr truth = SampleStream().next(1000);
+  EntryPtr forgery = SampleStream().next(1001);
+};
+
+TEST_F(TallyTest, ThreeTreesAreNoMajorityHoweverOftenTheySpeak) {
+  say(truth, {0, 1, 2, 2, 1, 0});
+  EXPECT_FALSE(decision());
+  say(truth, {5});
+  EXPECT_EQ(decision(), truth->digest());
+}
+
+TEST_F(TallyTest, FourTreesOutvoteTwoLiars) {
+  say(forgery, {0, 3});
+  say(truth, {1, 2, 4, 5});
+  EXPECT_EQ(decision(), truth->digest());
+}
+
+TEST_F(TallyTest, ThreeAgainstThreeStaysUndecidedUntilALiarIsRepaired) {
+  say(forgery, {0, 1, 2});
+  say(truth, {3, 4, 5});
+  EXPECT_FALSE(decision());
+  say(truth, {1});
+  EXPECT_EQ(decision(), truth->digest());
+}
+
+TEST_F(TallyTest, TheTrueDigestOverFalseBytesIsNoVote) {
+  Copy altered = copy(truth, 0);
+  Bytes piece(altered.piece.begin(), altered.piece.end());
+  piece[200] ^= 1;
+  altered.piece = piece;
+  tally.add(Tree{0}, altered, carrier);
+  say(truth, {1, 2, 3});
+  EXPECT_FALSE(decision());
+  say(truth, {4});
+  EXPECT_EQ(decision(), truth->digest());
+}
+
+TEST_F(TallyTest, ASprayFillsOnlyItsOwnLane) {
+  say(truth, {1, 2, 3});
+  const size_t honest_bytes = tally.bytes();
+  for (uint64_t index = 100'000; index > 0; --index) invent(0, index, 3000);
+  EXPECT_LE(tally.bytes(), honest_bytes + kLaneBytes);
+  EXPECT_EQ(invent(0, 1 + kWindowEntries, 1), Verdict::kRefused);
+  say(truth, {4});
+  EXPECT_EQ(decision(), truth->digest());
+}
+
+// The parent never hears that the child dropped a copy. It has to know.
+TEST_F(TallyTest, AChildHoldsWhateverItsParentBelievesItHolds) {
+  std::mt19937 random(1);
+  Child child;
+  child.move_window({Source{7}, Index{1}, kLaneBytes});
+  size_t rewinds = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    const uint32_t entry_bytes = 1 + random() % (random() % 8 == 0 ? kLaneBytes / 2 : 500);
+    const Index before = child.cursor();
+    const Index index = std::min(before, tally.next() + random() % 200);
+    if (index < before || child.has_room_for(carrier.piece_bytes(entry_bytes))) {
+      invent(0, index.value, entry_bytes);
+      child.sent(index, carrier.piece_bytes(entry_bytes));
+      rewinds += child.cursor() < before;
+    }
+    if (random() % 16 == 0 && tally.next() < child.cursor()) tally.advance(tally.next() + 1);
+    if (random() % 8 == 0) child.move_window({Source{7}, tally.next(), kLaneBytes});
+    for (Index held = tally.next(); held < child.cursor(); ++held) {
+      ASSERT_NE(tally.find(Tree{0}, held), nullptr) << step;
+    }
+  }
+  EXPECT_GT(rewinds, 0u);
+}
+
+}  // namespace
+}  // namespace toruscast

@@ -1,0 +1,59 @@
+#include "wire/entry.h"
+
+#include <gtest/gtest.h>
+
+#include "base/limits.h"
+#include "tests/wire/sample_entries.h"
+
+namespace toruscast {
+namespace {
+
+TEST(Entry, NoFlippedBitGoesUnnoticed) {
+  SampleStream stream;
+  const EntryPtr entry = stream.next(20);
+  ASSERT_TRUE(entry->body_matches() && entry->signed_by(stream.cluster, *stream.verifier));
+  for (size_t bit = 0; bit < entry->bytes().size() * 8; ++bit) {
+    Bytes bytes(entry->bytes().begin(), entry->bytes().end());
+    bytes[bit / 8] ^= 1 << bit % 8;
+    const EntryPtr flipped = Entry::decode(bytes);
+    if (!flipped || !flipped->body_matches()) continue;
+    EXPECT_NE(flipped->digest(), entry->digest()) << bit;
+    EXPECT_FALSE(flipped->signed_by(stream.cluster, *stream.verifier)) << bit;
+  }
+}
+
+TEST(Entry, NoPrefixOfOneDecodes) {
+  const EntryPtr entry = SampleStream().next(20);
+  for (size_t size = 0; size < entry->bytes().size(); ++size) {
+    EXPECT_EQ(Entry::decode(Bytes(entry->bytes().begin(), entry->bytes().begin() + size)), nullptr);
+  }
+}
+
+TEST(Entry, ASignatureIsWorthlessInAnotherClusterOrUnderAnotherKey) {
+  SampleStream stream;
+  const EntryPtr entry = stream.next(20);
+  EXPECT_FALSE(entry->signed_by(cluster_id("another"), *stream.verifier));
+  EXPECT_FALSE(entry->signed_by(stream.cluster, *SampleStream().verifier));
+}
+
+TEST(Entry, FollowsOnlyTheEntryThatItNames) {
+  SampleStream stream;
+  const EntryPtr first = stream.next(20);
+  const EntryPtr second = stream.next(20);
+  EXPECT_TRUE(first->follows(nullptr));
+  EXPECT_TRUE(second->follows(first.get()));
+  EXPECT_FALSE(second->follows(nullptr));
+  EXPECT_FALSE(second->follows(SampleStream().next(21).get()));
+}
+
+TEST(Entry, HasRoomForTheLargestMessageAndRefusesALargerOne) {
+  const std::string topic(kMaxTopicBytes, 't'), key(kMaxKeyBytes, 'k'), id(kMaxPublishIdBytes, 'i');
+  Bytes data(kMaxDataBytes);
+  EXPECT_TRUE(check_limits({topic, key, id, 0, data}));
+  EXPECT_LE(encoded_size({topic, key, id, 0, data}), Entry::kMaxBodyBytes);
+  data.push_back(0);
+  EXPECT_FALSE(check_limits({topic, key, id, 0, data}));
+}
+
+}  // namespace
+}  // namespace toruscast

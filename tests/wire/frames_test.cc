@@ -1,0 +1,39 @@
+#include "wire/frames.h"
+
+#include <gtest/gtest.h>
+
+namespace toruscast {
+namespace {
+
+TEST(Frames, AreLaidOutAsDocumented) {
+  Bytes bytes;
+  encode_frame(Window{Source{0x0102}, Index{3}, 0x0400}, bytes);
+  EXPECT_EQ(to_hex(bytes),
+            "02"
+            "02010000"
+            "0300000000000000"
+            "00040000");
+}
+
+TEST(Frames, DecodeOnlyAtTheirExactLength) {
+  const Bytes piece{1, 2, 3};
+  Bytes bytes;
+  encode_frame(Copy{Source{1}, Index{2}, Digest{9}, 3, piece}, bytes);
+  const Copy copy = std::get<Copy>(*decode_frame(bytes));
+  EXPECT_EQ(copy.index, Index{2});
+  EXPECT_EQ(to_hex(copy.piece), "010203");
+
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_FALSE(decode_frame(ByteSpan(bytes).first(size)));
+  }
+  bytes.push_back(0);
+  EXPECT_FALSE(decode_frame(bytes));
+}
+
+TEST(Frames, OfAnUnknownTypeAreRefused) {
+  EXPECT_FALSE(decode_frame(Bytes{0}));
+  EXPECT_FALSE(decode_frame(Bytes{200}));
+}
+
+}  // namespace
+}  // namespace toruscast
