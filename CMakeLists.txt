@@ -22,6 +22,9 @@ target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)
 toruscast_program(toruscastd daemon)
 toruscast_program(toruscast  cli)
 
+add_executable(links_bench bench/links.cc)
+target_link_libraries(links_bench PRIVATE toruscast_net)
+
 enable_testing()
 add_subdirectory(lab)
 add_subdirectory(tests)
