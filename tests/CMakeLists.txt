@@ -19,7 +19,7 @@ toruscast_unit_tests(wire toruscast_wire)
 
 toruscast_unit_tests(broadcast toruscast_broadcast)
 
-toruscast_unit_tests(log lab_disk)
+toruscast_unit_tests(log toruscast_lab_disk)
 
 toruscast_unit_tests(net toruscast_net)
 

@@ -1,4 +1,4 @@
-#include "sim_disk.h"
+#include "lab/disk/sim_disk.h"
 
 #include <algorithm>
 #include <cstring>

@@ -1,0 +1,60 @@
+// The three ways to open a log.
+#include "log/segmented_log.h"
+
+namespace toruscast {
+namespace {
+
+constexpr int kInspectAttempts = 4;
+
+// Keeps only the staged entries that this node is to keep, and owns up to what it may have lost.
+void settle_pledges(Recovered& recovered, const std::vector<Source>& staging_for) {
+  for (auto& [source, stream] : recovered.streams) {
+    if (std::ranges::count(staging_for, source) == 0) stream.drop_staged();
+  }
+  for (Source source : staging_for) {
+    if (!recovered.in_doubt(source)) continue;
+    Stream& stream = recovered.streams[source];
+    Pledge pledge = stream.facts().pledge;
+    pledge.forgot = true;
+    stream.set_pledge(pledge);
+  }
+}
+
+}  // namespace
+
+// The first-boot record is a first segment whose checkpoint has nothing forgotten in it.
+Result<> Log::found(Disk& disk, const ClusterId& cluster, NodeId self, WallTime now) {
+  const auto listing = list_files(disk);
+  TRY(listing);
+  if (!listing->segments.empty()) {
+    return fail("the data directory already holds a log: a new cluster needs an empty one");
+  }
+  TRY(open(disk, {.cluster = cluster, .self = self}, now));
+  return {};
+}
+
+Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime now) {
+  auto recovered = recover(disk, &options, now);
+  TRY(recovered);
+  settle_pledges(*recovered, options.staging_for);
+  const Listing listing = std::move(recovered->listing);
+  options.on_entry = nullptr;
+  auto log = std::make_unique<SegmentedLog>(disk, std::move(options), std::move(*recovered));
+  TRY(log->start(listing, now));
+  return log;
+}
+
+Result<std::unique_ptr<Log>> Log::inspect(Disk& disk) {
+  // A running writer may rename or trim a segment under the scan, which looks like damage.
+  for (int attempt = 1;; ++attempt) {
+    const auto before = list_files(disk);
+    auto recovered = recover(disk, nullptr, WallTime());
+    const bool sound = recovered && !recovered->damaged;
+    if (sound || attempt == kInspectAttempts || list_files(disk) == before) {
+      TRY(recovered);
+      return std::make_unique<SegmentedLog>(disk, LogOptions(), std::move(*recovered));
+    }
+  }
+}
+
+}  // namespace toruscast

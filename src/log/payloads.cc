@@ -1,0 +1,119 @@
+#include "log/payloads.h"
+
+#include "base/limits.h"
+#include "wire/codec.h"
+
+namespace toruscast {
+namespace {
+
+template <class... Fields>
+Record make_record(RecordType type, EntryPtr entry, const Fields&... fields) {
+  Record record{type, {}, std::move(entry)};
+  record.fields.reserve((sizeof fields + ...));
+  Writer{record.fields}(fields...);
+  return record;
+}
+
+EntryPtr decode_entry(ByteSpan bytes) { return Entry::decode(Bytes(bytes.begin(), bytes.end())); }
+
+template <class Codec, class Stream>
+void checkpoint_fields(Codec& codec, Stream& stream) {
+  auto& facts = stream.facts;
+  codec(stream.source, stream.newest, facts.first, facts.trimmed_seq, facts.highest,
+        facts.pledge.promised, facts.pledge.nonce, facts.pledge.forgot);
+}
+
+}  // namespace
+
+EntryLabel EntryLabel::of(const Entry& entry) {
+  return {entry.source(), entry.index(), entry.header().first_seq, entry.header().count};
+}
+
+EntryPtr Decided::decode() const {
+  EntryPtr entry = decode_entry(bytes);
+  const bool as_labelled = entry && entry->source() == label.source &&
+                           entry->index() == label.index && entry->header().count == label.count &&
+                           entry->header().first_seq == label.first_seq;
+  return as_labelled ? entry : nullptr;
+}
+
+Record decided_record(EntryPtr entry) {
+  const auto [source, index, first_seq, count] = EntryLabel::of(*entry);
+  return make_record(RecordType::kDecided, std::move(entry), source, index, first_seq, count);
+}
+
+std::optional<Decided> parse_decided(ByteSpan payload) {
+  Reader in(payload);
+  EntryLabel label;
+  in(label.source, label.index, label.first_seq, label.count);
+  if (!in.ok() || in.rest().size() > kMaxEntryBytes || label.count > in.rest().size()) return {};
+  return Decided{label, in.rest()};
+}
+
+Record staged_record(const StagedEntry& staged) {
+  return make_record(RecordType::kStaged, staged.entry, staged.vouched);
+}
+
+std::optional<StagedEntry> parse_staged(ByteSpan payload) {
+  Reader in(payload);
+  StagedEntry staged;
+  in(staged.vouched);
+  staged.entry = decode_entry(in.rest());
+  if (!in.ok() || !staged.entry) return {};
+  return staged;
+}
+
+Record pledge_record(Source source, const Pledge& pledge) {
+  return make_record(RecordType::kPledge, {}, source, pledge.promised, pledge.nonce, pledge.forgot);
+}
+
+std::optional<std::pair<Source, Pledge>> parse_pledge(ByteSpan payload) {
+  Reader in(payload);
+  Source source;
+  Pledge pledge;
+  in(source, pledge.promised, pledge.nonce, pledge.forgot);
+  if (!in.done()) return {};
+  return {{source, pledge}};
+}
+
+Record skip_record(Source source, Skip skip) {
+  return make_record(RecordType::kSkip, {}, source, skip.from, skip.to);
+}
+
+std::optional<std::pair<Source, Skip>> parse_skip(ByteSpan payload) {
+  Reader in(payload);
+  Source source;
+  Skip skip;
+  in(source, skip.from, skip.to);
+  if (!in.done() || skip.from >= skip.to) return {};
+  return {{source, skip}};
+}
+
+Record checkpoint_record(const Checkpoint& checkpoint) {
+  Record record{RecordType::kCheckpoint};
+  Writer out(record.fields);
+  for (const StreamCheckpoint& stream : checkpoint) {
+    checkpoint_fields(out, stream);
+    out(static_cast<uint32_t>(stream.facts.skips.size()));
+    for (const Skip& skip : stream.facts.skips) out(skip.from, skip.to);
+  }
+  return record;
+}
+
+std::optional<Checkpoint> parse_checkpoint(ByteSpan payload) {
+  Reader in(payload);
+  Checkpoint checkpoint;
+  while (!in.rest().empty()) {
+    StreamCheckpoint& stream = checkpoint.emplace_back();
+    checkpoint_fields(in, stream);
+    uint32_t skips;
+    for (in(skips); skips > 0 && in.ok(); --skips) {
+      Skip& skip = stream.facts.skips.emplace_back();
+      in(skip.from, skip.to);
+    }
+  }
+  if (!in.ok()) return {};
+  return checkpoint;
+}
+
+}  // namespace toruscast

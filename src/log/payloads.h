@@ -1,0 +1,61 @@
+// What each type of record says. The parsers give nothing for bytes that no writer would produce.
+#pragma once
+
+#include "broadcast/store.h"
+#include "log/record.h"
+
+namespace toruscast {
+
+// All that the index needs of a decided entry, so that recovery does not have to decode it.
+struct EntryLabel {
+  Source source;
+  Index index;
+  Seq first_seq;
+  uint32_t count = 0;
+
+  static EntryLabel of(const Entry& entry);
+};
+
+struct Decided {
+  EntryLabel label;
+  ByteSpan bytes;
+
+  // Null unless the bytes are the entry that the label describes.
+  EntryPtr decode() const;
+};
+
+// The entries from `from` up to `to`, which an operator gave up.
+struct Skip {
+  Index from;
+  Index to;
+};
+
+// What a source's records have added up to, apart from its entries.
+struct StreamFacts {
+  Index first{1};   // the entries before it are trimmed
+  Seq trimmed_seq;  // the last message in those
+  Index highest;    // the highest that was ever held
+  Pledge pledge;
+  std::vector<Skip> skips;  // in order
+};
+
+struct StreamCheckpoint {
+  Source source;
+  Index newest;  // the highest that is held
+  StreamFacts facts;
+};
+using Checkpoint = std::vector<StreamCheckpoint>;
+
+Record decided_record(EntryPtr entry);
+Record staged_record(const StagedEntry& staged);
+Record pledge_record(Source source, const Pledge& pledge);
+Record skip_record(Source source, Skip skip);
+Record checkpoint_record(const Checkpoint& checkpoint);
+
+std::optional<Decided> parse_decided(ByteSpan payload);
+std::optional<StagedEntry> parse_staged(ByteSpan payload);
+std::optional<std::pair<Source, Pledge>> parse_pledge(ByteSpan payload);
+std::optional<std::pair<Source, Skip>> parse_skip(ByteSpan payload);
+std::optional<Checkpoint> parse_checkpoint(ByteSpan payload);
+
+}  // namespace toruscast

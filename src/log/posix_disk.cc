@@ -1,0 +1,181 @@
+// A real directory.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <system_error>
+
+#include "base/fd.h"
+#include "log/disk.h"
+
+namespace toruscast {
+namespace {
+
+namespace fs = std::filesystem;
+
+tl::unexpected<std::string> os_error(std::string_view action, const fs::path& path) {
+  const int error = errno;
+  return fail("cannot {} {}: {}", action, path.string(), std::generic_category().message(error));
+}
+
+// Reads go through the page cache. Writes go round it where the file system allows: a commit is
+// then one system call, and a busy log does not push the jobs' files out of memory. The kernel
+// drops the cached pages under a direct write when it completes, so reads see no stale ones.
+class PosixFile final : public File {
+ public:
+  PosixFile(fs::path path, Fd fd) : path_(std::move(path)), fd_(std::move(fd)) {}
+
+  Result<uint64_t> size() override {
+    struct stat status;
+    if (::fstat(fd_.get(), &status) != 0) return os_error("examine", path_);
+    return status.st_size;
+  }
+
+  Result<size_t> read(uint64_t offset, std::span<uint8_t> into) override {
+    size_t done = 0;
+    while (done < into.size()) {
+      const ssize_t got = ::pread(fd_.get(), &into[done], into.size() - done, offset + done);
+      if (got == 0) break;
+      if (got < 0 && errno != EINTR) return os_error("read", path_);
+      if (got > 0) done += got;
+    }
+    return done;
+  }
+
+  void prefetch(uint64_t offset, uint64_t size) override {
+    ::posix_fadvise(fd_.get(), offset, size, POSIX_FADV_WILLNEED);
+  }
+
+  Result<> write(uint64_t offset, ByteSpan bytes) override {
+    if (!std::exchange(tried_direct_, true)) open_direct();
+    while (!bytes.empty()) {
+      const ssize_t put =
+          ::pwrite((direct_ ? direct_ : fd_).get(), bytes.data(), bytes.size(), offset);
+      if (put >= 0) {
+        bytes = bytes.subspan(put);
+        offset += put;
+      } else if (errno == EINVAL && direct_) {
+        direct_ = Fd();  // refused for its alignment, before anything was written
+      } else if (errno != EINTR) {
+        return os_error("write", path_);
+      }
+    }
+    return {};
+  }
+
+  Result<> sync() override {
+    if (direct_ && !std::exchange(resized_, false)) return {};  // O_DSYNC has done it
+    if (::fdatasync(fd_.get()) == 0) return {};
+    const auto error = os_error("sync", path_);
+    // Linux now calls those pages clean. The next start must not believe that they are on disk.
+    ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    return error;
+  }
+
+  Result<> resize(uint64_t size) override {
+    resized_ = true;
+    if (::ftruncate(fd_.get(), size) != 0) return os_error("resize", path_);
+    return {};
+  }
+
+ private:
+  void open_direct() {
+    if ((::fcntl(fd_.get(), F_GETFL) & O_ACCMODE) == O_RDONLY) return;
+    direct_ = Fd(::open(path_.c_str(), O_WRONLY | O_DIRECT | O_DSYNC | O_CLOEXEC));
+  }
+
+  fs::path path_;  // as it was opened
+  Fd fd_;
+  Fd direct_;
+  bool tried_direct_ = false;
+  bool resized_ = false;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  PosixDisk(fs::path path, Fd directory, Access access)
+      : path_(std::move(path)), directory_(std::move(directory)), access_(access) {}
+
+  Result<std::vector<std::string>> list() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator file(path_, error), end; file != end; file.increment(error)) {
+      names.push_back(file->path().filename());
+    }
+    if (error) return fail("cannot list {}: {}", path_.string(), error.message());
+    return names;
+  }
+
+  Result<std::shared_ptr<File>> open(const std::string& name) override {
+    return open_with(name, access_ == Access::kReadOnly ? O_RDONLY : O_RDWR);
+  }
+
+  Result<std::shared_ptr<File>> create(const std::string& name) override {
+    TRY(check_writable());
+    return open_with(name, O_RDWR | O_CREAT | O_EXCL);
+  }
+
+  Result<> rename(const std::string& from, const std::string& to) override {
+    TRY(check_writable());
+    if (::renameat(directory_.get(), from.c_str(), directory_.get(), to.c_str()) == 0) return {};
+    return os_error("rename", path_ / from);
+  }
+
+  Result<> remove(const std::string& name) override {
+    TRY(check_writable());
+    if (::unlinkat(directory_.get(), name.c_str(), 0) == 0) return {};
+    return os_error("remove", path_ / name);
+  }
+
+  Result<> sync_directory() override {
+    if (::fsync(directory_.get()) == 0) return {};
+    return os_error("sync", path_);
+  }
+
+ private:
+  Result<std::shared_ptr<File>> open_with(const std::string& name, int flags) {
+    Fd fd(::openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, 0640));
+    if (!fd) return os_error("open", path_ / name);
+    return std::make_shared<PosixFile>(path_ / name, std::move(fd));
+  }
+
+  Result<> check_writable() const {
+    if (access_ == Access::kReadWrite) return {};
+    return fail("{} is open for reading only", path_.string());
+  }
+
+  fs::path path_;
+  Fd directory_;
+  Access access_;
+};
+
+Fd open_as_directory(const fs::path& path) {
+  return Fd(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+// A new directory is durable only once its parent is synced.
+Result<> make_directory(const fs::path& path) {
+  if (::access(path.c_str(), F_OK) == 0 || !path.has_relative_path()) return {};
+  TRY(make_directory(path.parent_path()));
+  if (::mkdir(path.c_str(), 0750) != 0 && errno != EEXIST) return os_error("create", path);
+  const Fd parent = open_as_directory(path / "..");
+  if (!parent || ::fsync(parent.get()) != 0) return os_error("sync the parent of", path);
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_directory(const std::string& path, Access access) {
+  if (access == Access::kReadWrite) TRY(make_directory(path));
+  Fd directory = open_as_directory(path);
+  if (!directory) return os_error("open the data directory", path);
+  if (access == Access::kReadWrite && ::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return os_error("lock", path);
+    return fail("{} is in use by another process: stop that one, or choose another data directory",
+                path);
+  }
+  return std::make_unique<PosixDisk>(path, std::move(directory), access);
+}
+
+}  // namespace toruscast

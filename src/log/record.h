@@ -1,0 +1,85 @@
+// The bytes of a segment file: its header, and the frame around each record. See
+// docs/log-format.md.
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "log/disk.h"
+#include "wire/entry.h"
+
+namespace toruscast {
+
+using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
+
+constexpr uint32_t kLogFormatVersion = 1;
+
+constexpr uint64_t round_up_to_block(uint64_t bytes) {
+  return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
+
+struct SegmentHeader {
+  uint32_t version = kLogFormatVersion;
+  ClusterId cluster{};
+  NodeId node;
+  SegmentNumber number;
+  SegmentNumber first;  // the segments before this one are trimmed
+  uint64_t salt = 0;
+  uint32_t opening_bytes = 0;   // what was synced before the file got its name
+  uint32_t previous_bytes = 0;  // the valid length of segment number - 1; 0 if it is lost
+  WallTime previous_written;    // when that segment was last written to
+};
+
+// A copy of the header starts each of the first two blocks. Records follow the second copy.
+constexpr size_t kSegmentHeaderBytes = 128;
+constexpr uint32_t kFirstRecordOffset = kBlockBytes + kSegmentHeaderBytes;
+
+void encode_header(const SegmentHeader& header, std::span<uint8_t> out);
+std::optional<SegmentHeader> decode_header(ByteSpan bytes);
+
+enum class RecordType : uint8_t { kDecided = 1, kStaged, kPledge, kSkip, kCheckpoint, kSeal };
+
+constexpr size_t kRecordFrameBytes = 16;
+
+// A record to be written. Its payload is the fields and then the entry, if it has one.
+struct Record {
+  RecordType type;
+  Bytes fields;
+  EntryPtr entry;
+  bool ends_block = false;  // the next record starts on a new block
+
+  size_t size() const {
+    return kRecordFrameBytes + fields.size() + (entry ? entry->bytes().size() : 0);
+  }
+};
+
+// A record that was read and found intact.
+struct RecordView {
+  RecordType type;
+  ByteSpan payload;
+  uint32_t group_start = 0;
+  bool ends_block = false;
+
+  size_t size() const { return kRecordFrameBytes + payload.size(); }
+};
+
+// Frames the records of one segment. The checksum covers the salt and the record's offset, so what
+// a recycled file held before, or a payload that imitates a record, is never taken for one.
+class Framing {
+ public:
+  explicit Framing(uint64_t salt);
+
+  // Every record of the segment begins with it, which makes the next one quick to find.
+  ByteSpan marker() const { return marker_; }
+  void encode(const Record& record, uint32_t offset, uint32_t group_start,
+              std::span<uint8_t> out) const;
+  // The size that the frame at the start of `bytes` claims for its record, or 0 if none is there.
+  size_t claimed_size(ByteSpan bytes) const;
+  std::optional<RecordView> decode(ByteSpan bytes, uint32_t offset) const;
+
+ private:
+  std::array<uint8_t, 4> marker_;
+  uint32_t seed_;
+};
+
+}  // namespace toruscast

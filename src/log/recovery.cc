@@ -1,0 +1,234 @@
+#include "log/recovery.h"
+
+#include "log/scanner.h"
+#include "log/segment_reader.h"
+
+namespace toruscast {
+namespace {
+
+constexpr size_t kMaxFindings = 32;
+
+class Recovery {
+ public:
+  Recovery(Disk& disk, const LogOptions* options, WallTime now)
+      : disk_(disk), options_(options), now_(now) {}
+
+  Result<Recovered> run() {
+    auto listing = list_files(disk_);
+    TRY(listing);
+    out_.listing = std::move(*listing);
+    if (out_.listing.segments.empty()) {
+      note("The log is empty and has no first-boot record: this disk is new or was wiped.");
+      out_.all_in_doubt = true;
+      return std::move(out_);
+    }
+    TRY(read_headers());
+    TRY(replay_segments());
+    TRY(load_newest_entries());
+    return std::move(out_);
+  }
+
+ private:
+  // From the newest back, since that one knows which are only leftovers of an interrupted trim.
+  Result<> read_headers() {
+    const auto& files = out_.listing.segments;
+    for (auto file = files.rbegin(); file != files.rend() && file->first >= first_; ++file) {
+      const auto header = read_header(file->first);
+      TRY(header);
+      if (!*header) continue;
+      TRY(check_identity(**header));
+      if (headers_.empty()) first_ = std::min((*header)->first, file->first);
+      headers_.emplace(file->first, **header);
+    }
+    if (headers_.empty()) first_ = files.begin()->first;
+    return {};
+  }
+
+  Result<std::optional<SegmentHeader>> read_header(SegmentNumber number) {
+    const auto file = open_segment(disk_, number);
+    TRY(file);
+    std::array<uint8_t, kFirstRecordOffset> bytes{};
+    TRY((*file)->read(0, bytes));
+    const auto first = decode_header(bytes);
+    const auto second = decode_header(ByteSpan(bytes).subspan(kBlockBytes));
+    if (first.has_value() != second.has_value()) {
+      note("One of the two headers of {} is damaged. Nothing is lost.", closed_name(number));
+    }
+    const auto header = first ? first : second;
+    if (header && header->version == kLogFormatVersion && header->number != number) return {};
+    return header;
+  }
+
+  Result<> check_identity(const SegmentHeader& header) {
+    if (header.version != kLogFormatVersion) {
+      return fail(
+          "the log has format {} and this program reads format {}: run the version that "
+          "wrote it, or empty the data directory",
+          header.version, kLogFormatVersion);
+    }
+    if (!options_) return {};
+    if (header.cluster != options_->cluster) {
+      return fail(
+          "the log belongs to another cluster: correct the cluster's name or the data "
+          "directory in the config, or empty that directory");
+    }
+    if (headers_.empty() && header.node != options_->self) {
+      note("The log was written by node {}. Its staged entries are dropped.", header.node);
+    }
+    return {};
+  }
+
+  Result<> replay_segments() {
+    SegmentNumber expected = first_;
+    for (const auto& [number, name] : out_.listing.segments) {
+      if (number < first_) continue;
+      if (number > expected) lose("Segments {} to {} are missing.", expected, number - 1);
+      expected = number + 1;
+      TRY(replay_segment(number));
+    }
+    const auto& [last, name] = *out_.listing.segments.rbegin();
+    out_.last_number = last;
+    if (name == closed_name(last)) lose("The last segment, {}, is missing.", ++out_.last_number);
+    return {};
+  }
+
+  Result<> replay_segment(SegmentNumber number) {
+    const SegmentHeader* header = header_of(number);
+    const SegmentHeader* next = header_of(number + 1);
+    Segment& segment = out_.segments.emplace_back(Segment{number});
+    segment.written = next ? next->previous_written : now_;
+    if (!header) {
+      lose("Both headers of {} are damaged, so none of it can be read.", closed_name(number));
+      return {};
+    }
+    segment.salt = header->salt;
+    const ScanVisitor visitor{
+        [&](const RecordView& record, uint32_t offset) { return apply(record, *header, offset); },
+        [&](uint32_t from, uint32_t to) {
+          lose("Bytes {} to {} of {} are damaged.", from, to, closed_name(number));
+        }};
+    const auto file = open_segment(disk_, number);
+    TRY(file);
+    const auto end = scan_segment(**file, *header, next ? next->previous_bytes : 0, visitor);
+    TRY(end);
+    segment.bytes = end->valid_bytes;
+    if (end->torn) {
+      note("The last write to {} was torn, and is cut off at byte {}.", closed_name(number),
+           end->valid_bytes);
+    }
+    return {};
+  }
+
+  bool apply(const RecordView& record, const SegmentHeader& header, uint32_t offset) {
+    switch (record.type) {
+      case RecordType::kDecided:
+        return apply_decided(record, {header.number, offset, static_cast<uint32_t>(record.size())});
+      case RecordType::kStaged: {
+        const auto staged = parse_staged(record.payload);
+        const bool ours = !options_ || header.node == options_->self;
+        if (staged && ours) out_.streams[staged->entry->source()].stage(*staged);
+        return staged.has_value();
+      }
+      case RecordType::kPledge: {
+        const auto pledge = parse_pledge(record.payload);
+        if (pledge) out_.streams[pledge->first].set_pledge(pledge->second);
+        return pledge.has_value();
+      }
+      case RecordType::kSkip: {
+        const auto skip = parse_skip(record.payload);
+        if (skip) out_.streams[skip->first].skip(skip->second);
+        return skip.has_value();
+      }
+      case RecordType::kCheckpoint:
+        return apply_checkpoint(record);
+      case RecordType::kSeal:
+        return true;
+    }
+    return false;
+  }
+
+  bool apply_decided(const RecordView& record, Location location) {
+    const auto decided = parse_decided(record.payload);
+    if (!decided) return false;
+    if (options_ && options_->on_entry) {
+      const EntryPtr entry = decided->decode();
+      if (!entry) return false;
+      options_->on_entry(*entry);
+    }
+    out_.streams[decided->label.source].hold(decided->label, location);
+    ++out_.segments.back().entries;
+    return true;
+  }
+
+  // A checkpoint, with the staged entries after it, restates all that earlier records said but
+  // their decided entries. So earlier damage can then have taken nothing else.
+  bool apply_checkpoint(const RecordView& record) {
+    auto checkpoint = parse_checkpoint(record.payload);
+    if (!checkpoint) return false;
+    out_.all_in_doubt = false;
+    for (auto& [source, stream] : out_.streams) stream.drop_staged();
+    for (auto& [source, newest, facts] : *checkpoint) {
+      out_.streams[source].restore(std::move(facts));
+      checkpointed_newest_[source] = newest;
+    }
+    return true;
+  }
+
+  Result<> load_newest_entries() {
+    SegmentReader reader(disk_);
+    for (auto& [source, stream] : out_.streams) {
+      const Index index = stream.held().highest();
+      if (index < checkpointed_newest_[source]) out_.lost_newest.insert(source);
+      EntryPtr newest;
+      if (const auto location = stream.held().find(index)) {
+        newest = reader.read(out_.segments, *location, source, index);
+        if (!newest) {
+          return fail(
+              "entry {} of source {} could not be read a second time: check the disk, "
+              "then start again",
+              index, source);
+        }
+      }
+      stream.set_newest(std::move(newest));
+      stream.delivered = stream.frontier();
+    }
+    return {};
+  }
+
+  const SegmentHeader* header_of(SegmentNumber number) const {
+    const auto found = headers_.find(number);
+    return found == headers_.end() ? nullptr : &found->second;
+  }
+
+  template <class... Args>
+  void note(fmt::format_string<Args...> format, Args&&... args) {
+    if (out_.findings.size() < kMaxFindings) {
+      out_.findings.push_back(fmt::format(format, std::forward<Args>(args)...));
+    } else {
+      out_.findings.back() = "There is more damage than is listed here.";
+    }
+  }
+
+  // Records of unknown types are gone from this point in the log.
+  template <class... Args>
+  void lose(fmt::format_string<Args...> format, Args&&... args) {
+    note(format, std::forward<Args>(args)...);
+    out_.damaged = out_.all_in_doubt = true;
+  }
+
+  Disk& disk_;
+  const LogOptions* options_;
+  WallTime now_;
+  Recovered out_;
+  SegmentNumber first_;
+  std::map<SegmentNumber, SegmentHeader> headers_;
+  std::map<Source, Index> checkpointed_newest_;
+};
+
+}  // namespace
+
+Result<Recovered> recover(Disk& disk, const LogOptions* options, WallTime now) {
+  return Recovery(disk, options, now).run();
+}
+
+}  // namespace toruscast

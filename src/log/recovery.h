@@ -1,0 +1,29 @@
+// Works out what a log's directory holds. It changes nothing.
+#pragma once
+
+#include <set>
+
+#include "log/log.h"
+#include "log/segment.h"
+#include "log/stream.h"
+
+namespace toruscast {
+
+struct Recovered {
+  Listing listing;
+  Segments segments;
+  SegmentNumber last_number;  // the highest that a segment is known to have had
+  Streams streams;
+  std::vector<std::string> findings;
+  bool damaged = false;
+
+  // Whether a pledge, a staged entry or the newest entry of this source may have been lost.
+  bool in_doubt(Source source) const { return all_in_doubt || lost_newest.contains(source); }
+  bool all_in_doubt = false;
+  std::set<Source> lost_newest;
+};
+
+// Without options it accepts the log of any cluster and node.
+Result<Recovered> recover(Disk& disk, const LogOptions* options, WallTime now);
+
+}  // namespace toruscast

@@ -1,0 +1,57 @@
+#include "log/retention.h"
+
+#include <algorithm>
+
+namespace toruscast {
+namespace {
+
+constexpr uint64_t kMinSegmentBytes = 4 * kBlockBytes;
+// A limit on bytes, age or entries is divided among at least this many segments.
+constexpr int kSegmentsInLimit = 8;
+
+}  // namespace
+
+Retention::Retention(const LogLimits& limits) : limits_(limits) {
+  uint64_t bytes = limits.segment_bytes;
+  if (limits.retain_bytes) bytes = std::min(bytes, limits.retain_bytes / kSegmentsInLimit);
+  segment_bytes_ = round_up_to_block(std::clamp(bytes, kMinSegmentBytes, kMaxSegmentBytes));
+}
+
+bool Retention::is_full(const Segment& last, uint32_t opening_bytes, uint32_t group_bytes) const {
+  // With a long chain staged, a new segment could be full as soon as it opened.
+  const uint64_t room = std::max<uint64_t>(segment_bytes_, 2 * opening_bytes);
+  return last.bytes + group_bytes > room || last.entries >= kMaxIndexedEntries / kSegmentsInLimit;
+}
+
+bool Retention::is_due(const Segments& segments, WallTime began, WallTime now) const {
+  if (limits_.retain_age == 0s) return false;
+  const auto share = std::chrono::milliseconds(limits_.retain_age) / kSegmentsInLimit;
+  if (segments.back().entries > 0 && (now - began) / 1ms >= share.count()) return true;
+  return segments.size() > 1 && expired(segments.front(), now);
+}
+
+size_t Retention::surplus(const Segments& segments, WallTime now) const {
+  uint64_t bytes = 2 * segment_bytes_;  // the new segment and a spare
+  uint64_t entries = 0;
+  for (const Segment& segment : segments) {
+    bytes += segment.bytes;
+    entries += segment.entries;
+  }
+  size_t count = 0;
+  for (const Segment& oldest : segments) {
+    const bool too_much =
+        (limits_.retain_bytes && bytes > limits_.retain_bytes) || entries > kMaxIndexedEntries;
+    // The last segment may hold entries that no subscriber could yet have seen.
+    if (!expired(oldest, now) && (!too_much || &oldest == &segments.back())) break;
+    bytes -= oldest.bytes;
+    entries -= oldest.entries;
+    ++count;
+  }
+  return count;
+}
+
+bool Retention::expired(const Segment& segment, WallTime now) const {
+  return limits_.retain_age > 0s && (now - segment.written) / 1s >= limits_.retain_age.count();
+}
+
+}  // namespace toruscast

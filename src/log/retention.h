@@ -1,0 +1,34 @@
+// When to begin a new segment, and which old ones to give up then.
+#pragma once
+
+#include "log/log.h"
+#include "log/segment.h"
+
+namespace toruscast {
+
+// The index is in memory, at eight bytes an entry. Past this the log trims, whatever its limits.
+constexpr uint64_t kMaxIndexedEntries = 2 * 1024 * 1024;
+
+class Retention {
+ public:
+  explicit Retention(const LogLimits& limits);
+
+  // As configured, but small enough that trimming one segment takes only a small part of the log.
+  uint64_t segment_bytes() const { return segment_bytes_; }
+
+  // Whether the last segment, which opened with `opening_bytes` and has just taken a group of
+  // `group_bytes`, should be closed.
+  bool is_full(const Segment& last, uint32_t opening_bytes, uint32_t group_bytes) const;
+  // Whether age calls for closing the last segment, which began at `began`.
+  bool is_due(const Segments& segments, WallTime began, WallTime now) const;
+  // How many of the oldest segments should go, now that a new one will follow these.
+  size_t surplus(const Segments& segments, WallTime now) const;
+
+ private:
+  bool expired(const Segment& segment, WallTime now) const;
+
+  LogLimits limits_;
+  uint64_t segment_bytes_;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,115 @@
+#include "log/scanner.h"
+
+#include <cstring>
+
+#include "log/segment.h"
+
+namespace toruscast {
+namespace {
+
+constexpr size_t kChunkBytes = 256 * KiB;
+
+// Finds intact records in a file, through a window that slides over it.
+class RecordFinder {
+ public:
+  RecordFinder(File& file, uint64_t salt, uint32_t limit)
+      : file_(file), framing_(salt), limit_(limit) {}
+
+  // The view lasts until the next call.
+  std::optional<RecordView> at(uint32_t offset) {
+    const size_t size = framing_.claimed_size(load(offset, kRecordFrameBytes));
+    if (size == 0 || offset + size > limit_) return {};
+    return framing_.decode(load(offset, size), offset);
+  }
+
+  // The offset of the first intact record after this one.
+  std::optional<uint32_t> after(uint32_t offset) {
+    const ByteSpan marker = framing_.marker();
+    for (++offset;;) {
+      const ByteSpan bytes = load(offset, kRecordFrameBytes);
+      if (bytes.size() < kRecordFrameBytes) return {};
+      const void* found = memmem(bytes.data(), bytes.size(), marker.data(), marker.size());
+      if (!found) {
+        offset += bytes.size() - marker.size();
+        continue;
+      }
+      offset += static_cast<const uint8_t*>(found) - bytes.data();
+      if (at(offset)) return offset;
+      ++offset;
+    }
+  }
+
+  bool begins_record(uint32_t offset) {
+    return framing_.claimed_size(load(offset, kRecordFrameBytes)) > 0;
+  }
+  void forget() { loaded_ = 0; }
+  // A failed read looks like the end of the file until this is asked.
+  const Result<>& status() const { return status_; }
+
+ private:
+  // All that the window holds from `offset` on: at least `size` bytes, unless the file ends.
+  ByteSpan load(uint32_t offset, size_t size) {
+    if (offset >= limit_ || !status_) return {};
+    if (offset < start_ || offset + size > start_ + loaded_) {
+      const size_t wanted = std::min<size_t>(std::max(size, kChunkBytes), limit_ - offset);
+      if (window_.size() < wanted) window_.resize(wanted);
+      const auto got = file_.read(offset, std::span(window_).first(wanted));
+      if (!got) status_ = tl::unexpected(got.error());
+      start_ = offset;
+      loaded_ = got.value_or(0);
+    }
+    return ByteSpan(window_).first(loaded_).subspan(offset - start_);
+  }
+
+  File& file_;
+  Framing framing_;
+  uint32_t limit_;
+  Bytes window_;
+  uint32_t start_ = 0;
+  size_t loaded_ = 0;
+  Result<> status_;
+};
+
+// Commits go one at a time, so a record of a later group proves that all before it were synced.
+// Returns where the first such group after `offset` starts, or 0.
+uint32_t find_later_group(RecordFinder& records, uint32_t offset) {
+  for (auto next = records.after(offset); next; next = records.after(*next)) {
+    const auto record = records.at(*next);
+    if (record && record->group_start > offset) return record->group_start;
+  }
+  return 0;
+}
+
+}  // namespace
+
+Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t known_bytes,
+                             const ScanVisitor& visitor) {
+  const auto file_bytes = file.size();
+  TRY(file_bytes);
+  const uint32_t readable = std::min(*file_bytes, 2 * kMaxSegmentBytes);
+  RecordFinder records(file, header.salt, known_bytes ? std::min(known_bytes, readable) : readable);
+
+  uint32_t synced = std::max(known_bytes, header.opening_bytes);
+  uint32_t offset = kFirstRecordOffset;
+  while (records.status()) {
+    if (const auto record = records.at(offset)) {
+      const uint32_t end = offset + record->size();
+      if (!visitor.on_record(*record, offset)) visitor.on_damage(offset, end);
+      offset = record->ends_block ? round_up_to_block(end) : end;
+    } else if (offset < synced) {
+      const uint32_t resume = records.after(offset).value_or(synced);
+      visitor.on_damage(offset, resume);
+      offset = resume;
+    } else if (const uint32_t later = find_later_group(records, offset)) {
+      synced = later;
+      records.forget();  // a running writer may have finished this group since it was read
+    } else {
+      break;
+    }
+  }
+  const bool torn = !known_bytes && (offset % kBlockBytes != 0 || records.begins_record(offset));
+  TRY(records.status());
+  return ScanEnd{offset, torn};
+}
+
+}  // namespace toruscast

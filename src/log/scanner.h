@@ -1,0 +1,26 @@
+// Reads one segment from start to end, and tells damage from a torn last write.
+#pragma once
+
+#include <functional>
+
+#include "log/record.h"
+
+namespace toruscast {
+
+struct ScanVisitor {
+  // Returns false if the record makes no sense, which counts as damage.
+  std::function<bool(const RecordView& record, uint32_t offset)> on_record;
+  // Bytes that were once synced and are now unreadable.
+  std::function<void(uint32_t from, uint32_t to)> on_damage;
+};
+
+struct ScanEnd {
+  uint32_t valid_bytes = 0;
+  bool torn = false;  // part of a commit that never finished lies past them
+};
+
+// `known_bytes` is the valid length as the next segment recorded it, or 0.
+Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t known_bytes,
+                             const ScanVisitor& visitor);
+
+}  // namespace toruscast

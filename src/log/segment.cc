@@ -1,0 +1,36 @@
+#include "log/segment.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace toruscast {
+
+std::string open_name(SegmentNumber number) { return closed_name(number) + ".open"; }
+std::string closed_name(SegmentNumber number) { return fmt::format("segment-{:09}", number.value); }
+std::string spare_name(uint32_t number) { return fmt::format("spare-{:09}", number); }
+
+Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number) {
+  if (auto file = disk.open(open_name(number))) return file;
+  return disk.open(closed_name(number));
+}
+
+Result<Listing> list_files(Disk& disk) {
+  const auto names = disk.list();
+  TRY(names);
+  Listing listing;
+  for (const std::string& name : *names) {
+    uint32_t number = 0;
+    std::from_chars(name.data() + (name.find('-') + 1), name.data() + name.size(), number);
+    if (number == 0 || number > UINT32_MAX / 2) continue;
+    const SegmentNumber segment(number);
+    if (name == open_name(segment) || name == closed_name(segment)) {
+      listing.segments[segment] = name;
+    } else if (name == spare_name(number)) {
+      listing.spares.push_back(number);
+    }
+  }
+  std::ranges::sort(listing.spares);
+  return listing;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,41 @@
+// The files in a log's directory.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "log/record.h"
+
+namespace toruscast {
+
+// Offsets are 32 bits, and a group may run past the size at which a segment is closed.
+constexpr uint64_t kMaxSegmentBytes = 1024 * MiB;
+
+struct Segment {
+  SegmentNumber number;
+  uint64_t salt = 0;
+  uint32_t bytes = 0;  // its valid length
+  uint32_t entries = 0;
+  WallTime written;  // when it was last written to, or later
+};
+using Segments = std::deque<Segment>;  // oldest first
+
+// A segment is named open until its successor is durable. So if the last one is closed, the real
+// last one has been lost.
+std::string open_name(SegmentNumber number);
+std::string closed_name(SegmentNumber number);
+std::string spare_name(uint32_t number);
+
+// Under either name, while a writer may be renaming it.
+Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number);
+
+// Files with other names are not ours, and are left alone.
+struct Listing {
+  std::map<SegmentNumber, std::string> segments;
+  std::vector<uint32_t> spares;  // in order
+
+  bool operator==(const Listing&) const = default;
+};
+Result<Listing> list_files(Disk& disk);
+
+}  // namespace toruscast

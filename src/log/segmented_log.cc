@@ -1,0 +1,108 @@
+// The log's reads and writes. Its commits are in commit.cc.
+#include "log/segmented_log.h"
+
+namespace toruscast {
+
+SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered)
+    : disk_(disk),
+      options_(std::move(options)),
+      retention_(options_.limits),
+      unknown_stream_(),
+      findings_(std::move(recovered.findings)),
+      streams_(std::move(recovered.streams)),
+      reader_(disk),
+      segments_(std::move(recovered.segments)),
+      last_number_(recovered.last_number) {}
+
+EntryPtr SegmentedLog::read(Source source, Index index) {
+  const Stream& from = stream(source);
+  if (index < from.facts().first) return nullptr;
+  if (from.newest() && from.newest()->index() == index) return from.newest();
+  if (EntryPtr cached = cache_.find(source, index)) return cached;
+  const auto location = from.held().find(index);
+  if (!location) return nullptr;
+  for (const EntryPtr& entry : carried_) {
+    if (entry->source() == source && entry->index() == index) return entry;
+  }
+  EntryPtr entry = reader_.read(segments_, *location, source, index);
+  if (!entry) needs_reopening_ = true;
+  return entry;
+}
+
+EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
+  struct Candidate {
+    Location location;
+    Source source;
+    Index index;
+  };
+  std::vector<Candidate> candidates;
+  for (const auto& [source, seq] : cursors) {
+    const Stream& from = stream(source);
+    if (seq > from.delivered.last_seq) continue;
+    const auto index = from.held().find(seq);
+    if (!index || *index >= from.delivered.next) continue;
+    candidates.push_back({*from.held().find(*index), source, *index});
+  }
+  // A damaged entry holds up its own source only.
+  while (!candidates.empty()) {
+    const auto first = std::ranges::min_element(candidates, {}, &Candidate::location);
+    if (EntryPtr entry = read(first->source, first->index)) return entry;
+    candidates.erase(first);
+  }
+  return nullptr;
+}
+
+void SegmentedLog::append(EntryPtr entry) {
+  Stream& to = streams_[entry->source()];
+  INVARIANT(entry->index() == to.next());
+  to.hold(EntryLabel::of(*entry), write(decided_record(entry)));
+  if (entry->index() == to.held().highest()) to.set_newest(entry);
+  ++segments_.back().entries;
+  cache_.add(std::move(entry), written_);
+}
+
+void SegmentedLog::skip_to(Source source, Index index) {
+  Stream& to = streams_[source];
+  const Skip skip{to.next(), std::min(index, to.held().first_held(to.next()).value_or(index))};
+  if (skip.to <= skip.from) return;
+  write(skip_record(source, skip));
+  to.skip(skip);
+}
+
+void SegmentedLog::set_pledge(Source source, Pledge pledge) {
+  write(pledge_record(source, pledge));
+  streams_[source].set_pledge(pledge);
+}
+
+void SegmentedLog::stage(StagedEntry staged) {
+  write(staged_record(staged));
+  Stream& to = streams_[staged.entry->source()];
+  to.stage(std::move(staged));
+}
+
+std::vector<Source> SegmentedLog::sources() const {
+  std::vector<Source> sources;
+  for (const auto& [source, stream] : streams_) {
+    if (stream.next() > Index(1) || stream.has_holes()) sources.push_back(source);
+  }
+  return sources;
+}
+
+bool SegmentedLog::has_holes() const {
+  return std::ranges::any_of(streams_, [](const auto& each) { return each.second.has_holes(); });
+}
+
+uint64_t SegmentedLog::disk_bytes() const {
+  uint64_t bytes = unused_bytes_;
+  for (const Segment& segment : segments_) bytes += round_up_to_block(segment.bytes);
+  return bytes;
+}
+
+Location SegmentedLog::write(Record record) {
+  INVARIANT(writer_);
+  ++written_;
+  const auto size = static_cast<uint32_t>(record.size());
+  return {last_number_, pending_.add(std::move(record)), size};
+}
+
+}  // namespace toruscast

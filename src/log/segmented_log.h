@@ -1,0 +1,89 @@
+// The log as its owner's thread sees it. It plans each commit, and a SegmentWriter carries it out.
+#pragma once
+
+#include "log/entry_cache.h"
+#include "log/recovery.h"
+#include "log/retention.h"
+#include "log/segment_reader.h"
+#include "log/segment_writer.h"
+
+namespace toruscast {
+
+class SegmentedLog final : public Log {
+ public:
+  // Read-only until start().
+  SegmentedLog(Disk& disk, LogOptions options, Recovered recovered);
+  // Makes all that was recovered durable, and begins a new segment.
+  Result<> start(const Listing& listing, WallTime now);
+
+  Index next(Source source) const override { return stream(source).next(); }
+  Index floor(Source source) const override { return stream(source).floor(); }
+  EntryPtr read(Source source, Index index) override;
+  EntryPtr newest(Source source) const override { return stream(source).newest(); }
+  Seq delivered(Source source) const override { return stream(source).delivered.last_seq; }
+  void append(EntryPtr entry) override;
+  void skip_to(Source source, Index index) override;
+
+  Pledge pledge(Source source) const override { return stream(source).facts().pledge; }
+  void set_pledge(Source source, Pledge pledge) override;
+  const std::deque<StagedEntry>& staged(Source source) const override {
+    return stream(source).staged();
+  }
+  void stage(StagedEntry staged) override;
+
+  Ticket written() const override { return written_; }
+  Ticket durable() const override { return durable_; }
+  bool congested() const override { return in_flight_bytes_ + pending_.size() >= kLogBacklogBytes; }
+
+  std::unique_ptr<Commit> begin_commit(WallTime now) override;
+  void finish_commit(std::unique_ptr<Commit> commit) override;
+  void seal() override { stopping_ = true; }
+
+  std::vector<Source> sources() const override;
+  EntryPtr read_next(std::span<const Cursor> cursors) override;
+  const std::vector<std::string>& findings() const override { return findings_; }
+  bool has_holes() const override;
+  bool needs_reopening() const override { return needs_reopening_; }
+  uint64_t disk_bytes() const override;
+
+ private:
+  struct PlannedCommit;
+
+  const Stream& stream(Source source) const {
+    const auto found = streams_.find(source);
+    return found == streams_.end() ? unknown_stream_ : found->second;
+  }
+  Location write(Record record);
+  Opening plan_next_segment(WallTime now);
+  std::vector<EntryPtr> trim(WallTime now);
+  uint64_t salt_for(SegmentNumber number, WallTime now) const;
+
+  Disk& disk_;
+  const LogOptions options_;
+  const Retention retention_;
+  const Stream unknown_stream_;
+  std::vector<std::string> findings_;
+
+  Streams streams_;
+  EntryCache cache_;
+  SegmentReader reader_;
+  bool needs_reopening_ = false;
+
+  Segments segments_;
+  SegmentNumber last_number_;
+  uint32_t opening_bytes_ = 0;  // of the last segment
+  WallTime began_;              // the last segment
+  uint64_t unused_bytes_ = 0;
+
+  std::shared_ptr<SegmentWriter> writer_;  // shared with the commit, which may outlive the log
+  Group pending_;
+  Ticket written_;
+  Ticket durable_;
+  bool committing_ = false;
+  size_t in_flight_bytes_ = 0;
+  std::vector<EntryPtr> carried_;    // by the commit under way, out of the segments that it trims
+  std::optional<WallTime> seal_at_;  // unset while the last group needs no seal
+  bool stopping_ = false;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,57 @@
+// All that the log knows of one source. Recovery and the running log change it by the same steps.
+#pragma once
+
+#include <map>
+
+#include "log/entry_index.h"
+
+namespace toruscast {
+
+class Stream {
+ public:
+  Index next() const { return next_; }
+  Index floor() const { return floor_; }
+  Seq last_seq() const { return std::max(facts_.trimmed_seq, held_.last_seq_before(next_)); }
+  bool has_holes() const { return next_ <= facts_.highest; }
+  const StreamFacts& facts() const { return facts_; }
+  const EntryIndex& held() const { return held_; }
+  const EntryPtr& newest() const { return newest_; }
+  const std::deque<StagedEntry>& staged() const { return staged_; }
+
+  // Notes where a decided entry is.
+  void hold(const EntryLabel& label, Location location);
+  // Names the held entry with the highest index, and drops what is staged but does not follow it.
+  void set_newest(EntryPtr entry);
+  void stage(StagedEntry staged);
+  void drop_staged() { staged_.clear(); }
+  void set_pledge(Pledge pledge) { facts_.pledge = pledge; }
+  void skip(Skip skip);
+
+  // Gives up all up to the last entry in the segments before `first_kept`. True if that is the
+  // newest entry, which is not given up: the caller must write it again, and hold() it there.
+  bool trim(SegmentNumber first_kept);
+  // Takes a checkpoint's word.
+  void restore(StreamFacts facts);
+
+  // How far subscribers may read: next() and last_seq() as of the last finished commit.
+  struct Frontier {
+    Index next{1};
+    Seq last_seq;
+  };
+  Frontier frontier() const { return {next_, last_seq()}; }
+  Frontier delivered;
+
+ private:
+  void advance();
+
+  Index next_{1};
+  Index floor_{1};
+  StreamFacts facts_;
+  EntryIndex held_;
+  EntryPtr newest_;
+  std::deque<StagedEntry> staged_;
+};
+
+using Streams = std::map<Source, Stream>;
+
+}  // namespace toruscast
