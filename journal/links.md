@@ -1,0 +1,45 @@
+# Links: epoll, TLS over buffers, and one write a turn
+
+**Problem.** A node's links carry about 18,000 frames and 45 MB a second each way, on a machine
+whose cores belong to research jobs. The aim was under 0.1 core at that load, and under 0.001 idle.
+
+**Choice.** Plain epoll, and OpenSSL between two byte buffers. `send` only encodes; once a turn each
+link encrypts what it has and makes one system call, and a readable socket gets one large `recv`.
+
+Asio was the obvious library. It was set aside on reasoning, not measured: the protocol is a state
+machine that is stepped and says when to step it again, so all that it needs of a loop is "sleep
+until this time", which is 80 lines; and we wanted to decide ourselves when records become system
+calls. io_uring was not tried, because HPC sites often turn it off.
+
+**Measured** with `build/bin/links_bench`, links alone, on loopback in a 32-core Xeon VM that was
+doing other light work. One run each, of 3 to 5 s. A batch is one write to each of six links.
+
+    links_bench 3x3x3 18000 2500 BATCHES_PER_S 4
+
+| batches a second | 100 | 250 | 500 | 1,000 | 3,000 |
+|---|---|---|---|---|---|
+| cores a node | 0.077 | 0.098 | 0.147 | 0.260 | 0.541 |
+
+Idle, a node took 0.0003 core. All 4,096 processes of `links_bench 16x16x16 0 0 1 5` had their links
+up 2.5 s after the first was forked, and lost none. `strace -c` on two nodes counted 5,972 sends and
+5,953 receives for 6,000 frames sent one at a time, so no read ends in a wasted `EAGAIN`.
+
+**The wrong guess** was that few copies and one call a turn would be enough to meet the aim. It is
+met only up to 250 batches a second. At 1,000, `perf` put 62% of the time in the kernel, and 38% in
+just two of its functions, `_raw_spin_unlock_irqrestore` and `finish_task_switch`, which we read as
+the cost of waking a process in a VM. OpenSSL had 25%, `memmove` 4% and our own code 4%. So the
+cost follows the number of writes, about 27 µs for each with its read, more than the number of
+bytes. The link layer never holds a frame back; only its caller can trade delay for fewer turns.
+
+## Smaller decisions, all from reasoning
+
+- **A verdict after the Hello.** Closing on a mismatch would tell only one end why. Only the node
+  that lacks a key can know that it does, and the operator may be looking at the other.
+- **The knock.** With one pool of handshakes, a flood fills it, and evicting the oldest evicts the
+  real neighbour too. Source addresses do not tell callers apart behind a proxy or on one host. A
+  word derived from the two node keys does, for the price of a string search.
+- **Silence is counted in ticks, and ended only by a record that decrypts.** With a clock, a paused
+  node would wake and blame all six neighbours. With raw bytes, a flipped bit in a record's length
+  would leave TLS waiting for kilobytes that arrive as heartbeats, on a link that looked alive.
+- **Key updates.** OpenSSL 3.0 does not count records against AES-GCM's limit, which a busy link
+  would reach within hours. The sender counts them.
