@@ -1,0 +1,268 @@
+// What a disk can do to a log, one kind at a time.
+#include "log/record.h"
+#include "tests/log/fixture.h"
+
+namespace toruscast {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using DamageTest = LogTest;
+
+TEST_F(DamageTest, ATornTailIsCutAtItsFirstBadRecordAndIsNoDamage) {
+  fill(kFar, 1);
+  for (int i = 2; i <= 5; ++i) log->append(entry(kFar, i));
+  commit();
+  rot(entry(kFar, 3));  // and 4 and 5 reached the disk before it
+  reopen();
+  EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("torn")));
+  EXPECT_EQ(log->next(kFar), Index(3));
+  EXPECT_FALSE(holds(kFar, 4));
+  EXPECT_FALSE(log->pledge(kNear).forgot);
+  reopen();
+  EXPECT_THAT(log->findings(), IsEmpty());
+  EXPECT_EQ(log->next(kFar), Index(3));
+}
+
+TEST_F(DamageTest, RotInTheLastGroupIsDamageAfterACleanStop) {
+  fill(kFar, 2);
+  stop_cleanly();
+  rot(entry(kFar, 2));
+  reopen();
+  EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("damaged")));
+  EXPECT_TRUE(log->pledge(kNear).forgot);
+}
+
+TEST_F(DamageTest, RotInTheLastGroupIsDamageAfterAQuietSecond) {
+  fill(kFar, 2);
+  now += 1s;
+  commit();
+  rot(entry(kFar, 2));
+  reopen();
+  EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("damaged")));
+}
+
+TEST_F(DamageTest, RotFurtherInLeavesHolesThatCanBeFilled) {
+  fill(kFar, 6);
+  rot(entry(kFar, 2));
+  rot(entry(kFar, 4));
+  reopen();
+  EXPECT_TRUE(log->has_holes());
+  EXPECT_EQ(log->next(kFar), Index(2));
+  EXPECT_EQ(log->delivered(kFar), Seq(1));
+  EXPECT_TRUE(same(log->newest(kFar), entry(kFar, 6)));
+  EXPECT_THAT(subscribe(kFar), ElementsAre(1));
+
+  log->append(entry(kFar, 2));
+  EXPECT_EQ(log->next(kFar), Index(4));
+  log->append(entry(kFar, 4));
+  EXPECT_EQ(log->next(kFar), Index(7));
+  commit();
+  for (int restarts = 0; restarts < 2; ++restarts, reopen()) {
+    EXPECT_FALSE(log->has_holes());
+    EXPECT_THAT(subscribe(kFar), ElementsAre(1, 2, 3, 4, 5, 6));
+  }
+}
+
+TEST_F(DamageTest, SkippingAHoleStopsAtTheFirstEntryHeld) {
+  fill(kFar, 5);
+  rot(entry(kFar, 2));
+  reopen();
+  log->skip_to(kFar, Index(5));
+  commit();
+  EXPECT_EQ(log->floor(kFar), Index(3));
+  EXPECT_THAT(subscribe(kFar), ElementsAre(1, 3, 4, 5));
+}
+
+TEST_F(DamageTest, RotAfterOpeningIsNeverServedAndHoldsUpNoOtherSource) {
+  fill(kFar, 2);
+  fill(kNear, 1);
+  reopen();
+  rot(entry(kFar, 1));
+  EXPECT_TRUE(same(log->read_next(std::array{Cursor{kFar}, Cursor{kNear}}), entry(kNear, 1)));
+  EXPECT_FALSE(log->read(kFar, Index(1)));
+  EXPECT_TRUE(log->needs_reopening());
+}
+
+TEST_F(DamageTest, KnownDamageIsForgottenOnlyOnce) {
+  fill(kFar, 3);
+  rot(entry(kFar, 1));
+  reopen();
+  reopen();
+  EXPECT_TRUE(log->pledge(kNear).forgot);
+  log->set_pledge(kNear, {Incarnation(2)});
+  commit();
+  reopen();
+  EXPECT_FALSE(log->pledge(kNear).forgot);
+}
+
+TEST_F(DamageTest, RotBeforeACheckpointIsForgottenOnlyIfItTookTheNewestEntry) {
+  fill(kNear, 3);
+  reopen();
+  rot(entry(kNear, 2));
+  reopen();
+  EXPECT_FALSE(log->pledge(kNear).forgot);
+  rot(entry(kNear, 3));
+  reopen();
+  EXPECT_TRUE(log->pledge(kNear).forgot);
+  fill(kNear, 2);
+  EXPECT_TRUE(log->has_holes());
+}
+
+TEST_F(DamageTest, RotInAStagedEntryKeepsThePromiseAndOwnsUp) {
+  log->set_pledge(kNear, {Incarnation(3), 9});
+  for (int i = 1; i <= 3; ++i) log->stage({entry(kNear, i), true});
+  stop_cleanly();
+  rot(entry(kNear, 2));
+  reopen();
+  EXPECT_EQ(log->pledge(kNear), (Pledge{Incarnation(3), 9, true}));
+  EXPECT_THAT(log->staged(kNear), IsEmpty());
+}
+
+TEST_F(DamageTest, AnEmptyDiskIsNeverTakenForANewCluster) {
+  disk.wipe();
+  reopen();
+  EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("empty")));
+  disk.crash();
+  reopen();
+  EXPECT_TRUE(log->pledge(kNear).forgot);
+}
+
+TEST_F(DamageTest, AMissingFirstMiddleOrLastSegmentIsNoticedAndTheRestKept) {
+  options.limits.retain_bytes = 512 * KiB;
+  reopen();
+  fill(kFar, 200);
+  const Index floor = log->floor(kFar);
+  const SimDisk::Snapshot whole = disk.snapshot();
+  const std::vector<std::string> names = segments();
+  options.limits.retain_bytes = 0;
+  for (const std::string& name : names) {
+    SCOPED_TRACE(name);
+    disk.restore(whole);
+    disk.lose_file(name);
+    reopen();
+    EXPECT_THAT(log->findings(), Contains(HasSubstr("missing")));
+    EXPECT_EQ(log->pledge(kNear).forgot, name == names.back());
+    EXPECT_EQ(holds(kFar, 200), name != names.back());
+    fill(kFar, 200);
+    reopen();
+    EXPECT_FALSE(log->has_holes());
+    for (uint64_t i = floor.value; i <= 200; ++i) ASSERT_TRUE(holds(kFar, i)) << i;
+  }
+}
+
+TEST_F(DamageTest, ASegmentCutShortIsDamage) {
+  fill(kFar, 5);
+  const auto [name, offset] = locate(entry(kFar, 4)->bytes());
+  reopen();
+  ASSERT_TRUE((*disk.open(segments()[1]))->resize(offset));
+  reopen();
+  EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("damaged")));
+  EXPECT_EQ(log->next(kFar), Index(4));
+  EXPECT_TRUE(log->has_holes());
+}
+
+TEST_F(DamageTest, ALostBlockOfHeaderOrCheckpointLosesNothingElse) {
+  fill(kFar, 3);
+  log->set_pledge(kNear, {Incarnation(3)});
+  commit();
+  options.limits.retain_age = 1s;
+  reopen();
+  now += 1s;
+  commit();
+  ASSERT_EQ(segments().size(), 1u);
+  fill(kFar, 5);
+  const SimDisk::Snapshot whole = disk.snapshot();
+  for (uint64_t block = 0; block < 3; ++block) {
+    disk.restore(whole);
+    zero_block(segments()[0], block);
+    reopen();
+    EXPECT_EQ(log->floor(kFar), Index(3));
+    EXPECT_EQ(log->pledge(kNear).promised, Incarnation(3));
+    EXPECT_TRUE(holds(kFar, 4) && holds(kFar, 5));
+  }
+}
+
+TEST_F(DamageTest, LosingBothHeadersLosesThatSegmentOnly) {
+  fill(kFar, 30);
+  zero_block(segments()[1], 0);
+  zero_block(segments()[1], 1);
+  reopen();
+  EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("Both headers")));
+  EXPECT_EQ(log->next(kFar), Index(1));
+  EXPECT_TRUE(holds(kFar, 20));
+}
+
+TEST_F(DamageTest, AMisdirectedWriteIsNotTakenForARecord) {
+  fill(kFar, 3);
+  const auto [name, offset] = locate(entry(kFar, 1)->bytes());
+  alignas(kBlockBytes) std::array<uint8_t, kBlockBytes> block;
+  const auto file = *disk.open(name);
+  ASSERT_TRUE(file->read(offset / kBlockBytes * kBlockBytes, block));
+  ASSERT_TRUE(file->write(round_up_to_block(offset), block));
+  reopen();
+  EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("damaged")));
+  EXPECT_EQ(log->next(kFar), Index(2));
+}
+
+TEST_F(DamageTest, AFailedSyncIsAnErrorAndIsNotTriedAgain) {
+  fill(kFar, 1);
+  log->append(entry(kFar, 2));
+  disk.fail_next_sync();
+  const uint64_t before = disk.changes();
+  EXPECT_THAT(commit_all(*log, now).error(), HasSubstr("replace the disk"));
+  EXPECT_EQ(disk.changes() - before, 2u);
+  EXPECT_EQ(log->delivered(kFar), Seq(1));
+  EXPECT_FALSE(log->begin_commit(now));
+}
+
+TEST_F(DamageTest, AFullDiskIsAnErrorAndLosesNothingDelivered) {
+  disk.set_capacity(100 * KiB);
+  Result<> committed;
+  while (committed) {
+    log->append(entry(kFar, log->next(kFar).value));
+    committed = commit_all(*log, now);
+  }
+  EXPECT_THAT(committed.error(), HasSubstr("No space left"));
+  const Seq delivered = log->delivered(kFar);
+  EXPECT_FALSE(Log::open(disk, options, now));
+  disk.set_capacity({});
+  reopen();
+  EXPECT_GE(log->delivered(kFar), delivered);
+  EXPECT_FALSE(log->pledge(kNear).forgot);
+}
+
+// One bit of every byte. Whatever it takes is reported, and nothing but its own record is taken.
+TEST_F(DamageTest, AFlippedBitAnywhereCostsOneRecordAtMost) {
+  const Pledge pledge{Incarnation(2), 3};
+  fill(kNear, 2);
+  log->set_pledge(kNear, {Incarnation(1)});
+  fill(kFar, 1);
+  reopen();
+  log->set_pledge(kNear, pledge);
+  log->stage({entry(kNear, 3), true});
+  fill(kFar, 3);
+  stop_cleanly();
+
+  const SimDisk::Snapshot whole = disk.snapshot();
+  for (const auto& [name, content] : whole) {
+    for (uint64_t byte = 0; byte < content.size && !HasFailure(); ++byte) {
+      SCOPED_TRACE(fmt::format("byte {} of {}", byte, name));
+      disk.restore(whole);
+      disk.flip_bit(name, byte * 8 + (byte + byte / 8) % 8);
+      reopen();
+      const int held =
+          holds(kNear, 1) + holds(kNear, 2) + holds(kFar, 1) + holds(kFar, 2) + holds(kFar, 3);
+      EXPECT_GE(held, log->findings().empty() ? 5 : 4);
+      EXPECT_FALSE(log->needs_reopening());
+      const bool remembers =
+          log->pledge(kNear) == pledge && log->staged(kNear).size() == 1 && holds(kNear, 2);
+      EXPECT_TRUE(remembers || (log->pledge(kNear).forgot && !log->findings().empty()));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace toruscast

@@ -1,0 +1,237 @@
+// Random writes, checked against a model that only remembers them, while the power fails.
+#include "tests/log/fixture.h"
+
+namespace toruscast {
+namespace {
+
+constexpr std::array kSources{Source(1), Source(2), Source(3)};
+
+struct StreamModel {
+  Index next{1};
+  std::map<Index, EntryPtr> decided;
+  EntryPtr last;  // the entry before `next`, even if it was skipped
+  std::deque<StagedEntry> staged;
+  Pledge pledge;
+
+  EntryPtr newest() const { return decided.empty() ? nullptr : decided.rbegin()->second; }
+};
+using Model = std::map<Source, StreamModel>;
+
+bool agrees(const Log& log, const Model& model) {
+  const auto same_staged = [](const StagedEntry& a, const StagedEntry& b) {
+    return same(a.entry, b.entry) && a.vouched == b.vouched;
+  };
+  return std::ranges::all_of(model, [&](const auto& each) {
+    const auto& [source, stream] = each;
+    const EntryPtr newest = stream.newest();
+    return log.next(source) == stream.next && log.pledge(source) == stream.pledge &&
+           (newest ? same(log.newest(source), newest) : !log.newest(source)) &&
+           std::ranges::equal(log.staged(source), stream.staged, same_staged);
+  });
+}
+
+class Story {
+ public:
+  explicit Story(uint64_t seed) : random_(seed), disk_(seed) {
+    options_.staging_for.assign(kSources.begin(), kSources.end());
+    options_.limits = {(16 << roll(3)) * KiB, roll(3) * 128 * KiB, 20s * roll(2),
+                       roll(2) * 64 * KiB};
+    for (Source source : kSources) model_[source];
+    possible_ = {model_};
+    EXPECT_TRUE(Log::found(disk_, options_.cluster, options_.self, now_));
+  }
+
+  SimDisk& disk() { return disk_; }
+
+  // Opens the log and uses it. False if the disk failed on the way.
+  bool live(int steps) {
+    if (!open()) return false;
+    for (int i = 0; i < steps && !testing::Test::HasFailure(); ++i) {
+      if (!step()) return false;
+    }
+    return true;
+  }
+
+  // Loses power or only the process, and sets the next failure.
+  void die() {
+    roll(3) ? disk_.crash() : disk_.revive();
+    if (roll(8) == 0) disk_.fail_next_sync();
+    disk_.fail_after(roll(2) ? roll(12) : roll(100));
+  }
+
+  // Rots the stopped log, and repairs it as the protocol would.
+  void rot_and_repair() {
+    ASSERT_TRUE(live(100) && finish_commit());
+    log_->seal();
+    ASSERT_TRUE(commit_all(*log_, now_));
+    for (uint64_t flips = 1 + roll(5); flips > 0; --flips) disk_.flip_random_bit();
+    if (roll(3) == 0) disk_.lose_random_file();
+    log_ = std::move(*Log::open(disk_, options_, now_));
+    for (auto& [source, stream] : model_) repair(source, stream);
+    ASSERT_TRUE(commit_all(*log_, now_));
+    EXPECT_FALSE(log_->has_holes());
+    check_reads();
+    log_ = std::move(*Log::open(disk_, options_, now_));
+    EXPECT_TRUE(agrees(*log_, model_));
+    check_reads();
+  }
+
+ private:
+  uint64_t roll(uint64_t sides) { return random_() % sides; }
+
+  // The log must be as it was after some write, and no earlier than the last durable one.
+  bool open() {
+    running_.reset();
+    options_.salt = random_();
+    auto opened = Log::open(disk_, options_, now_);
+    if (!opened) return false;
+    log_ = std::move(*opened);
+    EXPECT_THAT(log_->findings(), testing::Each(testing::HasSubstr("torn")));
+    EXPECT_FALSE(log_->has_holes());
+    const auto found = std::find_if(possible_.rbegin(), possible_.rend(),
+                                    [&](const Model& model) { return agrees(*log_, model); });
+    if (found == possible_.rend()) {
+      ADD_FAILURE() << "the log is in a state that it was never in, or has lost a durable write";
+      return true;
+    }
+    model_ = *found;
+    possible_ = {model_};
+    check_reads();
+    return true;
+  }
+
+  bool step() {
+    now_ += 1ms * roll(800);
+    const uint64_t choice = roll(10);
+    if (choice < 3) return running_ ? finish_commit() : (running_ = log_->begin_commit(now_), true);
+    const Source source = kSources[std::min(roll(3), roll(3))];
+    write(source, model_[source]);
+    possible_.push_back(model_);
+    EXPECT_TRUE(agrees(*log_, model_));
+    return true;
+  }
+
+  bool finish_commit() {
+    if (!running_) return true;
+    if (!running_->run()) return false;
+    log_->finish_commit(std::move(running_));
+    while (possible_.size() > log_->written() - log_->durable() + 1) possible_.pop_front();
+    check_reads();
+    return true;
+  }
+
+  EntryPtr invent(Source source, const EntryPtr& previous) {
+    const uint32_t messages = roll(4);
+    const size_t bytes = roll(4) ? roll(200) : roll(3000);
+    return entry_after(source, previous, messages, bytes, 'a' + roll(26));
+  }
+
+  void write(Source source, StreamModel& stream) {
+    const uint64_t choice = roll(40);
+    if (choice < 4) {
+      stream.pledge = {stream.pledge.promised + 1, random_()};
+      log_->set_pledge(source, stream.pledge);
+    } else if (choice < 5 && stream.staged.empty()) {
+      for (int i = 0; i < 3; ++i, ++stream.next) stream.last = invent(source, stream.last);
+      log_->skip_to(source, stream.next);
+    } else if (choice < 18 && stream.last == stream.newest()) {
+      if (roll(4) == 0) stream.staged.resize(roll(stream.staged.size() + 1));
+      const EntryPtr previous = stream.staged.empty() ? stream.last : stream.staged.back().entry;
+      stream.staged.push_back({invent(source, previous), roll(2) == 0});
+      log_->stage(stream.staged.back());
+    } else {
+      const EntryPtr staged = stream.staged.empty() ? nullptr : stream.staged.front().entry;
+      stream.last = staged && roll(4) ? staged : invent(source, stream.last);
+      same(stream.last, staged) ? stream.staged.pop_front() : stream.staged.clear();
+      stream.decided[stream.next] = stream.last;
+      ++stream.next;
+      log_->append(stream.last);
+    }
+  }
+
+  void repair(Source source, StreamModel& stream) {
+    const EntryPtr newest = stream.newest();
+    const bool remembers = log_->pledge(source) == stream.pledge &&
+                           log_->staged(source).size() == stream.staged.size() &&
+                           (!newest || same(log_->newest(source), newest));
+    EXPECT_TRUE(remembers || log_->pledge(source).forgot);
+    while (log_->next(source) < stream.next) {
+      const auto held = stream.decided.lower_bound(log_->next(source));
+      if (held != stream.decided.end() && held->first == log_->next(source)) {
+        log_->append(held->second);
+      } else {
+        log_->skip_to(source, held == stream.decided.end() ? stream.next : held->first);
+      }
+    }
+    stream.pledge = log_->pledge(source);
+    stream.staged = log_->staged(source);
+  }
+
+  // All from the floor on is held. A subscriber gets what is durable, in order, less a prefix.
+  void check_reads() {
+    const bool trims = options_.limits.retain_bytes > 0 || options_.limits.retain_age > 0s;
+    for (const auto& [source, stream] : model_) {
+      for (Index i = log_->floor(source); i < stream.next; ++i) {
+        ASSERT_TRUE(stream.decided.contains(i));
+        ASSERT_TRUE(same(log_->read(source, i), stream.decided.at(i)));
+      }
+      if (log_->written() != log_->durable()) continue;
+      Cursor cursor{source};
+      for (const auto& [index, entry] : stream.decided) {
+        if (entry->header().count == 0) continue;
+        if (trims && cursor.next == Seq(1) && !log_->read(source, index)) continue;
+        ASSERT_TRUE(same(log_->read_next({&cursor, 1}), entry));
+        cursor.next = entry->header().next_seq();
+      }
+      ASSERT_FALSE(log_->read_next({&cursor, 1}));
+      const EntryPtr newest = stream.newest();
+      ASSERT_EQ(log_->delivered(source), newest ? newest->header().last_seq() : Seq());
+    }
+    EXPECT_FALSE(log_->needs_reopening());
+  }
+
+  std::mt19937_64 random_;
+  SimDisk disk_;
+  LogOptions options_ = test_options();
+  WallTime now_{1000h};
+  std::unique_ptr<Log> log_;
+  std::unique_ptr<Commit> running_;
+  Model model_;
+  std::deque<Model> possible_;  // after each write from the last durable one on
+};
+
+TEST(LogModel, PowerLossAtEveryDiskOperationKeepsAPrefixAndNeverLooksLikeDamage) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    for (uint64_t operations = 0; !HasFailure(); ++operations) {
+      SCOPED_TRACE(fmt::format("seed {}, after {} operations", seed, operations));
+      Story story(seed);
+      story.disk().fail_after(operations);
+      if (story.live(250)) break;
+      story.disk().crash();
+      ASSERT_TRUE(story.live(20));
+    }
+  }
+}
+
+TEST(LogModel, RepeatedKillsPowerLossesAndFailedSyncsKeepAPrefix) {
+  for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Story story(seed);
+    for (int life = 0; life < 20 && !HasFailure(); ++life) {
+      story.live(60);
+      story.die();
+    }
+  }
+}
+
+TEST(LogModel, RandomRotIsOwnedUpToAndRepaired) {
+  for (uint64_t seed = 1; seed <= 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Story story(seed);
+    ASSERT_TRUE(story.live(100));
+    story.rot_and_repair();
+  }
+}
+
+}  // namespace
+}  // namespace toruscast

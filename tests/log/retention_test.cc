@@ -1,0 +1,94 @@
+#include "log/retention.h"
+
+#include "tests/log/fixture.h"
+
+namespace toruscast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using RetentionTest = LogTest;
+
+TEST_F(RetentionTest, TheFilesStayWithinTheLimitOnBytes) {
+  options.limits.retain_bytes = 512 * KiB;
+  reopen();
+  for (uint64_t i = 1; i <= 500; ++i) {
+    fill(kFar, i);
+    ASSERT_LE(disk.used_bytes(), options.limits.retain_bytes);
+    ASSERT_EQ(log->disk_bytes(), disk.used_bytes());
+  }
+  reopen();
+  EXPECT_THAT(log->findings(), IsEmpty());
+  const uint64_t floor = log->floor(kFar).value;
+  EXPECT_GT(floor, 370u);
+  EXPECT_LT(floor, 440u);
+  EXPECT_FALSE(holds(kFar, floor - 1));
+  EXPECT_EQ(subscribe(kFar).size(), 501 - floor);
+  EXPECT_FALSE(log->needs_reopening());
+}
+
+TEST_F(RetentionTest, AnIdleSourceKeepsItsNewestEntryItsPledgeAndWhatIsStaged) {
+  options.limits.retain_bytes = 128 * KiB;
+  reopen();
+  fill(kNear, 3);
+  log->set_pledge(kNear, {Incarnation(4), 5});
+  log->stage({entry(kNear, 4), true});
+  fill(kFar, 200);
+  reopen();
+  EXPECT_EQ(log->floor(kNear), Index(3));
+  EXPECT_THAT(subscribe(kNear), ElementsAre(3));
+  EXPECT_EQ(log->pledge(kNear), (Pledge{Incarnation(4), 5}));
+  EXPECT_EQ(log->staged(kNear).size(), 1u);
+}
+
+TEST_F(RetentionTest, OldEntriesGoEvenFromAQuietLogAndYoungOnesStay) {
+  options.limits.retain_age = 100s;
+  reopen();
+  fill(kFar, 3);
+  now += 60s;
+  commit();
+  fill(kFar, 5);
+  now += 39s;
+  commit();
+  EXPECT_EQ(log->floor(kFar), Index(1));
+  reopen();
+  now += 1s;
+  commit();
+  EXPECT_THAT(subscribe(kFar), ElementsAre(4, 5));
+  now += 60s;
+  commit();
+  EXPECT_THAT(subscribe(kFar), ElementsAre(5));
+}
+
+TEST_F(RetentionTest, ACarriedEntryIsReadableWhileItsCommitRuns) {
+  options.limits.retain_age = 10s;
+  fill(kFar, 1);
+  reopen();
+  auto running = log->begin_commit(now + 20s);
+  ASSERT_TRUE(running);
+  log->append(entry(kFar, 2));
+  EXPECT_TRUE(holds(kFar, 1));
+  ASSERT_TRUE(running->run());
+  log->finish_commit(std::move(running));
+  EXPECT_TRUE(holds(kFar, 1));
+}
+
+TEST_F(RetentionTest, CommitsIntoSparesAllocateNothing) {
+  options.limits.spare_bytes = 512 * KiB;
+  reopen();
+  const uint64_t written_ahead = disk.used_bytes();
+  EXPECT_GE(written_ahead, options.limits.spare_bytes);
+  fill(kFar, 90);
+  EXPECT_EQ(disk.used_bytes(), written_ahead);
+}
+
+TEST(Retention, TooManyEntriesForTheIndexAreTrimmedWithoutAnyLimitSet) {
+  const Retention retention({.retain_bytes = 0});
+  Segments segments(4, Segment{.entries = kMaxIndexedEntries / 4});
+  EXPECT_EQ(retention.surplus(segments, {}), 0u);
+  segments.push_back({.entries = 1});
+  EXPECT_EQ(retention.surplus(segments, {}), 1u);
+}
+
+}  // namespace
+}  // namespace toruscast

@@ -1,0 +1,150 @@
+// The log's contract while nothing goes wrong.
+#include "base/limits.h"
+#include "tests/log/fixture.h"
+
+namespace toruscast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using StoreTest = LogTest;
+
+TEST_F(StoreTest, AFoundedLogIsEmptySmallAndHasForgottenNothing) {
+  EXPECT_EQ(log->pledge(kNear), Pledge{});
+  EXPECT_EQ(log->next(kFar), Index(1));
+  EXPECT_THAT(log->findings(), IsEmpty());
+  EXPECT_THAT(log->sources(), IsEmpty());
+  EXPECT_LE(disk.used_bytes(), 24 * KiB);
+  EXPECT_EQ(log->disk_bytes(), disk.used_bytes());
+  EXPECT_FALSE(log->begin_commit(now + 100h));
+  EXPECT_FALSE(Log::found(disk, options.cluster, options.self, now));
+}
+
+TEST_F(StoreTest, AnEntryIsDeliveredOnlyOnceItsCommitHasFinished) {
+  log->append(entry(kFar, 1));
+  const Ticket first = log->written();
+  auto running = log->begin_commit(now);
+  log->append(entry(kFar, 2));
+  EXPECT_FALSE(log->begin_commit(now));
+  ASSERT_TRUE(running->run());
+  EXPECT_TRUE(holds(kFar, 1));
+  EXPECT_EQ(log->delivered(kFar), Seq(0));
+  EXPECT_LT(log->durable(), first);
+  EXPECT_THAT(subscribe(kFar), IsEmpty());
+
+  log->finish_commit(std::move(running));
+  EXPECT_EQ(log->durable(), first);
+  EXPECT_EQ(log->delivered(kFar), Seq(1));
+  EXPECT_THAT(subscribe(kFar), ElementsAre(1));
+}
+
+TEST_F(StoreTest, ACommitIsOneWriteAndOneSync) {
+  const uint64_t before = disk.changes();
+  for (int i = 1; i <= 20; ++i) log->append(entry(kFar, i));
+  log->set_pledge(kNear, {Incarnation(1)});
+  commit();
+  EXPECT_EQ(disk.changes() - before, 2u);
+}
+
+TEST_F(StoreTest, ABacklogIsCongestionAndStaysReadablePastTheCache) {
+  data_bytes = 60 * KiB;
+  uint64_t last = 0;
+  while (!log->congested()) log->append(entry(kFar, ++last));
+  EXPECT_NEAR(last * data_bytes, kLogBacklogBytes, 2 * data_bytes);
+  auto running = log->begin_commit(now);
+  EXPECT_TRUE(log->congested());
+  for (int i = 0; i < 100; ++i) log->append(entry(kFar, ++last));
+  ASSERT_TRUE(running->run());
+  log->finish_commit(std::move(running));
+  for (uint64_t i = 1; i <= last; ++i) EXPECT_TRUE(holds(kFar, i)) << i;
+  commit();
+  EXPECT_FALSE(log->congested());
+}
+
+TEST_F(StoreTest, ReadNextFollowsTheLogsOrderAndPassesOverEmptyEntries) {
+  const EntryPtr batch = entry_after(kFar, nullptr, 3);
+  const EntryPtr closing = entry_after(kFar, batch, 0);
+  const EntryPtr after = entry_after(kFar, closing, 2);
+  for (const EntryPtr& each : {batch, closing, entry(kNear, 1), after}) log->append(each);
+  commit();
+  reopen();
+  const auto next = [&](uint64_t near, uint64_t far) {
+    return log->read_next(std::array{Cursor{kNear, Seq(near)}, Cursor{kFar, Seq(far)}});
+  };
+  EXPECT_TRUE(same(next(1, 2), batch));
+  EXPECT_TRUE(same(next(1, 4), entry(kNear, 1)));
+  EXPECT_TRUE(same(next(2, 4), after));
+  EXPECT_FALSE(next(2, 6));
+}
+
+TEST_F(StoreTest, DecidingTheStagedEntryKeepsTheRestAndDecidingAnotherDropsThem) {
+  for (int i = 1; i <= 3; ++i) log->stage({entry(kNear, i), i == 2});
+  fill(kNear, 1);
+  reopen();
+  ASSERT_EQ(log->staged(kNear).size(), 2u);
+  EXPECT_TRUE(log->staged(kNear)[0].vouched);
+  EXPECT_FALSE(log->staged(kNear)[1].vouched);
+
+  log->append(entry_after(kNear, entry(kNear, 1), 1, 10, 'y'));
+  EXPECT_THAT(log->staged(kNear), IsEmpty());
+  commit();
+  reopen();
+  EXPECT_THAT(log->staged(kNear), IsEmpty());
+}
+
+TEST_F(StoreTest, EntriesStagedByAnotherNodeOrForNoNeighbourAreDropped) {
+  log->stage({entry(kNear, 1), true});
+  log->stage({entry(kFar, 1), true});
+  commit();
+  reopen();
+  EXPECT_EQ(log->staged(kNear).size(), 1u);
+  EXPECT_THAT(log->staged(kFar), IsEmpty());
+  options.self = NodeId(8);
+  reopen();
+  EXPECT_THAT(log->staged(kNear), IsEmpty());
+}
+
+TEST_F(StoreTest, ASkipLeavesAGapAndKeepsWhatCameBefore) {
+  fill(kFar, 2);
+  log->skip_to(kFar, Index(10));
+  fill(kFar, 11);
+  for (int restarts = 0; restarts < 3; ++restarts, reopen()) {
+    EXPECT_EQ(log->floor(kFar), Index(10));
+    EXPECT_EQ(log->next(kFar), Index(12));
+    EXPECT_FALSE(log->has_holes());
+    EXPECT_THAT(subscribe(kFar), ElementsAre(1, 2, 10, 11));
+  }
+}
+
+TEST_F(StoreTest, SkippingIntoTheStagedChainOwnsUpToForgettingIt) {
+  for (int i = 1; i <= 3; ++i) log->stage({entry(kNear, i), true});
+  log->skip_to(kNear, Index(3));
+  commit();
+  reopen();
+  EXPECT_THAT(log->staged(kNear), IsEmpty());
+  EXPECT_TRUE(log->pledge(kNear).forgot);
+}
+
+TEST_F(StoreTest, AnotherClustersLogIsRefusedAndLeftAlone) {
+  const uint64_t before = disk.changes();
+  options.cluster = cluster_id("another");
+  EXPECT_THAT(Log::open(disk, options, now).error(), testing::HasSubstr("another cluster"));
+  EXPECT_EQ(disk.changes(), before);
+}
+
+TEST_F(StoreTest, OpeningShowsEveryEntryAndInspectingChangesNothing) {
+  fill(kFar, 30);
+  int shown = 0;
+  options.on_entry = [&](const Entry& each) { EXPECT_EQ(each.index(), Index(++shown)); };
+  reopen();
+  EXPECT_EQ(shown, 30);
+
+  const uint64_t before = disk.changes();
+  log = std::move(*Log::inspect(disk));
+  EXPECT_EQ(subscribe(kFar).size(), 30u);
+  EXPECT_THAT(log->sources(), ElementsAre(kFar));
+  EXPECT_EQ(disk.changes(), before);
+}
+
+}  // namespace
+}  // namespace toruscast
