@@ -16,7 +16,7 @@ class LinkLayer : public Links {
 };
 
 using LinkLayerFactory =
-    std::function<std::unique_ptr<LinkLayer>(const Settings&, Store&, Links& below)>;
+    std::function<std::unique_ptr<LinkLayer>(const Settings&, Store&, Mesh& below)>;
 
 // Runs a node until SIGTERM or SIGINT, or until its disk fails.
 Result<> run_daemon(const Config& config, const LinkLayerFactory& layer = {});

@@ -80,6 +80,10 @@ class TlsMesh final : public Mesh {
     return call && call->channel->queued_bytes() < kLinkQueueBytes;
   }
 
+  void reset(Port port) override {
+    if (Call* call = links_[port.value].current) call->channel->close("this end reset the link");
+  }
+
   LinkStatus status(Port port) const override {
     const Link& link = links_[port.value];
     LinkStatus status = link.report.status();

@@ -46,6 +46,8 @@ class Mesh : public Links {
   // Writes what is queued, dials, and minds heartbeats. Returns when to call it again, which is
   // `now` if a link that had no room has some again, or one went down. Call it after each poll too.
   virtual Time step(Time now) = 0;
+  // Hangs up at the next step(). The link comes up again by itself.
+  virtual void reset(Port port) = 0;
   virtual LinkStatus status(Port port) const = 0;
 };
 

@@ -1,0 +1,42 @@
+// What a rogue node does, and when.
+#pragma once
+
+#include <bitset>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/limits.h"
+#include "base/time.h"
+#include "wire/entry.h"
+
+namespace toruscast::lab {
+
+using StolenKeys = std::map<Source, std::shared_ptr<const Signer>>;
+using PortSet = std::bitset<kMaxLinks>;
+
+struct Act {
+  enum Kind {
+    kLie,    // rewrites every copy that it relays
+    kSpray,  // invents ids, inside and outside the window
+    kMute,   // keeps its links alive and says nothing on them
+  };
+  Kind kind = kLie;
+  Time from = Time::min();
+  Time until = Time::max();
+  uint64_t gang = 0;  // liars of one gang tell the same lie
+  uint64_t per_s = 0;
+  StolenKeys stolen_keys;
+  PortSet ports = PortSet().set();  // one port makes it a faulty cable, not a faulty node
+
+  bool active(Time now) const { return from <= now && now < until; }
+};
+
+using Plan = std::vector<Act>;
+
+// Reads {"acts": [{"kind", "from_unix_ns", "until_unix_ns", "gang", "per_s", "stolen_keys"}]}.
+// `now` and `wall_now` are the same instant.
+Result<Plan> load_plan(const std::filesystem::path& file, Time now, WallTime wall_now);
+
+}  // namespace toruscast::lab

@@ -1,0 +1,172 @@
+#include "lab/rogue/rogue.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "lab/rogue/forger.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr Duration kSprayTick = 1ms;
+// Ids that could not be sent, because the sprayer was paused, are not made up for beyond this.
+constexpr Duration kLongestSprayBurst = 50ms;
+
+// Whether the gang keeps this entry's true digest and spoils its piece instead.
+bool spoils_piece(const Act& act, Index index) { return (index.value + act.gang) % 4 == 3; }
+
+bool same_act(const Act& a, const Act& b) {
+  return std::tie(a.kind, a.gang, a.per_s, a.ports) == std::tie(b.kind, b.gang, b.per_s, b.ports);
+}
+
+}  // namespace
+
+Rogue::Rogue(const Settings& settings, Store& store, Links& below, ResetLink reset_link)
+    : settings_(settings),
+      store_(store),
+      below_(below),
+      reset_link_(std::move(reset_link)),
+      carrier_(settings.shape.links()),
+      random_(settings.self.value) {
+  for (const Controller& controller : settings_.controllers) {
+    streams_[controller.source] = {&controller,
+                                   routes_at(settings_.shape, controller.node, settings_.self)};
+  }
+}
+
+void Rogue::set_plan(Plan plan) {
+  plan_ = std::move(plan);
+  change_at_ = Time::min();
+}
+
+const Act* Rogue::acting(Act::Kind kind, Port port) const {
+  for (const Act& act : acting_) {
+    if (act.kind == kind && act.ports[port.value]) return &act;
+  }
+  return nullptr;
+}
+
+void Rogue::send(Port port, const Frame& frame) {
+  if (acting(Act::kMute, port)) return;
+  const Act* act = acting(Act::kLie, port);
+  if (const Copy* copy = std::get_if<Copy>(&frame); act && copy) return lie(*act, port, *copy);
+  below_.send(port, frame);
+}
+
+Time Rogue::step(Time now) {
+  if (now >= change_at_) change_acts(now);
+  const Duration elapsed = std::min(now - std::exchange(stepped_at_, now), kLongestSprayBurst);
+  Time next = change_at_;
+  for (const Act& act : acting_) {
+    if (act.kind != Act::kSpray) continue;
+    spray(act, elapsed);
+    next = std::min(next, now + std::max(kSprayTick, Duration(1s) / int64_t(act.per_s + 1)));
+  }
+  for (Port port; port.value < settings_.shape.links(); ++port) {
+    if (const Act* act = acting(Act::kLie, port)) {
+      for (auto& [source, stream] : streams_) pay_lies(*act, stream, port);
+    }
+  }
+  return next;
+}
+
+void Rogue::change_acts(Time now) {
+  const Plan before = std::exchange(acting_, {});
+  change_at_ = Time::max();
+  for (const Act& act : plan_) {
+    if (act.active(now)) acting_.push_back(act);
+    if (now < act.until) change_at_ = std::min(change_at_, act.active(now) ? act.until : act.from);
+  }
+  // The node inside believes that it has sent what the rogue withheld. Only a new connection makes
+  // it say everything again, as it would after a repair.
+  PortSet repaired;
+  for (const Act& act : before) {
+    const auto goes_on = [&](const Act& other) { return same_act(act, other); };
+    if (std::ranges::none_of(acting_, goes_on)) repaired |= act.ports;
+  }
+  for (Port port; port.value < settings_.shape.links(); ++port) {
+    if (!repaired[port.value]) continue;
+    for (auto& [source, stream] : streams_) {
+      stream.owed[port.value].clear();
+      stream.forgeries.clear();
+    }
+    reset_link_(port);
+  }
+}
+
+void Rogue::lie(const Act& act, Port port, const Copy& copy) {
+  if (spoils_piece(act, copy.index) && !copy.piece.empty()) {
+    scratch_.assign(copy.piece.begin(), copy.piece.end());
+    scratch_[scratch_.size() / 2] ^= 0x5a;
+    Copy spoiled = copy;
+    spoiled.piece = scratch_;
+    return below_.send(port, spoiled);
+  }
+  Stream& stream = streams_.at(copy.source);
+  std::deque<Index>& owed = stream.owed[port.value];
+  const auto place = std::ranges::lower_bound(owed, copy.index);
+  if (place == owed.end() || *place != copy.index) owed.insert(place, copy.index);
+  if (owed.size() > 2 * kWindowEntries) owed.pop_front();
+  pay_lies(act, stream, port);
+}
+
+void Rogue::pay_lies(const Act& act, Stream& stream, Port port) {
+  std::deque<Index>& owed = stream.owed[port.value];
+  while (!owed.empty() && owed.front() <= store_.next(stream.controller->source) &&
+         below_.has_room(port)) {
+    send_entry(stream, port, *forgery(act, stream, owed.front()));
+    owed.pop_front();
+  }
+}
+
+EntryPtr Rogue::forgery(const Act& act, Stream& stream, Index index) {
+  if (auto made = stream.forgeries.find(index); made != stream.forgeries.end()) return made->second;
+  const Controller& controller = *stream.controller;
+  const EntryPtr previous = index > Index(1) ? store_.read(controller.source, index - 1) : nullptr;
+  if (stream.forgeries.size() >= kWindowEntries) stream.forgeries.erase(stream.forgeries.begin());
+  return stream.forgeries[index] = forge(act, settings_.cluster, controller, previous.get(), index);
+}
+
+void Rogue::spray(const Act& act, Duration elapsed) {
+  if (streams_.empty()) return;
+  spray_owed_ += std::chrono::duration<double>(elapsed).count() * static_cast<double>(act.per_s);
+  for (; spray_owed_ >= 1; --spray_owed_) {
+    const Port port(static_cast<uint8_t>(random_() % settings_.shape.links()));
+    if (act.ports[port.value] && below_.has_room(port)) invent(act, port);
+  }
+}
+
+void Rogue::invent(const Act& act, Port port) {
+  const Controller& controller = settings_.controllers[random_() % settings_.controllers.size()];
+  const bool inside = random_() % 2 == 0;
+  const Index index =
+      store_.next(controller.source) + (inside ? random_() % kWindowEntries : random_() >> 8);
+
+  // Signing them all would tire the forger long before its victims.
+  if (random_() % 32 == 0) {
+    const EntryPtr previous = store_.newest(controller.source);
+    return send_entry(streams_.at(controller.source), port,
+                      *forge(act, settings_.cluster, controller, previous.get(), index));
+  }
+  const bool large = random_() % 256 == 0;
+  Copy copy{.source = controller.source,
+            .index = index,
+            .entry_bytes = static_cast<uint32_t>(256 + random_() % (large ? kMaxDataBytes : 1024))};
+  if (!inside && random_() % 4 == 0) copy.source = Source(static_cast<uint32_t>(random_()));
+  const uint64_t invented = random_();
+  std::memcpy(copy.digest.data(), &invented, sizeof invented);
+  scratch_.assign(carrier_.piece_bytes(copy.entry_bytes), static_cast<uint8_t>(invented));
+  copy.piece = scratch_;
+  below_.send(port, copy);
+}
+
+void Rogue::send_entry(const Stream& stream, Port port, const Entry& entry) {
+  below_.send(port, Copy{.source = entry.source(),
+                         .index = entry.index(),
+                         .digest = entry.digest(),
+                         .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
+                         .piece = carrier_.cut(entry, stream.routes.out[port.value], scratch_)});
+}
+
+}  // namespace toruscast::lab

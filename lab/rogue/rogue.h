@@ -1,0 +1,63 @@
+// A compromised node. An honest Node runs inside; the rogue sits between it and its links.
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "broadcast/store.h"
+#include "daemon/daemon.h"
+#include "lab/rogue/plan.h"
+#include "torus/trees.h"
+#include "wire/carrier.h"
+
+namespace toruscast::lab {
+
+class Rogue final : public LinkLayer {
+ public:
+  // Drops a link, which then comes up again by itself.
+  using ResetLink = std::function<void(Port)>;
+
+  Rogue(const Settings& settings, Store& store, Links& below, ResetLink reset_link);
+
+  // Takes effect at the next step().
+  void set_plan(Plan plan);
+
+  void send(Port port, const Frame& frame) override;
+  bool has_room(Port port) const override { return below_.has_room(port); }
+  Time step(Time now) override;
+
+ private:
+  struct Stream {
+    const Controller* controller;
+    Routes routes;
+    std::map<Index, EntryPtr> forgeries;  // made once, and sent on every link
+    // By port: lies that wait until the entry before is known, so that they can be chained to it.
+    std::array<std::deque<Index>, kMaxLinks> owed;
+  };
+
+  const Act* acting(Act::Kind kind, Port port) const;
+  void change_acts(Time now);
+  void lie(const Act& act, Port port, const Copy& copy);
+  void pay_lies(const Act& act, Stream& stream, Port port);
+  EntryPtr forgery(const Act& act, Stream& stream, Index index);
+  void spray(const Act& act, Duration elapsed);
+  void invent(const Act& act, Port port);
+  void send_entry(const Stream& stream, Port port, const Entry& entry);
+
+  const Settings settings_;
+  Store& store_;
+  Links& below_;
+  const ResetLink reset_link_;
+  const Carrier carrier_;
+  std::map<Source, Stream> streams_;
+
+  Plan plan_;
+  Plan acting_;
+  Time change_at_ = Time::min();
+  Time stepped_at_{};
+  double spray_owed_ = 0;
+  std::mt19937_64 random_;
+  Bytes scratch_;
+};
+
+}  // namespace toruscast::lab
