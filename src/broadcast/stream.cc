@@ -59,6 +59,8 @@ Tally::Verdict Stream::count(Tree tree, const Copy& copy) {
 }
 
 EntryPtr Stream::decide() {
+  // Retention may overtake a hole before it has been filled.
+  if (context_.store.next(source()) != next()) follow_store();
   if (context_.store.congested()) return nullptr;
   const EntryPtr entry = tally_.majority_entry(context_.carrier);
   if (!entry) return nullptr;

@@ -7,7 +7,7 @@
 namespace toruscast {
 namespace {
 
-// A neighbour of a source that is down speaks for its tree after this long.
+// A neighbour of a source that is down speaks for its tree after this long, if it kept its disk.
 constexpr Duration kSourceGrace = 1s;
 // Before it is called behind retention, a stream has waited this long for one entry.
 constexpr Duration kPatience = 1s;
@@ -47,7 +47,8 @@ void Stream::report_window(Port port, bool tick) {
 
 // Only a tree that is mended is urgent, so a liar's chatter goes no further than once a tick.
 void Stream::report_extent(Port port, bool tick) {
-  if (!relay_.child(port).is_open()) return;
+  // A controller that is recovering does not yet know where its own stream ends.
+  if (!relay_.child(port).is_open() || (is_own() && window_open_)) return;
   Extent extent{source(), context_.store.floor(source()), next() - 1};
   if (!is_own()) extent = horizon_.pass_on(routes_.out[port.value], extent, next());
 
@@ -66,7 +67,8 @@ void Stream::report_extent(Port port, bool tick) {
 
 void Stream::mind_horizon(Time now) {
   wake_at_ = Time::max();
-  if (source_port_ && !horizon_.has_heard(routes_.in[source_port_->value])) {
+  if (source_port_ && !horizon_.has_heard(routes_.in[source_port_->value]) &&
+      !context_.store.pledge(source()).forgot) {
     if (now < started_ + kSourceGrace) {
       wake_at_ = started_ + kSourceGrace;
     } else {
