@@ -21,6 +21,12 @@ toruscast_unit_tests(broadcast toruscast_broadcast)
 
 toruscast_unit_tests(log toruscast_lab_disk)
 
+toruscast_unit_tests(sim toruscast_lab_sim)
+add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
+add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
+add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
+set_tests_properties(sim_seeds sim_pairs sim_full_size PROPERTIES LABELS sim RUN_SERIAL ON)
+
 toruscast_unit_tests(net toruscast_net)
 
 toruscast_unit_tests(config toruscast_config)

@@ -19,4 +19,7 @@ struct Command {
   Action (*define)(CLI::App& command);
 };
 
+Action define_sim(CLI::App& command);
+Action define_rogue(CLI::App& command);
+
 }  // namespace toruscast::lab

@@ -10,6 +10,7 @@ const std::vector<Command> kCommands = {
     // Real clusters.
 
     // The simulator and the rogue nodes.
+    {"sim", "Run the protocol and the log on a simulated network, clock and disk", define_sim},
 };
 
 int dispatch(int argc, char** argv) {

@@ -1,0 +1,116 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "lab/cli/commands.h"
+#include "lab/sim/campaigns.h"
+
+namespace toruscast::lab {
+namespace {
+
+struct Options {
+  uint64_t first = 0;
+  uint64_t count = 0;
+  unsigned jobs = std::thread::hardware_concurrency();
+  bool pairs = false;
+  bool full_size = false;
+  bool trace = false;
+  bool keep_going = false;
+};
+
+struct Totals {
+  uint64_t runs = 0;
+  uint64_t stranded = 0;
+  uint64_t acknowledged = 0;
+  uint64_t frames = 0;
+  Duration slowest_catch_up{};
+  Duration slowest_delivery{};
+  std::map<uint64_t, Outcome> failures;
+
+  void add(uint64_t seed, const Outcome& outcome) {
+    ++runs;
+    stranded += outcome.stranded;
+    acknowledged += outcome.acknowledged;
+    frames += outcome.frames;
+    slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
+    slowest_delivery = std::max(slowest_delivery, outcome.slowest_delivery);
+    if (!outcome.violation.empty()) failures[seed] = outcome;
+  }
+};
+
+// A broken invariant aborts the whole program, and must still say which seed it was.
+thread_local std::string last_words;
+
+void name_the_seed(int signal) {
+  std::fflush(stdout);
+  (void)!::write(STDOUT_FILENO, last_words.data(), last_words.size());
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+// Seeds are handed out in order, so the lowest that fails is found however many jobs there are.
+Totals run_all(const Options& options) {
+  const auto run = options.pairs ? run_pair : options.full_size ? run_full_size : run_storm;
+  std::atomic<uint64_t> next = options.first;
+  const uint64_t end = options.first + options.count;
+  std::mutex mutex;
+  Totals totals;
+  const auto work = [&] {
+    for (uint64_t seed = next++; seed < end; seed = next++) {
+      last_words = fmt::format("seed {}: aborted\n", seed);
+      const Outcome outcome = run(seed, options.trace);
+      if (!outcome.violation.empty() && !options.keep_going) next = end;
+      const std::lock_guard lock(mutex);
+      totals.add(seed, outcome);
+    }
+  };
+  std::vector<std::jthread> workers(options.trace ? 1 : std::max(options.jobs, 1u));
+  for (std::jthread& worker : workers) worker = std::jthread(work);
+  workers.clear();
+  return totals;
+}
+
+Result<> simulate(Options options) {
+  if (options.pairs && options.first + options.count > kPairs) {
+    return fail("there are {} pairs, numbered from 0", kPairs);
+  }
+  std::signal(SIGABRT, name_the_seed);
+  std::signal(SIGSEGV, name_the_seed);
+  const Totals totals = run_all(options);
+  for (const auto& [seed, outcome] : totals.failures) {
+    fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
+  }
+  fmt::print("{} runs, {} failed, {} stranded by retention; {} messages acknowledged, {} frames\n",
+             totals.runs, totals.failures.size(), totals.stranded, totals.acknowledged,
+             totals.frames);
+  fmt::print("simulated time: slowest catch-up {} ms (bound {}), delivery {} ms (bound {})\n",
+             totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
+             kDeliveryBound / 1ms);
+  if (totals.failures.empty()) return {};
+  return fail("a promise was broken; replay it with --seed {} --trace",
+              totals.failures.begin()->first);
+}
+
+}  // namespace
+
+Action define_sim(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  auto* seed = command.add_option("--seed", options->first, "Run this seed, or start from it");
+  auto* seeds = command.add_option("--seeds", options->count, "How many seeds to run (2000)");
+  command.add_option("--jobs", options->jobs, "Threads (one for each core)");
+  auto* pairs = command.add_flag("--pairs", options->pairs,
+                                 "Every pair of faulty nodes and cables on 3x3x3, a seed each");
+  command.add_flag("--full-size", options->full_size, "16x16x16 with 40 sources")->excludes(pairs);
+  command.add_flag("--trace", options->trace, "Print every event")->needs(seed);
+  command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
+  return [=] {
+    if (!*seeds) options->count = *seed || options->full_size ? 1 : options->pairs ? kPairs : 2000;
+    return simulate(*options);
+  };
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,111 @@
+#include "lab/sim/campaigns.h"
+
+namespace toruscast::lab {
+namespace {
+
+// A faulty node, or with `port` a faulty cable.
+struct Site {
+  NodeId node;
+  std::optional<Port> port;
+};
+
+std::pair<Site, Site> sites_of_pair(const Shape& shape, uint64_t pair) {
+  std::vector<Site> sites;
+  for (NodeId node; node.value < shape.nodes(); ++node) {
+    if (node != NodeId(0)) sites.push_back({node});
+    for (uint8_t axis = 0; axis < shape.axes(); ++axis) {
+      sites.push_back({node, shape.port({axis, +1})});
+    }
+  }
+  size_t second = 1;
+  for (; pair >= second; ++second) pair -= second;
+  return {sites.at(pair), sites.at(second)};
+}
+
+// A faulty cable does to the frames on it, both ways, all that a faulty node would.
+void set_faults(World& world, std::pair<Site, Site> sites, Act act) {
+  std::map<NodeId, PortSet> ports;
+  for (const auto& [node, port] : {sites.first, sites.second}) {
+    if (port) {
+      ports[node].set(port->value);
+      ports[world.shape().neighbour(node, *port)].set(world.shape().opposite(*port).value);
+    } else {
+      ports[node].set();
+    }
+  }
+  for (const auto& [node, faulty] : ports) {
+    act.ports = faulty;
+    world.machine(node).set_plan({act});
+  }
+}
+
+void expect_delivery(World& world, const std::vector<NodeId>& faulty, Duration bound,
+                     Duration& slowest) {
+  std::vector<NodeId> healthy = world.nodes();
+  std::erase_if(healthy, [&](NodeId node) { return std::ranges::count(faulty, node); });
+  const Time start = world.clock().now();
+  const auto unfinished = [&] { return world.unfinished(healthy, world.sources()); };
+  if (!world.run_until([&] { return unfinished().empty(); }, bound)) {
+    world.ledger().violate("stalled: after {} ms, {}", bound / 1ms, unfinished());
+  }
+  slowest = std::max(slowest, world.clock().now() - start);
+}
+
+}  // namespace
+
+Outcome conclude(World& world, Outcome outcome) {
+  outcome.violation = world.violation();
+  outcome.acknowledged = world.ledger().acknowledgements();
+  outcome.frames = world.network().frames();
+  outcome.fingerprint = world.network().fingerprint();
+  return outcome;
+}
+
+Outcome run_pair(uint64_t pair, bool trace) {
+  World world(
+      {.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}, .seed = pair, .trace = trace});
+  const auto sites = sites_of_pair(world.shape(), pair);
+  Outcome outcome;
+  std::vector<NodeId> faulty;
+  for (const auto& [node, port] : {sites.first, sites.second}) {
+    outcome.setting += fmt::format("[n{}{}]", node, port ? world.shape().port_name(*port) : "");
+    if (!port) faulty.push_back(node);
+  }
+  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up);
+
+  // Four entries, so that the liars both forge and spoil pieces; then one more, in silence.
+  for (const auto& [kind, entries] : {std::pair{Act::kLie, 4}, {Act::kMute, 1}}) {
+    set_faults(world, sites, {.kind = kind, .stolen_keys = world.signing_keys()});
+    for (int left = entries; left > 0; --left) {
+      world.publish(Source(0));
+      expect_delivery(world, faulty, kDeliveryBound, outcome.slowest_delivery);
+    }
+  }
+  return conclude(world, outcome);
+}
+
+Outcome run_full_size(uint64_t seed, bool trace) {
+  WorldOptions options{.shape = *Shape::parse("16x16x16"), .seed = seed, .trace = trace};
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value < options.shape.nodes(); ++node) nodes.push_back(node);
+  Random random(seed);
+  options.controllers = random.sample(nodes, 40);
+  World world(std::move(options));
+  Outcome outcome{.setting = "16x16x16, 40 controllers"};
+  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up);
+
+  std::vector<NodeId> faulty = world.neighbours(world.options().controllers.front());
+  std::erase_if(faulty, [&](NodeId n) { return world.signing_keys().contains(Source(n.value)); });
+  faulty = random.sample(faulty, 2);
+  world.machine(faulty[0]).set_plan({{.kind = Act::kLie, .stolen_keys = world.signing_keys()}});
+  world.machine(faulty[1]).lose_power();
+  world.machine(faulty[1]).damage_disk().wipe();
+  for (Source source : world.sources()) world.publish(source);
+  expect_delivery(world, faulty, kDeliveryBound, outcome.slowest_delivery);
+
+  world.repair();
+  expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up);
+  return conclude(world, outcome);
+}
+
+}  // namespace toruscast::lab

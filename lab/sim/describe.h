@@ -1,0 +1,13 @@
+// Frames and entries as a trace shows them.
+#pragma once
+
+#include <string>
+
+#include "wire/entry.h"
+
+namespace toruscast::lab {
+
+std::string describe(const Entry& entry);
+std::string describe_frame(ByteSpan frame);
+
+}  // namespace toruscast::lab

@@ -1,0 +1,101 @@
+#include "lab/sim/ledger.h"
+
+#include <charconv>
+
+#include "lab/sim/describe.h"
+#include "lab/sim/random.h"
+
+namespace toruscast::lab {
+
+MessageView Message::view() const {
+  return {.topic = "routes",
+          .key = key,
+          .publish_id = has_publish_id ? std::string_view(key) : "",
+          .data = data};
+}
+
+MessageId Ledger::offer(Source source, size_t bytes, bool has_publish_id) {
+  const MessageId id = offers_.size();
+  Random random(id);
+  Bytes data(bytes);
+  for (uint8_t& byte : data) byte = static_cast<uint8_t>(random.next());
+  offers_.push_back({source, {std::to_string(id), std::move(data), has_publish_id}});
+  return id;
+}
+
+void Ledger::decided(NodeId node, const EntryPtr& entry) {
+  const auto [first, is_new] = streams_[entry->source()].decided.emplace(entry->index(), entry);
+  if (!is_new) {
+    if (std::ranges::equal(first->second->bytes(), entry->bytes())) return;
+    return violate("two contents: n{} decided {} after some node had decided {}", node,
+                   describe(*entry), describe(*first->second));
+  }
+  check_messages(node, *entry);
+  // The first to decide an entry has decided the one before, or has skipped what others had.
+  if (!entry->follows(this->entry(entry->source(), entry->index() - 1).get())) {
+    violate("order: n{} decided {}, which does not continue the stream", node, describe(*entry));
+  }
+}
+
+void Ledger::check_messages(NodeId node, const Entry& entry) {
+  Seq seq = entry.header().first_seq;
+  for (const MessageView& got : entry.messages()) {
+    MessageId id = offers_.size();
+    std::from_chars(got.key.begin(), got.key.end(), id);
+    if (id >= offers_.size() || offers_[id].source != entry.source() ||
+        got.topic != message(id).view().topic || !std::ranges::equal(got.data, message(id).data)) {
+      return violate("forgery: n{} decided {}, which no client sent", node, describe(entry));
+    }
+    if (offers_[id].seq != Seq()) {
+      return violate("sent twice: message {} is seq {} and seq {} of source {}", id,
+                     offers_[id].seq, seq, entry.source());
+    }
+    offers_[id].seq = seq;
+    ++seq;
+  }
+}
+
+void Ledger::shown_to_subscriber(NodeId node, const Entry& shown) {
+  const EntryPtr truth = entry(shown.source(), shown.index());
+  if (!truth || !std::ranges::equal(truth->bytes(), shown.bytes())) {
+    violate("wrong bytes: the log of n{} gave a subscriber {}", node, describe(shown));
+  }
+}
+
+void Ledger::acknowledged(Source source, MessageId id, Seq seq) {
+  ++acknowledgements_;
+  clock_.trace("source {} acknowledges message {} as seq {}", source, id, seq);
+  if (offers_[id].seq != seq) {
+    violate("false acknowledgement: source {} gave message {} seq {}, but it is seq {}", source, id,
+            seq, offers_[id].seq);
+  }
+}
+
+void Ledger::proposed(ByteSpan bytes) {
+  EntryPtr entry = Entry::decode(Bytes(bytes.begin(), bytes.end()));
+  if (!entry) return violate("a controller sent a malformed entry");
+  std::vector<EntryPtr>& known = streams_[entry->source()].proposals;
+  const auto same = [&](const EntryPtr& other) { return other->digest() == entry->digest(); };
+  if (std::none_of(known.rbegin(), known.rend(), same)) known.push_back(std::move(entry));
+}
+
+void Ledger::mark_everywhere() {
+  for (auto& [source, stream] : streams_) {
+    if (!stream.decided.empty()) stream.everywhere = stream.decided.rbegin()->first;
+  }
+}
+
+EntryPtr Ledger::entry(Source source, Index index) const {
+  const auto stream = streams_.find(source);
+  if (stream == streams_.end()) return nullptr;
+  const auto found = stream->second.decided.find(index);
+  return found == stream->second.decided.end() ? nullptr : found->second;
+}
+
+Seq Ledger::last_seq(Source source) const {
+  const auto stream = streams_.find(source);
+  if (stream == streams_.end() || stream->second.decided.empty()) return Seq();
+  return stream->second.decided.rbegin()->second->header().last_seq();
+}
+
+}  // namespace toruscast::lab

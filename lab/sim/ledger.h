@@ -1,0 +1,78 @@
+// The truth about a run: what clients offered, and what any node has ever decided. It is kept
+// outside the nodes, so no crash makes it forget.
+#pragma once
+
+#include <map>
+
+#include "lab/sim/clock.h"
+#include "wire/entry.h"
+
+namespace toruscast::lab {
+
+using MessageId = uint64_t;
+
+// A message's contents follow from its id and size.
+struct Message {
+  std::string key;
+  Bytes data;
+  bool has_publish_id = false;
+
+  MessageView view() const;
+};
+
+class Ledger {
+ public:
+  explicit Ledger(Clock& clock) : clock_(clock) {}
+
+  MessageId offer(Source source, size_t bytes, bool has_publish_id);
+  const Message& message(MessageId id) const { return offers_[id].message; }
+
+  void decided(NodeId node, const EntryPtr& entry);
+  void shown_to_subscriber(NodeId node, const Entry& entry);
+  void acknowledged(Source source, MessageId id, Seq seq);
+  // A controller has sent this entry to a neighbour. It may never be decided.
+  void proposed(ByteSpan entry);
+
+  // Every node has delivered all that is decided now.
+  void mark_everywhere();
+  Index everywhere(Source source) { return streams_[source].everywhere; }
+
+  // Null if no node has decided it.
+  EntryPtr entry(Source source, Index index) const;
+  // The highest that any node has decided.
+  Seq last_seq(Source source) const;
+  const std::vector<EntryPtr>& proposals(Source source) { return streams_[source].proposals; }
+  uint64_t acknowledgements() const { return acknowledgements_; }
+
+  // Only the first broken promise is kept: the others may follow from it.
+  template <class... Args>
+  void violate(fmt::format_string<Args...> format, Args&&... args) {
+    if (!violation_.empty()) return;
+    violation_ = fmt::format(format, std::forward<Args>(args)...);
+    clock_.trace("VIOLATION: {}", violation_);
+    clock_.stop_tracing();
+  }
+  const std::string& violation() const { return violation_; }
+
+ private:
+  struct Offer {
+    Source source;
+    Message message;
+    Seq seq;  // 0 until it is decided
+  };
+  struct Stream {
+    std::map<Index, EntryPtr> decided;
+    std::vector<EntryPtr> proposals;
+    Index everywhere;
+  };
+
+  void check_messages(NodeId node, const Entry& entry);
+
+  Clock& clock_;
+  std::vector<Offer> offers_;
+  std::map<Source, Stream> streams_;
+  uint64_t acknowledgements_ = 0;
+  std::string violation_;
+};
+
+}  // namespace toruscast::lab

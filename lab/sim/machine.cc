@@ -1,0 +1,297 @@
+#include "lab/sim/machine.h"
+
+#include "lab/rogue/rogue.h"
+#include "lab/sim/trickster.h"
+#include "lab/sim/witness.h"
+
+namespace toruscast::lab {
+
+// A frame goes from the node past the witness, the rogue if there is one, and the trickster.
+struct Machine::Process {
+  Process(Machine& machine, std::unique_ptr<Log> opened)
+      : log(std::move(opened)),
+        trickster(machine.settings_, *log, machine.network_, machine.ledger_),
+        witness(machine.settings_, *log, trickster, machine.ledger_, machine.clock_),
+        node(machine.settings_, witness, witness, machine.clock_.now()) {}
+
+  std::unique_ptr<Log> log;
+  Trickster trickster;
+  std::unique_ptr<Rogue> rogue;
+  Witness witness;
+  Node node;
+
+  std::unique_ptr<Commit> commit;
+  Time commit_due = Time::max();  // until it has run
+  std::vector<Cursor> subscriber;
+  bool paused = false;
+  bool awake = false;
+  Time timer = Time::max();
+};
+
+Machine::Machine(Settings settings, MachineOptions options, Clock& clock, Network& network,
+                 Ledger& ledger, uint64_t seed)
+    : settings_(std::move(settings)),
+      options_(options),
+      clock_(clock),
+      network_(network),
+      ledger_(ledger),
+      random_(seed),
+      disk_(seed) {
+  INVARIANT(Log::found(disk_, settings_.cluster, id(), clock_.wall()));
+  if (settings_.signer) publisher_.emplace(Source(id().value), ledger_);
+}
+
+Machine::~Machine() = default;
+
+Status Machine::status() const { return process_->node.status(clock_.now()); }
+
+const Store& Machine::store() const { return *process_->log; }
+
+Seq Machine::delivered(Source source) const {
+  const auto found = delivered_.find(source);
+  return found == delivered_.end() ? Seq() : found->second;
+}
+
+void Machine::publish(MessageId id) {
+  publisher_->add(id);
+  wake();
+}
+
+void Machine::skip_gaps() {
+  if (!process_) return;
+  process_->witness.allow_skipping();
+  process_->node.skip_gaps();
+  wake();
+}
+
+void Machine::start() {
+  if (process_) return;
+  ++life_;
+  clock_.trace("n{} starts", id());
+  LogOptions options{settings_.cluster, id(), options_.log, {}, random_.next()};
+  for (const Controller& controller : settings_.controllers) {
+    for (Port port; port.value < settings_.shape.links(); ++port) {
+      if (settings_.shape.neighbour(id(), port) != controller.node) continue;
+      options.staging_for.push_back(controller.source);
+    }
+  }
+  std::vector<EntryPtr> own_entries;
+  options.on_entry = [&](const Entry& entry) {
+    ledger_.shown_to_subscriber(id(), entry);
+    if (publisher_ && entry.source().value == id().value) {
+      own_entries.push_back(ledger_.entry(entry.source(), entry.index()));
+    }
+  };
+  auto log = Log::open(disk_, std::move(options), clock_.wall());
+  if (!log) return fail(log.error());
+  check_recovery(**log);
+
+  // Half the time the controller's clock is of no help.
+  settings_.first_incarnation = Incarnation(random_.one_in(2) ? 1 : random_.between(1, life_));
+  settings_.nonce = random_.next();
+  process_ = std::make_unique<Process>(*this, std::move(*log));
+  for (const EntryPtr& entry : own_entries) {
+    if (entry) process_->node.remember_publish_ids(*entry);
+  }
+  for (const Controller& controller : settings_.controllers) {
+    process_->subscriber.push_back({controller.source});
+  }
+  process_->trickster.set_seed(tricks_);
+  if (!plan_.empty()) set_plan(plan_);
+  network_.attach(id(), this);
+  show_subscriber();
+  wake();
+}
+
+void Machine::check_recovery(const Log& log) {
+  for (const std::string& finding : log.findings()) clock_.trace("n{} finds: {}", id(), finding);
+  if (log.has_holes() && !ever_damaged_) ledger_.violate("n{} has holes on a sound disk", id());
+  if (std::exchange(newly_damaged_, false)) delivered_.clear();
+  for (const auto& [source, seq] : delivered_) {
+    if (log.delivered(source) >= seq) continue;
+    ledger_.violate("not durable: n{} had delivered seq {} of source {}, and came back with {}",
+                    id(), seq, source, log.delivered(source));
+  }
+}
+
+// A node that lost entries which every node once had must not call itself ready without them.
+void Machine::check_readiness() {
+  for (const Controller& controller : settings_.controllers) {
+    const Source source = controller.source;
+    const Index next = process_->log->next(source);
+    if (next > ledger_.everywhere(source)) continue;
+    if (status().state != State::kReady) return;
+    ledger_.violate("falsely ready: n{} lacks entry {} of source {}, which every node once had",
+                    id(), next, source);
+  }
+}
+
+void Machine::kill() {
+  ++life_;
+  if (!process_) return;
+  clock_.trace("n{} dies", id());
+  if (process_->commit_due != Time::max()) {
+    disk_.fail_after(random_.below(4));
+    (void)process_->commit->run();  // gets only so far
+    disk_.revive();
+  }
+  process_.reset();
+  network_.attach(id(), nullptr);
+  if (publisher_) publisher_->lose_connection();
+}
+
+void Machine::lose_power() {
+  kill();
+  disk_.crash();
+}
+
+void Machine::fail(const std::string& why) {
+  clock_.trace("n{} stops: {}", id(), why);
+  random_.one_in(2) ? lose_power() : kill();
+  disk_.revive();
+  schedule<&Machine::start>(clock_.now() + options_.restart_delay);
+}
+
+void Machine::set_paused(bool paused) {
+  if (!process_ || process_->paused == paused) return;
+  clock_.trace("n{} {}", id(), paused ? "pauses" : "resumes");
+  process_->paused = paused;
+  network_.set_paused(id(), paused);
+  wake();
+}
+
+SimDisk& Machine::damage_disk() {
+  newly_damaged_ = ever_damaged_ = true;
+  return disk_;
+}
+
+void Machine::set_plan(Plan plan) {
+  plan_ = std::move(plan);
+  if (!process_) return;
+  if (!process_->rogue) {
+    if (plan_.empty()) return;
+    process_->rogue = std::make_unique<Rogue>(settings_, *process_->log, process_->trickster,
+                                              [this](Port port) { network_.reset(id(), port); });
+    process_->witness.set_links(*process_->rogue);
+  }
+  process_->rogue->set_plan(plan_);
+  wake();
+}
+
+void Machine::set_tricks(uint64_t seed) {
+  if (std::exchange(tricks_, seed) == seed || !process_) return;
+  process_->trickster.set_seed(seed);
+  for (Port port; port.value < settings_.shape.links(); ++port) network_.reset(id(), port);
+}
+
+void Machine::repair() {
+  disk_.revive();
+  disk_.set_capacity(std::nullopt);
+  extra_sync_time_ = {};
+  if (process_ && process_->commit_due != Time::max()) {
+    schedule<&Machine::run_commit>(process_->commit_due = clock_.now() + options_.sync_time);
+  }
+  set_plan({});
+  set_tricks(0);
+  set_paused(false);
+  start();
+}
+
+void Machine::audit() {
+  if (!process_) return;
+  if (const size_t held = status().tally_bytes; held > settings_.tally_bytes) {
+    ledger_.violate("memory: n{} holds {} bytes of copies, and may hold {}", id(), held,
+                    settings_.tally_bytes);
+  }
+}
+
+void Machine::link_up(Port port) {
+  process_->node.link_up(port);
+  wake();
+}
+
+void Machine::link_down(Port port) {
+  process_->node.link_down(port);
+  wake();
+}
+
+void Machine::receive(Port port, ByteSpan frame) {
+  process_->trickster.received(port, frame);
+  process_->witness.received(port, frame);
+  process_->node.receive(port, frame);
+  wake();
+}
+
+template <void (Machine::*method)()>
+void Machine::schedule(Time when) {
+  clock_.at(when, [this, life = life_] {
+    if (life == life_) (this->*method)();
+  });
+}
+
+void Machine::wake() {
+  if (!process_ || std::exchange(process_->awake, true)) return;
+  schedule<&Machine::step>(clock_.now() + random_.spread(2us, 30us));
+}
+
+void Machine::timer_fired() {
+  if (process_->timer > clock_.now()) return;
+  process_->timer = Time::max();
+  wake();
+}
+
+void Machine::step() {
+  Process& process = *process_;
+  process.awake = false;
+  if (process.paused) return;
+  if (process.log->needs_reopening()) return fail("a read met damage");
+
+  const Time now = clock_.now();
+  Time next = process.rogue ? process.rogue->step(now) : Time::max();
+  if (publisher_) publisher_->offer_to(process.node);
+  next = std::min(next, process.node.step(now));
+  if (publisher_) {
+    if (publisher_->offer_to(process.node)) wake();
+    publisher_->collect_answers(process.log->delivered(*process.node.own_source()));
+  }
+  if (ever_damaged_) check_readiness();
+  if (next < process.timer) schedule<&Machine::timer_fired>(process.timer = next);
+
+  if (process.commit || !(process.commit = process.log->begin_commit(clock_.wall()))) return;
+  const Duration sync = options_.sync_time + extra_sync_time_;
+  process.commit_due = now + sync + Duration(random_.below(sync.count() + 1));
+  schedule<&Machine::run_commit>(process.commit_due);
+}
+
+void Machine::run_commit() {
+  if (process_->commit_due > clock_.now()) return;
+  process_->commit_due = Time::max();
+  if (const Result<> ran = process_->commit->run(); !ran) return fail(ran.error());
+  schedule<&Machine::finish_commit>(clock_.now() + 5us);
+}
+
+void Machine::finish_commit() {
+  process_->log->finish_commit(std::move(process_->commit));
+  show_subscriber();
+  wake();
+}
+
+// A subscriber that starts again from the beginning at every start, and so reads the disk too.
+void Machine::show_subscriber() {
+  Log& log = *process_->log;
+  while (const EntryPtr entry = log.read_next(process_->subscriber)) {
+    const Header& header = entry->header();
+    ledger_.shown_to_subscriber(id(), *entry);
+    Cursor& cursor = *std::ranges::find(process_->subscriber, header.source, &Cursor::source);
+    const bool announced_gap =
+        header.first_seq > cursor.next && log.floor(header.source) > Index(1);
+    if (header.first_seq != cursor.next && !announced_gap) {
+      return ledger_.violate("order: a subscriber of n{} got seq {} of source {}, not {}", id(),
+                             header.first_seq, header.source, cursor.next);
+    }
+    cursor.next = header.next_seq();
+    delivered_[header.source] = std::max(delivered(header.source), header.last_seq());
+  }
+}
+
+}  // namespace toruscast::lab

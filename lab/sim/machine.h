@@ -1,0 +1,100 @@
+// One simulated node: a disk, and a process that runs the daemon's own Node and Log on it.
+#pragma once
+
+#include "broadcast/node.h"
+#include "lab/disk/sim_disk.h"
+#include "lab/rogue/plan.h"
+#include "lab/sim/network.h"
+#include "lab/sim/publisher.h"
+#include "log/log.h"
+
+namespace toruscast::lab {
+
+struct MachineOptions {
+  LogLimits log{.segment_bytes = 1 * MiB, .retain_bytes = 0};
+  Duration sync_time = 200us;     // a commit takes from this to twice this
+  Duration restart_delay = 20ms;  // after the process has stopped by itself
+};
+
+class Machine final : public Host {
+ public:
+  Machine(Settings settings, MachineOptions options, Clock& clock, Network& network, Ledger& ledger,
+          uint64_t seed);
+  ~Machine() override;
+
+  NodeId id() const { return settings_.self; }
+  bool running() const { return process_ != nullptr; }
+  // These two are for a node that is running.
+  Status status() const;
+  const Store& store() const;
+  // What subscribers have been shown, unless it has since come back without it.
+  Seq delivered(Source source) const;
+  // Null unless the node is a controller.
+  Publisher* publisher() { return publisher_ ? &*publisher_ : nullptr; }
+  void publish(MessageId id);
+  void skip_gaps();
+
+  // Each of these does nothing if it is so already.
+  void start();
+  void kill();
+  void lose_power();
+  void set_paused(bool paused);
+
+  // For faults that lose nothing that was synced. If the log fails, the power goes too or only the
+  // process, and the node starts again by itself.
+  SimDisk& disk() { return disk_; }
+  // For those that do.
+  SimDisk& damage_disk();
+  void set_extra_sync_time(Duration extra) { extra_sync_time_ = extra; }
+
+  // Both outlast a restart.
+  void set_plan(Plan plan);
+  void set_tricks(uint64_t seed);
+
+  // Ends every fault of this node.
+  void repair();
+
+  // Checks what is too dear to check at every step.
+  void audit();
+
+ private:
+  struct Process;
+
+  void link_up(Port port) override;
+  void link_down(Port port) override;
+  void receive(Port port, ByteSpan frame) override;
+  void drained() override { wake(); }
+
+  // Runs the method later, unless the process has died by then.
+  template <void (Machine::*method)()>
+  void schedule(Time when);
+  void wake();
+  void timer_fired();
+  void step();
+  void run_commit();
+  void finish_commit();
+  void show_subscriber();
+  void check_recovery(const Log& log);
+  void check_readiness();
+  void fail(const std::string& why);
+
+  Settings settings_;
+  const MachineOptions options_;
+  Clock& clock_;
+  Network& network_;
+  Ledger& ledger_;
+  Random random_;
+  SimDisk disk_;
+  std::optional<Publisher> publisher_;
+
+  std::unique_ptr<Process> process_;
+  uint64_t life_ = 0;  // counts starts and stops
+  Duration extra_sync_time_{};
+  Plan plan_;
+  uint64_t tricks_ = 0;
+  std::map<Source, Seq> delivered_;
+  bool newly_damaged_ = false;  // since the log was last opened
+  bool ever_damaged_ = false;
+};
+
+}  // namespace toruscast::lab

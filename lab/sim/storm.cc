@@ -1,0 +1,213 @@
+// One seed: a few storms, each followed by a calm in which the cluster must catch up.
+#include "lab/sim/campaigns.h"
+#include "lab/sim/weather.h"
+#include "wire/carrier.h"
+
+namespace toruscast::lab {
+namespace {
+
+// Mostly six links, the brief's case.
+constexpr const char* kShapes[] = {
+    "3x3x3", "3x3x3", "3x3x3", "3x3x3", "3x3x3", "3x3x3",   "3x3x3",   "3x3x3",   "4x3x3",  "3x4x4",
+    "3x3x2", "2x3x4", "2x2x3", "2x2x2", "3x3",   "3x3",     "4x5",     "3x1x4",   "2x3",    "2x2",
+    "5",     "3",     "2",     "4",     "1x6x2", "2x2x2x2", "3x2x2x3", "3x3x2x2", "3x3x3x2"};
+
+WorldOptions pick_world(Random& random) {
+  WorldOptions options{
+      .shape = *Shape::parse(random.one_in(200) ? "3x3x3x3" : random.pick(kShapes)),
+      .seed = random.next()};
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value < options.shape.nodes(); ++node) nodes.push_back(node);
+  options.controllers = random.sample(nodes, random.one_in(3) ? random.between(2, 3) : 1);
+
+  options.network.delay = random.spread(10us, 1ms);
+  options.network.jitter = random.spread(1us, 1ms);
+  options.network.queue_bytes = random.spread(256, kLinkQueueBytes);
+  options.machine.sync_time = random.spread(20us, 1ms);
+  options.machine.log.segment_bytes = random.spread(8, 256) * kBlockBytes;
+  if (random.one_in(8)) {
+    options.machine.log.segment_bytes = random.between(4, 8) * kBlockBytes;
+    options.machine.log.retain_bytes = random.between(3, 8) * options.machine.log.segment_bytes;
+    options.skip_gaps = random.one_in(2);
+  }
+  if (random.one_in(2)) {  // the least that a node accepts
+    options.tally_bytes = options.controllers.size() * options.shape.links() *
+                          (Carrier(options.shape.links()).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1);
+  }
+  return options;
+}
+
+Traffic pick_traffic(Random& random, const WorldOptions& world) {
+  return {.largest_message = random.one_in(16) ? kMaxDataBytes : random.spread(8, 2 * KiB),
+          .largest_burst = random.spread(1, 6),
+          .retries = world.machine.log.retain_bytes == 0};
+}
+
+class Storm {
+ public:
+  Storm(Random& random, WorldOptions options)
+      : random_(random),
+        world_(std::move(options)),
+        budget_(world_, /*keys_stolen=*/random.one_in(6)),
+        weather_(world_, budget_, pick_traffic(random, world_.options()), random.next()) {}
+
+  Outcome run() {
+    outcome_.setting = fmt::format("{}, controllers {}{}{}", world_.shape().to_string(),
+                                   fmt::join(world_.options().controllers, ","),
+                                   budget_.keys_stolen() ? ", keys stolen" : "",
+                                   trims() ? ", short retention" : "");
+    world_.clock().trace("{}", outcome_.setting);
+    if (budget_.keys_stolen() || random_.one_in(2)) calm({});
+    for (size_t left = random_.between(1, 2); left > 0 && !outcome_.stranded; --left) {
+      rage();
+      if (random_.one_in(2)) {
+        // To a node that is behind, a neighbour that has trimmed its log is one more fault.
+        if (trims()) clear_up();
+        calm(leave_some_faults());
+      }
+      clear_up();
+    }
+    return conclude(world_, outcome_);
+  }
+
+ private:
+  bool trims() const { return world_.options().machine.log.retain_bytes != 0; }
+
+  void clear_up() {
+    weather_.clear();
+    calm({});
+    world_.ledger().mark_everywhere();
+    budget_.renew();
+  }
+
+  void rage() {
+    const Duration pace = random_.spread(500us, 30ms);
+    const bool ambushes = random_.one_in(2);
+    for (size_t left = random_.spread(4, 32); left > 0; --left) {
+      if (random_.one_in(2)) weather_.publish(random_.pick(world_.sources()));
+      if (random_.one_in(ambushes ? 6 : 2)) weather_.strike();
+      if (random_.one_in(8) && ambushes) weather_.ambush(random_.pick(world_.sources()));
+      if (random_.one_in(300)) stream(random_.pick(world_.sources()));
+      world_.run_for(random_.spread(20us, pace));
+      world_.machine(random_.pick(world_.nodes())).audit();
+    }
+  }
+
+  // More entries than a window holds, for those who miss them.
+  void stream(Source source) {
+    for (size_t left = kWindowEntries + 64; left > 0; --left) {
+      world_.publish(source, 8, !trims());
+      world_.run_for(world_.options().machine.sync_time + world_.options().network.delay);
+    }
+  }
+
+  // Ends the storm, but at once gives as many lasting faults as the budget covers.
+  std::vector<NodeId> leave_some_faults() {
+    weather_.clear();
+    std::vector<NodeId> faulty;
+    const auto near = random_.one_in(2)
+                          ? world_.nodes()
+                          : world_.neighbours(random_.pick(world_.options().controllers));
+    for (NodeId node : random_.sample(near, world_.shape().max_fault_budget())) {
+      if (weather_.cripple(node)) faulty.push_back(node);
+    }
+    return faulty;
+  }
+
+  // Whether a stream must move despite these faults. A controller that leads needs only a majority
+  // of its neighbours, but one that has restarted needs more.
+  bool must_move(Source source, const std::vector<NodeId>& faulty) {
+    if (faulty.empty()) return true;
+    const NodeId controller(source.value);
+    size_t absent = 0;
+    size_t forgetful = 0;
+    for (NodeId node : world_.neighbours(controller)) {
+      absent += std::ranges::count(faulty, node);
+      forgetful += budget_.has_forgotten(node);
+    }
+    // A controller without its history has to be sent it, like anybody else.
+    if (budget_.has_forgotten(controller) && forgetful > 0) return false;
+    const Shape& shape = world_.shape();
+    const size_t spare = shape.majority() - 1 - shape.max_fault_budget();
+    if (absent == 0 || absent + forgetful <= spare) return true;
+    Machine& machine = world_.machine(controller);
+    return machine.running() && machine.status().state == State::kReady;
+  }
+
+  void calm(const std::vector<NodeId>& faulty) {
+    std::vector<NodeId> healthy = world_.nodes();
+    std::erase_if(healthy, [&](NodeId node) { return std::ranges::count(faulty, node); });
+    std::vector<Source> sources = world_.sources();
+    std::erase_if(sources, [&](Source source) { return !must_move(source, faulty); });
+
+    world_.run_for(10ms);  // for news of the last broken links to get round
+    await("catching up", healthy, sources, kCatchUpBound, outcome_.slowest_catch_up);
+    for (Source source : sources) world_.publish(source, 64, !trims());
+    await("a new message", healthy, sources, kDeliveryBound, outcome_.slowest_delivery);
+  }
+
+  void await(std::string_view what, const std::vector<NodeId>& nodes,
+             const std::vector<Source>& sources, Duration bound, Duration& slowest) {
+    if (outcome_.stranded) return;
+    const Time start = world_.clock().now();
+    const auto done = [&] {
+      if (trims()) consent_to_gaps(nodes);
+      return world_.unfinished(nodes, sources).empty();
+    };
+    if (world_.run_until(done, bound)) {
+      slowest = std::max(slowest, world_.clock().now() - start);
+      return;
+    }
+    outcome_.stranded = std::ranges::any_of(sources, [&](Source s) { return is_stranded(s); });
+    if (outcome_.stranded) return;
+    world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
+                            bound / 1ms, world_.shape().nodes() - nodes.size(),
+                            world_.unfinished(nodes, sources));
+  }
+
+  // A restarted controller needs an entry that a neighbour has decided and trimmed, and that too
+  // few of the others ever had. It must then refuse to go on.
+  bool is_stranded(Source source) {
+    const Machine& controller = world_.controller(source);
+    if (!controller.running() || controller.status().state < State::kRecovering) return false;
+    const Index needed = controller.store().next(source);
+    bool trimmed = false;
+    bool lagging = false;
+    size_t holding = 0;
+    for (NodeId node : world_.neighbours(controller.id())) {
+      const Machine& neighbour = world_.machine(node);
+      if (!neighbour.running()) return false;
+      const Store& log = neighbour.store();
+      trimmed = trimmed || log.floor(source) > needed;
+      lagging = lagging || neighbour.delivered(source) < world_.ledger().last_seq(source);
+      holding += log.floor(source) <= needed && needed < log.next(source);
+    }
+    return trimmed && lagging && holding < world_.shape().majority();
+  }
+
+  // As an operator would, and only where the node asks for it.
+  void consent_to_gaps(const std::vector<NodeId>& nodes) {
+    for (NodeId node : nodes) {
+      Machine& machine = world_.machine(node);
+      if (machine.running() && machine.status().state == State::kBehindRetention)
+        machine.skip_gaps();
+    }
+  }
+
+  Random& random_;
+  World world_;
+  Budget budget_;
+  Weather weather_;
+  Outcome outcome_;
+};
+
+}  // namespace
+
+Outcome run_storm(uint64_t seed, bool trace) {
+  Random random(seed);
+  WorldOptions options = pick_world(random);
+  options.trace = trace;
+  return Storm(random, std::move(options)).run();
+}
+
+}  // namespace toruscast::lab

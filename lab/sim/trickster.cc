@@ -1,0 +1,161 @@
+#include "lab/sim/trickster.h"
+
+#include "wire/carrier.h"
+
+namespace toruscast::lab {
+
+Trickster::Trickster(const Settings& settings, Store& store, Network& network, Ledger& ledger)
+    : settings_(settings), store_(store), network_(network), ledger_(ledger) {}
+
+void Trickster::set_seed(uint64_t seed) {
+  random_ = Random(seed);
+  tricks_ = seed == 0 ? 0 : random_.next() % (1 << kTricks);
+  // A liar that says little does little harm, so the silent tricks are rarer.
+  if (!random_.one_in(3)) tricks_ &= ~(1 << kWithhold | 1 << kShun | 1 << kGarble);
+  random_ = Random(seed + settings_.self.value);
+  shunned_ports_ = random_.next();
+}
+
+void Trickster::received(Port port, ByteSpan bytes) {
+  const std::optional<Frame> frame = tricks_ ? decode_frame(bytes) : std::nullopt;
+  if (!frame) return;
+  if (const auto* prepare = std::get_if<Prepare>(&*frame)) asked_to_promise_ = prepare->incarnation;
+  if (const auto* fetch = std::get_if<Fetch>(&*frame); fetch && plays(kFalseFetched)) {
+    serve_dead_chain(port, *fetch);
+  }
+  if (const auto* stage = std::get_if<Stage>(&*frame)) {
+    const EntryPtr entry = Entry::decode(Bytes(stage->entry.begin(), stage->entry.end()));
+    if (entry && plays(kFalseStaged)) put(port, Staged{entry->index(), entry->digest()});
+    for (Port out; plays(kEarlyCopies) && out.value < settings_.shape.links(); ++out) {
+      if (entry) vote_for(out, *entry);
+    }
+  }
+}
+
+void Trickster::send(Port port, const Frame& frame) {
+  if (tricks_ == 0) return put(port, frame);
+  if (plays(kShun) && (shunned_ports_ >> port.value & 1)) return;
+  if (plays(kWithhold) && random_.one_in(4)) return;
+  if (plays(kGarble) && random_.one_in(4)) return garble(port, frame);
+  std::visit([&](const auto& kind) { twist(port, kind); }, frame);
+  if (plays(kEarlyCopies) && random_.one_in(4)) vote_early(port);
+  if (plays(kPoseAsController) && random_.one_in(8)) pose_as_controller(port);
+}
+
+void Trickster::garble(Port port, const Frame& frame) {
+  Bytes bytes;
+  encode_frame(frame, bytes);
+  if (random_.one_in(4)) {
+    bytes.resize(random_.below(bytes.size()));
+  } else if (random_.one_in(3)) {
+    port = Port(static_cast<uint8_t>(random_.below(settings_.shape.links())));
+  } else {
+    const size_t byte = random_.spread(1, bytes.size()) - 1;
+    bytes[byte] ^= 1 << random_.below(8);
+  }
+  network_.send_bytes(settings_.self, port, std::move(bytes));
+}
+
+void Trickster::twist(Port port, Copy copy) {
+  const EntryPtr other =
+      plays(kReplayCopies) ? rival(copy.source, copy.index, copy.digest) : nullptr;
+  other ? vote_for(port, *other) : put(port, copy);
+}
+
+void Trickster::twist(Port port, Window window) {
+  if (plays(kFalseWindow)) {
+    window.next = false_index(window.next);
+    window.lane_bytes = random_.pick(std::array<uint32_t, 4>{0, 1, window.lane_bytes, ~0u});
+  }
+  put(port, window);
+}
+
+void Trickster::twist(Port port, Extent extent) {
+  if (plays(kFalseExtent)) {
+    extent.floor = false_index(extent.floor);
+    extent.head = false_index(extent.head);
+    extent.hearsay = random_.pick(std::array<uint8_t, 4>{0, 0, extent.hearsay, 255});
+  }
+  put(port, extent);
+}
+
+void Trickster::twist(Port port, Promise promise) {
+  if (plays(kFalsePromise)) {
+    promise.granted = !random_.one_in(8);
+    promise.forgot = random_.one_in(8);
+    promise.promised = promise.granted
+                           ? asked_to_promise_
+                           : Incarnation(false_index(Index(asked_to_promise_.value)).value);
+    shown_tip_ = random_.one_in(2) ? any_proposal(source_behind(port)) : nullptr;
+    promise.tip = shown_tip_ ? shown_tip_->bytes() : ByteSpan();
+  }
+  put(port, promise);
+}
+
+void Trickster::twist(Port port, Fetched fetched) {
+  if (!plays(kFalseFetched)) return put(port, fetched);
+  const EntryPtr entry = any_proposal(source_behind(port));
+  if (entry && random_.one_in(2)) put(port, Fetched{entry->bytes()});
+}
+
+// What leads up to the tip that it showed, or only some of that.
+void Trickster::serve_dead_chain(Port port, const Fetch& fetch) {
+  const std::vector<EntryPtr>& all = ledger_.proposals(source_behind(port));
+  for (EntryPtr entry = shown_tip_; entry && entry->index() > fetch.first && !random_.one_in(8);) {
+    const auto before = std::ranges::find(all, entry->header().previous, &Entry::digest);
+    entry = before == all.end() ? nullptr : *before;
+    if (entry) put(port, Fetched{entry->bytes()});
+  }
+}
+
+void Trickster::vote_for(Port port, const Entry& entry) {
+  const auto root = std::ranges::find(settings_.controllers, entry.source(), &Controller::source);
+  const Tree tree = routes_at(settings_.shape, root->node, settings_.self).out[port.value];
+  Bytes scratch;
+  put(port, Copy{.source = entry.source(),
+                 .index = entry.index(),
+                 .digest = entry.digest(),
+                 .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
+                 .piece = Carrier(settings_.shape.links()).cut(entry, tree, scratch)});
+}
+
+void Trickster::vote_early(Port port) {
+  const Source source = random_.pick(settings_.controllers).source;
+  const EntryPtr entry = rival(source, store_.next(source) + random_.below(2), Digest());
+  if (entry) vote_for(port, *entry);
+}
+
+void Trickster::pose_as_controller(Port port) {
+  const EntryPtr entry = any_proposal(random_.pick(settings_.controllers).source);
+  if (!entry || settings_.signer) return;  // a real controller that does this is compromised
+  const Incarnation incarnation = entry->header().incarnation + random_.below(3);
+  put(port, Prepare{incarnation, random_.next()});
+  put(port, Lead{incarnation, entry->index()});
+  put(port, Stage{entry->bytes()});
+}
+
+Index Trickster::false_index(Index truth) {
+  return random_.pick(std::array{truth, Index(0), Index(1), truth - 1, truth + 1,
+                                 truth + random_.below(2 * kWindowEntries), Index(1ull << 61),
+                                 Index(~0ull)});
+}
+
+Source Trickster::source_behind(Port port) const {
+  return Source(settings_.shape.neighbour(settings_.self, port).value);
+}
+
+// The latest are the most tempting.
+EntryPtr Trickster::any_proposal(Source source) {
+  const std::vector<EntryPtr>& all = ledger_.proposals(source);
+  return all.empty() ? nullptr : all[all.size() - random_.spread(1, all.size())];
+}
+
+// The oldest proposal for `index` other than `truth`, so that all tricksters pick the same.
+EntryPtr Trickster::rival(Source source, Index index, const Digest& truth) {
+  for (const EntryPtr& entry : ledger_.proposals(source)) {
+    if (entry->index() == index && entry->digest() != truth) return entry;
+  }
+  return nullptr;
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,73 @@
+// What a compromised node can do besides rewriting copies: lie about its window, its tree and its
+// disk, keep chosen frames back, and replay whatever a controller ever signed. It knows every entry
+// that was ever proposed, which no real attacker would.
+#pragma once
+
+#include "broadcast/links.h"
+#include "broadcast/settings.h"
+#include "broadcast/store.h"
+#include "lab/sim/ledger.h"
+#include "lab/sim/network.h"
+#include "torus/trees.h"
+
+namespace toruscast::lab {
+
+class Trickster final : public Links {
+ public:
+  Trickster(const Settings& settings, Store& store, Network& network, Ledger& ledger);
+
+  // Tricksters with one seed play the same tricks. With 0 it is honest.
+  void set_seed(uint64_t seed);
+  // Before the node is given the frame.
+  void received(Port port, ByteSpan frame);
+
+  void send(Port port, const Frame& frame) override;
+  bool has_room(Port port) const override { return network_.has_room(settings_.self, port); }
+
+ private:
+  enum Trick {
+    kWithhold,  // drops some frames
+    kShun,      // says nothing to some neighbours
+    kGarble,    // flips a bit, cuts a frame short, or sends it out of the wrong port
+    kFalseWindow,
+    kFalseExtent,
+    kFalsePromise,  // grants anything, and shows a tip of its choice
+    kFalseStaged,   // confirms at once what it never stores
+    kFalseFetched,
+    kReplayCopies,  // votes for a dead incarnation's entry where it can
+    kEarlyCopies,   // votes for proposals that its tree has not carried
+    kPoseAsController,
+    kTricks,
+  };
+
+  bool plays(Trick trick) const { return tricks_ >> trick & 1; }
+  void put(Port port, const Frame& frame) { network_.send(settings_.self, port, frame); }
+  void garble(Port port, const Frame& frame);
+  void vote_for(Port port, const Entry& entry);
+  void vote_early(Port port);
+  void pose_as_controller(Port port);
+  void serve_dead_chain(Port port, const Fetch& fetch);
+  Index false_index(Index truth);
+  Source source_behind(Port port) const;
+  EntryPtr any_proposal(Source source);
+  EntryPtr rival(Source source, Index index, const Digest& truth);
+
+  void twist(Port port, Copy copy);
+  void twist(Port port, Window window);
+  void twist(Port port, Extent extent);
+  void twist(Port port, Promise promise);
+  void twist(Port port, Fetched fetched);
+  void twist(Port port, const auto& other) { put(port, other); }
+
+  const Settings& settings_;
+  Store& store_;
+  Network& network_;
+  Ledger& ledger_;
+  Random random_{0};
+  uint64_t tricks_ = 0;
+  uint64_t shunned_ports_ = 0;
+  Incarnation asked_to_promise_;
+  EntryPtr shown_tip_;
+};
+
+}  // namespace toruscast::lab

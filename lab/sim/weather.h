@@ -1,0 +1,72 @@
+// Random traffic and random faults, within a Budget. Each fault ends by itself, or at clear().
+#pragma once
+
+#include "lab/sim/budget.h"
+
+namespace toruscast::lab {
+
+struct Traffic {
+  size_t largest_message = 256;
+  size_t largest_burst = 4;
+  // A log that is trimmed forgets publish ids too, so then clients do not retry.
+  bool retries = true;
+};
+
+class Weather {
+ public:
+  Weather(World& world, Budget& budget, Traffic traffic, uint64_t seed);
+
+  void publish(Source source);
+  // Deals one fault, of the kinds that this seed allows.
+  void strike();
+  // Strands entries at a few of a controller's neighbours, and restarts it against a different few,
+  // several times over. Takes time.
+  void ambush(Source source);
+  // Ends every fault.
+  void clear();
+  // Makes a node faulty until the next clear(), if the budget allows.
+  bool cripple(NodeId node);
+
+ private:
+  using Fault = void (Weather::*)();
+
+  void pause();
+  void kill();
+  void power_cut();
+  void neighbourhood_power_cut();
+  void block_power_cut();
+  void total_power_cut();
+  void die_on_disk();
+  void fail_sync();
+  void fill_disk();
+  void slow_disk();
+  void back_up();
+  void spoil_disk();
+  void rot_while_running();
+  void cut();
+  void reset_link();
+  void delay();
+  void partition();
+  void gang();
+  void tricksters();
+
+  NodeId victim();
+  Port any_port() { return Port(static_cast<uint8_t>(random_.below(world_.shape().links()))); }
+  Duration a_while() { return random_.spread(100us, 200ms); }
+  void later(Duration delay, std::function<void()> action);
+  void take_down(NodeId node, Duration outage, bool power = true);
+  void spoil(NodeId node);
+  void turn_rogue(NodeId node, Act act);
+  void ambush_once(NodeId controller);
+
+  World& world_;
+  Budget& budget_;
+  const Traffic traffic_;
+  Random random_;
+  std::vector<Fault> repertoire_;
+  std::map<NodeId, SimDisk::Snapshot> backups_;
+  std::vector<NodeId> rotten_;
+  uint64_t spell_ = 0;  // counts clear()s
+};
+
+}  // namespace toruscast::lab

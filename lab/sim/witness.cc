@@ -1,0 +1,106 @@
+#include "lab/sim/witness.h"
+
+#include "lab/sim/describe.h"
+#include "torus/trees.h"
+
+namespace toruscast::lab {
+
+Witness::Witness(const Settings& settings, Store& store, Links& links, Ledger& ledger,
+                 const Clock& clock)
+    : settings_(settings),
+      store_(store),
+      links_(&links),
+      ledger_(ledger),
+      clock_(clock),
+      may_skip_(settings.skip_gaps) {
+  for (const Controller& controller : settings.controllers) {
+    for (const StagedEntry& staged : store.staged(controller.source)) note_staged(*staged.entry);
+  }
+}
+
+const Controller* Witness::controller(Source source) const {
+  const auto found = std::ranges::find(settings_.controllers, source, &Controller::source);
+  return found == settings_.controllers.end() ? nullptr : &*found;
+}
+
+void Witness::received(Port port, ByteSpan bytes) {
+  const std::optional<Frame> frame = decode_frame(bytes);
+  const Copy* copy = frame ? std::get_if<Copy>(&*frame) : nullptr;
+  if (copy && copy->index >= store_.next(copy->source)) {
+    votes_[{copy->source, copy->index, copy->digest}].set(port.value);
+  }
+}
+
+// What a controller's neighbour stages is the copy of the tree that comes straight from it.
+void Witness::note_staged(const Entry& entry) {
+  const Port port = *settings_.port_to(controller(entry.source())->node);
+  votes_[{entry.source(), entry.index(), entry.digest()}].set(port.value);
+}
+
+void Witness::stage(StagedEntry staged) {
+  note_staged(*staged.entry);
+  store_.stage(std::move(staged));
+}
+
+// A node has one parent on each port, so ports stand for trees.
+std::bitset<kMaxLinks> Witness::carriers(Source source, Index index, const Digest& digest) const {
+  const auto found = votes_.find({source, index, digest});
+  return found == votes_.end() ? std::bitset<kMaxLinks>() : found->second;
+}
+
+void Witness::send(Port port, const Frame& frame) {
+  if (const Copy* copy = std::get_if<Copy>(&frame)) check_relay(port, *copy);
+  if (const Stage* stage = std::get_if<Stage>(&frame)) ledger_.proposed(stage->entry);
+  links_->send(port, frame);
+}
+
+// A node may send what it has decided, or what its own parent in that tree gave it.
+void Witness::check_relay(Port port, const Copy& copy) {
+  const EntryPtr newest = store_.newest(copy.source);
+  if (newest && copy.index <= newest->index()) {
+    const EntryPtr truth = ledger_.entry(copy.source, copy.index);
+    if (truth && truth->digest() == copy.digest) return;
+  }
+  const Shape& shape = settings_.shape;
+  const Controller& root = *controller(copy.source);
+  const NodeId child = shape.neighbour(settings_.self, port);
+  const auto ports = carriers(copy.source, copy.index, copy.digest);
+  if (child == root.node && ports.any()) return;  // no tree leads there
+  for (Tree tree; root.node != settings_.self && tree.value < shape.links(); ++tree) {
+    if (child != root.node && parent_port(shape, root.node, child, tree) == shape.opposite(port) &&
+        ports[parent_port(shape, root.node, settings_.self, tree).value]) {
+      return;
+    }
+  }
+  ledger_.violate(
+      "non-parent: n{} gave n{} a copy of {}/{} that its parent in that tree never sent",
+      settings_.self, child, copy.source, copy.index);
+}
+
+void Witness::append(EntryPtr entry) {
+  const Source source = entry->source();
+  if (clock_.tracing()) clock_.trace("n{} decides {}", settings_.self, describe(*entry));
+  ledger_.decided(settings_.self, entry);
+
+  // A controller also decides on its neighbours' word that they have staged an entry.
+  const Controller& root = *controller(source);
+  const size_t trees = carriers(source, entry->index(), entry->digest()).count();
+  if (root.node != settings_.self && 2 * trees <= settings_.shape.links()) {
+    ledger_.violate("no majority: n{} decided {} when {} of {} trees had carried it",
+                    settings_.self, describe(*entry), trees, settings_.shape.links());
+  }
+  votes_.erase(votes_.lower_bound({source, Index(), {}}),
+               votes_.lower_bound({source, entry->index() + 1, {}}));
+  store_.append(std::move(entry));
+}
+
+void Witness::skip_to(Source source, Index index) {
+  clock_.trace("n{} skips to {}/{}", settings_.self, source, index);
+  if (!may_skip_) ledger_.violate("n{} skipped to {}/{} unasked", settings_.self, source, index);
+  if (!ledger_.entry(source, index - 1)) {
+    ledger_.violate("n{} skipped to {}/{}, past the stream's end", settings_.self, source, index);
+  }
+  store_.skip_to(source, index);
+}
+
+}  // namespace toruscast::lab

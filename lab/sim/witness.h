@@ -1,0 +1,63 @@
+// Stands on both sides of one running Node, at its links and at its store, and holds it to the rule
+// of the trees. It counts votes for itself, and shares no code with the tally.
+#pragma once
+
+#include <bitset>
+#include <map>
+
+#include "broadcast/links.h"
+#include "broadcast/settings.h"
+#include "broadcast/store.h"
+#include "lab/sim/ledger.h"
+
+namespace toruscast::lab {
+
+class Witness final : public Store, public Links {
+ public:
+  Witness(const Settings& settings, Store& store, Links& links, Ledger& ledger, const Clock& clock);
+
+  void set_links(Links& links) { links_ = &links; }
+  void allow_skipping() { may_skip_ = true; }
+  // Before the node is given the frame.
+  void received(Port port, ByteSpan frame);
+
+  void send(Port port, const Frame& frame) override;
+  bool has_room(Port port) const override { return links_->has_room(port); }
+
+  void append(EntryPtr entry) override;
+  void stage(StagedEntry staged) override;
+  void skip_to(Source source, Index index) override;
+
+  Index next(Source source) const override { return store_.next(source); }
+  Index floor(Source source) const override { return store_.floor(source); }
+  EntryPtr read(Source source, Index index) override { return store_.read(source, index); }
+  EntryPtr newest(Source source) const override { return store_.newest(source); }
+  Seq delivered(Source source) const override { return store_.delivered(source); }
+  Pledge pledge(Source source) const override { return store_.pledge(source); }
+  void set_pledge(Source source, Pledge pledge) override { store_.set_pledge(source, pledge); }
+  const std::deque<StagedEntry>& staged(Source source) const override {
+    return store_.staged(source);
+  }
+  Ticket written() const override { return store_.written(); }
+  Ticket durable() const override { return store_.durable(); }
+  bool congested() const override { return store_.congested(); }
+
+ private:
+  // Every value that has come for an undecided entry since the node started, and on which ports.
+  using Votes = std::map<std::tuple<Source, Index, Digest>, std::bitset<kMaxLinks>>;
+
+  const Controller* controller(Source source) const;
+  std::bitset<kMaxLinks> carriers(Source source, Index index, const Digest& digest) const;
+  void note_staged(const Entry& entry);
+  void check_relay(Port port, const Copy& copy);
+
+  const Settings& settings_;
+  Store& store_;
+  Links* links_;
+  Ledger& ledger_;
+  const Clock& clock_;
+  bool may_skip_;
+  Votes votes_;
+};
+
+}  // namespace toruscast::lab

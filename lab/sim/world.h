@@ -1,0 +1,72 @@
+// A whole cluster in one thread. Build one, publish, break things, run, and look:
+//
+//   World world({.shape = *Shape::parse("4x4x4"), .controllers = {NodeId(0)}});
+//   world.machine(NodeId(1)).set_paused(true);
+//   world.publish(Source(0));
+//   world.run_for(100ms);
+//   world.behind(Source(0))  // {1}
+//
+// Safety is checked all the while, and time stops at the first violation().
+#pragma once
+
+#include "lab/sim/machine.h"
+
+namespace toruscast::lab {
+
+struct WorldOptions {
+  Shape shape;
+  std::vector<NodeId> controllers;
+  uint64_t seed = 1;
+  NetworkOptions network;
+  MachineOptions machine;
+  size_t tally_bytes = Settings().tally_bytes;
+  bool skip_gaps = false;
+  bool trace = false;  // every event, to standard output
+};
+
+class World {
+ public:
+  // Every node has started, and no time has passed.
+  explicit World(WorldOptions options);
+
+  const WorldOptions& options() const { return options_; }
+  const Shape& shape() const { return options_.shape; }
+  std::vector<NodeId> nodes() const;
+  std::vector<NodeId> neighbours(NodeId node) const;  // by port
+  std::vector<Source> sources() const;
+  const StolenKeys& signing_keys() const { return signing_keys_; }
+
+  Clock& clock() { return clock_; }
+  Network& network() { return network_; }
+  Ledger& ledger() { return ledger_; }
+  Machine& machine(NodeId node) { return *machines_[node.value]; }
+  Machine& controller(Source source) { return machine(NodeId(source.value)); }
+
+  // The controller's client keeps the message until the controller takes it.
+  void publish(Source source, size_t bytes = 64, bool with_publish_id = true);
+
+  void run_for(Duration duration);
+  // False if `done` is still false after `limit`. It is asked ever less often.
+  bool run_until(const std::function<bool()>& done, Duration limit);
+  // Ends every fault.
+  void repair();
+
+  // The nodes that have not delivered all that some node has decided.
+  std::vector<NodeId> behind(Source source);
+  // What keeps these nodes from being ready, with everything that was published on these sources
+  // delivered. Empty if nothing does.
+  std::string unfinished(const std::vector<NodeId>& nodes, const std::vector<Source>& sources);
+  bool settle(Duration limit);
+
+  const std::string& violation() const { return ledger_.violation(); }
+
+ private:
+  const WorldOptions options_;
+  Clock clock_;
+  Network network_;
+  Ledger ledger_;
+  StolenKeys signing_keys_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+};
+
+}  // namespace toruscast::lab
