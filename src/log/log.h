@@ -28,6 +28,8 @@ struct LogOptions {
   uint64_t salt = 0;  // random
   // Shown each intact decided entry while the log is opened, in the order they were logged.
   std::function<void(const Entry&)> on_entry;
+  // Shown each entry that is appended after that.
+  std::function<void(const Entry&)> on_append;
 };
 
 // The disk's share of one group commit. It may run on another thread while the log is in use.

@@ -58,6 +58,7 @@ void SegmentedLog::append(EntryPtr entry) {
   to.hold(EntryLabel::of(*entry), write(decided_record(entry)));
   if (entry->index() == to.held().highest()) to.set_newest(entry);
   ++segments_.back().entries;
+  if (options_.on_append) options_.on_append(*entry);
   cache_.add(std::move(entry), written_);
 }
 

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "daemon/process.h"
+#include "daemon/session.h"
+
+namespace toruscast {
+
+// The local socket. It shares a bounded amount of memory, and of each turn, among its clients.
+class ClientServer {
+ public:
+  ClientServer(Core& core, EventLoop& loop) : core_(core), loop_(loop) {}
+  ~ClientServer();
+
+  Result<> listen(const std::filesystem::path& file, uint32_t mode);
+
+  // Returns when to call it again, which is `now` if the node has been given something to do.
+  Time serve(Time now);
+  // Before the node goes away: answers every publish that it has admitted.
+  void settle_publishes(std::string_view reason);
+
+ private:
+  Time accept_clients(Time now);
+  void admit(Fd fd, Time now);
+  bool take_requests(Time now);
+  void feed_subscribers(Time now);
+  void keep_within_memory(Time now);
+  bool evict_stalest(bool (*candidate)(const Session&), std::string_view reason, Time now);
+
+  Core& core_;
+  EventLoop& loop_;
+  OwnedFile socket_file_;
+  Fd listener_;
+  bool callers_waiting_ = false;
+  std::optional<Time> accept_again_at_;
+
+  std::vector<std::unique_ptr<Session>> sessions_;
+  size_t next_to_ask_ = 0;
+  size_t next_to_feed_ = 0;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "base/fd.h"
+#include "net/event_loop.h"
+#include "wire/client_frames.h"
+
+namespace toruscast {
+
+// The daemon's end of one client's connection. It never blocks, and has buffers only while there
+// are bytes in them.
+class ClientSocket {
+ public:
+  ClientSocket(Fd fd, EventLoop& loop, Time now);
+  ClientSocket(const ClientSocket&) = delete;
+  ~ClientSocket();
+
+  ByteSpan input() const { return ByteSpan(input_).subspan(consumed_); }
+  void consume(size_t bytes);
+  // Adds one chunk to input(). False if nothing has arrived.
+  bool receive(Time now);
+  bool input_ended() const { return input_ended_; }
+
+  void queue(const Reply& reply) { append_reply(output_, reply); }
+  bool has_room() const;
+  bool flushed() const { return output_.empty(); }
+  // Writes what the socket takes of the queue.
+  void flush(Time now);
+
+  // Has the loop wake for more input, or not, and for room if anything is still queued.
+  void wait_for(bool input);
+
+  bool gone() const { return gone_; }
+  size_t buffer_bytes() const { return input_.capacity() + output_.capacity(); }
+  Time last_active() const { return last_active_; }
+
+ private:
+  Fd fd_;
+  EventLoop& loop_;
+  uint32_t events_;
+  bool readable_ = true;
+  bool writable_ = true;
+  bool input_ended_ = false;
+  bool gone_ = false;
+  Time last_active_;
+
+  Bytes input_;
+  size_t consumed_ = 0;
+  Bytes output_;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,93 @@
+#include "daemon/core.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "config/options.h"
+
+namespace toruscast {
+namespace {
+
+// Which of a controller's own entries hold its latest publish ids. The log shows its entries before
+// there is a Node to tell, so this keeps their places, and reads only those again.
+class EntriesWithIds {
+ public:
+  void note(const Entry& entry) {
+    const size_t ids = std::ranges::count_if(
+        entry.messages(), [](const MessageView& message) { return !message.publish_id.empty(); });
+    if (ids == 0 || !ids_at_.emplace(entry.index(), ids).second) return;
+    for (ids_ += ids; ids_ - ids_at_.begin()->second >= kRememberedPublishIds;) {
+      ids_ -= ids_at_.extract(ids_at_.begin()).mapped();
+    }
+  }
+
+  void show(Log& log, Node& node) const {
+    for (const auto& [index, ids] : ids_at_) {
+      if (EntryPtr entry = log.read(*node.own_source(), index)) node.remember_publish_ids(*entry);
+    }
+  }
+
+ private:
+  std::map<Index, size_t> ids_at_;
+  size_t ids_ = 0;
+};
+
+}  // namespace
+
+Result<> Core::open() {
+  node_.reset();
+  layer_.reset();
+  mesh_.reset();
+  log_.reset();
+
+  const Result<MeshOptions> mesh_options = make_mesh_options(config_);
+  TRY(mesh_options);
+  TRY(make_settings(config_).map([this](Settings made) { settings_ = std::move(made); }));
+
+  EntriesWithIds with_ids;
+  LogOptions log_options = make_log_options(config_);
+  log_options.on_entry = [&with_ids, own = config_.own_controller()](const Entry& entry) {
+    if (own && entry.source() == own->source) with_ids.note(entry);
+  };
+  log_options.on_append = [this](const Entry& entry) {
+    for (const MessageView& message : entry.messages()) payload_bytes_ += message.data.size();
+  };
+  auto log = Log::open(disk_, std::move(log_options), std::chrono::system_clock::now());
+  if (!log) return fail("{}: {}", config_.data_dir.string(), log.error());
+  log_ = std::move(*log);
+  for (const std::string& finding : log_->findings()) spdlog::warn("log: {}", finding);
+  note_deliveries(std::chrono::system_clock::now());
+
+  auto mesh = Mesh::open(*mesh_options, loop_);
+  TRY(mesh);
+  mesh_ = std::move(*mesh);
+  if (make_layer_) layer_ = make_layer_(settings_, *log_, *mesh_);
+  Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
+  node_ = std::make_unique<Node>(settings_, *log_, links, std::chrono::steady_clock::now());
+  with_ids.show(*log_, *node_);
+  mesh_->set_listener(*node_);
+
+  spdlog::info("node {} of {} ({}, epoch {}) listens at {}", config_.node, config_.cluster,
+               config_.shape.to_string(), config_.epoch, config_.listen);
+  return {};
+}
+
+Time Core::step(Time now) {
+  const Time layer = layer_ ? layer_->step(now) : Time::max();
+  return std::min(layer, node_->step(now));
+}
+
+void Core::finish_commit(std::unique_ptr<Commit> commit, WallTime now) {
+  log_->finish_commit(std::move(commit));
+  note_deliveries(now);
+}
+
+void Core::note_deliveries(WallTime now) {
+  for (const Controller& controller : settings_.controllers) {
+    delivery_times_.note(controller.source, log_->delivered(controller.source), now);
+  }
+  ++log_version_;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "broadcast/node.h"
+#include "daemon/daemon.h"
+#include "daemon/delivery_times.h"
+
+namespace toruscast {
+
+// The protocol with its log and its links. They start together, and start again together.
+class Core {
+ public:
+  Core(const Config& config, const LinkLayerFactory& make_layer, Disk& disk, EventLoop& loop)
+      : config_(config), make_layer_(make_layer), disk_(disk), loop_(loop) {}
+
+  // Closes what was open, which must have no commit under way. References to the parts go stale.
+  Result<> open();
+
+  Time step(Time now);
+  void finish_commit(std::unique_ptr<Commit> commit, WallTime now);
+
+  const Config& config() const { return config_; }
+  const Settings& settings() const { return settings_; }
+  Log& log() const { return *log_; }
+  Mesh& mesh() const { return *mesh_; }
+  Node& node() const { return *node_; }
+
+  // These outlast open().
+  const DeliveryTimes& delivery_times() const { return delivery_times_; }
+  uint64_t payload_bytes_delivered() const { return payload_bytes_; }
+  // Goes up whenever the log may have more for a reader.
+  uint64_t log_version() const { return log_version_; }
+
+ private:
+  void note_deliveries(WallTime now);
+
+  const Config& config_;
+  const LinkLayerFactory& make_layer_;
+  Disk& disk_;
+  EventLoop& loop_;
+
+  Settings settings_;
+  std::unique_ptr<Log> log_;
+  std::unique_ptr<Mesh> mesh_;
+  std::unique_ptr<LinkLayer> layer_;  // usually null
+  std::unique_ptr<Node> node_;
+
+  DeliveryTimes delivery_times_;
+  uint64_t payload_bytes_ = 0;
+  uint64_t log_version_ = 0;
+};
+
+}  // namespace toruscast

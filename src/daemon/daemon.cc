@@ -1,0 +1,112 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include "daemon/client_server.h"
+#include "daemon/committer.h"
+#include "daemon/core.h"
+#include "daemon/logging.h"
+#include "daemon/process.h"
+
+namespace toruscast {
+namespace {
+
+using std::chrono::steady_clock;
+using std::chrono::system_clock;
+
+// Retention by age needs a turn this often, even when nothing happens.
+constexpr Duration kLongestSleep = 1s;
+
+class Daemon {
+ public:
+  Daemon(const Config& config, const LinkLayerFactory& layer, Disk& disk, int stop_signals)
+      : core_(config, layer, disk, loop_), committer_(loop_), clients_(core_, loop_) {
+    loop_.watch(stop_signals, EPOLLIN, [this](uint32_t) { stopping_ = true; });
+  }
+
+  Result<> run() {
+    TRY(core_.open());
+    TRY(clients_.listen(core_.config().socket, core_.config().socket_mode));
+    for (Time wake = steady_clock::now(); !stopping_;) {
+      loop_.poll(wake);
+      if (committer_.done()) TRY(finish_commit());
+      if (core_.log().needs_reopening()) TRY(reopen());
+      wake = turn(steady_clock::now());
+    }
+    return stop();
+  }
+
+ private:
+  // Returns when the next turn is due, if nothing happens before.
+  Time turn(Time now) {
+    const Time protocol = core_.step(now);
+    begin_commit();  // before the links, so that the disk works while they are written
+    const Time links = core_.mesh().step(now);
+    const Time clients = clients_.serve(now);
+    news_.report(core_.node(), now);
+    return std::min({protocol, links, clients, now + kLongestSleep});
+  }
+
+  // One at a time: what arrives meanwhile makes up the next.
+  void begin_commit() {
+    if (committer_.busy()) return;
+    if (auto commit = core_.log().begin_commit(system_clock::now())) {
+      committer_.start(std::move(commit));
+    }
+  }
+
+  // A failed sync is never retried: the kernel may have dropped the pages, and would report
+  // success.
+  Result<> finish_commit() {
+    if (!committer_.busy()) return {};
+    auto commit = committer_.collect();
+    if (!commit) return fail("stopping, because the log cannot be written: {}", commit.error());
+    core_.finish_commit(std::move(*commit), system_clock::now());
+    return {};
+  }
+
+  Result<> commit_everything() {
+    TRY(finish_commit());
+    begin_commit();
+    return finish_commit();
+  }
+
+  // Repair is recovery's job, so this is a restart that the subscribers do not notice.
+  Result<> reopen() {
+    spdlog::warn("a read met damage in the log; opening it again to repair it");
+    TRY(commit_everything());
+    clients_.settle_publishes("the node restarted to repair its log");
+    return core_.open();
+  }
+
+  Result<> stop() {
+    TRY(commit_everything());
+    clients_.settle_publishes("the daemon was stopped");
+    spdlog::info("stopped");
+    return {};
+  }
+
+  EventLoop loop_;
+  Core core_;
+  Committer committer_;
+  ClientServer clients_;
+  StateNews news_;
+  bool stopping_ = false;
+};
+
+}  // namespace
+
+Result<> run_daemon(const Config& config, const LinkLayerFactory& layer) {
+  start_logging();
+  const Result<Fd> stop_signals = take_over_signals();
+  TRY(stop_signals);
+  // The lock comes first, so that a second daemon touches nothing of the first one's.
+  const auto disk = lock_data_dir(config.data_dir);
+  TRY(disk);
+  OwnedFile pid_file;
+  if (!config.pid_file.empty()) TRY(write_pid_file(config.pid_file, pid_file));
+  return Daemon(config, layer, **disk, stop_signals->get()).run();
+}
+
+}  // namespace toruscast

@@ -1,0 +1,32 @@
+#include "daemon/delivery_times.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace toruscast {
+
+void DeliveryTimes::note(Source source, Seq seq, WallTime now) {
+  auto known = sources_.find(source);
+  if (known == sources_.end()) known = sources_.emplace(source, History{.forgotten = seq}).first;
+  auto& [forgotten, marks] = known->second;
+  if (seq <= (marks.empty() ? forgotten : marks.back().last_seq)) return;
+  marks.push_back({seq, static_cast<uint64_t>(now.time_since_epoch() / 1ns)});
+  oldest_first_.push_back(source);
+
+  if (oldest_first_.size() <= kRememberedDeliveryTimes) return;
+  History& oldest = sources_.at(oldest_first_.front());
+  oldest.forgotten = oldest.marks.front().last_seq;
+  oldest.marks.pop_front();
+  oldest_first_.pop_front();
+}
+
+uint64_t DeliveryTimes::unix_ns(Source source, Seq seq) const {
+  const auto known = sources_.find(source);
+  if (known == sources_.end() || seq <= known->second.forgotten) return 0;
+  const std::deque<Mark>& marks = known->second.marks;
+  const auto mark = std::ranges::lower_bound(marks, seq, {}, &Mark::last_seq);
+  return mark == marks.end() ? 0 : mark->unix_ns;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "daemon/client_socket.h"
+#include "daemon/core.h"
+
+namespace toruscast {
+
+// One subscription. It is only cursors into the log, so one that is not read holds nothing back,
+// and misses nothing that the log still keeps.
+class Feed {
+ public:
+  Feed(const request::Subscribe& request, const Core& core);
+
+  bool may_have_more(const Core& core) const { return ended_at_version_ != core.log_version(); }
+  // Queues the messages of the next entry, if there is one. Returns the entry's size.
+  size_t queue_next_entry(const Core& core, ClientSocket& socket);
+
+ private:
+  bool wants(std::string_view topic) const;
+
+  std::vector<Cursor> cursors_;
+  std::vector<uint64_t> gaps_;  // by cursor: not yet shown, because no message has followed
+  std::vector<std::string> topics_;
+  bool with_data_;
+  uint64_t ended_at_version_ = 0;
+};
+
+}  // namespace toruscast

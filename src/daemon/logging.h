@@ -1,0 +1,25 @@
+// The daemon's own lines on standard error.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "broadcast/node.h"
+
+namespace toruscast {
+
+// Puts a limit on all of spdlog's lines together, so that no fault can fill a disk with them.
+void start_logging();
+
+// Says when a node's state has changed or an alarm has gone off. It looks once a second.
+class StateNews {
+ public:
+  void report(const Node& node, Time now);
+
+ private:
+  Time next_look_{};
+  std::optional<State> state_;
+  std::set<Source> alarmed_;
+};
+
+}  // namespace toruscast

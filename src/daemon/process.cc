@@ -1,0 +1,84 @@
+#include "daemon/process.h"
+
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "base/time.h"
+#include "base/unix_socket.h"
+#include "config/files.h"
+
+namespace toruscast {
+namespace {
+
+Fd unix_socket() { return Fd(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
+
+Result<> remove_stale_socket(const std::filesystem::path& file) {
+  struct stat about;
+  if (::lstat(file.c_str(), &about) != 0) return {};
+  if (!S_ISSOCK(about.st_mode)) {
+    return fail("{} is not a socket; move it away, or change `socket`", file.string());
+  }
+  if (at_unix_path(::connect, unix_socket().get(), file) != ECONNREFUSED) {
+    return fail("another program may be listening at {}; stop it, or change `socket`",
+                file.string());
+  }
+  ::unlink(file.c_str());
+  return {};
+}
+
+}  // namespace
+
+OwnedFile::~OwnedFile() {
+  if (!file_.empty()) ::unlink(file_.c_str());
+}
+
+Result<Fd> take_over_signals() {
+  // The failed write says the same, and says where.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+
+  sigset_t stops;
+  sigemptyset(&stops);
+  sigaddset(&stops, SIGTERM);
+  sigaddset(&stops, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stops, nullptr);
+  Fd fd(::signalfd(-1, &stops, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!fd) return fail("cannot watch for signals: {}", std::strerror(errno));
+  return fd;
+}
+
+// A daemon that has just been killed keeps its lock until its last write returns.
+Result<std::unique_ptr<Disk>> lock_data_dir(const std::filesystem::path& data_dir) {
+  const Time give_up = std::chrono::steady_clock::now() + 2s;
+  while (true) {
+    auto disk = open_directory(data_dir, Access::kReadWrite);
+    if (disk || std::chrono::steady_clock::now() > give_up) return disk;
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+Result<> write_pid_file(const std::filesystem::path& file, OwnedFile& owner) {
+  TRY(write_small_file(file, fmt::format("{}\n", ::getpid()), 0644));
+  owner.adopt(file);
+  return {};
+}
+
+Result<Fd> listen_at(const std::filesystem::path& file, uint32_t mode, OwnedFile& owner) {
+  const auto failed = [&](int error) {
+    return fail("cannot listen at {}: {}; check `socket`", file.string(), std::strerror(error));
+  };
+  TRY(remove_stale_socket(file));
+  Fd fd = unix_socket();
+  if (!fd) return failed(errno);
+  if (const int error = at_unix_path(::bind, fd.get(), file)) return failed(error);
+  owner.adopt(file);
+  // Nobody can connect before listen(), so the permissions hold from the first client on.
+  if (::chmod(file.c_str(), mode) != 0 || ::listen(fd.get(), SOMAXCONN) != 0) return failed(errno);
+  return fd;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,34 @@
+// What it takes to be a well-behaved Unix daemon.
+#pragma once
+
+#include <filesystem>
+
+#include "base/fd.h"
+#include "log/disk.h"
+
+namespace toruscast {
+
+// A file that means "this daemon is running", and goes when it stops.
+class OwnedFile {
+ public:
+  OwnedFile() = default;
+  OwnedFile(const OwnedFile&) = delete;
+  ~OwnedFile();
+
+  void adopt(std::filesystem::path file) { file_ = std::move(file); }
+
+ private:
+  std::filesystem::path file_;
+};
+
+// A descriptor that becomes readable on SIGTERM or SIGINT. Call it before starting a thread.
+Result<Fd> take_over_signals();
+
+Result<std::unique_ptr<Disk>> lock_data_dir(const std::filesystem::path& data_dir);
+
+Result<> write_pid_file(const std::filesystem::path& file, OwnedFile& owner);
+
+// Replaces a socket that a crash left behind, and nothing else.
+Result<Fd> listen_at(const std::filesystem::path& file, uint32_t mode, OwnedFile& owner);
+
+}  // namespace toruscast
