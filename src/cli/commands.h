@@ -1,0 +1,60 @@
+// The subcommands of toruscast, one file each. main.cc alone knows the command line, because its
+// library is slow to compile.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace toruscast::cli {
+
+// Each returns its failure, or throws client::Error.
+
+struct PublishOptions {
+  std::string socket;
+  std::string topic;
+  std::string key;
+  std::string id;
+  std::string file = "-";
+  bool json = false;
+  bool jsonl = false;
+};
+Result<> publish(const PublishOptions& options);
+
+struct SubscribeOptions {
+  std::string socket;
+  bool from_start = false;
+  std::vector<std::string> after;  // "SOURCE:SEQ"
+  std::vector<std::string> topics;
+  uint64_t count = UINT64_MAX;
+  bool jsonl = false;
+};
+Result<> subscribe(const SubscribeOptions& options);
+
+struct StatusOptions {
+  std::string socket;
+  bool json = false;
+};
+Result<> status(const StatusOptions& options);
+
+struct SkipGapOptions {
+  std::string socket;
+  bool json = false;
+};
+Result<> skip_gap(const SkipGapOptions& options);
+
+struct LogDumpOptions {
+  std::string data;
+  bool jsonl = false;
+};
+Result<> log_dump(const LogDumpOptions& options);
+
+struct TreesOptions {
+  std::string shape;
+  uint32_t source = 0;
+  bool json = false;
+};
+Result<> trees(const TreesOptions& options);
+
+}  // namespace toruscast::cli

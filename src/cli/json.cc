@@ -1,0 +1,64 @@
+#include "cli/json.h"
+
+#include <openssl/evp.h>
+#include <sodium.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+
+namespace toruscast::cli {
+namespace {
+
+using Json = nlohmann::json;
+
+// OpenSSL's decoder is faster, but turns misplaced padding into data.
+Result<std::string> from_base64(std::string_view text) {
+  std::string bytes(text.size(), '\0');
+  size_t size = 0;
+  if (sodium_base642bin(reinterpret_cast<uint8_t*>(bytes.data()), bytes.size(), text.data(),
+                        text.size(), nullptr, &size, nullptr,
+                        sodium_base64_VARIANT_ORIGINAL) != 0) {
+    return fail("\"data\" is not base64; use the standard alphabet, with padding");
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+Result<> take_string(Json& object, const char* name, std::string& into) {
+  if (!object[name].is_string()) return fail("the line needs \"{}\" to be a string", name);
+  into = std::move(object[name].get_ref<std::string&>());
+  return {};
+}
+
+}  // namespace
+
+std::string json_string(std::string_view text) {
+  return Json(text).dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+std::string to_base64(std::string_view bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), as_bytes(bytes).data(),
+                  static_cast<int>(bytes.size()));
+  return text;
+}
+
+Result<client::Message> parse_message(std::string_view line) {
+  Json object = Json::parse(line, nullptr, false);
+  if (!object.is_object()) {
+    return fail(
+        R"(the line is not a JSON object; write {{"topic": ..., "key": ..., "data": ...}})");
+  }
+  client::Message message;
+  TRY(take_string(object, "topic", message.topic));
+  TRY(take_string(object, "key", message.key));
+  TRY(take_string(object, "data", message.data));
+  if (!object["id"].is_null()) TRY(take_string(object, "id", message.id));
+  Result<std::string> data = from_base64(message.data);
+  TRY(data);
+  message.data = std::move(*data);
+  return message;
+}
+
+}  // namespace toruscast::cli

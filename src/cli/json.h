@@ -1,0 +1,17 @@
+// Messages as lines of JSON.
+#pragma once
+
+#include "base/result.h"
+#include "toruscast/client.h"
+
+namespace toruscast::cli {
+
+// A JSON string. Bytes that are not UTF-8 become U+FFFD.
+std::string json_string(std::string_view text);
+
+std::string to_base64(std::string_view bytes);
+
+// {"topic", "key", "data": base64}, and optionally "id".
+Result<client::Message> parse_message(std::string_view line);
+
+}  // namespace toruscast::cli

@@ -1,0 +1,58 @@
+#include <algorithm>
+
+#include "cli/commands.h"
+#include "cli/json.h"
+#include "cli/output.h"
+#include "log/log.h"
+
+namespace toruscast::cli {
+namespace {
+
+std::string describe(Source source, Seq seq, const MessageView& message, bool json) {
+  const std::string hash = to_hex(sha256(message.data));
+  if (json) {
+    return fmt::format(R"({{"source":{},"seq":{},"topic":{},"key":{},"bytes":{},"sha256":"{}"}})",
+                       source, seq, json_string(message.topic), json_string(message.key),
+                       message.data.size(), hash);
+  }
+  return fmt::format("{}:{} {} {} ({} bytes) {}", source, seq, printable(message.topic),
+                     printable(message.key), message.data.size(), hash);
+}
+
+void dump(Log& log, bool json) {
+  std::vector<Cursor> cursors;
+  for (const Source source : log.sources()) cursors.push_back({source});
+  while (const EntryPtr entry = log.read_next(cursors)) {
+    Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);
+    const Seq first = entry->header().first_seq;
+    if (first > cursor.next) {
+      warn(fmt::format("source {}: seq {} to {} were trimmed or skipped", cursor.source,
+                       cursor.next, first - 1));
+    }
+    cursor.next = first;
+    for (const MessageView& message : entry->messages()) {
+      print_line(describe(cursor.source, cursor.next, message, json));
+      ++cursor.next;
+    }
+  }
+}
+
+}  // namespace
+
+Result<> log_dump(const LogDumpOptions& options) {
+  const auto disk = open_directory(options.data, Access::kReadOnly);
+  TRY(disk);
+  const auto log = Log::inspect(**disk);
+  if (!log) return fail("{}: {}", options.data, log.error());
+  for (const std::string& finding : (*log)->findings()) warn(finding);
+
+  dump(**log, options.jsonl);
+  if ((*log)->has_holes() || (*log)->needs_reopening()) {
+    return fail(
+        "the log is damaged, and each source is listed only up to its first hole; a running node "
+        "fetches the rest from its neighbours");
+  }
+  return {};
+}
+
+}  // namespace toruscast::cli

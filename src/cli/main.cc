@@ -1,0 +1,114 @@
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+
+namespace toruscast::cli {
+namespace {
+
+// Keeps each subcommand's options, and runs the one that the command line chose.
+class Commands {
+ public:
+  template <class Options>
+  Options& bind(CLI::App* command, Result<> (*run)(const Options&)) {
+    const auto options = std::make_shared<Options>();
+    command->callback([=, this] { chosen_ = [=] { return run(*options); }; });
+    return *options;
+  }
+
+  Result<> run_chosen() const try {
+    TRY(chosen_());
+    return flush_output();
+  } catch (const std::exception& error) {
+    return fail("{}", error.what());
+  }
+
+ private:
+  std::function<Result<>()> chosen_;
+};
+
+void add_socket(CLI::App* command, std::string& socket) {
+  command->add_option("--socket", socket, "The node's client socket")
+      ->envname("TORUSCAST_SOCKET")
+      ->required();
+}
+
+void define_publish(CLI::App& app, Commands& commands) {
+  auto* command =
+      app.add_subcommand("publish", "Send a message from this controller to every node");
+  auto& options = commands.bind(command, publish);
+  add_socket(command, options.socket);
+  auto* topic = command->add_option("--topic", options.topic, "One of this controller's topics");
+  auto* key = command->add_option("--key", options.key, "What the message is about");
+  auto* id = command->add_option("--id", options.id, "A retry with the same id is not sent twice");
+  command->add_option("file", options.file, "What to send; by default, standard input");
+  command->add_flag("--json", options.json, "Answer in JSON");
+  command
+      ->add_flag("--jsonl", options.jsonl,
+                 R"(Send each line, {"topic", "key", "data": base64, "id"?}, and answer each)")
+      ->excludes(topic, key, id);
+}
+
+void define_subscribe(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand("subscribe", "Print messages as this node delivers them");
+  auto& options = commands.bind(command, subscribe);
+  add_socket(command, options.socket);
+  command->add_flag("--from-start", options.from_start, "Begin with all that the log holds");
+  command->add_option("--after", options.after, "Resume a source after a seq")
+      ->type_name("SOURCE:SEQ");
+  command->add_option("--topic", options.topics, "Only these topics");
+  command->add_option("--count", options.count, "Exit after this many messages");
+  command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");
+}
+
+void define_status(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand("status", "Show a node's state, links and sources");
+  auto& options = commands.bind(command, status);
+  add_socket(command, options.socket);
+  command->add_flag("--json", options.json, "Answer in JSON");
+}
+
+void define_skip_gap(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand(
+      "skip-gap", "Give up the messages that a node's neighbours no longer keep");
+  auto& options = commands.bind(command, skip_gap);
+  add_socket(command, options.socket);
+  command->add_flag("--json", options.json, "Answer in JSON");
+}
+
+void define_log(CLI::App& app, Commands& commands) {
+  auto* log = app.add_subcommand("log", "Read a node's log from its disk")->require_subcommand(1);
+  auto* command = log->add_subcommand("dump", "List the delivered messages; needs no running node");
+  auto& options = commands.bind(command, log_dump);
+  command->add_option("--data", options.data, "The node's data folder")->required();
+  command->add_flag("--jsonl", options.jsonl, "A line of JSON each");
+}
+
+void define_trees(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand("trees", "Print and verify a source's independent trees");
+  auto& options = commands.bind(command, trees);
+  command->add_option("--shape", options.shape, "The torus, such as 16x16x16")->required();
+  command->add_option("--source", options.source, "The node at the root")->required();
+  command->add_flag("--json", options.json, "Answer in JSON");
+}
+
+int dispatch(int argc, char** argv) {
+  CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
+  app.require_subcommand(1);
+  Commands commands;
+  for (auto* define : {define_publish, define_subscribe, define_status, define_skip_gap, define_log,
+                       define_trees}) {
+    define(app, commands);
+  }
+  CLI11_PARSE(app, argc, argv);
+
+  const Result<> outcome = commands.run_chosen();
+  if (!outcome) warn(outcome.error());
+  return outcome ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace toruscast::cli
+
+int main(int argc, char** argv) { return toruscast::cli::dispatch(argc, argv); }

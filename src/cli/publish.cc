@@ -1,0 +1,182 @@
+#include <fcntl.h>
+
+#include <condition_variable>
+#include <cstring>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "base/fd.h"
+#include "base/limits.h"
+#include "cli/commands.h"
+#include "cli/json.h"
+#include "cli/output.h"
+
+namespace toruscast::cli {
+namespace {
+
+using client::Answer;
+
+// The largest message fits, even with each character of its base64 escaped.
+constexpr size_t kMaxLineBytes = 1 * MiB;
+constexpr size_t kMaxLinesUnderWay = 16384;
+
+// A file or a pipe, in pieces of bounded size.
+class Input {
+ public:
+  explicit Input(Fd fd) : fd_(std::move(fd)) {}
+
+  // Everything, or more than `limit` bytes of it.
+  std::string all(size_t limit) {
+    while (buffer_.size() <= limit && fill()) continue;
+    return std::move(buffer_);
+  }
+
+  // Nothing at the end. Of a line that is longer than `limit`, a part that still is.
+  std::optional<std::string> line(size_t limit) {
+    std::string line;
+    while (begin_ < buffer_.size() || refill()) {
+      const size_t end = std::min(buffer_.find('\n', begin_), buffer_.size());
+      if (line.size() <= limit) line.append(buffer_, begin_, end - begin_);
+      begin_ = end + 1;
+      if (end < buffer_.size()) return line;
+    }
+    return line.empty() ? std::nullopt : std::optional(line);
+  }
+
+  const Result<>& outcome() const { return outcome_; }
+
+ private:
+  bool refill() {
+    buffer_.clear();
+    begin_ = 0;
+    return fill();
+  }
+
+  bool fill() {
+    char chunk[64 * KiB];
+    const ssize_t got = ::read(fd_.get(), chunk, sizeof chunk);
+    if (got < 0) outcome_ = fail("cannot read the input: {}", std::strerror(errno));
+    if (got > 0) buffer_.append(chunk, got);
+    return got > 0;
+  }
+
+  Fd fd_;
+  std::string buffer_;
+  size_t begin_ = 0;
+  Result<> outcome_;
+};
+
+// The lines that are not yet answered, in order, from the thread that sends to the one that prints.
+// Each is either with the daemon, or the reason why it was not sent.
+class LinesUnderWay {
+ public:
+  void push(Result<> line) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return lines_.size() < kMaxLinesUnderWay; });
+    lines_.push_back(std::move(line));
+    changed_.notify_one();
+  }
+
+  void close() {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+    changed_.notify_one();
+  }
+
+  std::optional<Result<>> pop() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return closed_ || !lines_.empty(); });
+    if (lines_.empty()) return std::nullopt;
+    Result<> line = std::move(lines_.front());
+    lines_.pop_front();
+    changed_.notify_one();
+    return line;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Result<>> lines_;
+  bool closed_ = false;
+};
+
+Answer refusal(std::string reason) {
+  return {.outcome = Answer::kRefused, .error = std::move(reason)};
+}
+
+std::string to_json(const Answer& answer) {
+  if (answer.outcome == Answer::kAcknowledged) {
+    return fmt::format(R"({{"source":{},"seq":{}}})", answer.source, answer.seq);
+  }
+  return fmt::format(R"({{"error":{},"outcome":"{}"}})", json_string(answer.error),
+                     answer.outcome == Answer::kRefused ? "refused" : "unknown");
+}
+
+Result<> send_line(const std::string& line, client::Publisher& publisher) {
+  if (line.size() > kMaxLineBytes) {
+    return fail("the line is too long; shorten the message to at most {} bytes", kMaxDataBytes);
+  }
+  const Result<client::Message> message = parse_message(line);
+  TRY(message);
+  publisher.send(*message);
+  return {};
+}
+
+Result<> publish_lines(const PublishOptions& options, Input& input) {
+  client::Publisher publisher(options.socket);
+  LinesUnderWay under_way;
+  std::thread sender([&] {
+    while (const auto line = input.line(kMaxLineBytes)) under_way.push(send_line(*line, publisher));
+    under_way.close();
+  });
+
+  uint64_t lines = 0;
+  uint64_t failed = 0;
+  std::string first_failure;
+  while (const std::optional<Result<>> sent = under_way.pop()) {
+    const Answer answer = *sent ? publisher.next_answer() : refusal(sent->error());
+    print_line(to_json(answer));
+    std::fflush(stdout);
+    ++lines;
+    if (answer.outcome != Answer::kAcknowledged && failed++ == 0) {
+      first_failure = fmt::format("line {}: {}", lines, printable(answer.error));
+    }
+  }
+  sender.join();
+  TRY(input.outcome());
+  if (failed > 0) return fail("{} of {} were not acknowledged; {}", failed, lines, first_failure);
+  return {};
+}
+
+Result<> publish_one(const PublishOptions& options, Input& input) {
+  if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
+  const client::Message message{options.topic, options.key, input.all(kMaxDataBytes), options.id};
+  TRY(input.outcome());
+  const Answer answer =
+      message.data.size() > kMaxDataBytes
+          ? refusal(fmt::format("the message is too long; shorten it to at most {} bytes",
+                                kMaxDataBytes))
+          : client::Publisher(options.socket).publish(message);
+
+  if (options.json) print_line(to_json(answer));
+  if (answer.outcome == Answer::kRefused) return fail("refused: {}", printable(answer.error));
+  if (answer.outcome == Answer::kUnknown) {
+    return fail(
+        "{}; the message may still be delivered, and only a retry with the same --id is safe",
+        printable(answer.error));
+  }
+  if (!options.json) print_line(fmt::format("source {} seq {}", answer.source, answer.seq));
+  return {};
+}
+
+}  // namespace
+
+Result<> publish(const PublishOptions& options) {
+  Fd fd(options.file == "-" ? ::dup(STDIN_FILENO) : ::open(options.file.c_str(), O_RDONLY));
+  if (!fd) return fail("cannot read {}: {}", options.file, std::strerror(errno));
+  Input input(std::move(fd));
+  return options.jsonl ? publish_lines(options, input) : publish_one(options, input);
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,67 @@
+#include <charconv>
+
+#include "base/time.h"
+#include "cli/commands.h"
+#include "cli/json.h"
+#include "cli/output.h"
+
+namespace toruscast::cli {
+namespace {
+
+bool parse_number(std::string_view text, auto& number) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end();
+}
+
+Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
+  client::Subscription subscription{.from_start = options.from_start, .topics = options.topics};
+  for (const std::string_view place : options.after) {
+    const size_t colon = place.find(':');
+    uint32_t source = 0;
+    if (colon == place.npos || !parse_number(place.substr(0, colon), source) ||
+        !parse_number(place.substr(colon + 1), subscription.after[source])) {
+      return fail("--after {} is not SOURCE:SEQ; write it as in --after 21:1500", place);
+    }
+  }
+  return subscription;
+}
+
+std::string to_json(const client::Delivery& delivery) {
+  const client::Message& message = delivery.message;
+  return fmt::format(R"({{"source":{},"seq":{},{}"topic":{},"key":{},"data":"{}"}})",
+                     delivery.source, delivery.seq,
+                     delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
+                     json_string(message.topic), json_string(message.key), to_base64(message.data));
+}
+
+std::string to_text(const client::Delivery& delivery) {
+  constexpr size_t kShownBytes = 60;
+  const client::Message& message = delivery.message;
+  return fmt::format("{}:{} {} {} ({} bytes) {}{}", delivery.source, delivery.seq,
+                     printable(message.topic), printable(message.key), message.data.size(),
+                     printable(message.data.substr(0, kShownBytes)),
+                     message.data.size() > kShownBytes ? "..." : "");
+}
+
+}  // namespace
+
+Result<> subscribe(const SubscribeOptions& options) {
+  const auto subscription = to_subscription(options);
+  TRY(subscription);
+  client::Subscriber subscriber(options.socket, *subscription);
+  for (uint64_t shown = 0; shown < options.count; ++shown) {
+    std::optional<client::Delivery> delivery = subscriber.next(0ms);
+    if (!delivery) {
+      TRY(flush_output());  // before each wait, and not for each line of a backlog
+      delivery = subscriber.next();
+    }
+    if (delivery->gap > 0) {
+      warn(fmt::format("gap: this node lacks {} messages of source {} before seq {}", delivery->gap,
+                       delivery->source, delivery->seq));
+    }
+    print_line(options.jsonl ? to_json(*delivery) : to_text(*delivery));
+  }
+  return {};
+}
+
+}  // namespace toruscast::cli

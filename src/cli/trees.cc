@@ -1,0 +1,34 @@
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "torus/verifier.h"
+
+namespace toruscast::cli {
+
+Result<> trees(const TreesOptions& options) {
+  const Result<Shape> shape = Shape::parse(options.shape);
+  TRY(shape);
+  if (options.source >= shape->nodes()) {
+    return fail("shape {} has no node {}; give a --source from 0 to {}", options.shape,
+                options.source, shape->nodes() - 1);
+  }
+  const ParentTable parents = parent_table(*shape, NodeId(options.source));
+  const Result<uint32_t> height = verify_trees(*shape, NodeId(options.source), parents);
+  TRY(height);
+
+  if (options.json) {
+    std::vector<std::string> rows;
+    for (const auto& row : parents) rows.push_back(fmt::format("[{}]", fmt::join(row, ",")));
+    print_line(fmt::format(R"({{"trees":{},"height":{},"parents":[{}]}})", shape->links(), *height,
+                           fmt::join(rows, ",")));
+    return {};
+  }
+  fmt::print("{} trees from node {} of {}, verified independent: height {}, majority {}\n",
+             shape->links(), options.source, shape->to_string(), *height, shape->majority());
+  fmt::print("{:>6}: its parent in each tree\n", "node");
+  for (size_t node = 0; node < parents.size(); ++node) {
+    fmt::print("{:>6}: {:>6}\n", node, fmt::join(parents[node], " "));
+  }
+  return {};
+}
+
+}  // namespace toruscast::cli
