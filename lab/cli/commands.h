@@ -12,6 +12,12 @@ namespace toruscast::lab {
 // Runs once the options are parsed. An error goes to standard error, and the exit status is 1.
 using Action = std::function<Result<>()>;
 
+Action define_up(CLI::App& command);
+Action define_down(CLI::App& command);
+Action define_run(CLI::App& command);
+Action define_floor(CLI::App& command);
+Action define_demo(CLI::App& command);
+
 struct Command {
   const char* name;
   const char* summary;

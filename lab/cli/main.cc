@@ -8,6 +8,11 @@ namespace {
 
 const std::vector<Command> kCommands = {
     // Real clusters.
+    {"up", "Start a cluster on this machine, and wait until every node is ready", define_up},
+    {"down", "Stop a cluster, and keep its data", define_down},
+    {"run", "Play a scenario on a fresh cluster, and check every log", define_run},
+    {"floor", "Write a scenario's traffic to the same disk, with no network", define_floor},
+    {"demo", "Show a liar outvoted and a killed node caught up", define_demo},
 
     // The simulator and the rogue nodes.
     {"sim", "Run the protocol and the log on a simulated network, clock and disk", define_sim},

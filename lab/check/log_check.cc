@@ -1,0 +1,55 @@
+#include "lab/check/log_check.h"
+
+namespace toruscast::lab {
+
+LogCheck::LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads)
+    : node_(node),
+      leeway_(leeway),
+      ledger_(ledger),
+      payloads_(payloads),
+      held_(ledger.messages().size()) {}
+
+void LogCheck::read(Source source, Seq seq, const MessageView& message) {
+  const bool first = firsts_.try_emplace(source, seq).second;
+  const Seq previous = heads_[source];
+  const bool may_skip = leeway_.damaged || (first && leeway_.trimmed);
+  if (seq <= previous || (seq != previous + 1 && !may_skip)) {
+    ledger_.accuse(Wrong::kOutOfOrder, node_, source, seq);
+  }
+  heads_[source] = std::max(previous, seq);
+
+  const auto index = ledger_.identify(message.publish_id, source, seq);
+  if (!index) return ledger_.accuse(index.error(), node_, source, seq);
+  if (!is_exact(*index, message)) return ledger_.accuse(Wrong::kOtherBytes, node_, source, seq);
+  held_[*index] = true;
+}
+
+bool LogCheck::is_exact(size_t index, const MessageView& message) {
+  const Planned& sent = ledger_.messages()[index];
+  expected_.resize(sent.bytes);
+  payloads_.fill(index, expected_);
+  return message.topic == sent.topic && message.key == sent.key && message.expires_unix_ms == 0 &&
+         as_text(message.data) == as_text(expected_);
+}
+
+void LogCheck::compare_with_shown(const Heads& shown) {
+  if (leeway_.damaged) return;
+  for (const auto& [source, seq] : shown) {
+    if (heads_[source] < seq) ledger_.accuse(Wrong::kNotInLog, node_, source, seq);
+  }
+}
+
+std::map<Source, uint64_t> LogCheck::missing() const {
+  std::map<Source, uint64_t> counts;
+  for (size_t index = 0; index < held_.size(); ++index) {
+    if (held_[index] || !ledger_.is_acknowledged(index)) continue;
+    const Source source = ledger_.messages()[index].source;
+    const auto first = firsts_.find(source);
+    if (leeway_.trimmed && first != firsts_.end() && ledger_.seq_of(index) < first->second)
+      continue;
+    ++counts[source];
+  }
+  return counts;
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,42 @@
+// Judges one node's log against what was sent. It is shown the messages, and reads no file.
+#pragma once
+
+#include "lab/load/ledger.h"
+#include "lab/load/payloads.h"
+#include "wire/entry.h"
+
+namespace toruscast::lab {
+
+// What is wrong goes to the ledger's charges.
+class LogCheck {
+ public:
+  struct Leeway {
+    bool trimmed = false;  // retention may have taken the start of each stream
+    bool damaged = false;  // a fault has spoiled its disk, and it never got the chance to repair it
+  };
+
+  LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads);
+
+  // In the log's order.
+  void read(Source source, Seq seq, const MessageView& message);
+  // After the last: all that the node has shown to a subscriber must have been there.
+  void compare_with_shown(const Heads& shown);
+
+  // The acknowledged messages of each source that it lacks.
+  std::map<Source, uint64_t> missing() const;
+  const Heads& heads() const { return heads_; }
+
+ private:
+  bool is_exact(size_t index, const MessageView& message);
+
+  NodeId node_;
+  Leeway leeway_;
+  Ledger& ledger_;
+  const Payloads& payloads_;
+  Heads heads_;
+  std::map<Source, Seq> firsts_;
+  std::vector<bool> held_;  // by message
+  Bytes expected_;
+};
+
+}  // namespace toruscast::lab

@@ -1,0 +1,29 @@
+#include "lab/check/read_log.h"
+
+#include <algorithm>
+
+#include "log/log.h"
+
+namespace toruscast::lab {
+
+Result<> read_log(const Path& data, LogCheck& check) {
+  const auto disk = open_directory(data, Access::kReadOnly);
+  TRY(disk);
+  const auto log = Log::inspect(**disk);
+  TRY(log);
+  std::vector<Cursor> cursors;
+  for (Source source : (*log)->sources()) cursors.push_back({source});
+
+  while (const EntryPtr entry = (*log)->read_next(cursors)) {
+    Seq seq = entry->header().first_seq;
+    for (const MessageView& message : entry->messages()) {
+      check.read(entry->source(), seq, message);
+      ++seq;
+    }
+    Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);
+    cursor.next = std::max(seq, cursor.next + 1);
+  }
+  return {};
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,84 @@
+#include <set>
+
+#include "lab/cli/commands.h"
+#include "lab/cluster/cluster.h"
+
+namespace toruscast::lab {
+namespace {
+
+struct Options {
+  std::string shape;
+  std::set<uint32_t> controllers;
+  std::string dir;
+  bool json = false;
+};
+
+Result<Layout> wanted_layout(const Options& options, const std::optional<Layout>& present) {
+  Layout layout = present.value_or(Layout{});
+  if (!present && (options.shape.empty() || options.controllers.empty())) {
+    return fail("{} holds no cluster yet; give --shape and --controllers", options.dir);
+  }
+  if (!options.shape.empty()) {
+    const Result<Shape> shape = Shape::parse(options.shape);
+    TRY(shape);
+    layout.shape = *shape;
+  }
+  if (!options.controllers.empty()) layout.controllers.clear();
+  for (uint32_t id : options.controllers) {
+    if (id >= layout.shape.nodes()) {
+      return fail("controller {} is outside {}, whose nodes are 0 to {}", id,
+                  layout.shape.to_string(), layout.shape.nodes() - 1);
+    }
+    layout.controllers.emplace_back(id);
+  }
+  if (present && (present->shape != layout.shape ||
+                  !std::ranges::is_permutation(present->controllers, layout.controllers))) {
+    return fail("{} holds a {} cluster with the controllers {}; remove it or choose another --dir",
+                options.dir, present->shape.to_string(), fmt::join(present->controllers, ","));
+  }
+  return layout;
+}
+
+Result<> up(const Options& options) {
+  take_children_along_when_interrupted();
+  const Folder folder(options.dir);
+  const Result<Fd> lock = folder.lock();
+  TRY(lock);
+  const std::optional<Layout> present = folder.layout();
+  const Result<Layout> layout = wanted_layout(options, present);
+  TRY(layout);
+
+  const uint32_t nodes = layout->shape.nodes();
+  if (!present) {
+    const LogLimits log{.segment_bytes = nodes > 256 ? MiB : 4 * MiB, .retain_bytes = 0};
+    TRY(check_resources(needs_of_nodes(nodes, log), folder.root()));
+    TRY(folder.clear());
+    TRY(folder.provision(*layout, Addresses(), [&](Config& config) { config.log = log; }));
+  }
+  Cluster cluster(folder, all_nodes(layout->shape), Lifetime::kDetached);
+  TRY(cluster.bring_up());
+  cluster.release();
+
+  if (options.json) {
+    fmt::print("{{\"ok\":true,\"nodes\":{}}}\n", nodes);
+  } else {
+    fmt::print("{} nodes are ready. Try: toruscast status --socket {}\n", nodes,
+               folder.socket(layout->controllers.front()).string());
+  }
+  return {};
+}
+
+}  // namespace
+
+Action define_up(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("--shape", options->shape, "The torus, such as 4x4x4");
+  command.add_option("--controllers", options->controllers, "Their node ids, such as 0,21,42")
+      ->delimiter(',');
+  command.add_option("--dir", options->dir, "A cluster that is already there starts again")
+      ->required();
+  command.add_flag("--json", options->json, "Print one JSON object");
+  return [options] { return up(*options); };
+}
+
+}  // namespace toruscast::lab

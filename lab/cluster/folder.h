@@ -1,0 +1,61 @@
+// A cluster's folder. Node I lives in nodes/I/, and cluster.json says that the lab made it.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/fd.h"
+#include "config/config.h"
+#include "lab/host/files.h"
+
+namespace toruscast::lab {
+
+struct Layout {
+  Shape shape;
+  std::vector<NodeId> controllers;
+};
+
+std::vector<NodeId> all_nodes(const Shape& shape);
+
+// Each cluster has a random stretch of 127.0.0.0/8 and a random port. So clusters never meet, and
+// no outgoing connection takes a dead node's port, because that is below the ephemeral range.
+class Addresses {
+ public:
+  Addresses();
+  std::string of(NodeId node) const;
+
+ private:
+  uint32_t first_;
+  uint16_t port_;
+};
+
+class Folder {
+ public:
+  explicit Folder(const Path& root) : root_(std::filesystem::absolute(root).lexically_normal()) {}
+
+  const Path& root() const { return root_; }
+  Path home(NodeId node) const { return root_ / "nodes" / std::to_string(node.value); }
+  Path config(NodeId node) const { return home(node) / "config.toml"; }
+  Path socket(NodeId node) const { return home(node) / "client.sock"; }
+  Path data(NodeId node) const { return home(node) / "data"; }
+  Path output(NodeId node) const { return home(node) / "stderr.log"; }
+
+  // Creates the folder if it must, and keeps other lab commands out while the result is held.
+  Result<Fd> lock() const;
+  // Nothing unless the lab has set up a cluster here.
+  std::optional<Layout> layout() const;
+  // Removes what the lab made here earlier. Refuses if a node runs, or if nodes/ is not the lab's.
+  Result<> clear() const;
+  // Keys, configs and empty logs, in a folder that is clear.
+  Result<> provision(const Layout&, const Addresses&, std::function<void(Config&)> adjust) const;
+
+  // The process in the node's pid file, if it is alive and runs on this node's config.
+  std::optional<pid_t> running(NodeId node) const;
+
+ private:
+  Path marker() const { return root_ / "cluster.json"; }
+
+  Path root_;
+};
+
+}  // namespace toruscast::lab

@@ -1,0 +1,31 @@
+#include "lab/cluster/status.h"
+
+#include <nlohmann/json.hpp>
+
+#include "toruscast/client.h"
+
+namespace toruscast::lab {
+
+Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds timeout) {
+  try {
+    const auto json = nlohmann::json::parse(client::status(socket, timeout));
+    NodeStatus status{json.at("state"), json.value("reason", ""),
+                      json.at("payload_bytes_delivered")};
+    status.log_findings = json.at("log").at("findings").size();
+    for (const auto& source : json.at("sources")) {
+      status.undecided += source.at("undecided").get<uint64_t>();
+    }
+    for (const auto& link : json.at("links")) {
+      status.links_down += !link.at("up").get<bool>();
+      status.bytes_received += link.at("bytes_received").get<uint64_t>();
+      status.bad_copies += link.at("bad_copies").get<uint64_t>();
+      status.bad_frames += link.at("bad_frames").get<uint64_t>();
+      status.reconnects += std::max<uint64_t>(link.at("connects").get<uint64_t>(), 1) - 1;
+    }
+    return status;
+  } catch (const std::exception& error) {
+    return fail("{}", error.what());
+  }
+}
+
+}  // namespace toruscast::lab

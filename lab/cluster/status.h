@@ -1,0 +1,27 @@
+// The parts of a node's status that the lab reads.
+#pragma once
+
+#include "base/time.h"
+#include "lab/host/files.h"
+
+namespace toruscast::lab {
+
+struct NodeStatus {
+  std::string state;
+  std::string reason;
+  uint64_t payload_bytes_delivered = 0;
+  uint64_t undecided = 0;
+  uint64_t log_findings = 0;  // damage, or an empty disk, that it met when it started
+  // Summed over its links.
+  uint64_t links_down = 0;
+  uint64_t bytes_received = 0;
+  uint64_t bad_copies = 0;
+  uint64_t bad_frames = 0;
+  uint64_t reconnects = 0;
+
+  bool ready() const { return state == "ready"; }
+};
+
+Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds timeout);
+
+}  // namespace toruscast::lab

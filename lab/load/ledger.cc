@@ -1,0 +1,97 @@
+#include "lab/load/ledger.h"
+
+#include <charconv>
+#include <numeric>
+
+namespace toruscast::lab {
+namespace {
+
+constexpr size_t kExamples = 5;
+
+// Sets the slot if it is still 0. False if it holds another value.
+bool claim(std::atomic<uint64_t>& slot, uint64_t value) {
+  uint64_t held = slot;
+  return (held == 0 && slot.compare_exchange_strong(held, value)) || held == value;
+}
+
+}  // namespace
+
+Ledger::Ledger(std::span<const Planned> messages) : messages_(messages), fates_(messages.size()) {
+  std::map<Source, size_t> counts;
+  for (const Planned& message : messages) ++counts[message.source];
+  for (const auto& [source, count] : counts) {
+    streams_[source].holders = std::vector<std::atomic<uint64_t>>(count);
+  }
+}
+
+std::string Ledger::send(size_t message) {
+  fates_[message].ever_sent = true;
+  return fmt::format("{}.{}", message, fates_[message].attempt.load());
+}
+
+void Ledger::note_refused(size_t message) {
+  if (!fates_[message].in_doubt) ++fates_[message].attempt;
+}
+
+void Ledger::note_unknown(size_t message) { fates_[message].in_doubt = true; }
+
+void Ledger::note_acknowledged(size_t message, Source source, Seq seq) {
+  const Source publisher = messages_[message].source;
+  if (const std::optional<Wrong> wrong = bind(message, source, seq)) {
+    accuse(*wrong, NodeId(publisher.value), source, seq);
+  }
+  std::atomic<uint64_t>& head = streams_.at(publisher).acknowledged_head;
+  head = std::max(head.load(), seq.value);  // only its own publisher writes it
+  fates_[message].acknowledged = true;
+  ++acknowledged_;
+}
+
+tl::expected<size_t, Wrong> Ledger::identify(std::string_view id, Source source, Seq seq) {
+  const char* const end = id.data() + id.size();
+  size_t message = 0;
+  uint32_t attempt = 0;
+  const auto [dot, error] = std::from_chars(id.data(), end, message);
+  if (error != std::errc() || dot == end || *dot != '.' ||
+      std::from_chars(dot + 1, end, attempt).ptr != end || message >= fates_.size() ||
+      !was_sent(message) || attempt > fates_[message].attempt) {
+    return tl::unexpected(Wrong::kInvented);
+  }
+  if (attempt < fates_[message].attempt) return tl::unexpected(Wrong::kRefused);
+  if (const std::optional<Wrong> wrong = bind(message, source, seq)) return tl::unexpected(*wrong);
+  return message;
+}
+
+std::optional<Wrong> Ledger::bind(size_t message, Source source, Seq seq) {
+  if (source != messages_[message].source || seq == Seq(0)) return Wrong::kInvented;
+  std::vector<std::atomic<uint64_t>>& holders = streams_.at(source).holders;
+  const bool in_range = seq.value <= holders.size();
+  const uint64_t holder = in_range ? holders[seq.value - 1].load() : 0;
+  if (holder != 0 && holder != message + 1) return Wrong::kTwoContents;
+  if (!claim(fates_[message].seq, seq.value)) return Wrong::kDuplicated;
+  if (!in_range) return Wrong::kOutOfOrder;  // more seqs than there are messages
+  if (!claim(holders[seq.value - 1], message + 1)) return Wrong::kTwoContents;
+  return std::nullopt;
+}
+
+Heads Ledger::acknowledged_heads() const {
+  Heads heads;
+  for (const auto& [source, stream] : streams_) heads[source] = Seq(stream.acknowledged_head);
+  return heads;
+}
+
+void Ledger::accuse(Wrong wrong, NodeId node, Source source, Seq seq) {
+  std::lock_guard lock(charges_mutex_);
+  ++charges_.counts[size_t(wrong)];
+  if (charges_.examples.size() == kExamples) return;
+  charges_.examples.push_back(fmt::format("node {} has seq {} of source {} wrong: {}", node, seq,
+                                          source, kWrongNames[size_t(wrong)]));
+}
+
+uint64_t Ledger::Charges::total() const { return std::reduce(counts.begin(), counts.end()); }
+
+Ledger::Charges Ledger::charges() const {
+  std::lock_guard lock(charges_mutex_);
+  return charges_;
+}
+
+}  // namespace toruscast::lab

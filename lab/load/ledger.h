@@ -1,0 +1,84 @@
+// What was sent, what came of it, and which seq each message has.
+#pragma once
+
+#include <map>
+
+#include "base/bytes.h"
+#include "lab/scenario/traffic.h"
+
+namespace toruscast::lab {
+
+// The ways to break a promise of safety.
+enum class Wrong {
+  kOtherBytes,
+  kInvented,
+  kRefused,
+  kDuplicated,
+  kTwoContents,
+  kOutOfOrder,
+  kNotInLog,
+};
+constexpr std::array<std::string_view, 7> kWrongNames = {
+    "other_bytes",  "invented",     "refused_but_delivered", "duplicated",
+    "two_contents", "out_of_order", "shown_but_not_logged"};
+
+// The last seq of each source.
+using Heads = std::map<Source, Seq>;
+
+// Acknowledgements, subscribers and logs all tell it where they saw a message. Whichever comes
+// first fixes the message's seq, and the rest must agree. Safe to use from several threads.
+class Ledger {
+ public:
+  explicit Ledger(std::span<const Planned> messages);
+
+  std::span<const Planned> messages() const { return messages_; }
+
+  // The message is about to be sent, with this publish id. The id changes after a refusal, so
+  // that a refused attempt can be told from the retry if it is ever delivered.
+  std::string send(size_t message);
+  void note_refused(size_t message);
+  void note_unknown(size_t message);
+  void note_acknowledged(size_t message, Source source, Seq seq);
+
+  // Which message has this publish id, or what is wrong with seeing it there.
+  tl::expected<size_t, Wrong> identify(std::string_view publish_id, Source source, Seq seq);
+
+  bool was_sent(size_t message) const { return fates_[message].ever_sent; }
+  bool is_acknowledged(size_t message) const { return fates_[message].acknowledged; }
+  Seq seq_of(size_t message) const { return Seq(fates_[message].seq); }
+  size_t acknowledged() const { return acknowledged_; }
+  Heads acknowledged_heads() const;
+
+  // Broken promises, wherever they were seen.
+  void accuse(Wrong wrong, NodeId node, Source source, Seq seq);
+  struct Charges {
+    std::array<uint64_t, kWrongNames.size()> counts{};
+    std::vector<std::string> examples;
+    uint64_t total() const;
+  };
+  Charges charges() const;
+
+ private:
+  struct Fate {
+    std::atomic<uint32_t> attempt = 0;
+    std::atomic<bool> ever_sent = false;
+    std::atomic<bool> in_doubt = false;  // an earlier send with the present id may be delivered
+    std::atomic<bool> acknowledged = false;
+    std::atomic<uint64_t> seq = 0;
+  };
+  struct Stream {
+    std::vector<std::atomic<uint64_t>> holders;  // of seq - 1: its message + 1, or 0
+    std::atomic<uint64_t> acknowledged_head = 0;
+  };
+
+  std::optional<Wrong> bind(size_t message, Source source, Seq seq);
+
+  std::span<const Planned> messages_;
+  std::vector<Fate> fates_;
+  std::map<Source, Stream> streams_;
+  std::atomic<size_t> acknowledged_ = 0;
+  mutable std::mutex charges_mutex_;
+  Charges charges_;
+};
+
+}  // namespace toruscast::lab

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <array>
+
+#include "base/bytes.h"
+
+namespace toruscast::lab {
+
+// Random bytes for every message of a run, which can be made again instead of kept.
+class Payloads {
+ public:
+  Payloads();  // with a new seed
+  void fill(uint64_t message, std::span<uint8_t> into) const;
+
+ private:
+  std::array<uint8_t, 16> seed_;
+};
+
+}  // namespace toruscast::lab

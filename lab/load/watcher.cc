@@ -1,0 +1,113 @@
+#include "lab/load/watcher.h"
+
+#include <poll.h>
+
+#include "lab/host/parallel.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr RunTime kRound = 20ms;
+constexpr size_t kPostsPerThread = 1024;
+
+}  // namespace
+
+Watcher::Watcher(const Scenario& scenario, const Cluster& cluster, Ledger& ledger,
+                 const RunClock& clock)
+    : scenario_(scenario), cluster_(cluster), ledger_(ledger), clock_(clock) {
+  for (NodeId node : cluster.nodes()) {
+    posts_.try_emplace(node, node, scenario.strikes(node, &Fault::damages_disk),
+                       scenario.messages.size());
+  }
+}
+
+Result<> Watcher::start() {
+  const std::vector<NodeId>& nodes = cluster_.nodes();
+  TRY(in_parallel(nodes.size(), [&](size_t i) { return subscribe(posts_.at(nodes[i])); }));
+
+  const auto launch = [&](std::vector<Post*> posts) {
+    threads_.emplace_back([this, posts](std::stop_token stop) { patrol(posts, stop); });
+  };
+  std::vector<Post*> steady;
+  for (auto& [node, post] : posts_) {
+    // Subscribing to a node that is starting can take long, and must not hold up the others.
+    scenario_.strikes(node, &Fault::kills) ? launch({&post}) : steady.push_back(&post);
+    if (steady.size() == kPostsPerThread) launch(std::exchange(steady, {}));
+  }
+  launch(steady);
+  return {};
+}
+
+void Watcher::stop() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  threads_.clear();
+}
+
+void Watcher::patrol(const std::vector<Post*>& posts, std::stop_token stop) {
+  std::vector<pollfd> sockets(posts.size());
+  for (bool last_round = false; !last_round;) {
+    last_round = !clock_.sleep_until(clock_.now() + kRound, stop);
+    for (size_t i = 0; i < posts.size(); ++i) {
+      Post& post = *posts[i];
+      // What came along with the answer to a subscription is in no socket any more.
+      if (!post.subscriber && cluster_.can_answer(post.node) && subscribe(post)) collect(post);
+      sockets[i] = {.fd = post.subscriber ? post.subscriber->fd() : -1, .events = POLLIN};
+    }
+    ::poll(sockets.data(), sockets.size(), 0);
+    for (size_t i = 0; i < posts.size(); ++i) {
+      if (sockets[i].revents != 0) collect(*posts[i]);
+    }
+  }
+}
+
+Result<> Watcher::subscribe(Post& post) {
+  client::Subscription subscription{.from_start = true, .with_data = false};
+  for (const auto& [source, seq] : heads(post.node)) subscription.after[source.value] = seq.value;
+  try {
+    post.subscriber =
+        std::make_unique<client::Subscriber>(cluster_.folder().socket(post.node), subscription);
+    return {};
+  } catch (const client::Error& error) {
+    return fail("cannot subscribe on node {}: {}", post.node, error.what());
+  }
+}
+
+void Watcher::collect(Post& post) {
+  std::lock_guard lock(post.mutex);
+  try {
+    while (const auto delivery = post.subscriber->next(0ms)) note(post, *delivery);
+  } catch (const client::Error&) {
+    post.subscriber.reset();
+    if (post.loses_disk) post.heads.clear();
+  }
+}
+
+void Watcher::note(Post& post, const client::Delivery& delivery) {
+  const Source source(delivery.source);
+  const Seq seq(delivery.seq);
+  const uint64_t gap = scenario_.trims_logs() ? delivery.gap : 0;
+  if (std::exchange(post.heads[source], seq) + gap + 1 != seq) {
+    ledger_.accuse(Wrong::kOutOfOrder, post.node, source, seq);
+  }
+  if (const auto message = ledger_.identify(delivery.message.id, source, seq)) {
+    const uint64_t stamp = delivery.durable_unix_ns;
+    post.arrivals.note(*message, stamp != 0 ? clock_.from_unix_ns(stamp) : clock_.now());
+  } else {
+    ledger_.accuse(message.error(), post.node, source, seq);
+  }
+  ++deliveries_;
+}
+
+Heads Watcher::heads(NodeId node) const {
+  const Post& post = posts_.at(node);
+  std::lock_guard lock(post.mutex);
+  return post.heads;
+}
+
+bool Watcher::has_reached(NodeId node, const Heads& target) const {
+  Heads reached = heads(node);
+  return std::ranges::all_of(target,
+                             [&](auto& head) { return reached[head.first] >= head.second; });
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,57 @@
+// A subscriber on every node, which notes when each message reached that node's disk.
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "lab/cluster/cluster.h"
+#include "lab/load/arrivals.h"
+#include "lab/load/ledger.h"
+#include "lab/scenario/scenario.h"
+#include "toruscast/client.h"
+
+namespace toruscast::lab {
+
+// The nodes stamp their deliveries, so the watcher may collect them lazily and leave the cores to
+// the nodes.
+class Watcher {
+ public:
+  Watcher(const Scenario&, const Cluster&, Ledger&, const RunClock&);
+
+  // Subscribes everywhere, and collects until stop().
+  Result<> start();
+  void stop();
+
+  // What the node has shown its subscriber from its present disk.
+  Heads heads(NodeId node) const;
+  bool has_reached(NodeId node, const Heads& target) const;
+  uint64_t deliveries() const { return deliveries_; }
+  const Arrivals& arrivals(NodeId node) const { return posts_.at(node).arrivals; }  // after stop()
+
+ private:
+  struct Post {
+    Post(NodeId id, bool damaged, size_t messages)
+        : node(id), loses_disk(damaged), arrivals(messages) {}
+    const NodeId node;
+    const bool loses_disk;
+    std::unique_ptr<client::Subscriber> subscriber;
+    Arrivals arrivals;
+    mutable std::mutex mutex;
+    Heads heads;
+  };
+
+  void patrol(const std::vector<Post*>& posts, std::stop_token stop);
+  Result<> subscribe(Post& post);
+  void collect(Post& post);
+  void note(Post& post, const client::Delivery& delivery);
+
+  const Scenario& scenario_;
+  const Cluster& cluster_;
+  Ledger& ledger_;
+  const RunClock& clock_;
+  std::map<NodeId, Post> posts_;
+  std::atomic<uint64_t> deliveries_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace toruscast::lab

@@ -1,0 +1,62 @@
+#include "lab/run/catch_up.h"
+
+#include "lab/cluster/status.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr RunTime kShortLap = 100ms;
+
+}  // namespace
+
+Heads owed_heads(const Ledger& ledger, const Health& health) {
+  Heads heads = ledger.acknowledged_heads();
+  std::erase_if(heads, [&](auto& head) { return health.under_fault(NodeId(head.first.value)); });
+  return heads;
+}
+
+CatchUp::CatchUp(const Folder& folder, const Ledger& ledger, const Feeds& feeds,
+                 const Watcher& watcher, Health& health, const RunClock& clock)
+    : folder_(folder),
+      ledger_(ledger),
+      feeds_(feeds),
+      watcher_(watcher),
+      health_(health),
+      clock_(clock) {}
+
+void CatchUp::look() {
+  const RunTime now = clock_.now();
+  const Heads owed = owed_heads(ledger_, health_);
+  for (const auto& [node, since] : health_.catching_up()) {
+    Chase& chase = chases_[node];
+    if (chase.since != since) chase = {since, held_by(node), now, owed};
+    // A controller that has failed meanwhile may owe its last messages until it is back.
+    std::erase_if(chase.goal, [&](auto& head) { return !owed.contains(head.first); });
+    if (!finished_lap(node, chase)) continue;
+
+    if (now - chase.lap_began <= kShortLap) {
+      const Result<NodeStatus> status = ask_status(folder_.socket(node), 50ms);
+      if (status && status->ready()) {
+        const uint64_t held = std::max(held_by(node), chase.held_at_first);
+        health_.caught_up(node, since, clock_.now(), held - chase.held_at_first);
+      }
+    }
+    chase.lap_began = now;
+    chase.goal = owed;
+  }
+}
+
+bool CatchUp::finished_lap(NodeId node, const Chase& chase) const {
+  // A controller has also to work off what came due while it was away.
+  const auto feed = feeds_.find(Source(node.value));
+  if (feed != feeds_.end() && feed->second.oldest_open() < chase.lap_began) return false;
+  return watcher_.has_reached(node, chase.goal);
+}
+
+uint64_t CatchUp::held_by(NodeId node) const {
+  uint64_t messages = 0;
+  for (const auto& [source, seq] : watcher_.heads(node)) messages += seq.value;
+  return messages;
+}
+
+}  // namespace toruscast::lab

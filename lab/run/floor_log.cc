@@ -1,0 +1,105 @@
+#include "lab/run/floor_log.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+
+#include "base/limits.h"
+#include "log/disk.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr size_t kCommitBytes = 4 * MiB;
+using RecordHeader = uint64_t;  // the message's number
+
+uint64_t whole_blocks(uint64_t bytes) {
+  return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
+
+tl::unexpected<std::string> disk_error() {
+  return fail("the floor's log: {}", std::strerror(errno));
+}
+
+}  // namespace
+
+uint64_t FloorLog::bytes_for(std::span<const Planned> messages) {
+  uint64_t total = 0;
+  for (const Planned& message : messages)
+    total += whole_blocks(sizeof(RecordHeader) + message.bytes);
+  return total;
+}
+
+Result<> FloorLog::create(const Path& file) {
+  file_ = Fd(::open(file.c_str(), O_RDWR | O_CREAT | O_DSYNC | O_CLOEXEC, 0644));
+  if (!file_) return disk_error();
+  ::fcntl(file_.get(), F_SETFL, O_DIRECT);  // where the file system has it
+
+  alignas(kBlockBytes) static uint8_t zeros[kCommitBytes];
+  const uint64_t size = bytes_for(messages_);
+  for (uint64_t at = 0; at < size; at += kCommitBytes) {
+    const ssize_t bytes = std::min(kCommitBytes, size - at);
+    if (::pwrite(file_.get(), zeros, bytes, at) != bytes) return disk_error();
+  }
+  buffer_.reset(static_cast<uint8_t*>(std::aligned_alloc(kBlockBytes, kCommitBytes)));
+  return {};
+}
+
+ByteSpan FloorLog::payload(size_t message) const {
+  return pool_.subspan(message * 4099 % (pool_.size() - kMaxDataBytes), messages_[message].bytes);
+}
+
+bool FloorLog::add(size_t message) {
+  const RecordHeader header = message;
+  const ByteSpan data = payload(message);
+  if (buffered_ + sizeof header + data.size() > kCommitBytes) return false;
+  std::memcpy(buffer_.get() + buffered_, &header, sizeof header);
+  std::memcpy(buffer_.get() + buffered_ + sizeof header, data.data(), data.size());
+  buffered_ += sizeof header + data.size();
+  return true;
+}
+
+Result<> FloorLog::commit() {
+  const ssize_t bytes = whole_blocks(buffered_);
+  std::memset(buffer_.get() + buffered_, 0, bytes - buffered_);
+  if (::pwrite(file_.get(), buffer_.get(), bytes, end_) != bytes) return disk_error();
+  end_ += bytes;
+  commit_bytes_.push_back(std::exchange(buffered_, 0));
+  return {};
+}
+
+Result<FloorLog::Found> FloorLog::read_back() {
+  Found found;
+  uint64_t at = 0;
+  for (size_t next = 0; next < commit_bytes_.size();) {
+    // As many commits as fit, in one read.
+    size_t last = next;
+    ssize_t bytes = 0;
+    while (last < commit_bytes_.size() &&
+           bytes + whole_blocks(commit_bytes_[last]) <= kCommitBytes) {
+      bytes += whole_blocks(commit_bytes_[last++]);
+    }
+    if (::pread(file_.get(), buffer_.get(), bytes, at) != bytes) return disk_error();
+    at += bytes;
+    for (size_t offset = 0; next < last; offset += whole_blocks(commit_bytes_[next++])) {
+      check_commit({buffer_.get() + offset, commit_bytes_[next]}, found);
+    }
+  }
+  return found;
+}
+
+void FloorLog::check_commit(ByteSpan rest, Found& found) const {
+  while (rest.size() >= sizeof(RecordHeader)) {
+    RecordHeader message;
+    std::memcpy(&message, rest.data(), sizeof message);
+    rest = rest.subspan(sizeof message);
+    if (message >= messages_.size() || !as_text(rest).starts_with(as_text(payload(message)))) {
+      ++found.wrong;
+      return;
+    }
+    ++found.exact;
+    rest = rest.subspan(messages_[message].bytes);
+  }
+}
+
+}  // namespace toruscast::lab

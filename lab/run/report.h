@@ -1,0 +1,45 @@
+// The outcome of a run or of its floor. docs/lab.md defines each figure.
+#pragma once
+
+#include "lab/check/waits.h"
+#include "lab/load/ledger.h"
+#include "lab/scenario/scenario.h"
+
+namespace toruscast::lab {
+
+// Everything in it is a sum, a maximum or a list, until it is printed.
+struct Report {
+  std::vector<std::string> problems;  // none if every promise held
+
+  size_t nodes = 0;
+  size_t acknowledged = 0;
+  size_t unsent = 0;
+  Ledger::Charges wrong;
+  uint64_t missing = 0;
+  size_t logs_checked = 0;
+  size_t distinct_logs = 0;  // among the nodes that are under no fault at the end
+
+  std::vector<Waits::Wait> waits;
+  size_t stalled_nodes = 0;
+  Outages outages;
+  RunTime drain{};
+
+  std::vector<double> cpu_cores;  // of each healthy node
+  uint64_t max_rss_bytes = 0;
+  uint64_t max_pss_bytes = 0;
+  uint64_t link_bytes = 0;
+  uint64_t payload_bytes = 0;
+
+  // Signs that the faults were felt: what the nodes counted, and what the lab did.
+  std::map<std::string, uint64_t> evidence;
+
+  bool ok() const { return problems.empty(); }
+};
+
+// Latency is of the messages due from `from` on.
+std::string to_json(const Report&, const Scenario&, RunTime from);
+std::string to_text(const Report&, const Scenario&, RunTime from);
+// Latency to the last node, of the messages due in each 100 ms.
+std::string timeline_csv(const Report&, const Scenario&);
+
+}  // namespace toruscast::lab

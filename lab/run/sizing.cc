@@ -1,0 +1,60 @@
+#include "lab/run/sizing.h"
+
+#include <bit>
+
+#include "lab/cluster/cluster.h"
+#include "lab/faults/cabling.h"
+
+namespace toruscast::lab {
+namespace {
+
+// Headers, and the padding that ends a commit, if every message is committed alone.
+constexpr uint64_t kOverheadBytes = 512 + kBlockBytes / 2;
+
+// What one node's log must have room for. A controller's neighbours also stage its messages.
+uint64_t log_bytes(const Scenario& scenario, const std::map<Source, uint64_t>& volumes,
+                   NodeId node) {
+  uint64_t bytes = 0;
+  for (const auto& [source, volume] : volumes) bytes += volume;
+  for (Port port; port.value < scenario.shape.links(); ++port) {
+    const auto staged = volumes.find(Source(scenario.shape.neighbour(node, port).value));
+    if (staged != volumes.end()) bytes += staged->second;
+  }
+  return scenario.log.retain_bytes == 0 ? bytes : std::min(bytes, scenario.log.retain_bytes);
+}
+
+Needs needs_of(const Scenario& scenario, const LogLimits& log, uint64_t log_bytes) {
+  const size_t nodes = scenario.shape.nodes();
+  const size_t proxies = Cabling::proxies_for(scenario);
+  const size_t controllers = scenario.controllers.size();
+  Needs needs = needs_of_nodes(nodes, log);
+  needs.descriptors += nodes + controllers + 5 * proxies;
+  needs.threads += 2 * controllers + proxies;
+  needs.memory_bytes += nodes * (4 * scenario.messages.size() +
+                                 std::min<uint64_t>(scenario.payload_bytes(), 16 * MiB));
+  needs.disk_bytes += log_bytes;
+  return needs;
+}
+
+}  // namespace
+
+Result<std::vector<LogLimits>> size_run(const Scenario& scenario, const Path& folder) {
+  std::map<Source, uint64_t> volumes;
+  for (const Planned& message : scenario.messages) {
+    volumes[message.source] += message.bytes + kOverheadBytes;
+  }
+  std::vector<LogLimits> logs;
+  uint64_t total = 0;
+  for (NodeId node : all_nodes(scenario.shape)) {
+    const uint64_t bytes = log_bytes(scenario, volumes, node);
+    total += bytes;
+    LogLimits& log = logs.emplace_back(scenario.log);
+    if (log.segment_bytes == 0)
+      log.segment_bytes = std::clamp(std::bit_floor(bytes / 8), MiB, 64 * MiB);
+    if (!scenario.strikes(node, &Fault::kills)) log.spare_bytes = bytes;
+  }
+  TRY(check_resources(needs_of(scenario, logs.front(), total), folder));
+  return logs;
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,93 @@
+#include "lab/run/verdict.h"
+
+#include <set>
+
+#include "lab/check/read_log.h"
+#include "lab/cluster/status.h"
+#include "lab/host/parallel.h"
+
+namespace toruscast::lab {
+
+void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites& bites,
+                  Report& report) {
+  report.evidence = {
+      {"chunks_dropped", bites.chunks_dropped}, {"chunks_corrupted", bites.chunks_corrupted},
+      {"chunks_delayed", bites.chunks_delayed}, {"chunks_forged", bites.chunks_forged},
+      {"cables_cut", bites.cables_cut},         {"bits_rotted", bites.bits_rotted}};
+  std::mutex mutex;
+  in_parallel(cluster.nodes().size(), [&](size_t i) -> Result<> {
+    const NodeId node = cluster.nodes()[i];
+    if (!cluster.can_answer(node) || scenario.strikes(node, &Fault::is_rogue)) return {};
+    const NodeStatus status = ask_status(cluster.folder().socket(node), 5s).value_or(NodeStatus{});
+    const uint64_t rss = peak_rss_bytes(cluster.pid(node));
+    const uint64_t pss = pss_bytes(cluster.pid(node));
+
+    std::lock_guard lock(mutex);
+    report.max_rss_bytes = std::max(report.max_rss_bytes, rss);
+    report.max_pss_bytes = std::max(report.max_pss_bytes, pss);
+    report.link_bytes += status.bytes_received;
+    report.payload_bytes += status.payload_bytes_delivered;
+    report.evidence["bad_copies"] += status.bad_copies;
+    report.evidence["bad_frames"] += status.bad_frames;
+    report.evidence["reconnects"] += status.reconnects;
+    report.evidence["log_findings"] += status.log_findings;
+    report.evidence["undecided"] += status.undecided;
+    return {};
+  });
+}
+
+void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher& watcher,
+                const Health& health, Ledger& ledger, const Payloads& payloads, Report& report) {
+  std::mutex mutex;
+  std::set<Heads> distinct;
+  in_parallel(cluster.nodes().size(), [&](size_t i) -> Result<> {
+    const NodeId node = cluster.nodes()[i];
+    const bool healthy = !health.under_fault(node);
+    const bool recovered = healthy && !health.catching_up().contains(node);
+    const LogCheck::Leeway leeway{
+        .trimmed = scenario.trims_logs(),
+        .damaged = !recovered && scenario.strikes(node, &Fault::damages_disk)};
+    LogCheck check(node, leeway, ledger, payloads);
+    const Result<> read = read_log(cluster.folder().data(node), check);
+    check.compare_with_shown(watcher.heads(node));
+    const std::map<Source, uint64_t> missing = check.missing();
+
+    std::lock_guard lock(mutex);
+    report.logs_checked += read.has_value();
+    if (!read && !leeway.damaged) {
+      report.problems.push_back(fmt::format("node {}'s log is unreadable: {}", node, read.error()));
+    }
+    if (!healthy) return {};
+    distinct.insert(check.heads());
+    for (const auto& [source, count] : missing) {
+      if (!health.under_fault(NodeId(source.value))) report.missing += count;
+    }
+    return {};
+  });
+  report.distinct_logs = distinct.size();
+}
+
+void judge(const Scenario& scenario, const Ledger& ledger, const Health& health, Report& report) {
+  report.acknowledged = ledger.acknowledged();
+  report.wrong = ledger.charges();
+  size_t turned_away = 0;
+  for (size_t i = 0; i < scenario.messages.size(); ++i) {
+    report.unsent += !ledger.was_sent(i);
+    turned_away += !ledger.is_acknowledged(i) &&
+                   !health.under_fault(NodeId(scenario.messages[i].source.value));
+  }
+
+  std::vector<std::string>& problems = report.problems;
+  problems.insert(problems.end(), report.wrong.examples.begin(), report.wrong.examples.end());
+  if (scenario.safe_only) return;
+  if (report.missing > 0) {
+    problems.push_back(fmt::format(
+        "an acknowledged message is missing from a healthy node's log {} times", report.missing));
+  }
+  if (turned_away > 0) {
+    problems.push_back(
+        fmt::format("healthy controllers left {} messages unacknowledged", turned_away));
+  }
+}
+
+}  // namespace toruscast::lab

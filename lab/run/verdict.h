@@ -1,0 +1,20 @@
+// The end of a run: what the nodes say, what their logs hold, and whether the promises held.
+#pragma once
+
+#include "lab/faults/tamperer.h"
+#include "lab/load/payloads.h"
+#include "lab/load/watcher.h"
+#include "lab/run/report.h"
+
+namespace toruscast::lab {
+
+// While the nodes still run: their memory, their traffic, and what they noticed of the faults.
+void survey_nodes(const Scenario&, const Cluster&, const Bites&, Report&);
+
+// Once they have stopped.
+void check_logs(const Scenario&, const Cluster&, const Watcher&, const Health&, Ledger&,
+                const Payloads&, Report&);
+
+void judge(const Scenario&, const Ledger&, const Health&, Report&);
+
+}  // namespace toruscast::lab

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/clock.h"
+#include "torus/shape.h"
+
+namespace toruscast::lab {
+
+// A cable, by its two ends, the lower id first.
+using Cable = std::pair<NodeId, NodeId>;
+inline Cable cable_between(NodeId a, NodeId b) { return {std::min(a, b), std::max(a, b)}; }
+
+struct Fault {
+  enum Kind {
+    kPause,
+    kKill,
+    kWipe,
+    kRollback,
+    kRot,
+    kLie,
+    kSpray,
+    kMute,
+    kPartition,
+    kCut,
+    kDrop,
+    kCorrupt,
+    kDelay,
+    kForge,
+  };
+  static constexpr std::array<std::string_view, 14> kNames = {
+      "pause", "kill",      "wipe", "rollback", "rot",     "lie",   "spray",
+      "mute",  "partition", "cut",  "drop",     "corrupt", "delay", "forge"};
+
+  Kind kind = kPause;
+  Interval during;
+  std::vector<NodeId> nodes;
+  std::vector<Cable> cables;  // for a partition, those that leave `nodes`
+  RunTime snapshot_at{};      // rollback
+  double per_s = 0;           // spray, forge
+  double percent = 0;         // drop, corrupt
+  RunTime delay{};            // delay
+  bool stolen_key = false;    // lie, spray, mute
+
+  std::string_view name() const { return kNames[kind]; }
+  bool kills() const { return kind >= kKill && kind <= kRot; }
+  bool damages_disk() const { return kind >= kWipe && kind <= kRot; }
+  bool is_rogue() const { return kind >= kLie && kind <= kMute; }
+  bool is_on_links() const { return kind >= kCut; }
+};
+
+}  // namespace toruscast::lab

@@ -1,0 +1,252 @@
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <set>
+
+#include "lab/host/files.h"
+#include "lab/scenario/scenario.h"
+
+namespace toruscast::lab {
+namespace {
+
+// Leaves the parser by exception, so that reading a value is one expression.
+struct Invalid {
+  std::string reason;
+};
+
+template <class T>
+T or_invalid(Result<T> result, std::string_view where) {
+  if (!result) throw Invalid{fmt::format("{}: {}", where, result.error())};
+  return std::move(*result);
+}
+
+// One table of the file. It warns of the keys that nobody asked for, which are likely misspelt.
+class Table {
+ public:
+  Table(const toml::node& node, std::string name) : table_(node.as_table()), name_(name) {
+    if (!table_) throw Invalid{name + " must be a table"};
+  }
+  ~Table() {
+    if (std::uncaught_exceptions() > 0) return;
+    for (const auto& [key, value] : *table_) {
+      if (asked_.contains(key.str())) continue;
+      fmt::print(stderr, "warning: `{}` in {} has no meaning there\n", key.str(), name_);
+    }
+  }
+
+  const toml::node* find(std::string_view key) {
+    asked_.insert(key);
+    return table_->get(key);
+  }
+
+  [[noreturn]] void reject(std::string_view key, std::string_view rule) const {
+    throw Invalid{fmt::format("`{}` in {} {}", key, name_, rule)};
+  }
+
+  template <class T>
+  T get(std::string_view key, std::optional<T> fallback = {}) {
+    const toml::node* node = find(key);
+    const std::optional<T> value = node ? node->value<T>() : fallback;
+    if (!value) reject(key, node ? "has the wrong type" : "is missing");
+    return *value;
+  }
+
+  double number(std::string_view key, double low, double high,
+                std::optional<double> fallback = {}) {
+    if (!find(key) && fallback) return *fallback;
+    const double value = get<double>(key);
+    if (!(value >= low && value <= high)) reject(key, fmt::format("must be {} to {}", low, high));
+    return value;
+  }
+
+  RunTime seconds(std::string_view key, std::optional<double> fallback = {}) {
+    return from_seconds(number(key, 0, to_seconds(kLongestRun), fallback));
+  }
+
+  const toml::array& list(std::string_view key) {
+    const toml::node* node = find(key);
+    if (!node || !node->is_array() || node->as_array()->empty()) {
+      reject(key, "must be a list that is not empty");
+    }
+    return *node->as_array();
+  }
+
+  NodeId node_id(std::string_view key, const toml::node& item, const Shape& shape) const {
+    const std::optional<uint32_t> id = item.value<uint32_t>();
+    if (!id || *id >= shape.nodes()) {
+      reject(key, fmt::format("must hold node ids from 0 to {}", shape.nodes() - 1));
+    }
+    return NodeId(*id);
+  }
+
+  std::vector<NodeId> nodes(std::string_view key, const Shape& shape) {
+    std::vector<NodeId> ids;
+    for (const toml::node& item : list(key)) ids.push_back(node_id(key, item, shape));
+    if (std::set(ids.begin(), ids.end()).size() < ids.size()) reject(key, "names a node twice");
+    return ids;
+  }
+
+ private:
+  const toml::table* table_;
+  std::string name_;
+  std::set<std::string_view> asked_;
+};
+
+std::vector<Cable> cables_leaving(std::span<const NodeId> sorted_nodes, const Shape& shape) {
+  std::vector<Cable> cables;
+  for (NodeId node : sorted_nodes) {
+    for (Port port; port.value < shape.links(); ++port) {
+      const NodeId other = shape.neighbour(node, port);
+      if (std::ranges::binary_search(sorted_nodes, other)) continue;
+      cables.push_back(cable_between(node, other));
+    }
+  }
+  return cables;
+}
+
+std::vector<Cable> read_cables(Table& table, const Shape& shape) {
+  std::set<Cable> cables;
+  for (const toml::node& item : table.list("links")) {
+    const toml::array* ends = item.as_array();
+    if (!ends || ends->size() != 2) table.reject("links", "must look like [[0, 1], [4, 8]]");
+    const NodeId a = table.node_id("links", (*ends)[0], shape);
+    const NodeId b = table.node_id("links", (*ends)[1], shape);
+    if (std::ranges::count(cables_leaving({&a, 1}, shape), cable_between(a, b)) == 0) {
+      table.reject("links", fmt::format("joins {} and {}, which are not neighbours", a, b));
+    }
+    cables.insert(cable_between(a, b));
+  }
+  return {cables.begin(), cables.end()};
+}
+
+Fault read_fault(Table table, const Shape& shape) {
+  const auto name = std::ranges::find(Fault::kNames, table.get<std::string>("kind"));
+  if (name == Fault::kNames.end()) {
+    table.reject("kind", fmt::format("must be one of {}", fmt::join(Fault::kNames, ", ")));
+  }
+  Fault fault{.kind = Fault::Kind(name - Fault::kNames.begin())};
+  fault.during.from = table.seconds("at_s", 0);
+  if (table.find("for_s")) fault.during.until = fault.during.from + table.seconds("for_s");
+  if (fault.is_on_links()) {
+    fault.cables = read_cables(table, shape);
+  } else {
+    fault.nodes = table.nodes("nodes", shape);
+    std::ranges::sort(fault.nodes);
+  }
+
+  if (fault.is_rogue()) fault.stolen_key = table.get<bool>("stolen_key", false);
+  if (fault.kind == Fault::kPartition) fault.cables = cables_leaving(fault.nodes, shape);
+  if (fault.kind == Fault::kSpray) fault.per_s = table.number("per_s", 1, 1e7, 100'000);
+  if (fault.kind == Fault::kForge) fault.per_s = table.number("per_s", 0.1, 1e5, 10);
+  if (fault.kind == Fault::kDelay) fault.delay = from_seconds(table.number("ms", 0, 60'000) / 1e3);
+  if (fault.kind == Fault::kDrop || fault.kind == Fault::kCorrupt) {
+    fault.percent = table.number("percent", 0, 100);
+  }
+  if (fault.kind == Fault::kRollback) {
+    fault.snapshot_at = table.seconds("snapshot_at_s");
+    if (fault.snapshot_at > fault.during.from) table.reject("snapshot_at_s", "is after at_s");
+  }
+  return fault;
+}
+
+Burst read_burst(Table table, const Scenario& scenario) {
+  const NodeId node(table.get<uint32_t>("source"));
+  if (std::ranges::count(scenario.controllers, node) == 0) {
+    table.reject("source", "must be a controller");
+  }
+  const Burst burst{Source(node.value), table.number("factor", 1, 100, 3), table.seconds("at_s", 0),
+                    table.seconds("every_s"), table.seconds("for_s")};
+  if (burst.every <= burst.length) table.reject("every_s", "must be more than for_s");
+  return burst;
+}
+
+void read_traffic(Table table, const Overrides& overrides, Scenario& scenario) {
+  TrafficModel model;
+  model.per_s = table.number("per_s", 0, 1e6) * overrides.rate_scale;
+  model.duration = table.seconds("duration_s");
+  if (overrides.duration_s) model.duration = from_seconds(*overrides.duration_s);
+  model.mean_kb = overrides.mean_kb.value_or(table.number("mean_kb", 2, 64, 10));
+  model.seed = overrides.seed.value_or(table.get<int64_t>("seed", 1));
+  if (const toml::node* burst = table.find("burst")) {
+    model.burst = read_burst(Table(*burst, "[traffic.burst]"), scenario);
+    scenario.bursting = model.burst->source;
+  }
+  scenario.messages = generate_traffic(model, scenario.controllers);
+  scenario.duration = model.duration;
+}
+
+void read_trace(const Path& file, const Overrides& overrides, Scenario& scenario) {
+  if (overrides.mean_kb || overrides.seed) {
+    throw Invalid{"--mean-kb and --seed need a [traffic] table, and this scenario has a trace"};
+  }
+  std::vector<Planned>& messages = scenario.messages;
+  messages = or_invalid(parse_trace(or_invalid(read_file(file), "trace"), scenario.controllers),
+                        file.string());
+  for (Planned& message : messages) {
+    message.due = RunTime(std::llround(message.due.count() / overrides.rate_scale));
+  }
+  scenario.duration = messages.empty() ? 0s : messages.back().due;
+  if (overrides.duration_s) scenario.duration = from_seconds(*overrides.duration_s);
+  std::erase_if(messages, [&](const Planned& message) { return message.due > scenario.duration; });
+}
+
+void read_log(Table table, LogLimits& log) {
+  log.segment_bytes = MiB * table.number("segment_mib", 1, 1024, 0);
+  log.retain_bytes = MiB * table.number("retain_mib", 1, 1e7, 0);
+  log.retain_age = std::chrono::ceil<std::chrono::seconds>(table.seconds("retain_s", 0));
+}
+
+Scenario read_scenario(Table table, const Path& folder, const Overrides& overrides) {
+  Scenario scenario;
+  scenario.shape = or_invalid(Shape::parse(table.get<std::string>("shape")), "shape");
+  scenario.controllers = table.nodes("controllers", scenario.shape);
+
+  const std::string expect = table.get<std::string>("expect", "all-delivered");
+  scenario.safe_only = expect == "safe-only";
+  if (!scenario.safe_only && expect != "all-delivered") {
+    table.reject("expect", R"(must be "all-delivered" or "safe-only")");
+  }
+  scenario.longest_drain = from_seconds(table.number("drain_s", 0, 600, 60));
+
+  const toml::node* traffic = table.find("traffic");
+  if (!traffic == !table.find("trace")) throw Invalid{"give either `trace` or a [traffic] table"};
+  if (traffic) {
+    read_traffic(Table(*traffic, "[traffic]"), overrides, scenario);
+  } else {
+    read_trace(folder / table.get<std::string>("trace"), overrides, scenario);
+  }
+  if (const toml::node* log = table.find("log")) read_log(Table(*log, "[log]"), scenario.log);
+  if (const toml::node* faults = table.find("fault")) {
+    if (!faults->is_array()) table.reject("fault", "must be written [[fault]]");
+    for (const toml::node& fault : *faults->as_array()) {
+      const std::string name = fmt::format("fault {}", scenario.faults.size() + 1);
+      scenario.faults.push_back(read_fault(Table(fault, name), scenario.shape));
+    }
+  }
+  if (scenario.last_event() > kLongestRun) throw Invalid{"a run may last an hour at most"};
+  return scenario;
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(std::string_view text, const Path& folder,
+                                const Overrides& overrides) {
+  try {
+    const toml::table file = toml::parse(text);
+    return read_scenario(Table(file, "the scenario"), folder, overrides);
+  } catch (const toml::parse_error& error) {
+    return fail("line {}: {}", error.source().begin.line, error.description());
+  } catch (const Invalid& invalid) {
+    return tl::unexpected(invalid.reason);
+  }
+}
+
+Result<Scenario> load_scenario(const Path& file, const Overrides& overrides) {
+  const Result<std::string> text = read_file(file);
+  TRY(text);
+  Result<Scenario> scenario = parse_scenario(*text, file.parent_path(), overrides);
+  if (!scenario) return fail("{}: {}", file.string(), scenario.error());
+  return scenario;
+}
+
+}  // namespace toruscast::lab

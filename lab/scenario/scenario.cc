@@ -1,0 +1,33 @@
+#include "lab/scenario/scenario.h"
+
+#include <algorithm>
+
+namespace toruscast::lab {
+
+uint64_t Scenario::payload_bytes() const {
+  uint64_t total = 0;
+  for (const Planned& message : messages) total += message.bytes;
+  return total;
+}
+
+std::vector<const Fault*> Scenario::faults_on(NodeId node) const {
+  std::vector<const Fault*> found;
+  for (const Fault& fault : faults) {
+    if (std::ranges::binary_search(fault.nodes, node)) found.push_back(&fault);
+  }
+  return found;
+}
+
+bool Scenario::strikes(NodeId node, bool (Fault::*sort)() const) const {
+  return std::ranges::any_of(faults_on(node), sort);
+}
+
+RunTime Scenario::last_event() const {
+  RunTime last = duration;
+  for (const Fault& fault : faults) {
+    last = std::max(last, fault.during.until == kNever ? fault.during.from : fault.during.until);
+  }
+  return last;
+}
+
+}  // namespace toruscast::lab

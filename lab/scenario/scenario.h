@@ -1,0 +1,49 @@
+// A scenario file: a cluster, its traffic, its faults, and what must hold.
+#pragma once
+
+#include <filesystem>
+
+#include "lab/scenario/fault.h"
+#include "lab/scenario/traffic.h"
+#include "log/log.h"
+
+namespace toruscast::lab {
+
+// Times within a run are kept in 32 bits of microseconds, and the drain needs some of them.
+constexpr RunTime kLongestRun = 1h;
+
+struct Scenario {
+  Shape shape;
+  std::vector<NodeId> controllers;
+  std::vector<Planned> messages;
+  RunTime duration{};  // of the load
+  std::optional<Source> bursting;
+  std::vector<Fault> faults;
+  bool safe_only = false;
+  RunTime longest_drain = 60s;
+  // A segment_bytes of 0 leaves the size to the lab.
+  LogLimits log{.segment_bytes = 0, .retain_bytes = 0};
+
+  bool trims_logs() const { return log.retain_bytes != 0 || log.retain_age != 0s; }
+  uint64_t payload_bytes() const;
+  std::vector<const Fault*> faults_on(NodeId node) const;
+  // Whether some fault of this sort ever strikes the node.
+  bool strikes(NodeId node, bool (Fault::*sort)() const) const;
+  // When the last message is due and the last fault has begun, and ended if it ever does.
+  RunTime last_event() const;
+};
+
+// From the command line.
+struct Overrides {
+  double rate_scale = 1;  // a trace is played this much faster; the faults keep their times
+  std::optional<double> mean_kb;
+  std::optional<double> duration_s;
+  std::optional<uint64_t> seed;
+};
+
+// `folder` is where a trace is looked for.
+Result<Scenario> parse_scenario(std::string_view toml, const std::filesystem::path& folder = {},
+                                const Overrides& overrides = {});
+Result<Scenario> load_scenario(const std::filesystem::path& file, const Overrides& overrides);
+
+}  // namespace toruscast::lab

@@ -1,0 +1,172 @@
+#include "lab/scenario/traffic.h"
+
+#include <algorithm>
+#include <charconv>
+#include <numeric>
+#include <random>
+#include <sstream>
+
+#include "base/limits.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr double kSmallestKb = 2;
+constexpr double kLargestKb = 64;
+
+// Sizes whose density goes as size^(exponent - 1).
+class PowerLaw {
+ public:
+  explicit PowerLaw(double mean_kb) : mean_kb_(mean_kb) {
+    // The mean grows with the exponent. The bounds are uneven so that bisection never tries 0 or
+    // -1.
+    double low = -101.3, high = 100;
+    for (int step = 0; step < 50; ++step) {
+      exponent_ = (low + high) / 2;
+      (integral(exponent_ + 1) / integral(exponent_) < mean_kb ? low : high) = exponent_;
+    }
+  }
+
+  uint32_t bytes_at(double quantile) const {
+    if (mean_kb_ <= kSmallestKb || mean_kb_ >= kLargestKb) return mean_kb_ * KiB;
+    const double power =
+        std::lerp(std::pow(kSmallestKb, exponent_), std::pow(kLargestKb, exponent_), quantile);
+    return std::lround(KiB * std::pow(power, 1 / exponent_));
+  }
+
+ private:
+  static double integral(double e) {
+    return (std::pow(kLargestKb, e) - std::pow(kSmallestKb, e)) / e;
+  }
+
+  double mean_kb_;
+  double exponent_ = 1;
+};
+
+// Running totals of the controllers' weights.
+std::vector<double> cumulative_shares(size_t controllers) {
+  std::vector<double> weights(controllers);
+  for (size_t rank = 1; rank < controllers; ++rank) weights[rank] = 1 / std::sqrt(rank);
+  // Among a handful of controllers, a quarter would not make the first the busiest.
+  weights[0] = std::max(1.25, std::reduce(weights.begin(), weights.end()) / 3);
+  std::partial_sum(weights.begin(), weights.end(), weights.begin());
+  return weights;
+}
+
+// Uses no standard distribution: they differ between libraries, and a benchmark's traffic must not.
+class Generator {
+ public:
+  explicit Generator(const TrafficModel& model) : random_(model.seed), sizes_(model.mean_kb) {}
+
+  double uniform() { return (random_() >> 11) * 0x1p-53; }
+
+  void add_poisson(double per_s, Interval during, auto pick_source) {
+    if (per_s <= 0) return;
+    for (double at_s = to_seconds(during.from);;) {
+      at_s -= std::log(1 - uniform()) / per_s;
+      if (at_s >= to_seconds(during.until)) return;
+      messages_.push_back({from_seconds(at_s), pick_source(),
+                           std::string(kTopics[random_() % kTopics.size()]),
+                           fmt::format("key-{}", random_() % 1000), sizes_.bytes_at(uniform())});
+    }
+  }
+
+  std::vector<Planned> finish() {
+    std::ranges::stable_sort(messages_, {}, &Planned::due);
+    return std::move(messages_);
+  }
+
+ private:
+  std::mt19937_64 random_;
+  PowerLaw sizes_;
+  std::vector<Planned> messages_;
+};
+
+bool parse_number(const std::string& text, auto& number) {
+  const char* end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data(), end, number);
+  return error == std::errc() && stop == end;
+}
+
+// Commas between double quotes do not split.
+std::vector<std::string> split_row(std::string_view row) {
+  std::vector<std::string> fields(1);
+  bool quoted = false;
+  for (size_t i = 0; i < row.size(); ++i) {
+    if (row[i] == '"') {
+      quoted = !quoted;
+      if (quoted && i > 0 && row[i - 1] == '"') fields.back() += '"';
+    } else if (row[i] == ',' && !quoted) {
+      fields.emplace_back();
+    } else {
+      fields.back() += row[i];
+    }
+  }
+  return fields;
+}
+
+Result<Planned> parse_row(std::string_view row, std::span<const NodeId> controllers) {
+  const std::vector<std::string> fields = split_row(row);
+  Planned message;
+  double at_us = 0;
+  if (fields.size() != 5 || !parse_number(fields[0], at_us) || !(at_us >= 0 && at_us < 1e15) ||
+      !parse_number(fields[1], message.source.value) || !parse_number(fields[4], message.bytes)) {
+    return fail("expected at_us,source,topic,key,bytes");
+  }
+  message.due = RunTime(std::llround(at_us));
+  message.topic = fields[2];
+  message.key = fields[3];
+  if (std::ranges::count(controllers, NodeId(message.source.value)) == 0) {
+    return fail("source {} is not among the controllers", message.source);
+  }
+  if (std::ranges::count(kTopics, message.topic) == 0) {
+    return fail("the topic must be one of {}", fmt::join(kTopics, ", "));
+  }
+  if (message.bytes > kMaxDataBytes || message.key.size() > kMaxKeyBytes) {
+    return fail("a message has at most {} bytes, and a key {}", kMaxDataBytes, kMaxKeyBytes);
+  }
+  return message;
+}
+
+}  // namespace
+
+std::vector<Planned> generate_traffic(const TrafficModel& model,
+                                      std::span<const NodeId> controllers) {
+  Generator generator(model);
+  const std::vector<double> shares = cumulative_shares(controllers.size());
+  generator.add_poisson(model.per_s, {0s, model.duration}, [&] {
+    const auto share = std::ranges::lower_bound(shares, generator.uniform() * shares.back());
+    return Source(controllers[share - shares.begin()].value);
+  });
+  if (const std::optional<Burst>& burst = model.burst) {
+    for (RunTime at = burst->first_at; at < model.duration; at += burst->every) {
+      generator.add_poisson(model.per_s * (burst->factor - 1),
+                            {at, std::min(at + burst->length, model.duration)},
+                            [&] { return burst->source; });
+    }
+  }
+  return generator.finish();
+}
+
+Result<std::vector<Planned>> parse_trace(std::string_view csv,
+                                         std::span<const NodeId> controllers) {
+  std::istringstream lines{std::string(csv)};
+  std::vector<Planned> messages;
+  std::string line;
+  for (size_t number = 1; std::getline(lines, line); ++number) {
+    if (line.ends_with('\r')) line.pop_back();
+    if (number == 1 && line != "at_us,source,topic,key,bytes") {
+      return fail("line 1 must be the header at_us,source,topic,key,bytes");
+    }
+    if (number == 1 || line.empty()) continue;
+    Result<Planned> message = parse_row(line, controllers);
+    if (!message) return fail("line {}: {}", number, message.error());
+    if (!messages.empty() && message->due < messages.back().due) {
+      return fail("line {}: the trace must be sorted by time", number);
+    }
+    messages.push_back(std::move(*message));
+  }
+  return messages;
+}
+
+}  // namespace toruscast::lab
