@@ -1,0 +1,62 @@
+"""The bugs to plant. Each is a list of (file under src/, text that occurs once, its replacement)."""
+
+BUGS = {
+    "majority-of-three": [
+        ("broadcast/tally.cc", "majority = trees / 2 + 1;", "majority = (trees + 1) / 2;"),
+        ("wire/carrier.cc", "alike <= trees_ / 2", "alike < (trees_ + 1) / 2"),
+    ],
+    "copy-from-a-non-parent": [
+        ("broadcast/stream.cc", "count(routes_.in[port.value], copy)",
+         "count(routes_.out[port.value], copy)"),
+    ],
+    "no-signature-check": [
+        ("broadcast/stream.cc", "if (!controller_.has_signed(",
+         "if (false && !controller_.has_signed("),
+    ],
+    "no-replacement-of-copies": [
+        ("broadcast/tally.cc", "lane.bytes -= place->piece.size();", "return Verdict::kRepeated;"),
+    ],
+    "no-relaying-of-undecided-copies": [
+        ("broadcast/relay.cc", "return vote && ", "return false && vote && "),
+    ],
+    "no-bound-on-a-lane": [
+        ("broadcast/tally.cc", "while (lane.bytes > lane_bytes_)", "while (false)"),
+    ],
+    "ready-before-catching-up": [
+        ("broadcast/horizon.cc", "const Index end = head();", "const Index end;"),
+    ],
+    "delivery-before-the-sync": [
+        ("log/segmented_log.cc", "++segments_.back().entries;",
+         "++segments_.back().entries; to.delivered = to.frontier();"),
+    ],
+    "relay-before-staging": [
+        ("broadcast/acceptor.cc", "store_.stage({entry, vouched});",
+         "store_.stage({entry, vouched}); if (vouched) stream_.vote(port_, *entry);"),
+    ],
+    "acknowledged-when-three-have-staged": [
+        ("broadcast/origin.cc", "staged.reached_by(context_.settings.shape.majority())",
+         "staged.reached_by((context_.ports.size() + 1) / 2)"),
+    ],
+    "reused-seq": [
+        ("broadcast/origin.cc", "if (outcome.tail.empty()) return;", "if (true) return;"),
+    ],
+    "recovery-quorum-of-three": [
+        ("broadcast/recovery.cc", "remembering >= quorum_size(context_.settings)",
+         "remembering + context_.settings.fault_budget >= quorum_size(context_.settings)"),
+    ],
+    "recovery-quorum-of-four": [
+        ("broadcast/recovery.cc", "remembering >= quorum_size(context_.settings)",
+         "remembering + (neighbours_.size() == 6) >= quorum_size(context_.settings)"),
+    ],
+    "longest-chain-wins": [
+        ("broadcast/recovery.cc", "rank(neighbour.chain.back()) > rank(best->chain.back())",
+         "neighbour.chain.size() > best->chain.size()"),
+    ],
+    "old-incarnation-relayed": [
+        ("broadcast/acceptor.cc", "vouched = entry->header().incarnation == leader_->incarnation;",
+         "vouched = true;"),
+    ],
+    "tail-forgets-publish-ids": [
+        ("broadcast/origin.cc", "    ids_.remember(*entry);\n", ""),
+    ],
+}
