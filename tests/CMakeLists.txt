@@ -30,3 +30,8 @@ set_tests_properties(sim_seeds sim_pairs sim_full_size PROPERTIES LABELS sim RUN
 toruscast_unit_tests(net toruscast_net)
 
 toruscast_unit_tests(config toruscast_config)
+
+toruscast_unit_tests(lab toruscast_lab_run)
+target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")
+
+add_subdirectory(cluster)

@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""Plays one scenario, and holds its report to the promises and to the file's `# check:` lines.
+
+The checks show that the fault was felt: a fault that does nothing passes every promise.
+"""
+import json
+import pathlib
+import re
+import subprocess
+import sys
+import tempfile
+
+
+def main(lab, scenario):
+    with tempfile.TemporaryDirectory(prefix="toruscast-") as folder:
+        run = subprocess.run([lab, "run", scenario, "--dir", folder, "--json"], stdout=subprocess.PIPE)
+        print(run.stdout.decode())
+        nodes = pathlib.Path(folder, "nodes")
+        if run.returncode != 0:
+            for output in sorted(nodes.glob("*/stderr.log")):
+                print(output, *output.read_text().splitlines()[-5:], sep="\n  ")
+            return "the run failed"
+        log_bytes = sum(file.stat().st_size for file in nodes.glob("0/data/*"))
+
+    facts = json.loads(run.stdout.splitlines()[-1])
+    facts["caught_up"] = {c["node"] for c in facts["catch_up"] if c["ms"] is not None}
+    facts["log_mib"] = log_bytes / 2**20
+    text = pathlib.Path(scenario).read_text()
+    checks = ["ok", "wrong == 0", "acknowledged > 0"] + re.findall(r"^# check: (.*)$", text, re.M)
+    if 'expect = "all-delivered"' in text:
+        checks.append("missing == 0")
+    failed = [check for check in checks if not eval(check, dict(facts))]
+    return "not true: " + "; ".join(failed) if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))

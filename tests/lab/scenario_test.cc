@@ -1,0 +1,81 @@
+#include "lab/scenario/scenario.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <map>
+
+namespace toruscast::lab {
+namespace {
+
+using testing::HasSubstr;
+
+Scenario benchmark(std::string name, Overrides overrides = {}) {
+  return load_scenario(BENCH_FOLDER "/" + name + ".toml", overrides).value();
+}
+
+double mean_kb(const Scenario& scenario) {
+  return double(scenario.payload_bytes()) / scenario.messages.size() / KiB;
+}
+
+std::string complaint(std::string fault) {
+  const Result<Scenario> scenario = parse_scenario(
+      "shape = '4x4x4'\ncontrollers = [0]\ntraffic = {per_s = 1, duration_s = 1}\nfault = [{" +
+      fault + "}]");
+  return scenario ? "" : scenario.error();
+}
+
+TEST(Traffic, PeakHasItsRateSizesAndBusiestController) {
+  const Scenario peak = benchmark("peak");
+  EXPECT_NEAR(peak.messages.size(), 36'000, 600);
+  EXPECT_NEAR(mean_kb(peak), 10, 0.2);
+  std::map<Source, double> shares;
+  for (const Planned& message : peak.messages) {
+    shares[message.source] += 1.0 / peak.messages.size();
+    ASSERT_TRUE(message.bytes >= 2 * KiB && message.bytes <= 64 * KiB);
+  }
+  EXPECT_EQ(shares.size(), 40);
+  EXPECT_NEAR(shares[Source(0)], 0.25, 0.01);
+  EXPECT_TRUE(std::ranges::is_sorted(peak.messages, {}, &Planned::due));
+}
+
+TEST(Traffic, OptionsChangeTheMeanTheRateAndTheLength) {
+  for (double mean : {2, 33, 64})
+    EXPECT_NEAR(mean_kb(benchmark("calm", {.mean_kb = mean})), mean, 0.4);
+  EXPECT_NEAR(benchmark("calm", {.rate_scale = 0.5, .duration_s = 2}).messages.size(), 3000, 200);
+}
+
+TEST(Traffic, ABurstTriplesTheRateFromOneController) {
+  double all = 0, others = 0;
+  for (const Planned& message : benchmark("burst").messages) {
+    if (!Interval{6s, 7s}.contains(message.due)) continue;
+    ++all;
+    others += message.source != Source(0);
+  }
+  EXPECT_NEAR(all, 9000, 300);
+  EXPECT_NEAR(others, 2250, 150);
+}
+
+TEST(Trace, NamesTheLineThatIsWrong) {
+  const NodeId controllers[] = {NodeId(3)};
+  const std::string start = "at_us,source,topic,key,bytes\r\n10,3,launch,\"a,b\",100\r\n";
+  EXPECT_EQ(parse_trace(start, controllers).value().at(0).key, "a,b");
+  for (const char* row :
+       {"5,3,launch,k,1", "20,4,launch,k,1", "20,3,mail,k,1", "20,3,launch,k,65537", "20,3"}) {
+    EXPECT_THAT(parse_trace(start + row, controllers).error(), HasSubstr("line 3"));
+  }
+}
+
+TEST(Scenario, SaysWhatToChange) {
+  EXPECT_EQ(complaint("kind = 'cut', links = [[0, 3]], at_s = 1"), "");
+  EXPECT_THAT(complaint("kind = 'melt', nodes = [1]"), HasSubstr("must be one of pause, kill"));
+  EXPECT_THAT(complaint("kind = 'kill', nodes = [64]"), HasSubstr("from 0 to 63"));
+  EXPECT_THAT(complaint("kind = 'cut', links = [[0, 2]]"), HasSubstr("not neighbours"));
+  EXPECT_THAT(complaint("kind = 'drop', links = [[0, 1]]"),
+              HasSubstr("`percent` in fault 1 is missing"));
+  EXPECT_THAT(complaint("kind = 'rollback', nodes = [1], at_s = 1, snapshot_at_s = 2"),
+              HasSubstr("is after at_s"));
+}
+
+}  // namespace
+}  // namespace toruscast::lab
