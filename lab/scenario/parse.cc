@@ -1,3 +1,5 @@
+// As in src/config: one program cannot hold the library in both of its modes.
+#define TOML_EXCEPTIONS 0
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -231,11 +233,11 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
 
 Result<Scenario> parse_scenario(std::string_view text, const Path& folder,
                                 const Overrides& overrides) {
+  const toml::parse_result file = toml::parse(text);
+  if (!file)
+    return fail("line {}: {}", file.error().source().begin.line, file.error().description());
   try {
-    const toml::table file = toml::parse(text);
-    return read_scenario(Table(file, "the scenario"), folder, overrides);
-  } catch (const toml::parse_error& error) {
-    return fail("line {}: {}", error.source().begin.line, error.description());
+    return read_scenario(Table(file.table(), "the scenario"), folder, overrides);
   } catch (const Invalid& invalid) {
     return tl::unexpected(invalid.reason);
   }
