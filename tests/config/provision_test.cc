@@ -1,0 +1,98 @@
+#include "config/provision.h"
+
+#include <gmock/gmock.h>
+
+#include "config/options.h"
+
+namespace toruscast {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Provision : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string name = testing::TempDir() + "toruscast-XXXXXX";
+    ASSERT_NE(::mkdtemp(name.data()), nullptr);
+    dir_ = name;
+    const Result<> done = provision(plan_, dir_);
+    ASSERT_TRUE(done) << done.error();
+  }
+  void TearDown() override { fs::remove_all(dir_); }
+
+  Config config(int node) {
+    return load_config(dir_ / std::to_string(node) / "config.toml").value();
+  }
+
+  ClusterPlan plan_{.name = "test",
+                    .shape = Shape::parse("3x3").value(),
+                    .controllers = {NodeId(0), NodeId(4)},
+                    .topics = [](NodeId) { return std::vector<std::string>{"launch"}; },
+                    .address = [](NodeId node) { return fmt::format("host{}:7400", node); },
+                    .adjust = [](Config& config) { config.memory_bytes = 100 * MiB; }};
+  fs::path dir_;
+};
+
+TEST_F(Provision, GivesEveryNodeWhatItNeedsToStart) {
+  for (int node = 0; node < 9; ++node) {
+    const Settings settings = make_settings(config(node)).value();
+    EXPECT_EQ(settings.signer != nullptr, node == 0 || node == 4);
+    EXPECT_EQ(settings.fault_budget, 1);
+    EXPECT_EQ(settings.tally_bytes, 72 * MiB);
+    EXPECT_EQ(make_mesh_options(config(node)).value().listen, fmt::format("host{}:7400", node));
+  }
+}
+
+TEST_F(Provision, TellsAllOfANodesNeighboursTheSameOfIt) {
+  const Neighbour from_left = config(3).neighbours.at(0);
+  const Neighbour from_right = config(5).neighbours.at(1);
+  EXPECT_EQ(from_left.address, "host4:7400");
+  EXPECT_EQ(from_right.address, "host4:7400");
+  EXPECT_EQ(from_left.public_keys, from_right.public_keys);
+  EXPECT_NE(from_left.public_keys, config(3).neighbours.at(1).public_keys);
+}
+
+TEST_F(Provision, LeavesADiskThatIsKnownToBeNewAndNotLost) {
+  const auto disk = open_directory(config(1).data_dir, Access::kReadWrite).value();
+  const auto log = Log::open(*disk, make_log_options(config(1)), {}).value();
+  EXPECT_FALSE(log->pledge(Source(0)).forgot);
+}
+
+TEST_F(Provision, OnlyAControllersNeighboursStageForIt) {
+  EXPECT_THAT(make_log_options(config(1)).staging_for, ElementsAre(Source(0), Source(4)));
+  EXPECT_THAT(make_log_options(config(8)).staging_for, IsEmpty());
+}
+
+TEST_F(Provision, KeepsSecretKeysFromOtherUsers) {
+  const auto owner_only = fs::perms::owner_read | fs::perms::owner_write;
+  EXPECT_EQ(fs::status(dir_ / "0/node.key").permissions(), owner_only);
+  EXPECT_EQ(fs::status(dir_ / "0/signing.key").permissions(), owner_only);
+
+  fs::permissions(dir_ / "0/node.key", fs::perms::others_read, fs::perm_options::add);
+  EXPECT_THAT(make_mesh_options(config(0)).error(), HasSubstr("chmod 600"));
+}
+
+TEST_F(Provision, AnotherControllersSigningKeyIsRefused) {
+  Config mixed_up = config(0);
+  mixed_up.signing_key_file = config(4).signing_key_file;
+  EXPECT_THAT(make_settings(mixed_up).error(), HasSubstr("matches none of controller 0's"));
+}
+
+TEST_F(Provision, EachStartHasANewNonce) {
+  EXPECT_NE(make_settings(config(0)).value().nonce, make_settings(config(0)).value().nonce);
+}
+
+TEST_F(Provision, NeverOverwritesACluster) {
+  EXPECT_THAT(provision(plan_, dir_).error(), HasSubstr("already holds a cluster"));
+}
+
+TEST_F(Provision, RefusesAControllerOutsideTheShape) {
+  plan_.controllers.push_back(NodeId(9));
+  EXPECT_THAT(provision(plan_, dir_ / "other").error(), HasSubstr("use ids from 0 to 8"));
+}
+
+}  // namespace
+}  // namespace toruscast
