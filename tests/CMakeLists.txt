@@ -31,6 +31,8 @@ toruscast_unit_tests(net toruscast_net)
 
 toruscast_unit_tests(config toruscast_config)
 
+toruscast_unit_tests(daemon toruscast_daemon)
+
 toruscast_unit_tests(lab toruscast_lab_run)
 target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")
 

@@ -1,0 +1,146 @@
+"""Real clusters for the tests in this folder. TORUSCAST_BIN names the folder with the programs."""
+
+import base64
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+BIN = Path(os.environ.get("TORUSCAST_BIN", Path(__file__).parents[2] / "build/bin")).resolve()
+# Only a hang should reach this. How fast things are is for the benchmarks.
+PATIENCE_S = 120
+
+
+def run(program, *arguments, input=b""):
+    command = [BIN / program, *map(str, arguments)]
+    return subprocess.run(command, input=input, capture_output=True, timeout=PATIENCE_S)
+
+
+def succeed(program, *arguments, input=b""):
+    done = run(program, *arguments, input=input)
+    if done.returncode != 0:
+        raise AssertionError(f"{program} {arguments} failed: {done.stderr.decode()}")
+    return done.stdout
+
+
+def json_lines(output):
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def message_line(data, topic="launch", key="k", **more):
+    fields = {"topic": topic, "key": key, "data": base64.b64encode(data).decode(), **more}
+    return json.dumps(fields).encode() + b"\n"
+
+
+def wait_until(condition, what):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting until {what}")
+        time.sleep(0.05)
+    return result
+
+
+def is_running(pid):
+    try:
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+        return any("State:\tZ" not in (thread / "status").read_text() for thread in threads)
+    except (FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}").exists()
+
+
+class Node:
+    def __init__(self, folder):
+        self.folder = folder
+        self.config = folder / "config.toml"
+        self.socket = folder / "client.sock"
+        self.data = folder / "data"
+        self.by_hand = None
+
+    def pid(self):
+        return int((self.folder / "pid").read_text())
+
+    def signal(self, number):
+        os.kill(self.pid(), number)
+
+    def stop(self, number=signal.SIGKILL):
+        pid = self.pid()
+        os.kill(pid, number)
+        wait_until(lambda: not is_running(pid), "the daemon has gone")
+
+    def start(self, **popen):
+        """Returns once it answers, ready or not."""
+        self.reap()
+        with open(self.folder / "by-hand.log", "ab") as log:
+            command = [BIN / "toruscastd", "--config", self.config]
+            self.by_hand = subprocess.Popen(command, stderr=log, **popen)
+        wait_until(lambda: self.try_command("status").returncode == 0, "the daemon answers")
+
+    def reap(self):
+        if self.by_hand:
+            self.by_hand.kill()
+            self.by_hand.wait()
+
+    def try_command(self, name, *arguments, input=b""):
+        return run("toruscast", name, "--socket", self.socket, *arguments, input=input)
+
+    def command(self, name, *arguments, input=b""):
+        return succeed("toruscast", name, "--socket", self.socket, *arguments, input=input)
+
+    def status(self):
+        return json.loads(self.command("status", "--json"))
+
+    def delivered(self, source):
+        return next(s["delivered"] for s in self.status()["sources"] if s["source"] == source)
+
+    def wait_ready(self):
+        wait_until(lambda: self.status()["state"] == "ready", f"{self.folder} is ready")
+
+    def wait_delivered(self, source, seq):
+        wait_until(lambda: self.delivered(source) >= seq, f"{self.folder} has {source}:{seq}")
+
+    def publish(self, data, *arguments, topic="launch", key="k"):
+        options = ["--topic", topic, "--key", key, "--json", *arguments]
+        return json.loads(self.command("publish", *options, input=data))
+
+    def publish_lines(self, lines):
+        return json_lines(self.command("publish", "--jsonl", input=b"".join(lines)))
+
+    def dump(self):
+        return json_lines(succeed("toruscast", "log", "dump", "--data", self.data, "--jsonl"))
+
+    def peak_memory_mib(self):
+        lines = Path(f"/proc/{self.pid()}/status").read_text().splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
+
+
+class ClusterTest(unittest.TestCase):
+    """Each test gets a new cluster, as `self.nodes`."""
+
+    SHAPE = "3x3"
+    CONTROLLERS = (0, 4)
+
+    def setUp(self):
+        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        controllers = ",".join(map(str, self.CONTROLLERS))
+        succeed("toruscast-lab", "up", "--shape", self.SHAPE, "--controllers", controllers,
+                "--dir", self.dir)
+        self.addCleanup(succeed, "toruscast-lab", "down", "--dir", self.dir)
+        count = len(list((self.dir / "nodes").iterdir()))
+        self.nodes = [Node(self.dir / "nodes" / str(node)) for node in range(count)]
+        for node in self.nodes:
+            self.addCleanup(node.reap)
+
+    def spawn(self, *arguments, **popen):
+        """A toruscast command that runs beside the test, and does not outlive it."""
+        process = self.enterContext(subprocess.Popen([BIN / "toruscast", *arguments], **popen))
+        self.addCleanup(process.kill)
+        return process
+
+    def assert_fails(self, done, advice):
+        self.assertEqual(done.returncode, 1, done)
+        self.assertIn(advice, done.stderr.decode())

@@ -1,0 +1,136 @@
+"""toruscastd as a process: how it starts, stops, and meets a disk that fails."""
+
+import os
+import re
+import resource
+import signal
+import stat
+import unittest
+
+from harness import PATIENCE_S, ClusterTest, message_line, run, wait_until
+from raw_client import RawClient
+
+
+def configure(node, key, value):
+    text, edits = re.subn(f"(?m)^{key} = .*$", f"{key} = {value}", node.config.read_text(), count=1)
+    assert edits == 1
+    node.config.write_text(text)
+
+
+def flip_a_bit_in(node, needle):
+    for file in node.data.iterdir():
+        if (place := file.read_bytes().find(needle)) >= 0:
+            with open(file, "r+b") as segment:
+                segment.seek(place)
+                segment.write(bytes([needle[0] ^ 1]))
+            return
+    raise AssertionError("the log does not hold that message")
+
+
+class Daemon(ClusterTest):
+    def test_a_second_daemon_leaves_the_first_alone(self):
+        node = self.nodes[0]
+        pid = node.pid()
+        self.assert_fails(run("toruscastd", "--config", node.config), str(node.data))
+        self.assertEqual(node.pid(), pid)
+        self.assertEqual(node.publish(b"")["seq"], 1)
+
+    def test_it_replaces_what_a_crash_left_and_leaves_nothing_after_sigterm(self):
+        node = self.nodes[1]
+        node.stop()
+        self.assertTrue(node.socket.exists())
+        node.start()
+        self.assertEqual(node.pid(), node.by_hand.pid)
+        self.assertEqual(stat.S_IMODE(node.socket.stat().st_mode), 0o660)
+        node.signal(signal.SIGTERM)
+        self.assertEqual(node.by_hand.wait(PATIENCE_S), 0)
+        self.assertFalse(node.socket.exists() or (node.folder / "pid").exists())
+
+    def test_a_wrong_config_stops_it_with_the_line_to_change(self):
+        node = self.nodes[1]
+        node.stop()
+        configure(node, "socket", '"node.key"')
+        self.assert_fails(run("toruscastd", "--config", node.config), "is not a socket")
+        configure(node, "node", 9)
+        self.assert_fails(run("toruscastd", "--config", node.config), "config.toml: line 4: `node`")
+        self.assert_fails(run("toruscastd"), "--config FILE")
+
+    def test_the_socket_may_have_a_long_path(self):
+        node = self.nodes[0]
+        node.stop()
+        node.socket = node.folder / ("long" * 50) / "client.sock"
+        node.socket.parent.mkdir()
+        configure(node, "socket", f'"{node.socket}"')
+        for _ in range(2):  # the second time, over a stale one
+            node.start()
+        node.wait_ready()
+        self.assertEqual(node.publish(b"")["seq"], 1)
+
+    def test_a_failed_write_stops_it_with_the_reason(self):
+        node = self.nodes[8]
+        node.stop()
+        node.start()
+        resource.prlimit(node.pid(), resource.RLIMIT_FSIZE, (100_000, 100_000))
+        self.nodes[0].publish_lines(message_line(bytes(60_000)) for _ in range(3))
+        self.assertEqual(node.by_hand.wait(PATIENCE_S), 1)
+        self.assertRegex((node.folder / "by-hand.log").read_text(),
+                         "the log cannot be written: .*File too large")
+        node.start()
+        node.wait_delivered(0, 3)
+
+    def test_rot_is_repaired_under_a_subscriber_that_never_sees_it(self):
+        node = self.nodes[8]
+        payloads = [os.urandom(2000) for _ in range(20)]
+        for seq, payload in enumerate(payloads, 1):
+            self.nodes[0].publish(payload)
+            node.wait_delivered(0, seq)
+        node.stop(signal.SIGTERM)
+        node.start()  # so that nothing is read from memory
+        flip_a_bit_in(node, payloads[7])
+
+        with RawClient(node) as subscriber:
+            subscriber.subscribe()
+            self.assertEqual([subscriber.delivery().data for _ in payloads], payloads)
+        self.assertEqual(node.pid(), node.by_hand.pid)
+        self.assertTrue(node.status()["log"]["findings"])
+
+    def test_log_dump_stops_at_a_hole_and_fails(self):
+        node = self.nodes[0]
+        payloads = [os.urandom(2000) for _ in range(5)]
+        for payload in payloads:
+            node.publish(payload)
+        node.stop(signal.SIGTERM)
+        flip_a_bit_in(node, payloads[2])
+        done = run("toruscast", "log", "dump", "--data", node.data, "--jsonl")
+        self.assert_fails(done, "damaged")
+        self.assertEqual(len(done.stdout.splitlines()), 2)
+
+    def test_behind_retention_it_waits_for_the_operator_and_then_shows_the_gap(self):
+        late, others = self.nodes[8], self.nodes[:8]
+        late.stop()
+        for node in others:
+            node.stop(signal.SIGTERM)
+            configure(node, "segment_bytes", 1 << 20)
+            configure(node, "retain_bytes", 2 << 20)
+            node.start()
+        self.nodes[0].wait_ready()
+        for seq in range(1, 201):  # in step, so that nobody else falls behind
+            self.nodes[0].publish(bytes(60_000))
+            if seq % 10 == 0:
+                for node in others:
+                    node.wait_delivered(0, seq)
+
+        late.start()
+        wait_until(lambda: late.status()["state"] == "behind-retention", "it says so")
+        self.assertEqual(late.delivered(0), 0)
+        late.command("skip-gap")
+        with RawClient(late) as subscriber:
+            subscriber.subscribe()
+            first = subscriber.delivery()
+        self.assertGreater(first.gap, 0)
+        self.assertEqual(first.gap, first.seq - 1)
+        late.wait_delivered(0, 200)
+
+
+if __name__ == "__main__":
+    unittest.main()
