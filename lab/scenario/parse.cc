@@ -1,10 +1,7 @@
-// As in src/config: one program cannot hold the library in both of its modes.
-#define TOML_EXCEPTIONS 0
-#include <toml++/toml.h>
-
 #include <algorithm>
 #include <set>
 
+#include "config/toml.h"
 #include "lab/host/files.h"
 #include "lab/scenario/scenario.h"
 

@@ -1,16 +1,10 @@
 #include "config/section.h"
 
-// toml++ 3.3 asserts things of its input that malformed files break, and then reports them well
-// enough by itself. A file must never abort the daemon.
-#undef NDEBUG
-#define TOML_ASSERT(condition) static_assert(true)
-#define TOML_EXCEPTIONS 0
-#define TOML_ENABLE_FORMATTERS 0
-#include <toml++/toml.h>
-
 #include <algorithm>
 #include <deque>
 #include <set>
+
+#include "config/toml.h"
 
 namespace toruscast {
 namespace {

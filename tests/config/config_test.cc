@@ -122,6 +122,7 @@ TEST(Config, SaysWhatToChangeInABadValue) {
       {"skip_gaps = \"yes\"\n" + kRing, "must be true or false"},
       {"log = 1\n" + kRing, "must be a table, headed [log]"},
       {"\n\n= 1", "line 3: not TOML"},
+      {"\xc3\xa5 = 1", "line 1: not TOML"},
   };
   for (const auto& [toml, advice] : cases) EXPECT_THAT(complaint(toml), HasSubstr(advice));
 }
