@@ -11,3 +11,8 @@ foreach(scenario ${scenarios})
 endforeach()
 
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+foreach(name clients daemon)
+  toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
+  set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()

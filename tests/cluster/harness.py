@@ -64,7 +64,7 @@ class Node:
     def pid(self):
         return int((self.folder / "pid").read_text())
 
-    def signal(self, number):
+    def send_signal(self, number):
         os.kill(self.pid(), number)
 
     def stop(self, number=signal.SIGKILL):

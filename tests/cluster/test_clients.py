@@ -189,7 +189,7 @@ class SlowAndGreedyClients(ClusterTest):
     def test_a_flood_is_pushed_back_and_does_not_starve_another_publisher(self):
         count = 30_000
         for node in self.nodes[1:]:
-            node.signal(signal.SIGSTOP)
+            node.send_signal(signal.SIGSTOP)
         flooder, sent = self.flood([raw.publish_frame(bytes(200))] * count)
         self.wait_until_stuck(sent)
         ahead = len(sent)
@@ -199,7 +199,7 @@ class SlowAndGreedyClients(ClusterTest):
             modest.send(raw.publish_frame(bytes(LARGEST)))
             self.assertEqual(self.nodes[0].delivered(0), 0)
             for node in self.nodes[1:]:
-                node.signal(signal.SIGCONT)
+                node.send_signal(signal.SIGCONT)
             seqs = [flooder.acknowledged_seq() for _ in range(count)]
             its_seq = modest.acknowledged_seq()
         self.assertLessEqual(its_seq, ahead + 2)
@@ -251,7 +251,7 @@ class Retries(ClusterTest):
     def test_a_lost_connection_is_unknown_and_a_retry_settles_it(self):
         controller = self.nodes[0]
         for node in self.nodes[1:]:
-            node.signal(signal.SIGSTOP)
+            node.send_signal(signal.SIGSTOP)
         lines = [message_line(b"order", key=str(n), id=str(n)) for n in range(20)]
         publisher = self.spawn("publish", "--socket", controller.socket, "--jsonl",
                                stdin=subprocess.PIPE, stdout=subprocess.PIPE,
@@ -265,7 +265,7 @@ class Retries(ClusterTest):
         self.assertEqual(publisher.returncode, 1)
 
         for node in self.nodes[1:]:
-            node.signal(signal.SIGCONT)
+            node.send_signal(signal.SIGCONT)
         controller.start()
         controller.wait_ready()
         self.assertEqual([answer["seq"] for answer in controller.publish_lines(lines)],

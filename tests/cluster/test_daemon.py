@@ -42,7 +42,7 @@ class Daemon(ClusterTest):
         node.start()
         self.assertEqual(node.pid(), node.by_hand.pid)
         self.assertEqual(stat.S_IMODE(node.socket.stat().st_mode), 0o660)
-        node.signal(signal.SIGTERM)
+        node.send_signal(signal.SIGTERM)
         self.assertEqual(node.by_hand.wait(PATIENCE_S), 0)
         self.assertFalse(node.socket.exists() or (node.folder / "pid").exists())
 
