@@ -69,14 +69,14 @@ Result<> Cluster::bring_up() {
 Result<> Cluster::await_ready(NodeId node, Time deadline) {
   for (;; std::this_thread::sleep_for(50ms)) {
     const Result<NodeStatus> status = ask_status(folder_.socket(node), 5s);
-    if (status && status->ready() && status->links_down == 0) return {};
+    if (status && status->ready() && status->links_down.empty()) return {};
     if (const std::vector<std::string> crashed = crashes(); !crashed.empty()) {
       return fail("{}", crashed.front());
     }
     if (now() < deadline) continue;
     if (!status) return fail("node {} does not answer: {}", node, status.error());
     return fail("node {} is still {} with {} links down ({}); see {}", node, status->state,
-                status->links_down, status->reason, folder_.output(node).string());
+                status->links_down.size(), status->reason, folder_.output(node).string());
   }
 }
 

@@ -16,7 +16,8 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
       status.undecided += source.at("undecided").get<uint64_t>();
     }
     for (const auto& link : json.at("links")) {
-      status.links_down += !link.at("up").get<bool>();
+      if (link.at("up") == false)
+        status.links_down.emplace_back(link.at("neighbour").get<uint32_t>());
       status.bytes_received += link.at("bytes_received").get<uint64_t>();
       status.bad_copies += link.at("bad_copies").get<uint64_t>();
       status.bad_frames += link.at("bad_frames").get<uint64_t>();

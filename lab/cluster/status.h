@@ -1,6 +1,9 @@
 // The parts of a node's status that the lab reads.
 #pragma once
 
+#include <vector>
+
+#include "base/ids.h"
 #include "base/time.h"
 #include "lab/host/files.h"
 
@@ -11,9 +14,9 @@ struct NodeStatus {
   std::string reason;
   uint64_t payload_bytes_delivered = 0;
   uint64_t undecided = 0;
-  uint64_t log_findings = 0;  // damage, or an empty disk, that it met when it started
+  uint64_t log_findings = 0;       // damage, or an empty disk, that it met when it started
+  std::vector<NodeId> links_down;  // by the neighbour at the other end
   // Summed over its links.
-  uint64_t links_down = 0;
   uint64_t bytes_received = 0;
   uint64_t bad_copies = 0;
   uint64_t bad_frames = 0;

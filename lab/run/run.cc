@@ -105,8 +105,10 @@ class Run {
     feeds_.clear();
     watcher_.stop();
     report_.outages = health_.outages();
+    const Result<> links = await_links(scenario_, cluster_, health_);
     survey_nodes(scenario_, cluster_, bites_, report_);
     report_.problems = cluster_.crashes();
+    if (!links) report_.problems.push_back(links.error());
     TRY(cluster_.stop_all());
     return in_parallel(cluster_.nodes().size(),
                        [&](size_t i) { return tidy(cluster_.nodes()[i]); });

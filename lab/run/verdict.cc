@@ -8,6 +8,30 @@
 
 namespace toruscast::lab {
 
+Result<> await_links(const Scenario& scenario, const Cluster& cluster, const Health& health) {
+  std::set<Cable> still_faulty;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.during.until == kNever) still_faulty.insert(fault.cables.begin(), fault.cables.end());
+  }
+  const Time deadline = std::chrono::steady_clock::now() + 15s;
+  return in_parallel(cluster.nodes().size(), [&](size_t i) -> Result<> {
+    const NodeId node = cluster.nodes()[i];
+    for (; cluster.can_answer(node) && !health.under_fault(node);
+         std::this_thread::sleep_for(50ms)) {
+      Result<NodeStatus> status = ask_status(cluster.folder().socket(node), 15s);
+      if (!status) return fail("node {} does not answer: {}", node, status.error());
+      std::erase_if(status->links_down, [&](NodeId other) {
+        return health.under_fault(other) || still_faulty.contains(cable_between(node, other));
+      });
+      if (status->links_down.empty()) break;
+      if (std::chrono::steady_clock::now() > deadline) {
+        return fail("link {}-{} is under no fault, and stays down", node, status->links_down[0]);
+      }
+    }
+    return {};
+  });
+}
+
 void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites& bites,
                   Report& report) {
   report.evidence = {
@@ -31,6 +55,7 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
     report.evidence["bad_frames"] += status.bad_frames;
     report.evidence["reconnects"] += status.reconnects;
     report.evidence["log_findings"] += status.log_findings;
+    report.evidence["links_down"] += status.links_down.size();
     report.evidence["undecided"] += status.undecided;
     return {};
   });

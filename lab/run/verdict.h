@@ -8,6 +8,9 @@
 
 namespace toruscast::lab {
 
+// Every link that is under no fault any more must come back by itself. Waits a while for that.
+Result<> await_links(const Scenario&, const Cluster&, const Health&);
+
 // While the nodes still run: their memory, their traffic, and what they noticed of the faults.
 void survey_nodes(const Scenario&, const Cluster&, const Bites&, Report&);
 
