@@ -67,9 +67,10 @@ Result<> Cluster::bring_up() {
 }
 
 Result<> Cluster::await_ready(NodeId node, Time deadline) {
-  for (;; std::this_thread::sleep_for(50ms)) {
+  for (int round = 1;; ++round, std::this_thread::sleep_for(50ms)) {
     const Result<NodeStatus> status = ask_status(folder_.socket(node), 5s);
     if (status && status->ready() && status->links_down.empty()) return {};
+    if (round % 20 != 0) continue;  // looking for a crash asks after every node
     if (const std::vector<std::string> crashed = crashes(); !crashed.empty()) {
       return fail("{}", crashed.front());
     }
