@@ -48,7 +48,7 @@ struct SegmentedLog::PlannedCommit final : Commit {
 
   // What it makes durable.
   Ticket written;
-  std::vector<std::pair<Stream*, Stream::Frontier>> frontiers;
+  std::vector<std::pair<LoggedStream*, LoggedStream::Frontier>> frontiers;
 };
 
 Result<> SegmentedLog::start(const Listing& listing, WallTime now) {

@@ -13,7 +13,7 @@ void settle_pledges(Recovered& recovered, const std::vector<Source>& staging_for
   }
   for (Source source : staging_for) {
     if (!recovered.in_doubt(source)) continue;
-    Stream& stream = recovered.streams[source];
+    LoggedStream& stream = recovered.streams[source];
     Pledge pledge = stream.facts().pledge;
     pledge.forgot = true;
     stream.set_pledge(pledge);

@@ -16,8 +16,8 @@ Record make_record(RecordType type, EntryPtr entry, const Fields&... fields) {
 
 EntryPtr decode_entry(ByteSpan bytes) { return Entry::decode(Bytes(bytes.begin(), bytes.end())); }
 
-template <class Codec, class Stream>
-void checkpoint_fields(Codec& codec, Stream& stream) {
+template <class Codec, class LoggedStream>
+void checkpoint_fields(Codec& codec, LoggedStream& stream) {
   auto& facts = stream.facts;
   codec(stream.source, stream.newest, facts.first, facts.trimmed_seq, facts.highest,
         facts.pledge.promised, facts.pledge.nonce, facts.pledge.forgot);

@@ -15,7 +15,7 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered)
       last_number_(recovered.last_number) {}
 
 EntryPtr SegmentedLog::read(Source source, Index index) {
-  const Stream& from = stream(source);
+  const LoggedStream& from = stream(source);
   if (index < from.facts().first) return nullptr;
   if (from.newest() && from.newest()->index() == index) return from.newest();
   if (EntryPtr cached = cache_.find(source, index)) return cached;
@@ -37,7 +37,7 @@ EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
   };
   std::vector<Candidate> candidates;
   for (const auto& [source, seq] : cursors) {
-    const Stream& from = stream(source);
+    const LoggedStream& from = stream(source);
     if (seq > from.delivered.last_seq) continue;
     const auto index = from.held().find(seq);
     if (!index || *index >= from.delivered.next) continue;
@@ -53,7 +53,7 @@ EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
 }
 
 void SegmentedLog::append(EntryPtr entry) {
-  Stream& to = streams_[entry->source()];
+  LoggedStream& to = streams_[entry->source()];
   INVARIANT(entry->index() == to.next());
   to.hold(EntryLabel::of(*entry), write(decided_record(entry)));
   if (entry->index() == to.held().highest()) to.set_newest(entry);
@@ -63,7 +63,7 @@ void SegmentedLog::append(EntryPtr entry) {
 }
 
 void SegmentedLog::skip_to(Source source, Index index) {
-  Stream& to = streams_[source];
+  LoggedStream& to = streams_[source];
   const Skip skip{to.next(), std::min(index, to.held().first_held(to.next()).value_or(index))};
   if (skip.to <= skip.from) return;
   write(skip_record(source, skip));
@@ -77,7 +77,7 @@ void SegmentedLog::set_pledge(Source source, Pledge pledge) {
 
 void SegmentedLog::stage(StagedEntry staged) {
   write(staged_record(staged));
-  Stream& to = streams_[staged.entry->source()];
+  LoggedStream& to = streams_[staged.entry->source()];
   to.stage(std::move(staged));
 }
 

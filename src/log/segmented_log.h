@@ -49,7 +49,7 @@ class SegmentedLog final : public Log {
  private:
   struct PlannedCommit;
 
-  const Stream& stream(Source source) const {
+  const LoggedStream& stream(Source source) const {
     const auto found = streams_.find(source);
     return found == streams_.end() ? unknown_stream_ : found->second;
   }
@@ -61,7 +61,7 @@ class SegmentedLog final : public Log {
   Disk& disk_;
   const LogOptions options_;
   const Retention retention_;
-  const Stream unknown_stream_;
+  const LoggedStream unknown_stream_;
   std::vector<std::string> findings_;
 
   Streams streams_;

@@ -4,7 +4,7 @@
 
 namespace toruscast {
 
-void Stream::hold(const EntryLabel& label, Location location) {
+void LoggedStream::hold(const EntryLabel& label, Location location) {
   if (label.index < facts_.first) return;
   held_.add(label, location);
   facts_.highest = std::max(facts_.highest, label.index);
@@ -13,12 +13,12 @@ void Stream::hold(const EntryLabel& label, Location location) {
 }
 
 // Entries are chained by hash, so if a different entry was decided, none of the staged follows it.
-void Stream::set_newest(EntryPtr entry) {
+void LoggedStream::set_newest(EntryPtr entry) {
   newest_ = std::move(entry);
   if (!staged_.empty() && !staged_.front().entry->follows(newest_.get())) staged_.clear();
 }
 
-void Stream::stage(StagedEntry staged) {
+void LoggedStream::stage(StagedEntry staged) {
   const Index index = staged.entry->index();
   while (!staged_.empty() && staged_.back().entry->index() >= index) staged_.pop_back();
   // Only damage breaks the chain, by taking a record from the middle of it.
@@ -26,7 +26,7 @@ void Stream::stage(StagedEntry staged) {
   staged_.push_back(std::move(staged));
 }
 
-void Stream::skip(Skip skip) {
+void LoggedStream::skip(Skip skip) {
   if (skip.to > held_.highest() && !staged_.empty()) {
     // What was staged before the skip's end has been decided since. The rest may yet be needed.
     if (staged_.back().entry->index() >= skip.to) facts_.pledge.forgot = true;
@@ -36,7 +36,7 @@ void Stream::skip(Skip skip) {
   advance();
 }
 
-bool Stream::trim(SegmentNumber first_kept) {
+bool LoggedStream::trim(SegmentNumber first_kept) {
   const Index last = held_.highest_in_segments_before(first_kept);
   if (last == Index()) return false;
   const bool takes_newest = last == held_.highest();
@@ -49,14 +49,14 @@ bool Stream::trim(SegmentNumber first_kept) {
   return takes_newest;
 }
 
-void Stream::restore(StreamFacts facts) {
+void LoggedStream::restore(StreamFacts facts) {
   facts_ = std::move(facts);
   held_.drop_before(facts_.first);
   facts_.highest = std::max(facts_.highest, held_.highest());
   advance();
 }
 
-void Stream::advance() {
+void LoggedStream::advance() {
   floor_ = std::max(floor_, facts_.first);
   next_ = held_.first_missing(std::max(next_, facts_.first));
   for (const Skip& skip : facts_.skips) {

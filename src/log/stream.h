@@ -7,7 +7,7 @@
 
 namespace toruscast {
 
-class Stream {
+class LoggedStream {
  public:
   Index next() const { return next_; }
   Index floor() const { return floor_; }
@@ -52,6 +52,6 @@ class Stream {
   std::deque<StagedEntry> staged_;
 };
 
-using Streams = std::map<Source, Stream>;
+using Streams = std::map<Source, LoggedStream>;
 
 }  // namespace toruscast
