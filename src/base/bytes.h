@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -20,6 +21,13 @@ inline ByteSpan as_bytes(std::string_view text) {
 
 inline std::string_view as_text(ByteSpan bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+inline bool same_bytes(ByteSpan a, ByteSpan b) { return as_text(a) == as_text(b); }
+
+// Returns the end of the copy. In GCC 12, std::ranges::copy moves const bytes one at a time.
+inline uint8_t* copy_bytes(ByteSpan from, uint8_t* to) {
+  return std::copy_n(from.data(), from.size(), to);
 }
 
 inline std::string to_hex(ByteSpan bytes) {

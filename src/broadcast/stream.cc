@@ -98,7 +98,7 @@ void Stream::accept(const EntryPtr& entry) {
     if (const Tally::Vote* vote = tally_.find(tree, next())) {
       const Copy truth = copy_of(*entry, tree, context_);
       if (vote->digest == truth.digest && vote->entry_bytes == truth.entry_bytes &&
-          std::ranges::equal(vote->piece, truth.piece)) {
+          same_bytes(vote->piece, truth.piece)) {
         continue;
       }
       ++context_.port_status[port.value].bad_copies;

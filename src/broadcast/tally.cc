@@ -42,7 +42,7 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier) {
   auto place = place_of(lane.votes, copy.index);
   if (place != lane.votes.end() && place->index == copy.index) {
     if (place->digest == copy.digest && place->entry_bytes == copy.entry_bytes &&
-        std::ranges::equal(place->piece, copy.piece)) {
+        same_bytes(place->piece, copy.piece)) {
       return Verdict::kRepeated;
     }
     lane.bytes -= place->piece.size();

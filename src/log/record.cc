@@ -76,8 +76,8 @@ void Framing::encode(const Record& record, uint32_t offset, uint32_t group_start
   frame.ends_block = record.ends_block;
   INVARIANT(frame.payload_bytes + sizeof frame == out.size());
   std::memcpy(out.data(), &frame, sizeof frame);
-  const auto rest = std::ranges::copy(record.fields, out.begin() + sizeof frame).out;
-  if (record.entry) std::ranges::copy(record.entry->bytes(), rest);
+  uint8_t* const rest = copy_bytes(record.fields, out.data() + sizeof frame);
+  if (record.entry) copy_bytes(record.entry->bytes(), rest);
   frame.checksum = crc32c(out.subspan(kFrameCheckedFrom), seed_ ^ offset);
   std::memcpy(out.data(), &frame, sizeof frame);
 }

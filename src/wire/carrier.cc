@@ -13,8 +13,8 @@ ByteSpan Carrier::cut(const Entry& entry, Tree, Bytes&) const { return entry.byt
 
 EntryPtr Carrier::rebuild(const Digest& digest, size_t, const Pieces& pieces) const {
   for (ByteSpan piece : pieces) {
-    const size_t alike = std::ranges::count_if(
-        pieces, [&](ByteSpan other) { return std::ranges::equal(piece, other); });
+    const size_t alike =
+        std::ranges::count_if(pieces, [&](ByteSpan other) { return same_bytes(piece, other); });
     if (piece.empty() || alike <= trees_ / 2) continue;
     EntryPtr entry = Entry::decode(Bytes(piece.begin(), piece.end()));
     return entry && entry->digest() == digest && entry->body_matches() ? entry : nullptr;

@@ -93,7 +93,7 @@ class Reader {
   template <size_t N>
   void get(std::array<uint8_t, N>& fixed) {
     fixed = {};
-    std::ranges::copy(raw(N), fixed.begin());
+    copy_bytes(raw(N), fixed.data());
   }
   void get(ByteSpan& bytes) {
     uint32_t size;
