@@ -14,7 +14,7 @@ MessageView Message::view() const {
           .data = data};
 }
 
-MessageId Ledger::offer(Source source, size_t bytes, bool has_publish_id) {
+MessageId SimLedger::offer(Source source, size_t bytes, bool has_publish_id) {
   const MessageId id = offers_.size();
   Random random(id);
   Bytes data(bytes);
@@ -23,7 +23,7 @@ MessageId Ledger::offer(Source source, size_t bytes, bool has_publish_id) {
   return id;
 }
 
-void Ledger::decided(NodeId node, const EntryPtr& entry) {
+void SimLedger::decided(NodeId node, const EntryPtr& entry) {
   const auto [first, is_new] = streams_[entry->source()].decided.emplace(entry->index(), entry);
   if (!is_new) {
     if (std::ranges::equal(first->second->bytes(), entry->bytes())) return;
@@ -37,7 +37,7 @@ void Ledger::decided(NodeId node, const EntryPtr& entry) {
   }
 }
 
-void Ledger::check_messages(NodeId node, const Entry& entry) {
+void SimLedger::check_messages(NodeId node, const Entry& entry) {
   Seq seq = entry.header().first_seq;
   for (const MessageView& got : entry.messages()) {
     MessageId id = offers_.size();
@@ -55,14 +55,14 @@ void Ledger::check_messages(NodeId node, const Entry& entry) {
   }
 }
 
-void Ledger::shown_to_subscriber(NodeId node, const Entry& shown) {
+void SimLedger::shown_to_subscriber(NodeId node, const Entry& shown) {
   const EntryPtr truth = entry(shown.source(), shown.index());
   if (!truth || !std::ranges::equal(truth->bytes(), shown.bytes())) {
     violate("wrong bytes: the log of n{} gave a subscriber {}", node, describe(shown));
   }
 }
 
-void Ledger::acknowledged(Source source, MessageId id, Seq seq) {
+void SimLedger::acknowledged(Source source, MessageId id, Seq seq) {
   ++acknowledgements_;
   clock_.trace("source {} acknowledges message {} as seq {}", source, id, seq);
   if (offers_[id].seq != seq) {
@@ -71,7 +71,7 @@ void Ledger::acknowledged(Source source, MessageId id, Seq seq) {
   }
 }
 
-void Ledger::proposed(ByteSpan bytes) {
+void SimLedger::proposed(ByteSpan bytes) {
   EntryPtr entry = Entry::decode(Bytes(bytes.begin(), bytes.end()));
   if (!entry) return violate("a controller sent a malformed entry");
   std::vector<EntryPtr>& known = streams_[entry->source()].proposals;
@@ -79,20 +79,20 @@ void Ledger::proposed(ByteSpan bytes) {
   if (std::none_of(known.rbegin(), known.rend(), same)) known.push_back(std::move(entry));
 }
 
-void Ledger::mark_everywhere() {
+void SimLedger::mark_everywhere() {
   for (auto& [source, stream] : streams_) {
     if (!stream.decided.empty()) stream.everywhere = stream.decided.rbegin()->first;
   }
 }
 
-EntryPtr Ledger::entry(Source source, Index index) const {
+EntryPtr SimLedger::entry(Source source, Index index) const {
   const auto stream = streams_.find(source);
   if (stream == streams_.end()) return nullptr;
   const auto found = stream->second.decided.find(index);
   return found == stream->second.decided.end() ? nullptr : found->second;
 }
 
-Seq Ledger::last_seq(Source source) const {
+Seq SimLedger::last_seq(Source source) const {
   const auto stream = streams_.find(source);
   if (stream == streams_.end() || stream->second.decided.empty()) return Seq();
   return stream->second.decided.rbegin()->second->header().last_seq();

@@ -20,9 +20,9 @@ struct Message {
   MessageView view() const;
 };
 
-class Ledger {
+class SimLedger {
  public:
-  explicit Ledger(Clock& clock) : clock_(clock) {}
+  explicit SimLedger(Clock& clock) : clock_(clock) {}
 
   MessageId offer(Source source, size_t bytes, bool has_publish_id);
   const Message& message(MessageId id) const { return offers_[id].message; }

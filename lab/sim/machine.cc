@@ -29,7 +29,7 @@ struct Machine::Process {
 };
 
 Machine::Machine(Settings settings, MachineOptions options, Clock& clock, Network& network,
-                 Ledger& ledger, uint64_t seed)
+                 SimLedger& ledger, uint64_t seed)
     : settings_(std::move(settings)),
       options_(options),
       clock_(clock),

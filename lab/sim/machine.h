@@ -18,8 +18,8 @@ struct MachineOptions {
 
 class Machine final : public Host {
  public:
-  Machine(Settings settings, MachineOptions options, Clock& clock, Network& network, Ledger& ledger,
-          uint64_t seed);
+  Machine(Settings settings, MachineOptions options, Clock& clock, Network& network,
+          SimLedger& ledger, uint64_t seed);
   ~Machine() override;
 
   NodeId id() const { return settings_.self; }
@@ -82,7 +82,7 @@ class Machine final : public Host {
   const MachineOptions options_;
   Clock& clock_;
   Network& network_;
-  Ledger& ledger_;
+  SimLedger& ledger_;
   Random random_;
   SimDisk disk_;
   std::optional<Publisher> publisher_;

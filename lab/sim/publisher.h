@@ -11,7 +11,7 @@ namespace toruscast::lab {
 
 class Publisher {
  public:
-  Publisher(Source source, Ledger& ledger) : source_(source), ledger_(ledger) {}
+  Publisher(Source source, SimLedger& ledger) : source_(source), ledger_(ledger) {}
 
   void add(MessageId id) { waiting_.push_back(id); }
   bool idle() const { return waiting_.empty() && admitted_.empty(); }
@@ -45,7 +45,7 @@ class Publisher {
 
  private:
   const Source source_;
-  Ledger& ledger_;
+  SimLedger& ledger_;
   std::deque<MessageId> waiting_;
   std::deque<std::pair<MessageId, Seq>> admitted_;
 };

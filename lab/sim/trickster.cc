@@ -4,7 +4,7 @@
 
 namespace toruscast::lab {
 
-Trickster::Trickster(const Settings& settings, Store& store, Network& network, Ledger& ledger)
+Trickster::Trickster(const Settings& settings, Store& store, Network& network, SimLedger& ledger)
     : settings_(settings), store_(store), network_(network), ledger_(ledger) {}
 
 void Trickster::set_seed(uint64_t seed) {

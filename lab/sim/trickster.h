@@ -14,7 +14,7 @@ namespace toruscast::lab {
 
 class Trickster final : public Links {
  public:
-  Trickster(const Settings& settings, Store& store, Network& network, Ledger& ledger);
+  Trickster(const Settings& settings, Store& store, Network& network, SimLedger& ledger);
 
   // Tricksters with one seed play the same tricks. With 0 it is honest.
   void set_seed(uint64_t seed);
@@ -62,7 +62,7 @@ class Trickster final : public Links {
   const Settings& settings_;
   Store& store_;
   Network& network_;
-  Ledger& ledger_;
+  SimLedger& ledger_;
   Random random_{0};
   uint64_t tricks_ = 0;
   uint64_t shunned_ports_ = 0;

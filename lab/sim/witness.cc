@@ -5,7 +5,7 @@
 
 namespace toruscast::lab {
 
-Witness::Witness(const Settings& settings, Store& store, Links& links, Ledger& ledger,
+Witness::Witness(const Settings& settings, Store& store, Links& links, SimLedger& ledger,
                  const Clock& clock)
     : settings_(settings),
       store_(store),

@@ -14,7 +14,8 @@ namespace toruscast::lab {
 
 class Witness final : public Store, public Links {
  public:
-  Witness(const Settings& settings, Store& store, Links& links, Ledger& ledger, const Clock& clock);
+  Witness(const Settings& settings, Store& store, Links& links, SimLedger& ledger,
+          const Clock& clock);
 
   void set_links(Links& links) { links_ = &links; }
   void allow_skipping() { may_skip_ = true; }
@@ -54,7 +55,7 @@ class Witness final : public Store, public Links {
   const Settings& settings_;
   Store& store_;
   Links* links_;
-  Ledger& ledger_;
+  SimLedger& ledger_;
   const Clock& clock_;
   bool may_skip_;
   Votes votes_;

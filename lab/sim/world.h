@@ -38,7 +38,7 @@ class World {
 
   Clock& clock() { return clock_; }
   Network& network() { return network_; }
-  Ledger& ledger() { return ledger_; }
+  SimLedger& ledger() { return ledger_; }
   Machine& machine(NodeId node) { return *machines_[node.value]; }
   Machine& controller(Source source) { return machine(NodeId(source.value)); }
 
@@ -64,7 +64,7 @@ class World {
   const WorldOptions options_;
   Clock clock_;
   Network network_;
-  Ledger ledger_;
+  SimLedger ledger_;
   StolenKeys signing_keys_;
   std::vector<std::unique_ptr<Machine>> machines_;
 };
