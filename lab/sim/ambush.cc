@@ -1,4 +1,5 @@
 // The attack on a controller's recovery. Chance alone would seldom set it up.
+#include "lab/sim/trickster.h"
 #include "lab/sim/weather.h"
 
 namespace toruscast::lab {
@@ -8,7 +9,7 @@ void Weather::ambush(Source source) {
   if (!budget_.may_stop(controller)) return;
   world_.clock().trace("ambush on n{}", controller);
 
-  const uint64_t tricks = random_.next();
+  const uint64_t tricks = random_.one_in(3) ? random_.next() : Trickster::kTwoFaced;
   const size_t allies = random_.below(world_.shape().max_fault_budget() + 2);
   const auto near = random_.one_in(4) ? world_.nodes() : world_.neighbours(controller);
   for (NodeId node : random_.sample(near, allies)) {
@@ -16,65 +17,73 @@ void Weather::ambush(Source source) {
     world_.clock().trace("n{} plays tricks", node);
     world_.machine(node).set_tricks(tricks);
   }
-  for (size_t left = random_.between(2, 6); left > 0; --left) ambush_once(controller);
+
+  std::vector<Port> holders;
+  for (size_t left = random_.between(2, 6); left > 0; --left) {
+    holders = strand_entries(controller, holders);
+    black_out(controller, holders);
+  }
+  later(a_while(), [=, this] { world_.machine(controller).start(); });
 }
 
-void Weather::ambush_once(NodeId controller) {
+// The controller recovers without some of its neighbours, best of all those that hold the most.
+// What it then sends reaches only some disks: those behind the ports returned.
+std::vector<Port> Weather::strand_entries(NodeId controller, std::vector<Port> holders) {
   Machine& machine = world_.machine(controller);
   Network& network = world_.network();
-  const size_t links = world_.shape().links();
-  const std::vector<NodeId> neighbours = world_.neighbours(controller);
-  const Duration round_trip =
-      2 * (world_.options().network.delay + world_.options().network.jitter +
-           world_.options().machine.sync_time);
-  const auto port_to = [&](NodeId node) {
-    return Port(static_cast<uint8_t>(std::ranges::find(neighbours, node) - neighbours.begin()));
-  };
+  const std::vector<Port> ports = world_.ports();
+  if (holders.empty() || random_.one_in(6)) holders = ports;
+  for (Port port : random_.sample(holders, random_.one_in(4) ? random_.below(4) : 1)) {
+    network.set_cut(controller, port, true);
+  }
 
-  // It recovers, or starts to, without some of its neighbours.
-  const auto absent = random_.sample(neighbours, random_.one_in(4) ? random_.below(links) : 1);
-  for (NodeId node : absent) network.set_cut(controller, port_to(node), true);
+  holders = random_.sample(ports, random_.one_in(2) ? random_.between(1, 2) : random_.between(1, ports.size()));
+  const bool slow_disks = random_.one_in(4);
+  const size_t entries = random_.one_in(2) ? 1 : random_.spread(1, 8);
+  for (Port port : ports) {
+    if (slow_disks || budget_.is_armed(world_.shape().neighbour(controller, port))) continue;
+    const bool holds = std::ranges::count(holders, port);
+    network.ration_stages(controller, port, holds ? entries : 0);
+  }
   machine.start();
-  if (random_.one_in(3)) {
-    world_.run_for(random_.spread(round_trip, 8 * round_trip));
-  } else {
-    const auto settled = [&] {
-      return machine.running() && machine.status().state == State::kReady;
-    };
-    world_.run_until(settled, 40 * round_trip + 10ms);
-  }
-  if (random_.one_in(4)) backups_[controller] = machine.disk().snapshot();
-  if (random_.one_in(2)) {
-    for (NodeId node : absent) network.set_cut(controller, port_to(node), false);
-    world_.run_for(random_.spread(round_trip, 4 * round_trip + 5ms));
-  }
+  const auto ready = [&] { return machine.running() && machine.status().state == State::kReady; };
+  world_.run_until(ready, random_.one_in(4) ? random_.spread(round_trip(), 8 * round_trip()) : 800ms);
 
-  // What it sends next reaches only some disks.
-  for (NodeId node : random_.sample(neighbours, random_.between(0, links))) {
-    if (random_.one_in(2)) {
-      network.set_extra_delay(controller, port_to(node), 100 * round_trip);
-    } else {
-      world_.machine(node).set_extra_sync_time(100 * round_trip);
-    }
+  if (random_.one_in(2)) back_up();
+  for (Port port : ports) {
+    if (!slow_disks || std::ranges::count(holders, port)) continue;
+    world_.machine(world_.shape().neighbour(controller, port)).set_extra_sync_time(50 * round_trip());
   }
   for (size_t left = random_.between(1, 3); left > 0; --left) {
     publish(Source(controller.value));
-    world_.run_for(random_.spread(round_trip / 4, 6 * round_trip));
+    world_.run_for(random_.spread(round_trip() / 4, 8 * round_trip()));
   }
+  return holders;
+}
 
-  machine.lose_power();
+// The controller loses power, and perhaps its rack with it, and some of their disks.
+void Weather::black_out(NodeId controller, const std::vector<Port>& holders) {
+  world_.machine(controller).lose_power();
   if (random_.one_in(2)) spoil(controller);
   const bool whole_rack = random_.one_in(2);
-  for (NodeId node : neighbours) {
-    network.set_extra_delay(controller, port_to(node), {});
-    network.set_cut(controller, port_to(node), false);
+  const bool holders_forget = random_.one_in(4);
+  for (Port port : world_.ports()) {
+    const NodeId node = world_.shape().neighbour(controller, port);
+    world_.network().ration_stages(controller, port, std::nullopt);
+    world_.network().set_cut(controller, port, false);
     world_.machine(node).set_extra_sync_time({});
-    if (!whole_rack && !random_.one_in(6)) continue;
-    take_down(node, random_.spread(round_trip / 4, 4 * round_trip));
-    if (random_.one_in(6)) spoil(node);
+    const bool forgets = holders_forget && std::ranges::count(holders, port);
+    if (whole_rack || forgets || random_.one_in(6)) {
+      take_down(node, random_.spread(round_trip() / 4, 4 * round_trip()));
+    }
+    if (forgets) spoil(node);
   }
-  world_.run_for(random_.spread(round_trip / 4, 4 * round_trip));
-  later(20 * round_trip, [&machine] { machine.start(); });
+  world_.run_for(random_.spread(round_trip() / 4, 4 * round_trip()));
+}
+
+Duration Weather::round_trip() const {
+  const WorldOptions& options = world_.options();
+  return 2 * (options.network.delay + options.network.jitter + options.machine.sync_time);
 }
 
 }  // namespace toruscast::lab

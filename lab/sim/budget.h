@@ -20,6 +20,7 @@ class Budget {
     return std::ranges::count(world_.options().controllers, node) > 0;
   }
   bool may_stop(NodeId node) const { return !(keys_stolen_ && is_controller(node)); }
+  bool is_armed(NodeId node) const { return armed_.contains(node); }
   bool has_forgotten(NodeId node) const { return forgetful_.contains(node); }
 
   // Each of these takes from the budget, or returns false.

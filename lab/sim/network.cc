@@ -40,6 +40,10 @@ void Network::set_paused(NodeId node, bool paused) {
 }
 
 void Network::send(NodeId from, Port port, const Frame& frame) {
+  if (End& here = end(from, port); here.stages_left && std::holds_alternative<Stage>(frame)) {
+    here.hung = here.hung || *here.stages_left == 0;
+    if (!here.hung) --*here.stages_left;
+  }
   Bytes bytes;
   bytes.reserve(64);
   encode_frame(frame, bytes);
@@ -48,7 +52,7 @@ void Network::send(NodeId from, Port port, const Frame& frame) {
 
 void Network::send_bytes(NodeId from, Port port, Bytes bytes) {
   End& here = end(from, port);
-  if (!here.up || here.believed != here.connection) return;
+  if (!here.up || here.hung || here.believed != here.connection) return;
   // What a node sends in one step travels together, as it would in one write.
   const bool same_step = std::exchange(here.sent_at, clock_.now()) == clock_.now();
   Time when = clock_.now() + options_.delay + here.extra;
@@ -126,6 +130,7 @@ void Network::dial(End& from) {
     ++connections_;
     for (End* side : {&from, from.peer}) {
       side->connection = connections_;
+      side->hung = false;
       post(*side, {Arrival::kUp, clock_.now() + random_.spread(1us, 100us), connections_});
     }
   });

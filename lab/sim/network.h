@@ -43,6 +43,10 @@ class Network {
   void set_cut(NodeId node, Port port, bool cut);
   // One way only: added to what `from` sends.
   void set_extra_delay(NodeId from, Port port, Duration delay) { end(from, port).extra = delay; }
+  // The connection hangs, one way, at the first Stage frame after this many. Null lifts the limit.
+  void ration_stages(NodeId from, Port port, std::optional<size_t> stages) {
+    end(from, port).stages_left = stages;
+  }
   // Ends all cuts and extra delays, also for the frames that are under way.
   void repair();
 
@@ -65,6 +69,8 @@ class Network {
     End* peer = nullptr;
     bool cut = false;
     Duration extra{};
+    std::optional<size_t> stages_left;
+    bool hung = false;
     uint64_t connection = 0;  // the cable's; 0 while it has none
     uint64_t believed = 0;    // the last that this end has heard of
     bool up = false;

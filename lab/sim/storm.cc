@@ -67,6 +67,8 @@ class Storm {
       }
       clear_up();
     }
+    // A storm must leave no hidden fault behind that would eat into the budget.
+    calm(leave_some_faults());
     return conclude(world_, outcome_);
   }
 
@@ -91,12 +93,16 @@ class Storm {
       world_.run_for(random_.spread(20us, pace));
       world_.machine(random_.pick(world_.nodes())).audit();
     }
+    for (NodeId node : world_.nodes()) world_.machine(node).audit();
   }
 
-  // More entries than a window holds, for those who miss them.
+  // More entries than a window holds, for those who miss them; now and then, more bytes than a
+  // disk's backlog holds.
   void stream(Source source) {
+    const size_t bytes = random_.one_in(world_.shape().nodes()) ? 24 * KiB : 8;
     for (size_t left = kWindowEntries + 64; left > 0; --left) {
-      world_.publish(source, 8, !trims());
+      world_.publish(source, bytes, !trims());
+      if (random_.one_in(64)) weather_.strike();
       world_.run_for(world_.options().machine.sync_time + world_.options().network.delay);
     }
   }

@@ -10,8 +10,12 @@ Trickster::Trickster(const Settings& settings, Store& store, Network& network, S
 void Trickster::set_seed(uint64_t seed) {
   random_ = Random(seed);
   tricks_ = seed == 0 ? 0 : random_.next() % (1 << kTricks);
-  // A liar that says little does little harm, so the silent tricks are rarer.
-  if (!random_.one_in(3)) tricks_ &= ~(1 << kWithhold | 1 << kShun | 1 << kGarble);
+  // These get in the way of the subtler tricks, so they are rarer.
+  if (!random_.one_in(3)) tricks_ &= ~(1 << kWithhold | 1 << kShun | 1 << kGarble | 1 << kFlood);
+  two_faced_ = seed == kTwoFaced;
+  if (two_faced_) {
+    tricks_ = 1 << kFalsePromise | 1 << kFalseStaged | 1 << kFalseFetched | 1 << kEarlyCopies;
+  }
   random_ = Random(seed + settings_.self.value);
   shunned_ports_ = random_.next();
 }
@@ -60,6 +64,14 @@ void Trickster::twist(Port port, Copy copy) {
   const EntryPtr other =
       plays(kReplayCopies) ? rival(copy.source, copy.index, copy.digest) : nullptr;
   other ? vote_for(port, *other) : put(port, copy);
+  if (plays(kFlood) && random_.one_in(64)) flood(port, copy);
+}
+
+void Trickster::flood(Port port, Copy copy) {
+  copy.entry_bytes = kMaxEntryBytes;
+  const Bytes piece(Carrier(settings_.shape.links()).piece_bytes(copy.entry_bytes));
+  copy.piece = piece;
+  for (size_t left = random_.spread(1, 16); left > 0; --left, ++copy.index) put(port, copy);
 }
 
 void Trickster::twist(Port port, Window window) {
@@ -81,12 +93,12 @@ void Trickster::twist(Port port, Extent extent) {
 
 void Trickster::twist(Port port, Promise promise) {
   if (plays(kFalsePromise)) {
-    promise.granted = !random_.one_in(8);
-    promise.forgot = random_.one_in(8);
+    promise.granted = two_faced_ || !random_.one_in(8);
+    promise.forgot = !two_faced_ && random_.one_in(8);
     promise.promised = promise.granted
                            ? asked_to_promise_
                            : Incarnation(false_index(Index(asked_to_promise_.value)).value);
-    shown_tip_ = random_.one_in(2) ? any_proposal(source_behind(port)) : nullptr;
+    shown_tip_ = random_.one_in(two_faced_ ? 4 : 2) ? any_proposal(source_behind(port)) : nullptr;
     promise.tip = shown_tip_ ? shown_tip_->bytes() : ByteSpan();
   }
   put(port, promise);

@@ -16,6 +16,9 @@ class Trickster final : public Links {
  public:
   Trickster(const Settings& settings, Store& store, Network& network, SimLedger& ledger);
 
+  // The seed of the worst for a recovery: it helps each entry on its way, and then denies it.
+  static constexpr uint64_t kTwoFaced = 1;
+
   // Tricksters with one seed play the same tricks. With 0 it is honest.
   void set_seed(uint64_t seed);
   // Before the node is given the frame.
@@ -36,6 +39,7 @@ class Trickster final : public Links {
     kFalseFetched,
     kReplayCopies,  // votes for a dead incarnation's entry where it can
     kEarlyCopies,   // votes for proposals that its tree has not carried
+    kFlood,  // fills its lane with large inventions
     kPoseAsController,
     kTricks,
   };
@@ -44,6 +48,7 @@ class Trickster final : public Links {
   void put(Port port, const Frame& frame) { network_.send(settings_.self, port, frame); }
   void garble(Port port, const Frame& frame);
   void vote_for(Port port, const Entry& entry);
+  void flood(Port port, Copy copy);
   void vote_early(Port port);
   void pose_as_controller(Port port);
   void serve_dead_chain(Port port, const Fetch& fetch);
@@ -65,6 +70,7 @@ class Trickster final : public Links {
   SimLedger& ledger_;
   Random random_{0};
   uint64_t tricks_ = 0;
+  bool two_faced_ = false;
   uint64_t shunned_ports_ = 0;
   Incarnation asked_to_promise_;
   EntryPtr shown_tip_;

@@ -51,13 +51,15 @@ class Weather {
   void tricksters();
 
   NodeId victim();
-  Port any_port() { return Port(static_cast<uint8_t>(random_.below(world_.shape().links()))); }
+  Port any_port() { return random_.pick(world_.ports()); }
   Duration a_while() { return random_.spread(100us, 200ms); }
   void later(Duration delay, std::function<void()> action);
   void take_down(NodeId node, Duration outage, bool power = true);
   void spoil(NodeId node);
   void turn_rogue(NodeId node, Act act);
-  void ambush_once(NodeId controller);
+  std::vector<Port> strand_entries(NodeId controller, std::vector<Port> holders);
+  void black_out(NodeId controller, const std::vector<Port>& holders);
+  Duration round_trip() const;
 
   World& world_;
   Budget& budget_;

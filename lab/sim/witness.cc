@@ -51,6 +51,9 @@ std::bitset<kMaxLinks> Witness::carriers(Source source, Index index, const Diges
 void Witness::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame)) check_relay(port, *copy);
   if (const Stage* stage = std::get_if<Stage>(&frame)) ledger_.proposed(stage->entry);
+  size_t& overflow = sent_without_room_[port.value];
+  overflow = has_room(port) ? 0 : overflow + 1;
+  if (overflow > 2) ledger_.violate("memory: n{} goes on sending to a full link", settings_.self);
   links_->send(port, frame);
 }
 

@@ -59,6 +59,7 @@ class Witness final : public Store, public Links {
   const Clock& clock_;
   bool may_skip_;
   Votes votes_;
+  std::array<size_t, kMaxLinks> sent_without_room_{};
 };
 
 }  // namespace toruscast::lab

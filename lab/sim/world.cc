@@ -59,10 +59,15 @@ std::vector<NodeId> World::nodes() const {
   return all;
 }
 
+std::vector<Port> World::ports() const {
+  std::vector<Port> all;
+  for (Port port; port.value < shape().links(); ++port) all.push_back(port);
+  return all;
+}
+
 std::vector<NodeId> World::neighbours(NodeId node) const {
   std::vector<NodeId> all;
-  for (Port port; port.value < shape().links(); ++port)
-    all.push_back(shape().neighbour(node, port));
+  for (Port port : ports()) all.push_back(shape().neighbour(node, port));
   return all;
 }
 

@@ -32,6 +32,7 @@ class World {
   const WorldOptions& options() const { return options_; }
   const Shape& shape() const { return options_.shape; }
   std::vector<NodeId> nodes() const;
+  std::vector<Port> ports() const;
   std::vector<NodeId> neighbours(NodeId node) const;  // by port
   std::vector<Source> sources() const;
   const StolenKeys& signing_keys() const { return signing_keys_; }
