@@ -66,6 +66,10 @@ tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
 Time Origin::step(Time now) {
   if (recovery_) {
     while (const EntryPtr entry = stream_.decide()) ids_.remember(*entry);
+    while (const EntryPtr entry = recovery_->filling_for_hole()) {
+      ids_.remember(*entry);
+      stream_.accept(entry);
+    }
     auto outcome = recovery_->step(now);
     if (!outcome) return recovery_->wake_at();
     recovery_.reset();

@@ -18,9 +18,12 @@ std::pair<Incarnation, Index> rank(const EntryPtr& tip) {
 }
 
 // Whatever was decided, a majority staged, of whom all but the fault budget are honest. This many
-// answers must include one of those.
+// answers must include one of those. Any two quorums must also share an honest neighbour, or two
+// starts could be granted the same incarnation.
 size_t quorum_size(const Settings& settings) {
-  return settings.shape.links() - (settings.shape.majority() - settings.fault_budget) + 1;
+  const size_t links = settings.shape.links();
+  return std::max(links - (settings.shape.majority() - settings.fault_budget) + 1,
+                  (links + settings.fault_budget) / 2 + 1);
 }
 
 }  // namespace
@@ -101,6 +104,20 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   if (last < incarnation_) return outcome;
   begin_round(last + 1, now);
   return std::nullopt;
+}
+
+// Too few neighbours may hold it to make a majority. But what leads up to a decided entry, hash by
+// hash, is decided too.
+EntryPtr Recovery::filling_for_hole() {
+  const EntryPtr newest = context_.store.newest(stream_.source());
+  if (!newest || newest->index() < stream_.next() || context_.store.congested()) return nullptr;
+  const size_t place = newest->index() - stream_.next();
+  for (Neighbour& neighbour : neighbours_) {
+    prune(neighbour);
+    const auto& chain = neighbour.chain;
+    if (place < chain.size() && chain[place]->digest() == newest->digest()) return chain.front();
+  }
+  return nullptr;
 }
 
 // In the first rounds any refusal is worth another try, to have all neighbours on board.

@@ -23,6 +23,8 @@ class Recovery {
   void receive(Port port, const Promise& promise);
   void receive(Port port, const Fetched& fetched);
 
+  // The entry at the stream's next(), if damage took it and a fetched chain has brought it back.
+  EntryPtr filling_for_hole();
   // An outcome once it is safe to go on.
   std::optional<Outcome> step(Time now);
   Time wake_at() const { return wake_at_; }
