@@ -37,7 +37,8 @@ std::vector<Port> Weather::strand_entries(NodeId controller, std::vector<Port> h
     network.set_cut(controller, port, true);
   }
 
-  holders = random_.sample(ports, random_.one_in(2) ? random_.between(1, 2) : random_.between(1, ports.size()));
+  holders = random_.sample(
+      ports, random_.one_in(2) ? random_.between(1, 2) : random_.between(1, ports.size()));
   const bool slow_disks = random_.one_in(4);
   const size_t entries = random_.one_in(2) ? 1 : random_.spread(1, 8);
   for (Port port : ports) {
@@ -47,12 +48,14 @@ std::vector<Port> Weather::strand_entries(NodeId controller, std::vector<Port> h
   }
   machine.start();
   const auto ready = [&] { return machine.running() && machine.status().state == State::kReady; };
-  world_.run_until(ready, random_.one_in(4) ? random_.spread(round_trip(), 8 * round_trip()) : 800ms);
+  world_.run_until(ready,
+                   random_.one_in(4) ? random_.spread(round_trip(), 8 * round_trip()) : 800ms);
 
   if (random_.one_in(2)) back_up();
   for (Port port : ports) {
     if (!slow_disks || std::ranges::count(holders, port)) continue;
-    world_.machine(world_.shape().neighbour(controller, port)).set_extra_sync_time(50 * round_trip());
+    world_.machine(world_.shape().neighbour(controller, port))
+        .set_extra_sync_time(50 * round_trip());
   }
   for (size_t left = random_.between(1, 3); left > 0; --left) {
     publish(Source(controller.value));

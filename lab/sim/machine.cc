@@ -292,6 +292,15 @@ void Machine::show_subscriber() {
     cursor.next = header.next_seq();
     delivered_[header.source] = std::max(delivered(header.source), header.last_seq());
   }
+  // A gap that ends in an entry without messages gives the subscriber nothing to read.
+  for (const auto& [source, next] : process_->subscriber) {
+    const Index floor = log.floor(source);
+    if (floor == Index(1) || log.delivered(source) < next) continue;
+    const EntryPtr first = ledger_.entry(source, floor);
+    if (first && first->header().first_seq > log.delivered(source)) {
+      delivered_[source] = log.delivered(source);
+    }
+  }
 }
 
 }  // namespace toruscast::lab

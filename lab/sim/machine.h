@@ -47,6 +47,9 @@ class Machine final : public Host {
   SimDisk& damage_disk();
   void set_extra_sync_time(Duration extra) { extra_sync_time_ = extra; }
 
+  // From the next start on.
+  void set_log_limits(LogLimits limits) { options_.log = limits; }
+
   // Both outlast a restart.
   void set_plan(Plan plan);
   void set_tricks(uint64_t seed);
@@ -79,7 +82,7 @@ class Machine final : public Host {
   void fail(const std::string& why);
 
   Settings settings_;
-  const MachineOptions options_;
+  MachineOptions options_;
   Clock& clock_;
   Network& network_;
   SimLedger& ledger_;

@@ -177,7 +177,7 @@ class Storm {
     const Machine& controller = world_.controller(source);
     if (!controller.running() || controller.status().state < State::kRecovering) return false;
     const Index needed = controller.store().next(source);
-    bool trimmed = false;
+    bool trimmed = needed > Index(1) && needed == controller.store().floor(source);  // has skipped
     bool lagging = false;
     size_t holding = 0;
     for (NodeId node : world_.neighbours(controller.id())) {

@@ -39,7 +39,7 @@ class Trickster final : public Links {
     kFalseFetched,
     kReplayCopies,  // votes for a dead incarnation's entry where it can
     kEarlyCopies,   // votes for proposals that its tree has not carried
-    kFlood,  // fills its lane with large inventions
+    kFlood,         // fills its lane with large inventions
     kPoseAsController,
     kTricks,
   };
