@@ -10,7 +10,7 @@ void Weather::ambush(Source source) {
   world_.clock().trace("ambush on n{}", controller);
 
   const uint64_t tricks = random_.one_in(3) ? random_.next() : Trickster::kTwoFaced;
-  const size_t allies = random_.below(world_.shape().max_fault_budget() + 2);
+  const size_t allies = random_.one_in(3) ? random_.below(2) : world_.shape().max_fault_budget();
   const auto near = random_.one_in(4) ? world_.nodes() : world_.neighbours(controller);
   for (NodeId node : random_.sample(near, allies)) {
     if (!budget_.arm(node)) continue;
@@ -19,9 +19,17 @@ void Weather::ambush(Source source) {
   }
 
   std::vector<Port> holders;
-  for (size_t left = random_.between(2, 6); left > 0; --left) {
+  for (size_t left = random_.between(2, 8); left > 0; --left) {
     holders = strand_entries(controller, holders);
     black_out(controller, holders);
+  }
+  // The last start is left to run, though perhaps without one neighbour at first.
+  if (random_.one_in(2)) {
+    const Port port = holders.empty() ? any_port() : random_.pick(holders);
+    world_.network().set_cut(controller, port, true);
+    later(1s, [=, this] { world_.network().set_cut(controller, port, false); });
+    world_.machine(controller).start();
+    world_.run_for(500ms);
   }
   later(a_while(), [=, this] { world_.machine(controller).start(); });
 }
@@ -33,18 +41,21 @@ std::vector<Port> Weather::strand_entries(NodeId controller, std::vector<Port> h
   Network& network = world_.network();
   const std::vector<Port> ports = world_.ports();
   if (holders.empty() || random_.one_in(6)) holders = ports;
-  for (Port port : random_.sample(holders, random_.one_in(4) ? random_.below(4) : 1)) {
+  for (Port port :
+       random_.sample(holders, random_.one_in(3) ? random_.pick(std::array{0, 2, 2, 3}) : 1)) {
     network.set_cut(controller, port, true);
   }
 
-  holders = random_.sample(
-      ports, random_.one_in(2) ? random_.between(1, 2) : random_.between(1, ports.size()));
+  std::vector<Port> honest = ports;
+  std::erase_if(honest, [&](Port port) {
+    return budget_.is_armed(world_.shape().neighbour(controller, port));
+  });
+  holders = random_.sample(honest, random_.between(1, random_.one_in(2) ? 2 : ports.size()));
   const bool slow_disks = random_.one_in(4);
   const size_t entries = random_.one_in(2) ? 1 : random_.spread(1, 8);
-  for (Port port : ports) {
-    if (slow_disks || budget_.is_armed(world_.shape().neighbour(controller, port))) continue;
+  for (Port port : honest) {
     const bool holds = std::ranges::count(holders, port);
-    network.ration_stages(controller, port, holds ? entries : 0);
+    if (!slow_disks) network.ration_stages(controller, port, holds ? entries : 0);
   }
   machine.start();
   const auto ready = [&] { return machine.running() && machine.status().state == State::kReady; };

@@ -78,12 +78,13 @@ class Storm {
   void clear_up() {
     weather_.clear();
     calm({});
+    if (outcome_.stranded) return;
     world_.ledger().mark_everywhere();
     budget_.renew();
   }
 
   void rage() {
-    const Duration pace = random_.spread(500us, 30ms);
+    const Duration pace = random_.one_in(6) ? 2s : random_.spread(500us, 30ms);
     const bool ambushes = random_.one_in(2);
     for (size_t left = random_.spread(4, 32); left > 0; --left) {
       if (random_.one_in(2)) weather_.publish(random_.pick(world_.sources()));

@@ -60,7 +60,13 @@ void Trickster::garble(Port port, const Frame& frame) {
   network_.send_bytes(settings_.self, port, std::move(bytes));
 }
 
+// The two-faced keep a controller from learning of its entries, and some entries from everybody.
+bool Trickster::hides(Port port, Source source, const Digest& digest) const {
+  return two_faced_ && (source_behind(port) == source || digest[0] % 4 == 0);
+}
+
 void Trickster::twist(Port port, Copy copy) {
+  if (hides(port, copy.source, copy.digest)) return;
   const EntryPtr other =
       plays(kReplayCopies) ? rival(copy.source, copy.index, copy.digest) : nullptr;
   other ? vote_for(port, *other) : put(port, copy);
@@ -98,7 +104,7 @@ void Trickster::twist(Port port, Promise promise) {
     promise.promised = promise.granted
                            ? asked_to_promise_
                            : Incarnation(false_index(Index(asked_to_promise_.value)).value);
-    shown_tip_ = random_.one_in(two_faced_ ? 4 : 2) ? any_proposal(source_behind(port)) : nullptr;
+    shown_tip_ = random_.one_in(2) ? any_proposal(source_behind(port)) : nullptr;
     promise.tip = shown_tip_ ? shown_tip_->bytes() : ByteSpan();
   }
   put(port, promise);
@@ -121,6 +127,7 @@ void Trickster::serve_dead_chain(Port port, const Fetch& fetch) {
 }
 
 void Trickster::vote_for(Port port, const Entry& entry) {
+  if (hides(port, entry.source(), entry.digest())) return;
   const auto root = std::ranges::find(settings_.controllers, entry.source(), &Controller::source);
   const Tree tree = routes_at(settings_.shape, root->node, settings_.self).out[port.value];
   Bytes scratch;

@@ -52,6 +52,7 @@ class Trickster final : public Links {
   void vote_early(Port port);
   void pose_as_controller(Port port);
   void serve_dead_chain(Port port, const Fetch& fetch);
+  bool hides(Port port, Source source, const Digest& digest) const;
   Index false_index(Index truth);
   Source source_behind(Port port) const;
   EntryPtr any_proposal(Source source);

@@ -238,7 +238,8 @@ void Weather::turn_rogue(NodeId node, Act act) {
 // Round one node, where they have the best chance.
 void Weather::gang() {
   Act act{.kind = random_.pick(std::array{Act::kLie, Act::kLie, Act::kSpray, Act::kMute})};
-  act.until = world_.clock().now() + (act.kind == Act::kSpray ? a_while() / 8 : a_while());
+  act.until =
+      world_.clock().now() + (act.kind == Act::kSpray ? random_.spread(100us, 25ms) : a_while());
   act.gang = random_.below(4);
   act.per_s = random_.spread(1'000, 20'000);
   const std::vector<NodeId> around =

@@ -52,7 +52,8 @@ class Weather {
 
   NodeId victim();
   Port any_port() { return random_.pick(world_.ports()); }
-  Duration a_while() { return random_.spread(100us, 200ms); }
+  // Now and then, longer than any of the protocol's timers.
+  Duration a_while() { return random_.spread(100us, random_.one_in(4) ? 8s : 200ms); }
   void later(Duration delay, std::function<void()> action);
   void take_down(NodeId node, Duration outage, bool power = true);
   void spoil(NodeId node);

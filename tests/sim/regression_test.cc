@@ -83,6 +83,7 @@ TEST(Regression, RetentionOvertakesAHole) {
   for (Port port : {Port(2), Port(3), Port(4)}) world.network().set_cut(victim, port, true);
   machine.set_log_limits({.segment_bytes = 4 * kBlockBytes, .retain_bytes = 32 * kBlockBytes});
   machine.start();
+  world.run_for(10ms);
   ASSERT_EQ(machine.store().next(kSource), Index(1));
   publish(world, 40);
   ASSERT_EQ(machine.store().next(kSource), Index(4));
