@@ -44,7 +44,13 @@ void Acceptor::receive(const Fetch& fetch) {
 }
 
 void Acceptor::receive(const Lead& lead) {
-  if (leader_ || lead.incarnation < promised()) return;
+  if (leader_) return;
+  if (lead.incarnation < promised()) {
+    return stream_.raise_alarm(
+        fmt::format("the controller leads as incarnation {}, but this node has promised {} and so "
+                    "stages nothing; restart the controller",
+                    lead.incarnation, promised()));
+  }
   const Pledge pledge = store_.pledge(source_);
   if (lead.incarnation > pledge.promised) {
     store_.set_pledge(source_, {lead.incarnation, 0, pledge.forgot});

@@ -26,12 +26,8 @@ void LoggedStream::stage(StagedEntry staged) {
   staged_.push_back(std::move(staged));
 }
 
+// The staged chain stays until a later entry is decided: a recovering controller may yet need it.
 void LoggedStream::skip(Skip skip) {
-  if (skip.to > held_.highest() && !staged_.empty()) {
-    // What was staged before the skip's end has been decided since. The rest may yet be needed.
-    if (staged_.back().entry->index() >= skip.to) facts_.pledge.forgot = true;
-    staged_.clear();
-  }
   facts_.skips.insert(std::ranges::upper_bound(facts_.skips, skip.from, {}, &Skip::from), skip);
   advance();
 }

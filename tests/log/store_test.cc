@@ -116,13 +116,15 @@ TEST_F(StoreTest, ASkipLeavesAGapAndKeepsWhatCameBefore) {
   }
 }
 
-TEST_F(StoreTest, SkippingIntoTheStagedChainOwnsUpToForgettingIt) {
+TEST_F(StoreTest, SkippingIntoTheStagedChainForgetsNothing) {
   for (int i = 1; i <= 3; ++i) log->stage({entry(kNear, i), true});
   log->skip_to(kNear, Index(3));
   commit();
   reopen();
+  EXPECT_EQ(log->staged(kNear).size(), 3u);
+  EXPECT_FALSE(log->pledge(kNear).forgot);
+  log->append(log->staged(kNear).back().entry);
   EXPECT_THAT(log->staged(kNear), IsEmpty());
-  EXPECT_TRUE(log->pledge(kNear).forgot);
 }
 
 TEST_F(StoreTest, AnotherClustersLogIsRefusedAndLeftAlone) {
