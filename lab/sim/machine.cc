@@ -82,12 +82,14 @@ void Machine::start() {
       own_entries.push_back(ledger_.entry(entry.source(), entry.index()));
     }
   };
+  const bool newly_blank = disk_.used_bytes() == 0;
   auto log = Log::open(disk_, std::move(options), clock_.wall());
   if (!log) return fail(log.error());
   check_recovery(**log);
 
-  // Half the time the controller's clock is of no help.
-  settings_.first_incarnation = Incarnation(random_.one_in(2) ? 1 : random_.between(1, life_));
+  // The controller's clock is seldom of any help.
+  settings_.first_incarnation =
+      Incarnation(newly_blank || random_.one_in(2) ? 1 : random_.between(1, life_));
   settings_.nonce = random_.next();
   process_ = std::make_unique<Process>(*this, std::move(*log));
   for (const EntryPtr& entry : own_entries) {

@@ -105,6 +105,7 @@ void Trickster::twist(Port port, Promise promise) {
                            ? asked_to_promise_
                            : Incarnation(false_index(Index(asked_to_promise_.value)).value);
     shown_tip_ = random_.one_in(2) ? any_proposal(source_behind(port)) : nullptr;
+    if (two_faced_ && !random_.one_in(4)) shown_tip_ = refuted(source_behind(port));
     promise.tip = shown_tip_ ? shown_tip_->bytes() : ByteSpan();
   }
   put(port, promise);
@@ -167,6 +168,16 @@ Source Trickster::source_behind(Port port) const {
 EntryPtr Trickster::any_proposal(Source source) {
   const std::vector<EntryPtr>& all = ledger_.proposals(source);
   return all.empty() ? nullptr : all[all.size() - random_.spread(1, all.size())];
+}
+
+// The latest proposal that has lost its place in the stream to another.
+EntryPtr Trickster::refuted(Source source) {
+  const std::vector<EntryPtr>& all = ledger_.proposals(source);
+  const auto found = std::find_if(all.rbegin(), all.rend(), [&](const EntryPtr& proposal) {
+    const EntryPtr truth = ledger_.entry(source, proposal->index());
+    return truth && truth->digest() != proposal->digest();
+  });
+  return found == all.rend() ? nullptr : *found;
 }
 
 // The oldest proposal for `index` other than `truth`, so that all tricksters pick the same.

@@ -56,6 +56,7 @@ class Trickster final : public Links {
   Index false_index(Index truth);
   Source source_behind(Port port) const;
   EntryPtr any_proposal(Source source);
+  EntryPtr refuted(Source source);
   EntryPtr rival(Source source, Index index, const Digest& truth);
 
   void twist(Port port, Copy copy);

@@ -1,6 +1,6 @@
 // Bugs that the simulator found, each as a script: a seed tells another story once the code
 // changes.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "lab/sim/campaigns.h"
 
@@ -88,6 +88,29 @@ TEST(Regression, RetentionOvertakesAHole) {
   publish(world, 40);
   ASSERT_EQ(machine.store().next(kSource), Index(4));
   expect_all_to_reach(world, Seq(43));
+}
+
+// A known limit. The neighbour keeps its word, and so is of no help until the controller restarts.
+TEST(Regression, ANeighbourThatAlonePromisedAHigherIncarnationSaysSo) {
+  World world(torus("3x3x3"));
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  Machine& controller = world.machine(kController);
+  for (Port port : world.ports()) world.network().set_cut(kController, port, port != Port(0));
+  for (int starts = 0; starts < 20; ++starts) {
+    controller.kill();
+    controller.start();
+    world.run_for(10ms);
+  }
+  controller.kill();
+  for (Port port : world.ports()) world.network().set_cut(kController, port, port == Port(0));
+  controller.damage_disk().wipe();
+  controller.start();
+  world.run_for(1s);
+
+  publish(world, 1);
+  expect_all_to_reach(world, Seq(1));
+  EXPECT_THAT(world.machine(NodeId(1)).status().sources[0].alarm,
+              testing::HasSubstr("restart the controller"));
 }
 
 TEST(Regression, BlankDisksDoNotTellEachOtherThatTheStreamIsEmpty) {

@@ -1,0 +1,60 @@
+# The simulator, and what it found
+
+A controller's recovery was reasoned on paper only, and the failures that break such reasoning need
+five or six events in the right order. Real processes reach that about never. So the daemon's own
+`Node` and `Log` run in a [deterministic simulator](../docs/testing.md), written apart from them.
+
+## Bugs in the system
+
+None showed in the first 300 seeds. Each has a scripted test, in `tests/sim/regression_test.cc` or,
+for the last, in `tests/log/store_test.cc`.
+
+1. **A wiped node said `ready` with nothing.** Its controller, wiped too and still recovering, told
+   its trees that the stream was empty. A recovering controller now says nothing of its extent, and
+   nor does a neighbour that forgot speak for a silent one.
+2. **An abort when retention overtook a hole.** Trimming moved the log's `next` past a damaged entry,
+   and the protocol then appended that entry. A stream now follows the log before it decides.
+3. **Two starts were granted one incarnation**, on a ring. The quorum was sized to meet the
+   neighbours that staged an entry, but not to meet another quorum. For six links and a budget of two
+   both need five, which hid it; with a budget of 0 it would have been three of six. The controller
+   signed two entries for one place, and its stream stalled for good.
+4. **A controller could not fill a hole in its own log.** It had decided on four neighbours' word, and
+   one of them then lost its disk, so no majority could bring the entry back. It had fetched the entry,
+   and did not use it. It now takes what leads, hash by hash, to an entry that it still has.
+5. **Skipping a gap made a neighbour `forgot`.** It dropped its staged chain, and enough of those
+   leave a controller unable to recover although no disk was lost. The chain now stays.
+
+Three limits stay, and are in the documentation. The shut-out neighbour came from reading the code,
+not from a seed. Letting it go back on its promise would be safe only while no two processes ever run
+as one controller, and letting it force a new recovery would hand two liars a way to stop the stream.
+So it raises an alarm.
+
+## Making it sharp
+
+Random faults alone caught the crude planted bugs within a few dozen seeds. The subtle ones showed
+how blunt the first version was:
+
+| planted bug: first seed that catches it | first version | with rationed links | with two-faced liars |
+|---|---|---|---|
+| acknowledged when three have staged | 396, on a ring | 10 | |
+| recovery quorum of three | 774, on 2x2x2 | 24 | |
+| longest chain wins | none of 2,000 | 434 | 509 |
+| recovery quorum of four | none | none | 284 |
+| old incarnation relayed | none | none | none |
+
+- The first ambush gave a recovery about 40 round trips. A controller waits 300 ms for a missing
+  neighbour, so it seldom finished one without all six. Faults now sometimes outlast every timer.
+- Delaying a link does not split an old tail from the entry that closes it, since both leave in one
+  step. A link can now hang after a chosen number of `Stage` frames.
+- Healing hides recovery bugs: once one node has decided, all soon have, and the controller is told
+  by majority. The liars have to help an entry along and keep it from the controller.
+- The last bug fell only to liars that offer exactly the proposal that has lost its place.
+
+## Where the simulator itself was wrong
+
+- It started the clock on a calm while delayed frames, slow commits and news of broken links were
+  still under way, and took a controller for recovered when only its stream said `ready`.
+- It blamed the log for entries lost to rot that struck while the node ran.
+- Its witness forgot a neighbour's own vote once the staged entry was dropped.
+- It waited for a subscriber to see an entry that has no messages.
+- It demanded progress in the two cases of short retention that are now stated as limits.
