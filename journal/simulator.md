@@ -31,8 +31,8 @@ So it raises an alarm.
 
 ## Making it sharp
 
-Random faults alone caught the crude planted bugs within a few dozen seeds. The subtle ones showed
-how blunt the first version was:
+The first version caught most of the planted bugs within 60 seeds. The subtle ones showed
+how blunt it was:
 
 | planted bug: first seed that catches it | first version | with rationed links | with two-faced liars |
 |---|---|---|---|

@@ -109,6 +109,7 @@ TEST(Regression, ANeighbourThatAlonePromisedAHigherIncarnationSaysSo) {
 
   publish(world, 1);
   expect_all_to_reach(world, Seq(1));
+  world.run_for(10ms);  // for the mended link to come up
   EXPECT_THAT(world.machine(NodeId(1)).status().sources[0].alarm,
               testing::HasSubstr("restart the controller"));
 }
