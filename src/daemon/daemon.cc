@@ -82,6 +82,8 @@ class Daemon {
 
   Result<> stop() {
     TRY(commit_everything());
+    core_.log().seal();
+    TRY(commit_everything());
     clients_.settle_publishes("the daemon was stopped");
     spdlog::info("stopped");
     return {};
