@@ -212,8 +212,16 @@ class TlsMesh final : public Mesh {
     call.channel->queue_bytes(as_bytes(verdict ? std::string(kWelcome) : "-" + verdict.error()));
     if (verdict) return;
     LinkReport& report = links_[call.port.value].report;
-    if (call.is_outgoing || key_port) return report.refused(verdict.error(), now_);
-    report.failed(verdict.error() + " (on the word of a caller whose key is not listed)", now_);
+    if (!call.is_outgoing && !key_port) {
+      return report.failed(verdict.error() + " (on the word of a caller whose key is not listed)",
+                           now_);
+    }
+    report.refused(verdict.error(), now_);
+    // The port that the caller meant would otherwise go on saying that nobody has dialled.
+    if (const auto meant = wiring_.port_claimed(*hello); meant && !call.is_outgoing) {
+      if (Link& link = links_[meant->value]; !link.destination)
+        link.report.failed(verdict.error(), now_);
+    }
   }
 
   Result<> judge(const Call& call, const Hello& hello) const {
