@@ -92,7 +92,7 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   const auto counts = [&](const Neighbour& n) { return n.granted && is_accounted_for(n); };
   const Index newest = rank(context_.store.newest(stream_.source())).second;
   const bool own_log_is_whole = stream_.next() == newest + 1 && is_anchored();
-  if (!own_log_is_whole || !is_quorum(counts)) return std::nullopt;
+  if (!own_log_is_whole || lacks_earlier_epoch() || !is_quorum(counts)) return std::nullopt;
   if (!quorum_since_) quorum_since_ = now;
   if (!std::ranges::all_of(neighbours_, counts) && !waited(*quorum_since_, kWaitForAll, now)) {
     return std::nullopt;
@@ -170,6 +170,12 @@ void Recovery::prune(Neighbour& neighbour) const {
 
 bool Recovery::is_anchored() const { return stream_.previous() || stream_.next() == Index{1}; }
 
+// New neighbours staged nothing before the renumbering, and may all have been behind at the time.
+bool Recovery::lacks_earlier_epoch() const {
+  const EntryPtr& last = stream_.previous();
+  return (last ? last->header().next_seq() - 1 : Seq()) < stream_.controller().resume_after;
+}
+
 bool Recovery::is_complete(const Neighbour& neighbour) const {
   return !neighbour.chain.empty() && neighbour.chain.front()->follows(stream_.previous().get());
 }
@@ -214,6 +220,10 @@ std::string Recovery::obstacle() const {
     forgot += neighbour.granted && neighbour.forgot;
   }
   if (is_quorum([](const Neighbour& n) { return n.granted; })) {
+    if (lacks_earlier_epoch()) {
+      return fmt::format("this controller waits to get its stream back as far as resume_after = {}",
+                         stream_.controller().resume_after);
+    }
     return "this controller is fetching its own stream from its neighbours";
   }
   const size_t budget = context_.settings.fault_budget;

@@ -48,6 +48,7 @@ class Recovery {
   void ask(Port port, Time now);
   void prune(Neighbour& neighbour) const;
   bool is_anchored() const;
+  bool lacks_earlier_epoch() const;
   bool is_complete(const Neighbour& neighbour) const;
   const Neighbour* best() const;
   bool is_accounted_for(const Neighbour& neighbour) const;

@@ -21,6 +21,8 @@ struct Controller {
   NodeId node;
   std::vector<std::string> topics;
   std::vector<ControllerKey> keys;
+  // It sent this much before it had its present neighbours, so they cannot vouch for it.
+  Seq resume_after;
 
   bool may_publish(std::string_view topic) const;
   bool has_signed(const Entry& entry, const ClusterId& cluster) const;

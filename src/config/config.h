@@ -22,6 +22,7 @@ struct ControllerConfig {
   Source source;  // the node's id, unless the cluster has been renumbered
   std::vector<std::string> topics;
   std::vector<Key> keys;
+  std::optional<Seq> resume_after;  // its last seq before the renumbering
 };
 
 // In the file, paths may be relative to its folder.

@@ -17,6 +17,7 @@ uint64_t random_number() {
 
 Result<Controller> make_controller(const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
+  controller.resume_after = config.resume_after.value_or(Seq());
   for (const auto& [public_key, last_seq] : config.keys) {
     const auto verifier = parse_verifier(public_key);
     if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());
@@ -65,6 +66,12 @@ Result<Settings> make_settings(const Config& config) {
     TRY(controller);
     settings.controllers.push_back(*controller);
     if (listed.node != config.node) continue;
+    if (config.epoch > 1 && !listed.resume_after) {
+      return fail(
+          "in epoch {} this controller's [[controller]] needs `resume_after`: the last seq that it "
+          "sent before the renumbering, or 0 if it is new",
+          config.epoch);
+    }
     const auto signer = load_signer(config.signing_key_file, *controller);
     TRY(signer);
     settings.signer = *signer;

@@ -50,6 +50,7 @@ ControllerConfig read_controller(Section& section, const Shape& shape) {
   ControllerConfig controller{.node = read_node(section, shape)};
   controller.source = Source(section.has("source") ? section.number("source", 0, UINT32_MAX)
                                                    : controller.node.value);
+  if (section.has("resume_after")) controller.resume_after = Seq(section.number("resume_after"));
   controller.topics = section.texts("topics");
   for (const std::string& topic : controller.topics) {
     if (!topic.empty() && topic.size() <= kMaxTopicBytes) continue;

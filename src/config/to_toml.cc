@@ -60,6 +60,7 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   line(out, "\n[[controller]]");
   line(out, "node = {}", controller.node);
   if (controller.source.value != controller.node.value) line(out, "source = {}", controller.source);
+  if (controller.resume_after) line(out, "resume_after = {}", *controller.resume_after);
   line(out, "topics = {}", list(controller.topics));
   std::vector<std::string> keys;
   for (const auto& [public_key, last_seq] : controller.keys) {
