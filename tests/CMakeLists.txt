@@ -27,6 +27,10 @@ add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
 set_tests_properties(sim_seeds sim_pairs sim_full_size PROPERTIES LABELS sim RUN_SERIAL ON)
 
+toruscast_unit_tests(stalls toruscast_lab_stalls)
+add_test(NAME stalls_scattered COMMAND toruscast-lab stalls --shape 8x8x8 --trials 200 --jobs 2)
+set_tests_properties(stalls stalls_scattered PROPERTIES LABELS sim PROCESSORS 2)
+
 toruscast_unit_tests(net toruscast_net)
 
 toruscast_unit_tests(config toruscast_config)

@@ -26,6 +26,7 @@ struct Command {
 };
 
 Action define_sim(CLI::App& command);
+Action define_stalls(CLI::App& command);
 Action define_rogue(CLI::App& command);
 
 }  // namespace toruscast::lab
