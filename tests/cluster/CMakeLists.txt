@@ -12,7 +12,18 @@ endforeach()
 
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
-foreach(name clients daemon)
+foreach(name forgery miswiring renumbering restarts clients daemon)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
+
+# A daemon of a release with another tree rule. Its own wiring.cc takes the place of the library's.
+set(rule ${PROJECT_SOURCE_DIR}/src/torus/trees.h)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${rule})
+file(READ ${rule} header)
+string(REPLACE "kTreeRuleVersion = " "kTreeRuleVersion = 1 + " header "${header}")
+file(CONFIGURE OUTPUT other-rule/torus/trees.h CONTENT "${header}")
+add_executable(toruscastd-other-rule ../../src/daemon/main.cc ../../src/net/wiring.cc)
+target_include_directories(toruscastd-other-rule BEFORE PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/other-rule)
+target_link_libraries(toruscastd-other-rule PRIVATE toruscast_daemon)
+set_target_properties(toruscastd-other-rule PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

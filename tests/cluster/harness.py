@@ -12,7 +12,7 @@ from pathlib import Path
 
 BIN = Path(os.environ.get("TORUSCAST_BIN", Path(__file__).parents[2] / "build/bin")).resolve()
 # Only a hang should reach this. How fast things are is for the benchmarks.
-PATIENCE_S = 120
+PATIENCE_S = int(os.environ.get("TORUSCAST_PATIENCE_S", 120))
 
 
 def run(program, *arguments, input=b""):
@@ -72,11 +72,11 @@ class Node:
         os.kill(pid, number)
         wait_until(lambda: not is_running(pid), "the daemon has gone")
 
-    def start(self, **popen):
+    def start(self, program=None, **popen):
         """Returns once it answers, ready or not."""
         self.reap()
         with open(self.folder / "by-hand.log", "ab") as log:
-            command = [BIN / "toruscastd", "--config", self.config]
+            command = [*(program or [BIN / "toruscastd"]), "--config", self.config]
             self.by_hand = subprocess.Popen(command, stderr=log, **popen)
         wait_until(lambda: self.try_command("status").returncode == 0, "the daemon answers")
 

@@ -21,10 +21,12 @@ def main(lab, scenario):
                 print(output, *output.read_text().splitlines()[-5:], sep="\n  ")
             return "the run failed"
         log_bytes = sum(file.stat().st_size for file in nodes.glob("0/data/*"))
+        output_bytes = max(file.stat().st_size for file in nodes.glob("*/stderr.log"))
 
     facts = json.loads(run.stdout.splitlines()[-1])
     facts["caught_up"] = {c["node"] for c in facts["catch_up"] if c["ms"] is not None}
     facts["log_mib"] = log_bytes / 2**20
+    facts["error_log_kib"] = output_bytes / 2**10
     text = pathlib.Path(scenario).read_text()
     checks = ["ok", "wrong == 0", "acknowledged > 0"] + re.findall(r"^# check: (.*)$", text, re.M)
     if 'expect = "all-delivered"' in text:

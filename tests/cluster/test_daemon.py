@@ -7,6 +7,7 @@ import signal
 import stat
 import unittest
 
+from faults import flip_a_bit_in
 from harness import PATIENCE_S, ClusterTest, message_line, run, wait_until
 from raw_client import RawClient
 
@@ -15,16 +16,6 @@ def configure(node, key, value):
     text, edits = re.subn(f"(?m)^{key} = .*$", f"{key} = {value}", node.config.read_text(), count=1)
     assert edits == 1
     node.config.write_text(text)
-
-
-def flip_a_bit_in(node, needle):
-    for file in node.data.iterdir():
-        if (place := file.read_bytes().find(needle)) >= 0:
-            with open(file, "r+b") as segment:
-                segment.seek(place)
-                segment.write(bytes([needle[0] ^ 1]))
-            return
-    raise AssertionError("the log does not hold that message")
 
 
 class Daemon(ClusterTest):

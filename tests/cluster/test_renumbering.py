@@ -1,0 +1,112 @@
+"""The procedure of docs/renumbering.md. `self.nodes` stays in the order of the old ids."""
+
+import random
+import signal
+import unittest
+
+from faults import (FaultTest, configure, copy_folder, links_up, read_config, start, stop, stream,
+                    wait_status, wipe, write_config)
+from harness import run
+
+
+def neighbour(node, port):
+    stride = 3 ** "xyz".index(port[1])
+    place = node // stride % 3
+    return node + ((place + int(port[0] + "1")) % 3 - place) * stride
+
+
+class Renumbering(FaultTest):
+    def new_configs(self, new_id):
+        """Each machine keeps its address, its keys and its disk."""
+        configs = [read_config(node) for node in self.nodes]
+        cables = {}
+        for old, config in enumerate(configs):
+            for entry in config["neighbour"]:
+                cables[new_id[neighbour(old, entry["port"])]] = dict(entry)
+        for old, config in enumerate(configs):
+            config.update(epoch=2, node=new_id[old])
+            config["neighbour"] = [cables[neighbour(new_id[old], port)] | {"port": port}
+                                   for port in ("+x", "-x", "+y", "-y", "+z", "-z")]
+            for listed in config["controller"]:
+                source = listed["node"]
+                listed.update(node=new_id[source], source=source, resume_after=len(self.sent[source]))
+        return dict(zip(self.nodes, configs))
+
+    def publish_on_both(self, count):
+        for source in self.CONTROLLERS:
+            self.nodes[source].wait_ready()
+            self.publish(count, source)
+
+    def test_streams_go_on_and_a_node_that_missed_it_all_is_refused_until_it_is_told(self):
+        self.publish_on_both(5)
+        absent = self.nodes[13]
+        self.assert_delivered()
+        stop([absent])
+        present = self.others([absent])
+        self.publish_on_both(5)
+        self.assert_delivered(present)
+        stop(present, signal.SIGTERM)
+
+        configs = self.new_configs(random.Random(1).sample(range(27), 27))
+        for node in present:
+            write_config(node, configs[node])
+        start(self.nodes)
+        self.publish_on_both(5)
+        self.assert_delivered(present)
+
+        def is_told(status):
+            return any("node 13 is still at epoch 1" in link["problem"] for link in status["links"])
+
+        stale = wait_status(absent, is_told, "it is told of its stale epoch")
+        self.assertEqual([link["connects"] + link["copies"] for link in stale["links"]], [0] * 6)
+        self.assertEqual((stale["state"], stale["budget_left"]), ("catching-up", -4))
+        self.assertEqual(stream(stale)["delivered"], 5)
+
+        stop([absent])
+        write_config(absent, configs[absent])
+        start([absent])
+        self.assert_catching_up_until_caught_up([absent])
+        self.assert_delivered()
+
+    def test_new_neighbours_that_were_behind_cannot_make_a_wiped_controller_reuse_a_seq(self):
+        self.publish_on_both(5)
+        self.assert_delivered()
+        controller, behind = self.nodes[0], self.at(4, 8, 10, 13, 15, 21)
+        # Six nodes down at once would stall others, so their disks are put back instead.
+        stop(behind)
+        for node in behind:
+            copy_folder(node.data, node.folder / "snapshot")
+        start(behind)
+        self.publish(5)
+        self.assert_delivered()
+        stop(self.nodes, signal.SIGTERM)
+        for node in behind:
+            copy_folder(node.folder / "snapshot", node.data)
+
+        new_id = list(range(27))
+        for old, beside_it in zip((4, 8, 10, 13, 15, 21), (1, 2, 3, 6, 9, 18)):
+            new_id[old], new_id[beside_it] = beside_it, old
+        for node, config in self.new_configs(new_id).items():
+            write_config(node, config)
+        wipe(controller)
+
+        # All six have sound disks, and all believe that the stream ends at 5.
+        start([controller, *behind])
+        waiting = wait_status(controller, lambda status: stream(status)["delivered"] == 5 and (
+            "resume_after" in status["reason"] or status["state"] != "recovering"), "all have answered")
+        self.assert_refuses_to_publish(controller)
+        self.assertEqual((waiting["state"], links_up(waiting)), ("recovering", 6))
+
+        start(self.others([controller, *behind]))
+        self.publish_on_both(5)
+        self.assert_delivered()
+
+    def test_a_controller_does_not_start_a_later_epoch_without_knowing_where_the_last_ended(self):
+        controller = self.nodes[0]
+        stop([controller])
+        configure(controller, epoch=2)
+        self.assert_fails(run("toruscastd", "--config", controller.config), "resume_after")
+
+
+if __name__ == "__main__":
+    unittest.main()
