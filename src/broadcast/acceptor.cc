@@ -43,17 +43,23 @@ void Acceptor::receive(const Fetch& fetch) {
   if (fetch.first >= Index{1} && fetch.last - fetch.first < kMaxTailEntries) fetch_ = fetch;
 }
 
+// A start that died may have had a higher promise from this node alone. Holding to that would shut
+// the node out until the next start. Connections follow one another, so whoever speaks on this one
+// is the later run, and only a run that has led here still fences off lower numbers.
 void Acceptor::receive(const Lead& lead) {
   if (leader_) return;
-  if (lead.incarnation < promised()) {
-    return stream_.raise_alarm(
-        fmt::format("the controller leads as incarnation {}, but this node has promised {} and so "
-                    "stages nothing; restart the controller",
-                    lead.incarnation, promised()));
-  }
   const Pledge pledge = store_.pledge(source_);
-  if (lead.incarnation > pledge.promised) {
-    store_.set_pledge(source_, {lead.incarnation, 0, pledge.forgot});
+  const bool has_led = pledge.nonce == 0;
+  const EntryPtr last = tip();
+  if ((has_led && lead.incarnation < pledge.promised) ||
+      (last && lead.incarnation < last->header().incarnation)) {
+    return stream_.raise_alarm(fmt::format(
+        "the controller leads as incarnation {}, after {} has led: it may be running twice",
+        lead.incarnation, promised()));
+  }
+  if (const Pledge led{lead.incarnation, 0, pledge.forgot};
+      lead.incarnation >= pledge.promised && led != pledge) {
+    store_.set_pledge(source_, led);
   }
   leader_ = lead;
   awaited_tip_.reset();

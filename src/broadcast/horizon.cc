@@ -24,7 +24,10 @@ void Horizon::hear(Tree tree, const Extent& extent) {
   heard_[tree.value] = extent;
 }
 
-void Horizon::forget(Tree tree) { heard_[tree.value] = {.hearsay = kUnknown}; }
+// The head stays. A stream does not shrink because a tree has gone quiet.
+void Horizon::forget(Tree tree) {
+  heard_[tree.value] = {.head = heard_[tree.value].head, .hearsay = kUnknown};
+}
 
 Extent Horizon::pass_on(Tree tree, Extent own, Index next) const {
   const Extent& parent = heard_[tree.value];

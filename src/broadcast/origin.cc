@@ -65,11 +65,7 @@ tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
 
 Time Origin::step(Time now) {
   if (recovery_) {
-    while (const EntryPtr entry = stream_.decide()) ids_.remember(*entry);
-    while (const EntryPtr entry = recovery_->filling_for_hole()) {
-      ids_.remember(*entry);
-      stream_.accept(entry);
-    }
+    while (const EntryPtr entry = regain_entry()) ids_.remember(*entry);
     auto outcome = recovery_->step(now);
     if (!outcome) return recovery_->wake_at();
     recovery_.reset();
@@ -82,6 +78,14 @@ Time Origin::step(Time now) {
     }
   }
   return Time::max();
+}
+
+// Logs the next entry of its own history, if that has come back.
+EntryPtr Origin::regain_entry() {
+  if (EntryPtr decided = stream_.decide()) return decided;
+  EntryPtr filling = recovery_->filling_for_hole();
+  if (filling) stream_.accept(filling);
+  return filling;
 }
 
 // An adopted tail is closed with an empty entry of the new incarnation. Once a majority has staged

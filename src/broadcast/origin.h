@@ -34,6 +34,7 @@ class Origin {
     Index staged;
   };
 
+  EntryPtr regain_entry();
   void lead(Recovery::Outcome outcome);
   void seal(ByteSpan body, uint32_t count);
   void propose(EntryPtr entry);

@@ -42,8 +42,7 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
   round_began_ = now;
   quorum_since_.reset();
   neighbours_.assign(context_.ports.size(), {});
-  // Not needed for safety. It keeps a later start from bidding below a promise that only one
-  // neighbour heard, which would shut that neighbour out.
+  // Not needed for safety. It saves a later start the round trip of a bid that is too low.
   context_.store.set_pledge(stream_.source(), {incarnation, nonce_, false});
   recorded_ = context_.store.written();
 }
