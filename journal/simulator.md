@@ -6,8 +6,8 @@ five or six events in the right order. Real processes reach that about never. So
 
 ## Bugs in the system
 
-None showed in the first 300 seeds. Each has a scripted test, in `tests/sim/regression_test.cc` or,
-for the last, in `tests/log/store_test.cc`.
+None showed in the first 300 seeds. All but the last have a scripted test, in
+`tests/sim/regression_test.cc` or, for the fifth, in `tests/log/store_test.cc`.
 
 1. **A wiped node said `ready` with nothing.** Its controller, wiped too and still recovering, told
    its trees that the stream was empty. A recovering controller now says nothing of its extent, and
@@ -23,11 +23,19 @@ for the last, in `tests/log/store_test.cc`.
    and did not use it. It now takes what leads, hash by hash, to an entry that it still has.
 5. **Skipping a gap made a neighbour `forgot`.** It dropped its staged chain, and enough of those
    leave a controller unable to recover although no disk was lost. The chain now stays.
+6. **A neighbour was shut out** (4 seeds of 30,000). It alone had promised a high incarnation to a
+   start that died; the controller lost its disk, recovered without it under a lower number, and was
+   refused by it from then on. That silently took one fault from the budget. The first answer was an
+   alarm, until the seeds showed the stall. Letting the neighbour force a new recovery would hand two
+   liars a way to stop the stream. So a promise to a run that never led now yields to the run that is
+   on the link. The price: if two processes ever ran as one controller, the older would be fenced off
+   only from the moment the newer leads, and not from its promise.
+7. **A node that was behind became `ready` by losing a link**, since the lost tree's head went with it
+   (1 of 30,000). Heads now outlast links.
+8. **A publish was sent twice** (1 of 30,000). The fix for 4 caused it: entries that followed a filled
+   hole were decided where the controller did not note their publish ids.
 
-Three limits stay, and are in the documentation. The shut-out neighbour came from reading the code,
-not from a seed. Letting it go back on its promise would be safe only while no two processes ever run
-as one controller, and letting it force a new recovery would hand two liars a way to stop the stream.
-So it raises an alarm.
+Two limits of retention stay, and are in the documentation.
 
 ## Making it sharp
 
@@ -57,4 +65,5 @@ how blunt it was:
 - It blamed the log for entries lost to rot that struck while the node ran.
 - Its witness forgot a neighbour's own vote once the staged entry was dropped.
 - It waited for a subscriber to see an entry that has no messages.
-- It demanded progress in the two cases of short retention that are now stated as limits.
+- It demanded progress in the two cases of short retention that are now stated as limits, and held
+  a cluster that fell behind retention again and again to the bound for doing so once.

@@ -33,6 +33,8 @@ class SimLedger {
   // A controller has sent this entry to a neighbour. It may never be decided.
   void proposed(ByteSpan entry);
 
+  void skipped() { ++skips_; }
+  uint64_t skips() const { return skips_; }
   // Every node has delivered all that is decided now.
   void mark_everywhere();
   Index everywhere(Source source) { return streams_[source].everywhere; }
@@ -72,6 +74,7 @@ class SimLedger {
   std::vector<Offer> offers_;
   std::map<Source, Stream> streams_;
   uint64_t acknowledgements_ = 0;
+  uint64_t skips_ = 0;
   std::string violation_;
 };
 

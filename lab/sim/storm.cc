@@ -156,14 +156,22 @@ class Storm {
   void await(std::string_view what, const std::vector<NodeId>& nodes,
              const std::vector<Source>& sources, Duration bound, Duration& slowest) {
     if (outcome_.stranded) return;
-    const Time start = world_.clock().now();
+    // Falling behind retention is a fault, which ends with the skip. The bound runs from the last.
+    Time start = world_.clock().now();
+    uint64_t skips = world_.ledger().skips();
     const auto done = [&] {
       if (trims()) consent_to_gaps(nodes);
+      if (skips != world_.ledger().skips()) start = world_.clock().now();
+      skips = world_.ledger().skips();
       return world_.unfinished(nodes, sources).empty();
     };
-    if (world_.run_until(done, bound)) {
-      slowest = std::max(slowest, world_.clock().now() - start);
-      return;
+    for (int extensions = 0; extensions < 10; ++extensions) {
+      const Time from = start;
+      if (world_.run_until(done, from + bound - world_.clock().now())) {
+        slowest = std::max(slowest, world_.clock().now() - start);
+        return;
+      }
+      if (start == from) break;
     }
     outcome_.stranded = std::ranges::any_of(sources, [&](Source s) { return is_stranded(s); });
     if (outcome_.stranded) return;

@@ -57,6 +57,6 @@ BUGS = {
          "vouched = true;"),
     ],
     "tail-forgets-publish-ids": [
-        ("broadcast/origin.cc", "    ids_.remember(*entry);\n", ""),
+        ("broadcast/origin.cc", "ids_.remember(*entry);\n    propose(", "propose("),
     ],
 }

@@ -1,7 +1,8 @@
 // Bugs that the simulator found, each as a script: a seed tells another story once the code
 // changes.
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
+#include "broadcast/horizon.h"
 #include "lab/sim/campaigns.h"
 
 namespace toruscast::lab {
@@ -90,8 +91,7 @@ TEST(Regression, RetentionOvertakesAHole) {
   expect_all_to_reach(world, Seq(43));
 }
 
-// A known limit. The neighbour keeps its word, and so is of no help until the controller restarts.
-TEST(Regression, ANeighbourThatAlonePromisedAHigherIncarnationSaysSo) {
+TEST(Regression, ANeighbourThatAlonePromisedAHigherIncarnationStillHelps) {
   World world(torus("3x3x3"));
   ASSERT_TRUE(world.settle(kCatchUpBound));
   Machine& controller = world.machine(kController);
@@ -107,11 +107,23 @@ TEST(Regression, ANeighbourThatAlonePromisedAHigherIncarnationSaysSo) {
   controller.start();
   world.run_for(1s);
 
-  publish(world, 1);
-  expect_all_to_reach(world, Seq(1));
-  world.run_for(10ms);  // for the mended link to come up
-  EXPECT_THAT(world.machine(NodeId(1)).status().sources[0].alarm,
-              testing::HasSubstr("restart the controller"));
+  // Without these two, the majority takes the neighbour that promised.
+  for (Port port : world.ports()) world.network().set_cut(kController, port, port >= Port(4));
+  publish(world, 2);
+  EXPECT_EQ(world.ledger().acknowledgements(), 2u);
+  expect_all_to_reach(world, Seq(2));
+}
+
+TEST(Regression, ANodeThatIsBehindDoesNotBecomeReadyByLosingLinks) {
+  Horizon horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
+  for (uint8_t tree = 0; tree < 6; ++tree) {
+    horizon.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
+  }
+  horizon.forget(Tree(4));
+  horizon.forget(Tree(5));
+  horizon.update(Index(1), Time());
+  horizon.update(Index(1), Time(1s));
+  EXPECT_FALSE(horizon.caught_up());
 }
 
 TEST(Regression, BlankDisksDoNotTellEachOtherThatTheStreamIsEmpty) {
