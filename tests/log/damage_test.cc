@@ -207,6 +207,24 @@ TEST_F(DamageTest, AMisdirectedWriteIsNotTakenForARecord) {
   EXPECT_EQ(log->next(kFar), Index(2));
 }
 
+// A kill leaves the last start's renames unsynced, and the power fails during the next start.
+TEST_F(DamageTest, AnUnsyncedDirectoryEntryIsNeverTakenForAMissingSegment) {
+  fill(kFar, 2);
+  const SimDisk::Snapshot whole = disk.snapshot();
+  for (uint64_t round = 0; round < 10 * 10 * 16 && !HasFailure(); ++round) {
+    disk.restore(whole);
+    for (uint64_t operations : {round % 10, round / 10 % 10}) {
+      disk.revive();
+      disk.fail_after(operations);
+      std::ignore = Log::open(disk, options, now);
+    }
+    disk.crash();
+    reopen();
+    EXPECT_THAT(log->findings(), IsEmpty()) << round;
+    EXPECT_EQ(log->next(kFar), Index(3));
+  }
+}
+
 TEST_F(DamageTest, AFailedSyncIsAnErrorAndIsNotTriedAgain) {
   fill(kFar, 1);
   log->append(entry(kFar, 2));
