@@ -30,3 +30,8 @@ target_link_libraries(log_bench PRIVATE toruscast_log)
 enable_testing()
 add_subdirectory(lab)
 add_subdirectory(tests)
+
+option(TORUSCAST_PEERS "Build bench/peers, which needs Redis and Open MPI" OFF)
+if(TORUSCAST_PEERS)
+  add_subdirectory(bench/peers)
+endif()

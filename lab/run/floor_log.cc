@@ -49,9 +49,8 @@ ByteSpan FloorLog::payload(size_t message) const {
   return pool_.subspan(message * 4099 % (pool_.size() - kMaxDataBytes), messages_[message].bytes);
 }
 
-bool FloorLog::add(size_t message) {
+bool FloorLog::add(size_t message, ByteSpan data) {
   const RecordHeader header = message;
-  const ByteSpan data = payload(message);
   if (buffered_ + sizeof header + data.size() > kCommitBytes) return false;
   std::memcpy(buffer_.get() + buffered_, &header, sizeof header);
   std::memcpy(buffer_.get() + buffered_ + sizeof header, data.data(), data.size());

@@ -21,8 +21,11 @@ class FloorLog {
   FloorLog(std::span<const Planned> messages, ByteSpan pool) : messages_(messages), pool_(pool) {}
 
   Result<> create(const Path& file);
+  ByteSpan payload(size_t message) const;
   // False if the commit is full.
-  bool add(size_t message);
+  bool add(size_t message) { return add(message, payload(message)); }
+  // The same, with the payload as it came over a network.
+  bool add(size_t message, ByteSpan data);
   Result<> commit();
 
   struct Found {
@@ -32,7 +35,6 @@ class FloorLog {
   Result<Found> read_back();
 
  private:
-  ByteSpan payload(size_t message) const;
   void check_commit(ByteSpan records, Found& found) const;
 
   std::span<const Planned> messages_;
