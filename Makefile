@@ -2,7 +2,7 @@
 JOBS ?= $(shell nproc)
 SOURCES = $(shell find include src lab tests bench examples -name '*.cc' -o -name '*.h' 2>/dev/null)
 
-.PHONY: all packages demo test sanitize format format-check clean
+.PHONY: all packages demo test sanitize fuzz lint peers format format-check clean
 
 all: packages
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja
@@ -22,6 +22,28 @@ sanitize: packages
 	cmake -S . -B build-sanitize -G Ninja -DTORUSCAST_SANITIZE=ON
 	cmake --build build-sanitize -j $(JOBS)
 	ctest --test-dir build-sanitize --output-on-failure -j $(JOBS) -L unit
+
+# Every parser, for FUZZ_S seconds each, under the same sanitizers.
+FUZZ_S ?= 20
+fuzz: packages
+	@packaging/install-packages packaging/fuzz-packages.txt
+	cmake -S . -B build-fuzz -G Ninja -DTORUSCAST_FUZZ=ON -DCMAKE_CXX_COMPILER=clang++-16
+	cmake --build build-fuzz -j $(JOBS) --target fuzzers
+	tests/fuzz/run $(FUZZ_S)
+
+# clang-tidy on what is installed, and a search everywhere for two classes with one name.
+lint: packages
+	@packaging/install-packages packaging/lint-packages.txt
+	@.ci/duplicate-types $(SOURCES)
+	@cmake -S . -B build -G Ninja >/dev/null
+	find src -name '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p build --quiet \
+	  --extra-arg=-w --extra-arg=-fno-caret-diagnostics
+
+# The systems that the benchmarks compare with.
+peers: packages
+	@packaging/install-packages packaging/peers-packages.txt
+	cmake -S . -B build -G Ninja -DTORUSCAST_PEERS=ON
+	cmake --build build -j $(JOBS) --target toruscast-peer toruscast-peer-rank
 
 format: packages
 	@clang-format -i $(SOURCES)

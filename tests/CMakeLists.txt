@@ -41,3 +41,7 @@ toruscast_unit_tests(lab toruscast_lab_run)
 target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")
 
 add_subdirectory(cluster)
+
+if(TORUSCAST_FUZZ)
+  add_subdirectory(fuzz)
+endif()

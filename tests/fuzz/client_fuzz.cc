@@ -1,0 +1,26 @@
+// The client protocol, both ways. What decodes encodes to the same bytes.
+#include "tests/fuzz/choices.h"
+#include "wire/client_frames.h"
+
+using namespace toruscast;
+
+static void expect_framed(ByteSpan stream, ByteSpan frame) {
+  INVARIANT(peek_length(stream) == frame.size());
+  INVARIANT(same_bytes(stream.subspan(kLengthBytes), frame));
+}
+
+FUZZ(input) {
+  INVARIANT(peek_length(input).has_value() == (input.size() >= kLengthBytes));
+  const bool looks_like_publish = is_publish(input);
+  if (const auto request = decode_request(input)) {
+    INVARIANT(looks_like_publish == std::holds_alternative<request::Publish>(*request));
+    Bytes again;
+    append_request(again, *request);
+    expect_framed(again, input);
+  }
+  if (const auto reply = decode_reply(input)) {
+    Bytes again;
+    append_reply(again, *reply);
+    expect_framed(again, input);
+  }
+}

@@ -1,0 +1,227 @@
+// A real node on a real log, either a controller or a controller's neighbour. The fuzzer is all of
+// its neighbours and has the signing key, which is far past any budget. So nothing is promised of
+// what the node delivers, but it may not crash, outgrow its memory, or write a log it cannot open.
+#include "broadcast/node.h"
+#include "lab/disk/sim_disk.h"
+#include "log/log.h"
+#include "tests/fuzz/choices.h"
+#include "torus/trees.h"
+#include "wire/carrier.h"
+
+namespace toruscast::fuzz {
+namespace {
+
+constexpr Source kSource{0};
+constexpr NodeId kController{0};
+constexpr WallTime kWall{1000h};
+
+Settings choose_settings(Choices& choose) {
+  const auto key = std::make_shared<HashKey>();
+  const Shape shape = *Shape::parse(std::array{"3x3x3", "3x3", "3", "2x2x2"}[choose.below(4)]);
+  const NodeId self(choose.flag());
+  return {.shape = shape,
+          .self = self,
+          .cluster = kCluster,
+          .fault_budget = shape.max_fault_budget(),
+          .controllers = {{kSource, kController, {"routes"}, {{key}}}},
+          .tally_bytes = MiB,
+          .skip_gaps = choose.flag(),
+          .signer = self == kController ? key : nullptr};
+}
+
+class Siege final : public Links {
+ public:
+  explicit Siege(Choices& choose) : choose_(choose), settings_(choose_settings(choose)) {
+    if (!choose_.rarely()) INVARIANT(Log::found(disk_, kCluster, settings_.self, kWall));
+    start();
+  }
+
+  void send(Port port, const Frame& frame) override {
+    INVARIANT(up_[port.value]);
+    Bytes bytes;
+    encode_frame(frame, bytes);
+    INVARIANT(bytes.size() <= kMaxFrameBytes);
+    if (const auto* prepare = std::get_if<Prepare>(&frame)) prepared_ = *prepare;
+    if (const auto* stage = std::get_if<Stage>(&frame); stage && port == Port{0}) {
+      entries_.push_back(Entry::decode({stage->entry.begin(), stage->entry.end()}));
+    }
+  }
+  bool has_room(Port port) const override { return !full_[port.value]; }
+
+  void act() {
+    switch (choose_.below(16)) {
+      case 0:
+      case 1:
+        mint();
+        break;
+      case 2:
+        commit();
+        break;
+      case 3:
+        now_ += 1ms * (1 << choose_.below(14));
+        break;
+      case 4:
+        publish();
+        break;
+      case 5:
+        disturb();
+        break;
+      default:
+        attack();
+    }
+    if (!choose_.rarely()) node_->step(now_);
+    INVARIANT(node_->status(now_).tally_bytes <= settings_.tally_bytes);
+  }
+
+ private:
+  size_t links() const { return settings_.shape.links(); }
+
+  void start() {
+    node_.reset();
+    log_.reset();
+    LogOptions options{kCluster, settings_.self, {.segment_bytes = 16 * KiB}, {}, ++salt_};
+    if (choose_.flag()) options.limits.retain_bytes = 32 * KiB;
+    if (settings_.self != kController) options.staging_for = {kSource};
+    auto opened = Log::open(disk_, options, kWall);
+    INVARIANT(opened);
+    log_ = std::move(*opened);
+    node_.emplace(settings_, *log_, *this, now_);
+    for (Port port; port.value < links(); ++port) {
+      up_[port.value] = true;
+      node_->link_up(port);
+    }
+    node_->step(now_);
+    commit();
+    node_->step(now_);
+  }
+
+  void commit() {
+    while (auto commit = log_->begin_commit(kWall)) {
+      INVARIANT(commit->run());
+      log_->finish_commit(std::move(commit));
+    }
+    const Cursor cursor{kSource, log_->delivered(kSource)};
+    log_->read_next({&cursor, 1});
+  }
+
+  void publish() {
+    const Bytes data(choose_.rarely() ? kMaxDataBytes : 8);
+    const Bytes id = choose_.bytes(1);
+    (void)node_->publish({.topic = "routes", .publish_id = as_text(id), .data = data});
+  }
+
+  void disturb() {
+    const Port port(choose_.below(links()));
+    switch (choose_.below(5)) {
+      case 0:
+        return (up_[port.value] ^= true) ? node_->link_up(port) : node_->link_down(port);
+      case 1:
+        full_[port.value] ^= true;
+        return;
+      case 2:
+        node_->skip_gaps();
+        return;
+      case 3:
+        disk_.flip_random_bit();
+        [[fallthrough]];
+      default:
+        disk_.crash();
+        return start();
+    }
+  }
+
+  // Mostly one of the latest. Null stands for the start of the stream.
+  EntryPtr recent_entry() {
+    const size_t back = choose_.flag() ? choose_.below(entries_.size() + 1) : 0;
+    return back < entries_.size() ? entries_.rbegin()[back] : nullptr;
+  }
+
+  // Well formed and validly signed, and with any field hostile.
+  EntryPtr mint() {
+    const auto counter = [&](auto right) {
+      return decltype(right)((choose_.near(right.value) - 1) % (uint64_t{1} << 62) + 1);
+    };
+    Header header = header_after(choose_.near(kSource), recent_entry());
+    header.index = counter(choose_.rarely() ? log_->next(kSource) : header.index);
+    header.first_seq = counter(header.first_seq);
+    header.incarnation = choose_.near(choose_.flag() ? prepared_.incarnation : header.incarnation);
+    header.previous = choose_.near(header.previous);
+    const bool large = choose_.rarely();
+    const char* topic = choose_.rarely() ? "other" : "routes";
+    return entries_.emplace_back(
+        sealed(header, large ? 1 : choose_.below(3), large ? kMaxDataBytes : 8, topic));
+  }
+
+  // The same frame on any set of links, so that majorities and quorums come easily.
+  void attack() {
+    EntryPtr entry = recent_entry();
+    if (!entry) entry = mint();
+    const size_t kind = choose_.below(std::variant_size_v<Frame>);
+    const size_t spared = choose_.flag() ? choose_.below(1 << links()) : 0;
+    const Bytes bytes = choose_.near(entry->bytes());
+    const Frame frame = frame_about(*entry, kind, bytes);
+    const Routes routes = routes_at(settings_.shape, kController, settings_.self);
+    Bytes scratch;
+    for (Port port; port.value < links(); ++port) {
+      if (!up_[port.value] || (spared >> port.value & 1)) continue;
+      Frame its_own = frame;
+      if (auto* copy = std::get_if<Copy>(&its_own)) {
+        copy->piece = Carrier(links()).cut(*entry, routes.in[port.value], scratch);
+      }
+      Bytes encoded;
+      encode_frame(its_own, encoded);
+      node_->receive(port, spared == 0 ? encoded : choose_.near(encoded));
+    }
+  }
+
+  Frame frame_about(const Entry& entry, size_t kind, ByteSpan bytes) {
+    const Index index = choose_.near(entry.index());
+    const Incarnation incarnation = entry.header().incarnation;
+    switch (kind) {
+      case 0:
+        return Copy{choose_.near(kSource), index, choose_.near(entry.digest()),
+                    choose_.near(uint32_t(bytes.size()))};
+      case 1:
+        return Window{choose_.near(kSource), index, choose_.near(uint32_t{128 * KiB})};
+      case 2:
+        return Extent{choose_.near(kSource), choose_.flag() ? index : choose_.near(Index{1}), index,
+                      choose_.near(uint8_t{0})};
+      case 3:
+        return Prepare{choose_.near(incarnation), choose_.below(2)};
+      case 4:
+        return Fetch{choose_.near(Index{1}), index};
+      case 5:
+        return Lead{choose_.near(incarnation), index};
+      case 6:
+        return Stage{bytes};
+      case 7:
+        return Promise{choose_.near(prepared_.nonce), choose_.near(prepared_.incarnation),
+                       !choose_.rarely(), choose_.rarely(), choose_.flag() ? bytes : ByteSpan()};
+      case 8:
+        return Fetched{bytes};
+      default:
+        return Staged{index, choose_.near(entry.digest())};
+    }
+  }
+
+  Choices& choose_;
+  const Settings settings_;
+  SimDisk disk_{1};
+  uint64_t salt_ = 0;
+  std::unique_ptr<Log> log_;
+  std::optional<Node> node_;
+  Time now_{1h};
+  std::array<bool, kMaxLinks> up_{};
+  std::array<bool, kMaxLinks> full_{};
+  Prepare prepared_{Incarnation{1}};  // the last that the node sent
+  std::vector<EntryPtr> entries_;     // made up, or sent by the node
+};
+
+}  // namespace
+}  // namespace toruscast::fuzz
+
+FUZZ(input) {
+  toruscast::fuzz::Choices choose(input);
+  toruscast::fuzz::Siege siege(choose);
+  while (!choose.used_up()) siege.act();
+}
