@@ -34,7 +34,8 @@ class Forgery(FaultTest):
             seen = {link["neighbour"] for link in links if link["bad_copies"]} & {14, 16}
 
     def test_three_liars_with_the_key_stall_their_victim_which_says_why_and_resumes(self):
-        self.publish(4)
+        for _ in range(4):  # an entry each: for the fifth, the liars forge the digest too
+            self.publish(1)
         self.assert_delivered()
         gang = self.at(14, 16, 22)  # on its ports +x, +y and +z
         self.turn_liars(gang, self.stolen_key)
