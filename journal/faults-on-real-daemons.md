@@ -1,0 +1,52 @@
+# What breaking real daemons found
+
+The protocol had passed the simulator, and the links and the log their own tests. These tests went
+for what lies between them, and for the operator's procedures. Three found the system wrong.
+
+## A renumbered controller reused a seq
+
+**The problem.** Recovery counts a neighbour's answer unless its disk was lost. After a renumbering a
+controller has neighbours that never staged for it, with sound disks. We suspected this from reading,
+and then showed it: ten messages delivered, six new neighbours whose disks ended at five, a wiped
+controller. It acknowledged a new message as seq 6.
+
+Options, of which only the last was built:
+
+- *Document "drain first".* Among 4,096 nodes some are always down, and nothing would check it.
+- *A new neighbour says that it forgot.* Safe, but that mark is cleared only by a running controller,
+  and one with three new neighbours would never run. Most renumberings would end in that deadlock.
+- *Sign a closing entry for the old epoch.* A wiped controller must then know that there is one to
+  wait for, which is the same problem.
+- *`resume_after` in the config.* The config is rewritten anyway, and is the one thing that survives
+  a lost disk. It costs one comparison in recovery. It is required from epoch 2 on, so that it cannot
+  be forgotten. It can still be given wrong.
+
+## A clean stop did not seal the log
+
+Rot in a log's last write looks like a torn write, and is cut off without owning up to any loss. So
+the log follows its last write with an empty one, after a quiet second or when asked to at a stop. The
+log's tests asked; the daemon never did. A bit flipped in a message delivered just before SIGTERM was
+reported as "torn". On a controller's neighbour that would have been forgetting without saying so.
+
+## A port said that nobody had dialled, when somebody had
+
+With an axis flipped, or a neighbour posing as another, the refusal was shown on the port that the
+caller's *key* belongs to. The port that was down as a result said "waiting for node 12 to dial". Now
+it names the refusal too.
+
+## Our own mistake
+
+The first renumbering test made six nodes fall behind by killing them, and expected the other 21 to
+deliver. Six is past the budget, and node 7 rightly stalled. The test now lets all 27 deliver, and
+puts the six disks back.
+
+## Searching for the worst three pauses
+
+There are 11 billion placements at 16x16x16, too many to run even a model on. But a node can stall
+only if the three lie on three of its own paths, so the search starts from the victims, and meets only
+the 58 million placements that stall somebody without healing. It takes seconds, and is checked against
+brute force on three small shapes. The worst pocket has five nodes: [the tables](../docs/tail-stalls.md).
+
+We expected the healed mean for 29 faults to be a steady 0.027. Two rows of 20,000 trials gave 0.027
+and 0.23, because one trial put three faults beside the source. So the tables give the worst case and
+the share of placements as well.
