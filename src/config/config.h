@@ -30,6 +30,7 @@ struct Config {
   std::string cluster;
   uint64_t epoch = 1;
   Shape shape;
+  std::string hosts;  // a hostlist in the order of the ids, or empty
   NodeId node;
   std::optional<size_t> fault_budget;  // by default, all that the shape gives
   std::vector<ControllerConfig> controllers;

@@ -3,6 +3,7 @@
 
 #include "config/config.h"
 #include "config/files.h"
+#include "config/hostlist.h"
 #include "config/section.h"
 
 namespace toruscast {
@@ -35,6 +36,10 @@ void read_identity(Section& top, Config& config) {
     config.shape = *shape;
   } else {
     top.reject("shape", "is wrong: " + shape.error());
+  }
+  if (top.has("hosts")) config.hosts = top.text("hosts");
+  if (const Result<Hosts> hosts = Hosts::parse(config.hosts, config.shape.nodes()); !hosts) {
+    top.reject("hosts", "is wrong: " + hosts.error());
   }
   config.node = read_node(top, config.shape);
   if (top.has("fault_budget")) config.fault_budget = top.number("fault_budget");

@@ -35,6 +35,7 @@ void write_node(std::string& out, const Config& config) {
   line(out, "cluster = {}", quote(config.cluster));
   line(out, "epoch = {}", config.epoch);
   line(out, "shape = {}", quote(config.shape.to_string()));
+  if (!config.hosts.empty()) line(out, "hosts = {}", quote(config.hosts));
   line(out, "node = {}", config.node);
   if (config.fault_budget) line(out, "fault_budget = {}", *config.fault_budget);
   line(out, "\nlisten = {}", quote(config.listen));

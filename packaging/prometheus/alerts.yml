@@ -1,0 +1,84 @@
+# For the metrics of `toruscast metrics --listen`. See docs/monitoring.md, and docs/runbook.md for
+# what to do about each. One faulty node is a warning, since the cluster outvotes it; what stalls
+# other nodes, or shows that the promises are at stake, is critical.
+groups:
+  - name: toruscast
+    rules:
+      - alert: ToruscastDown
+        expr: toruscast_up == 0 or up{job="toruscast"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: ToruscastStuck
+        expr: toruscast_stuck_seconds > 10
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot decide a message"
+
+      - alert: ToruscastAlarm
+        expr: toruscast_alarms > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} saw a compromised controller, or liars beyond the budget"
+
+      - alert: ToruscastBehindRetention
+        expr: toruscast_state{state="behind-retention"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} needs messages that its neighbours no longer keep"
+
+      - alert: ToruscastControllerRecovering
+        expr: toruscast_state{state="recovering"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "the controller {{ $labels.instance }} takes no publishes"
+
+      - alert: ToruscastCatchingUp
+        expr: toruscast_state{state="catching-up"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is behind the cluster"
+
+      - alert: ToruscastBudgetSpent
+        expr: toruscast_budget_left <= 0 and toruscast_budget_left < toruscast_fault_budget
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "one more fault beside {{ $labels.instance }} may stall it"
+
+      - alert: ToruscastLinkDown
+        expr: toruscast_link_up == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "link {{ $labels.port }} of {{ $labels.instance }} is down"
+
+      - alert: ToruscastLinkFlapping
+        expr: increase(toruscast_link_connects_total[10m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "link {{ $labels.port }} of {{ $labels.instance }} keeps reconnecting"
+
+      # A forgery may have come from anywhere up the tree, so this names no port.
+      - alert: ToruscastBadCopies
+        expr: sum without (port) (increase(toruscast_link_bad_copies_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} outvoted forged copies"
+
+      - alert: ToruscastBadFrames
+        expr: increase(toruscast_link_bad_frames_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "the neighbour on {{ $labels.port }} of {{ $labels.instance }} breaks the protocol"
+
+      - alert: ToruscastLogDamaged
+        expr: toruscast_log_has_holes == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "the log of {{ $labels.instance }} has holes that are not yet filled"
