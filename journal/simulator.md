@@ -6,7 +6,7 @@ five or six events in the right order. Real processes reach that about never. So
 
 ## Bugs in the system
 
-None showed in the first 300 seeds. All but the last have a scripted test, in
+None showed in the first 300 seeds. All but the last two have a scripted test, in
 `tests/sim/regression_test.cc` or, for the fifth, in `tests/log/store_test.cc`.
 
 1. **A wiped node said `ready` with nothing.** Its controller, wiped too and still recovering, told
@@ -34,6 +34,8 @@ None showed in the first 300 seeds. All but the last have a scripted test, in
    (1 of 30,000). Heads now outlast links.
 8. **A publish was sent twice** (1 of 30,000). The fix for 4 caused it: entries that followed a filled
    hole were decided where the controller did not note their publish ids.
+9. **A neighbour with a hole never voted for the entry in it** (seed 38,821), if the controller sent
+   that entry to be staged: it lay before the newest entry, so it was dropped as old news.
 
 Two limits of retention stay, and are in the documentation.
 
@@ -63,7 +65,8 @@ how blunt it was:
 - It started the clock on a calm while delayed frames, slow commits and news of broken links were
   still under way, and took a controller for recovered when only its stream said `ready`.
 - It blamed the log for entries lost to rot that struck while the node ran.
-- Its witness forgot a neighbour's own vote once the staged entry was dropped.
+- Its witness forgot a neighbour's own vote once the staged entry was dropped, and did not count
+  an entry that came to be staged but fell in a hole.
 - It waited for a subscriber to see an entry that has no messages.
 - It demanded progress in the two cases of short retention that are now stated as limits, and held
   a cluster that fell behind retention again and again to the bound for doing so once.

@@ -29,6 +29,14 @@ void Witness::received(Port port, ByteSpan bytes) {
   if (copy && copy->index >= store_.next(copy->source)) {
     votes_[{copy->source, copy->index, copy->digest}].set(port.value);
   }
+  // An entry in a hole cannot be staged, but it has come from that tree's parent all the same.
+  if (const Stage* stage = frame ? std::get_if<Stage>(&*frame) : nullptr) {
+    const EntryPtr entry = Entry::decode(Bytes(stage->entry.begin(), stage->entry.end()));
+    const Controller* root = entry ? controller(entry->source()) : nullptr;
+    if (!root || settings_.port_to(root->node) != port) return;
+    const EntryPtr newest = store_.newest(root->source);
+    if (newest && entry->index() < newest->index()) note_staged(*entry);
+  }
 }
 
 // What a controller's neighbour stages is the copy of the tree that comes straight from it.

@@ -128,7 +128,11 @@ void Acceptor::step() {
 bool Acceptor::try_to_stage(const EntryPtr& entry) {
   const EntryPtr newest = store_.newest(source_);
   const Index first_undecided = newest ? newest->index() + 1 : Index{1};
-  if (entry->index() < first_undecided) return true;
+  if (entry->index() < first_undecided) {
+    // Decided already, so it needs no staging. But it may lie in a hole, and will not come again.
+    stream_.vote(port_, *entry);
+    return true;
+  }
 
   const auto& staged = store_.staged(source_);
   const size_t place = entry->index() - first_undecided;
