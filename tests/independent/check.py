@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+"""Checks a record against each promise. Give it one record folder, or one from each machine."""
+
+import argparse
+import sys
+
+import record as records
+from promises import PROMISES
+
+
+def judge(promise, record):
+    """Returns how many pieces of evidence there were, how many were wrong, and the first few of those."""
+    count, wrong, examples = 0, 0, []
+    for count, finding in enumerate(promise(record), 1):
+        if finding:
+            wrong += 1
+            if len(examples) < 3:
+                examples.append(finding)
+    return count, wrong, examples
+
+
+def summary(record):
+    kinds = {"send": "tries", "ack": "acknowledged", "refused": "refused", "unknown": "unknown",
+             "deliver": "deliveries to subscribers", "status": "status samples", "dump": "log dumps",
+             "start": "starts", "damage": "damaged disks"}
+    outvoted = max((status["bad_copies"] for status in record["status"]), default=0)
+    counts = ", ".join(f"{len(record[kind])} {name}" for kind, name in kinds.items())
+    return f"{counts}; up to {outvoted} copies outvoted at one node"
+
+
+def report(folders, need_evidence=False):
+    """Prints a line for each promise, and returns whether all held."""
+    record = records.read(folders)
+    if not record["cluster"] or not record["ack"]:
+        print("FAILED: the record has no cluster, or no acknowledged publish")
+        return False
+    print(summary(record))
+    held = True
+    for promise in PROMISES:
+        count, wrong, examples = judge(promise, record)
+        verdict = "FAILED" if wrong else "held" if count else "untried"
+        print(f"{verdict:8}{count:>9}  {promise.__name__}: {promise.__doc__}")
+        if wrong:
+            print(f"{wrong:>17}  wrong, first:", *examples, sep="\n" + " " * 21)
+        held &= not wrong and (count > 0 or not need_evidence)
+    return held
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+")
+    sys.exit(0 if report(parser.parse_args().folders) else 1)

@@ -1,0 +1,155 @@
+"""The nodes of a cluster that run on this machine, and the clients that load and watch them."""
+
+import concurrent.futures
+import itertools
+import json
+import math
+import multiprocessing
+import signal
+import subprocess
+import threading
+import time
+
+import publisher
+import record
+import subscriber
+from node import Node, heads_of
+from promises import BOUND_S
+
+
+def create(folder, shape, controllers):
+    """Has the lab make the configs and keys. The daemons are then ours to start, and to wait for."""
+    for command in (["up", "--shape", shape, "--controllers", ",".join(map(str, controllers))], ["down"]):
+        subprocess.run(["toruscast-lab", *command, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
+
+
+def size_of(shape):
+    return math.prod(map(int, shape.split("x")))
+
+
+def neighbours_of(shape, node):
+    found, stride = set(), 1
+    for side in map(int, shape.split("x")):
+        here = node // stride % side
+        found |= {node + ((here + step) % side - here) * stride for step in (1, -1)}
+        stride *= side
+    return sorted(found - {node})
+
+
+def in_parallel(function, items):
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        return list(pool.map(function, items))
+
+
+def wait_until(condition):
+    deadline = time.time() + BOUND_S
+    while not condition():
+        if time.time() > deadline:
+            return False
+        time.sleep(0.05)
+    return True
+
+
+class Clients:
+    """A process for each client, since one interpreter cannot encode the peak load."""
+
+    def __init__(self, target, argument_lists):
+        context = multiprocessing.get_context("spawn")
+        self._stop = context.Event()
+        self._processes = [context.Process(target=target, args=(self._stop, *arguments), daemon=True)
+                           for arguments in argument_lists]
+        for process in self._processes:
+            process.start()
+
+    def finish(self):
+        self._stop.set()
+        for process in self._processes:
+            process.join(120)
+            if process.exitcode != 0:
+                raise RuntimeError(f"a recording client failed or hung: exit code {process.exitcode}")
+
+
+class Cluster:
+    def __init__(self, folder, record_folder, numbers=None):
+        self._record_folder = record_folder
+        self.recorder = record.Recorder(record_folder, "nodes")
+        config = Node(folder, numbers[0] if numbers else 0, self.recorder).config
+        self.shape = config["shape"]
+        self.controllers = [controller["node"] for controller in config["controller"]]
+        self.nodes = {n: Node(folder, n, self.recorder) for n in numbers or range(size_of(self.shape))}
+        self.recorder.note("cluster", size=size_of(self.shape), controllers=self.controllers)
+        self._ending = threading.Event()
+
+    def neighbours(self, node):
+        return neighbours_of(self.shape, node)
+
+    def note_trees(self):
+        for source in self.controllers:
+            answer = subprocess.check_output(["toruscast", "trees", "--shape", self.shape,
+                                              "--source", str(source), "--json"])
+            self.recorder.note("trees", source=source, parents=json.loads(answer.splitlines()[-1])["parents"],
+                               neighbours=[self.neighbours(n) for n in range(size_of(self.shape))])
+
+    def start_clients(self, rate, seed, watched):
+        self.publishers = Clients(publisher.run, [
+            (self._record_folder, n, self.nodes[n].socket, rate / len(self.controllers), seed)
+            for n in self.controllers if n in self.nodes])
+        self.subscribers = Clients(subscriber.run, [
+            (self._record_folder, n, self.nodes[n].socket) for n in watched])
+        threading.Thread(target=self._sample, daemon=True).start()
+
+    def _sample(self):
+        for node in itertools.cycle(self.nodes.values()):
+            if self._ending.wait(0.1):
+                return
+            node.status()
+
+    def probe(self, source):
+        """Publishes one message, and returns {source: its seq} if it is acknowledged in time."""
+        heads = {}
+        connection = publisher.Connection(
+            self.recorder, source, self.nodes[source].socket,
+            lambda _, answer: heads.update({str(source): answer["seq"]} if "seq" in answer else {}))
+        connection.send({"topic": "launch", "key": f"probe-{time.time_ns():x}", "bytes": 2048,
+                         "retry_id": False, "valid": True})
+        connection.close(wait_s=BOUND_S)
+        return heads
+
+    def wait_for(self, numbers, heads, ready=False):
+        """Waits until these nodes have delivered that far."""
+        behind = list(numbers)
+
+        def there(number):
+            status = self.nodes[number].status()
+            if not status or (ready and (status["state"] != "ready" or status["log"]["has_holes"])):
+                return False
+            return all(heads_of(status)[source] >= seq for source, seq in heads.items())
+
+        def all_there():
+            behind[:] = [n for n, done in zip(behind, in_parallel(there, behind)) if not done]
+            return not behind
+
+        return wait_until(all_there)
+
+    def settle(self):
+        """Waits until a fresh message from each controller is at every node, and all are ready."""
+        if not self.wait_for(self.controllers, {}, ready=True):
+            return False
+        heads = {}
+        for answer in in_parallel(self.probe, self.controllers):
+            heads |= answer
+        if len(heads) < len(self.controllers) or not self.wait_for(self.nodes, heads, ready=True):
+            return False
+        self.recorder.note("settled", heads=heads)
+        return True
+
+    def finish(self):
+        self.subscribers.finish()
+        self._ending.set()
+        in_parallel(lambda node: node.end(signal.SIGTERM), self.nodes.values())
+        in_parallel(lambda node: node.dump("final"), self.nodes.values())
+
+    def kill(self):
+        self._ending.set()
+        for node in self.nodes.values():
+            node.end()

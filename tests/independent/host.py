@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""The check on several machines: `spread` makes a cluster for them, and each then runs `serve`."""
+
+import argparse
+import pathlib
+import re
+import shutil
+import time
+import tomllib
+
+import cluster as clusters
+from promises import BOUND_S
+
+
+def spread(arguments):
+    """Makes DIR/HOST/nodes/I for each host, which gets an equal run of consecutive nodes."""
+    folder, hosts = pathlib.Path(arguments.dir), arguments.hosts.split(",")
+    clusters.create(folder / "lab", arguments.shape, arguments.controllers.split(","))
+    size = clusters.size_of(arguments.shape)
+    host_of = [hosts[n * len(hosts) // size] for n in range(size)]
+    texts = [(folder / f"lab/nodes/{n}/config.toml").read_text() for n in range(size)]
+    moved = {tomllib.loads(text)["listen"]: f"{host_of[n]}:{arguments.first_port + n}"
+             for n, text in enumerate(texts)}
+    for n, text in enumerate(texts):
+        text = re.sub(r'(?m)^listen = ".*"', f'listen = "0.0.0.0:{arguments.first_port + n}"', text)
+        text = re.sub(r'(?m)^address = "(.*)"', lambda match: f'address = "{moved[match[1]]}"', text)
+        home = folder / host_of[n] / "nodes" / str(n)
+        shutil.copytree(folder / f"lab/nodes/{n}", home, ignore=shutil.ignore_patterns("data", "*.log"))
+        (home / "config.toml").write_text(text)
+    shutil.rmtree(folder / "lab")
+
+
+def serve(arguments):
+    """Runs this host's nodes and clients. Run it again, unchanged, after each loss of power."""
+    numbers = sorted(int(path.name) for path in pathlib.Path(arguments.dir, "nodes").iterdir())
+    cluster = clusters.Cluster(arguments.dir, arguments.record, numbers)
+    try:
+        clusters.in_parallel(lambda node: node.dump("crashed"), cluster.nodes.values())
+        for node in cluster.nodes.values():
+            if node.id in arguments.wipe:
+                node.wipe()
+            node.start()
+        cluster.start_clients(arguments.rate, arguments.seed, numbers)
+        time.sleep(max(0, arguments.until - time.time()))
+        cluster.publishers.finish()
+        # Hosts do not talk to each other, so each stays for as long as another might need it.
+        time.sleep(max(0, arguments.until + BOUND_S - time.time()))
+        cluster.finish()
+    finally:
+        cluster.kill()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("spread", help=spread.__doc__)
+    command.set_defaults(run=spread)
+    command.add_argument("--dir", required=True)
+    command.add_argument("--hosts", required=True, help="their names, with commas")
+    command.add_argument("--shape", default="3x3x3")
+    command.add_argument("--controllers", default="0,13,26")
+    command.add_argument("--first-port", type=int, default=7400)
+    command = commands.add_parser("serve", help=serve.__doc__)
+    command.set_defaults(run=serve)
+    command.add_argument("--dir", required=True, help="this host's folder, on the disk under test")
+    command.add_argument("--record", required=True, help="a folder that the loss of power spares")
+    command.add_argument("--until", type=float, required=True, help="the Unix time at which load ends")
+    command.add_argument("--rate", type=float, default=300, help="messages a second, of all hosts")
+    command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--wipe", type=int, nargs="*", default=[], help="nodes that return with no disk")
+    arguments = parser.parse_args()
+    arguments.run(arguments)
+
+
+if __name__ == "__main__":
+    main()

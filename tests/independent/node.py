@@ -1,0 +1,144 @@
+"""One node, handled as an operator could: its process, its data folder, and the toruscast command."""
+
+import json
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import tomllib
+
+from record import fingerprint
+
+
+def ask_status(socket):
+    """The node's status, or None if it is down or silent."""
+    try:
+        answer = subprocess.run(["toruscast", "status", "--socket", socket, "--json"],
+                                capture_output=True, timeout=5)
+    except subprocess.TimeoutExpired:
+        return None
+    return json.loads(answer.stdout.splitlines()[-1]) if answer.stdout else None
+
+
+def heads_of(status):
+    return {str(source["source"]): source["delivered"] for source in status["sources"]}
+
+
+class Node:
+    def __init__(self, cluster_dir, number, recorder):
+        self.id = number
+        self.folder = pathlib.Path(cluster_dir) / "nodes" / str(number)
+        self.config_file = self.folder / "config.toml"
+        self.config = tomllib.loads(self.config_file.read_text())
+        self.socket = str(self.folder / "client.sock")
+        self.data = self.folder / "data"
+        self.process = None
+        self._recorder = recorder
+
+    def _note(self, kind, **fields):
+        self._recorder.note(kind, node=self.id, **fields)
+
+    def _spawn(self, *command):
+        with open(self.folder / "stderr.log", "ab") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def start(self):
+        self._note("start")
+        self._spawn("toruscastd", "--config", self.config_file)
+        threading.Thread(target=self._watch_start, args=[self.process], daemon=True).start()
+
+    def _watch_start(self, process):
+        # A false "ready" is most likely in the first moments, so ask most often then.
+        wait_s = 0.01
+        while process is self.process and wait_s < 5:
+            if (self.status() or {}).get("state") == "ready":
+                return
+            time.sleep(wait_s)
+            wait_s *= 1.5
+
+    def start_rogue(self, act):
+        plan = self.folder / "plan.json"
+        plan.write_text(json.dumps({"acts": [act]}))
+        self._spawn("toruscast-lab", "rogue", "--config", self.config_file, "--plan", plan)
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+        if self.process.returncode is None:
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def end(self, how=signal.SIGKILL):
+        """Signals the process, unless there is none, and records how it ended."""
+        process, self.process = self.process, None
+        if process is None:
+            return
+        early = process.poll() is not None
+        process.send_signal(how)
+        try:
+            process.wait(60)
+        except subprocess.TimeoutExpired:
+            process.kill()
+        self._note("exit", signal=how.name, early=early, code=process.wait())
+
+    def status(self):
+        since = time.time()
+        status = ask_status(self.socket)
+        if status:
+            sources = status["sources"]
+            self._note("status", since=since, state=status["state"], heads=heads_of(status),
+                       waiting={s["source"]: s["waiting_for"]["seq"] for s in sources
+                                if s["waiting_for"] and s["undecided"]},
+                       alarms=[s["alarm"] for s in sources if s["alarm"]],
+                       bad_frames_from=[k["neighbour"] for k in status["links"] if k["bad_frames"]],
+                       bad_copies=sum(link["bad_copies"] for link in status["links"]),
+                       peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"])
+        return status
+
+    def _peak_bytes(self):
+        try:
+            text = pathlib.Path(f"/proc/{self.process.pid}/status").read_text()
+            return int(text.split("VmHWM:")[1].split()[0]) * 1024
+        except (AttributeError, OSError, IndexError):  # It has just ended.
+            return 0
+
+    def dump(self, when):
+        """Records the log on disk. `when` is "crashed", "rotten" or "final"."""
+        if not self.data.exists():
+            return self._note("dump", when=when, error="no data folder", messages=[])
+        answer = subprocess.run(["toruscast", "log", "dump", "--data", self.data, "--jsonl"],
+                                capture_output=True, text=True)
+        messages = [[m["source"], m["seq"], fingerprint(m["topic"], m["key"], m["sha256"])]
+                    for m in map(json.loads, answer.stdout.splitlines())]
+        error = (answer.stderr.strip() or "failed") if answer.returncode else ""
+        self._note("dump", when=when, error=error, messages=messages)
+
+    def snapshot(self):
+        shutil.rmtree(self.folder / "snapshot", ignore_errors=True)
+        shutil.copytree(self.data, self.folder / "snapshot")
+
+    def wipe(self):
+        shutil.rmtree(self.data, ignore_errors=True)
+        self._note("damage", how="wipe")
+
+    def rollback(self):
+        shutil.rmtree(self.data)
+        (self.folder / "snapshot").rename(self.data)
+        self._note("damage", how="rollback")
+
+    def rot(self, rng):
+        files = sorted(path for path in self.data.rglob("*") if path.is_file() and path.stat().st_size)
+        flips = []
+        for _ in range(rng.randint(1, 4)):
+            path = files[int(rng.random() * len(files))]
+            content = bytearray(path.read_bytes())
+            offset = int(rng.random() * len(content.rstrip(b"\0")))
+            content[offset] ^= 1 << rng.randrange(8)
+            path.write_bytes(content)
+            flips.append([path.name, offset])
+        self._note("damage", how="rot", flips=flips)
+        self.dump("rotten")

@@ -1,0 +1,280 @@
+"""The promises, a function each. They see the record, and nothing else.
+
+Each yields once for every piece of evidence: None if the promise held there, or else what was wrong.
+An event's `t` is after the thing happened, and its `since` is before it can have.
+"""
+
+import collections
+
+# The documents say "soon". This is what that is taken to mean, with room for a busy two-core machine.
+BOUND_S = 30
+
+PROMISES = []
+
+
+def promise(function):
+    PROMISES.append(function)
+    return function
+
+
+def deliveries(record):
+    """(node, source, seq, fingerprint) of all that any subscriber or any disk showed."""
+    for event in record["deliver"]:
+        yield event["node"], event["source"], event["seq"], event["fingerprint"]
+    for dump in record["dump"]:
+        for message in dump["messages"]:
+            yield dump["node"], *message
+
+
+def final_logs(record):
+    """{node: {(source, seq): fingerprint}} for every node. One that left no log has an empty one."""
+    logs = {node: {} for node in range(record["cluster"][0]["size"])}
+    for dump in record["dump"]:
+        if dump["when"] == "final":
+            logs[dump["node"]] = {(source, seq): mark for source, seq, mark in dump["messages"]}
+    return logs
+
+
+def by_node(events):
+    groups = collections.defaultdict(list)
+    for event in events:
+        groups[event["node"]].append(event)
+    return groups
+
+
+def during(events, held):
+    return [event for event in events if held["since"] < event["since"] and event["t"] < held["t"]]
+
+
+def first_acks(record, held):
+    """Acknowledgements of messages that were first sent while these faults were in force."""
+    older = {send["fingerprint"] for send in record["send"] if send["t"] <= held["since"]}
+    return [ack for ack in during(record["ack"], held) if ack["fingerprint"] not in older]
+
+
+def reaches(status, heads):
+    return all(status["heads"][str(source)] >= seq for source, seq in heads.items())
+
+
+@promise
+def exact_bytes(record):
+    """A node delivers only the topic, key and bytes that the source sent."""
+    sent = {(send["source"], send["fingerprint"]) for send in record["send"]}
+    for node, source, seq, mark in deliveries(record):
+        yield None if (source, mark) in sent else f"node {node} has {source}:{seq} as {mark}, never sent"
+
+
+@promise
+def one_value(record):
+    """A (source, seq) is one message: on every node, across restarts, and as acknowledged."""
+    acks = [(ack["node"], ack["source"], ack["seq"], ack["fingerprint"]) for ack in record["ack"]]
+    first = {}
+    for sightings in (acks, deliveries(record)):
+        for node, source, seq, mark in sightings:
+            other, known = first.setdefault((source, seq), (node, mark))
+            yield None if mark == known else f"{source}:{seq} is {known} at node {other}, {mark} at node {node}"
+
+
+@promise
+def in_order(record):
+    """Each source's seq k comes right after k-1, in a subscription and in a log."""
+    sessions = collections.defaultdict(list)
+    for event in record["deliver"]:
+        sessions[event["node"], event["since"]].append((event["source"], event["seq"]))
+    streams = [(f"the subscriber of node {s['node']}", s["after"], sessions[s["node"], s["since"]])
+               for s in record["subscribe"]]
+    streams += [(f"the {dump['when']} log of node {dump['node']}", {}, dump["messages"])
+                for dump in record["dump"] if dump["when"] != "rotten"]
+    for name, after, messages in streams:
+        last = {int(source): seq for source, seq in after.items()}
+        for source, seq, *_ in messages:
+            before, last[source] = last.get(source, 0), seq
+            yield None if seq == before + 1 else f"{name} has {source}:{seq} after {before}"
+
+
+@promise
+def durable(record):
+    """What a node delivered, reported or acknowledged is on its disk after a crash."""
+    claims = by_node(record["deliver"] + record["ack"] + record["status"])
+    damage = by_node(record["damage"])
+    for dump in record["dump"]:
+        node = dump["node"]
+        if dump["when"] == "rotten":
+            continue
+        intact_since = max((e["t"] for e in damage[node] if e["t"] < dump["t"]), default=0)
+        on_disk = {str(source): seq for source, seq, _ in dump["messages"]}
+        owed = collections.Counter()
+        for claim in claims[node]:
+            if intact_since < claim["since"] and claim["t"] < dump["t"]:
+                owed |= claim["heads"] if "heads" in claim else {str(claim["source"]): claim["seq"]}
+        for source, seq in owed.items():
+            has = on_disk.get(source, 0)
+            yield None if has >= seq else f"node {node} showed {source}:{seq}; at {dump['t']} its disk ends at {has}"
+
+
+@promise
+def never_lost(record):
+    """An acknowledged publish ends up in every node's log."""
+    for node, log in final_logs(record).items():
+        for ack in record["ack"]:
+            kept = log.get((ack["source"], ack["seq"])) == ack["fingerprint"]
+            yield None if kept else f"node {node} lacks {ack['source']}:{ack['seq']}"
+
+
+@promise
+def all_or_none(record):
+    """What any node delivered, acknowledged or not, ends up in every log and every subscription."""
+    anywhere = {(source, seq) for _, source, seq, _ in deliveries(record)}
+    holders = {f"node {node}": log.keys() for node, log in final_logs(record).items()}
+    seen = by_node(record["deliver"])
+    for node in by_node(record["subscribe"]):
+        holders[f"the subscriber of node {node}"] = {(e["source"], e["seq"]) for e in seen[node]}
+    for name, held in holders.items():
+        missing = anywhere - held
+        yield f"{name} lacks {len(missing)}, from {min(missing)}" if missing else None
+
+
+@promise
+def sent_once(record):
+    """No message gets two seqs, however often it is retried with its id."""
+    seqs = collections.defaultdict(set)
+    for _, _, seq, mark in deliveries(record):
+        seqs[mark].add(seq)
+    for ack in record["ack"]:
+        seqs[ack["fingerprint"]].add(ack["seq"])
+    for mark, found in seqs.items():
+        yield None if len(found) == 1 else f"{mark} has the seqs {sorted(found)}"
+
+
+@promise
+def refusals(record):
+    """A refused message is never delivered; nor is one too long, or outside the controller's topics."""
+    barred = {send["fingerprint"] for send in record["send"] if not send["message"]["valid"]}
+    tries = collections.Counter(send["fingerprint"] for send in record["send"])
+    refused = collections.Counter(answer["fingerprint"] for answer in record["refused"])
+    barred |= {mark for mark, count in refused.items() if count == tries[mark]}
+    taken = {mark for *_, mark in deliveries(record)} | {ack["fingerprint"] for ack in record["ack"]}
+    for mark in barred:
+        yield f"{mark} was delivered or acknowledged" if mark in taken else None
+
+
+@promise
+def two_faults_stall_nothing(record):
+    """While two nodes are faulty, healthy controllers publish and every healthy node delivers."""
+    cluster = record["cluster"][0]
+    for held in (held for held in record["held"] if held.get("within_budget")):
+        acks, statuses = first_acks(record, held), by_node(during(record["status"], held))
+        for source in set(cluster["controllers"]) - set(held["faulty"]):
+            seq = min((ack["seq"] for ack in acks if ack["source"] == source), default=None)
+            if seq is None:
+                yield f"controller {source} acknowledged nothing with {held['faulty']} faulty"
+                continue
+            for node in set(range(cluster["size"])) - set(held["faulty"]):
+                moved = any(reaches(status, {source: seq}) for status in statuses[node])
+                yield None if moved else f"node {node} did not get {source}:{seq} with {held['faulty']} faulty"
+
+
+@promise
+def catches_up(record):
+    """Soon after faults end, every node is ready and has all that was acknowledged."""
+    # On several machines nobody records the end of a fault, but the last start is one.
+    for end in record["lifted"] or record["start"][-1:]:
+        heads = {ack["source"]: ack["seq"] for ack in sorted(record["ack"], key=lambda ack: ack["seq"])
+                 if ack["t"] < end["t"]}
+        there = {status["node"] for status in record["status"]
+                 if end["t"] < status["since"] and status["t"] < end["t"] + BOUND_S
+                 and status["state"] == "ready" and reaches(status, heads)}
+        for node in range(record["cluster"][0]["size"]):
+            yield None if node in there else f"node {node} was not ready at {heads} {BOUND_S} s after {end['t']}"
+
+
+@promise
+def no_majority_no_delivery(record):
+    """A node with three trees delivers nothing new, and says which message is undecided."""
+    for held in (held for held in record["held"] if "starved" in held):
+        node, acks = held["starved"], first_acks(record, held)
+        statuses = by_node(during(record["status"], held))[node]
+        for ack in acks:
+            taken = any(reaches(status, {ack["source"]: ack["seq"]}) for status in statuses)
+            yield f"node {node} delivered {ack['source']}:{ack['seq']} on three trees" if taken else None
+        named = any(seq == status["heads"][source] + 1
+                    for status in statuses for source, seq in status["waiting"].items())
+        yield None if named else f"node {node} did not name the message that it waited for"
+
+
+@promise
+def no_majority_no_ack(record):
+    """A controller with three neighbours acknowledges nothing new."""
+    for held in (held for held in record["held"] if "gagged" in held):
+        seqs = [ack["seq"] for ack in first_acks(record, held) if ack["source"] == held["gagged"]]
+        yield f"controller {held['gagged']} acknowledged {seqs[0]}" if seqs else None
+
+
+@promise
+def ready_is_true(record):
+    """A node on an old, empty or rotten disk does not say "ready" before it has caught up."""
+    for status in (status for status in record["status"] if status["state"] == "ready"):
+        floors = [settled["heads"] for settled in record["settled"] if settled["t"] < status["since"]]
+        if floors:
+            yield None if reaches(status, floors[-1]) else (
+                f"node {status['node']} was ready at {status['heads']} at {status['t']}; all had had {floors[-1]}")
+
+
+@promise
+def ready_takes_publishes(record):
+    """Between a controller's saying "ready" and its next exit, it refuses no valid message."""
+    valid = {send["fingerprint"] for send in record["send"] if send["message"]["valid"]}
+    ready = by_node(status for status in record["status"] if status["state"] == "ready")
+    starts = by_node(record["start"])
+    for ack in record["ack"]:
+        yield None
+    for answer in (answer for answer in record["refused"] if answer["fingerprint"] in valid):
+        node = answer["node"]
+        started = max((start["t"] for start in starts[node] if start["t"] < answer["t"]), default=0)
+        if any(started < status["since"] and status["t"] < answer["since"] for status in ready[node]):
+            yield f"controller {node} was ready, and at {answer['t']} said: {answer['error']}"
+
+
+@promise
+def stays_up(record):
+    """No daemon ends by itself, SIGTERM gives exit code 0, and the log that it leaves is readable."""
+    for event in record["exit"]:
+        wrong = event["early"] or (event["signal"] == "SIGTERM" and event["code"] != 0)
+        yield f"node {event['node']} ended with {event['code']} before {event['t']}" if wrong else None
+    for dump in (dump for dump in record["dump"] if dump["when"] == "final"):
+        yield f"the log of node {dump['node']}: {dump['error']}" if dump["error"] else None
+
+
+@promise
+def bounded_memory(record):
+    """A daemon's resident memory never passes its memory_bytes, also under a spray."""
+    for status in record["status"]:
+        within = status["peak_bytes"] <= status["memory_bytes"]
+        yield None if within else f"node {status['node']} held {status['peak_bytes']} bytes by {status['t']}"
+
+
+@promise
+def no_false_blame(record):
+    """Only rogues send bad frames, and no alarm sounds unless keys or over two nodes are in bad hands."""
+    for status in record["status"]:
+        attacks = [attack for attack in record["attack"] if attack["t"] < status["t"]]
+        blamed = set(status["bad_frames_from"]) - {n for attack in attacks for n in attack["rogues"]}
+        yield f"node {status['node']} blames {sorted(blamed)} at {status['t']}" if blamed else None
+        if status["alarms"] and not any(attack["stolen"] or len(attack["rogues"]) > 2 for attack in attacks):
+            yield f"node {status['node']} at {status['t']}: {status['alarms'][0]}"
+
+
+@promise
+def independent_trees(record):
+    """A node's parents are its neighbours, each once, and its paths to a source share no node."""
+    for trees in record["trees"]:
+        source, parents = trees["source"], trees["parents"]
+        for node in set(range(len(parents))) - {source}:
+            between = []
+            for tree in range(len(parents[node])):
+                hop = parents[node][tree]
+                while hop != source and len(between) <= len(parents):  # A cycle repeats a node.
+                    between.append(hop)
+                    hop = parents[hop][tree]
+            sound = len(set(between)) == len(between) and sorted(parents[node]) == trees["neighbours"][node]
+            yield None if sound else f"the paths from {source} to {node} overlap, or miss a link"

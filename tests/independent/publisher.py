@@ -1,0 +1,136 @@
+"""A client that publishes through `toruscast publish --jsonl`, and records every try and answer."""
+
+import base64
+import collections
+import contextlib
+import hashlib
+import json
+import random
+import subprocess
+import threading
+import time
+
+import record
+
+TOPICS = ["launch", "routes", "policy"]
+MAX_BYTES = 65536
+
+
+def draw_message(rng, key):
+    """Mostly 2 to 64 KB with a mean near 6, half with a retry id, and a few that must be refused."""
+    low, high = rng.choices([(2048, 4096), (4096, 16384), (16384, MAX_BYTES), (0, 1),
+                             (MAX_BYTES, MAX_BYTES)], [80, 14, 4, 1, 1])[0]
+    message = {"topic": rng.choice(TOPICS), "key": key, "bytes": rng.randint(low, high),
+               "retry_id": rng.random() < 0.5, "valid": True}
+    if rng.random() < 0.02:
+        message |= rng.choice([{"topic": "forbidden"}, {"bytes": MAX_BYTES + 1}])
+        message |= {"valid": False, "retry_id": False}
+    return message
+
+
+class Connection:
+    """One run of the command. `answered(message, answer)` hears of each try; {} is no answer."""
+
+    def __init__(self, recorder, source, socket, answered):
+        self._recorder, self._source, self._answered = recorder, source, answered
+        self.waiting = collections.deque()
+        self._in_doubt = False
+        self._process = subprocess.Popen(["toruscast", "publish", "--socket", socket, "--jsonl"],
+                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                         stderr=subprocess.DEVNULL, bufsize=0)
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        self._reader.start()
+
+    def usable(self):
+        # Once its daemon is gone, the command answers "unknown" to every further line.
+        return self._reader.is_alive() and not self._in_doubt
+
+    def send(self, message):
+        # The payload follows from the key, so that a later process can retry from the record alone.
+        data = hashlib.shake_128(message["key"].encode()).digest(message["bytes"])
+        line = {"topic": message["topic"], "key": message["key"], "data": base64.b64encode(data).decode()}
+        if message["retry_id"]:
+            line["id"] = message["key"]
+        mark = record.fingerprint(message["topic"], message["key"], hashlib.sha256(data).hexdigest())
+        self._recorder.note("send", source=self._source, fingerprint=mark, message=message)
+        self.waiting.append((message, mark, time.time()))
+        with contextlib.suppress(BrokenPipeError):
+            self._process.stdin.write(json.dumps(line).encode() + b"\n")
+
+    def _read(self):
+        with open(self._process.stdout.fileno(), "rb", closefd=False) as lines:
+            for answer in map(json.loads, lines):
+                message, mark, since = self.waiting.popleft()
+                self._recorder.note("ack" if "seq" in answer else answer["outcome"], fingerprint=mark,
+                                    node=self._source, since=since, **answer)
+                self._in_doubt |= answer.get("outcome") == "unknown"
+                self._answered(message, answer)
+
+    def close(self, wait_s):
+        self._process.stdin.close()
+        self._reader.join(wait_s)
+        self._process.kill()
+        self._reader.join()
+        self._process.wait()
+        self._process.stdout.close()
+        for message, _, _ in self.waiting:
+            self._answered(message, {})
+
+
+class Publisher:
+    """Steady load on one controller. It retries what has an id, and repeats some that succeeded."""
+
+    def __init__(self, folder, source, socket, rate, seed):
+        self._source, self._socket, self._rate = source, socket, rate
+        self._rng = random.Random(f"{seed}/{source}")
+        self._unsettled = collections.deque()
+        self._settled = collections.deque(maxlen=1000)
+        self._recall(record.read([folder], f"publisher-{source}"))
+        self._recorder = record.Recorder(folder, f"publisher-{source}")
+        self._key_prefix = f"{source}-{time.time_ns():x}"
+        self._count = 0
+
+    def _recall(self, earlier):
+        """Takes over from a publisher that died with its machine."""
+        acknowledged = {ack["fingerprint"] for ack in earlier["ack"]}
+        for mark, message in {s["fingerprint"]: s["message"] for s in earlier["send"]}.items():
+            self._answered(message, {"seq"} if mark in acknowledged else {})
+
+    def _answered(self, message, answer):
+        if message["retry_id"]:
+            (self._settled if "seq" in answer else self._unsettled).append(message)
+
+    def _next(self):
+        if self._settled and self._rng.random() < 0.02:
+            return self._rng.choice(self._settled)
+        self._count += 1
+        return draw_message(self._rng, f"{self._key_prefix}-{self._count}")
+
+    def _feed(self, connection, stop):
+        # The last acknowledged are the ones that a restarted controller is likeliest to forget.
+        retries = {message["key"]: message for message in list(self._settled)[-5:]}
+        due = time.time()
+        while connection.usable():
+            for _ in range(len(self._unsettled)):
+                message = self._unsettled.popleft()
+                retries[message["key"]] = message
+            while retries:
+                connection.send(retries.popitem()[1])
+            if stop.is_set():
+                return
+            due = max(due + self._rng.expovariate(self._rate), time.time() - 1)
+            time.sleep(max(0, due - time.time()))
+            connection.send(self._next())
+
+    def run(self, stop):
+        last_rounds = 3
+        while last_rounds:
+            last_rounds -= stop.is_set()
+            connection = Connection(self._recorder, self._source, self._socket, self._answered)
+            self._feed(connection, stop)
+            connection.close(wait_s=15)
+            time.sleep(0.1)
+
+
+def run(stop, *arguments):
+    Publisher(*arguments).run(stop)
