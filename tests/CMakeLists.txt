@@ -45,3 +45,5 @@ add_subdirectory(cluster)
 if(TORUSCAST_FUZZ)
   add_subdirectory(fuzz)
 endif()
+
+add_subdirectory(independent)

@@ -25,7 +25,8 @@ def spread(arguments):
         text = re.sub(r'(?m)^listen = ".*"', f'listen = "0.0.0.0:{arguments.first_port + n}"', text)
         text = re.sub(r'(?m)^address = "(.*)"', lambda match: f'address = "{moved[match[1]]}"', text)
         home = folder / host_of[n] / "nodes" / str(n)
-        shutil.copytree(folder / f"lab/nodes/{n}", home, ignore=shutil.ignore_patterns("data", "*.log"))
+        # The data goes along: on nothing but empty disks, a cluster waits for its lost history.
+        shutil.copytree(folder / f"lab/nodes/{n}", home, ignore=shutil.ignore_patterns("*.log"))
         (home / "config.toml").write_text(text)
     shutil.rmtree(folder / "lab")
 

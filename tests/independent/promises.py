@@ -101,7 +101,7 @@ def durable(record):
         node = dump["node"]
         if dump["when"] == "rotten":
             continue
-        intact_since = max((e["t"] for e in damage[node] if e["t"] < dump["t"]), default=0)
+        intact_since = max((e["t"] for e in damage[node] if e["t"] < dump["t"]), default=-1)
         on_disk = {str(source): seq for source, seq, _ in dump["messages"]}
         owed = collections.Counter()
         for claim in claims[node]:

@@ -22,15 +22,18 @@ class Recorder:
     """Appends events unbuffered, so that a recorder which is killed loses at most half a line."""
 
     def __init__(self, folder, role):
-        self.name = f"{role}.{socket.gethostname()}.{time.time_ns()}"
+        name = f"{role}.{socket.gethostname()}.{time.time_ns()}"
         pathlib.Path(folder).mkdir(parents=True, exist_ok=True)
-        self._file = open(pathlib.Path(folder) / f"{self.name}.jsonl", "ab", buffering=0)
+        self._file = open(pathlib.Path(folder) / f"{name}.jsonl", "ab", buffering=0)
         self._lock = threading.Lock()
 
     def note(self, kind, **fields):
         line = json.dumps({"kind": kind, "t": time.time(), **fields}, separators=(",", ":"))
         with self._lock:
             self._file.write(line.encode() + b"\n")
+
+    def __del__(self):
+        self._file.close()
 
 
 def read(folders, role="*"):

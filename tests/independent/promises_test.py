@@ -1,0 +1,147 @@
+#!/usr/bin/env python3
+"""Shows that each check can fail: a sound record passes them all, and a doctored one does not."""
+
+import itertools
+import tempfile
+import unittest
+
+import check
+import promises
+import record
+
+
+def sound_record():
+    """A ring of three. Node 0 publishes a, b and c, through a crash and three episodes of faults."""
+    events, clock = {}, itertools.count(10)
+
+    def add(name, kind, **fields):
+        now = next(clock)
+        events[name] = {"kind": kind, "t": now, "since": now - 0.5, **fields}
+
+    def publish(mark, seq):
+        add(f"send {mark}", "send", source=0, fingerprint=mark, message={"valid": True})
+        add(f"ack {mark}", "ack", node=0, source=0, seq=seq, fingerprint=mark)
+
+    def status(name, node, head, state="ready", waiting=()):
+        add(name, "status", node=node, state=state, heads={"0": head}, waiting=dict(waiting), alarms=[],
+            bad_frames_from=[], peak_bytes=10, memory_bytes=64)
+
+    def dump(when, node, marks):
+        add(f"{when} {node}", "dump", node=node, when=when, error="",
+            messages=[[0, seq, mark] for seq, mark in enumerate(marks, 1)])
+
+    add("cluster", "cluster", size=3, controllers=[0])
+    add("trees", "trees", source=0, parents=[[], [0, 2], [1, 0]], neighbours=[[1, 2], [0, 2], [0, 1]])
+    add("subscribe", "subscribe", node=1, since=0, after={})
+    status("first status", 0, 0)
+    publish("a", 1)
+    add("settled", "settled", heads={"0": 1})
+    add("send x", "send", source=0, fingerprint="x", message={"valid": False})
+    add("refused x", "refused", node=0, fingerprint="x", error="no")
+    publish("b", 2)
+    status("healthy 0", 0, 2)
+    status("healthy 1", 1, 2)
+    add("two faults", "held", since=events["send b"]["t"] - 1, faulty=[2], within_budget=True)
+    publish("c", 3)
+    status("starving", 1, 2, "catching-up", {"0": 3})
+    add("starved", "held", since=events["send c"]["t"] - 1, starved=1)
+    add("gagged", "held", gagged=0)
+    dump("crashed", 0, "abc")
+    add("lifted", "lifted")
+    for seq, mark in enumerate("abc", 1):
+        add(f"deliver {mark}", "deliver", node=1, since=0, source=0, seq=seq, fingerprint=mark)
+    for node in range(3):
+        status(f"last status {node}", node, 3)
+        add(f"exit {node}", "exit", node=node, signal="SIGTERM", early=False, code=0)
+        dump("final", node, "abc")
+    return events
+
+
+A, B, C = [0, 1, "a"], [0, 2, "b"], [0, 3, "c"]
+
+# The check that must notice, the event, and the fields to change in it. None removes the event.
+DOCTORINGS = [
+    ("exact_bytes", "deliver b", {"fingerprint": "forged"}),
+    ("exact_bytes", "crashed 0", {"messages": [A, B, [0, 3, "forged"]]}),
+    ("exact_bytes", "send b", {"source": 1}),
+    ("one_value", "final 2", {"messages": [A, [0, 2, "c"], [0, 3, "b"]]}),
+    ("one_value", "ack c", {"seq": 2}),
+    ("in_order", "deliver b", None),
+    ("in_order", "deliver a", None),
+    ("in_order", "final 2", {"messages": [A, C, B]}),
+    ("in_order", "final 2", {"messages": [A, B, B, C]}),
+    ("durable", "crashed 0", {"messages": [A, B]}),
+    ("durable", "last status 2", {"heads": {"0": 4}}),
+    ("durable", "deliver c", {"seq": 4}),
+    ("never_lost", "final 2", {"messages": [A, B]}),
+    ("never_lost", "final 2", None),
+    ("all_or_none", "crashed 0", {"messages": [A, B, C, [0, 4, "d"]]}),
+    ("all_or_none", "deliver c", None),
+    ("sent_once", "final 2", {"messages": [A, B, C, [0, 4, "a"]]}),
+    ("sent_once", "ack c", {"fingerprint": "b"}),
+    ("refusals", "refused x", {"fingerprint": "b"}),
+    ("refusals", "send b", {"message": {"valid": False}}),
+    ("two_faults_stall_nothing", "healthy 1", {"heads": {"0": 1}}),
+    ("two_faults_stall_nothing", "ack b", None),
+    ("catches_up", "last status 2", {"state": "catching-up"}),
+    ("catches_up", "last status 2", {"heads": {"0": 2}}),
+    ("catches_up", "last status 2", {"t": 1000}),
+    ("no_majority_no_delivery", "starving", {"heads": {"0": 3}, "waiting": {"0": 4}}),
+    ("no_majority_no_delivery", "starving", {"waiting": {}}),
+    ("no_majority_no_ack", "gagged", {"since": 0}),
+    ("ready_is_true", "healthy 1", {"heads": {"0": 0}}),
+    ("ready_takes_publishes", "send x", {"message": {"valid": True}}),
+    ("stays_up", "exit 1", {"code": 1}),
+    ("stays_up", "exit 1", {"signal": "SIGKILL", "early": True}),
+    ("stays_up", "final 1", {"error": "damaged"}),
+    ("bounded_memory", "healthy 1", {"peak_bytes": 65}),
+    ("no_false_blame", "healthy 1", {"bad_frames_from": [0]}),
+    ("no_false_blame", "healthy 1", {"alarms": ["two entries"]}),
+    ("independent_trees", "trees", {"parents": [[], [0, 0], [1, 1]]}),
+    ("independent_trees", "trees", {"parents": [[], [2, 0], [1, 0]]}),
+]
+
+
+def judge(name, events):
+    return check.judge(getattr(promises, name), record.by_kind(events.values()))
+
+
+class PromisesTest(unittest.TestCase):
+    def test_a_sound_record_gives_every_check_evidence_and_passes(self):
+        for promise in promises.PROMISES:
+            with self.subTest(promise.__name__):
+                count, _, examples = judge(promise.__name__, sound_record())
+                self.assertGreater(count, 0)
+                self.assertEqual(examples, [])
+
+    def test_each_doctored_record_fails(self):
+        for name, event, change in DOCTORINGS:
+            with self.subTest(name, event=event, change=change):
+                events = sound_record()
+                if change is None:
+                    del events[event]
+                else:
+                    events[event] |= change
+                self.assertTrue(judge(name, events)[2])
+
+    def test_every_check_has_a_doctored_record(self):
+        self.assertEqual({name for name, _, _ in DOCTORINGS}, {p.__name__ for p in promises.PROMISES})
+
+    def test_damage_excuses_only_what_came_before_it(self):
+        for after, excused in (("starved", True), ("send a", False)):
+            events = sound_record()
+            events["crashed 0"]["messages"] = []
+            events["damage"] = {"kind": "damage", "node": 0, "t": events[after]["t"]}
+            self.assertEqual(not judge("durable", events)[2], excused)
+
+    def test_records_merge_and_a_torn_line_is_dropped(self):
+        with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
+            for node, folder in enumerate((other, one)):
+                record.Recorder(folder, "nodes").note("start", node=node)
+            with open(f"{one}/torn.0.jsonl", "w") as torn:
+                torn.write('{"kind":"sta')
+            self.assertEqual([event["node"] for event in record.read([one, other])["start"]], [0, 1])
+
+
+if __name__ == "__main__":
+    unittest.main()
