@@ -25,10 +25,14 @@ def parse_arguments():
     parser.add_argument("--rate", type=float, default=60, help="messages a second, in all")
     parser.add_argument("--shape", default="3x3x3", help="three sides, each 3 or more")
     parser.add_argument("--controllers", type=int, default=3, help="how many")
-    return parser.parse_args()
+    parser.add_argument("--only", metavar="EPISODE", help="repeat this one, for --seconds")
+    arguments = parser.parse_args()
+    if arguments.only and not (arguments.seconds and hasattr(Faults, arguments.only)):
+        parser.error("--only needs --seconds, and the name of an episode in faults.py")
+    return arguments
 
 
-def episodes(faults, seconds):
+def episodes(faults, seconds, only):
     if seconds is None:
         yield from faults.deck()
         return
@@ -37,7 +41,8 @@ def episodes(faults, seconds):
         for episode in faults.deck():
             if time.time() > end:
                 return
-            yield episode
+            if only in (None, episode[0].__name__):
+                yield episode
 
 
 def play(cluster, rng, arguments):
@@ -49,7 +54,7 @@ def play(cluster, rng, arguments):
     watched = {first, cluster.neighbours(first)[0], *rng.sample(list(cluster.nodes), 2)}
     settled = cluster.settle()
     cluster.start_clients(arguments.rate, arguments.seed, watched)
-    for episode, *details in episodes(Faults(cluster, rng), arguments.seconds):
+    for episode, *details in episodes(Faults(cluster, rng), arguments.seconds, arguments.only):
         if not settled:
             break
         print(time.strftime("%T"), episode.__name__, *details, flush=True)
