@@ -34,11 +34,12 @@ With an axis flipped, or a neighbour posing as another, the refusal was shown on
 caller's *key* belongs to. The port that was down as a result said "waiting for node 12 to dial". Now
 it names the refusal too.
 
-## Our own mistake
+## Our own mistakes
 
 The first renumbering test made six nodes fall behind by killing them, and expected the other 21 to
 deliver. Six is past the budget, and node 7 rightly stalled. The test now lets all 27 deliver, and
-puts the six disks back.
+puts the six disks back. Later it failed once more: it waited for a quorum, which is five, and then
+asserted six links. It now waits for both.
 
 ## Searching for the worst three pauses
 

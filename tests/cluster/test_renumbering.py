@@ -92,10 +92,14 @@ class Renumbering(FaultTest):
 
         # All six have sound disks, and all believe that the stream ends at 5.
         start([controller, *behind])
-        waiting = wait_status(controller, lambda status: stream(status)["delivered"] == 5 and (
-            "resume_after" in status["reason"] or status["state"] != "recovering"), "all have answered")
+
+        def has_heard_them(status):
+            has_quorum = "resume_after" in status["reason"] or status["state"] != "recovering"
+            return has_quorum and links_up(status) == 6 and stream(status)["delivered"] == 5
+
+        waiting = wait_status(controller, has_heard_them, "its new neighbours have answered")
         self.assert_refuses_to_publish(controller)
-        self.assertEqual((waiting["state"], links_up(waiting)), ("recovering", 6))
+        self.assertEqual(waiting["state"], "recovering")
 
         start(self.others([controller, *behind]))
         self.publish_on_both(5)
