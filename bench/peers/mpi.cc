@@ -19,6 +19,13 @@ Fd board_file(const Scenario& scenario) {
   return file;
 }
 
+// True once none is left.
+bool reap_orphans() {
+  pid_t ended = 0;
+  while ((ended = ::waitpid(-1, nullptr, WNOHANG)) > 0) continue;
+  return ended < 0;
+}
+
 class MpiJob final : public Peer {
  public:
   MpiJob(const Scenario& scenario, const Folder& folder)
@@ -32,19 +39,16 @@ class MpiJob final : public Peer {
   }
   ~MpiJob() override { end_job(); }
 
-  // With more ranks than processors, Open MPI by itself yields as it polls. Ranks are not bound to
-  // a core, because each has a second thread that writes.
   Result<> start() override {
     ::prctl(PR_SET_CHILD_SUBREAPER, 1);  // mpirun does not wait for the ranks that it kills
-    const Result<pid_t> mpirun =
-        spawn({MPIEXEC, "--allow-run-as-root", "--oversubscribe", "--use-hwthread-cpus",
-               "--bind-to", "none", "--mca", "odls_base_sigkill_timeout", "0", "-np",
-               std::to_string(board_.head().ranks), this_program().string() + "-rank",
-               std::to_string(::getpid()), std::to_string(file_.get()), folder_.root()},
-              output(), Lifetime::kTied);
-    TRY(mpirun);
-    mpirun_ = *mpirun;
-    return await_ranks([](const Board::Rank& rank) { return rank.pid != 0; });
+    // Once every rank has mapped them, the files of shared memory can go. Then no kill leaves any.
+    char shared[] = "/dev/shm/toruscast-peer-XXXXXX";
+    if (!::mkdtemp(shared)) return fail("cannot make a folder in /dev/shm");
+    ::setenv("OMPI_MCA_btl_vader_backing_directory", shared, true);
+    ::setenv("OMPI_MCA_odls_base_sigkill_timeout", "0", true);
+    const Result<> launched = launch();
+    TRY(remove_tree(shared));
+    return launched;
   }
 
   void play(const RunClock& clock) override { board_.head().zero = clock.steady(0us); }
@@ -72,6 +76,19 @@ class MpiJob final : public Peer {
  private:
   Path output() const { return folder_.root() / "nodes" / "mpirun.log"; }
 
+  // With more ranks than processors, Open MPI by itself yields as it polls. Ranks are not bound to
+  // a core, because each has a second thread that writes.
+  Result<> launch() {
+    const Result<pid_t> mpirun = spawn(
+        {MPIEXEC, "--allow-run-as-root", "--oversubscribe", "--use-hwthread-cpus", "--bind-to",
+         "none", "-np", std::to_string(board_.head().ranks), this_program().string() + "-rank",
+         std::to_string(::getpid()), std::to_string(file_.get()), folder_.root()},
+        output(), Lifetime::kTied);
+    TRY(mpirun);
+    mpirun_ = *mpirun;
+    return await_ranks([](const Board::Rank& rank) { return rank.pid != 0; });
+  }
+
   Result<> await_ranks(auto condition) const {
     const auto all = [&] { return std::ranges::all_of(board_.ranks(), condition); };
     poll_until([&] { return all() || !is_alive(mpirun_); }, 5min);
@@ -85,13 +102,7 @@ class MpiJob final : public Peer {
     ::kill(mpirun_, SIGTERM);
     poll_until([&] { return !is_alive(mpirun_); }, 10s);
     kill_child(std::exchange(mpirun_, 0));
-    poll_until(
-        [] {
-          pid_t ended = 0;
-          while ((ended = ::waitpid(-1, nullptr, WNOHANG)) > 0) continue;
-          return ended < 0;
-        },
-        10s);
+    poll_until(reap_orphans, 10s);
   }
 
   const Folder& folder_;

@@ -120,7 +120,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
   line("a node",
        fmt::format("{} cores (at most {}), at most {} MiB", show(json["cpu_cores"]["mean"]),
                    show(json["cpu_cores"]["max"]), show(json["rss_mib"]["max"])));
-  line("wire ratio", show(json["wire_ratio"]));
+  if (report.payload_bytes > 0) line("wire ratio", show(json["wire_ratio"]));
   for (const Json& catch_up : json["catch_up"]) {
     line("caught up", fmt::format("node {}: {} messages, {}", show(catch_up["node"]),
                                   show(catch_up["messages"]), show_ms(catch_up["ms"])));

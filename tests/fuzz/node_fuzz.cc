@@ -15,6 +15,8 @@ constexpr Source kSource{0};
 constexpr NodeId kController{0};
 constexpr WallTime kWall{1000h};
 
+EntryPtr copy_of(ByteSpan entry) { return Entry::decode({entry.begin(), entry.end()}); }
+
 Settings choose_settings(Choices& choose) {
   const auto key = std::make_shared<HashKey>();
   const Shape shape = *Shape::parse(std::array{"3x3x3", "3x3", "3", "2x2x2"}[choose.below(4)]);
@@ -43,7 +45,7 @@ class Siege final : public Links {
     INVARIANT(bytes.size() <= kMaxFrameBytes);
     if (const auto* prepare = std::get_if<Prepare>(&frame)) prepared_ = *prepare;
     if (const auto* stage = std::get_if<Stage>(&frame); stage && port == Port{0}) {
-      entries_.push_back(Entry::decode({stage->entry.begin(), stage->entry.end()}));
+      entries_.push_back(copy_of(stage->entry));
     }
   }
   bool has_room(Port port) const override { return !full_[port.value]; }
@@ -66,8 +68,11 @@ class Siege final : public Links {
       case 5:
         disturb();
         break;
+      case 6:
+        offer_tail();
+        break;
       default:
-        attack();
+        attack(choose_.below(std::variant_size_v<Frame>));
     }
     if (!choose_.rarely()) node_->step(now_);
     INVARIANT(node_->status(now_).tally_bytes <= settings_.tally_bytes);
@@ -82,10 +87,13 @@ class Siege final : public Links {
     LogOptions options{kCluster, settings_.self, {.segment_bytes = 16 * KiB}, {}, ++salt_};
     if (choose_.flag()) options.limits.retain_bytes = 32 * KiB;
     if (settings_.self != kController) options.staging_for = {kSource};
+    std::vector<EntryPtr> logged;
+    options.on_entry = [&](const Entry& entry) { logged.push_back(copy_of(entry.bytes())); };
     auto opened = Log::open(disk_, options, kWall);
     INVARIANT(opened);
     log_ = std::move(*opened);
     node_.emplace(settings_, *log_, *this, now_);
+    for (const EntryPtr& entry : logged) node_->remember_publish_ids(*entry);
     for (Port port; port.value < links(); ++port) {
       up_[port.value] = true;
       node_->link_up(port);
@@ -100,7 +108,7 @@ class Siege final : public Links {
       INVARIANT(commit->run());
       log_->finish_commit(std::move(commit));
     }
-    const Cursor cursor{kSource, log_->delivered(kSource)};
+    const Cursor cursor{kSource, choose_.near(log_->delivered(kSource))};  // a client's
     log_->read_next({&cursor, 1});
   }
 
@@ -152,11 +160,22 @@ class Siege final : public Links {
         sealed(header, large ? 1 : choose_.below(3), large ? kMaxDataBytes : 8, topic));
   }
 
+  // A recovering controller fetches only after a promise, a wait and a step, which chance seldom
+  // puts in a row.
+  void offer_tail() {
+    const EntryPtr first = mint();
+    const EntryPtr second = mint();
+    attack(Frame(Promise()).index(), mint());
+    node_->step(now_ += 200ms);
+    attack(Frame(Fetched()).index(), second);
+    if (choose_.flag()) attack(choose_.below(std::variant_size_v<Frame>), first);
+    attack(Frame(Fetched()).index(), first);
+  }
+
   // The same frame on any set of links, so that majorities and quorums come easily.
-  void attack() {
-    EntryPtr entry = recent_entry();
+  void attack(size_t kind, EntryPtr entry = nullptr) {
+    if (!entry) entry = recent_entry();
     if (!entry) entry = mint();
-    const size_t kind = choose_.below(std::variant_size_v<Frame>);
     const size_t spared = choose_.flag() ? choose_.below(1 << links()) : 0;
     const Bytes bytes = choose_.near(entry->bytes());
     const Frame frame = frame_about(*entry, kind, bytes);
@@ -196,7 +215,7 @@ class Siege final : public Links {
         return Stage{bytes};
       case 7:
         return Promise{choose_.near(prepared_.nonce), choose_.near(prepared_.incarnation),
-                       !choose_.rarely(), choose_.rarely(), choose_.flag() ? bytes : ByteSpan()};
+                       !choose_.rarely(), choose_.rarely(), choose_.flag() ? ByteSpan() : bytes};
       case 8:
         return Fetched{bytes};
       default:
