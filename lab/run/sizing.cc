@@ -11,14 +11,14 @@ namespace {
 // Headers, and the padding that ends a commit, if every message is committed alone.
 constexpr uint64_t kOverheadBytes = 512 + kBlockBytes / 2;
 
-// What one node's log must have room for. A controller's neighbours also stage its messages.
-uint64_t log_bytes(const Scenario& scenario, const std::map<Source, uint64_t>& volumes,
-                   NodeId node) {
-  uint64_t bytes = 0;
-  for (const auto& [source, volume] : volumes) bytes += volume;
+// What one node's log must have room for. A controller's neighbour commits twice for each of its
+// messages, but writes the message once.
+uint64_t log_bytes(const Scenario& scenario, uint64_t payload,
+                   const std::map<Source, uint64_t>& counts, NodeId node) {
+  uint64_t bytes = payload + scenario.messages.size() * kOverheadBytes;
   for (Port port; port.value < scenario.shape.links(); ++port) {
-    const auto staged = volumes.find(Source(scenario.shape.neighbour(node, port).value));
-    if (staged != volumes.end()) bytes += staged->second;
+    const auto staged = counts.find(Source(scenario.shape.neighbour(node, port).value));
+    if (staged != counts.end()) bytes += staged->second * kOverheadBytes;
   }
   return scenario.log.retain_bytes == 0 ? bytes : std::min(bytes, scenario.log.retain_bytes);
 }
@@ -39,14 +39,13 @@ Needs needs_of(const Scenario& scenario, const LogLimits& log, uint64_t log_byte
 }  // namespace
 
 Result<std::vector<LogLimits>> size_run(const Scenario& scenario, const Path& folder) {
-  std::map<Source, uint64_t> volumes;
-  for (const Planned& message : scenario.messages) {
-    volumes[message.source] += message.bytes + kOverheadBytes;
-  }
+  std::map<Source, uint64_t> counts;
+  for (const Planned& message : scenario.messages) ++counts[message.source];
+  const uint64_t payload = scenario.payload_bytes();
   std::vector<LogLimits> logs;
   uint64_t total = 0;
   for (NodeId node : all_nodes(scenario.shape)) {
-    const uint64_t bytes = log_bytes(scenario, volumes, node);
+    const uint64_t bytes = log_bytes(scenario, payload, counts, node);
     total += bytes;
     LogLimits& log = logs.emplace_back(scenario.log);
     if (log.segment_bytes == 0)

@@ -16,21 +16,6 @@ Result<> with_advice(Result<> result) {
       result.error());
 }
 
-// Twice, in different blocks: once older segments are trimmed, nothing else knows these facts.
-void add_checkpoint(const Streams& streams, Group& group) {
-  Checkpoint checkpoint;
-  for (const auto& [source, stream] : streams) {
-    checkpoint.push_back({source, stream.held().highest(), stream.facts()});
-  }
-  group.add(checkpoint_record(checkpoint));
-  group.end_block();
-  group.add(checkpoint_record(checkpoint));
-  for (const auto& [source, stream] : streams) {
-    for (const StagedEntry& staged : stream.staged()) group.add(staged_record(staged));
-  }
-  group.end_block();
-}
-
 }  // namespace
 
 struct SegmentedLog::PlannedCommit final : Commit {
@@ -128,7 +113,7 @@ Opening SegmentedLog::plan_next_segment(WallTime now) {
     const Location location{header.number, opening.group.add(std::move(record)), size};
     streams_[entry->source()].hold(EntryLabel::of(*entry), location);
   }
-  add_checkpoint(streams_, opening.group);
+  add_checkpoint(opening.group);
   header.opening_bytes = opening_bytes_ = opening.group.end();
 
   segments_.push_back({header.number, header.salt, header.opening_bytes, 0, now});
@@ -137,6 +122,26 @@ Opening SegmentedLog::plan_next_segment(WallTime now) {
   began_ = now;
   seal_at_.reset();
   return opening;
+}
+
+// Twice, in different blocks: once older segments are trimmed, nothing else knows these facts.
+void SegmentedLog::add_checkpoint(Group& group) {
+  Checkpoint checkpoint;
+  for (const auto& [source, stream] : streams_) {
+    checkpoint.push_back({source, stream.held().highest(), stream.facts()});
+  }
+  group.add(checkpoint_record(checkpoint));
+  group.end_block();
+  group.add(checkpoint_record(checkpoint));
+  staged_places_.clear();
+  for (const auto& [source, stream] : streams_) {
+    for (const StagedEntry& staged : stream.staged()) {
+      Record record = staged_record(staged);
+      const auto size = static_cast<uint32_t>(record.size());
+      staged_places_.note(staged.entry, {last_number_, group.add(std::move(record)), size});
+    }
+  }
+  group.end_block();
 }
 
 // Forgets the surplus segments, and returns the newest entries that were in them.

@@ -87,6 +87,10 @@ Seq EntryIndex::last_seq_before(Index index) const {
 }
 
 std::deque<EntryIndex::Run>::const_iterator EntryIndex::run_for(Index index) const {
+  // Nearly every question is about the newest entries.
+  if (!runs_.empty() && index >= runs_.back().first) {
+    return index < runs_.back().end() ? std::prev(runs_.end()) : runs_.end();
+  }
   return std::ranges::partition_point(runs_, [&](const Run& run) { return run.end() <= index; });
 }
 

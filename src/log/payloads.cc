@@ -63,6 +63,19 @@ std::optional<StagedEntry> parse_staged(ByteSpan payload) {
   return staged;
 }
 
+Record reference_record(StagedReference reference) {
+  const auto [source, index, offset] = reference;
+  return make_record(RecordType::kReference, {}, source, index, offset);
+}
+
+std::optional<StagedReference> parse_reference(ByteSpan payload) {
+  Reader in(payload);
+  StagedReference reference;
+  in(reference.source, reference.index, reference.offset);
+  if (!in.done()) return {};
+  return reference;
+}
+
 Record pledge_record(Source source, const Pledge& pledge) {
   return make_record(RecordType::kPledge, {}, source, pledge.promised, pledge.nonce, pledge.forgot);
 }

@@ -24,6 +24,13 @@ struct Decided {
   EntryPtr decode() const;
 };
 
+// Says that an entry is decided, and that a staged record of the same segment has its bytes.
+struct StagedReference {
+  Source source;
+  Index index;
+  uint32_t offset = 0;
+};
+
 // The entries from `from` up to `to`, which an operator gave up.
 struct Skip {
   Index from;
@@ -48,12 +55,14 @@ using Checkpoint = std::vector<StreamCheckpoint>;
 
 Record decided_record(EntryPtr entry);
 Record staged_record(const StagedEntry& staged);
+Record reference_record(StagedReference reference);
 Record pledge_record(Source source, const Pledge& pledge);
 Record skip_record(Source source, Skip skip);
 Record checkpoint_record(const Checkpoint& checkpoint);
 
 std::optional<Decided> parse_decided(ByteSpan payload);
 std::optional<StagedEntry> parse_staged(ByteSpan payload);
+std::optional<StagedReference> parse_reference(ByteSpan payload);
 std::optional<std::pair<Source, Pledge>> parse_pledge(ByteSpan payload);
 std::optional<std::pair<Source, Skip>> parse_skip(ByteSpan payload);
 std::optional<Checkpoint> parse_checkpoint(ByteSpan payload);

@@ -12,7 +12,7 @@ namespace toruscast {
 
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
-constexpr uint32_t kLogFormatVersion = 1;
+constexpr uint32_t kLogFormatVersion = 2;
 
 constexpr uint64_t round_up_to_block(uint64_t bytes) {
   return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
@@ -37,7 +37,15 @@ constexpr uint32_t kFirstRecordOffset = kBlockBytes + kSegmentHeaderBytes;
 void encode_header(const SegmentHeader& header, std::span<uint8_t> out);
 std::optional<SegmentHeader> decode_header(ByteSpan bytes);
 
-enum class RecordType : uint8_t { kDecided = 1, kStaged, kPledge, kSkip, kCheckpoint, kSeal };
+enum class RecordType : uint8_t {
+  kDecided = 1,
+  kStaged,
+  kPledge,
+  kSkip,
+  kCheckpoint,
+  kSeal,
+  kReference
+};
 
 constexpr size_t kRecordFrameBytes = 16;
 

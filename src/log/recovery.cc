@@ -2,6 +2,7 @@
 
 #include "log/scanner.h"
 #include "log/segment_reader.h"
+#include "log/staged_places.h"
 
 namespace toruscast {
 namespace {
@@ -102,6 +103,7 @@ class Recovery {
       return {};
     }
     segment.salt = header->salt;
+    staged_places_.clear();
     const ScanVisitor visitor{
         [&](const RecordView& record, uint32_t offset) { return apply(record, *header, offset); },
         [&](uint32_t from, uint32_t to) {
@@ -120,15 +122,14 @@ class Recovery {
   }
 
   bool apply(const RecordView& record, const SegmentHeader& header, uint32_t offset) {
+    const Location location{header.number, offset, static_cast<uint32_t>(record.size())};
     switch (record.type) {
       case RecordType::kDecided:
-        return apply_decided(record, {header.number, offset, static_cast<uint32_t>(record.size())});
-      case RecordType::kStaged: {
-        const auto staged = parse_staged(record.payload);
-        const bool ours = !options_ || header.node == options_->self;
-        if (staged && ours) out_.streams[staged->entry->source()].stage(*staged);
-        return staged.has_value();
-      }
+        return apply_decided(record, location);
+      case RecordType::kStaged:
+        return apply_staged(record, location, header.node);
+      case RecordType::kReference:
+        return apply_reference(record);
       case RecordType::kPledge: {
         const auto pledge = parse_pledge(record.payload);
         if (pledge) out_.streams[pledge->first].set_pledge(pledge->second);
@@ -155,9 +156,37 @@ class Recovery {
       if (!entry) return false;
       options_->on_entry(*entry);
     }
-    out_.streams[decided->label.source].hold(decided->label, location);
-    ++out_.segments.back().entries;
+    hold(decided->label, location);
     return true;
+  }
+
+  bool apply_staged(const RecordView& record, Location location, NodeId writer) {
+    const auto staged = parse_staged(record.payload);
+    if (!staged) return false;
+    staged_places_.note(staged->entry, location);
+    const bool ours = !options_ || writer == options_->self;
+    if (ours) out_.streams[staged->entry->source()].stage(*staged);
+    return true;
+  }
+
+  bool apply_reference(const RecordView& record) {
+    const auto reference = parse_reference(record.payload);
+    if (!reference) return false;
+    const auto [source, index, offset] = *reference;
+    const auto place = staged_places_.take(source, index);
+    // If that record is damaged, an earlier one may have staged a different entry at this index.
+    if (!place || place->location.offset != offset) {
+      lose("The record that held entry {} of source {} is damaged.", index, source);
+      return true;
+    }
+    if (options_ && options_->on_entry) options_->on_entry(*place->entry);
+    hold(EntryLabel::of(*place->entry), place->location);
+    return true;
+  }
+
+  void hold(const EntryLabel& label, Location location) {
+    out_.streams[label.source].hold(label, location);
+    ++out_.segments.back().entries;
   }
 
   // A checkpoint, with the staged entries after it, restates all that earlier records said but
@@ -223,6 +252,7 @@ class Recovery {
   SegmentNumber first_;
   std::map<SegmentNumber, SegmentHeader> headers_;
   std::map<Source, Index> checkpointed_newest_;
+  StagedPlaces staged_places_;
 };
 
 }  // namespace

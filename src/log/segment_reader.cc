@@ -11,6 +11,15 @@ constexpr size_t kMaxOpenFiles = 8;
 constexpr uint32_t kChunkBytes = 128 * KiB;
 constexpr uint32_t kPrefetchChunks = 16;
 
+EntryPtr entry_in(const RecordView& record) {
+  if (record.type == RecordType::kDecided) {
+    if (const auto decided = parse_decided(record.payload)) return decided->decode();
+  } else if (record.type == RecordType::kStaged) {
+    if (const auto staged = parse_staged(record.payload)) return staged->entry;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 EntryPtr SegmentReader::read(const Segments& segments, Location location, Source source,
@@ -25,10 +34,8 @@ EntryPtr SegmentReader::read(const Segments& segments, Location location, Source
   const auto got = file->file->read(location.offset, std::span(buffer_).first(location.max_bytes));
   const ByteSpan bytes = ByteSpan(buffer_).first(got.value_or(0));
   const auto record = Framing(segment->salt).decode(bytes, location.offset);
-  if (!record || record->type != RecordType::kDecided) return nullptr;
-  const auto decided = parse_decided(record->payload);
-  if (!decided || decided->label.source != source || decided->label.index != index) return nullptr;
-  return decided->decode();
+  EntryPtr entry = record ? entry_in(*record) : nullptr;
+  return entry && entry->source() == source && entry->index() == index ? entry : nullptr;
 }
 
 void SegmentReader::close_before(SegmentNumber number) {

@@ -35,27 +35,28 @@ EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
     Source source;
     Index index;
   };
-  std::vector<Candidate> candidates;
-  for (const auto& [source, seq] : cursors) {
-    const LoggedStream& from = stream(source);
-    if (seq > from.delivered.last_seq) continue;
-    const auto index = from.held().find(seq);
-    if (!index || *index >= from.delivered.next) continue;
-    candidates.push_back({*from.held().find(*index), source, *index});
-  }
-  // A damaged entry holds up its own source only.
-  while (!candidates.empty()) {
-    const auto first = std::ranges::min_element(candidates, {}, &Candidate::location);
+  // A damaged entry holds up its own source only: the search goes on past it.
+  for (Location damaged;;) {
+    std::optional<Candidate> first;
+    for (const auto& [source, seq] : cursors) {
+      const LoggedStream& from = stream(source);
+      if (seq > from.delivered.last_seq) continue;
+      const auto index = from.held().find(seq);
+      if (!index || *index >= from.delivered.next) continue;
+      const Location location = *from.held().find(*index);
+      if (location <= damaged || (first && first->location < location)) continue;
+      first = {location, source, *index};
+    }
+    if (!first) return nullptr;
     if (EntryPtr entry = read(first->source, first->index)) return entry;
-    candidates.erase(first);
+    damaged = first->location;
   }
-  return nullptr;
 }
 
 void SegmentedLog::append(EntryPtr entry) {
   LoggedStream& to = streams_[entry->source()];
   INVARIANT(entry->index() == to.next());
-  to.hold(EntryLabel::of(*entry), write(decided_record(entry)));
+  to.hold(EntryLabel::of(*entry), write_decided(entry));
   if (entry->index() == to.held().highest()) to.set_newest(entry);
   ++segments_.back().entries;
   if (options_.on_append) options_.on_append(*entry);
@@ -76,7 +77,7 @@ void SegmentedLog::set_pledge(Source source, Pledge pledge) {
 }
 
 void SegmentedLog::stage(StagedEntry staged) {
-  write(staged_record(staged));
+  staged_places_.note(staged.entry, write(staged_record(staged)));
   LoggedStream& to = streams_[staged.entry->source()];
   to.stage(std::move(staged));
 }
@@ -104,6 +105,16 @@ Location SegmentedLog::write(Record record) {
   ++written_;
   const auto size = static_cast<uint32_t>(record.size());
   return {last_number_, pending_.add(std::move(record)), size};
+}
+
+// Returns where the entry's bytes are.
+Location SegmentedLog::write_decided(const EntryPtr& entry) {
+  const auto staged = staged_places_.take(entry->source(), entry->index());
+  if (!staged || !std::ranges::equal(staged->entry->bytes(), entry->bytes())) {
+    return write(decided_record(entry));
+  }
+  write(reference_record({entry->source(), entry->index(), staged->location.offset}));
+  return staged->location;
 }
 
 }  // namespace toruscast

@@ -6,6 +6,7 @@
 #include "log/retention.h"
 #include "log/segment_reader.h"
 #include "log/segment_writer.h"
+#include "log/staged_places.h"
 
 namespace toruscast {
 
@@ -54,6 +55,8 @@ class SegmentedLog final : public Log {
     return found == streams_.end() ? unknown_stream_ : found->second;
   }
   Location write(Record record);
+  Location write_decided(const EntryPtr& entry);
+  void add_checkpoint(Group& group);
   Opening plan_next_segment(WallTime now);
   std::vector<EntryPtr> trim(WallTime now);
   uint64_t salt_for(SegmentNumber number, WallTime now) const;
@@ -65,6 +68,7 @@ class SegmentedLog final : public Log {
   std::vector<std::string> findings_;
 
   Streams streams_;
+  StagedPlaces staged_places_;  // in the last segment
   EntryCache cache_;
   SegmentReader reader_;
   bool needs_reopening_ = false;

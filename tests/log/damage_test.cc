@@ -255,6 +255,7 @@ TEST_F(DamageTest, AFullDiskIsAnErrorAndLosesNothingDelivered) {
 // One bit of every byte. Whatever it takes is reported, and nothing but its own record is taken.
 TEST_F(DamageTest, AFlippedBitAnywhereCostsOneRecordAtMost) {
   const Pledge pledge{Incarnation(2), 3};
+  log->stage({entry(kNear, 1), true});
   fill(kNear, 2);
   log->set_pledge(kNear, {Incarnation(1)});
   fill(kFar, 1);
