@@ -1,12 +1,13 @@
 // Measures the log alone, on a real disk: commits, recovery, and reading old entries.
 //
-//   log_bench NEW_DIRECTORY [SPARE_MIB]
+//   log_bench NEW_DIRECTORY [SPARE_MIB [RETAIN_MIB]]
 #include "log/log.h"
 
 #include <fcntl.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <future>
 
 #include "base/fd.h"
 
@@ -34,11 +35,31 @@ EntryPtr next_entry(const Log& log, Source source) {
   return Entry::seal({source, index, Incarnation(1), Seq(index.value), 1}, body, {}, *signer);
 }
 
-Result<> measure_commits(const std::string& path, uint64_t spare_bytes) {
+// Collects the chore if it is done, and starts the next on a thread of its own.
+class Chores {
+ public:
+  Result<> step(Log& log) {
+    if (chore_) {
+      if (ran_.wait_for(0s) != std::future_status::ready) return {};
+      TRY(ran_.get());
+      log.finish_chore(std::move(chore_));
+    }
+    chore_ = log.begin_chore({});
+    if (chore_) ran_ = std::async(std::launch::async, &Commit::run, chore_.get());
+    return {};
+  }
+
+ private:
+  std::unique_ptr<Commit> chore_;
+  std::future<Result<>> ran_;
+};
+
+Result<> measure_commits(const std::string& path, const LogLimits& limits) {
   const auto disk = open_directory(path, Access::kReadWrite);
   TRY(disk);
-  const auto log = Log::open(**disk, {.limits = {.spare_bytes = spare_bytes}}, {});
+  const auto log = Log::open(**disk, {.limits = limits}, {});
   TRY(log);
+  Chores chores;
   std::vector<double> ms;
   for (size_t i = 1; i <= kEntries; ++i) {
     (*log)->append(next_entry(**log, Source(i % kSources)));
@@ -48,10 +69,11 @@ Result<> measure_commits(const std::string& path, uint64_t spare_bytes) {
     TRY(commit->run());
     (*log)->finish_commit(std::move(commit));
     ms.push_back(ms_since(start));
+    TRY(chores.step(**log));
   }
   std::ranges::sort(ms);
-  fmt::print("commit ms: p50 {:.2f}, p99 {:.2f}, max {:.2f}\n", ms[ms.size() / 2],
-             ms[ms.size() * 99 / 100], ms.back());
+  fmt::print("commit ms: p50 {:.2f}, p99 {:.2f}, p99.9 {:.2f}, max {:.2f}\n", ms[ms.size() / 2],
+             ms[ms.size() * 99 / 100], ms[ms.size() * 999 / 1000], ms.back());
   return {};
 }
 
@@ -80,8 +102,9 @@ Result<> measure_reads(const std::string& path, bool cold) {
   return {};
 }
 
-Result<> measure(const std::string& path, uint64_t spare_bytes) {
-  TRY(measure_commits(path, spare_bytes));
+Result<> measure(const std::string& path, const LogLimits& limits) {
+  TRY(measure_commits(path, limits));
+  if (limits.retain_bytes > 0) return {};  // the old entries are gone
   TRY(measure_reads(path, true));
   return measure_reads(path, false);
 }
@@ -91,11 +114,14 @@ Result<> measure(const std::string& path, uint64_t spare_bytes) {
 
 int main(int argc, char** argv) {
   if (argc < 2 || std::filesystem::exists(argv[1])) {
-    fmt::print(stderr, "usage: log_bench NEW_DIRECTORY [SPARE_MIB]\n");
+    fmt::print(stderr, "usage: log_bench NEW_DIRECTORY [SPARE_MIB [RETAIN_MIB]]\n");
     return 2;
   }
-  const uint64_t spare_mib = argc > 2 ? std::strtoull(argv[2], nullptr, 10) : 0;
-  const auto result = toruscast::measure(argv[1], spare_mib * toruscast::MiB);
+  const auto bytes = [&](int i) {
+    return i < argc ? std::strtoull(argv[i], nullptr, 10) << 20 : 0;
+  };
+  const auto result =
+      toruscast::measure(argv[1], {.retain_bytes = bytes(3), .spare_bytes = bytes(2)});
   std::filesystem::remove_all(argv[1]);
   if (!result) fmt::print(stderr, "{}\n", result.error());
   return result ? 0 : 1;

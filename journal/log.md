@@ -14,7 +14,8 @@ say which entries to fetch again. We did not benchmark one.
 
 **No manifest.** A segment's opening is synced under a spare's name and then renamed, and trimming
 happens only then. So a crash in a start, a roll or a trim leaves the old state or the new one. The
-`.open` suffix shows a lost last segment, which numbers alone cannot.
+`.open` suffix shows a lost last segment, which numbers alone cannot. (A roll has since left the
+commit: see [log-speed.md](log-speed.md).)
 
 **Measured** with `build/bin/log_bench NEW_DIRECTORY [SPARE_MIB]`: one log, 6,000 commits of 60 KB,
 ext4 on a virtual disk that other work shared, three runs each.

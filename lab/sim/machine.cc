@@ -22,6 +22,7 @@ struct Machine::Process {
 
   std::unique_ptr<Commit> commit;
   Time commit_due = Time::max();  // until it has run
+  std::unique_ptr<Commit> chore;  // until it has run
   std::vector<Cursor> subscriber;
   bool paused = false;
   bool awake = false;
@@ -135,6 +136,11 @@ void Machine::kill() {
   if (process_->commit_due != Time::max()) {
     disk_.fail_after(random_.below(4));
     (void)process_->commit->run();  // gets only so far
+    disk_.revive();
+  }
+  if (process_->chore) {
+    disk_.fail_after(random_.below(10));
+    (void)process_->chore->run();
     disk_.revive();
   }
   process_.reset();
@@ -259,6 +265,7 @@ void Machine::step() {
   if (ever_damaged_) check_readiness();
   if (next < process.timer) schedule<&Machine::timer_fired>(process.timer = next);
 
+  begin_chore();
   if (process.commit || !(process.commit = process.log->begin_commit(clock_.wall()))) return;
   const Duration sync = options_.sync_time + extra_sync_time_;
   process.commit_due = now + sync + Duration(random_.below(sync.count() + 1));
@@ -275,6 +282,19 @@ void Machine::run_commit() {
 void Machine::finish_commit() {
   process_->log->finish_commit(std::move(process_->commit));
   show_subscriber();
+  wake();
+}
+
+// Slow enough that several commits pass it.
+void Machine::begin_chore() {
+  if (process_->chore || !(process_->chore = process_->log->begin_chore(clock_.wall()))) return;
+  schedule<&Machine::run_chore>(clock_.now() + random_.spread(5us, 50 * options_.sync_time));
+}
+
+void Machine::run_chore() {
+  std::unique_ptr<Commit> chore = std::move(process_->chore);
+  if (const Result<> ran = chore->run(); !ran) return fail(ran.error());
+  process_->log->finish_chore(std::move(chore));
   wake();
 }
 

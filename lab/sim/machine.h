@@ -76,6 +76,8 @@ class Machine final : public Host {
   void step();
   void run_commit();
   void finish_commit();
+  void begin_chore();
+  void run_chore();
   void show_subscriber();
   void check_recovery(const Log& log);
   void check_readiness();

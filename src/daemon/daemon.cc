@@ -31,6 +31,7 @@ class Daemon {
     for (Time wake = steady_clock::now(); !stopping_;) {
       loop_.poll(wake);
       if (committer_.done()) TRY(finish_commit());
+      if (housekeeper_ && housekeeper_->done()) TRY(finish_chore());
       if (core_.log().needs_reopening()) TRY(reopen());
       wake = turn(steady_clock::now());
     }
@@ -42,6 +43,7 @@ class Daemon {
   Time turn(Time now) {
     const Time protocol = core_.step(now);
     begin_commit();  // before the links, so that the disk works while they are written
+    begin_chore();
     const Time links = core_.mesh().step(now);
     const Time clients = clients_.serve(now);
     news_.report(core_.node(), now);
@@ -66,10 +68,29 @@ class Daemon {
     return {};
   }
 
+  // A node that has never filled half a segment does without the thread.
+  void begin_chore() {
+    auto chore = core_.log().begin_chore(system_clock::now());
+    if (!chore) return;
+    if (!housekeeper_) housekeeper_.emplace(loop_);
+    housekeeper_->start(std::move(chore));
+  }
+
+  Result<> finish_chore() {
+    if (!housekeeper_ || !housekeeper_->busy()) return {};
+    auto chore = housekeeper_->collect();
+    if (!chore) return fail("stopping, because the log cannot be written: {}", chore.error());
+    core_.log().finish_chore(std::move(*chore));
+    return {};
+  }
+
   Result<> commit_everything() {
-    TRY(finish_commit());
-    begin_commit();
-    return finish_commit();
+    TRY(finish_chore());
+    do {
+      TRY(finish_commit());
+      begin_commit();
+    } while (committer_.busy());
+    return {};
   }
 
   // Repair is recovery's job, so this is a restart that the subscribers do not notice.
@@ -92,6 +113,7 @@ class Daemon {
   EventLoop loop_;
   Core core_;
   Committer committer_;
+  std::optional<Committer> housekeeper_;
   ClientServer clients_;
   StateNews news_;
   bool stopping_ = false;

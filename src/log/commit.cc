@@ -1,6 +1,5 @@
-// Plans commits: a group of records, and then perhaps a new segment and a trim.
+// Plans the disk's work: commits, which entries wait for, and chores, which they do not.
 #include "log/segmented_log.h"
-#include "wire/codec.h"
 
 namespace toruscast {
 namespace {
@@ -20,15 +19,15 @@ Result<> with_advice(Result<> result) {
 
 struct SegmentedLog::PlannedCommit final : Commit {
   Result<> run() override {
-    if (!group.empty()) TRY(with_advice(writer->append(group)));
-    if (opening) TRY(with_advice(writer->roll(*opening)));
+    if (begins) writer->begin(*begins);
+    TRY(with_advice(writer->append(group)));
     succeeded = true;
     return {};
   }
 
   std::shared_ptr<SegmentWriter> writer;
+  std::optional<SegmentFile> begins;
   Group group;
-  std::optional<Opening> opening;
   bool succeeded = false;
 
   // What it makes durable.
@@ -36,49 +35,96 @@ struct SegmentedLog::PlannedCommit final : Commit {
   std::vector<std::pair<LoggedStream*, LoggedStream::Frontier>> frontiers;
 };
 
+struct SegmentedLog::PlannedChore final : Commit {
+  // Tidying comes first, because it may yield the spare.
+  Result<> run() override {
+    if (to_tidy) TRY(with_advice(housekeeper->tidy(*to_tidy)));
+    if (to_prepare) {
+      const auto keep = [this](SegmentFile file) { prepared = std::move(file); };
+      TRY(with_advice(housekeeper->prepare(*to_prepare).map(keep)));
+    }
+    succeeded = true;
+    return {};
+  }
+
+  std::shared_ptr<Housekeeper> housekeeper;
+  std::optional<SegmentHeader> to_tidy;
+  std::optional<SegmentHeader> to_prepare;
+  std::optional<SegmentFile> prepared;
+  bool succeeded = false;
+};
+
 Result<> SegmentedLog::start(const Listing& listing, WallTime now) {
-  writer_ = std::make_shared<SegmentWriter>(disk_, retention_.segment_bytes(),
-                                            options_.limits.spare_bytes);
-  TRY(with_advice(writer_->adopt(listing)));
-  const Opening opening = plan_next_segment(now);
-  TRY(with_advice(writer_->write_spares(disk_bytes())));
-  TRY(with_advice(writer_->roll(opening)));
+  writer_ = std::make_shared<SegmentWriter>();
+  housekeeper_ = std::make_shared<Housekeeper>(disk_, retention_.segment_bytes());
+  TRY(with_advice(begin_first_segment(listing, now)));
   for (auto& [source, stream] : streams_) stream.delivered = stream.frontier();
-  unused_bytes_ = writer_->unused_bytes();
-  carried_.clear();
+  grown_bytes_ = writer_->grown_bytes();
+  kept_bytes_ = housekeeper_->bytes();
   return {};
 }
 
-std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
-  if (committing_ || !writer_) return nullptr;
-  Segment& last = segments_.back();
-  if (!pending_.empty()) {
-    last.written = now;
-    seal_at_ = now + kSealAfter;
-  } else if (seal_at_ && (stopping_ || now >= *seal_at_)) {
-    pending_.add({RecordType::kSeal});
-    seal_at_.reset();
-  }
-  const bool due = retention_.is_due(segments_, began_, now);
-  if (pending_.empty() && !due) return nullptr;
+// Nothing waits yet, so this opening is synced before its file gets a name, and cannot be torn.
+Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now) {
+  TRY(housekeeper_->adopt(listing));
+  TRY(housekeeper_->write_spares(options_.limits.spare_bytes));
+  SegmentHeader header = next_header(now);
+  plan_opening(header, now);
+  auto file = housekeeper_->take_file(header);
+  TRY(file);
+  writer_->begin(std::move(*file));
+  TRY(writer_->append(cut_group()));
+  TRY(housekeeper_->install(header.number));
+  carried_.clear();
+  return housekeeper_->tidy(header);
+}
 
+std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
+  if (committing_ || !writer_ || !gather_group(now)) return nullptr;
   auto commit = std::make_unique<PlannedCommit>();
   commit->writer = writer_;
   commit->written = written_;
-  pending_.end_block();
-  last.bytes = pending_.end();
-  commit->group = std::exchange(pending_, Group(last.bytes));
-  in_flight_bytes_ = commit->group.size();
-  if (due || retention_.is_full(last, opening_bytes_, commit->group.size())) {
-    commit->opening = plan_next_segment(now);
-  }
+  commit->begins = std::exchange(unopened_, {});
+  commit->group = cut_group();
   for (auto& [source, stream] : streams_) {
     if (stream.next() != stream.delivered.next) {
       commit->frontiers.emplace_back(&stream, stream.frontier());
     }
   }
+  in_flight_bytes_ = commit->group.size();
   committing_ = true;
+  if (prepared_ && (retention_.is_full(segments_.back(), opening_bytes_, in_flight_bytes_) ||
+                    retention_.is_due(segments_, began_, now))) {
+    roll(now);
+    seal_at_ = now + kSealAfter;
+  }
   return commit;
+}
+
+// Whether to commit now. An opening is no reason by itself: the next entry would wait behind it.
+bool SegmentedLog::gather_group(WallTime now) {
+  if (written_ != durable_) {
+    if (!prepared_ && segments_.back().bytes > kMaxOverrunSegmentBytes) return false;
+    segments_.back().written = now;
+    seal_at_ = now + kSealAfter;
+    return true;
+  }
+  if (prepared_ && retention_.is_due(segments_, began_, now)) {
+    roll(now);
+    seal_at_ = now;
+  }
+  if (!seal_at_ || (now < *seal_at_ && !stopping_)) return false;
+  if (pending_.empty()) {
+    pending_.add({RecordType::kSeal});
+    seal_at_.reset();
+  }
+  return true;
+}
+
+Group SegmentedLog::cut_group() {
+  pending_.end_block();
+  segments_.back().bytes = pending_.end();
+  return std::exchange(pending_, Group(pending_.end()));
 }
 
 void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
@@ -87,82 +133,48 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   for (const auto& [stream, frontier] : finished.frontiers) stream->delivered = frontier;
   durable_ = finished.written;
   cache_.evict(durable_);
-  carried_.clear();
-  unused_bytes_ = writer_->unused_bytes();
+  if (finished.begins) {
+    carried_.clear();
+  } else if (unproven_ && !unopened_) {
+    untidy_ = std::exchange(unproven_, {});
+  }
+  grown_bytes_ = writer_->grown_bytes();
   in_flight_bytes_ = 0;
   committing_ = false;
 }
 
-Opening SegmentedLog::plan_next_segment(WallTime now) {
-  Opening opening;
-  SegmentHeader& header = opening.header;
-  if (!segments_.empty() && segments_.back().number == last_number_) {
-    header.previous_bytes = segments_.back().bytes;
-    header.previous_written = segments_.back().written;
-  }
-  header.cluster = options_.cluster;
-  header.node = options_.self;
-  header.number = ++last_number_;
-  header.salt = salt_for(header.number, now);
+std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
+  if (!housekeeper_ || doing_chore_) return nullptr;
+  // Until a later group follows it, recovery may take the opening for torn and go back to the
+  // segments before it. So they stay as they are, and no file follows it.
+  const bool wants_next =
+      !unproven_ && !prepared_ &&
+      (retention_.is_half_full(segments_.back()) || retention_.is_due(segments_, began_, now));
+  if (!untidy_ && !wants_next) return nullptr;
 
-  // Before the checkpoint, which tells by itself whether damage to these took a newest entry.
-  carried_ = trim(now);
-  for (const EntryPtr& entry : carried_) {
-    Record record = decided_record(entry);
-    const auto size = static_cast<uint32_t>(record.size());
-    const Location location{header.number, opening.group.add(std::move(record)), size};
-    streams_[entry->source()].hold(EntryLabel::of(*entry), location);
+  auto chore = std::make_unique<PlannedChore>();
+  chore->housekeeper = housekeeper_;
+  chore->to_tidy = std::exchange(untidy_, {});
+  if (wants_next) {
+    chore->to_prepare = next_header(now);
+    chore->to_prepare->prepared = true;
   }
-  add_checkpoint(opening.group);
-  header.opening_bytes = opening_bytes_ = opening.group.end();
-
-  segments_.push_back({header.number, header.salt, header.opening_bytes, 0, now});
-  header.first = segments_.front().number;
-  pending_ = Group(header.opening_bytes);
-  began_ = now;
-  seal_at_.reset();
-  return opening;
+  doing_chore_ = true;
+  return chore;
 }
 
-// Twice, in different blocks: once older segments are trimmed, nothing else knows these facts.
-void SegmentedLog::add_checkpoint(Group& group) {
-  Checkpoint checkpoint;
-  for (const auto& [source, stream] : streams_) {
-    checkpoint.push_back({source, stream.held().highest(), stream.facts()});
-  }
-  group.add(checkpoint_record(checkpoint));
-  group.end_block();
-  group.add(checkpoint_record(checkpoint));
-  staged_places_.clear();
-  for (const auto& [source, stream] : streams_) {
-    for (const StagedEntry& staged : stream.staged()) {
-      Record record = staged_record(staged);
-      const auto size = static_cast<uint32_t>(record.size());
-      staged_places_.note(staged.entry, {last_number_, group.add(std::move(record)), size});
-    }
-  }
-  group.end_block();
+void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
+  auto& finished = static_cast<PlannedChore&>(*chore);
+  INVARIANT(doing_chore_ && finished.housekeeper == housekeeper_ && finished.succeeded);
+  if (finished.prepared) prepared_ = std::move(finished.prepared);
+  kept_bytes_ = housekeeper_->bytes();
+  doing_chore_ = false;
 }
 
-// Forgets the surplus segments, and returns the newest entries that were in them.
-std::vector<EntryPtr> SegmentedLog::trim(WallTime now) {
-  segments_.erase(segments_.begin(), segments_.begin() + retention_.surplus(segments_, now));
-  const SegmentNumber first_kept = segments_.empty() ? last_number_ : segments_.front().number;
-  reader_.close_before(first_kept);
-  std::vector<EntryPtr> carried;
-  for (auto& [source, stream] : streams_) {
-    if (stream.trim(first_kept)) carried.push_back(stream.newest());
-  }
-  return carried;
-}
-
-uint64_t SegmentedLog::salt_for(SegmentNumber number, WallTime now) const {
-  Bytes seed;
-  Writer{seed}(options_.salt, number, now.time_since_epoch().count());
-  const Digest digest = sha256(seed);
-  uint64_t salt;
-  Reader{digest}(salt);
-  return salt;
+void SegmentedLog::roll(WallTime now) {
+  unopened_ = std::exchange(prepared_, {});
+  plan_opening(unopened_->header, now);
+  unproven_ = unopened_->header;
 }
 
 }  // namespace toruscast

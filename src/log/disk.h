@@ -28,13 +28,14 @@ class File {
   virtual Result<> resize(uint64_t size) = 0;
 };
 
-// One thread may open files while another changes the directory.
+// Other threads may open and use files while one changes the directory.
 class Disk {
  public:
   virtual ~Disk() = default;
   virtual Result<std::vector<std::string>> list() = 0;
   virtual Result<std::shared_ptr<File>> open(const std::string& name) = 0;
-  // Until sync_directory() returns, a crash may undo any of these three.
+  // Until sync_directory() returns, a crash may undo any of these three. A rename replaces
+  // a file that has the new name.
   virtual Result<std::shared_ptr<File>> create(const std::string& name) = 0;
   virtual Result<> rename(const std::string& from, const std::string& to) = 0;
   virtual Result<> remove(const std::string& name) = 0;

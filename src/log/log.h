@@ -32,7 +32,8 @@ struct LogOptions {
   std::function<void(const Entry&)> on_append;
 };
 
-// The disk's share of one group commit. It may run on another thread while the log is in use.
+// The disk's share of one group commit, or a chore. It may run on another thread while the log is
+// in use.
 class Commit {
  public:
   virtual ~Commit() = default;
@@ -54,11 +55,15 @@ class Log : public Store {
   // Changes nothing, and needs no config.
   static Result<std::unique_ptr<Log>> inspect(Disk& disk);
 
-  // All that waits to be written or trimmed, as one commit. Null if there is nothing, or while a
+  // All that waits to be written, as one write and one sync. Null if there is nothing, or while a
   // commit is under way. Call it at least once a second, for retention by age.
   virtual std::unique_ptr<Commit> begin_commit(WallTime now) = 0;
   // The commit ran without error. After an error the log must not be used again.
   virtual void finish_commit(std::unique_ptr<Commit> commit) = 0;
+  // The same for the work on files that no entry should wait for: preparing the next segment, and
+  // trimming. A chore may run beside a commit. Without chores the log stays in one segment.
+  virtual std::unique_ptr<Commit> begin_chore(WallTime now) = 0;
+  virtual void finish_chore(std::unique_ptr<Commit> chore) = 0;
   // Before a clean stop, call this and then commit until begin_commit() gives null. The last
   // commit is then an empty one, so that damage to the one before is not taken for a torn write.
   virtual void seal() = 0;

@@ -36,15 +36,17 @@ Frame frame_at(ByteSpan bytes) {
 
 }  // namespace
 
-void encode_header(const SegmentHeader& header, std::span<uint8_t> out) {
+void encode_headers(const SegmentHeader& header, std::span<uint8_t> out) {
   const int64_t written_ms = header.previous_written.time_since_epoch() / 1ms;
   Bytes bytes;
   Writer{bytes}(kMagic, uint32_t{0}, header.version, header.cluster, header.node, header.number,
-                header.first, header.salt, header.opening_bytes, header.previous_bytes, written_ms);
+                header.first, header.salt, header.opening_bytes, header.previous_bytes, written_ms,
+                header.prepared);
   bytes.resize(kSegmentHeaderBytes);
   const uint32_t checksum = crc32c(ByteSpan(bytes).subspan(kHeaderCheckedFrom), ~0u);
   std::memcpy(&bytes[sizeof(Magic)], &checksum, sizeof checksum);
   std::ranges::copy(bytes, out.begin());
+  std::ranges::copy(bytes, out.begin() + kBlockBytes);
 }
 
 std::optional<SegmentHeader> decode_header(ByteSpan bytes) {
@@ -55,7 +57,8 @@ std::optional<SegmentHeader> decode_header(ByteSpan bytes) {
   uint32_t checksum;
   int64_t written_ms;
   Reader{bytes}(magic, checksum, header.version, header.cluster, header.node, header.number,
-                header.first, header.salt, header.opening_bytes, header.previous_bytes, written_ms);
+                header.first, header.salt, header.opening_bytes, header.previous_bytes, written_ms,
+                header.prepared);
   if (magic != kMagic || checksum != crc32c(bytes.subspan(kHeaderCheckedFrom), ~0u)) return {};
   constexpr int64_t kLatestMs = WallTime::max().time_since_epoch() / 1ms / 2;
   header.previous_written = WallTime(1ms * std::clamp<int64_t>(written_ms, 0, kLatestMs));

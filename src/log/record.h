@@ -25,16 +25,18 @@ struct SegmentHeader {
   SegmentNumber number;
   SegmentNumber first;  // the segments before this one are trimmed
   uint64_t salt = 0;
-  uint32_t opening_bytes = 0;   // what was synced before the file got its name
+  uint32_t opening_bytes = 0;   // 0 while the segment is only prepared
   uint32_t previous_bytes = 0;  // the valid length of segment number - 1; 0 if it is lost
   WallTime previous_written;    // when that segment was last written to
+  bool prepared = false;        // the file had its name before its opening, which may thus be torn
 };
 
 // A copy of the header starts each of the first two blocks. Records follow the second copy.
 constexpr size_t kSegmentHeaderBytes = 128;
 constexpr uint32_t kFirstRecordOffset = kBlockBytes + kSegmentHeaderBytes;
 
-void encode_header(const SegmentHeader& header, std::span<uint8_t> out);
+// Both copies.
+void encode_headers(const SegmentHeader& header, std::span<uint8_t> out);
 std::optional<SegmentHeader> decode_header(ByteSpan bytes);
 
 enum class RecordType : uint8_t {

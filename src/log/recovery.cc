@@ -38,10 +38,21 @@ class Recovery {
       TRY(header);
       if (!*header) continue;
       TRY(check_identity(**header));
-      if (headers_.empty()) first_ = std::min((*header)->first, file->first);
+      if (file == files.rbegin() && file->second == open_name(file->first)) {
+        TRY(check_begun(**header));
+        if (last_unbegun_) continue;
+      }
+      if (headers_.empty()) {
+        first_ = std::min((*header)->first, file->first);
+        if (options_ && (*header)->node != options_->self) {
+          note("The log was written by node {}. Its staged entries are dropped.", (*header)->node);
+        }
+      }
       headers_.emplace(file->first, **header);
     }
     if (headers_.empty()) first_ = files.begin()->first;
+    // An unbegun segment is never the first.
+    if (last_unbegun_) first_ = std::min(first_, files.rbegin()->first - 1);
     return {};
   }
 
@@ -55,7 +66,8 @@ class Recovery {
     if (first.has_value() != second.has_value()) {
       note("One of the two headers of {} is damaged. Nothing is lost.", closed_name(number));
     }
-    const auto header = first ? first : second;
+    // A torn opening may have completed only one of them.
+    const auto header = first && (first->opening_bytes > 0 || !second) ? first : second;
     if (header && header->version == kLogFormatVersion && header->number != number) return {};
     return header;
   }
@@ -73,23 +85,36 @@ class Recovery {
           "the log belongs to another cluster: correct the cluster's name or the data "
           "directory in the config, or empty that directory");
     }
-    if (headers_.empty() && header.node != options_->self) {
-      note("The log was written by node {}. Its staged entries are dropped.", header.node);
+    return {};
+  }
+
+  // Only the last file can be in doubt: no other is prepared until its opening is durable.
+  Result<> check_begun(const SegmentHeader& header) {
+    if (!header.prepared) return {};
+    const auto begun = open_segment(disk_, header.number).and_then([&](const auto& file) {
+      return was_begun(*file, header);
+    });
+    TRY(begun);
+    if (*begun) return {};
+    last_unbegun_ = true;
+    if (header.opening_bytes > 0) {
+      note("The first write to {} was torn, and is dropped.", closed_name(header.number));
     }
     return {};
   }
 
   Result<> replay_segments() {
+    const auto& [last, last_name] = *out_.listing.segments.rbegin();
     SegmentNumber expected = first_;
     for (const auto& [number, name] : out_.listing.segments) {
       if (number < first_) continue;
       if (number > expected) lose("Segments {} to {} are missing.", expected, number - 1);
       expected = number + 1;
-      TRY(replay_segment(number));
+      if (number != last || !last_unbegun_) TRY(replay_segment(number));
     }
-    const auto& [last, name] = *out_.listing.segments.rbegin();
-    out_.last_number = last;
-    if (name == closed_name(last)) lose("The last segment, {}, is missing.", ++out_.last_number);
+    out_.last_number = last_unbegun_ ? last - 1 : last;
+    if (last_name == closed_name(last))
+      lose("The last segment, {}, is missing.", ++out_.last_number);
     return {};
   }
 
@@ -97,7 +122,7 @@ class Recovery {
     const SegmentHeader* header = header_of(number);
     const SegmentHeader* next = header_of(number + 1);
     Segment& segment = out_.segments.emplace_back(Segment{number});
-    segment.written = next ? next->previous_written : now_;
+    segment.written = next && next->opening_bytes > 0 ? next->previous_written : now_;
     if (!header) {
       lose("Both headers of {} are damaged, so none of it can be read.", closed_name(number));
       return {};
@@ -250,6 +275,7 @@ class Recovery {
   WallTime now_;
   Recovered out_;
   SegmentNumber first_;
+  bool last_unbegun_ = false;  // the last file is only prepared, and counts for nothing
   std::map<SegmentNumber, SegmentHeader> headers_;
   std::map<Source, Index> checkpointed_newest_;
   StagedPlaces staged_places_;

@@ -23,6 +23,11 @@ bool Retention::is_full(const Segment& last, uint32_t opening_bytes, uint32_t gr
   return last.bytes + group_bytes > room || last.entries >= kMaxIndexedEntries / kSegmentsInLimit;
 }
 
+bool Retention::is_half_full(const Segment& last) const {
+  return 2 * uint64_t{last.bytes} >= segment_bytes_ ||
+         2 * last.entries >= kMaxIndexedEntries / kSegmentsInLimit;
+}
+
 bool Retention::is_due(const Segments& segments, WallTime began, WallTime now) const {
   if (limits_.retain_age == 0s) return false;
   const auto share = std::chrono::milliseconds(limits_.retain_age) / kSegmentsInLimit;

@@ -82,6 +82,22 @@ uint32_t find_later_group(RecordFinder& records, uint32_t offset) {
 
 }  // namespace
 
+Result<bool> was_begun(File& file, const SegmentHeader& header) {
+  const auto file_bytes = file.size();
+  TRY(file_bytes);
+  RecordFinder records(file, header.salt, std::min(*file_bytes, 2 * kMaxSegmentBytes));
+  uint32_t offset = kFirstRecordOffset;
+  while (offset < header.opening_bytes) {
+    const auto record = records.at(offset);
+    if (!record) break;
+    offset += record->size();
+    if (record->ends_block) offset = round_up_to_block(offset);
+  }
+  const bool begun = offset == header.opening_bytes || find_later_group(records, offset) != 0;
+  TRY(records.status());
+  return begun;
+}
+
 Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t known_bytes,
                              const ScanVisitor& visitor) {
   const auto file_bytes = file.size();

@@ -19,6 +19,9 @@ struct ScanEnd {
   bool torn = false;  // part of a commit that never finished lies past them
 };
 
+// Of a prepared segment: whether its opening is whole, or a later group proves that it once was.
+Result<bool> was_begun(File& file, const SegmentHeader& header);
+
 // `known_bytes` is the valid length as the next segment recorded it, or 0.
 Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t known_bytes,
                              const ScanVisitor& visitor);

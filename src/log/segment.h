@@ -10,6 +10,8 @@ namespace toruscast {
 
 // Offsets are 32 bits, and a group may run past the size at which a segment is closed.
 constexpr uint64_t kMaxSegmentBytes = 1024 * MiB;
+// A full segment takes more commits until the next is prepared. Past this they wait for that.
+constexpr uint64_t kMaxOverrunSegmentBytes = kMaxSegmentBytes + kMaxSegmentBytes / 2;
 
 struct Segment {
   SegmentNumber number;
@@ -20,7 +22,13 @@ struct Segment {
 };
 using Segments = std::deque<Segment>;  // oldest first
 
-// A segment is named open until its successor is durable. So if the last one is closed, the real
+struct SegmentFile {
+  SegmentHeader header;
+  std::shared_ptr<File> file;
+  uint64_t bytes = 0;  // the file's size
+};
+
+// A segment is named open until its successor has a name. So if the last one is closed, the real
 // last one has been lost.
 std::string open_name(SegmentNumber number);
 std::string closed_name(SegmentNumber number);

@@ -1,4 +1,4 @@
-// Every change that the log makes to the disk. Only the commit under way may use it.
+// Writes groups of records to the last segment. Only the commit under way may use it.
 #pragma once
 
 #include "log/group.h"
@@ -6,50 +6,30 @@
 
 namespace toruscast {
 
-// The start of a new segment.
-struct Opening {
-  SegmentHeader header;
-  Group group{0};
+// Memory that a file can be written from.
+class BlockBuffer {
+ public:
+  std::span<uint8_t> take(size_t size);
+  size_t capacity() const { return bytes_.size(); }
+
+ private:
+  Bytes bytes_;
 };
 
 class SegmentWriter {
  public:
-  SegmentWriter(Disk& disk, uint64_t segment_bytes, uint64_t spare_bytes);
-
-  // Takes over a directory, and syncs what an earlier run may have left unsynced in it.
-  Result<> adopt(const Listing& listing);
-  // Writes spares until, with `log_bytes`, they come to the configured size.
-  Result<> write_spares(uint64_t log_bytes);
-
+  // Turns to a new segment. Its header goes out with the next group, which begins with its opening.
+  void begin(SegmentFile next);
+  // One write and one sync.
   Result<> append(const Group& group);
-  // Closes the current segment, begins the next, and trims those before its header's `first`.
-  Result<> roll(const Opening& opening);
 
-  // Of the spares, and of the current segment past its end.
-  uint64_t unused_bytes() const;
+  // By how much its writes have made files longer.
+  uint64_t grown_bytes() const { return grown_bytes_; }
 
  private:
-  struct Spare {
-    uint32_t number;
-    uint64_t bytes;
-  };
-
-  Result<std::shared_ptr<File>> take_spare(std::string& name);
-  Result<> close_previous(const SegmentHeader& next);
-  Result<> retire(const std::string& name);
-  std::span<uint8_t> aligned_buffer(size_t size);
-
-  Disk& disk_;
-  uint64_t segment_bytes_;
-  uint64_t spare_bytes_;
-  std::map<SegmentNumber, std::string> names_;
-  std::vector<Spare> spares_;
-  uint32_t last_spare_number_ = 0;
-  std::shared_ptr<File> file_;  // of the last segment
-  uint64_t file_bytes_ = 0;
-  uint64_t written_bytes_ = 0;
-  Framing framing_{0};
-  Bytes buffer_;
+  SegmentFile segment_;
+  uint64_t grown_bytes_ = 0;
+  BlockBuffer buffer_;
 };
 
 }  // namespace toruscast

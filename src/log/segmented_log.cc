@@ -1,4 +1,4 @@
-// The log's reads and writes. Its commits are in commit.cc.
+// The log's reads and writes. Its commits and chores are in commit.cc.
 #include "log/segmented_log.h"
 
 namespace toruscast {
@@ -95,7 +95,8 @@ bool SegmentedLog::has_holes() const {
 }
 
 uint64_t SegmentedLog::disk_bytes() const {
-  uint64_t bytes = unused_bytes_;
+  if (writer_) return kept_bytes_ + grown_bytes_;
+  uint64_t bytes = 0;
   for (const Segment& segment : segments_) bytes += round_up_to_block(segment.bytes);
   return bytes;
 }
@@ -103,6 +104,10 @@ uint64_t SegmentedLog::disk_bytes() const {
 Location SegmentedLog::write(Record record) {
   INVARIANT(writer_);
   ++written_;
+  return place(std::move(record));
+}
+
+Location SegmentedLog::place(Record record) {
   const auto size = static_cast<uint32_t>(record.size());
   return {last_number_, pending_.add(std::move(record)), size};
 }

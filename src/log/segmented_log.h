@@ -1,7 +1,9 @@
-// The log as its owner's thread sees it. It plans each commit, and a SegmentWriter carries it out.
+// The log as its owner's thread sees it. It plans commits for a SegmentWriter to carry out, and
+// chores for a Housekeeper.
 #pragma once
 
 #include "log/entry_cache.h"
+#include "log/housekeeper.h"
 #include "log/recovery.h"
 #include "log/retention.h"
 #include "log/segment_reader.h"
@@ -38,6 +40,8 @@ class SegmentedLog final : public Log {
 
   std::unique_ptr<Commit> begin_commit(WallTime now) override;
   void finish_commit(std::unique_ptr<Commit> commit) override;
+  std::unique_ptr<Commit> begin_chore(WallTime now) override;
+  void finish_chore(std::unique_ptr<Commit> chore) override;
   void seal() override { stopping_ = true; }
 
   std::vector<Source> sources() const override;
@@ -49,6 +53,7 @@ class SegmentedLog final : public Log {
 
  private:
   struct PlannedCommit;
+  struct PlannedChore;
 
   const LoggedStream& stream(Source source) const {
     const auto found = streams_.find(source);
@@ -56,8 +61,16 @@ class SegmentedLog final : public Log {
   }
   Location write(Record record);
   Location write_decided(const EntryPtr& entry);
-  void add_checkpoint(Group& group);
-  Opening plan_next_segment(WallTime now);
+  Location place(Record record);
+
+  Result<> begin_first_segment(const Listing& listing, WallTime now);
+  bool gather_group(WallTime now);
+  Group cut_group();
+  void roll(WallTime now);
+
+  SegmentHeader next_header(WallTime now) const;
+  void plan_opening(SegmentHeader& header, WallTime now);
+  void add_checkpoint();
   std::vector<EntryPtr> trim(WallTime now);
   uint64_t salt_for(SegmentNumber number, WallTime now) const;
 
@@ -77,7 +90,16 @@ class SegmentedLog final : public Log {
   SegmentNumber last_number_;
   uint32_t opening_bytes_ = 0;  // of the last segment
   WallTime began_;              // the last segment
-  uint64_t unused_bytes_ = 0;
+  int64_t kept_bytes_ = 0;      // these two add up to the size of the files
+  int64_t grown_bytes_ = 0;
+
+  // A roll, step by step.
+  std::optional<SegmentFile> prepared_;    // a chore has made the next file
+  std::optional<SegmentFile> unopened_;    // its opening is in the pending group
+  std::optional<SegmentHeader> unproven_;  // from then until a later group is durable
+  std::optional<SegmentHeader> untidy_;    // a chore is to trim what came before
+  std::shared_ptr<Housekeeper> housekeeper_;
+  bool doing_chore_ = false;
 
   std::shared_ptr<SegmentWriter> writer_;  // shared with the commit, which may outlive the log
   Group pending_;
@@ -85,7 +107,7 @@ class SegmentedLog final : public Log {
   Ticket durable_;
   bool committing_ = false;
   size_t in_flight_bytes_ = 0;
-  std::vector<EntryPtr> carried_;    // by the commit under way, out of the segments that it trims
+  std::vector<EntryPtr> carried_;    // out of trimmed segments, until the opening is durable
   std::optional<WallTime> seal_at_;  // unset while the last group needs no seal
   bool stopping_ = false;
 };

@@ -130,26 +130,37 @@ TEST_F(DamageTest, AnEmptyDiskIsNeverTakenForANewCluster) {
   EXPECT_TRUE(log->pledge(kNear).forgot);
 }
 
+// Once while the last file is only prepared, and once while it is the one being written.
 TEST_F(DamageTest, AMissingFirstMiddleOrLastSegmentIsNoticedAndTheRestKept) {
-  options.limits.retain_bytes = 512 * KiB;
-  reopen();
-  fill(kFar, 200);
-  const Index floor = log->floor(kFar);
-  const SimDisk::Snapshot whole = disk.snapshot();
-  const std::vector<std::string> names = segments();
-  options.limits.retain_bytes = 0;
-  for (const std::string& name : names) {
-    SCOPED_TRACE(name);
-    disk.restore(whole);
-    disk.lose_file(name);
+  for (const bool prepared : {true, false}) {
+    disk.wipe();
+    ASSERT_TRUE(Log::found(disk, options.cluster, options.self, now));
     reopen();
-    EXPECT_THAT(log->findings(), Contains(HasSubstr("missing")));
-    EXPECT_EQ(log->pledge(kNear).forgot, name == names.back());
-    EXPECT_EQ(holds(kFar, 200), name != names.back());
-    fill(kFar, 200);
+    options.limits.retain_bytes = 512 * KiB;
     reopen();
-    EXPECT_FALSE(log->has_holes());
-    for (uint64_t i = floor.value; i <= 200; ++i) ASSERT_TRUE(holds(kFar, i)) << i;
+    uint64_t last = 200;
+    const auto file_of_last = [&] { return locate(entry(kFar, last)->bytes()).first; };
+    fill(kFar, last);
+    while ((file_of_last() != segments().back()) != prepared) fill(kFar, ++last);
+    fill(kFar, last += !prepared);  // so that what the opening trimmed is gone
+    const Index floor = log->floor(kFar);
+    const SimDisk::Snapshot whole = disk.snapshot();
+    const std::vector<std::string> names = segments();
+    const std::string written = file_of_last();
+    options.limits.retain_bytes = 0;
+    for (const std::string& name : names) {
+      SCOPED_TRACE(name);
+      disk.restore(whole);
+      disk.lose_file(name);
+      reopen();
+      EXPECT_THAT(log->findings(), Contains(HasSubstr("missing")));
+      EXPECT_EQ(log->pledge(kNear).forgot, name >= written);
+      EXPECT_EQ(holds(kFar, last), name != written);
+      fill(kFar, last);
+      reopen();
+      EXPECT_FALSE(log->has_holes());
+      for (uint64_t i = floor.value; i <= last; ++i) ASSERT_TRUE(holds(kFar, i)) << i;
+    }
   }
 }
 

@@ -33,13 +33,23 @@ inline bool same(const EntryPtr& a, const EntryPtr& b) {
   return a && b && std::ranges::equal(a->bytes(), b->bytes());
 }
 
-// Commits until there is nothing left to commit.
+inline Result<> do_chores(Log& log, WallTime now) {
+  while (auto chore = log.begin_chore(now)) {
+    TRY(chore->run());
+    log.finish_chore(std::move(chore));
+  }
+  return {};
+}
+
+// Commits and does chores until there is nothing left of either.
 inline Result<> commit_all(Log& log, WallTime now) {
-  while (auto commit = log.begin_commit(now)) {
+  while (true) {
+    TRY(do_chores(log, now));
+    auto commit = log.begin_commit(now);
+    if (!commit) return {};
     TRY(commit->run());
     log.finish_commit(std::move(commit));
   }
-  return {};
 }
 
 inline LogOptions test_options() {

@@ -54,6 +54,12 @@ class Story {
 
   // Loses power or only the process, and sets the next failure.
   void die() {
+    // The thread that did not fail may have been part of the way through its own work.
+    for (Commit* work : {running_.get(), chore_.get()}) {
+      if (!work || work == failed_ || roll(2)) continue;
+      disk_.fail_after(roll(work == chore_.get() ? 10 : 3));
+      std::ignore = work->run();
+    }
     roll(3) ? disk_.crash() : disk_.revive();
     if (roll(8) == 0) disk_.fail_next_sync();
     disk_.fail_after(roll(2) ? roll(12) : roll(100));
@@ -61,7 +67,7 @@ class Story {
 
   // Rots the stopped log, and repairs it as the protocol would.
   void rot_and_repair() {
-    ASSERT_TRUE(live(100) && finish_commit());
+    ASSERT_TRUE(live(100) && finish_commit() && finish_chore());
     log_->seal();
     ASSERT_TRUE(commit_all(*log_, now_));
     for (uint64_t flips = 1 + roll(5); flips > 0; --flips) disk_.flip_random_bit();
@@ -82,6 +88,8 @@ class Story {
   // The log must be as it was after some write, and no earlier than the last durable one.
   bool open() {
     running_.reset();
+    chore_.reset();
+    failed_ = nullptr;
     options_.salt = random_();
     auto opened = Log::open(disk_, options_, now_);
     if (!opened) return false;
@@ -102,6 +110,9 @@ class Story {
 
   bool step() {
     now_ += 1ms * roll(800);
+    if (roll(3) == 0 && !(chore_ ? finish_chore() : (chore_ = log_->begin_chore(now_), true))) {
+      return false;
+    }
     const uint64_t choice = roll(10);
     if (choice < 3) return running_ ? finish_commit() : (running_ = log_->begin_commit(now_), true);
     const Source source = kSources[std::min(roll(3), roll(3))];
@@ -111,9 +122,23 @@ class Story {
     return true;
   }
 
+  bool run(Commit& work) {
+    if (work.run()) return true;
+    failed_ = &work;
+    return false;
+  }
+
+  bool finish_chore() {
+    if (!chore_) return true;
+    if (!run(*chore_)) return false;
+    log_->finish_chore(std::move(chore_));
+    check_reads();
+    return true;
+  }
+
   bool finish_commit() {
     if (!running_) return true;
-    if (!running_->run()) return false;
+    if (!run(*running_)) return false;
     log_->finish_commit(std::move(running_));
     while (possible_.size() > log_->written() - log_->durable() + 1) possible_.pop_front();
     check_reads();
@@ -196,6 +221,8 @@ class Story {
   WallTime now_{1000h};
   std::unique_ptr<Log> log_;
   std::unique_ptr<Commit> running_;
+  std::unique_ptr<Commit> chore_;
+  Commit* failed_ = nullptr;
   Model model_;
   std::deque<Model> possible_;  // after each write from the last durable one on
 };

@@ -1,4 +1,4 @@
-// The log on a real directory, with its commits on a second thread as in the daemon.
+// The log on a real directory, with its commits and chores on threads as in the daemon.
 #include <atomic>
 #include <filesystem>
 #include <future>
@@ -65,9 +65,12 @@ TEST_F(PosixDiskTest, InspectingBesideARunningWriterFindsNoDamage) {
     log->append(entries.back());
     auto commit = log->begin_commit({});
     auto ran = std::async(std::launch::async, [&] { return commit->run(); });
+    auto chore = log->begin_chore({});
+    auto did = std::async(std::launch::async, [&] { return !chore || chore->run(); });
     const EntryPtr& old = entries[entries.size() / 3];
     EXPECT_TRUE(same(log->read(kFar, old->index()), old));
-    ASSERT_TRUE(ran.get());
+    ASSERT_TRUE(ran.get() && did.get());
+    if (chore) log->finish_chore(std::move(chore));
     log->finish_commit(std::move(commit));
     delivered = entries.size();
   }

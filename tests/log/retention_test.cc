@@ -64,6 +64,7 @@ TEST_F(RetentionTest, ACarriedEntryIsReadableWhileItsCommitRuns) {
   options.limits.retain_age = 10s;
   fill(kFar, 1);
   reopen();
+  ASSERT_TRUE(do_chores(*log, now + 20s));
   auto running = log->begin_commit(now + 20s);
   ASSERT_TRUE(running);
   log->append(entry(kFar, 2));

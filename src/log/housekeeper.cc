@@ -1,0 +1,132 @@
+#include "log/housekeeper.h"
+
+#include <algorithm>
+
+#include "log/segment_writer.h"
+
+namespace toruscast {
+namespace {
+
+// Allocating is not enough: the first write to an allocated block still goes through the file
+// system's journal.
+Result<> write_zeros(File& file, uint64_t bytes, ByteSpan zeros) {
+  for (uint64_t offset = 0; offset < bytes; offset += zeros.size()) {
+    TRY(file.write(offset, zeros.first(std::min(zeros.size(), bytes - offset))));
+  }
+  return file.sync();
+}
+
+}  // namespace
+
+Result<> Housekeeper::adopt(const Listing& listing) {
+  const auto count = [this](uint64_t bytes) { bytes_ += bytes; };
+  spares_ = listing.spares;
+  for (uint32_t number : spares_) {
+    TRY(size_of(spare_name(number)).map(count));
+    last_spare_number_ = number;
+  }
+  names_ = listing.segments;
+  if (names_.empty()) return {};
+  for (const auto& [number, name] : names_) {
+    TRY(size_of(name).map(count));
+    // The last file may be only prepared, and the one before it the one that was being written.
+    if (number + 1 < names_.rbegin()->first) continue;
+    TRY(disk_.open(name).and_then([](const auto& file) { return file->sync(); }));
+  }
+  return disk_.sync_directory();
+}
+
+Result<> Housekeeper::write_spares(uint64_t total_bytes) {
+  BlockBuffer buffer;
+  while (static_cast<uint64_t>(bytes_) < total_bytes) {
+    const std::string name = spare_name(++last_spare_number_);
+    const auto file = disk_.create(name);
+    TRY(file);
+    const ByteSpan zeros = buffer.take(std::min(segment_bytes_, 4 * MiB));
+    if (auto written = write_zeros(**file, segment_bytes_, zeros); !written) {
+      std::ignore = disk_.remove(name);
+      return written;
+    }
+    spares_.push_back(last_spare_number_);
+    bytes_ += segment_bytes_;
+  }
+  return {};
+}
+
+Result<SegmentFile> Housekeeper::take_file(const SegmentHeader& header) {
+  const bool is_new = spares_.empty();
+  taken_ = spare_name(is_new ? ++last_spare_number_ : spares_.back());
+  if (!is_new) spares_.pop_back();
+  const auto file = is_new ? disk_.create(taken_) : disk_.open(taken_);
+  TRY(file);
+  return (*file)->size().map([&](uint64_t bytes) { return SegmentFile{header, *file, bytes}; });
+}
+
+// Nothing older is touched until the new name is durable. At a start, that name may be taken over
+// from a segment that was prepared and never begun.
+Result<> Housekeeper::install(SegmentNumber number) {
+  if (const auto replaced = names_.extract(number)) {
+    TRY(size_of(replaced.mapped()).map([this](uint64_t bytes) { bytes_ -= bytes; }));
+  }
+  TRY(disk_.rename(taken_, open_name(number)));
+  TRY(disk_.sync_directory());
+  for (auto& [older, name] : names_) {
+    if (!name.ends_with(".open")) continue;
+    TRY(disk_.rename(name, closed_name(older)));
+    name = closed_name(older);
+  }
+  names_[number] = open_name(number);
+  return {};
+}
+
+Result<SegmentFile> Housekeeper::prepare(const SegmentHeader& header) {
+  auto next = take_file(header);
+  TRY(next);
+  BlockBuffer buffer;
+  const std::span<uint8_t> blocks = buffer.take(2 * kBlockBytes);
+  encode_headers(header, blocks);
+  TRY(next->file->write(0, blocks));
+  TRY(next->file->sync());
+  if (next->bytes < blocks.size()) {
+    bytes_ += blocks.size() - next->bytes;
+    next->bytes = blocks.size();
+  }
+  TRY(install(header.number));
+  return next;
+}
+
+Result<> Housekeeper::tidy(const SegmentHeader& header) {
+  const auto previous = names_.find(header.number - 1);
+  if (previous != names_.end() && header.previous_bytes > 0) {
+    TRY(shrink(previous->second, round_up_to_block(header.previous_bytes)));
+  }
+  while (names_.begin()->first < header.first) TRY(retire(names_.extract(names_.begin()).mapped()));
+  return {};
+}
+
+Result<uint64_t> Housekeeper::size_of(const std::string& name) {
+  return disk_.open(name).and_then([](const auto& file) { return file->size(); });
+}
+
+// Only a segment that was closed early: the others are worth more whole, as spares.
+Result<> Housekeeper::shrink(const std::string& name, uint64_t used_bytes) {
+  const auto bytes = size_of(name);
+  TRY(bytes);
+  if (*bytes <= used_bytes + used_bytes / 16) return {};
+  bytes_ -= *bytes - used_bytes;
+  return disk_.open(name).and_then([&](const auto& file) { return file->resize(used_bytes); });
+}
+
+Result<> Housekeeper::retire(const std::string& name) {
+  const auto bytes = size_of(name);
+  TRY(bytes);
+  const bool worth_keeping = *bytes >= segment_bytes_ / 2 && *bytes <= 2 * segment_bytes_;
+  if (!spares_.empty() || !worth_keeping) {
+    bytes_ -= *bytes;
+    return disk_.remove(name);
+  }
+  spares_.push_back(++last_spare_number_);
+  return disk_.rename(name, spare_name(last_spare_number_));
+}
+
+}  // namespace toruscast

@@ -1,0 +1,44 @@
+// Makes, names, recycles and deletes the log's files. Once the log is open, only the chore under
+// way may use it. It never touches what a commit is writing, so the two need no lock.
+#pragma once
+
+#include "log/segment.h"
+
+namespace toruscast {
+
+class Housekeeper {
+ public:
+  Housekeeper(Disk& disk, uint64_t segment_bytes) : disk_(disk), segment_bytes_(segment_bytes) {}
+
+  // Takes over a directory, and syncs what an earlier run may have left unsynced in it.
+  Result<> adopt(const Listing& listing);
+  // Writes spares until the files come to this size.
+  Result<> write_spares(uint64_t total_bytes);
+
+  // A spare or a new file, for the segment with this header. It has no such name yet.
+  Result<SegmentFile> take_file(const SegmentHeader& header);
+  // Names that file, whose header must be synced, and closes the segments before it.
+  Result<> install(SegmentNumber number);
+  // Both of those, with nothing but the header in the file.
+  Result<SegmentFile> prepare(const SegmentHeader& header);
+  // Once this segment's opening is safe: trims, and frees the room that the one before left unused.
+  Result<> tidy(const SegmentHeader& header);
+
+  // Of all files, less what commits have added since adopt(). So it may be negative.
+  int64_t bytes() const { return bytes_; }
+
+ private:
+  Result<uint64_t> size_of(const std::string& name);
+  Result<> shrink(const std::string& name, uint64_t used_bytes);
+  Result<> retire(const std::string& name);
+
+  Disk& disk_;
+  uint64_t segment_bytes_;
+  std::map<SegmentNumber, std::string> names_;
+  std::vector<uint32_t> spares_;
+  uint32_t last_spare_number_ = 0;
+  std::string taken_;
+  int64_t bytes_ = 0;
+};
+
+}  // namespace toruscast
