@@ -9,12 +9,14 @@ toruscast_folder(base      fmt::fmt tl::expected)
 toruscast_folder(torus     toruscast_base)
 toruscast_folder(wire      toruscast_base OpenSSL::Crypto PkgConfig::sodium PkgConfig::isal)
 toruscast_folder(broadcast toruscast_torus toruscast_wire)
+toruscast_folder(rollcall  toruscast_broadcast)
 toruscast_folder(log       toruscast_broadcast Threads::Threads)
 toruscast_folder(net       toruscast_broadcast OpenSSL::SSL spdlog::spdlog)
 toruscast_folder(config    toruscast_log toruscast_net)
-toruscast_folder(daemon    toruscast_config nlohmann_json::nlohmann_json)
+toruscast_folder(daemon    toruscast_config toruscast_rollcall nlohmann_json::nlohmann_json)
 toruscast_folder(client    Threads::Threads)
-toruscast_folder(cli       toruscast_client toruscast_config nlohmann_json::nlohmann_json)
+toruscast_folder(cli       toruscast_client toruscast_config toruscast_rollcall nlohmann_json::nlohmann_json
+                           ${PROMETHEUS_PULL} ${PROMETHEUS_CORE})
 
 # The client library takes one file from wire/, so that its users need link nothing else.
 target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)

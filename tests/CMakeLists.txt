@@ -19,6 +19,8 @@ toruscast_unit_tests(wire toruscast_wire)
 
 toruscast_unit_tests(broadcast toruscast_broadcast)
 
+toruscast_unit_tests(rollcall toruscast_lab_rogue)
+
 toruscast_unit_tests(log toruscast_lab_disk)
 
 toruscast_unit_tests(sim toruscast_lab_sim)
@@ -39,6 +41,9 @@ toruscast_unit_tests(daemon toruscast_daemon)
 
 toruscast_unit_tests(lab toruscast_lab_run)
 target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")
+
+add_test(NAME alerts_lint COMMAND promtool check rules --lint-fatal ${PROJECT_SOURCE_DIR}/packaging/prometheus/alerts.yml)
+add_test(NAME alerts COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts/alerts_test.yml)
 
 add_subdirectory(cluster)
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "lab/rogue/forger.h"
+#include "lab/rogue/perjury.h"
 
 namespace toruscast::lab {
 namespace {
@@ -51,6 +52,9 @@ void Rogue::send(Port port, const Frame& frame) {
   if (acting(Act::kMute, port)) return;
   const Act* act = acting(Act::kLie, port);
   if (const Copy* copy = std::get_if<Copy>(&frame); act && copy) return lie(*act, port, *copy);
+  if (const auto* answer = std::get_if<RollAnswer>(&frame); act && answer) {
+    return below_.send(port, perjure(*answer, store_.delivered(answer->source), scratch_));
+  }
   below_.send(port, frame);
 }
 

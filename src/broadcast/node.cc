@@ -34,6 +34,12 @@ struct Node::Parts {
   size_t turn = 0;
   Time next_tick;
   Time wake_at;
+
+  struct BadFrames {
+    uint64_t count = 0;
+    Time lately_until;
+  };
+  std::array<BadFrames, kMaxLinks> bad_frames;  // by port, as of the last step
 };
 
 Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
@@ -64,6 +70,8 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     if (acceptors[port.value]) acceptors[port.value]->receive(frame);
     return acceptors[port.value] != nullptr;
+  } else if constexpr (std::is_same_v<Kind, RollCall> || std::is_same_v<Kind, RollAnswer>) {
+    return false;  // the sound ones are taken out before they get here
   } else {
     if (origin) origin->receive(port, frame);
     return origin != nullptr;
@@ -149,6 +157,12 @@ Time Node::step(Time now) {
     for (auto& stream : parts.streams) stream->doubt(now);
   }
 
+  for (Port port : parts.context.ports) {
+    const uint64_t count = parts.context.port_status[port.value].bad_frames;
+    auto& seen = parts.bad_frames[port.value];
+    if (count != seen.count) seen = {count, now + kLately};
+  }
+
   for (auto& acceptor : parts.acceptors) {
     if (acceptor) acceptor->cast_votes();
   }
@@ -194,6 +208,7 @@ Status Node::status(Time now) const {
   }
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);
+    status.ports.back().bad_frames_lately = now < parts.bad_frames[port.value].lately_until;
   }
   return status;
 }

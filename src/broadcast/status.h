@@ -1,15 +1,20 @@
 // What a node can tell an operator.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "base/time.h"
 #include "wire/hash.h"
 
 namespace toruscast {
+
+// How long a bad copy or a bad frame is held against a link.
+constexpr Duration kLately = 5min;
 
 // From best to worst.
 enum class State {
@@ -35,12 +40,17 @@ struct Undecided {
 
 struct SourceStatus {
   Source source;
+  NodeId node;  // its controller
   Seq delivered;
   size_t undecided = 0;  // open tallies
   uint64_t lag_entries = 0;
   State state = State::kReady;
   std::optional<Undecided> waiting_for;
   std::string alarm;  // evidence that the controller, or more than the budget, is compromised
+
+  std::optional<Duration> idle_for;  // since the last entry, if this run has seen one
+  Duration stuck_for{};              // on an entry that is known to exist; 0 unless that is long
+  std::bitset<kMaxLinks> outvoted_lately;  // by port
 };
 
 struct PortStatus {
@@ -50,6 +60,7 @@ struct PortStatus {
   uint64_t bad_copies = 0;
   // Malformed, or outside the window. No healthy neighbour sends these.
   uint64_t bad_frames = 0;
+  bool bad_frames_lately = false;
 };
 
 struct Status {

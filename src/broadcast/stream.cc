@@ -102,6 +102,7 @@ void Stream::accept(const EntryPtr& entry) {
         continue;
       }
       ++context_.port_status[port.value].bad_copies;
+      diary_.note_outvoted(port);
     }
     if (!is_own()) relay_.outdate(tree, next());
   }

@@ -1,6 +1,7 @@
 // One source's stream at one node: copies in, a majority, the log, copies out.
 #pragma once
 
+#include "broadcast/diary.h"
 #include "broadcast/horizon.h"
 #include "broadcast/relay.h"
 
@@ -65,6 +66,7 @@ class Stream {
   void mind_retention(Time now);
   void report_window(Port port, bool tick);
   void report_extent(Port port, bool tick);
+  bool is_owed() const;
   std::optional<Undecided> undecided(Time now) const;
 
   Context& context_;
@@ -91,6 +93,7 @@ class Stream {
   bool may_skip_ = false;
   std::string objection_;  // to the majority's entry at next()
   std::string alarm_;
+  Diary diary_;
 };
 
 }  // namespace toruscast

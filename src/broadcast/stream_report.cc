@@ -16,6 +16,7 @@ constexpr Duration kPatience = 1s;
 
 void Stream::report(Time now, bool tick) {
   mind_horizon(now);
+  diary_.date(now, next(), is_owed());
   news_for_tick_ = false;
   stirred_ = context_.store.congested();  // then decide() has not looked
   for (Port port : context_.ports) {
@@ -120,8 +121,9 @@ void Stream::doubt(Time now) {
 SourceStatus Stream::status(Time now) const {
   const bool caught_up = horizon_.caught_up() && context_.store.durable() >= caught_up_at_;
   const Index head = horizon_.head();
-  return {
+  SourceStatus status{
       .source = source(),
+      .node = controller_.node,
       .delivered = context_.store.delivered(source()),
       .undecided = tally_.open_tallies(),
       .lag_entries = window_open_ && head >= next() ? head - next() + 1 : 0,
@@ -131,6 +133,16 @@ SourceStatus Stream::status(Time now) const {
       .waiting_for = undecided(now),
       .alarm = alarm_,
   };
+  diary_.fill_in(status, now);
+  return status;
+}
+
+// More trees speak of the next entry than the fault budget, so it is no liar's invention.
+bool Stream::is_owed() const {
+  if (!window_open_ || !waiting_since_) return false;
+  const size_t spoken = std::ranges::count_if(
+      context_.ports, [this](Port port) { return tally_.find(routes_.in[port.value], next()); });
+  return spoken > context_.settings.fault_budget || horizon_.head() >= next();
 }
 
 std::optional<Undecided> Stream::undecided(Time now) const {

@@ -40,7 +40,8 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier) {
   // repaired would block its tree for good.
   Lane& lane = lanes_[tree.value];
   auto place = place_of(lane.votes, copy.index);
-  if (place != lane.votes.end() && place->index == copy.index) {
+  const bool replaces = place != lane.votes.end() && place->index == copy.index;
+  if (replaces) {
     if (place->digest == copy.digest && place->entry_bytes == copy.entry_bytes &&
         same_bytes(place->piece, copy.piece)) {
       return Verdict::kRepeated;
@@ -58,7 +59,8 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier) {
     lane.bytes -= lane.votes.back().piece.size();
     lane.votes.pop_back();
   }
-  return find(tree, copy.index) ? Verdict::kCounted : Verdict::kRefused;
+  if (find(tree, copy.index)) return Verdict::kCounted;
+  return replaces ? Verdict::kCrowdedOut : Verdict::kRefused;
 }
 
 const Tally::Vote* Tally::find(Tree tree, Index index) const {

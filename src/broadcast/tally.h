@@ -21,10 +21,11 @@ class Tally {
   };
 
   enum class Verdict {
-    kCounted,   // new, or in place of the tree's earlier copy
-    kRepeated,  // the tree had said just this
-    kLate,      // already decided
-    kRefused,   // beyond the window or the lane's budget, or a piece of the wrong size
+    kCounted,     // new, or in place of the tree's earlier copy
+    kRepeated,    // the tree had said just this
+    kLate,        // already decided
+    kCrowdedOut,  // a replacement too large for its lane, which an honest parent may pass on
+    kRefused,     // beyond the window or the lane's budget, or a piece of the wrong size
   };
 
   Tally(size_t trees, size_t lane_bytes, Index next);

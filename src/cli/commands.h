@@ -2,6 +2,7 @@
 // library is slow to compile.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct PublishOptions {
   std::string file = "-";
   bool json = false;
   bool jsonl = false;
+  std::string wait;  // "all", a count or a hostlist
+  double timeout_s = 30;
 };
 Result<> publish(const PublishOptions& options);
 
@@ -37,6 +40,30 @@ struct StatusOptions {
   bool json = false;
 };
 Result<> status(const StatusOptions& options);
+
+struct TorusOptions {
+  std::string socket;
+  double timeout_s = 3;
+  bool json = false;
+};
+Result<> torus(const TorusOptions& options);
+
+struct CheckOptions {
+  std::string socket;
+  bool torus = false;
+  std::optional<std::string> without;
+  double timeout_s = 3;
+};
+constexpr int kCheckUnknown = 3;
+// Ends the process, with one of Nagios's four codes.
+Result<> check(const CheckOptions& options);
+
+struct MetricsOptions {
+  std::string socket;
+  std::string listen;
+  bool per_source = false;
+};
+Result<> metrics(const MetricsOptions& options);
 
 struct SkipGapOptions {
   std::string socket;

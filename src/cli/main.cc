@@ -34,6 +34,15 @@ void add_socket(CLI::App* command, std::string& socket) {
       ->required();
 }
 
+CLI::Option* add_timeout(CLI::App* command, double& seconds, const std::string& help) {
+  const std::map<std::string, double> units{{"ms", 0.001}, {"s", 1}, {"m", 60}, {"h", 3600}};
+  return command->add_option("--timeout", seconds, help)
+      ->transform(CLI::AsNumberWithUnit(units).description(""))
+      ->check(CLI::Range(0.0, 1e7).description(""))
+      ->type_name("SECONDS")
+      ->capture_default_str();
+}
+
 void define_publish(CLI::App& app, Commands& commands) {
   auto* command =
       app.add_subcommand("publish", "Send a message from this controller to every node");
@@ -42,12 +51,17 @@ void define_publish(CLI::App& app, Commands& commands) {
   auto* topic = command->add_option("--topic", options.topic, "One of this controller's topics");
   auto* key = command->add_option("--key", options.key, "What the message is about");
   auto* id = command->add_option("--id", options.id, "A retry with the same id is not sent twice");
+  auto* wait =
+      command->add_option("--wait", options.wait, "Until these nodes have it on disk")
+          ->type_name("all|COUNT|HOSTLIST")
+          ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
+  add_timeout(command, options.timeout_s, "Then name those that lack it, and fail")->needs(wait);
   command->add_option("file", options.file, "What to send; by default, standard input");
   command->add_flag("--json", options.json, "Answer in JSON");
   command
       ->add_flag("--jsonl", options.jsonl,
                  R"(Send each line, {"topic", "key", "data": base64, "id"?}, and answer each)")
-      ->excludes(topic, key, id);
+      ->excludes(wait, topic, key, id);
 }
 
 void define_subscribe(CLI::App& app, Commands& commands) {
@@ -67,6 +81,31 @@ void define_status(CLI::App& app, Commands& commands) {
   auto& options = commands.bind(command, status);
   add_socket(command, options.socket);
   command->add_flag("--json", options.json, "Answer in JSON");
+}
+
+void define_monitoring(CLI::App& app, Commands& commands) {
+  const std::string patience = "How long the nodes have to answer";
+  auto* command = app.add_subcommand("torus", "On a controller, draw every node and cable");
+  auto& view = commands.bind(command, torus);
+  add_socket(command, view.socket);
+  add_timeout(command, view.timeout_s, patience);
+  command->add_flag("--json", view.json, "Answer in JSON");
+
+  command = app.add_subcommand("check", "Judge a node in one line, with Nagios's exit codes");
+  auto& checks = commands.bind(command, check);
+  add_socket(command, checks.socket);
+  auto* whole = command->add_flag("--torus", checks.torus, "On a controller, judge every node");
+  command->add_option("--without", checks.without, "Would others stall if these were taken down?")
+      ->type_name("HOSTLIST")
+      ->excludes(whole);
+  add_timeout(command, checks.timeout_s, patience);
+
+  command = app.add_subcommand("metrics", "Print a node's status for Prometheus");
+  auto& exporter = commands.bind(command, metrics);
+  add_socket(command, exporter.socket);
+  command->add_option("--listen", exporter.listen, "Serve /metrics here instead")
+      ->type_name("[ADDRESS:]PORT");
+  command->add_flag("--per-source", exporter.per_source, "Add series for each controller");
 }
 
 void define_skip_gap(CLI::App& app, Commands& commands) {
@@ -97,11 +136,16 @@ int dispatch(int argc, char** argv) {
   CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
   app.require_subcommand(1);
   Commands commands;
-  for (auto* define : {define_publish, define_subscribe, define_status, define_skip_gap, define_log,
-                       define_trees}) {
+  for (auto* define : {define_publish, define_subscribe, define_status, define_monitoring,
+                       define_skip_gap, define_log, define_trees}) {
     define(app, commands);
   }
-  CLI11_PARSE(app, argc, argv);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    const int code = app.exit(error);
+    return code != 0 && app.got_subcommand("check") ? kCheckUnknown : code;
+  }
 
   const Result<> outcome = commands.run_chosen();
   if (!outcome) warn(outcome.error());

@@ -8,6 +8,7 @@
 
 #include "base/fd.h"
 #include "base/limits.h"
+#include "cli/arrival.h"
 #include "cli/commands.h"
 #include "cli/json.h"
 #include "cli/output.h"
@@ -153,11 +154,17 @@ Result<> publish_one(const PublishOptions& options, Input& input) {
   if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
   const client::Message message{options.topic, options.key, input.all(kMaxDataBytes), options.id};
   TRY(input.outcome());
+  std::optional<Arrival> arrival;
+  if (!options.wait.empty()) {
+    TRY(Arrival::plan(options).map([&](Arrival planned) { arrival = std::move(planned); }));
+  }
   const Answer answer =
       message.data.size() > kMaxDataBytes
           ? refusal(fmt::format("the message is too long; shorten it to at most {} bytes",
                                 kMaxDataBytes))
-          : client::Publisher(options.socket).publish(message);
+      : arrival ? arrival->publish(message)
+                : client::Publisher(options.socket).publish(message);
+  if (arrival && answer.outcome == Answer::kAcknowledged) return arrival->await(answer);
 
   if (options.json) print_line(to_json(answer));
   if (answer.outcome == Answer::kRefused) return fail("refused: {}", printable(answer.error));

@@ -1,85 +1,119 @@
-#include <nlohmann/json.hpp>
-
 #include "cli/commands.h"
+#include "cli/node_status.h"
 #include "cli/output.h"
 #include "toruscast/client.h"
 
 namespace toruscast::cli {
 namespace {
 
-using Json = nlohmann::json;
-
-std::string text(const Json& object, const char* name) {
-  const Json& value = object.at(name);
-  return value.is_string() ? printable(value.get<std::string>()) : value.dump();
-}
-
 std::string mebibytes(const Json& object, const char* name) {
   return fmt::format("{:.1f} MiB", object.at(name).get<double>() / MiB);
 }
 
-void print_summary(const Json& node) {
-  const std::string reason = text(node, "reason");
-  fmt::print("node {} of {} ({}, epoch {}){}: {}{}{}\n", text(node, "node"), text(node, "cluster"),
-             text(node, "shape"), text(node, "epoch"),
-             node.at("controller") == true ? ", a controller" : "", text(node, "state"),
+std::string meaning_of_budget(const Json& status) {
+  const int left = status.at("budget_left_after_lies");
+  const std::string lies =
+      left == status.at("budget_left") ? "" : fmt::format(", and {} after recent lies", left);
+  if (left < 0) return lies + ": this node may stall";
+  const bool spent = left == 0 && status.at("fault_budget") > 0;
+  return spent ? lies + ": one more fault may stall this node" : lies;
+}
+
+void print_summary(const NodeStatus& node) {
+  const Json& status = node.json;
+  const std::string reason = text(status, "reason");
+  fmt::print("node {} of {} ({}, epoch {}){}: {}{}{}\n", node.name(status, "node"),
+             text(status, "cluster"), text(status, "shape"), text(status, "epoch"),
+             status.at("controller") == true ? ", a controller" : "", text(status, "state"),
              reason.empty() ? "" : ": ", reason);
-  fmt::print("{} trees, majority {}, fault budget {} with {} left here\n", text(node, "trees"),
-             text(node, "majority"), text(node, "fault_budget"), text(node, "budget_left"));
-  fmt::print("log {}, tallies {}\n", mebibytes(node.at("log"), "disk_bytes"),
-             mebibytes(node, "tally_bytes"));
-  for (const Json& finding : node.at("log").at("findings")) {
+  fmt::print("{} trees, majority {}, fault budget {} with {} left here{}\n", text(status, "trees"),
+             text(status, "majority"), text(status, "fault_budget"), text(status, "budget_left"),
+             meaning_of_budget(status));
+  const Json& log = status.at("log");
+  fmt::print("log {}{}, tallies {}\n", mebibytes(log, "disk_bytes"),
+             log.at("has_holes") == true ? " and under repair" : "",
+             mebibytes(status, "tally_bytes"));
+  for (const Json& finding : log.at("findings")) {
     fmt::print("  at start: {}\n", printable(finding.get<std::string>()));
   }
 }
 
-void print_links(const Json& links) {
-  constexpr std::string_view kRow = "{:<5} {:>9} {:>12} {:>12} {:>9} {:>10}  {}\n";
+std::string link_state(const Json& link, const Json& sources) {
+  if (link.at("up") == false) return "down: " + text(link, "problem");
+  if (link.at("bad_frames_lately") == true) return "up, but the neighbour breaks the protocol";
+  for (const Json& source : sources) {
+    for (const Json& port : source.at("outvoted_lately")) {
+      if (port == link.at("port")) return "up, with forgeries from somewhere upstream";
+    }
+  }
+  return "up";
+}
+
+void print_links(const NodeStatus& node) {
+  constexpr std::string_view kRow = "{:<4} {:>12} {:>12} {:>10} {:>9} {:>10}  {}\n";
   fmt::print("\n");
   fmt::print(kRow, "link", "neighbour", "received", "copies", "outvoted", "bad frames", "state");
-  for (const Json& link : links) {
-    fmt::print(kRow, text(link, "port"), text(link, "neighbour"), mebibytes(link, "bytes_received"),
-               text(link, "copies"), text(link, "bad_copies"), text(link, "bad_frames"),
-               link.at("up") == true ? "up" : "down: " + text(link, "problem"));
+  for (const Json& link : node.json.at("links")) {
+    fmt::print(kRow, text(link, "port"), node.name(link, "neighbour"),
+               mebibytes(link, "bytes_received"), text(link, "copies"), text(link, "bad_copies"),
+               text(link, "bad_frames"), link_state(link, node.json.at("sources")));
   }
 }
 
-void print_undecided(const Json& undecided) {
+std::string activity(const Json& source) {
+  const std::string word = text(source, "activity");
+  if (source.at("state") == "behind-retention") return "STUCK behind the neighbours' retention";
+  if (word == "stuck") return "STUCK for " + roughly(source.at("stuck_ms"));
+  if (word == "unheard") return "too few of its trees are heard from";
+  if (word != "idle") return word;
+  return source.at("idle_ms").is_null() ? "idle since this node started"
+                                        : "idle for " + roughly(source.at("idle_ms"));
+}
+
+void print_undecided(const Json& undecided, const Json& links) {
   fmt::print("  seq {} undecided for {} ms: {}\n", text(undecided, "seq"),
              text(undecided, "age_ms"), text(undecided, "reason"));
   for (const Json& tree : undecided.at("trees")) {
-    fmt::print("    tree {} by {} said {}\n", text(tree, "tree"), text(tree, "port"),
-               tree.at("said").is_null() ? "nothing" : text(tree, "said").substr(0, 12));
+    const bool is_down = std::any_of(links.begin(), links.end(), [&](const Json& link) {
+      return link.at("port") == tree.at("port") && link.at("up") == false;
+    });
+    fmt::print("    tree {} by {} said {}{}\n", text(tree, "tree"), text(tree, "port"),
+               tree.at("said").is_null() ? "nothing" : text(tree, "said").substr(0, 12),
+               is_down ? "; the link is down" : "");
   }
 }
 
-void print_sources(const Json& sources) {
-  constexpr std::string_view kRow = "{:<6} {:>12} {:>10} {:>6}  {}\n";
+void print_sources(const NodeStatus& node) {
+  constexpr std::string_view kRow = "{:<6} {:>10} {:>12} {:>10} {:>6}  {}\n";
   constexpr int kWorthTellingMs = 500;  // under load, something is always undecided for a moment
   fmt::print("\n");
-  fmt::print(kRow, "source", "delivered", "undecided", "lag", "state");
-  for (const Json& source : sources) {
-    fmt::print(kRow, text(source, "source"), text(source, "delivered"), text(source, "undecided"),
-               text(source, "lag_entries"), text(source, "state"));
+  fmt::print(kRow, "source", "controller", "delivered", "undecided", "lag", "activity");
+  for (const Json& source : node.json.at("sources")) {
+    fmt::print(kRow, text(source, "source"), node.name(source, "node"), text(source, "delivered"),
+               text(source, "undecided"), text(source, "lag_entries"), activity(source));
     if (source.at("alarm") != "") fmt::print("  ALARM: {}\n", text(source, "alarm"));
     const Json& undecided = source.at("waiting_for");
-    if (!undecided.is_null() && undecided.at("age_ms") >= kWorthTellingMs)
-      print_undecided(undecided);
+    if (undecided.is_null() || undecided.at("age_ms") < kWorthTellingMs) continue;
+    if (undecided.at("credible") == true) {
+      print_undecided(undecided, node.json.at("links"));
+    } else {
+      fmt::print("  too few trees speak of seq {} to tell it from a liar's invention\n",
+                 text(undecided, "seq"));
+    }
   }
 }
 
 }  // namespace
 
 Result<> status(const StatusOptions& options) {
-  const std::string json = client::status(options.socket);
   if (options.json) {
-    print_line(json);
+    print_line(client::status(options.socket));
     return {};
   }
-  const Json node = Json::parse(json);
+  const NodeStatus node(options.socket);
   print_summary(node);
-  print_links(node.at("links"));
-  print_sources(node.at("sources"));
+  print_links(node);
+  print_sources(node);
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/options.h"
+#include "rollcall/reporter.h"
 
 namespace toruscast {
 namespace {
@@ -36,6 +37,7 @@ class EntriesWithIds {
 }  // namespace
 
 Result<> Core::open() {
+  clerk_.reset();
   node_.reset();
   layer_.reset();
   mesh_.reset();
@@ -66,7 +68,9 @@ Result<> Core::open() {
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
   node_ = std::make_unique<Node>(settings_, *log_, links, std::chrono::steady_clock::now());
   with_ids.show(*log_, *node_);
-  mesh_->set_listener(*node_);
+  clerk_ = std::make_unique<rollcall::Clerk>(settings_, links, *node_,
+                                             rollcall::NodeReporter(config_.node, *node_, *log_));
+  mesh_->set_listener(*clerk_);
 
   spdlog::info("node {} of {} ({}, epoch {}) listens at {}", config_.node, config_.cluster,
                config_.shape.to_string(), config_.epoch, config_.listen);
@@ -75,7 +79,8 @@ Result<> Core::open() {
 
 Time Core::step(Time now) {
   const Time layer = layer_ ? layer_->step(now) : Time::max();
-  return std::min(layer, node_->step(now));
+  const Time roll_call = clerk_->step(now);  // first, or a backlog would leave it no room on a link
+  return std::min({layer, roll_call, node_->step(now)});
 }
 
 void Core::finish_commit(std::unique_ptr<Commit> commit, WallTime now) {

@@ -3,6 +3,7 @@
 #include "broadcast/node.h"
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
+#include "rollcall/clerk.h"
 
 namespace toruscast {
 
@@ -23,6 +24,7 @@ class Core {
   Log& log() const { return *log_; }
   Mesh& mesh() const { return *mesh_; }
   Node& node() const { return *node_; }
+  rollcall::Clerk& clerk() const { return *clerk_; }
 
   // These outlast open().
   const DeliveryTimes& delivery_times() const { return delivery_times_; }
@@ -43,6 +45,7 @@ class Core {
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<LinkLayer> layer_;  // usually null
   std::unique_ptr<Node> node_;
+  std::unique_ptr<rollcall::Clerk> clerk_;
 
   DeliveryTimes delivery_times_;
   uint64_t payload_bytes_ = 0;

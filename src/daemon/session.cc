@@ -36,6 +36,8 @@ Session::Progress Session::take_request(Time now, bool may_publish) {
     return Progress::kWaiting;  // their answers come first
   } else if (!request) {
     say_goodbye(kNotOurProtocol);
+  } else if (const auto* roll = std::get_if<request::CallRoll>(&*request); roll && !feed_) {
+    if (!roll_.answer(*roll, core_, socket_)) return Progress::kWaiting;
   } else {
     answer(*request, now);
   }
@@ -138,6 +140,7 @@ void Session::acknowledge() {
 }
 
 void Session::settle_publishes(std::string_view reason) {
+  roll_ = {};  // nor do the rounds
   for (acknowledge(); !unanswered_.empty(); acknowledge()) {
     socket_.queue(reply::Unknown{reason});
     unanswered_.pop_front();
@@ -160,6 +163,7 @@ Time Session::end_turn(Time now) {
   socket_.wait_for(starved_ && !leaving_);
   const bool has_more = was_full || (feed_ && feed_->may_have_more(core_));
   if (has_more && socket_.has_room() && !leaving_) return now;
+  if (roll_.has_just_asked()) return now;
   return hold_until_ > now ? *hold_until_ : Time::max();
 }
 

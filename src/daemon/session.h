@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "daemon/feed.h"
+#include "daemon/roll_request.h"
 
 namespace toruscast {
 
@@ -60,6 +61,7 @@ class Session {
   std::optional<Time> hold_until_;  // while the controller is not ready
   std::optional<Feed> feed_;
   size_t subscription_bytes_ = 0;
+  RollRequests roll_;
 };
 
 }  // namespace toruscast

@@ -20,12 +20,40 @@ Json describe(const Undecided& undecided, const Shape& shape) {
           {"reason", undecided.reason},       {"trees", trees}};
 }
 
+std::string_view activity(const SourceStatus& source) {
+  if (source.stuck_for > 0s || source.state == State::kBehindRetention) return "stuck";
+  if (source.state != State::kReady) return source.lag_entries > 0 ? "lagging" : "unheard";
+  return source.lag_entries > 0 || (source.idle_for && *source.idle_for < 2s) ? "flowing" : "idle";
+}
+
+// One fault spoils at most one tree of a source, so there are at least as many as this.
+int64_t faults_in_sight(const Status& status) {
+  std::bitset<kMaxLinks> broken;
+  for (size_t port = 0; port < status.ports.size(); ++port) {
+    broken[port] = !status.ports[port].up || status.ports[port].bad_frames_lately;
+  }
+  size_t most = broken.count();
+  for (const SourceStatus& source : status.sources) {
+    most = std::max(most, (broken | source.outvoted_lately).count());
+  }
+  return most;
+}
+
 Json describe(const SourceStatus& source, const Shape& shape) {
+  Json outvoted = Json::array();
+  for (Port port; port.value < shape.links(); ++port) {
+    if (source.outvoted_lately[port.value]) outvoted.push_back(shape.port_name(port));
+  }
   return {{"source", source.source.value},
+          {"node", source.node.value},
           {"delivered", source.delivered.value},
           {"undecided", source.undecided},
           {"lag_entries", source.lag_entries},
           {"state", to_string(source.state)},
+          {"activity", activity(source)},
+          {"idle_ms", source.idle_for ? Json(*source.idle_for / 1ms) : Json()},
+          {"stuck_ms", source.stuck_for / 1ms},
+          {"outvoted_lately", outvoted},
           {"alarm", source.alarm},
           {"waiting_for", source.waiting_for ? describe(*source.waiting_for, shape) : Json()}};
 }
@@ -40,7 +68,8 @@ Json describe(Port port, const LinkStatus& link, const PortStatus& traffic, cons
           {"connects", link.connects},
           {"copies", traffic.copies},
           {"bad_copies", traffic.bad_copies},
-          {"bad_frames", traffic.bad_frames}};
+          {"bad_frames", traffic.bad_frames},
+          {"bad_frames_lately", traffic.bad_frames_lately}};
 }
 
 }  // namespace
@@ -54,7 +83,8 @@ std::string status_json(const Core& core, Time now) {
     sources.push_back(describe(source, config.shape));
 
   Json links = Json::array();
-  auto budget_left = static_cast<int64_t>(core.settings().fault_budget);
+  const auto budget = static_cast<int64_t>(core.settings().fault_budget);
+  int64_t budget_left = budget;
   for (Port port; port.value < config.shape.links(); ++port) {
     const LinkStatus link = core.mesh().status(port);
     if (!link.up) --budget_left;
@@ -66,12 +96,14 @@ std::string status_json(const Core& core, Time now) {
                        {"cluster", config.cluster},
                        {"node", config.node.value},
                        {"shape", config.shape.to_string()},
+                       {"hosts", config.hosts},
                        {"epoch", config.epoch},
                        {"controller", config.own_controller() != nullptr},
                        {"trees", config.shape.links()},
                        {"majority", config.shape.majority()},
                        {"fault_budget", core.settings().fault_budget},
                        {"budget_left", budget_left},
+                       {"budget_left_after_lies", budget - faults_in_sight(status)},
                        {"sources", sources},
                        {"links", links},
                        {"tally_bytes", status.tally_bytes},

@@ -37,6 +37,7 @@ void fields(auto& io, Is<request::Subscribe> auto& frame) {
 }
 void fields(auto&, Is<request::Status> auto&) {}
 void fields(auto&, Is<request::SkipGaps> auto&) {}
+void fields(auto& io, Is<request::CallRoll> auto& frame) { io(frame.seq); }
 
 void fields(auto& io, Is<reply::Acknowledged> auto& frame) { io(frame.source, frame.seq); }
 void fields(auto& io, Is<reply::Refused> auto& frame) { io(frame.reason); }
@@ -48,6 +49,7 @@ void fields(auto& io, Is<reply::Delivery> auto& frame) {
 }
 void fields(auto& io, Is<reply::Status> auto& frame) { io(frame.json); }
 void fields(auto& io, Is<reply::Goodbye> auto& frame) { io(frame.reason); }
+void fields(auto& io, Is<reply::Roll> auto& frame) { io(frame.answers); }
 
 template <class Variant>
 void append_frame(Bytes& bytes, const Variant& variant) {

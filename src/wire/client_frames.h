@@ -29,11 +29,15 @@ struct Subscribe {
 };
 struct Status {};
 struct SkipGaps {};
+// Which nodes hold `seq`? With 0: how is each node?
+struct CallRoll {
+  Seq seq;
+};
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps>;
+using Request = std::variant<request::Publish, request::Subscribe, request::Status,
+                             request::SkipGaps, request::CallRoll>;
 
 namespace reply {
 
@@ -64,11 +68,15 @@ struct Status {
 struct Goodbye {
   std::string_view reason;
 };
+// By node: a byte that says whether it holds the seq, or else its report.
+struct Roll {
+  ByteSpan answers;
+};
 
 }  // namespace reply
 
 using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
-                           reply::Delivery, reply::Status, reply::Goodbye>;
+                           reply::Delivery, reply::Status, reply::Goodbye, reply::Roll>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

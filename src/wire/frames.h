@@ -95,9 +95,27 @@ struct Staged {
   auto fields() { return std::tie(index, digest); }
 };
 
+// The roll call, between a parent and a child in one of the caller's trees.
+
+// Parent to child: report, and have all below you report.
+struct RollCall {
+  Source source;
+  uint32_t round = 0;
+  auto fields() { return std::tie(source, round); }
+};
+
+// Child to parent: the reports of my subtree, from its place `first` on.
+struct RollAnswer {
+  Source source;
+  uint32_t round = 0;
+  uint32_t first = 0;
+  ByteSpan reports;
+  auto fields() { return std::tie(source, round, first, reports); }
+};
+
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
-using Frame =
-    std::variant<Copy, Window, Extent, Prepare, Fetch, Lead, Stage, Promise, Fetched, Staged>;
+using Frame = std::variant<Copy, Window, Extent, Prepare, Fetch, Lead, Stage, Promise, Fetched,
+                           Staged, RollCall, RollAnswer>;
 
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);

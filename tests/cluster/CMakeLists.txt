@@ -12,7 +12,7 @@ endforeach()
 
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
-foreach(name forgery miswiring renumbering restarts clients daemon)
+foreach(name forgery miswiring renumbering restarts clients daemon arrival monitoring)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

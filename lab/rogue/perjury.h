@@ -1,0 +1,12 @@
+#pragma once
+
+#include "wire/frames.h"
+
+namespace toruscast::lab {
+
+// A liar's version of its answer to a roll call. Below it, whoever is silent or short of
+// `delivered` has everything and is well, and everybody else has nothing, is stuck and accuses all
+// around. The liar accuses its own neighbours too. The result points into `scratch`.
+RollAnswer perjure(RollAnswer answer, Seq delivered, Bytes& scratch);
+
+}  // namespace toruscast::lab

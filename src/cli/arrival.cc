@@ -1,0 +1,77 @@
+#include "cli/arrival.h"
+
+#include <charconv>
+#include <future>
+
+#include "cli/json.h"
+#include "cli/node_status.h"
+#include "cli/output.h"
+#include "client/connection.h"
+
+namespace toruscast::cli {
+
+Result<Arrival> Arrival::plan(const PublishOptions& options) {
+  Arrival arrival;
+  arrival.options_ = options;
+  arrival.deadline_ = after_seconds(options.timeout_s);
+  const NodeStatus node(options.socket);
+  arrival.hosts_ = node.hosts;
+
+  const std::string& whom = options.wait;
+  const bool is_count = whom.find_first_not_of("0123456789") == whom.npos;
+  const auto watched = node.hosts.resolve(
+      is_count || whom == "all" ? fmt::format("0-{}", node.shape.nodes() - 1) : whom);
+  TRY(watched);
+  arrival.watched_ = *watched;
+  if (!is_count) {
+    arrival.needed_ = watched->size();
+    return arrival;
+  }
+  std::from_chars(whom.data(), whom.data() + whom.size(), arrival.needed_);
+  if (arrival.needed_ == 0 || arrival.needed_ > watched->size()) {
+    return fail("a count for --wait is from 1 to {}; for the node with that id, write [{}]",
+                watched->size(), whom);
+  }
+  return arrival;
+}
+
+client::Answer Arrival::publish(const client::Message& message) const {
+  client::Publisher publisher(options_.socket);
+  auto answer = std::async(std::launch::async, [&] { return publisher.publish(message); });
+  if (answer.wait_until(deadline_) == std::future_status::ready) return answer.get();
+  publisher.shutdown();
+  client::Answer late = answer.get();
+  if (late.outcome == client::Answer::kUnknown) late.error = "not acknowledged within --timeout";
+  return late;
+}
+
+Result<> Arrival::call_roll(Seq seq, std::vector<NodeId>& missing) const try {
+  client::Connection connection(options_.socket);
+  do {
+    const Reply reply = connection.ask(request::CallRoll{seq}, 5s);
+    const ByteSpan holds = client::expect<reply::Roll>(connection, reply).answers;
+    if (holds.size() <= watched_.back().value) connection.give_up_on_nonsense();
+    std::erase_if(missing, [&](NodeId node) { return holds[node.value] != 0; });
+    if (watched_.size() - missing.size() >= needed_) return {};
+  } while (std::chrono::steady_clock::now() < deadline_);
+  return fail("the time ran out");
+} catch (const client::Error& error) {
+  return fail("{}", error.what());
+}
+
+Result<> Arrival::await(const client::Answer& acknowledged) const {
+  std::vector<NodeId> missing = watched_;
+  const Result<> outcome = call_roll(Seq(acknowledged.seq), missing);
+  const size_t arrived = watched_.size() - missing.size();
+  const std::string hostlist = hosts_.fold(missing);
+  print_line(options_.json
+                 ? fmt::format(R"({{"source":{},"seq":{},"arrived":{},"missing":{}}})",
+                               acknowledged.source, acknowledged.seq, arrived,
+                               json_string(hostlist))
+                 : fmt::format("source {} seq {} is on the disks of {} of {} nodes",
+                               acknowledged.source, acknowledged.seq, arrived, watched_.size()));
+  if (outcome) return {};
+  return fail("{}; the message is published, but not confirmed by {}", outcome.error(), hostlist);
+}
+
+}  // namespace toruscast::cli

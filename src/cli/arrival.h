@@ -1,0 +1,30 @@
+// publish --wait
+#pragma once
+
+#include "base/time.h"
+#include "cli/commands.h"
+#include "config/hostlist.h"
+#include "toruscast/client.h"
+
+namespace toruscast::cli {
+
+class Arrival {
+ public:
+  // Before anything is sent, so that a mistake in --wait publishes nothing. Starts the timeout.
+  static Result<Arrival> plan(const PublishOptions& options);
+
+  client::Answer publish(const client::Message& message) const;
+  // Prints the outcome. Fails if the time runs out first.
+  Result<> await(const client::Answer& acknowledged) const;
+
+ private:
+  Result<> call_roll(Seq seq, std::vector<NodeId>& missing) const;
+
+  PublishOptions options_;
+  Time deadline_;
+  Hosts hosts_;
+  std::vector<NodeId> watched_;
+  size_t needed_ = 0;  // of those
+};
+
+}  // namespace toruscast::cli

@@ -1,0 +1,141 @@
+#include <set>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/survey.h"
+#include "toruscast/client.h"
+
+namespace toruscast::cli {
+namespace {
+
+using rollcall::Condition;
+
+// The worst of what has been found; of equals, the first.
+struct Judgement {
+  enum Level { kOk, kWarning, kCritical, kUnknown = kCheckUnknown };
+
+  void worsen(Level found, std::string why) {
+    if (found > level) *this = {found, std::move(why)};
+  }
+
+  Level level;
+  std::string reason;
+};
+using enum Judgement::Level;
+
+void judge_sources(const NodeStatus& node, Judgement& judgement) {
+  for (const Json& source : node.json.at("sources")) {
+    const std::string name = "source " + text(source, "source");
+    if (source.at("alarm") != "") judgement.worsen(kCritical, name + ": " + text(source, "alarm"));
+    if (source.at("stuck_ms") > 0 && !source.at("waiting_for").is_null()) {
+      judgement.worsen(kCritical, fmt::format("{} has been stuck for {}: {}", name,
+                                              roughly(source.at("stuck_ms")),
+                                              text(source.at("waiting_for"), "reason")));
+    }
+    if (!source.at("outvoted_lately").empty()) {
+      judgement.worsen(kWarning, fmt::format("forged copies of {} were outvoted; `toruscast torus` "
+                                             "on a controller traces them",
+                                             name));
+    }
+  }
+}
+
+Judgement judge_node(const NodeStatus& node) {
+  const Json& status = node.json;
+  Judgement judgement{kOk, fmt::format("ready, with all {} links up", status.at("links").size())};
+  const std::string state = text(status, "state") + ": " + text(status, "reason");
+  if (status.at("state") == "behind-retention" || status.at("state") == "recovering") {
+    judgement.worsen(kCritical, state);
+  }
+  for (const Json& link : status.at("links")) {
+    const std::string name =
+        fmt::format("link {} to {}", text(link, "port"), node.name(link, "neighbour"));
+    if (link.at("up") == false) {
+      judgement.worsen(kWarning, name + " is down: " + text(link, "problem"));
+    } else if (link.at("bad_frames_lately") == true) {
+      judgement.worsen(kWarning, name + " brings frames that no healthy node sends");
+    }
+  }
+  judge_sources(node, judgement);
+  if (status.at("budget_left_after_lies") < 0) {
+    judgement.worsen(kCritical, "more faults than the budget; " + judgement.reason);
+  }
+  if (status.at("state") != "ready") judgement.worsen(kWarning, state);
+  if (status.at("log").at("has_holes") == true) {
+    judgement.worsen(kWarning, "the log is damaged, and not yet repaired");
+  }
+  return judgement;
+}
+
+Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings) {
+  const std::vector<std::string> phrases = describe(findings, node.hosts);
+  if (phrases.empty()) return {kOk, fmt::format("all {} nodes are well", node.shape.nodes())};
+  // A controller that is cut off hears of nobody who is stuck, so its own links count too.
+  const bool grave = !findings.alarms.empty() || findings.blame.beyond_budget ||
+                     !findings.nodes_that_are(Condition::kStuck).empty() ||
+                     findings.outage.usable_links(node.shape, node.self) < node.shape.majority();
+  return {grave ? kCritical : kWarning, fmt::format("{}", fmt::join(phrases, "; "))};
+}
+
+// On top of what is wrong already.
+Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findings,
+                        const std::vector<NodeId>& leaving) {
+  rollcall::Outage outage = findings.outage;
+  for (const NodeId gone : leaving) outage.gone[gone.value] = true;
+  const std::string without = "without " + node.hosts.fold(leaving);
+  Judgement judgement{kOk, without + " no other node would stall"};
+  const std::string all_clear = judgement.reason;
+
+  std::set<NodeId> stalled;
+  for (const Json& source : node.json.at("sources")) {
+    const NodeId root(source.at("node").get<uint32_t>());
+    const std::string but =
+        fmt::format("{}, but the controller {}", all_clear, node.hosts.name(root));
+    if (std::ranges::binary_search(leaving, root)) {
+      judgement.worsen(kWarning, but + " is among them");
+      continue;
+    }
+    const Condition condition = findings.conditions[root.value];
+    if (condition == Condition::kDead || condition == Condition::kSilent) continue;
+    for (const NodeId victim : would_stall(node.shape, root, outage)) stalled.insert(victim);
+    if (outage.usable_links(node.shape, root) + 1 < node.shape.links()) {
+      judgement.worsen(kWarning, but + " might not recover from a restart");
+    }
+  }
+  if (!findings.nodes_that_are(Condition::kSuspect).empty()) {
+    judgement.worsen(kWarning, all_clear + ", leaving aside a liar that is not yet traced");
+  }
+  if (stalled.empty()) return judgement;
+  const std::vector<std::string> already = describe(findings, node.hosts);
+  return {kCritical, fmt::format("{}, {} would stall{}{}", without,
+                                 node.hosts.fold({stalled.begin(), stalled.end()}),
+                                 already.empty() ? "" : "; already ", fmt::join(already, "; "))};
+}
+
+Judgement judge(const CheckOptions& options) {
+  const bool only_this_node = !options.torus && !options.without;
+  try {
+    const NodeStatus node(options.socket);
+    if (only_this_node) return judge_node(node);
+    if (options.torus) return judge_torus(node, survey(options.socket, node, options.timeout_s));
+    const auto leaving = node.hosts.resolve(*options.without);
+    if (!leaving) return {kUnknown, leaving.error()};
+    return judge_without(node, survey(options.socket, node, options.timeout_s), *leaving);
+  } catch (const client::Error& error) {
+    return {only_this_node ? kCritical : kUnknown, error.what()};
+  } catch (const std::exception& error) {
+    return {kUnknown, error.what()};
+  }
+}
+
+}  // namespace
+
+Result<> check(const CheckOptions& options) {
+  constexpr std::array kNames{"OK", "WARNING", "CRITICAL", "UNKNOWN"};
+  auto [level, reason] = judge(options);
+  std::ranges::replace(reason, '|', '/');  // Nagios would take the rest for performance data
+  print_line(fmt::format("TORUSCAST {}: {}", kNames[level], printable(reason)));
+  std::exit(flush_output() ? level : kUnknown);
+}
+
+}  // namespace toruscast::cli

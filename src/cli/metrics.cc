@@ -1,0 +1,153 @@
+// A process of its own that asks for the status at each scrape, so that the daemon has no port or
+// thread for it. Every label's values come from the config, and none from the traffic.
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cli/node_status.h"
+#include "cli/output.h"
+#include "toruscast/client.h"
+
+namespace toruscast::cli {
+namespace {
+
+using prometheus::MetricFamily;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// A number in the status. Names that end in _total are counters.
+struct Field {
+  std::string_view name;
+  const char* pointer;
+  std::string_view help;
+  double scale = 1;
+};
+
+constexpr Field kOfNode[] = {
+    {"controller", "/controller", "1 if this node is a controller."},
+    {"fault_budget", "/fault_budget", "Faults that the cluster is configured to survive."},
+    {"budget_left", "/budget_left_after_lies",
+     "The fault budget less the faults that this node can see."},
+    {"tally_bytes", "/tally_bytes", "Memory in undecided copies."},
+    {"delivered_bytes_total", "/payload_bytes_delivered", "Payload added to the log."},
+    {"log_disk_bytes", "/log/disk_bytes", "Size of the log."},
+    {"log_has_holes", "/log/has_holes", "1 while damage to the log is not yet repaired."},
+};
+constexpr Field kOfLink[] = {
+    {"link_up", "/up", "1 if the link is up."},
+    {"link_connects_total", "/connects", "Times that the link came up."},
+    {"link_received_bytes_total", "/bytes_received", "Bytes received."},
+    {"link_sent_bytes_total", "/bytes_sent", "Bytes sent."},
+    {"link_bad_copies_total", "/bad_copies", "Copies that were outvoted."},
+    {"link_bad_frames_total", "/bad_frames", "Frames that no healthy neighbour sends."},
+};
+constexpr Field kOfSource[] = {
+    {"source_delivered_seq", "/delivered", "The source's last seq on disk."},
+    {"source_lag_entries", "/lag_entries", "How far the source's trees are ahead."},
+    {"source_stuck_seconds", "/stuck_ms", "How long the source has been stuck, or 0.", 0.001},
+};
+constexpr Field kWorstOfSources[] = {
+    {"lag_entries", "/lag_entries", "How far any source's trees are ahead."},
+    {"undecided_entries", "/undecided", "The most open tallies of any source."},
+    {"stuck_seconds", "/stuck_ms", "How long any source has been stuck, or 0.", 0.001},
+};
+
+double value_of(const Field& field, const Json& object) {
+  const Json& value = object.at(Json::json_pointer(field.pointer));
+  return value.is_boolean() ? value.get<bool>() : value.get<double>() * field.scale;
+}
+
+class Scrape {
+ public:
+  // The samples of one name come one after the other.
+  void add(std::string_view name, std::string_view help, double value, Labels labels = {}) {
+    const std::string full_name = fmt::format("toruscast_{}", name);
+    if (families.empty() || families.back().name != full_name) {
+      using enum prometheus::MetricType;
+      families.push_back(
+          {full_name, std::string(help), name.ends_with("_total") ? Counter : Gauge});
+    }
+    families.back().metric.push_back({std::move(labels), {value}, {value}});
+  }
+
+  void add_each(std::span<const Field> fields, const Json& objects, const char* label) {
+    for (const Field& field : fields) {
+      for (const Json& object : objects) {
+        add(field.name, field.help, value_of(field, object), {{label, text(object, label)}});
+      }
+    }
+  }
+
+  void add_status(const Json& status, bool per_source) {
+    for (const char* state : {"ready", "catching-up", "recovering", "behind-retention"}) {
+      add("state", "1 for the state that the node is in.", status.at("state") == state,
+          {{"state", state}});
+    }
+    for (const Field& field : kOfNode) add(field.name, field.help, value_of(field, status));
+    const Json& sources = status.at("sources");
+    for (const Field& field : kWorstOfSources) {
+      double worst = 0;
+      for (const Json& source : sources) worst = std::max(worst, value_of(field, source));
+      add(field.name, field.help, worst);
+    }
+    add("alarms", "Sources with evidence of a compromised controller, or of too many liars.",
+        std::count_if(sources.begin(), sources.end(),
+                      [](const Json& source) { return source.at("alarm") != ""; }));
+    add_each(kOfLink, status.at("links"), "port");
+    if (per_source) add_each(kOfSource, sources, "source");
+  }
+
+  std::vector<MetricFamily> families;
+};
+
+class Exporter final : public prometheus::Collectable {
+ public:
+  explicit Exporter(MetricsOptions options) : options_(std::move(options)) {}
+
+  // A daemon that does not answer is itself a measurement.
+  std::vector<MetricFamily> Collect() const override {
+    Scrape scrape;
+    try {
+      scrape.add_status(Json::parse(client::status(options_.socket)), options_.per_source);
+    } catch (const std::exception& error) {
+      warn(error.what());
+      scrape = {};
+    }
+    scrape.add("up", "1 if the daemon answered.", !scrape.families.empty());
+    return scrape.families;
+  }
+
+ private:
+  MetricsOptions options_;
+};
+
+Result<> serve(const std::string& address, const std::shared_ptr<Exporter>& exporter) try {
+  sigset_t stop;
+  sigemptyset(&stop);
+  sigaddset(&stop, SIGTERM);
+  sigaddset(&stop, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop, nullptr);  // before the server's threads inherit the mask
+
+  prometheus::Exposer exposer(address);
+  exposer.RegisterCollectable(exporter);
+  print_line(fmt::format("serving /metrics on port {}", exposer.GetListeningPorts().at(0)));
+  TRY(flush_output());
+  int signal = 0;
+  sigwait(&stop, &signal);
+  return {};
+} catch (const std::exception&) {
+  return fail("cannot listen at {}; give a free PORT or IP:PORT", address);
+}
+
+}  // namespace
+
+Result<> metrics(const MetricsOptions& options) {
+  const auto exporter = std::make_shared<Exporter>(options);
+  if (!options.listen.empty()) return serve(options.listen, exporter);
+  fmt::print("{}", prometheus::TextSerializer().Serialize(exporter->Collect()));
+  return {};
+}
+
+}  // namespace toruscast::cli

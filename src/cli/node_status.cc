@@ -1,0 +1,35 @@
+#include "cli/node_status.h"
+
+#include "cli/output.h"
+#include "toruscast/client.h"
+
+namespace toruscast::cli {
+
+NodeStatus::NodeStatus(const std::string& socket)
+    : json(Json::parse(client::status(socket))),
+      shape(Shape::parse(text(json, "shape")).value()),
+      hosts(Hosts::parse(json.value("hosts", ""), shape.nodes()).value()),
+      self(json.at("node").get<uint32_t>()) {}
+
+std::string NodeStatus::name(const Json& object, const char* field) const {
+  return hosts.name(NodeId(object.at(field).get<uint32_t>()));
+}
+
+std::string text(const Json& object, const char* field) {
+  const Json& value = object.at(field);
+  return value.is_string() ? printable(value.get<std::string>()) : value.dump();
+}
+
+std::string roughly(uint64_t milliseconds) {
+  const std::chrono::milliseconds time(milliseconds);
+  if (time < 2s) return fmt::format("{} ms", milliseconds);
+  if (time < 2min) return fmt::format("{} s", time / 1s);
+  return time < 2h ? fmt::format("{} min", time / 1min) : fmt::format("{} h", time / 1h);
+}
+
+Time after_seconds(double seconds) {
+  return std::chrono::steady_clock::now() +
+         std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "base/time.h"
+#include "config/hostlist.h"
+#include "torus/shape.h"
+
+namespace toruscast::cli {
+
+using Json = nlohmann::json;
+
+// What a daemon says of itself, and through that of its cluster. Throws if it does not answer.
+struct NodeStatus {
+  explicit NodeStatus(const std::string& socket);
+
+  // Of the node whose id is `object[field]`.
+  std::string name(const Json& object, const char* field) const;
+
+  Json json;
+  Shape shape;
+  Hosts hosts;
+  NodeId self;
+};
+
+// A field of any kind, safe for a terminal.
+std::string text(const Json& object, const char* field);
+// "850 ms", "12 s", "3 min", "5 h"
+std::string roughly(uint64_t milliseconds);
+Time after_seconds(double seconds);
+
+}  // namespace toruscast::cli

@@ -1,0 +1,48 @@
+#include "cli/survey.h"
+
+#include "client/connection.h"
+
+namespace toruscast::cli {
+
+using rollcall::Condition;
+using rollcall::Report;
+
+rollcall::Findings survey(const std::string& socket, const NodeStatus& node, double timeout_s) {
+  const Time deadline = after_seconds(timeout_s);
+  client::Connection connection(socket);
+  std::vector<Report> reports(node.shape.nodes());
+  const auto is_complete = [&](const Report& one) { return one.answered >= node.shape.links(); };
+  do {
+    const Reply reply = connection.ask(request::CallRoll{}, 5s);
+    const ByteSpan answers = client::expect<reply::Roll>(connection, reply).answers;
+    if (answers.size() != reports.size() * Report::kBytes) connection.give_up_on_nonsense();
+    for (size_t id = 0; id < reports.size(); ++id) reports[id] = rollcall::read_report(answers, id);
+  } while (!std::ranges::all_of(reports, is_complete) &&
+           std::chrono::steady_clock::now() < deadline);
+  return {node.shape, node.self, node.json.at("fault_budget"), reports};
+}
+
+std::vector<std::string> describe(const rollcall::Findings& findings, const Hosts& hosts) {
+  std::vector<std::string> phrases;
+  const auto list = [&](std::string_view label, const std::vector<NodeId>& nodes) {
+    if (!nodes.empty()) phrases.push_back(fmt::format("{}: {}", label, hosts.fold(nodes)));
+  };
+  list("alarm on", findings.alarms);
+  if (findings.blame.beyond_budget) phrases.push_back("more liars than the fault budget");
+  list("stuck", findings.nodes_that_are(Condition::kStuck));
+  list("lying", findings.nodes_that_are(Condition::kLiar));
+  for (const auto& [nodes, accuser, accused] : findings.blame.suspicions) {
+    if (findings.conditions[nodes[0].value] == Condition::kLiar && nodes.size() == 1) continue;
+    phrases.push_back(fmt::format("suspect: one of {}, seen on the cable from {} to {}",
+                                  hosts.fold(nodes), hosts.name(accused), hosts.name(accuser)));
+  }
+  list("dead", findings.nodes_that_are(Condition::kDead));
+  list("silent", findings.nodes_that_are(Condition::kSilent));
+  list("lagging", findings.nodes_that_are(Condition::kLagging));
+  for (const auto& [a, b] : findings.cables_down) {
+    phrases.push_back(fmt::format("cable down: {} to {}", hosts.name(a), hosts.name(b)));
+  }
+  return phrases;
+}
+
+}  // namespace toruscast::cli

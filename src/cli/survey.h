@@ -1,0 +1,15 @@
+#pragma once
+
+#include "cli/node_status.h"
+#include "rollcall/findings.h"
+
+namespace toruscast::cli {
+
+// Calls the roll until every tree has spoken for every node, or the time is up. Throws if the node
+// is no controller.
+rollcall::Findings survey(const std::string& socket, const NodeStatus& node, double timeout_s);
+
+// One phrase for each thing that is wrong, worst first: "dead: cn[07-08]".
+std::vector<std::string> describe(const rollcall::Findings& findings, const Hosts& hosts);
+
+}  // namespace toruscast::cli

@@ -1,0 +1,123 @@
+#include "rollcall/branch.h"
+
+#include "torus/trees.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+// A node waits this long for each level below it. So of all the nodes above a silent one, only its
+// parent runs out of patience. What comes too late goes up with the next round.
+constexpr Duration kPatiencePerLevel = 10ms;
+// Whoever calls, a link carries at most 25 rounds and 1 MB of reports a second for each source.
+constexpr Duration kLeastInterval = 40ms;
+constexpr Duration kIntervalPerByte = 1us;
+constexpr Duration kKeepReports = 5s;
+constexpr uint32_t kReportsPerFrame = 1024;
+
+bool leads_to_child(TreeOf of, NodeId node, Port port) {
+  const NodeId neighbour = of.shape.neighbour(node, port);
+  return neighbour != of.root &&
+         parent_port(of.shape, of.root, neighbour, of.tree) == of.shape.opposite(port);
+}
+
+}  // namespace
+
+Subtree::Subtree(TreeOf of, NodeId top) {
+  for (std::vector<std::pair<NodeId, uint32_t>> stack{{top, 0}}; !stack.empty();) {
+    const auto [node, depth] = stack.back();
+    stack.pop_back();
+    nodes.push_back(node);
+    height = std::max(height, depth);
+    for (auto port = static_cast<uint8_t>(of.shape.links()); port-- > 0;) {
+      if (!leads_to_child(of, node, Port(port))) continue;
+      stack.emplace_back(of.shape.neighbour(node, Port(port)), depth + 1);
+    }
+  }
+}
+
+Branch::Branch(TreeOf of, Source source, NodeId self, Links& links)
+    : source_(source), links_(links) {
+  if (self != of.root) parent_ = parent_port(of.shape, of.root, self, of.tree);
+  for (Port port; port.value < of.shape.links(); ++port) {
+    if (!leads_to_child(of, self, port)) continue;
+    const Subtree below(of, of.shape.neighbour(self, port));
+    children_.push_back({port, count_, static_cast<uint32_t>(below.nodes.size())});
+    count_ += children_.back().count;
+    height_ = std::max(height_, below.height + 1);
+  }
+}
+
+Duration Branch::interval() const {
+  return std::max<Duration>(kLeastInterval, kIntervalPerByte * count_ * Report::kBytes);
+}
+
+bool Branch::hear(Port port, const RollAnswer& answer) {
+  const auto child = std::ranges::find(children_, port, &Stretch::port);
+  const uint64_t end = answer.first + answer.reports.size() / Report::kBytes;
+  if (child == children_.end() || answer.reports.size() % Report::kBytes != 0 ||
+      end > child->count) {
+    return false;
+  }
+  if (reports_.empty()) return true;
+  copy_bytes(answer.reports, reports_.data() + (child->first + answer.first) * Report::kBytes);
+  if (answer.round == round_ && end == child->count) child->answered = true;
+  return true;
+}
+
+Time Branch::step(Time now, Ports up, const std::function<Report()>& own_report) {
+  if (stage_ == Stage::kResting && called_ && now >= begun_ + interval()) begin(now, own_report());
+  if (stage_ == Stage::kCollecting) {
+    const Time give_up_at = begun_ + kPatiencePerLevel * (height_ + 1);
+    if (!collect(up) && now < give_up_at) return give_up_at;
+    stage_ = Stage::kAnswering;
+  }
+  if (stage_ == Stage::kAnswering) {
+    if (parent_ && has_port(up, *parent_) && !answer()) return Time::max();  // until it drains
+    stage_ = Stage::kResting;
+  }
+
+  if (called_) return begun_ + interval();
+  const Time keep_until = begun_ + kPatiencePerLevel * height_ + interval() + kKeepReports;
+  if (now >= keep_until) reports_ = Bytes();
+  return reports_.empty() ? Time::max() : keep_until;
+}
+
+void Branch::begin(Time now, Report own) {
+  own.round = round_ = *called_;
+  called_.reset();
+  stage_ = Stage::kCollecting;
+  begun_ = now;
+  sent_ = 0;
+  for (Stretch& child : children_) child.called = child.answered = false;
+
+  Bytes encoded;
+  append_report(encoded, own);
+  reports_.resize(count_ * Report::kBytes);
+  copy_bytes(encoded, reports_.data());
+}
+
+// True once there is nobody left to wait for.
+bool Branch::collect(Ports up) {
+  bool complete = true;
+  for (Stretch& child : children_) {
+    if (child.answered || !has_port(up, child.port)) continue;
+    complete = false;
+    if (child.called || !links_.has_room(child.port)) continue;
+    links_.send(child.port, RollCall{source_, round_});
+    child.called = true;
+  }
+  return complete;
+}
+
+// True once it has all been sent.
+bool Branch::answer() {
+  while (sent_ < count_ && links_.has_room(*parent_)) {
+    const uint32_t count = std::min(kReportsPerFrame, count_ - sent_);
+    const ByteSpan some = reports().subspan(sent_ * Report::kBytes, count * Report::kBytes);
+    links_.send(*parent_, RollAnswer{source_, round_, sent_, some});
+    sent_ += count;
+  }
+  return sent_ == count_;
+}
+
+}  // namespace toruscast::rollcall

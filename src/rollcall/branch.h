@@ -1,0 +1,76 @@
+// One tree of one controller at one node: calls go down it, and reports come up.
+#pragma once
+
+#include <functional>
+
+#include "broadcast/links.h"
+#include "rollcall/report.h"
+#include "torus/shape.h"
+
+namespace toruscast::rollcall {
+
+struct TreeOf {
+  const Shape& shape;
+  NodeId root;
+  Tree tree;
+};
+
+// `top` and all below it in the order of their reports: a node, then its children's subtrees by
+// port.
+struct Subtree {
+  Subtree(TreeOf tree, NodeId top);
+
+  std::vector<NodeId> nodes;
+  uint32_t height = 0;
+};
+
+// A report names no node: its place does. Each child has a stretch of places as long as its
+// subtree, so a liar can speak only for the nodes whose path in this tree runs through it.
+class Branch {
+ public:
+  Branch(TreeOf tree, Source source, NodeId self, Links& links);
+
+  // From the parent. Calls that come too fast replace each other.
+  void call(Round round) { called_ = round; }
+  // False if it is not from a child, or reaches beyond that child's stretch.
+  bool hear(Port port, const RollAnswer& answer);
+
+  // `up` are the links that are. Returns when to call it again.
+  Time step(Time now, Ports up, const std::function<Report()>& own_report);
+
+  bool is_busy() const { return called_ || stage_ != Stage::kResting; }
+  // The latest that was heard of each node, in this round or an earlier. Freed when calls stop.
+  ByteSpan reports() const { return reports_; }
+  // The least time between two rounds.
+  Duration interval() const;
+
+ private:
+  enum class Stage { kResting, kCollecting, kAnswering };
+  struct Stretch {
+    Port port;
+    uint32_t first;
+    uint32_t count;
+    bool called = false;
+    bool answered = false;
+  };
+
+  void begin(Time now, Report own);
+  bool collect(Ports up);
+  bool answer();
+
+  const Source source_;
+  Links& links_;
+  std::optional<Port> parent_;  // none at the root
+  std::vector<Stretch> children_;
+  uint32_t count_ = 1;
+  uint32_t height_ = 0;
+
+  std::optional<Round> called_;
+  Round round_ = 0;
+  Stage stage_ = Stage::kResting;
+  Time begun_ = Time::min();
+  uint32_t sent_ = 0;
+  Bytes reports_;
+};
+
+}  // namespace toruscast::rollcall

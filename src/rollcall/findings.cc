@@ -1,0 +1,63 @@
+#include "rollcall/findings.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+Condition by_its_own_word(const Report& report) {
+  const auto state = static_cast<State>(report.state);
+  if (report.stuck_s > 0 || state == State::kBehindRetention) return Condition::kStuck;
+  return state == State::kReady ? Condition::kHealthy : Condition::kLagging;
+}
+
+Condition by_its_neighbours(const Shape& shape, NodeId node, std::span<const Report> survey) {
+  size_t up = 0;
+  size_t down = 0;
+  for (Port port; port.value < shape.links(); ++port) {
+    const Report& neighbour = survey[shape.neighbour(node, port).value];
+    if (neighbour.answered) ++(has_port(neighbour.links_down, shape.opposite(port)) ? down : up);
+  }
+  return down > up ? Condition::kDead : Condition::kSilent;
+}
+
+}  // namespace
+
+Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<const Report> survey)
+    : blame(assign_blame(shape, caller, budget, survey)) {
+  for (NodeId node; node.value < survey.size(); ++node) {
+    const Report& report = survey[node.value];
+    conditions.push_back(report.answered ? by_its_own_word(report)
+                                         : by_its_neighbours(shape, node, survey));
+    if (report.alarm) alarms.push_back(node);
+    outage.cut.push_back(report.links_down);
+    for (Port port; report.answered && port.value < shape.links(); ++port) {
+      const NodeId neighbour = shape.neighbour(node, port);
+      const Report& other = survey[neighbour.value];
+      if (node < neighbour && other.answered &&
+          (has_port(report.links_down, port) || has_port(other.links_down, shape.opposite(port)))) {
+        cables_down.emplace_back(node, neighbour);
+      }
+    }
+  }
+  for (const Suspicion& suspicion : blame.suspicions) {
+    // The caller is alone in a group if it left an entry behind in a crash, which is no lie.
+    const bool proven =
+        suspicion.nodes.size() == 1 && suspicion.nodes[0] != caller && !blame.beyond_budget;
+    for (const NodeId node : suspicion.nodes) {
+      Condition& condition = conditions[node.value];
+      condition = std::max(condition, proven ? Condition::kLiar : Condition::kSuspect);
+    }
+  }
+  for (const Condition condition : conditions) {
+    outage.gone.push_back(condition > Condition::kSuspect);
+  }
+}
+
+std::vector<NodeId> Findings::nodes_that_are(Condition condition) const {
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value < conditions.size(); ++node) {
+    if (conditions[node.value] == condition) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+}  // namespace toruscast::rollcall

@@ -1,0 +1,32 @@
+// What a survey of the whole torus comes to.
+#pragma once
+
+#include "rollcall/blame.h"
+#include "rollcall/outage.h"
+
+namespace toruscast::rollcall {
+
+// From best to worst.
+enum class Condition {
+  kHealthy,
+  kSuspect,  // in a group that holds a liar
+  kLagging,  // any state but ready
+  kStuck,    // it cannot decide a message, or is behind retention
+  kSilent,   // it does not answer, though its links are up: paused, mute or cut off
+  kDead,     // it does not answer, and most neighbours that do have no link to it
+  kLiar,
+};
+
+struct Findings {
+  Findings(const Shape& shape, NodeId caller, size_t budget, std::span<const Report> survey);
+
+  std::vector<NodeId> nodes_that_are(Condition condition) const;
+
+  std::vector<Condition> conditions;  // by node
+  std::vector<NodeId> alarms;
+  std::vector<std::pair<NodeId, NodeId>> cables_down;  // between nodes that both answer
+  Blame blame;
+  Outage outage;  // all that cannot be counted on to relay
+};
+
+}  // namespace toruscast::rollcall

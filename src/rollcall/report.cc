@@ -1,0 +1,92 @@
+#include "rollcall/report.h"
+
+#include "broadcast/claims.h"
+#include "wire/codec.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+template <class... Fields>
+constexpr size_t bytes_of(std::tuple<Fields&...>*) {
+  return (sizeof(Fields) + ...);
+}
+static_assert(bytes_of(static_cast<decltype(Report().fields())*>(nullptr)) == Report::kBytes);
+
+uint8_t at_most_a_byte(uint64_t number) { return std::min<uint64_t>(number, UINT8_MAX); }
+
+template <class T>
+T believe_number(std::span<const Report> versions, T Report::*field, size_t enough) {
+  Claims<T> claims;
+  for (const Report& version : versions) claims.add(version.*field);
+  return claims.reached_by(enough);
+}
+
+Ports believe_ports(std::span<const Report> versions, auto ports_of, size_t enough) {
+  std::array<Ports, kMaxLinks + 1> set_by{0xff};  // [n]: the bits that n versions have set
+  for (const Report& version : versions) {
+    const Ports ports = std::invoke(ports_of, version);
+    for (size_t n = enough; n > 0; --n) set_by[n] |= set_by[n - 1] & ports;
+  }
+  return set_by[enough];
+}
+
+}  // namespace
+
+Report report_health(const Status& status, NodeId self, NodeId caller) {
+  Report report{.answered = 1, .state = static_cast<uint8_t>(status.state)};
+  for (size_t port = 0; port < status.ports.size(); ++port) {
+    report.links_down |= !status.ports[port].up << port;
+    report.bad_frames |= status.ports[port].bad_frames_lately << port;
+  }
+  std::vector<const SourceStatus*> others;
+  for (const SourceStatus& source : status.sources) {
+    report.lag_entries = std::max(report.lag_entries, at_most_a_byte(source.lag_entries));
+    report.stuck_s = std::max(report.stuck_s, at_most_a_byte(source.stuck_for / 1s));
+    report.alarm |= !source.alarm.empty();
+    if (source.node == caller) {
+      report.forged = source.outvoted_lately.to_ulong();
+    } else if (source.outvoted_lately.any()) {
+      others.push_back(&source);
+    }
+  }
+  if (!others.empty()) {
+    // A liar's neighbours pick different sources, and so have little but the liar in common.
+    const uint32_t scattered = self.value * 2654435761u >> 16;
+    const SourceStatus& other = *others[scattered % others.size()];
+    report.other_forged = other.outvoted_lately.to_ulong();
+    report.other_root = other.node.value;
+  }
+  return report;
+}
+
+void append_report(Bytes& out, Report report) { std::apply(Writer(out), report.fields()); }
+
+Report read_report(ByteSpan reports, size_t place) {
+  Report report;
+  std::apply(Reader(reports.subspan(place * Report::kBytes, Report::kBytes)), report.fields());
+  return report;
+}
+
+Report believe(std::span<const Report> versions, size_t enough) {
+  if (versions.size() < enough) return {};
+  Report believed{.answered = static_cast<uint8_t>(versions.size())};
+  believed.delivered = believe_number(versions, &Report::delivered, enough);
+  for (auto number : {&Report::state, &Report::lag_entries, &Report::stuck_s, &Report::alarm}) {
+    believed.*number = believe_number(versions, number, enough);
+  }
+  for (auto ports : {&Report::links_down, &Report::bad_frames, &Report::forged}) {
+    believed.*ports = believe_ports(versions, ports, enough);
+  }
+  // These ports mean something only together with their root.
+  for (const Report& candidate : versions) {
+    if (believed.other_forged != 0 || candidate.other_forged == 0) continue;
+    const auto for_this_root = [&](const Report& version) {
+      return version.other_root == candidate.other_root ? version.other_forged : Ports{0};
+    };
+    believed.other_forged = believe_ports(versions, for_this_root, enough);
+    if (believed.other_forged != 0) believed.other_root = candidate.other_root;
+  }
+  return believed;
+}
+
+}  // namespace toruscast::rollcall

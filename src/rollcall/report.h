@@ -1,0 +1,57 @@
+// What one node says of itself in a roll call, and what to believe of the trees' versions of it.
+#pragma once
+
+#include <tuple>
+
+#include "base/bytes.h"
+#include "broadcast/status.h"
+
+namespace toruscast::rollcall {
+
+using Round = uint32_t;  // wraps, and starts anywhere
+using Ports = uint8_t;   // a bit for each
+
+constexpr bool has_port(Ports ports, Port port) { return (ports >> port.value) & 1; }
+
+// Any bytes at all are a report. Zeros are that of a node that has not answered.
+struct Report {
+  static constexpr size_t kBytes = 29;
+
+  Round round = 0;
+  uint8_t answered = 0;  // 0 or 1 on the wire; once believed, by how many trees
+
+  // Of the caller's stream, the disk holds the `held` messages up to `delivered`.
+  Seq delivered;
+  uint32_t held = 0;
+
+  uint8_t state = 0;        // a State
+  uint8_t lag_entries = 0;  // the most of any source; this and the next stop at 255
+  uint8_t stuck_s = 0;
+  uint8_t alarm = 0;
+  Ports links_down = 0;
+
+  // Recent evidence. There is room for two sources' forgeries: the caller's and one other's.
+  Ports bad_frames = 0;
+  Ports forged = 0;
+  Ports other_forged = 0;
+  uint32_t other_root = 0;  // that other controller's node
+
+  auto fields() {
+    return std::tie(round, answered, delivered, held, state, lag_entries, stuck_s, alarm,
+                    links_down, bad_frames, forged, other_forged, other_root);
+  }
+  bool holds(Seq seq) const { return seq <= delivered && delivered - seq < held; }
+};
+
+// All but `round`, `delivered` and `held`, for the controller at `caller`.
+Report report_health(const Status& status, NodeId self, NodeId caller);
+
+void append_report(Bytes& out, Report report);
+Report read_report(ByteSpan reports, size_t place);
+
+// What `enough` of these versions of one node's report bear out: for a number the highest that so
+// many reach, and for a bit that so many have set it. With one more than the fault budget, an
+// honest version goes at least as far. All zeros if there are too few.
+Report believe(std::span<const Report> versions, size_t enough);
+
+}  // namespace toruscast::rollcall

@@ -1,0 +1,28 @@
+#include "rollcall/reporter.h"
+
+namespace toruscast::rollcall {
+
+Report NodeReporter::operator()(const Controller& caller, Time now) {
+  Report report = report_health(node_.status(now), self_, caller.node);
+  report.delivered = store_.delivered(caller.source);
+  // A node that has skipped a gap is past messages that it never had.
+  if (const auto oldest = oldest_held(caller.source); oldest && *oldest <= report.delivered) {
+    report.held = std::min<uint64_t>(report.delivered - *oldest + 1, UINT32_MAX);
+  }
+  return report;
+}
+
+std::optional<Seq> NodeReporter::oldest_held(Source source) {
+  const Index floor = store_.floor(source);
+  auto& [known_floor, first_seq] = floors_[source];
+  if (floor == Index(1)) return Seq(1);
+  if (floor != known_floor) {
+    const EntryPtr entry = floor < store_.next(source) ? store_.read(source, floor) : nullptr;
+    if (!entry) return std::nullopt;
+    known_floor = floor;
+    first_seq = entry->header().first_seq;
+  }
+  return first_seq;
+}
+
+}  // namespace toruscast::rollcall

@@ -1,0 +1,149 @@
+# For `promtool test rules`. Each alert is quiet at first, and then fires for node a. It never does
+# for node b, whose trouble is brief, old or none at all.
+rule_files: [../../packaging/prometheus/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_up{instance="a"}', values: '1 1 0x5'}
+      - {series: 'toruscast_up{instance="b"}', values: '1x7'}
+    alert_rule_test:
+      - {alertname: ToruscastDown, eval_time: 2m}
+      - alertname: ToruscastDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a does not answer}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_stuck_seconds{instance="a"}', values: '0 0 3 63x4'}
+      - {series: 'toruscast_stuck_seconds{instance="b"}', values: '0 3 0 9 0x3'}
+    alert_rule_test:
+      - {alertname: ToruscastStuck, eval_time: 2m}
+      - alertname: ToruscastStuck
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: a cannot decide a message}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_alarms{instance="a"}', values: '0 0 1x5'}
+      - {series: 'toruscast_alarms{instance="b"}', values: '0x7'}
+    alert_rule_test:
+      - {alertname: ToruscastAlarm, eval_time: 1m}
+      - alertname: ToruscastAlarm
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a saw a compromised controller, or liars beyond the budget"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_state{instance="a", state="behind-retention"}', values: '0 0 1x5'}
+      - {series: 'toruscast_state{instance="b", state="behind-retention"}', values: '0x7'}
+    alert_rule_test:
+      - {alertname: ToruscastBehindRetention, eval_time: 1m}
+      - alertname: ToruscastBehindRetention
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical, state: "behind-retention"}
+            exp_annotations: {summary: a needs messages that its neighbours no longer keep}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_state{instance="a", state="recovering"}', values: '0 0 1x5'}
+      - {series: 'toruscast_state{instance="b", state="recovering"}', values: '0 0 0 0 1 0'}
+    alert_rule_test:
+      - {alertname: ToruscastControllerRecovering, eval_time: 2m}
+      - alertname: ToruscastControllerRecovering
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical, state: "recovering"}
+            exp_annotations: {summary: the controller a takes no publishes}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_state{instance="a", state="catching-up"}', values: '1x9'}
+      - {series: 'toruscast_state{instance="b", state="catching-up"}', values: '1 1 1 0x6'}
+    alert_rule_test:
+      - {alertname: ToruscastCatchingUp, eval_time: 4m}
+      - alertname: ToruscastCatchingUp
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, state: "catching-up"}
+            exp_annotations: {summary: a is behind the cluster}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_budget_left{instance="a"}', values: '2 1 0x5'}
+      - {series: 'toruscast_budget_left{instance="b"}', values: '0x7'}
+      - {series: 'toruscast_fault_budget{instance="a"}', values: '2x7'}
+      - {series: 'toruscast_fault_budget{instance="b"}', values: '0x7'}
+    alert_rule_test:
+      - {alertname: ToruscastBudgetSpent, eval_time: 2m}
+      - alertname: ToruscastBudgetSpent
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: one more fault beside a may stall it}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_link_up{instance="a", port="+x"}', values: '1 0x6'}
+      - {series: 'toruscast_link_up{instance="b", port="+x"}', values: '1 1 1 0 0 1'}
+    alert_rule_test:
+      - {alertname: ToruscastLinkDown, eval_time: 2m}
+      - alertname: ToruscastLinkDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, port: "+x"}
+            exp_annotations: {summary: link +x of a is down}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_link_connects_total{instance="a", port="+x"}', values: '1+1x12'}
+      - {series: 'toruscast_link_connects_total{instance="b", port="+x"}', values: '40x5 1 2x5'}
+    alert_rule_test:
+      - {alertname: ToruscastLinkFlapping, eval_time: 2m}
+      - alertname: ToruscastLinkFlapping
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, port: "+x"}
+            exp_annotations: {summary: link +x of a keeps reconnecting}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_link_bad_copies_total{instance="a", port="+x"}', values: '0x6 3x3'}
+      - {series: 'toruscast_link_bad_copies_total{instance="b", port="+x"}', values: '9x10'}
+    alert_rule_test:
+      - {alertname: ToruscastBadCopies, eval_time: 6m}
+      - alertname: ToruscastBadCopies
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a outvoted forged copies}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_link_bad_frames_total{instance="a", port="+x"}', values: '0x6 3x3'}
+      - {series: 'toruscast_link_bad_frames_total{instance="b", port="+x"}', values: '9x10'}
+    alert_rule_test:
+      - {alertname: ToruscastBadFrames, eval_time: 6m}
+      - alertname: ToruscastBadFrames
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning, port: "+x"}
+            exp_annotations: {summary: the neighbour on +x of a breaks the protocol}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_log_has_holes{instance="a"}', values: '1x9'}
+      - {series: 'toruscast_log_has_holes{instance="b"}', values: '1 1 0x7'}
+    alert_rule_test:
+      - {alertname: ToruscastLogDamaged, eval_time: 4m}
+      - alertname: ToruscastLogDamaged
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: the log of a has holes that are not yet filled}

@@ -1,0 +1,198 @@
+"""status, torus, check and the metrics, on clusters with known faults."""
+
+import json
+import re
+import signal
+import subprocess
+import tempfile
+import unittest
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+from faults import FaultTest, send_signal, start, start_rogue, stop, stream
+from harness import BIN, ClusterTest, Node, wait_until
+
+OK, WARNING, CRITICAL, UNKNOWN = range(4)
+RULES = Path(__file__).resolve().parents[2] / "packaging/prometheus/alerts.yml"
+NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
+                 "beyond_budget": False, "alarms": [], "cables_down": []}
+
+
+def wait_for_view(test, controller, faulty, meanwhile=lambda: None, **wanted):
+    """Until it shows just this. At no time may it blame only nodes that are not `faulty`."""
+    view = {}
+
+    def look():
+        meanwhile()
+        view.update(json.loads(controller.command("torus", "--json", "--timeout", "500ms")))
+        for group in [[liar] for liar in view["lying"]] + [s["one_of"] for s in view["suspects"]]:
+            test.assertTrue(set(group) & set(faulty), view)
+        return view == {"nodes": view["nodes"]} | NOTHING_WRONG | wanted
+
+    try:
+        wait_until(look, f"the view is {wanted}")
+    except AssertionError as error:
+        raise AssertionError(f"{error}; the last was {view}") from None
+
+
+def wait_for_check(node, code, pattern, *arguments):
+    lines = []
+
+    def look():
+        done = node.try_command("check", *arguments)
+        lines[:] = done.stdout.decode().splitlines()
+        return done.returncode == code and len(lines) == 1 and re.search(pattern, lines[0])
+
+    try:
+        wait_until(look, f"check exits {code} with {pattern}")
+    except AssertionError as error:
+        raise AssertionError(f"{error}; the last was {lines}") from None
+
+
+class Seeing(FaultTest):
+    def test_a_stall_is_foretold_and_then_shown_everywhere(self):
+        controller, victim, gone = self.nodes[0], self.nodes[13], self.at(12, 14, 16)
+        self.publish(1, source=26)
+        wait_for_view(self, controller, [])
+        wait_for_check(victim, OK, "^TORUSCAST OK: ready")
+        wait_for_check(controller, OK, "all 27 nodes are well", "--torus")
+        wait_for_check(controller, OK, "no other node would stall", "--without", "12,14")
+        wait_for_check(controller, WARNING, "controller 26 is among them", "--without", "26")
+        wait_for_check(controller, WARNING, "might not recover", "--without", "1,3")
+        wait_for_check(controller, CRITICAL, r", \[13\] would stall$", "--without", "12,14,16")
+        wait_for_check(controller, UNKNOWN, "not in this cluster", "--without", "27")
+        wait_for_check(victim, UNKNOWN, "not a controller", "--without", "12")
+        self.assertEqual(victim.try_command("check", "--nonsense").returncode, UNKNOWN)
+
+        stop(gone[:2])
+        wait_for_check(gone[0], CRITICAL, "toruscastd is running")
+        wait_for_check(victim, WARNING, r"link \+x to 14 is down")
+        wait_for_check(controller, CRITICAL, r"\[13\] would stall; already dead: \[12,14\]$",
+                       "--without", "16", "--timeout", "500ms")
+        stop(gone[2:])
+        wait_for_view(self, controller, [], dead=[12, 14, 16], lagging=[13])
+        self.publish(1)
+        wait_for_view(self, controller, [], dead=[12, 14, 16], stuck=[13])
+        wait_for_check(victim, CRITICAL, "source 0 has been stuck .* 3 agree; it takes 4")
+        wait_for_check(controller, CRITICAL, r"stuck: \[13\]", "--torus", "--timeout", "500ms")
+        status = victim.command("status").decode()
+        for line in ("with -1 left here: this node may stall", r"\n0 .* STUCK for \d+ s",
+                     r"by \+x said nothing; the link is down"):
+            self.assertRegex(status, line)
+        status = self.nodes[1].command("status").decode()
+        self.assertRegex(status, r"\n0 .* idle for \d+ s\n26 .* idle for \d+ s")
+
+        start(gone)
+        wait_for_view(self, controller, [])
+        wait_for_check(victim, OK, "ready")
+
+    def test_two_liars_are_named_and_frame_nobody(self):
+        stop(self.at(13, 14))
+        for liar in self.at(13, 14):
+            start_rogue(liar, {"kind": "lie"})
+
+        def traffic():
+            self.publish(20)
+            self.publish(20, source=26)
+
+        wait_for_view(self, self.nodes[0], [13, 14], traffic, lying=[13, 14])
+        witness = next(node for node in self.others(self.at(13, 14))
+                       if stream(node.status())["outvoted_lately"])
+        wait_for_check(witness, WARNING, "forged copies")
+        self.assertLess(witness.status()["budget_left_after_lies"], 2)
+        self.assertIn(b"forgeries from somewhere upstream", witness.command("status"))
+
+    def test_a_paused_and_a_mute_node_are_silent_not_dead(self):
+        stop(self.at(5))
+        start_rogue(self.nodes[5], {"kind": "mute"})
+        wait_for_view(self, self.nodes[0], [], silent=[5])
+        send_signal(self.at(22), signal.SIGSTOP)
+        self.addCleanup(send_signal, self.at(22), signal.SIGCONT)
+        view = json.loads(self.nodes[0].command("torus", "--json", "--timeout", "500ms"))
+        self.assertIn(22, view["silent"] + view["dead"])  # its links are dropped in the end
+
+
+class InjectedByTheLab(unittest.TestCase):
+    SCENARIO = """
+        shape = "4x3x3"
+        controllers = [0, 18]
+        expect = "safe-only"
+        traffic = { per_s = 60, mean_kb = 3, duration_s = 150 }
+        fault = [{ kind = "lie", at_s = 0.1, nodes = [17] },
+                 { kind = "kill", at_s = 0.1, nodes = [35] },
+                 { kind = "cut", at_s = 0.1, links = [[6, 7]] }]
+    """
+
+    def test_the_view_finds_a_liar_a_dead_node_and_a_cut_cable(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        (folder / "scenario.toml").write_text(self.SCENARIO)
+        command = [BIN / "toruscast-lab", "run", folder / "scenario.toml", "--dir", folder / "c"]
+        lab = self.enterContext(subprocess.Popen(command, stdout=subprocess.DEVNULL,
+                                                 stderr=subprocess.DEVNULL))
+        self.addCleanup(lab.send_signal, signal.SIGINT)
+        controller = Node(folder / "c/nodes/0")
+        wait_until(lambda: controller.try_command("status").returncode == 0, "the lab is up")
+        wait_for_view(self, controller, [17], lying=[17], dead=[35], cables_down=[[6, 7]])
+
+        picture = ("z=0         z=1         z=2\n"
+                   "C . . .     . . . .     . . . .\n"
+                   ". . .-.     . L . .     . . . .\n"
+                   ". . . .     . . . .     . . . X\n")
+        words = "lying: [17]\ndead: [35]\ncable down: 6 to 7\n"
+        wait_until(lambda: picture in (drawn := controller.command("torus", "--timeout", 1).decode())
+                   and drawn.endswith(words), "it is drawn")
+
+
+class Metrics(ClusterTest):
+    def test_pass_promtool_and_have_every_name_that_the_alerts_use(self):
+        metrics = self.nodes[0].command("metrics", "--per-source")
+        subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
+        plain = self.nodes[0].command("metrics").decode()
+        self.assertNotIn("source=", plain)
+        for name in re.findall(r"toruscast_\w+", RULES.read_text()):
+            self.assertRegex(plain, rf"\n{name}[ {{]")
+
+    def test_prometheus_scrapes_them_and_fires_an_alert(self):
+        exporter = self.spawn("metrics", "--socket", self.nodes[8].socket, "--per-source",
+                              "--listen", "127.0.0.1:0", stdout=subprocess.PIPE,
+                              stderr=subprocess.DEVNULL)
+        query = self.start_prometheus(int(exporter.stdout.readline().split()[-1]))
+        self.nodes[0].publish(b"go")
+        wait_until(lambda: query('toruscast_source_delivered_seq{source="0"} == 1'), "it is scraped")
+        self.assertEqual(query('ALERTS{alertstate="firing"}'), [])
+
+        stop([self.nodes[5], self.nodes[7]])
+        self.nodes[0].publish(b"stuck")
+        wait_until(lambda: query('ALERTS{alertname="ToruscastStuck",alertstate="firing"}'), "it fires")
+        stop([self.nodes[8]])
+        wait_until(lambda: query('ALERTS{alertname="ToruscastDown"}'), "it is seen to be down")
+        exporter.terminate()
+        self.assertEqual(exporter.wait(), 0)
+
+    def start_prometheus(self, exporter_port):
+        config, log = self.dir / "prometheus.yml", self.dir / "prometheus.log"
+        config.write_text(json.dumps({
+            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+            "rule_files": [str(RULES)],
+            "scrape_configs": [{"job_name": "toruscast",
+                                "static_configs": [{"targets": [f"127.0.0.1:{exporter_port}"]}]}]}))
+        command = ["prometheus", f"--config.file={config}", "--web.listen-address=127.0.0.1:0",
+                   f"--storage.tsdb.path={self.dir / 'tsdb'}"]
+        server = self.enterContext(subprocess.Popen(command, stderr=self.enterContext(log.open("w"))))
+        self.addCleanup(server.kill)
+        wait_until(lambda: "ready to receive" in log.read_text(), "Prometheus is ready")
+        address = wait_until(lambda: re.search(r'"Listening on" address=(\S+)', log.read_text()),
+                             "Prometheus listens")[1]
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        def query(expression):
+            url = f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}"
+            with direct.open(url) as reply:
+                return json.load(reply)["data"]["result"]
+
+        return query
+
+
+if __name__ == "__main__":
+    unittest.main()
