@@ -27,9 +27,8 @@ None showed in the first 300 seeds. All but the last two have a scripted test, i
    start that died; the controller lost its disk, recovered without it under a lower number, and was
    refused by it from then on. That silently took one fault from the budget. The first answer was an
    alarm, until the seeds showed the stall. Letting the neighbour force a new recovery would hand two
-   liars a way to stop the stream. So a promise to a run that never led now yields to the run that is
-   on the link. The price: if two processes ever ran as one controller, the older would be fenced off
-   only from the moment the newer leads, and not from its promise.
+   liars a way to stop the stream. The second answer let a promise to a run that never led yield to the
+   run that is on the link. That was unsafe, and [bids](source-recovery.md) have replaced it.
 7. **A node that was behind became `ready` by losing a link**, since the lost tree's head went with it
    (1 of 30,000). Heads now outlast links.
 8. **A publish was sent twice** (1 of 30,000). The fix for 4 caused it: entries that followed a filled

@@ -37,3 +37,22 @@ and two liars is just what an attacker would arrange, and waiting costs only tim
 **A trap.** The tail can fill a neighbour's window, and the window does not move until the tail is
 decided, which takes one entry more. So proposals up to the closing entry ignore the window
 (`Relay::force_through`), under a bound of their own.
+
+## A neighbour that is shut out
+
+A start that dies may leave one neighbour with a high promise. If the next start has an old disk and
+a bad clock, it can recover without that neighbour under a lower number, and is then refused by it.
+
+- *Let the promise yield* unless its run has led. This was built, passed 30,000 seeds, and was wrong.
+  The simulator never runs two processes as one controller. `tests/sim/zombie_test.cc` does: the old
+  one came back between the new one's promises and its Lead, and both acknowledged a message as seq 1.
+- *Let the neighbour force a new recovery.* Two liars could then stop the stream. A signed Prepare as
+  proof does not help: they would keep one until it suits them.
+- *Raise the incarnation while leading.* It looks safe, but is a second recovery protocol, and the
+  old machine would use it to take the stream back.
+- *Never bid more than one above what four neighbours have promised.* It needs no new state, but
+  with two wiped neighbours and a stale one the bid may have to climb a round at a time.
+- *Bid first* (chosen), rather like Raft's pre-vote. Four neighbours note the number before any is
+  asked to promise it, so every later start gets a number at least as high. The safety argument is
+  untouched, since a note only makes a neighbour refuse more. It costs a round trip and a sync for
+  each round of a start.

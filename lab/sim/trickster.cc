@@ -24,6 +24,9 @@ void Trickster::received(Port port, ByteSpan bytes) {
   const std::optional<Frame> frame = tricks_ ? decode_frame(bytes) : std::nullopt;
   if (!frame) return;
   if (const auto* prepare = std::get_if<Prepare>(&*frame)) asked_to_promise_ = prepare->incarnation;
+  if (const auto* bid = std::get_if<Bid>(&*frame); bid && plays(kFalsePromise)) {
+    put(port, Noted{bid->incarnation});
+  }
   if (const auto* fetch = std::get_if<Fetch>(&*frame); fetch && plays(kFalseFetched)) {
     serve_dead_chain(port, *fetch);
   }

@@ -21,9 +21,18 @@ void Acceptor::link_up() { unsynced_.clear(); }
 void Acceptor::link_down() {
   leader_.reset();
   waiting_.clear();
+  noted_.reset();
   answer_.reset();
   fetch_.reset();
   staged_.reset();
+}
+
+void Acceptor::receive(const Bid& bid) {
+  if (Pledge pledge = store_.pledge(source_); bid.incarnation > pledge.bid) {
+    pledge.bid = bid.incarnation;
+    store_.set_pledge(source_, pledge);
+  }
+  noted_ = store_.written();
 }
 
 void Acceptor::receive(const Prepare& prepare) {
@@ -34,8 +43,10 @@ void Acceptor::receive(const Prepare& prepare) {
   const Pledge pledge = store_.pledge(source_);
   const bool repeated = prepare.incarnation == pledge.promised && prepare.nonce == pledge.nonce;
   // One promise at a time waits for the disk, so that a flood of them cannot fill it.
-  const bool fresh = prepare.incarnation > promised() && !answer_;
-  if (fresh) store_.set_pledge(source_, {prepare.incarnation, prepare.nonce, pledge.forgot});
+  const bool fresh =
+      prepare.incarnation > promised() && prepare.incarnation >= pledge.bid && !answer_;
+  if (fresh)
+    store_.set_pledge(source_, {prepare.incarnation, prepare.nonce, pledge.forgot, pledge.bid});
   answer_ = {store_.written(), prepare.nonce, fresh || repeated};
 }
 
@@ -43,23 +54,17 @@ void Acceptor::receive(const Fetch& fetch) {
   if (fetch.first >= Index{1} && fetch.last - fetch.first < kMaxTailEntries) fetch_ = fetch;
 }
 
-// A start that died may have had a higher promise from this node alone. Holding to that would shut
-// the node out until the next start. Connections follow one another, so whoever speaks on this one
-// is the later run, and only a run that has led here still fences off lower numbers.
+// A promise binds even if its run has not led here: that run may be alive, and counting on it.
 void Acceptor::receive(const Lead& lead) {
   if (leader_) return;
-  const Pledge pledge = store_.pledge(source_);
-  const bool has_led = pledge.nonce == 0;
-  const EntryPtr last = tip();
-  if ((has_led && lead.incarnation < pledge.promised) ||
-      (last && lead.incarnation < last->header().incarnation)) {
+  if (lead.incarnation < promised()) {
     return stream_.raise_alarm(fmt::format(
-        "the controller leads as incarnation {}, after {} has led: it may be running twice",
+        "the controller leads as incarnation {}, but this node has promised {} and stages nothing "
+        "for it, which is one fault. It may be running twice: stop one, and restart the other",
         lead.incarnation, promised()));
   }
-  if (const Pledge led{lead.incarnation, 0, pledge.forgot};
-      lead.incarnation >= pledge.promised && led != pledge) {
-    store_.set_pledge(source_, led);
+  if (const Pledge pledge = store_.pledge(source_); lead.incarnation > pledge.promised) {
+    store_.set_pledge(source_, {lead.incarnation, 0, pledge.forgot, pledge.bid});
   }
   leader_ = lead;
   awaited_tip_.reset();
@@ -120,6 +125,7 @@ void Acceptor::step() {
   }
 
   if (staged_ && context_.can_send(port_)) context_.links.send(port_, *std::exchange(staged_, {}));
+  send_noted();
   send_promise();
   send_fetched();
 }
@@ -164,12 +170,19 @@ void Acceptor::await_disk(const EntryPtr& entry, bool is_vote) {
   awaited_tip_ = entry;
 }
 
+void Acceptor::send_noted() {
+  if (!noted_ || *noted_ > store_.durable() || !context_.can_send(port_)) return;
+  context_.links.send(port_, Noted{store_.pledge(source_).bid});
+  noted_.reset();
+}
+
 void Acceptor::send_promise() {
   if (!answer_ || answer_->ticket > store_.durable() || !context_.can_send(port_)) return;
   const EntryPtr last = tip();
-  context_.links.send(
-      port_, Promise{answer_->nonce, promised(), answer_->granted, store_.pledge(source_).forgot,
-                     last ? last->bytes() : ByteSpan{}});
+  const Pledge pledge = store_.pledge(source_);
+  context_.links.send(port_,
+                      Promise{answer_->nonce, std::max(promised(), pledge.bid), answer_->granted,
+                              pledge.forgot, last ? last->bytes() : ByteSpan{}});
   answer_.reset();
 }
 

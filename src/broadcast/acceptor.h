@@ -16,6 +16,7 @@ class Acceptor {
 
   void link_up();
   void link_down();
+  void receive(const Bid& bid);
   void receive(const Prepare& prepare);
   void receive(const Fetch& fetch);
   void receive(const Lead& lead);
@@ -47,6 +48,7 @@ class Acceptor {
   bool has_room_for(const Entry& entry) const;
   bool try_to_stage(const EntryPtr& entry);
   void await_disk(const EntryPtr& entry, bool is_vote);
+  void send_noted();
   void send_promise();
   void send_fetched();
 
@@ -61,6 +63,7 @@ class Acceptor {
   // These last as long as the link.
   std::optional<Lead> leader_;
   std::deque<EntryPtr> waiting_;  // for the entries before them to be decided
+  std::optional<Ticket> noted_;   // of a bid that is yet to be answered
   std::optional<Answer> answer_;
   std::optional<Fetch> fetch_;
   EntryPtr awaited_tip_;

@@ -18,6 +18,10 @@ void Origin::link_down(Port port) {
   neighbours_[port.value] = {};
 }
 
+void Origin::receive(Port port, const Noted& noted) {
+  if (recovery_) recovery_->receive(port, noted);
+}
+
 void Origin::receive(Port port, const Promise& promise) {
   if (recovery_) recovery_->receive(port, promise);
 }

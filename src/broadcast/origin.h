@@ -14,6 +14,7 @@ class Origin {
   Origin(Context& context, Stream& stream, Time now);
 
   void link_down(Port port);
+  void receive(Port port, const Noted& noted);
   void receive(Port port, const Promise& promise);
   void receive(Port port, const Fetched& fetched);
   void receive(Port port, const Staged& staged);

@@ -49,6 +49,10 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
 
 void Recovery::link_down(Port port) { neighbours_[port.value] = {}; }
 
+void Recovery::receive(Port port, const Noted& noted) {
+  neighbours_[port.value].noted |= noted.bid >= incarnation_;
+}
+
 void Recovery::receive(Port port, const Promise& promise) {
   Neighbour& neighbour = neighbours_[port.value];
   if (!neighbour.asked || neighbour.answered || promise.nonce != nonce_) return;
@@ -137,10 +141,19 @@ Incarnation Recovery::higher_bid() const {
   return std::max({incarnation_, trusted, claimed}) + 1;
 }
 
+// Every later quorum then includes an honest neighbour that refuses anything lower. Without this, a
+// start that died could leave one neighbour with a promise above the next start's incarnation, and
+// that neighbour could stage nothing.
+bool Recovery::bid_is_known() const {
+  return size_t(std::ranges::count_if(neighbours_, &Neighbour::noted)) >=
+         context_.settings.shape.majority();
+}
+
 void Recovery::ask(Port port, Time now) {
   Neighbour& neighbour = neighbours_[port.value];
   if (context_.store.durable() < recorded_ || !context_.can_send(port)) return;
-  if (!std::exchange(neighbour.asked, true)) {
+  if (!std::exchange(neighbour.was_bid, true)) context_.links.send(port, Bid{incarnation_});
+  if (bid_is_known() && !std::exchange(neighbour.asked, true)) {
     context_.links.send(port, Prepare{incarnation_, nonce_});
   }
   if (neighbour.granted && !is_accounted_for(neighbour) &&
@@ -215,7 +228,7 @@ std::string Recovery::obstacle() const {
   size_t promised = 0;
   size_t forgot = 0;
   for (const Neighbour& neighbour : neighbours_) {
-    promised += neighbour.granted;
+    promised += neighbour.asked ? neighbour.granted : neighbour.noted;
     forgot += neighbour.granted && neighbour.forgot;
   }
   if (is_quorum([](const Neighbour& n) { return n.granted; })) {
@@ -230,7 +243,9 @@ std::string Recovery::obstacle() const {
       "this controller needs to hear from {} neighbours that kept their disks, or from all {} with "
       "at most {} that lost theirs; {} have answered, of which {} lost theirs. {}",
       quorum_size(context_.settings), neighbours_.size(), budget, promised, forgot,
-      forgot > budget ? "Seed those with a copy of an up-to-date node's data folder"
+      forgot > budget ? fmt::format("Seed {} of those, and no more, with a copy of an up-to-date "
+                                    "node's data folder",
+                                    forgot - budget)
                       : "Bring up the others");
 }
 

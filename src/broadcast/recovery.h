@@ -20,6 +20,7 @@ class Recovery {
   Recovery(Context& context, const Stream& stream, Time now);
 
   void link_down(Port port);
+  void receive(Port port, const Noted& noted);
   void receive(Port port, const Promise& promise);
   void receive(Port port, const Fetched& fetched);
 
@@ -32,6 +33,8 @@ class Recovery {
 
  private:
   struct Neighbour {
+    bool was_bid = false;
+    bool noted = false;
     bool asked = false;
     bool answered = false;
     bool granted = false;
@@ -45,6 +48,7 @@ class Recovery {
   void begin_round(Incarnation incarnation, Time now);
   bool is_outbid(Time now);
   Incarnation higher_bid() const;
+  bool bid_is_known() const;
   void ask(Port port, Time now);
   void prune(Neighbour& neighbour) const;
   bool is_anchored() const;

@@ -14,9 +14,10 @@ using Ticket = Number<struct TicketTag, uint64_t>;
 // What a node has promised a neighbouring controller.
 struct Pledge {
   Incarnation promised;
-  uint64_t nonce = 0;  // of the Prepare; 0 once that incarnation has led
+  uint64_t nonce = 0;  // of the Prepare
   // The disk was lost or damaged, so this node may have promised or staged more than it knows.
   bool forgot = false;
+  Incarnation bid;  // nothing lower will be promised
   bool operator==(const Pledge&) const = default;
 };
 

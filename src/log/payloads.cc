@@ -20,7 +20,7 @@ template <class Codec, class LoggedStream>
 void checkpoint_fields(Codec& codec, LoggedStream& stream) {
   auto& facts = stream.facts;
   codec(stream.source, stream.newest, facts.first, facts.trimmed_seq, facts.highest,
-        facts.pledge.promised, facts.pledge.nonce, facts.pledge.forgot);
+        facts.pledge.promised, facts.pledge.nonce, facts.pledge.forgot, facts.pledge.bid);
 }
 
 }  // namespace
@@ -77,14 +77,15 @@ std::optional<StagedReference> parse_reference(ByteSpan payload) {
 }
 
 Record pledge_record(Source source, const Pledge& pledge) {
-  return make_record(RecordType::kPledge, {}, source, pledge.promised, pledge.nonce, pledge.forgot);
+  return make_record(RecordType::kPledge, {}, source, pledge.promised, pledge.nonce, pledge.forgot,
+                     pledge.bid);
 }
 
 std::optional<std::pair<Source, Pledge>> parse_pledge(ByteSpan payload) {
   Reader in(payload);
   Source source;
   Pledge pledge;
-  in(source, pledge.promised, pledge.nonce, pledge.forgot);
+  in(source, pledge.promised, pledge.nonce, pledge.forgot, pledge.bid);
   if (!in.done()) return {};
   return {{source, pledge}};
 }

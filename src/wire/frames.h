@@ -43,6 +43,12 @@ struct Extent {
 
 // From a controller to its neighbours. The link tells the source.
 
+// I am about to ask for this incarnation. Promise no lower one from now on. It fences nobody off.
+struct Bid {
+  Incarnation incarnation;
+  auto fields() { return std::tie(incarnation); }
+};
+
 // I have started again. Promise to stage nothing more for my earlier incarnations.
 struct Prepare {
   Incarnation incarnation;
@@ -72,10 +78,16 @@ struct Stage {
 
 // From a controller's neighbours to it.
 
+// The answer to Bid: the highest bid on my disk.
+struct Noted {
+  Incarnation bid;
+  auto fields() { return std::tie(bid); }
+};
+
 // The answer to Prepare, once it is on disk.
 struct Promise {
   uint64_t nonce = 0;    // of the Prepare that this answers
-  Incarnation promised;  // the highest that I have promised to anyone
+  Incarnation promised;  // the highest that I have promised or noted
   bool granted = false;
   bool forgot = false;  // my disk was lost or damaged, so I may have staged more than `tip`
   ByteSpan tip;         // the last entry that I hold; empty if there is none
@@ -115,7 +127,7 @@ struct RollAnswer {
 
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
 using Frame = std::variant<Copy, Window, Extent, Prepare, Fetch, Lead, Stage, Promise, Fetched,
-                           Staged, RollCall, RollAnswer>;
+                           Staged, RollCall, RollAnswer, Bid, Noted>;
 
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);

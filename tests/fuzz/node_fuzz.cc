@@ -43,6 +43,7 @@ class Siege final : public Links {
     Bytes bytes;
     encode_frame(frame, bytes);
     INVARIANT(bytes.size() <= kMaxFrameBytes);
+    if (const auto* bid = std::get_if<Bid>(&frame)) prepared_.incarnation = bid->incarnation;
     if (const auto* prepare = std::get_if<Prepare>(&frame)) prepared_ = *prepare;
     if (const auto* stage = std::get_if<Stage>(&frame); stage && port == Port{0}) {
       entries_.push_back(copy_of(stage->entry));
@@ -206,6 +207,7 @@ class Siege final : public Links {
         return Extent{choose_.near(kSource), choose_.flag() ? index : choose_.near(Index{1}), index,
                       choose_.near(uint8_t{0})};
       case 3:
+        if (choose_.rarely()) return Bid{choose_.near(incarnation)};
         return Prepare{choose_.near(incarnation), choose_.below(2)};
       case 4:
         return Fetch{choose_.near(Index{1}), index};
@@ -214,6 +216,7 @@ class Siege final : public Links {
       case 6:
         return Stage{bytes};
       case 7:
+        if (choose_.flag()) return Noted{choose_.near(prepared_.incarnation)};
         return Promise{choose_.near(prepared_.nonce), choose_.near(prepared_.incarnation),
                        !choose_.rarely(), choose_.rarely(), choose_.flag() ? ByteSpan() : bytes};
       case 8:

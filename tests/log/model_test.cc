@@ -154,7 +154,7 @@ class Story {
   void write(Source source, StreamModel& stream) {
     const uint64_t choice = roll(40);
     if (choice < 4) {
-      stream.pledge = {stream.pledge.promised + 1, random_()};
+      stream.pledge = {stream.pledge.promised + 1, random_(), false, stream.pledge.promised + 2};
       log_->set_pledge(source, stream.pledge);
     } else if (choice < 5 && stream.staged.empty()) {
       for (int i = 0; i < 3; ++i, ++stream.next) stream.last = invent(source, stream.last);

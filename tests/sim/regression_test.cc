@@ -114,6 +114,40 @@ TEST(Regression, ANeighbourThatAlonePromisedAHigherIncarnationStillHelps) {
   expect_all_to_reach(world, Seq(2));
 }
 
+// As above, but the dead starts reach enough neighbours to ask one of them for its promise.
+TEST(Regression, ABidThatAMajorityNotedOutlastsAPowerCut) {
+  World world(torus("3x3x3"));
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  Machine& controller = world.machine(kController);
+  const std::vector<NodeId> neighbours = world.neighbours(kController);
+  const auto promised = [&] {
+    return world.machine(neighbours[0]).store().pledge(kSource).promised;
+  };
+  for (Port port : world.ports()) world.network().set_cut(kController, port, port != Port(0));
+  for (int starts = 0; starts < 20; ++starts) {
+    controller.kill();
+    controller.start();
+    world.run_for(10ms);
+  }
+  for (Port port : world.ports()) world.network().set_cut(kController, port, port >= Port(4));
+  for (int steps = 0; promised() < Incarnation(20); ++steps) {
+    ASSERT_LT(steps, 10'000);
+    world.run_for(10us);
+  }
+  controller.kill();
+  for (size_t i = 1; i < 6; ++i) world.machine(neighbours[i]).lose_power();
+  world.run_for(10ms);
+
+  controller.damage_disk().wipe();
+  world.repair();
+  world.network().set_cut(kController, Port(0), true);
+  world.run_for(2s);
+  for (Port port : world.ports()) world.network().set_cut(kController, port, port >= Port(4));
+  publish(world, 2);
+  EXPECT_EQ(world.ledger().acknowledgements(), 2u);
+  expect_all_to_reach(world, Seq(2));
+}
+
 TEST(Regression, ANodeThatIsBehindDoesNotBecomeReadyByLosingLinks) {
   Horizon horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
   for (uint8_t tree = 0; tree < 6; ++tree) {

@@ -1,0 +1,126 @@
+// One real Node and its Log, on 3x3x3 with node 0 as the controller. The test plays its neighbours,
+// frame by frame, and counts the work that they make it do.
+#pragma once
+
+#include <deque>
+
+#include "broadcast/node.h"
+#include "lab/disk/sim_disk.h"
+#include "log/log.h"
+
+namespace toruscast::lab {
+
+// A signature is the statement's hash.
+struct CountingKey final : Signer, Verifier {
+  Bytes sign(ByteSpan statement) const override {
+    const Digest digest = sha256(statement);
+    return {digest.begin(), digest.end()};
+  }
+  bool verify(ByteSpan statement, ByteSpan signature) const override {
+    ++checks;
+    return std::ranges::equal(sign(statement), signature);
+  }
+  mutable size_t checks = 0;
+};
+
+class Solo final : private Store, private Links {
+ public:
+  static constexpr Source kSource{0};
+
+  static Settings settings_of(NodeId self) {
+    return {.shape = *Shape::parse("3x3x3"),
+            .self = self,
+            .cluster = cluster_id("solo"),
+            .fault_budget = 2};
+  }
+
+  explicit Solo(Settings chosen) : settings(std::move(chosen)) {
+    settings.controllers = {{kSource, NodeId(0), {"routes"}, {{key}}}};
+    if (settings.self == NodeId(0)) settings.signer = key;
+    INVARIANT(Log::found(disk_, settings.cluster, settings.self, {}));
+    log = std::move(*Log::open(disk_, {settings.cluster, settings.self, {}, {kSource}}, {}));
+    node = std::make_unique<Node>(settings, static_cast<Store&>(*this), static_cast<Links&>(*this),
+                                  now);
+  }
+
+  void reconnect(Port port) {
+    node->link_down(port);
+    outbox[port.value].clear();
+    node->link_up(port);
+  }
+
+  void hear(Port port, const Frame& frame) {
+    Bytes bytes;
+    encode_frame(frame, bytes);
+    node->receive(port, bytes);
+  }
+
+  // Lets time pass, and steps until all that the node wrote is on disk.
+  void turn(Duration time = 1ms) {
+    node->step(now += time);
+    while (auto commit = log->begin_commit({})) {
+      INVARIANT(commit->run());
+      log->finish_commit(std::move(commit));
+      node->step(now);
+    }
+  }
+
+  // The controller's next entry after `previous`, with one message.
+  EntryPtr seal(const EntryPtr& previous, size_t data_bytes) const {
+    Header header{kSource, Index(1), Incarnation(1), Seq(1), 1};
+    if (previous) {
+      header.index = previous->index() + 1;
+      header.first_seq = previous->header().next_seq();
+      header.previous = previous->digest();
+    }
+    Bytes body;
+    append_message(body, {.topic = "routes", .data = Bytes(data_bytes)});
+    return Entry::seal(header, body, settings.cluster, *key);
+  }
+
+  uint64_t bad_frames(Port port) const { return node->status(now).ports[port.value].bad_frames; }
+
+  const std::shared_ptr<CountingKey> key = std::make_shared<CountingKey>();
+  Settings settings;
+  Time now;
+  std::array<std::deque<Bytes>, kMaxLinks> outbox;  // by port
+  size_t bytes_read = 0;
+  mutable size_t looks_at_staged = 0;
+
+ private:
+  SimDisk disk_{1};
+
+ public:
+  std::unique_ptr<Log> log;
+  std::unique_ptr<Node> node;
+
+ private:
+  void send(Port port, const Frame& frame) override {
+    encode_frame(frame, outbox[port.value].emplace_back());
+  }
+  bool has_room(Port) const override { return true; }
+
+  EntryPtr read(Source source, Index index) override {
+    EntryPtr entry = log->read(source, index);
+    if (entry) bytes_read += entry->bytes().size();
+    return entry;
+  }
+  const std::deque<StagedEntry>& staged(Source source) const override {
+    ++looks_at_staged;
+    return log->staged(source);
+  }
+  Index next(Source source) const override { return log->next(source); }
+  Index floor(Source source) const override { return log->floor(source); }
+  EntryPtr newest(Source source) const override { return log->newest(source); }
+  Seq delivered(Source source) const override { return log->delivered(source); }
+  void append(EntryPtr entry) override { log->append(std::move(entry)); }
+  void skip_to(Source source, Index index) override { log->skip_to(source, index); }
+  Pledge pledge(Source source) const override { return log->pledge(source); }
+  void set_pledge(Source source, Pledge pledge) override { log->set_pledge(source, pledge); }
+  void stage(StagedEntry staged) override { log->stage(std::move(staged)); }
+  Ticket written() const override { return log->written(); }
+  Ticket durable() const override { return log->durable(); }
+  bool congested() const override { return log->congested(); }
+};
+
+}  // namespace toruscast::lab
