@@ -97,10 +97,11 @@ void Stream::accept(const EntryPtr& entry) {
     const Tree tree = routes_.in[port.value];
     if (const Tally::Vote* vote = tally_.find(tree, next())) {
       const Copy truth = copy_of(*entry, tree, context_);
-      if (vote->digest == truth.digest && vote->entry_bytes == truth.entry_bytes &&
-          same_bytes(vote->piece, truth.piece)) {
-        continue;
-      }
+      const bool was_true = vote->digest == truth.digest &&
+                            vote->entry_bytes == truth.entry_bytes &&
+                            same_bytes(vote->piece, truth.piece);
+      tally_.suspect(tree, !was_true);
+      if (was_true) continue;
       ++context_.port_status[port.value].bad_copies;
       diary_.note_outvoted(port);
     }

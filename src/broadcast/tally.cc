@@ -90,7 +90,7 @@ EntryPtr Tally::majority_entry(const Carrier& carrier) {
       }
     }
     if (agreeing >= majority) {
-      return carrier.rebuild(candidate->digest, candidate->entry_bytes, pieces);
+      return carrier.rebuild(candidate->digest, candidate->entry_bytes, pieces, suspects_);
     }
   }
   return nullptr;

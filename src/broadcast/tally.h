@@ -43,6 +43,9 @@ class Tally {
   // null until a tree says something new about that index.
   EntryPtr majority_entry(const Carrier& carrier);
 
+  // Whether the tree's last copy to be judged was false. Its pieces are then tried last.
+  void suspect(Tree tree, bool was_false) { suspects_[tree.value] = was_false; }
+
   size_t open_tallies() const;
   size_t bytes() const;
 
@@ -55,6 +58,7 @@ class Tally {
   std::vector<Lane> lanes_;  // by tree
   size_t lane_bytes_;
   Index next_;
+  TreeSet suspects_;
   bool news_ = false;  // about next_
 };
 

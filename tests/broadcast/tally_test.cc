@@ -87,7 +87,7 @@ TEST_F(TallyTest, AChildHoldsWhateverItsParentBelievesItHolds) {
   child.move_window({Source{7}, Index{1}, kLaneBytes});
   size_t rewinds = 0;
   for (int step = 0; step < 20'000; ++step) {
-    const uint32_t entry_bytes = 1 + random() % (random() % 8 == 0 ? kLaneBytes / 2 : 500);
+    const uint32_t entry_bytes = 1 + random() % (random() % 8 == 0 ? kLaneBytes * 2 : 2000);
     const Index before = child.cursor();
     const Index index = std::min(before, tally.next() + random() % 200);
     if (index < before || child.has_room_for(carrier.piece_bytes(entry_bytes))) {

@@ -1,0 +1,44 @@
+#include "wire/carrier.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/wire/sample_entries.h"
+
+namespace toruscast {
+namespace {
+
+// Rebuilds from the true pieces of `honest`, while each other tree is silent or flips a bit.
+EntryPtr rebuild(size_t trees, const Entry& entry, TreeSet honest, bool others_lie) {
+  const Carrier carrier(trees);
+  std::vector<Bytes> held(trees);
+  Pieces pieces{};
+  for (uint8_t tree = 0; tree < trees; ++tree) {
+    Bytes scratch;
+    const ByteSpan piece = carrier.cut(entry, Tree{tree}, scratch);
+    held[tree].assign(piece.begin(), piece.end());
+    if (!honest[tree]) held[tree][tree] ^= 1;
+    if (honest[tree] || others_lie) pieces[tree] = held[tree];
+  }
+  return carrier.rebuild(entry.digest(), entry.bytes().size(), pieces, honest & TreeSet(0b101));
+}
+
+TEST(Carrier, EveryMajorityRebuildsTheEntryAndNoMinorityDoes) {
+  SampleStream stream;
+  for (size_t data_bytes : {0, 1, 2, 3, 4, 1000, 65536}) {
+    const EntryPtr entry = stream.next(data_bytes);
+    for (size_t trees = 1; trees <= kMaxLinks; ++trees) {
+      for (unsigned long honest = 0; honest < 1ul << trees; ++honest) {
+        if (data_bytes > 1000 && trees != 6) continue;
+        for (bool others_lie : {false, true}) {
+          const EntryPtr rebuilt = rebuild(trees, *entry, honest, others_lie);
+          ASSERT_EQ(rebuilt != nullptr, TreeSet(honest).count() > trees / 2)
+              << trees << " " << honest;
+          ASSERT_TRUE(!rebuilt || same_bytes(rebuilt->bytes(), entry->bytes()));
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace toruscast
