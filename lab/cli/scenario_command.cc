@@ -52,6 +52,7 @@ Action define_scenario_command(CLI::App& command, Runner runner) {
   command.add_option("--duration-s", overrides.duration_s, "Another length of load")
       ->check(seconds);
   command.add_option("--seed", overrides.seed, "Other arrival times and sizes");
+  command.add_option("--pace-us", overrides.pace_us, "Another pace_us for the daemons");
   command.add_option("--timeline", options->timeline,
                      "Write the latency of each 100 ms to this CSV");
   return [options, runner] { return execute(*options, runner); };

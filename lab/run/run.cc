@@ -37,6 +37,7 @@ class Run {
     TRY(folder_.provision({scenario_.shape, scenario_.controllers}, addresses_,
                           [&](Config& config) {
                             config.log = logs[config.node.value];
+                            config.pace = scenario_.pace.value_or(config.pace);
                             cabling_.reroute(config);
                           }));
     TRY(injector_.recruit_rogues());

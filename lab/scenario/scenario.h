@@ -24,6 +24,8 @@ struct Scenario {
   // A segment_bytes of 0 leaves the size to the lab.
   LogLimits log{.segment_bytes = 0, .retain_bytes = 0};
 
+  std::optional<std::chrono::microseconds> pace;  // of the daemons, if not their default
+
   bool trims_logs() const { return log.retain_bytes != 0 || log.retain_age != 0s; }
   uint64_t payload_bytes() const;
   std::vector<const Fault*> faults_on(NodeId node) const;
@@ -39,6 +41,7 @@ struct Overrides {
   std::optional<double> mean_kb;
   std::optional<double> duration_s;
   std::optional<uint64_t> seed;
+  std::optional<uint32_t> pace_us;
 };
 
 // `folder` is where a trace is looked for.

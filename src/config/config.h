@@ -48,6 +48,8 @@ struct Config {
   uint64_t memory_bytes = 64 * MiB;
   LogLimits log;
   bool skip_gaps = false;
+  // Under load, the time between two writes to the links. Each hop adds half of it, on average.
+  std::chrono::microseconds pace{2000};
 
   const ControllerConfig* own_controller() const;  // null unless this node is one
 };

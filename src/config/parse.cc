@@ -155,6 +155,8 @@ Result<Config> parse_config(std::string_view toml, const fs::path& folder) {
   read_controllers(*top, config);
   read_paths(*top, folder, config);
   if (top->has("memory_bytes")) config.memory_bytes = top->number("memory_bytes", kMinMemoryBytes);
+  if (top->has("pace_us"))
+    config.pace = std::chrono::microseconds(top->number("pace_us", 0, 100'000));
   if (top->has("skip_gaps")) config.skip_gaps = top->flag("skip_gaps");
   if (top->has("log")) read_log(top->table("log"), config.log);
   TRY(top->verdict());

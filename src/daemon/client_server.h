@@ -13,6 +13,8 @@ class ClientServer {
 
   Result<> listen(const std::filesystem::path& file, uint32_t mode);
 
+  // Hands the node what has arrived. False if there was nothing.
+  bool take_requests(Time now);
   // Returns when to call it again, which is `now` if the node has been given something to do.
   Time serve(Time now);
   // Before the node goes away: answers every publish that it has admitted.
@@ -21,7 +23,6 @@ class ClientServer {
  private:
   Time accept_clients(Time now);
   void admit(Fd fd, Time now);
-  bool take_requests(Time now);
   void feed_subscribers(Time now);
   void keep_within_memory(Time now);
   bool evict_stalest(bool (*candidate)(const Session&), std::string_view reason, Time now);

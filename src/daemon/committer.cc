@@ -1,5 +1,6 @@
 #include "daemon/committer.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -29,6 +30,14 @@ void Committer::start(std::unique_ptr<Commit> commit) {
     waiting_ = commit_.get();
   }
   wake_.notify_one();
+}
+
+void Committer::wait(Time deadline) {
+  const Duration time = deadline - std::chrono::steady_clock::now();
+  if (time <= 0s) return;
+  const timespec timeout{time / 1s, time % 1s / 1ns};
+  pollfd finished{finished_.get(), POLLIN};
+  done_ = ::ppoll(&finished, 1, &timeout, nullptr) > 0;
 }
 
 Result<std::unique_ptr<Commit>> Committer::collect() {

@@ -7,6 +7,7 @@
 #include "daemon/committer.h"
 #include "daemon/core.h"
 #include "daemon/logging.h"
+#include "daemon/pacer.h"
 #include "daemon/process.h"
 
 namespace toruscast {
@@ -21,7 +22,10 @@ constexpr Duration kLongestSleep = 1s;
 class Daemon {
  public:
   Daemon(const Config& config, const LinkLayerFactory& layer, Disk& disk, int stop_signals)
-      : core_(config, layer, disk, loop_), committer_(loop_), clients_(core_, loop_) {
+      : core_(config, layer, disk, loop_),
+        committer_(loop_),
+        clients_(core_, loop_),
+        pacer_(config.pace) {
     loop_.watch(stop_signals, EPOLLIN, [this](uint32_t) { stopping_ = true; });
   }
 
@@ -29,6 +33,8 @@ class Daemon {
     TRY(core_.open());
     TRY(clients_.listen(core_.config().socket, core_.config().socket_mode));
     for (Time wake = steady_clock::now(); !stopping_;) {
+      // While it must not write, only the disk wakes it, and what arrives waits in the sockets.
+      committer_.wait(pacer_.next());
       loop_.poll(wake);
       if (committer_.done()) TRY(finish_commit());
       if (housekeeper_ && housekeeper_->done()) TRY(finish_chore());
@@ -41,9 +47,13 @@ class Daemon {
  private:
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
+    clients_.take_requests(now);
     const Time protocol = core_.step(now);
     begin_commit();  // before the links, so that the disk works while they are written
     begin_chore();
+    if (now < pacer_.next()) return now;
+
+    pacer_.spend(now);
     const Time links = core_.mesh().step(now);
     const Time clients = clients_.serve(now);
     news_.report(core_.node(), now);
@@ -115,6 +125,7 @@ class Daemon {
   Committer committer_;
   std::optional<Committer> housekeeper_;
   ClientServer clients_;
+  Pacer pacer_;
   StateNews news_;
   bool stopping_ = false;
 };

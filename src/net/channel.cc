@@ -13,6 +13,7 @@ namespace {
 
 // The most that one link is read in a turn, before the others get theirs.
 constexpr size_t kReadBytes = 128 * KiB;
+constexpr size_t kReadsPerTurn = 4;
 
 // A link is read no faster than 400,000 units a second, where a unit is a TLS record, a frame or
 // 2 KiB. That is far above any honest load, and keeps a neighbour from taking the whole thread.
@@ -117,12 +118,14 @@ void Channel::finish_connecting() {
 }
 
 void Channel::read() {
-  if (!is_open() || connecting_) return;
   auto& buffer = scratch().ciphertext;
-  const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
-  if (count > 0) return take(ByteSpan(buffer).first(count));
-  if (count == 0) return close("the other end closed the connection");
-  if (!would_block()) close(std::strerror(errno));
+  for (size_t reads = 0; reads < kReadsPerTurn && is_open() && !connecting_; ++reads) {
+    const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    if (count == 0) return close("the other end closed the connection");
+    if (count < 0) return would_block() ? void() : close(std::strerror(errno));
+    take(ByteSpan(buffer).first(count));
+    if (static_cast<size_t>(count) < buffer.size()) return;
+  }
 }
 
 void Channel::take(ByteSpan ciphertext) {
