@@ -54,15 +54,14 @@ tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
   }
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
   if (const auto seq = ids_.find(message.publish_id)) return *seq;
-  if (proposed_.size() >= kWindowEntries || context_.store.congested() ||
-      proposed_bytes_ + encoded_size(message) > kMaxUnstagedBytes) {
+  if (proposed_.size() + 1 >= kWindowEntries || context_.store.congested() ||
+      proposed_bytes_ + batch_.size() + encoded_size(message) > kMaxUnstagedBytes) {
     return refuse(Refusal::kBusy, "the neighbours have not yet staged the earlier messages");
   }
 
-  const Seq seq = next_header().first_seq;
-  Bytes body;
-  append_message(body, message);
-  seal(body, 1);
+  if (batch_.size() + encoded_size(message) > Entry::kMaxBodyBytes) seal();
+  const Seq seq = next_header().first_seq + batch_count_++;
+  append_message(batch_, message);
   ids_.remember(message.publish_id, seq);
   return seq;
 }
@@ -76,6 +75,7 @@ Time Origin::step(Time now) {
     lead(std::move(*outcome));
   }
   commit();
+  if (batch_count_ > 0) seal();
   for (Port port : context_.ports) {
     if (context_.can_send(port) && !std::exchange(neighbours_[port.value].told, true)) {
       context_.links.send(port, Lead{incarnation_, next_header().index - 1});
@@ -102,7 +102,7 @@ void Origin::lead(Recovery::Outcome outcome) {
     ids_.remember(*entry);
     propose(std::move(entry));
   }
-  seal({}, 0);
+  seal();
   closing_ = true;
   // No window moves until the tail is decided, and the tail may fill one.
   stream_.relay().force_through(proposed_.back()->index());
@@ -118,10 +118,11 @@ Header Origin::next_header() const {
   return header;
 }
 
-void Origin::seal(ByteSpan body, uint32_t count) {
+void Origin::seal() {
   Header header = next_header();
-  header.count = count;
-  propose(Entry::seal(header, body, context_.settings.cluster, *context_.settings.signer));
+  header.count = std::exchange(batch_count_, 0);
+  propose(Entry::seal(header, batch_, context_.settings.cluster, *context_.settings.signer));
+  batch_.clear();
 }
 
 void Origin::propose(EntryPtr entry) {

@@ -7,8 +7,8 @@
 
 namespace toruscast {
 
-// It recovers, and then leads: it seals entries, proposes them to its neighbours, and logs each
-// once a majority of them have staged it.
+// It recovers, and then leads: it seals the messages of each step into an entry, proposes that to
+// its neighbours, and logs it once a majority of them have staged it.
 class Origin {
  public:
   Origin(Context& context, Stream& stream, Time now);
@@ -37,7 +37,7 @@ class Origin {
 
   EntryPtr regain_entry();
   void lead(Recovery::Outcome outcome);
-  void seal(ByteSpan body, uint32_t count);
+  void seal();
   void propose(EntryPtr entry);
   void commit();
   Header next_header() const;
@@ -46,6 +46,8 @@ class Origin {
   Stream& stream_;
   std::deque<EntryPtr>& proposed_;
   size_t proposed_bytes_ = 0;
+  Bytes batch_;  // the messages admitted since the last seal
+  uint32_t batch_count_ = 0;
   std::optional<Recovery> recovery_;
   Incarnation incarnation_;
   bool closing_ = false;               // an adopted tail is not yet decided
