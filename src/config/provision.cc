@@ -119,9 +119,10 @@ Result<> write_node(const fs::path& folder, const Config& config, const Keys& ke
 Result<> provision(const ClusterPlan& plan, const fs::path& nodes_dir) {
   TRY(check_plan(plan, nodes_dir));
   Keys keys{.nodes = std::vector<NodeKeyPair>(plan.shape.nodes())};
-  for (const NodeId node : plan.controllers) keys.controllers[node] = generate_signing_key();
+  for (const NodeId node : plan.controllers) keys.controllers[node] = {};
   TRY(for_each_node(plan.shape, [&](NodeId node) {
     keys.nodes[node.value] = generate_node_key();
+    if (keys.controllers.contains(node)) keys.controllers.at(node) = generate_signing_key();
     return Result<>();
   }));
 

@@ -1,74 +1,38 @@
 #include "wire/signing.h"
 
-#include <sodium.h>
-
-#include <array>
-
 #include "wire/key_text.h"
+#include "wire/schemes.h"
 
 namespace toruscast {
 namespace {
 
-constexpr std::string_view kEd25519 = "ed25519";
-
-class Ed25519Signer final : public Signer {
- public:
-  explicit Ed25519Signer(ByteSpan seed) {
-    INVARIANT(sodium_init() >= 0);
-    crypto_sign_seed_keypair(public_key_.data(), secret_key_.data(), seed.data());
+template <class Key>
+Result<std::shared_ptr<const Key>> parse(std::string_view text, std::string_view what,
+                                         std::shared_ptr<const Key> (*Scheme::*make)(ByteSpan)) {
+  for (const Scheme* scheme : {&kRsa, &kEd25519}) {
+    const std::optional<Bytes> bytes = key_from_text(scheme->name, text);
+    if (auto key = bytes ? (scheme->*make)(*bytes) : nullptr) return key;
   }
-  ~Ed25519Signer() override { sodium_memzero(secret_key_.data(), secret_key_.size()); }
-
-  Bytes sign(ByteSpan statement) const override {
-    Bytes signature(crypto_sign_BYTES);
-    crypto_sign_detached(signature.data(), nullptr, statement.data(), statement.size(),
-                         secret_key_.data());
-    return signature;
-  }
-  ByteSpan public_key() const { return public_key_; }
-
- private:
-  std::array<uint8_t, crypto_sign_PUBLICKEYBYTES> public_key_;
-  std::array<uint8_t, crypto_sign_SECRETKEYBYTES> secret_key_;
-};
-
-class Ed25519Verifier final : public Verifier {
- public:
-  explicit Ed25519Verifier(Bytes key) : key_(std::move(key)) { INVARIANT(sodium_init() >= 0); }
-
-  bool verify(ByteSpan statement, ByteSpan signature) const override {
-    return signature.size() == crypto_sign_BYTES &&
-           crypto_sign_verify_detached(signature.data(), statement.data(), statement.size(),
-                                       key_.data()) == 0;
-  }
-
- private:
-  Bytes key_;
-};
+  return fail(
+      "not a {}: expected \"rsa:\" and 2048 to 4096 bits of PKCS #1, or \"ed25519:\" and 32 bytes, "
+      "in base64",
+      what);
+}
 
 }  // namespace
 
-SigningKeyPair generate_signing_key() {
-  INVARIANT(sodium_init() >= 0);
-  std::array<uint8_t, crypto_sign_SEEDBYTES> seed;
-  randombytes_buf(seed.data(), seed.size());
-  return {key_to_text(kEd25519, seed), key_to_text(kEd25519, Ed25519Signer(seed).public_key())};
+SigningKeyPair generate_signing_key(Algorithm algorithm) {
+  const Scheme& scheme = algorithm == Algorithm::kRsa ? kRsa : kEd25519;
+  const KeyBytes key = scheme.generate();
+  return {key_to_text(scheme.name, key.secret_key), key_to_text(scheme.name, key.public_key)};
 }
 
 Result<std::shared_ptr<const Signer>> parse_signer(std::string_view secret_key) {
-  const auto seed = key_from_text(kEd25519, secret_key);
-  if (!seed || seed->size() != crypto_sign_SEEDBYTES) {
-    return fail("not a signing key: expected \"ed25519:\" and 32 bytes in base64");
-  }
-  return std::make_shared<Ed25519Signer>(*seed);
+  return parse(secret_key, "signing key", &Scheme::signer);
 }
 
 Result<std::shared_ptr<const Verifier>> parse_verifier(std::string_view public_key) {
-  auto key = key_from_text(kEd25519, public_key);
-  if (!key || key->size() != crypto_sign_PUBLICKEYBYTES) {
-    return fail("not a public signing key: expected \"ed25519:\" and 32 bytes in base64");
-  }
-  return std::make_shared<Ed25519Verifier>(std::move(*key));
+  return parse(public_key, "public signing key", &Scheme::verifier);
 }
 
 }  // namespace toruscast
