@@ -1,6 +1,7 @@
 #include "broadcast/child.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/limits.h"
 
@@ -25,6 +26,7 @@ bool Child::has_room_for(size_t piece_bytes) {
 void Child::sent(Index index, size_t piece_bytes) {
   const bool replaces = index != cursor();
   Sent& sent = replaces ? sent_[index - next_] : sent_.emplace_back();
+  outdated_ -= sent.outdated;
   sent_bytes_ = sent_bytes_ - sent.piece_bytes + piece_bytes;
   sent = {static_cast<uint32_t>(piece_bytes), false};
   cursor_bytes_ = 0;
@@ -35,13 +37,14 @@ void Child::sent(Index index, size_t piece_bytes) {
 
 void Child::outdate(Index index) {
   if (index == cursor()) cursor_bytes_ = 0;
-  if (index >= next_ && index - next_ < sent_.size()) sent_[index - next_].outdated = true;
+  if (index >= next_ && index - next_ < sent_.size()) {
+    outdated_ += !std::exchange(sent_[index - next_].outdated, true);
+  }
 }
 
 std::optional<Index> Child::first_outdated() const {
-  const auto found = std::ranges::find(sent_, true, &Sent::outdated);
-  if (found == sent_.end()) return std::nullopt;
-  return next_ + (found - sent_.begin());
+  if (outdated_ == 0) return std::nullopt;
+  return next_ + (std::ranges::find(sent_, true, &Sent::outdated) - sent_.begin());
 }
 
 void Child::rewind(Index index) {
@@ -50,7 +53,10 @@ void Child::rewind(Index index) {
 }
 
 void Child::forget(SentList::iterator first, SentList::iterator last) {
-  for (auto sent = first; sent != last; ++sent) sent_bytes_ -= sent->piece_bytes;
+  for (auto sent = first; sent != last; ++sent) {
+    sent_bytes_ -= sent->piece_bytes;
+    outdated_ -= sent->outdated;
+  }
   sent_.erase(first, last);
   cursor_bytes_ = 0;
 }

@@ -45,6 +45,7 @@ class Child {
   SentList sent_;  // from next_ on
   size_t sent_bytes_ = 0;
   size_t cursor_bytes_ = 0;
+  size_t outdated_ = 0;
 };
 
 }  // namespace toruscast

@@ -7,6 +7,7 @@ namespace toruscast {
 Stream::Stream(Context& context, const Controller& controller, Time now)
     : context_(context),
       controller_(controller),
+      source_(controller.source),
       routes_(routes_at(context.settings.shape, controller.node, context.settings.self)),
       lane_bytes_(context.settings.lane_bytes()),
       tally_(context.ports.size(), lane_bytes_, context.store.next(source())),

@@ -13,7 +13,7 @@ class Stream {
   Stream(const Stream&) = delete;
 
   const Controller& controller() const { return controller_; }
-  Source source() const { return controller_.source; }
+  Source source() const { return source_; }
   Index next() const { return tally_.next(); }
   // The decided entry before next(). Null at the start of the stream, and after a gap.
   const EntryPtr& previous() const { return previous_; }
@@ -71,6 +71,7 @@ class Stream {
 
   Context& context_;
   const Controller& controller_;
+  const Source source_;
   const Routes routes_;
   const size_t lane_bytes_;
   Tally tally_;

@@ -47,11 +47,12 @@ class Daemon {
  private:
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
-    clients_.take_requests(now);
+    const bool may_write = now >= pacer_.next();
+    if (may_write) clients_.take_requests(now);  // not sooner, so that they share one signature
     const Time protocol = core_.step(now);
     begin_commit();  // before the links, so that the disk works while they are written
     begin_chore();
-    if (now < pacer_.next()) return now;
+    if (!may_write) return now;
 
     pacer_.spend(now);
     const Time links = core_.mesh().step(now);

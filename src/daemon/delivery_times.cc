@@ -25,6 +25,10 @@ uint64_t DeliveryTimes::unix_ns(Source source, Seq seq) const {
   const auto known = sources_.find(source);
   if (known == sources_.end() || seq <= known->second.forgotten) return 0;
   const std::deque<Mark>& marks = known->second.marks;
+  // Most subscribers keep up, and ask for the newest.
+  if (marks.size() > 1 && seq > marks.end()[-2].last_seq && seq <= marks.back().last_seq) {
+    return marks.back().unix_ns;
+  }
   const auto mark = std::ranges::lower_bound(marks, seq, {}, &Mark::last_seq);
   return mark == marks.end() ? 0 : mark->unix_ns;
 }
