@@ -20,6 +20,7 @@ constexpr size_t kReadsPerTurn = 4;
 constexpr Duration kUnitOfWork = 2500ns;
 constexpr size_t kBytesPerUnit = 2 * KiB;
 constexpr size_t kBurstUnits = 8192;
+constexpr size_t kUnitsBeforeLastRead = 1024;
 
 // The protocol stops at kLinkQueueBytes. This is for answers that a peer asks for and never reads.
 constexpr size_t kMaxQueuedBytes = kMaxTailBytes + 4 * kLinkQueueBytes;
@@ -124,7 +125,7 @@ void Channel::read() {
     if (count == 0) return close("the other end closed the connection");
     if (count < 0) return would_block() ? void() : close(std::strerror(errno));
     take(ByteSpan(buffer).first(count));
-    if (static_cast<size_t>(count) < buffer.size()) return;
+    if (static_cast<size_t>(count) < buffer.size() || unpaid_work_ > kUnitsBeforeLastRead) return;
   }
 }
 
