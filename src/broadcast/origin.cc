@@ -96,6 +96,7 @@ EntryPtr Origin::regain_entry() {
 // that, no later recovery can prefer another chain.
 void Origin::lead(Recovery::Outcome outcome) {
   incarnation_ = outcome.incarnation;
+  recovered_at_ = context_.store.written();
   stream_.close_window();
   if (outcome.tail.empty()) return;
   for (EntryPtr& entry : outcome.tail) {
@@ -138,18 +139,20 @@ void Origin::commit() {
   if (chosen < stream_.next()) return;
 
   // The neighbours held the tail back. Now that it is decided, they get it as ordinary copies.
-  if (std::exchange(closing_, false)) {
+  if (closing_) {
     for (Port port : context_.ports) stream_.relay().child(port).rewind(stream_.next());
   }
   for (; stream_.next() <= chosen; proposed_.pop_front()) {
     proposed_bytes_ -= proposed_.front()->bytes().size();
     stream_.accept(proposed_.front());
   }
+  if (std::exchange(closing_, false)) recovered_at_ = context_.store.written();
 }
 
 std::optional<std::string> Origin::obstacle() const {
   if (recovery_) return recovery_->obstacle();
   if (closing_) return "this controller waits for its neighbours to stage its unfinished messages";
+  if (context_.store.durable() < recovered_at_) return "this controller waits for its disk";
   return std::nullopt;
 }
 

@@ -51,6 +51,7 @@ class Origin {
   std::optional<Recovery> recovery_;
   Incarnation incarnation_;
   bool closing_ = false;               // an adopted tail is not yet decided
+  Ticket recovered_at_;                // all that it had said before this start is in its log
   std::vector<Neighbour> neighbours_;  // by port
   PublishIds ids_;
 };

@@ -91,7 +91,8 @@ TEST_F(TallyTest, AChildHoldsWhateverItsParentBelievesItHolds) {
     const Index before = child.cursor();
     const Index index = std::min(before, tally.next() + random() % 200);
     if (index < before || child.has_room_for(carrier.piece_bytes(entry_bytes))) {
-      invent(0, index.value, entry_bytes);
+      ASSERT_NE(invent(0, index.value, entry_bytes), Verdict::kRefused)
+          << "an honest parent is blamed";
       child.sent(index, carrier.piece_bytes(entry_bytes));
       rewinds += child.cursor() < before;
     }
