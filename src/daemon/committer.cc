@@ -32,12 +32,12 @@ void Committer::start(std::unique_ptr<Commit> commit) {
   wake_.notify_one();
 }
 
-void Committer::wait(Time deadline) {
+bool Committer::wait(Time deadline) {
   const Duration time = deadline - std::chrono::steady_clock::now();
-  if (time <= 0s) return;
+  if (time <= 0s) return false;
   const timespec timeout{time / 1s, time % 1s / 1ns};
   pollfd finished{finished_.get(), POLLIN};
-  done_ = ::ppoll(&finished, 1, &timeout, nullptr) > 0;
+  return done_ = ::ppoll(&finished, 1, &timeout, nullptr) > 0;
 }
 
 Result<std::unique_ptr<Commit>> Committer::collect() {

@@ -22,8 +22,8 @@ class Committer {
   bool busy() const { return commit_ != nullptr; }
   // The commit has run, and has woken the loop. collect() will not wait.
   bool done() const { return done_; }
-  // Sleeps until `deadline`, or until done().
-  void wait(Time deadline);
+  // Sleeps until done(), and says so, or until `deadline`.
+  bool wait(Time deadline);
   // Waits for the commit, and gives it back if it ran without error.
   Result<std::unique_ptr<Commit>> collect();
 

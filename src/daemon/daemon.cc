@@ -33,9 +33,8 @@ class Daemon {
     TRY(core_.open());
     TRY(clients_.listen(core_.config().socket, core_.config().socket_mode));
     for (Time wake = steady_clock::now(); !stopping_;) {
-      // While it must not write, only the disk wakes it, and what arrives waits in the sockets.
-      committer_.wait(pacer_.next());
-      loop_.poll(wake);
+      TRY(rest());
+      loop_.poll(std::exchange(disk_has_news_, false) ? Time::min() : wake);
       if (committer_.done()) TRY(finish_commit());
       if (housekeeper_ && housekeeper_->done()) TRY(finish_chore());
       if (core_.log().needs_reopening()) TRY(reopen());
@@ -45,16 +44,24 @@ class Daemon {
   }
 
  private:
+  // Until its next turn a busy node minds only its disk, and frames wait in the sockets. The end of
+  // a commit is the best moment for a turn, since what the turn decides can go to the disk at once.
+  Result<> rest() {
+    while (committer_.wait(pacer_.next()) && steady_clock::now() < pacer_.earliest()) {
+      TRY(finish_commit());
+      begin_commit();
+      disk_has_news_ = true;
+    }
+    return {};
+  }
+
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
-    const bool may_write = now >= pacer_.next();
-    if (may_write) clients_.take_requests(now);  // not sooner, so that they share one signature
+    pacer_.spend(now);
+    clients_.take_requests(now);
     const Time protocol = core_.step(now);
     begin_commit();  // before the links, so that the disk works while they are written
     begin_chore();
-    if (!may_write) return now;
-
-    pacer_.spend(now);
     const Time links = core_.mesh().step(now);
     const Time clients = clients_.serve(now);
     news_.report(core_.node(), now);
@@ -128,6 +135,7 @@ class Daemon {
   ClientServer clients_;
   Pacer pacer_;
   StateNews news_;
+  bool disk_has_news_ = false;  // since the last turn
   bool stopping_ = false;
 };
 

@@ -6,18 +6,20 @@
 
 namespace toruscast {
 
-// Says when a node may next write to its links. A write costs far more than the bytes in it, so a
-// busy node writes once an interval, and frames gather meanwhile. A quiet node has writes saved up,
-// and never waits.
+// Says when a node may take its next turn. Waking up and writing to six links costs far more than
+// the bytes do, so a busy node takes one turn an interval, and frames gather meanwhile. A quiet
+// node has turns saved up, and never waits.
 class Pacer {
  public:
   explicit Pacer(Duration interval) : interval_(interval) {}
 
-  Time next() const { return spent_until_ - kSavedWrites * interval_; }
+  Time next() const { return spent_until_ - kSavedTurns * interval_; }
+  // A turn taken this early makes the one after it later.
+  Time earliest() const { return next() - interval_ / 2; }
   void spend(Time now) { spent_until_ = std::max(spent_until_, now) + interval_; }
 
  private:
-  static constexpr int kSavedWrites = 32;
+  static constexpr int kSavedTurns = 32;
 
   Duration interval_;
   Time spent_until_;

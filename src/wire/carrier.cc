@@ -36,8 +36,7 @@ struct Carrier::Decoder {
 // The first `majority` shards are the entry itself, cut up and padded with zeros. The rest are rows
 // of a Cauchy matrix, so that every majority of the rows can be inverted.
 struct Carrier::Code {
-  explicit Code(size_t trees) {
-    const size_t majority = trees / 2 + 1;
+  explicit Code(size_t trees) : majority(trees / 2 + 1) {
     Bytes matrix(trees * majority);
     gf_gen_cauchy1_matrix(matrix.data(), static_cast<int>(trees), static_cast<int>(majority));
     for (size_t tree = 0; tree < trees; ++tree)
@@ -67,11 +66,12 @@ struct Carrier::Code {
     return codes.at(trees - 1);
   }
 
+  size_t majority;
   std::vector<Sum> shard;  // by tree
   std::vector<Decoder> decoders;
 };
 
-Carrier::Carrier(size_t trees) : majority_(trees / 2 + 1), code_(Code::of(trees)) {}
+Carrier::Carrier(size_t trees) : code_(Code::of(trees)), majority_(code_.majority) {}
 
 ByteSpan Carrier::cut(const Entry& entry, Tree tree, Bytes& scratch) const {
   const ByteSpan bytes = entry.bytes();

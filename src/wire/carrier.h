@@ -34,8 +34,8 @@ class Carrier {
   struct Decoder;
   Bytes join(const Decoder& decoder, size_t entry_bytes, const Pieces& pieces) const;
 
-  size_t majority_;
   const Code& code_;
+  size_t majority_;
 };
 
 }  // namespace toruscast

@@ -3,7 +3,7 @@
 BUGS = {
     "majority-of-three": [
         ("broadcast/tally.cc", "majority = trees / 2 + 1;", "majority = (trees + 1) / 2;"),
-        ("wire/carrier.cc", "alike <= trees_ / 2", "alike < (trees_ + 1) / 2"),
+        ("wire/carrier.cc", "majority(trees / 2 + 1)", "majority((trees + 1) / 2)"),
     ],
     "copy-from-a-non-parent": [
         ("broadcast/stream.cc", "count(routes_.in[port.value], copy)",
