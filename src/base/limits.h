@@ -38,7 +38,8 @@ constexpr size_t kLinkQueueBytes = 256 * KiB;
 // Records waiting for the disk. Past this a node decides nothing more, but goes on relaying.
 constexpr size_t kLogBacklogBytes = 4 * MiB;
 // The newest entries stay in memory, for children and subscribers that are only a little behind.
-constexpr size_t kLogCacheBytes = 4 * MiB;
+// It outlasts two full commits, or a slow disk would be made slower by reading back what it wrote.
+constexpr size_t kLogCacheBytes = 3 * kLogBacklogBytes;
 
 // One frame from a local client: the largest message, with room for its topic, key and id.
 constexpr size_t kMaxRequestBytes = 68 * KiB;

@@ -35,7 +35,7 @@ struct Settings {
   size_t fault_budget = 0;  // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
   // All undecided copies together. Split evenly among sources and trees.
-  size_t tally_bytes = 36 * MiB;
+  size_t tally_bytes = 24 * MiB;
   // Skip what the neighbours no longer keep, without waiting for an operator to say so.
   bool skip_gaps = false;
 
