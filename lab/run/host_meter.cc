@@ -13,6 +13,8 @@
 namespace toruscast::lab {
 namespace {
 
+constexpr RunTime kNap = 10ms;
+
 // The kernel's running totals. One that it does not keep stays 0.
 using Counters = std::map<std::string, double>;
 
@@ -84,10 +86,17 @@ HostMeter::HostMeter(Interval window, const RunClock& clock, Path disk,
     if (window.from >= window.until || !clock.sleep_until(window.from, stop)) return;
     const RunTime began = clock.now();
     const Counters first = read_counters(disk);
+    RunTime longest_freeze{};
     for (int tenth = 1; tenth <= 10; ++tenth) {
-      if (!clock.sleep_until(window.from + (window.until - window.from) * tenth / 10, stop)) return;
+      // A virtual machine may stand still, which shows in no counter.
+      while (clock.now() < window.from + (window.until - window.from) * tenth / 10) {
+        const RunTime due = clock.now() + kNap;
+        if (!clock.sleep_until(due, stop)) return;
+        longest_freeze = std::max(longest_freeze, clock.now() - due);
+      }
       const double seconds = to_seconds(std::max(clock.now() - began, 1us));
       use_.figures = figures_between(first, read_counters(disk), seconds);
+      use_.figures["longest_freeze_ms"] = 1e3 * to_seconds(longest_freeze);
       use_.rss_mib.push_back(double(node_rss_bytes()) / MiB);
     }
   });
