@@ -22,6 +22,7 @@ const std::vector<Command> kCommands = {
     // The simulator and the rogue nodes.
     {"sim", "Run the protocol and the log on a simulated network, clock and disk", define_sim},
     {"stalls", "Model how many nodes stall past the budget, and simulate the worst", define_stalls},
+    {"project", "Estimate a busy torus's latency on the simulator", define_project},
     {"rogue", "Run one node that lies, sprays or goes mute, as a plan says", define_rogue},
 };
 

@@ -43,11 +43,27 @@ void read_interfaces(Counters& counters) {
   }
 }
 
-void read_disk(const Path& disk, Counters& counters) {
+std::vector<double> disk_columns(const Path& disk) {
   struct stat file {};
   ::stat(disk.c_str(), &file);
   const Path device = fmt::format("/sys/dev/block/{}:{}", major(file.st_dev), minor(file.st_dev));
-  const auto columns = numbers_in(read_file(device / "stat").value_or(""));
+  return numbers_in(read_file(device / "stat").value_or(""));
+}
+
+// How long the disk has had writes in hand and finished none, which no average shows.
+struct StallWatch {
+  void look(const std::vector<double>& columns, RunTime now) {
+    if (std::exchange(writes, columns[4]) != columns[4] || columns[8] == 0) last_moved = now;
+    longest = std::max(longest, now - last_moved);
+  }
+
+  double writes = -1;
+  RunTime last_moved{};
+  RunTime longest{};
+};
+
+void read_disk(const Path& disk, Counters& counters) {
+  const std::vector<double> columns = disk_columns(disk);
   counters["writes"] = columns[4];
   counters["written"] = columns[6] * 512;
   counters["writing_ms"] = columns[7];
@@ -86,17 +102,15 @@ HostMeter::HostMeter(Interval window, const RunClock& clock, Path disk,
     if (window.from >= window.until || !clock.sleep_until(window.from, stop)) return;
     const RunTime began = clock.now();
     const Counters first = read_counters(disk);
-    RunTime longest_freeze{};
+    StallWatch stalls;
     for (int tenth = 1; tenth <= 10; ++tenth) {
-      // A virtual machine may stand still, which shows in no counter.
       while (clock.now() < window.from + (window.until - window.from) * tenth / 10) {
-        const RunTime due = clock.now() + kNap;
-        if (!clock.sleep_until(due, stop)) return;
-        longest_freeze = std::max(longest_freeze, clock.now() - due);
+        if (!clock.sleep_until(clock.now() + kNap, stop)) return;
+        stalls.look(disk_columns(disk), clock.now());
       }
       const double seconds = to_seconds(std::max(clock.now() - began, 1us));
       use_.figures = figures_between(first, read_counters(disk), seconds);
-      use_.figures["longest_freeze_ms"] = 1e3 * to_seconds(longest_freeze);
+      use_.figures["disk_stall_ms"] = 1e3 * to_seconds(stalls.longest);
       use_.rss_mib.push_back(double(node_rss_bytes()) / MiB);
     }
   });

@@ -239,7 +239,16 @@ void Machine::schedule(Time when) {
 
 void Machine::wake() {
   if (!process_ || std::exchange(process_->awake, true)) return;
-  schedule<&Machine::step>(clock_.now() + random_.spread(2us, 30us));
+  schedule<&Machine::step>(next_turn());
+}
+
+// After a rest, the turns that it would have taken meanwhile have left it at any phase.
+Time Machine::next_turn() {
+  const Time now = clock_.now();
+  if (options_.pace == 0s) return now + random_.spread(2us, 30us);
+  last_turn_ += options_.pace;
+  if (last_turn_ < now) last_turn_ = now + Duration(random_.below(options_.pace.count()));
+  return last_turn_;
 }
 
 void Machine::timer_fired() {

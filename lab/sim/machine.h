@@ -14,6 +14,8 @@ struct MachineOptions {
   LogLimits log{.segment_bytes = 1 * MiB, .retain_bytes = 0};
   Duration sync_time = 200us;     // a commit takes from this to twice this
   Duration restart_delay = 20ms;  // after the process has stopped by itself
+  // If set, the node is as busy as at peak whatever it has to do: it takes a turn only this often.
+  Duration pace{};
 };
 
 class Machine final : public Host {
@@ -72,6 +74,7 @@ class Machine final : public Host {
   template <void (Machine::*method)()>
   void schedule(Time when);
   void wake();
+  Time next_turn();
   void timer_fired();
   void step();
   void run_commit();
@@ -95,6 +98,7 @@ class Machine final : public Host {
   std::unique_ptr<Process> process_;
   uint64_t life_ = 0;  // counts starts and stops
   Duration extra_sync_time_{};
+  Time last_turn_{};
   Plan plan_;
   uint64_t tricks_ = 0;
   std::map<Source, Seq> delivered_;
