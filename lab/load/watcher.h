@@ -22,6 +22,7 @@ class Watcher {
   Result<> start();
   void stop();
 
+  bool watches(NodeId node) const { return posts_.contains(node); }
   // What the node has shown its subscriber from its present disk.
   Heads heads(NodeId node) const;
   bool has_reached(NodeId node, const Heads& target) const;

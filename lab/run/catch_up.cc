@@ -33,9 +33,15 @@ CatchUp::CatchUp(const Shape& shape, const Folder& folder, const Ledger& ledger,
 void CatchUp::look() {
   const RunTime now = clock_.now();
   const Heads owed = owed_heads(ledger_, health_);
+  // Counted during the fault: by the first look after it, a quick node has everything.
+  for (const auto& [node, outages] : health_.outages()) {
+    if (!watcher_.watches(node)) continue;
+    const uint64_t held = held_by(node);
+    if (health_.under_fault(node)) chases_[node].held_at_first = held;
+  }
   for (const auto& [node, since] : health_.catching_up()) {
     Chase& chase = chases_[node];
-    if (chase.since != since) chase = {since, held_by(node), now, owed};
+    if (chase.since != since) chase = {since, chase.held_at_first, now, owed};
     // A controller that has failed meanwhile may owe its last messages until it is back.
     std::erase_if(chase.goal, [&](auto& head) { return !owed.contains(head.first); });
     if (!finished_lap(node, chase)) continue;
