@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "lab/sim/clock.h"
 #include "wire/entry.h"
@@ -32,6 +33,9 @@ class SimLedger {
   void acknowledged(Source source, MessageId id, Seq seq);
   // A controller has sent this entry to a neighbour. It may never be decided.
   void proposed(ByteSpan entry);
+
+  void turned_rogue(NodeId node) { rogues_.insert(node); }
+  bool was_ever_rogue(NodeId node) const { return rogues_.contains(node); }
 
   void skipped() { ++skips_; }
   uint64_t skips() const { return skips_; }
@@ -73,6 +77,7 @@ class SimLedger {
   Clock& clock_;
   std::vector<Offer> offers_;
   std::map<Source, Stream> streams_;
+  std::set<NodeId> rogues_;
   uint64_t acknowledgements_ = 0;
   uint64_t skips_ = 0;
   std::string violation_;

@@ -175,6 +175,7 @@ SimDisk& Machine::damage_disk() {
 
 void Machine::set_plan(Plan plan) {
   plan_ = std::move(plan);
+  if (!plan_.empty()) ledger_.turned_rogue(id());
   if (!process_) return;
   if (!process_->rogue) {
     if (plan_.empty()) return;
@@ -187,6 +188,7 @@ void Machine::set_plan(Plan plan) {
 }
 
 void Machine::set_tricks(uint64_t seed) {
+  if (seed != 0) ledger_.turned_rogue(id());
   if (std::exchange(tricks_, seed) == seed || !process_) return;
   process_->trickster.set_seed(seed);
   for (Port port; port.value < settings_.shape.links(); ++port) network_.reset(id(), port);
@@ -207,7 +209,14 @@ void Machine::repair() {
 
 void Machine::audit() {
   if (!process_) return;
-  if (const size_t held = status().tally_bytes; held > settings_.tally_bytes) {
+  const Status seen = status();
+  // A rogue may have asked for what it then refuses.
+  for (Port port; port.value < seen.ports.size() && !ledger_.was_ever_rogue(id()); ++port) {
+    const NodeId neighbour = settings_.shape.neighbour(id(), port);
+    if (seen.ports[port.value].bad_frames == 0 || ledger_.was_ever_rogue(neighbour)) continue;
+    ledger_.violate("false blame: n{} counts bad frames from n{}", id(), neighbour);
+  }
+  if (const size_t held = seen.tally_bytes; held > settings_.tally_bytes) {
     ledger_.violate("memory: n{} holds {} bytes of copies, and may hold {}", id(), held,
                     settings_.tally_bytes);
   }

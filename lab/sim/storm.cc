@@ -173,11 +173,13 @@ class Storm {
       }
       if (start == from) break;
     }
-    outcome_.stranded = std::ranges::any_of(sources, [&](Source s) { return is_stranded(s); });
-    if (outcome_.stranded) return;
+    // A stranded stream excuses no other.
+    std::vector<Source> others = sources;
+    outcome_.stranded = std::erase_if(others, [&](Source s) { return is_stranded(s); }) > 0;
+    if (outcome_.stranded && world_.unfinished(nodes, others).empty()) return;
     world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
                             bound / 1ms, world_.shape().nodes() - nodes.size(),
-                            world_.unfinished(nodes, sources));
+                            world_.unfinished(nodes, others));
   }
 
   // A restarted controller needs an entry that a neighbour has decided and trimmed, and that too

@@ -33,6 +33,19 @@ constexpr size_t kMaxUnstagedBytes = 2 * MiB;
 // How many of its latest publish ids a controller remembers.
 constexpr size_t kRememberedPublishIds = 65536;
 
+// Allowances. Once a neighbour has had Settings::replay_bytes of the log read out, it gets this
+// much and a multiple of the live traffic, so that it can still catch up.
+constexpr size_t kReplayBytesPerS = 4 * MiB;
+// Undecided copies passed on to one child, for one source, beyond what decided entries have earned.
+constexpr size_t kRelayBurstBytes = 4 * kMaxLaneBytes;
+constexpr size_t kRelayBytesPerS = 256 * KiB;
+// A decided entry earns this many times its own cost. However small, it costs this many bytes more.
+constexpr size_t kEarnedPerCost = 3;
+constexpr size_t kCostPerEntryBytes = 1 * KiB;
+// Bids and Prepares of one controller, each of which may cost a sync.
+constexpr size_t kRequestBurst = 64;
+constexpr size_t kRequestsPerS = 20;
+
 // Frames waiting for one link's socket.
 constexpr size_t kLinkQueueBytes = 256 * KiB;
 // Records waiting for the disk. Past this a node decides nothing more, but goes on relaying.

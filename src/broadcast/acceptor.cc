@@ -9,7 +9,8 @@ Acceptor::Acceptor(Context& context, Stream& stream, Port port)
       store_(context.store),
       stream_(stream),
       source_(stream.source()),
-      port_(port) {
+      port_(port),
+      requests_(kRequestBurst, kRequestsPerS, context.now) {
   for (const StagedEntry& staged : store_.staged(source_)) {
     if (staged.vouched) stream_.vote(port_, *staged.entry);
   }
@@ -21,13 +22,33 @@ void Acceptor::link_up() { unsynced_.clear(); }
 void Acceptor::link_down() {
   leader_.reset();
   waiting_.clear();
+  held_.reset();
+  bid_.reset();
+  prepare_.reset();
   noted_.reset();
   answer_.reset();
   fetch_.reset();
   staged_.reset();
 }
 
+// A run that leads asks for nothing more, and the next run comes on another connection.
 void Acceptor::receive(const Bid& bid) {
+  if (!leader_) bid_ = bid;
+}
+
+void Acceptor::receive(const Prepare& prepare) {
+  if (!leader_) prepare_ = prepare;
+}
+
+// One at a time waits for the disk, and a later one takes the place of one that has had to wait.
+bool Acceptor::take_request() {
+  if (!(bid_ || prepare_) || noted_ || answer_ || !context_.can_afford(requests_)) return false;
+  requests_.spend(1);
+  prepare_ ? promise(*std::exchange(prepare_, {})) : note(*std::exchange(bid_, {}));
+  return true;
+}
+
+void Acceptor::note(const Bid& bid) {
   if (Pledge pledge = store_.pledge(source_); bid.incarnation > pledge.bid) {
     pledge.bid = bid.incarnation;
     store_.set_pledge(source_, pledge);
@@ -35,16 +56,12 @@ void Acceptor::receive(const Bid& bid) {
   noted_ = store_.written();
 }
 
-void Acceptor::receive(const Prepare& prepare) {
-  leader_.reset();
-  waiting_.clear();
+void Acceptor::promise(const Prepare& prepare) {
   fetch_.reset();
 
   const Pledge pledge = store_.pledge(source_);
   const bool repeated = prepare.incarnation == pledge.promised && prepare.nonce == pledge.nonce;
-  // One promise at a time waits for the disk, so that a flood of them cannot fill it.
-  const bool fresh =
-      prepare.incarnation > promised() && prepare.incarnation >= pledge.bid && !answer_;
+  const bool fresh = prepare.incarnation > promised() && prepare.incarnation >= pledge.bid;
   if (fresh)
     store_.set_pledge(source_, {prepare.incarnation, prepare.nonce, pledge.forgot, pledge.bid});
   answer_ = {store_.written(), prepare.nonce, fresh || repeated};
@@ -67,6 +84,8 @@ void Acceptor::receive(const Lead& lead) {
     store_.set_pledge(source_, {lead.incarnation, 0, pledge.forgot, pledge.bid});
   }
   leader_ = lead;
+  bid_.reset();
+  prepare_.reset();
   awaited_tip_.reset();
 }
 
@@ -74,7 +93,7 @@ void Acceptor::receive(const Stage& stage) {
   if (!leader_) return;
   EntryPtr entry = Entry::decode(Bytes(stage.entry.begin(), stage.entry.end()));
   if (!entry || entry->source() != source_ || entry->header().incarnation > leader_->incarnation ||
-      !has_room_for(*entry) || !entry->body_matches()) {
+      !entry->body_matches() || !make_room_for(*entry)) {
     ++context_.port_status[port_.value].bad_frames;
     return;
   }
@@ -92,13 +111,18 @@ Incarnation Acceptor::promised() const {
                   last ? last->header().incarnation : Incarnation{});
 }
 
-bool Acceptor::has_room_for(const Entry& entry) const {
-  const auto& staged = store_.staged(source_);
-  size_t bytes = entry.bytes().size();
-  for (const StagedEntry& held : staged) bytes += held.entry->bytes().size();
-  for (const EntryPtr& held : waiting_) bytes += held->bytes().size();
-  return bytes <= kMaxStagedBytes &&
-         std::max(staged.size(), unsynced_.size()) + waiting_.size() < kMaxStagedEntries;
+// Adding up what is held takes long, so it is done once a step and not for each frame.
+bool Acceptor::make_room_for(const Entry& entry) {
+  if (!held_) {
+    const auto& staged = store_.staged(source_);
+    held_ = Held{std::max(staged.size(), unsynced_.size()) + waiting_.size()};
+    for (const StagedEntry& one : staged) held_->bytes += one.entry->bytes().size();
+    for (const EntryPtr& one : waiting_) held_->bytes += one->bytes().size();
+  }
+  const Held more{held_->entries + 1, held_->bytes + entry.bytes().size()};
+  if (more.entries > kMaxStagedEntries || more.bytes > kMaxStagedBytes) return false;
+  held_ = more;
+  return true;
 }
 
 void Acceptor::cast_votes() {
@@ -125,8 +149,11 @@ void Acceptor::step() {
   }
 
   if (staged_ && context_.can_send(port_)) context_.links.send(port_, *std::exchange(staged_, {}));
-  send_noted();
-  send_promise();
+  held_.reset();
+  do {
+    send_noted();
+    send_promise();
+  } while (take_request());
   send_fetched();
 }
 
@@ -187,13 +214,15 @@ void Acceptor::send_promise() {
 }
 
 void Acceptor::send_fetched() {
-  while (fetch_ && context_.can_send(port_)) {
+  while (fetch_ && context_.can_send(port_) && context_.can_afford(context_.replay[port_.value])) {
     const auto& staged = store_.staged(source_);
     const auto held = std::ranges::find(staged, fetch_->last,
                                         [](const StagedEntry& s) { return s.entry->index(); });
     const EntryPtr entry = held != staged.end() ? held->entry : store_.read(source_, fetch_->last);
-    if (entry) context_.links.send(port_, Fetched{entry->bytes()});
-    if (!entry || fetch_->last == fetch_->first) return fetch_.reset();
+    if (!entry) return fetch_.reset();
+    context_.replay[port_.value].spend(entry->bytes().size() + kCostPerEntryBytes);
+    context_.links.send(port_, Fetched{entry->bytes()});
+    if (fetch_->last == fetch_->first) return fetch_.reset();
     fetch_->last = fetch_->last - 1;
   }
 }

@@ -43,9 +43,17 @@ class Acceptor {
     bool granted;
   };
 
+  struct Held {
+    size_t entries = 0;
+    size_t bytes = 0;
+  };
+
   EntryPtr tip() const;
   Incarnation promised() const;
-  bool has_room_for(const Entry& entry) const;
+  bool take_request();
+  void note(const Bid& bid);
+  void promise(const Prepare& prepare);
+  bool make_room_for(const Entry& entry);
   bool try_to_stage(const EntryPtr& entry);
   void await_disk(const EntryPtr& entry, bool is_vote);
   void send_noted();
@@ -59,11 +67,15 @@ class Acceptor {
   const Port port_;
 
   std::deque<Unsynced> unsynced_;
+  std::optional<Held> held_;  // until the next step
+  Allowance requests_;
 
   // These last as long as the link.
   std::optional<Lead> leader_;
   std::deque<EntryPtr> waiting_;  // for the entries before them to be decided
-  std::optional<Ticket> noted_;   // of a bid that is yet to be answered
+  std::optional<Bid> bid_;
+  std::optional<Prepare> prepare_;
+  std::optional<Ticket> noted_;  // of a bid that is yet to be answered
   std::optional<Answer> answer_;
   std::optional<Fetch> fetch_;
   EntryPtr awaited_tip_;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "broadcast/allowance.h"
 #include "broadcast/links.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
@@ -12,15 +13,30 @@ namespace toruscast {
 
 // What the parts of one node share.
 struct Context {
-  Context(Settings node_settings, Store& node_store, Links& node_links)
+  Context(Settings node_settings, Store& node_store, Links& node_links, Time start)
       : settings(std::move(node_settings)),
         store(node_store),
         links(node_links),
-        carrier(settings.shape.links()) {
+        carrier(settings.shape.links()),
+        now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
+    replay.assign(ports.size(), Allowance(settings.replay_bytes, kReplayBytesPerS, now));
   }
 
   bool can_send(Port port) const { return port_status[port.value].up && links.has_room(port); }
+
+  // If not, there will be another step soon.
+  bool can_afford(Allowance& allowance) {
+    if (allowance.has_some(now)) return true;
+    short_of_allowance = true;
+    return false;
+  }
+
+  EntryPtr read_for(Port port, Source source, Index index) {
+    EntryPtr entry = store.read(source, index);
+    if (entry) replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
+    return entry;
+  }
 
   const Settings settings;
   Store& store;
@@ -28,7 +44,10 @@ struct Context {
   const Carrier carrier;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
-  Bytes scratch;  // for Carrier::cut
+  Bytes scratch;                  // for Carrier::cut
+  Time now;                       // of this step
+  std::vector<Allowance> replay;  // by port: for reading the log, across connections
+  bool short_of_allowance = false;
 };
 
 }  // namespace toruscast

@@ -13,6 +13,8 @@ constexpr Duration kTick = 200ms;
 // A step this much later than asked for, or than the longest rest, means the node was paused.
 constexpr Duration kOverslept = 500ms;
 constexpr Duration kLongestRest = 1s;
+// Work that waits for an allowance is tried again this often.
+constexpr Duration kRefillWait = 10ms;
 
 }  // namespace
 
@@ -43,7 +45,7 @@ struct Node::Parts {
 };
 
 Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
-    : context(std::move(settings), store, links), next_tick(now), wake_at(now) {
+    : context(std::move(settings), store, links, now), next_tick(now), wake_at(now) {
   for (const Controller& controller : context.settings.controllers) {
     Stream& stream = *streams.emplace_back(std::make_unique<Stream>(context, controller, now));
     if (controller.node == context.settings.self) {
@@ -153,6 +155,7 @@ bool Node::skip_gaps() {
 
 Time Node::step(Time now) {
   Parts& parts = *parts_;
+  parts.context.now = now;
   if (now > parts.wake_at + kOverslept) {
     for (auto& stream : parts.streams) stream->doubt(now);
   }
@@ -174,6 +177,8 @@ Time Node::step(Time now) {
     acceptor->step();
     if (acceptor->has_votes()) wake = now;
   }
+  if (std::exchange(parts.context.short_of_allowance, false))
+    wake = std::min(wake, now + kRefillWait);
   return parts.wake_at = std::max(wake, now);
 }
 

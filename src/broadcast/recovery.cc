@@ -56,6 +56,7 @@ void Recovery::receive(Port port, const Noted& noted) {
 void Recovery::receive(Port port, const Promise& promise) {
   Neighbour& neighbour = neighbours_[port.value];
   if (!neighbour.asked || neighbour.answered || promise.nonce != nonce_) return;
+  neighbour.answered = true;  // even if falsely, or a liar could have signatures checked for ever
   if (!promise.tip.empty()) {
     EntryPtr tip = Entry::decode(Bytes(promise.tip.begin(), promise.tip.end()));
     if (!tip || tip->source() != stream_.source() || !tip->body_matches() ||
@@ -65,7 +66,6 @@ void Recovery::receive(Port port, const Promise& promise) {
     }
     neighbour.chain = {std::move(tip)};
   }
-  neighbour.answered = true;
   neighbour.granted = promise.granted;
   neighbour.forgot = promise.forgot;
   neighbour.promised = promise.promised;

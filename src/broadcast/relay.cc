@@ -9,7 +9,11 @@ Copy copy_of(const Entry& entry, Tree tree, Context& context) {
 }
 
 Relay::Relay(Context& context, Source source, const Routes& routes, bool at_source)
-    : context_(context), source_(source), routes_(routes), children_(context.ports.size()) {
+    : context_(context),
+      source_(source),
+      routes_(routes),
+      children_(context.ports.size()),
+      undecided_(context.ports.size(), Allowance(kRelayBurstBytes, kRelayBytesPerS, context.now)) {
   if (at_source) proposed_.emplace();
 }
 
@@ -19,12 +23,27 @@ void Relay::outdate(Tree tree, Index index) {
   }
 }
 
+void Relay::earn(const Entry& decided) {
+  const size_t entry_bytes = decided.bytes().size();
+  const size_t piece_bytes = context_.carrier.piece_bytes(entry_bytes);
+  for (Port port : context_.ports) {
+    context_.replay[port.value].earn(kEarnedPerCost * (entry_bytes + kCostPerEntryBytes));
+    undecided_[port.value].earn(kEarnedPerCost * (piece_bytes + kCostPerEntryBytes));
+  }
+}
+
+// The one that pays for the child's next copy.
+Allowance& Relay::allowance(Port port, const Tally& tally) {
+  const Index index = child(port).first_outdated().value_or(child(port).cursor());
+  return index < tally.next() ? context_.replay[port.value] : undecided_[port.value];
+}
+
 bool Relay::send_round(const Tally& tally) {
   blocked_ = false;
   bool sent = false;
   for (Port port : context_.ports) {
     if (!child(port).is_open()) continue;
-    if (!context_.can_send(port)) {
+    if (!context_.can_send(port) || !context_.can_afford(allowance(port, tally))) {
       blocked_ = true;
     } else if (send_one(port, tally)) {
       sent = true;
@@ -55,7 +74,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   };
 
   if (index < tally.next()) {
-    const EntryPtr entry = context_.store.read(source_, index);
+    const EntryPtr entry = context_.read_for(port, source_, index);
     return entry && send_if_it_fits(entry->bytes().size(), false,
                                     [&] { return copy_of(*entry, tree, context_); });
   }
@@ -66,6 +85,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   }
   const Tally::Vote* vote = tally.find(tree, index);
   return vote && send_if_it_fits(vote->entry_bytes, false, [&] {
+           undecided_[port.value].spend(vote->piece.size() + kCostPerEntryBytes);
            return Copy{source_, index, vote->digest, vote->entry_bytes, vote->piece};
          });
 }

@@ -25,10 +25,13 @@ class Relay {
   // This node now has something else for `index` than it may have sent down `tree`.
   void outdate(Tree tree, Index index);
 
+  // Adds to what may be read and passed on.
+  void earn(const Entry& decided);
+
   // Sends at most one frame to each child, so that sources take turns on a link. False if it
   // sent nothing.
   bool send_round(const Tally& tally);
-  // Whether the last round left something that waits only for room on a link.
+  // Whether the last round left something that waits only for room on a link, or an allowance.
   bool is_blocked() const { return blocked_; }
 
   // At the source: the undecided entries, from the tally's next() on.
@@ -37,13 +40,16 @@ class Relay {
   void force_through(Index index) { forced_ = index; }
 
  private:
+  Allowance& allowance(Port port, const Tally& tally);
   bool send_one(Port port, const Tally& tally);
   bool send(Port port, Index index, const Tally& tally);
 
   Context& context_;
   Source source_;
   const Routes& routes_;
-  std::vector<Child> children_;                   // by port
+  std::vector<Child> children_;  // by port
+  std::vector<Allowance>
+      undecided_;  // by port: or a liar above could have copies replaced for ever
   std::optional<std::deque<EntryPtr>> proposed_;  // only at the source
   Index forced_;
   bool blocked_ = false;

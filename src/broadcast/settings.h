@@ -36,6 +36,8 @@ struct Settings {
   std::vector<Controller> controllers;
   // All undecided copies together. Split evenly among sources and trees.
   size_t tally_bytes = 24 * MiB;
+  // How much of the log one neighbour may have read out at full speed: enough for all of it, twice.
+  uint64_t replay_bytes = 16384 * MiB;
   // Skip what the neighbours no longer keep, without waiting for an operator to say so.
   bool skip_gaps = false;
 

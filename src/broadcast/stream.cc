@@ -109,6 +109,7 @@ void Stream::accept(const EntryPtr& entry) {
     if (!is_own()) relay_.outdate(tree, next());
   }
   context_.store.append(entry);
+  relay_.earn(*entry);
   decided_bytes_ += context_.carrier.piece_bytes(entry->bytes().size());
   follow_store();
 }

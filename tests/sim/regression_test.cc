@@ -4,6 +4,7 @@
 
 #include "broadcast/horizon.h"
 #include "lab/sim/campaigns.h"
+#include "tests/sim/solo.h"
 
 namespace toruscast::lab {
 namespace {
@@ -22,10 +23,8 @@ void publish(World& world, int messages) {
   }
 }
 
-// Flips a bit wherever the node's disk holds this entry.
-void rot(World& world, NodeId node, Index index) {
-  const ByteSpan entry = world.ledger().entry(kSource, index)->bytes();
-  SimDisk& disk = world.machine(node).damage_disk();
+// Flips a bit wherever the disk holds this entry.
+void rot(SimDisk& disk, ByteSpan entry) {
   const std::vector<std::string> names = *disk.list();
   for (const std::string& name : names) {
     const std::shared_ptr<File> file = *disk.open(name);
@@ -35,6 +34,23 @@ void rot(World& world, NodeId node, Index index) {
       disk.flip_bit(name, 8 * at);
     }
   }
+}
+
+void rot(World& world, NodeId node, Index index) {
+  rot(world.machine(node).damage_disk(), world.ledger().entry(kSource, index)->bytes());
+}
+
+// Restarts it with the second of these entries, and a hole where the first was.
+void start_with_a_hole(Solo& solo, const EntryPtr& first, const EntryPtr& second) {
+  for (const EntryPtr& entry : {first, second}) {
+    for (Port port; port.value < 6; ++port) solo.hear_copy(port, *entry);
+    solo.turn();
+  }
+  rot(solo.disk, first->bytes());
+  solo.start();
+  for (Port port; port.value < 6; ++port) solo.reconnect(port);
+  solo.turn();
+  ASSERT_EQ(solo.log->next(kSource), Index(1));
 }
 
 void expect_all_to_reach(World& world, Seq last) {
@@ -69,6 +85,43 @@ TEST(Regression, AControllerFillsAHoleThatOnlyThreeNeighboursCanSupply) {
   world.machine(kController).kill();
   rot(world, kController, Index(1));
   expect_all_to_reach(world, Seq(3));
+}
+
+TEST(Regression, AControllerNotesThePublishIdsThatFollowAFilledHole) {
+  Solo controller(Solo::settings_of(kController));
+  const EntryPtr first = controller.seal(nullptr, 8);
+  const EntryPtr second = controller.seal(first, 8);
+  const EntryPtr third = controller.seal(second, 8, "once");
+  start_with_a_hole(controller, first, second);
+
+  const Pledge asked = controller.log->pledge(kSource);
+  for (Port port; port.value < 6; ++port) controller.hear(port, Noted{asked.promised});
+  controller.turn();
+  const Promise promise{asked.nonce, asked.promised, true, false, second->bytes()};
+  controller.hear(Port(0), promise);
+  for (Port port; port.value < 6; ++port) controller.hear_copy(port, *third);
+  controller.turn(200ms);
+  controller.hear(Port(0), Fetched{first->bytes()});
+  controller.turn();
+  ASSERT_EQ(controller.log->next(kSource), Index(4));
+  for (Port port(1); port.value < 6; ++port) controller.hear(port, promise);
+  controller.turn();
+  EXPECT_EQ(controller.node->publish({.topic = "routes", .publish_id = "once"}).value_or(Seq()),
+            Seq(3));
+}
+
+TEST(Regression, AnEntryStagedIntoAHoleIsTheVoteOfItsTree) {
+  Solo neighbour(Solo::settings_of(NodeId(1)));
+  const EntryPtr first = neighbour.seal(nullptr, 8);
+  start_with_a_hole(neighbour, first, neighbour.seal(first, 8));
+
+  const Port controller = *neighbour.settings.port_to(kController);
+  neighbour.hear(controller, Lead{Incarnation(1), Index(2)});
+  neighbour.hear(controller, Stage{first->bytes()});
+  for (Port port : {Port(2), Port(3), Port(4)}) neighbour.hear_copy(port, *first);
+  neighbour.turn();
+  neighbour.turn();
+  EXPECT_EQ(neighbour.log->next(kSource), Index(3));
 }
 
 TEST(Regression, RetentionOvertakesAHole) {

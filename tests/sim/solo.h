@@ -7,6 +7,8 @@
 #include "broadcast/node.h"
 #include "lab/disk/sim_disk.h"
 #include "log/log.h"
+#include "torus/trees.h"
+#include "wire/carrier.h"
 
 namespace toruscast::lab {
 
@@ -37,8 +39,14 @@ class Solo final : private Store, private Links {
   explicit Solo(Settings chosen) : settings(std::move(chosen)) {
     settings.controllers = {{kSource, NodeId(0), {"routes"}, {{key}}}};
     if (settings.self == NodeId(0)) settings.signer = key;
-    INVARIANT(Log::found(disk_, settings.cluster, settings.self, {}));
-    log = std::move(*Log::open(disk_, {settings.cluster, settings.self, {}, {kSource}}, {}));
+    INVARIANT(Log::found(disk, settings.cluster, settings.self, {}));
+    start();
+  }
+
+  // With the log that is on the disk, and no links.
+  void start() {
+    node.reset();
+    log = std::move(*Log::open(disk, {settings.cluster, settings.self, {}, {kSource}}, {}));
     node = std::make_unique<Node>(settings, static_cast<Store&>(*this), static_cast<Links&>(*this),
                                   now);
   }
@@ -55,6 +63,14 @@ class Solo final : private Store, private Links {
     node->receive(port, bytes);
   }
 
+  // The parent on `port` gives its tree's copy.
+  void hear_copy(Port port, const Entry& entry) {
+    const Tree tree = routes_at(settings.shape, NodeId(0), settings.self).in[port.value];
+    Bytes scratch;
+    hear(port, Copy{kSource, entry.index(), entry.digest(), uint32_t(entry.bytes().size()),
+                    Carrier(6).cut(entry, tree, scratch)});
+  }
+
   // Lets time pass, and steps until all that the node wrote is on disk.
   void turn(Duration time = 1ms) {
     node->step(now += time);
@@ -66,7 +82,7 @@ class Solo final : private Store, private Links {
   }
 
   // The controller's next entry after `previous`, with one message.
-  EntryPtr seal(const EntryPtr& previous, size_t data_bytes) const {
+  EntryPtr seal(const EntryPtr& previous, size_t data_bytes, std::string_view id = {}) const {
     Header header{kSource, Index(1), Incarnation(1), Seq(1), 1};
     if (previous) {
       header.index = previous->index() + 1;
@@ -74,11 +90,9 @@ class Solo final : private Store, private Links {
       header.previous = previous->digest();
     }
     Bytes body;
-    append_message(body, {.topic = "routes", .data = Bytes(data_bytes)});
+    append_message(body, {.topic = "routes", .publish_id = id, .data = Bytes(data_bytes)});
     return Entry::seal(header, body, settings.cluster, *key);
   }
-
-  uint64_t bad_frames(Port port) const { return node->status(now).ports[port.value].bad_frames; }
 
   const std::shared_ptr<CountingKey> key = std::make_shared<CountingKey>();
   Settings settings;
@@ -87,10 +101,7 @@ class Solo final : private Store, private Links {
   size_t bytes_read = 0;
   mutable size_t looks_at_staged = 0;
 
- private:
-  SimDisk disk_{1};
-
- public:
+  SimDisk disk{1};
   std::unique_ptr<Log> log;
   std::unique_ptr<Node> node;
 

@@ -1,0 +1,180 @@
+// What a hostile neighbour can make a node do. Each test counts work, and times nothing.
+#include <gtest/gtest.h>
+
+#include "tests/sim/solo.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr Source kSource = Solo::kSource;
+
+// Node 1, which is beside the controller.
+class Attack : public testing::Test {
+ protected:
+  Attack() {
+    for (Port port; port.value < 6; ++port) victim.reconnect(port);
+  }
+
+  static Settings settings() {
+    Settings settings = Solo::settings_of(NodeId(1));
+    settings.replay_bytes = 8 * MiB;
+    return settings;
+  }
+
+  void deliver(size_t entries, size_t data_bytes) {
+    for (; entries > 0; --entries) {
+      last = victim.seal(last, data_bytes);
+      for (Port port; port.value < 6; ++port) victim.hear_copy(port, *last);
+      victim.turn();
+    }
+    ASSERT_EQ(victim.log->next(kSource), last->index() + 1);
+  }
+
+  // Over ten seconds, with a turn after each move.
+  void keep_up(const std::function<void(uint64_t)>& move) {
+    for (uint64_t round = 1; round <= 2000; ++round) {
+      move(round);
+      victim.turn(5ms);
+    }
+  }
+
+  template <class Kind>
+  size_t take(Port port) {
+    return std::ranges::count_if(
+        std::exchange(victim.outbox[port.value], {}),
+        [](const Bytes& frame) { return std::holds_alternative<Kind>(*decode_frame(frame)); });
+  }
+
+  Solo victim{settings()};
+  const Carrier carrier{6};
+  const Routes routes = routes_at(victim.settings.shape, NodeId(0), NodeId(1));
+  const Port controller = *victim.settings.port_to(NodeId(0));
+  const Port attacker = *victim.settings.port_to(NodeId(4));
+  EntryPtr last;
+
+  // The allowance, ten seconds of its refill, and a little.
+  static constexpr size_t kMostRead = (8 + 10 * 4 + 2) * MiB;
+};
+
+TEST_F(Attack, AskingForTheWholeLogAgainAndAgain) {
+  deliver(32, 60 * KiB);
+  victim.bytes_read = 0;
+  keep_up([&](uint64_t round) {
+    if (round % 20 != 0) return;  // as often as the links allow a handshake
+    victim.reconnect(attacker);
+    victim.hear(attacker, Window{kSource, Index(1), ~0u});
+  });
+  EXPECT_LT(victim.bytes_read, kMostRead);
+
+  // Another neighbour is served at once, and even this one is served in the end.
+  const Port other = *victim.settings.port_to(NodeId(7));
+  victim.hear(other, Window{kSource, Index(1), ~0u});
+  victim.turn();
+  EXPECT_EQ(take<Copy>(other), 32u);
+  victim.turn(1s);
+  EXPECT_EQ(take<Copy>(attacker), 32u);
+}
+
+TEST_F(Attack, AWindowThatNothingFits) {
+  deliver(2, 60 * KiB);
+  keep_up([&](uint64_t) { victim.hear(attacker, Window{kSource, Index(1), 1}); });
+  EXPECT_LT(victim.bytes_read, kMostRead);
+}
+
+TEST_F(Attack, AControllerFetchesWithoutEnd) {
+  deliver(4, 60 * KiB);
+  keep_up([&](uint64_t) {
+    victim.hear(controller, Fetch{Index(1), Index(4)});
+    take<Fetched>(controller);
+  });
+  EXPECT_LT(victim.bytes_read, kMostRead);
+}
+
+// Every healthy node below the liar would otherwise pass on all of it.
+TEST_F(Attack, ReplacingCopiesWithoutEnd) {
+  Port parent;
+  Port child;
+  for (Port in; in.value < 6; ++in) {
+    for (Port out; out.value < 6; ++out) {
+      if (in != out && out != controller && routes.in[in.value] == routes.out[out.value]) {
+        std::tie(parent, child) = std::pair(in, out);
+      }
+    }
+  }
+  victim.hear(child, Window{kSource, Index(1), kMaxLaneBytes});
+  const Bytes piece(carrier.piece_bytes(200));
+  size_t passed_on = 0;
+  keep_up([&](uint64_t round) {
+    for (Index index(1); index <= Index(kWindowEntries); ++index) {
+      victim.hear(parent, Copy{kSource, index, Digest{uint8_t(round)}, 200, piece});
+    }
+    passed_on += take<Copy>(child);
+  });
+  EXPECT_GE(passed_on, kWindowEntries);
+  EXPECT_LT(passed_on, 5000u);
+
+  // Once the liar has been repaired, the truth does not wait behind its lies.
+  const EntryPtr truth = victim.seal(nullptr, 8);
+  take<Copy>(child);
+  victim.hear_copy(parent, *truth);
+  victim.turn(20ms);
+  ASSERT_FALSE(victim.outbox[child.value].empty());
+  EXPECT_EQ(std::get<Copy>(*decode_frame(victim.outbox[child.value][0])).digest, truth->digest());
+}
+
+TEST_F(Attack, AControllerAsksForPromisesWithoutEnd) {
+  keep_up([&](uint64_t round) {
+    victim.hear(controller, Bid{Incarnation(round)});
+    victim.hear(controller, Prepare{Incarnation(round), round});
+  });
+  EXPECT_LT(victim.log->written().value, 300u);
+  EXPECT_LT(take<Promise>(controller), 300u);
+  victim.turn(1s);
+  EXPECT_EQ(victim.log->pledge(kSource).promised, Incarnation(2000));
+}
+
+// No commit runs meanwhile, so each record would wait in memory.
+TEST_F(Attack, AControllerLeadsWithoutEnd) {
+  for (uint64_t round = 1; round <= 2000; ++round) {
+    victim.hear(controller, Prepare{Incarnation(0), round});
+    victim.hear(controller, Lead{Incarnation(round), Index()});
+  }
+  EXPECT_EQ(victim.log->written().value, 1u);
+}
+
+TEST_F(Attack, AControllerMakesItAddUpItsStagedEntriesForEachFrame) {
+  victim.hear(controller, Lead{Incarnation(1), Index()});
+  const EntryPtr first = victim.seal(nullptr, 8);
+  victim.looks_at_staged = 0;
+  for (int frames = 0; frames < 1000; ++frames) victim.hear(controller, Stage{first->bytes()});
+  EXPECT_LE(victim.looks_at_staged, 1u);
+}
+
+TEST_F(Attack, ChatterAboutExtentsGoesNoFurther) {
+  for (Port port; port.value < 6; ++port) victim.hear(port, Window{kSource, Index(1), 1});
+  keep_up([&](uint64_t round) {
+    for (Port liar : {controller, attacker}) {
+      victim.hear(liar, Extent{kSource, Index(1), Index(round), uint8_t(4 - round % 5)});
+    }
+  });
+  // At most five for each tick of 200 ms.
+  for (Port port; port.value < 6; ++port) EXPECT_LE(take<Extent>(port), 5 * 51u);
+}
+
+TEST(AttackOnAController, PromisesWithFalseSignatures) {
+  Solo controller(Solo::settings_of(NodeId(0)));
+  for (Port port; port.value < 6; ++port) controller.reconnect(port);
+  controller.turn();
+  for (Port port; port.value < 6; ++port) controller.hear(port, Noted{Incarnation(1)});
+  controller.turn();
+
+  Solo stranger({.shape = controller.settings.shape, .self = NodeId(1), .fault_budget = 2});
+  const EntryPtr tip = stranger.seal(nullptr, 8);  // for another cluster
+  for (int frames = 0; frames < 1000; ++frames) {
+    controller.hear(Port(0), Promise{1, Incarnation(1), true, false, tip->bytes()});
+  }
+  EXPECT_EQ(controller.key->checks, 1u);
+}
+
+}  // namespace
+}  // namespace toruscast::lab
