@@ -1,0 +1,65 @@
+# One roll call for arrival and for health
+
+A publisher wants to know who has its message, and an operator who is faulty. Both answers come to a
+controller through relays, and two of those may lie.
+
+## Choices
+
+Only the chosen ones were built. The others were ruled out on paper.
+
+- **Signed receipts** need no trees, but the controller would need every node's key, and 4,096
+  verifications a round. The trees already give six disjoint paths.
+- **A bitmap, merged by OR,** was the first plan, and is unsafe as it stands. A liar is a member of
+  all six trees, so it could set any node's bit in all six. Each child must be held to its subtree.
+  Giving it a stretch of places does that, and needs no ids on the wire.
+- **A question for each message** would need state for each waiter at every node. So there is one
+  question, and the report says which seqs the node holds. It is a range and not only the last seq,
+  because a node that has skipped a gap is past messages that it never had.
+- **Pushing late answers upwards** makes a cascade that needs a rate limit of its own. Instead each
+  call gets one answer, and what is late goes with the next.
+- **One timeout for all nodes** lets a single paused node, which is in all six trees, time out every
+  ancestor at once. Patience grows with the height of the subtree.
+- **Blaming whoever is accused most** can be steered by two liars. A node is named only if it is in
+  every set of two that explains the evidence. In 4,000 random trials with false accusations, no
+  group was without a liar.
+
+## Measured
+
+Real daemons on one shared 32-core machine, with little other traffic. The times are of the whole
+command. At 4,096 nodes they measure the machine: a simulated round with 0.2 ms links takes 10 ms,
+or 260 ms with a paused node, for 49,200 frames and 10.7 MB in all.
+
+| | 10x10x10 | 16x16x16 |
+|---|---|---|
+| `publish --wait all`, five runs | 101 to 149 ms | 943 to 1,268 ms |
+| the same for all but a paused node, with a liar, three runs | 116 to 150 ms | 813 to 833 ms |
+| `check --torus` when all is well, once | 46 ms | 519 ms |
+| `torus` found the liar and the paused node, and nothing else | yes | yes |
+
+`bench/peak.toml`, three alternating runs of each. The first pair is with full copies at
+`--rate-scale 0.3`, and the second with shards at the full rate.
+
+| | p50, ms | p99, ms | cores a node |
+|---|---|---|---|
+| before the roll call existed | 7.8, 8.2, 7.8 | 37, 20, 26 | 0.377, 0.391, 0.378 |
+| with it, unused | 9.4, 7.6, 7.0 | 25, 20, 27 | 0.386, 0.383, 0.369 |
+| unused | 35, 20, 24 | 888, 38, 46 | 0.259, 0.309, 0.308 |
+| `check --torus` in a loop | 25, 39, 27 | 72, 165, 73 | 0.306, 0.274, 0.306 |
+
+Unused, it costs nothing that shows. Calling without a break may cost some latency. The machine was
+busy with other work, and these runs cannot settle how much. Two earlier tries at that comparison
+gave medians from 10 to 166 ms while calling, and from 21 to 36 ms while not.
+
+## What went wrong
+
+A report was declared as 28 bytes, and its fields come to 29. Honest nodes overran by a byte and got
+away with it. The liar's rewritten answers had the wrong length and were refused, so the test that
+no two liars can fool the controller passed without one lie being heard. The test that *three* liars
+can fool it failed, and showed this. The size is now checked when compiling.
+
+`budget_left` was first made to count recent lies as well as dead links. A fault test that knew its
+old meaning failed, so that is unchanged, and the new count is a field of its own.
+
+"No healthy neighbour sends a bad frame" was not quite true. An honest parent may pass on a liar's
+larger replacement, which the child's lane then drops. That could have framed the parent, and no
+longer counts.
