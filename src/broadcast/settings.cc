@@ -12,6 +12,12 @@ bool Controller::may_publish(std::string_view topic) const {
   return std::ranges::find(topics, topic) != topics.end();
 }
 
+bool Controller::could_publish(std::string_view topic, Seq seq) const {
+  return may_publish(topic) || std::ranges::any_of(retired_topics, [&](const RetiredTopic& old) {
+           return old.topic == topic && seq <= old.last_seq.value_or(seq);
+         });
+}
+
 bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const {
   return std::ranges::any_of(keys, [&](const ControllerKey& key) {
     return entry.header().last_seq() <= key.last_seq && entry.signed_by(cluster, *key.verifier);

@@ -16,6 +16,12 @@ struct ControllerKey {
   Seq last_seq{std::numeric_limits<uint64_t>::max()};
 };
 
+// Takes no new message. The old ones stay valid, for a node that catches up on them.
+struct RetiredTopic {
+  std::string topic;
+  std::optional<Seq> last_seq;  // none while the controller may still be sending
+};
+
 struct Controller {
   Source source;
   NodeId node;
@@ -23,8 +29,10 @@ struct Controller {
   std::vector<ControllerKey> keys;
   // It sent this much before it had its present neighbours, so they cannot vouch for it.
   Seq resume_after;
+  std::vector<RetiredTopic> retired_topics;
 
   bool may_publish(std::string_view topic) const;
+  bool could_publish(std::string_view topic, Seq seq) const;
   bool has_signed(const Entry& entry, const ClusterId& cluster) const;
 };
 

@@ -81,10 +81,12 @@ Result<> Stream::check(const Entry& entry) const {
       !(after_gap || entry.follows(previous_.get()))) {
     return fail("it does not continue the stream");
   }
+  Seq seq = entry.header().first_seq;
   for (const MessageView& message : entry.messages()) {
-    if (!controller_.may_publish(message.topic)) {
+    if (!controller_.could_publish(message.topic, seq)) {
       return fail("it has a topic that the controller may not publish");
     }
+    ++seq;
   }
   if (!controller_.has_signed(entry, context_.settings.cluster)) {
     return fail("it lacks the controller's signature");

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "broadcast/settings.h"
 #include "log/log.h"
 #include "net/mesh.h"
 
@@ -23,6 +24,7 @@ struct ControllerConfig {
   std::vector<std::string> topics;
   std::vector<Key> keys;
   std::optional<Seq> resume_after;  // its last seq before the renumbering
+  std::vector<RetiredTopic> retired_topics;
 };
 
 // In the file, paths may be relative to its folder.
@@ -58,5 +60,9 @@ struct Config {
 Result<Config> parse_config(std::string_view toml, const std::filesystem::path& folder);
 Result<Config> load_config(const std::filesystem::path& file);
 std::string to_toml(const Config& config);
+
+// Values, as to_toml() writes them.
+std::string toml_list(const std::vector<std::string>& texts);
+std::string toml_list(const std::vector<ControllerConfig::Key>& keys);
 
 }  // namespace toruscast

@@ -18,6 +18,7 @@ uint64_t random_number() {
 Result<Controller> make_controller(const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
   controller.resume_after = config.resume_after.value_or(Seq());
+  controller.retired_topics = config.retired_topics;
   for (const auto& [public_key, last_seq] : config.keys) {
     const auto verifier = parse_verifier(public_key);
     if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());
@@ -37,10 +38,13 @@ Result<std::shared_ptr<const Signer>> load_signer(const std::filesystem::path& f
 
   const ByteSpan probe = as_bytes("toruscast: is this our key?");
   const Bytes signature = (*signer)->sign(probe);
-  const bool listed = std::ranges::any_of(own.keys, [&](const ControllerKey& candidate) {
+  const auto listed = std::ranges::find_if(own.keys, [&](const ControllerKey& candidate) {
     return candidate.verifier->verify(probe, signature);
   });
-  if (listed) return signer;
+  if (listed != own.keys.end()) {
+    if (listed->last_seq == ControllerKey().last_seq) return signer;
+    return fail("the signing key {} is revoked; put its successor there", file.string());
+  }
   return fail(
       "the signing key {} matches none of controller {}'s public keys; point signing_key_file at "
       "the right key, or add this one's public key to every node's config",

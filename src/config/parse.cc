@@ -3,15 +3,12 @@
 
 #include "config/config.h"
 #include "config/files.h"
-#include "config/hostlist.h"
-#include "config/section.h"
+#include "config/parts.h"
 
 namespace toruscast {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr uint64_t kMaxRetainSeconds = 100ull * 365 * 24 * 3600;  // fits a count of nanoseconds
 
 NodeId read_node(Section& section, const Shape& shape) {
   return NodeId(section.number("node", 0, shape.nodes() - 1));
@@ -29,42 +26,10 @@ std::string read_address(Section& section, std::string_view key) {
   return address;
 }
 
-void read_identity(Section& top, Config& config) {
-  config.cluster = top.text("cluster");
-  if (top.has("epoch")) config.epoch = top.number("epoch", 1);
-  if (const Result<Shape> shape = Shape::parse(top.text("shape"))) {
-    config.shape = *shape;
-  } else {
-    top.reject("shape", "is wrong: " + shape.error());
-  }
-  if (top.has("hosts")) config.hosts = top.text("hosts");
-  if (const Result<Hosts> hosts = Hosts::parse(config.hosts, config.shape.nodes()); !hosts) {
-    top.reject("hosts", "is wrong: " + hosts.error());
-  }
-  config.node = read_node(top, config.shape);
-  if (top.has("fault_budget")) config.fault_budget = top.number("fault_budget");
-  if (config.fault_budget > config.shape.max_fault_budget()) {
-    top.reject("fault_budget",
-               fmt::format("can be at most {}, with the {} links of shape {}; lower or remove it",
-                           config.shape.max_fault_budget(), config.shape.links(),
-                           config.shape.to_string()));
-  }
-}
-
 ControllerConfig read_controller(Section& section, const Shape& shape) {
   ControllerConfig controller{.node = read_node(section, shape)};
-  controller.source = Source(section.has("source") ? section.number("source", 0, UINT32_MAX)
-                                                   : controller.node.value);
-  if (section.has("resume_after")) controller.resume_after = Seq(section.number("resume_after"));
-  controller.topics = section.texts("topics");
-  for (const std::string& topic : controller.topics) {
-    if (!topic.empty() && topic.size() <= kMaxTopicBytes) continue;
-    section.reject("topics", fmt::format("must each have 1 to {} bytes", kMaxTopicBytes));
-  }
-  for (Section& key : section.tables("keys")) {
-    controller.keys.push_back({.public_key = key.text("public_key")});
-    if (key.has("last_seq")) controller.keys.back().last_seq = Seq(key.number("last_seq"));
-  }
+  read_stream(section, controller);
+  controller.keys = read_signing_keys(section, "keys");
   return controller;
 }
 
@@ -120,22 +85,6 @@ void read_paths(Section& top, const fs::path& folder, Config& config) {
   } else if (!is_controller && !config.signing_key_file.empty()) {
     top.reject("signing_key_file", "is for controllers; remove it, or list this node as one");
   }
-
-  // Written as 0o660. A decimal 660 would be other permissions than its author meant.
-  const uint64_t mode = top.has("socket_mode") ? top.number("socket_mode") : config.socket_mode;
-  if (mode > 0777) top.reject("socket_mode", "must be permissions in octal, such as 0o660");
-  config.socket_mode = static_cast<uint32_t>(mode);
-}
-
-void read_log(Section log, LogLimits& limits) {
-  if (log.has("segment_bytes")) {
-    limits.segment_bytes = log.number("segment_bytes", kBlockBytes, 4096 * MiB);
-  }
-  if (log.has("retain_bytes")) limits.retain_bytes = log.number("retain_bytes");
-  if (log.has("retain_age_s")) {
-    limits.retain_age = std::chrono::seconds(log.number("retain_age_s", 0, kMaxRetainSeconds));
-  }
-  if (log.has("spare_bytes")) limits.spare_bytes = log.number("spare_bytes");
 }
 
 }  // namespace
@@ -149,16 +98,13 @@ Result<Config> parse_config(std::string_view toml, const fs::path& folder) {
   Result<Section> top = Section::parse(toml);
   TRY(top);
   Config config;
-  read_identity(*top, config);
+  read_cluster(*top, config);
+  config.node = read_node(*top, config.shape);
   config.listen = read_address(*top, "listen");
   read_neighbours(*top, config);
   read_controllers(*top, config);
   read_paths(*top, folder, config);
-  if (top->has("memory_bytes")) config.memory_bytes = top->number("memory_bytes", kMinMemoryBytes);
-  if (top->has("pace_us"))
-    config.pace = std::chrono::microseconds(top->number("pace_us", 0, 100'000));
-  if (top->has("skip_gaps")) config.skip_gaps = top->flag("skip_gaps");
-  if (top->has("log")) read_log(top->table("log"), config.log);
+  read_tuning(*top, config);
   TRY(top->verdict());
   return config;
 }

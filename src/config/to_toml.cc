@@ -15,10 +15,13 @@ std::string quote(std::string_view text) {
   return quoted + '"';
 }
 
-std::string list(const std::vector<std::string>& texts) {
-  std::string items;
-  for (const std::string& text : texts) items += (items.empty() ? "" : ", ") + quote(text);
-  return "[" + items + "]";
+std::string list_with_last_seqs(std::string_view name, const auto& items) {
+  std::vector<std::string> tables;
+  for (const auto& [text, last_seq] : items) {
+    tables.push_back(fmt::format("{{ {} = {}{} }}", name, quote(text),
+                                 last_seq ? fmt::format(", last_seq = {}", *last_seq) : ""));
+  }
+  return fmt::format("[{}]", fmt::join(tables, ", "));
 }
 
 template <class... Args>
@@ -63,16 +66,24 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   line(out, "node = {}", controller.node);
   if (controller.source.value != controller.node.value) line(out, "source = {}", controller.source);
   if (controller.resume_after) line(out, "resume_after = {}", *controller.resume_after);
-  line(out, "topics = {}", list(controller.topics));
-  std::vector<std::string> keys;
-  for (const auto& [public_key, last_seq] : controller.keys) {
-    keys.push_back(fmt::format("{{ public_key = {}{} }}", quote(public_key),
-                               last_seq ? fmt::format(", last_seq = {}", *last_seq) : ""));
+  if (!controller.topics.empty()) line(out, "topics = {}", toml_list(controller.topics));
+  if (!controller.retired_topics.empty()) {
+    line(out, "retired_topics = {}", list_with_last_seqs("topic", controller.retired_topics));
   }
-  line(out, "keys = [{}]", fmt::join(keys, ", "));
+  line(out, "keys = {}", toml_list(controller.keys));
 }
 
 }  // namespace
+
+std::string toml_list(const std::vector<std::string>& texts) {
+  std::string items;
+  for (const std::string& text : texts) items += (items.empty() ? "" : ", ") + quote(text);
+  return "[" + items + "]";
+}
+
+std::string toml_list(const std::vector<ControllerConfig::Key>& keys) {
+  return list_with_last_seqs("public_key", keys);
+}
 
 std::string to_toml(const Config& config) {
   std::string out;
@@ -82,7 +93,7 @@ std::string to_toml(const Config& config) {
     line(out, "\n[[neighbour]]  # node {}", config.shape.neighbour(config.node, port));
     line(out, "port = {}", quote(config.shape.port_name(port)));
     line(out, "address = {}", quote(config.neighbours[port.value].address));
-    line(out, "public_keys = {}", list(config.neighbours[port.value].public_keys));
+    line(out, "public_keys = {}", toml_list(config.neighbours[port.value].public_keys));
   }
   for (const ControllerConfig& controller : config.controllers) write_controller(out, controller);
   return out;

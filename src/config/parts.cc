@@ -1,0 +1,91 @@
+#include "config/parts.h"
+
+#include <algorithm>
+
+#include "config/hostlist.h"
+
+namespace toruscast {
+namespace {
+
+constexpr uint64_t kMaxRetainSeconds = 100ull * 365 * 24 * 3600;  // fits a count of nanoseconds
+
+void read_log(Section log, LogLimits& limits) {
+  if (log.has("segment_bytes")) {
+    limits.segment_bytes = log.number("segment_bytes", kBlockBytes, 4096 * MiB);
+  }
+  if (log.has("retain_bytes")) limits.retain_bytes = log.number("retain_bytes");
+  if (log.has("retain_age_s")) {
+    limits.retain_age = std::chrono::seconds(log.number("retain_age_s", 0, kMaxRetainSeconds));
+  }
+  if (log.has("spare_bytes")) limits.spare_bytes = log.number("spare_bytes");
+}
+
+std::optional<Seq> read_seq(Section& section, std::string_view name) {
+  return section.has(name) ? std::optional(Seq(section.number(name))) : std::nullopt;
+}
+
+}  // namespace
+
+void read_cluster(Section& top, Config& config) {
+  config.cluster = top.text("cluster");
+  if (top.has("epoch")) config.epoch = top.number("epoch", 1);
+  if (const Result<Shape> shape = Shape::parse(top.text("shape"))) {
+    config.shape = *shape;
+  } else {
+    top.reject("shape", "is wrong: " + shape.error());
+  }
+  if (top.has("hosts")) config.hosts = top.text("hosts");
+  if (const Result<Hosts> hosts = Hosts::parse(config.hosts, config.shape.nodes()); !hosts) {
+    top.reject("hosts", "is wrong: " + hosts.error());
+  }
+  if (top.has("fault_budget")) config.fault_budget = top.number("fault_budget");
+  if (config.fault_budget > config.shape.max_fault_budget()) {
+    top.reject("fault_budget",
+               fmt::format("can be at most {}, with the {} links of shape {}; lower or remove it",
+                           config.shape.max_fault_budget(), config.shape.links(),
+                           config.shape.to_string()));
+  }
+}
+
+void read_tuning(Section& top, Config& config) {
+  if (top.has("memory_bytes")) config.memory_bytes = top.number("memory_bytes", kMinMemoryBytes);
+  if (top.has("pace_us")) {
+    config.pace = std::chrono::microseconds(top.number("pace_us", 0, 100'000));
+  }
+  if (top.has("skip_gaps")) config.skip_gaps = top.flag("skip_gaps");
+  if (top.has("log")) read_log(top.table("log"), config.log);
+
+  // Written as 0o660. A decimal 660 would be other permissions than its author meant.
+  const uint64_t mode = top.has("socket_mode") ? top.number("socket_mode") : config.socket_mode;
+  if (mode > 0777) top.reject("socket_mode", "must be permissions in octal, such as 0o660");
+  config.socket_mode = static_cast<uint32_t>(mode);
+}
+
+void read_stream(Section& section, ControllerConfig& controller) {
+  controller.source = Source(section.has("source") ? section.number("source", 0, UINT32_MAX)
+                                                   : controller.node.value);
+  controller.resume_after = read_seq(section, "resume_after");
+  const bool has_retired = section.has("retired_topics");
+  if (section.has("topics") || !has_retired) controller.topics = section.texts("topics");
+  for (const std::string& topic : controller.topics) {
+    if (!topic.empty() && topic.size() <= kMaxTopicBytes) continue;
+    section.reject("topics", fmt::format("must each have 1 to {} bytes", kMaxTopicBytes));
+  }
+  if (!has_retired) return;
+  for (Section& retired : section.tables("retired_topics")) {
+    controller.retired_topics.push_back({retired.text("topic"), read_seq(retired, "last_seq")});
+    if (std::ranges::count(controller.topics, controller.retired_topics.back().topic) > 0) {
+      retired.reject("topic", "is still in `topics`; remove it from one of the two");
+    }
+  }
+}
+
+std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::string_view name) {
+  std::vector<ControllerConfig::Key> keys;
+  for (Section& key : section.tables(name)) {
+    keys.push_back({key.text("public_key"), read_seq(key, "last_seq")});
+  }
+  return keys;
+}
+
+}  // namespace toruscast
