@@ -9,6 +9,7 @@
 #include "daemon/logging.h"
 #include "daemon/pacer.h"
 #include "daemon/process.h"
+#include "daemon/supervisor.h"
 
 namespace toruscast {
 namespace {
@@ -32,6 +33,7 @@ class Daemon {
   Result<> run() {
     TRY(core_.open());
     TRY(clients_.listen(core_.config().socket, core_.config().socket_mode));
+    supervisor_.announce_start();
     for (Time wake = steady_clock::now(); !stopping_;) {
       TRY(rest());
       loop_.poll(std::exchange(disk_has_news_, false) ? Time::min() : wake);
@@ -65,7 +67,8 @@ class Daemon {
     const Time links = core_.mesh().step(now);
     const Time clients = clients_.serve(now);
     news_.report(core_.node(), now);
-    return std::min({protocol, links, clients, now + kLongestSleep});
+    const Time watchdog = supervisor_.step(core_.node(), now);
+    return std::min({protocol, links, clients, watchdog, now + kLongestSleep});
   }
 
   // One at a time: what arrives meanwhile makes up the next.
@@ -120,6 +123,7 @@ class Daemon {
   }
 
   Result<> stop() {
+    supervisor_.announce_stop();
     TRY(commit_everything());
     core_.log().seal();
     TRY(commit_everything());
@@ -135,6 +139,7 @@ class Daemon {
   ClientServer clients_;
   Pacer pacer_;
   StateNews news_;
+  Supervisor supervisor_;
   bool disk_has_news_ = false;  // since the last turn
   bool stopping_ = false;
 };

@@ -1,0 +1,42 @@
+#include "daemon/supervisor.h"
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+
+namespace toruscast {
+
+Supervisor::Supervisor() {
+  const char* const address = std::getenv("NOTIFY_SOCKET");
+  if (!address || (address[0] != '/' && address[0] != '@')) return;
+  address_ = address;
+  if (address_.size() > sizeof sockaddr_un::sun_path) return;
+  if (address_[0] == '@') address_[0] = '\0';
+  socket_ = Fd(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+
+  if (const char* const watchdog = std::getenv("WATCHDOG_USEC")) {
+    const std::chrono::microseconds limit(std::atoll(watchdog));
+    if (limit > 0s && limit < 1h) period_ = std::clamp<Duration>(limit / 4, 10ms, period_);
+  }
+}
+
+Time Supervisor::step(const Node& node, Time now) {
+  if (!socket_) return Time::max();
+  if (now < next_) return next_;
+  const Status status = node.status(now);
+  send(fmt::format("WATCHDOG=1\nSTATUS={}{}{}", to_string(status.state),
+                   status.reason.empty() ? "" : ": ", status.reason));
+  return next_ = now + period_;
+}
+
+// A supervisor that does not listen loses the news. It must never stop the node.
+void Supervisor::send(std::string_view news) const {
+  if (!socket_) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  address_.copy(address.sun_path, address_.size());
+  ::sendto(socket_.get(), news.data(), news.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+           offsetof(sockaddr_un, sun_path) + address_.size());
+}
+
+}  // namespace toruscast
