@@ -13,9 +13,10 @@ toruscast_folder(rollcall  toruscast_broadcast)
 toruscast_folder(log       toruscast_broadcast Threads::Threads)
 toruscast_folder(net       toruscast_broadcast OpenSSL::SSL spdlog::spdlog)
 toruscast_folder(config    toruscast_log toruscast_net)
+toruscast_folder(site      toruscast_config)
 toruscast_folder(daemon    toruscast_config toruscast_rollcall nlohmann_json::nlohmann_json)
 toruscast_folder(client    Threads::Threads)
-toruscast_folder(cli       toruscast_client toruscast_config toruscast_rollcall nlohmann_json::nlohmann_json
+toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall nlohmann_json::nlohmann_json
                            ${PROMETHEUS_PULL} ${PROMETHEUS_CORE})
 
 # The client library takes one file from wire/, so that its users need link nothing else.
@@ -23,6 +24,8 @@ target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)
 
 toruscast_program(toruscastd daemon)
 toruscast_program(toruscast  cli)
+
+include(cmake/install.cmake)
 
 add_executable(links_bench bench/links.cc)
 target_link_libraries(links_bench PRIVATE toruscast_net)

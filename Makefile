@@ -2,7 +2,7 @@
 JOBS ?= $(shell nproc)
 SOURCES = $(shell find include src lab tests bench examples -name '*.cc' -o -name '*.h' 2>/dev/null)
 
-.PHONY: all packages demo test sanitize fuzz lint peers format format-check clean
+.PHONY: all packages demo test package sanitize fuzz lint peers format format-check clean
 
 all: packages
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja
@@ -16,6 +16,9 @@ demo: all
 
 test: all
 	ctest --test-dir build --output-on-failure -j $(JOBS)
+
+package: all
+	cd build && cpack
 
 # The tests that start no cluster, under AddressSanitizer and UndefinedBehaviorSanitizer.
 sanitize: packages

@@ -13,7 +13,7 @@ namespace toruscast::cli {
 Result<Arrival> Arrival::plan(const PublishOptions& options) {
   Arrival arrival;
   arrival.options_ = options;
-  arrival.deadline_ = after_seconds(options.timeout_s);
+  arrival.deadline_ = after_seconds(options.timeout_s.value_or(30));
   const NodeStatus node(options.socket);
   arrival.hosts_ = node.hosts;
 
@@ -35,10 +35,11 @@ Result<Arrival> Arrival::plan(const PublishOptions& options) {
   return arrival;
 }
 
-client::Answer Arrival::publish(const client::Message& message) const {
-  client::Publisher publisher(options_.socket);
+client::Answer publish_by(Time deadline, const std::string& socket,
+                          const client::Message& message) {
+  client::Publisher publisher(socket);
   auto answer = std::async(std::launch::async, [&] { return publisher.publish(message); });
-  if (answer.wait_until(deadline_) == std::future_status::ready) return answer.get();
+  if (answer.wait_until(deadline) == std::future_status::ready) return answer.get();
   publisher.shutdown();
   client::Answer late = answer.get();
   if (late.outcome == client::Answer::kUnknown) late.error = "not acknowledged within --timeout";

@@ -1,4 +1,4 @@
-// publish --wait
+// publish --wait and --timeout
 #pragma once
 
 #include "base/time.h"
@@ -8,12 +8,15 @@
 
 namespace toruscast::cli {
 
+// The outcome is unknown if the deadline comes first.
+client::Answer publish_by(Time deadline, const std::string& socket, const client::Message& message);
+
 class Arrival {
  public:
   // Before anything is sent, so that a mistake in --wait publishes nothing. Starts the timeout.
   static Result<Arrival> plan(const PublishOptions& options);
 
-  client::Answer publish(const client::Message& message) const;
+  Time deadline() const { return deadline_; }
   // Prints the outcome. Fails if the time runs out first.
   Result<> await(const client::Answer& acknowledged) const;
 

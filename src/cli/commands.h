@@ -21,7 +21,8 @@ struct PublishOptions {
   bool json = false;
   bool jsonl = false;
   std::string wait;  // "all", a count or a hostlist
-  double timeout_s = 30;
+  std::optional<double> timeout_s;
+  double expires_in_s = 0;  // 0: never
 };
 Result<> publish(const PublishOptions& options);
 
@@ -34,6 +35,17 @@ struct SubscribeOptions {
   bool jsonl = false;
 };
 Result<> subscribe(const SubscribeOptions& options);
+
+struct ApplyOptions {
+  std::string socket;
+  std::vector<std::string> topics;
+  std::string cursor;
+  std::vector<std::string> command;
+  bool from_now = false;
+  bool accept_gaps = false;
+  uint64_t count = UINT64_MAX;
+};
+Result<> apply(const ApplyOptions& options);
 
 struct StatusOptions {
   std::string socket;
@@ -76,6 +88,28 @@ struct LogDumpOptions {
   bool jsonl = false;
 };
 Result<> log_dump(const LogDumpOptions& options);
+
+struct InitOptions {
+  std::string inventory;
+  bool forget = false;
+};
+Result<> init(const InitOptions& options);
+
+struct KeyOptions {
+  enum Step { kAdd, kSwitch, kRevoke };
+  Step step = kAdd;
+  std::string inventory;
+  std::string host;
+  bool signing = false;   // otherwise the node key
+  std::string algorithm;  // by default, the inventory's
+  std::optional<uint64_t> last_seq;
+};
+Result<> key(const KeyOptions& options);
+
+struct FirstBootOptions {
+  std::string config;
+};
+Result<> first_boot(const FirstBootOptions& options);
 
 struct TreesOptions {
   std::string shape;

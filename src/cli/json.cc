@@ -55,6 +55,10 @@ Result<client::Message> parse_message(std::string_view line) {
   TRY(take_string(object, "key", message.key));
   TRY(take_string(object, "data", message.data));
   if (!object["id"].is_null()) TRY(take_string(object, "id", message.id));
+  if (const Json& expiry = object["expires_unix_ms"]; !expiry.is_null()) {
+    if (!expiry.is_number_unsigned()) return fail("\"expires_unix_ms\" must be a whole number");
+    message.expires_unix_ms = expiry;
+  }
   Result<std::string> data = from_base64(message.data);
   TRY(data);
   message.data = std::move(*data);

@@ -11,7 +11,7 @@ std::string json_string(std::string_view text);
 
 std::string to_base64(std::string_view bytes);
 
-// {"topic", "key", "data": base64}, and optionally "id".
+// {"topic", "key", "data": base64}, and optionally "id" and "expires_unix_ms".
 Result<client::Message> parse_message(std::string_view line);
 
 }  // namespace toruscast::cli

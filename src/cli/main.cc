@@ -34,13 +34,17 @@ void add_socket(CLI::App* command, std::string& socket) {
       ->required();
 }
 
-CLI::Option* add_timeout(CLI::App* command, double& seconds, const std::string& help) {
+CLI::Option* add_seconds(CLI::App* command, const char* name, auto& seconds,
+                         const std::string& help) {
   const std::map<std::string, double> units{{"ms", 0.001}, {"s", 1}, {"m", 60}, {"h", 3600}};
-  return command->add_option("--timeout", seconds, help)
+  return command->add_option(name, seconds, help)
       ->transform(CLI::AsNumberWithUnit(units).description(""))
       ->check(CLI::Range(0.0, 1e7).description(""))
-      ->type_name("SECONDS")
-      ->capture_default_str();
+      ->type_name("SECONDS");
+}
+
+void add_timeout(CLI::App* command, double& seconds, const std::string& help) {
+  add_seconds(command, "--timeout", seconds, help)->capture_default_str();
 }
 
 void define_publish(CLI::App& app, Commands& commands) {
@@ -55,13 +59,18 @@ void define_publish(CLI::App& app, Commands& commands) {
       command->add_option("--wait", options.wait, "Until these nodes have it on disk")
           ->type_name("all|COUNT|HOSTLIST")
           ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
-  add_timeout(command, options.timeout_s, "Then name those that lack it, and fail")->needs(wait);
+  auto* timeout = add_seconds(command, "--timeout", options.timeout_s,
+                              "Then give up. By default never, or 30 s with --wait");
+  auto* expiry = add_seconds(command, "--expires-in", options.expires_in_s,
+                             "After this, `apply` passes it over")
+                     ->check(CLI::PositiveNumber.description(""));
   command->add_option("file", options.file, "What to send; by default, standard input");
   command->add_flag("--json", options.json, "Answer in JSON");
   command
-      ->add_flag("--jsonl", options.jsonl,
-                 R"(Send each line, {"topic", "key", "data": base64, "id"?}, and answer each)")
-      ->excludes(wait, topic, key, id);
+      ->add_flag(
+          "--jsonl", options.jsonl,
+          R"(Send each line, {"topic", "key", "data": base64, "id"?, "expires_unix_ms"?}, and answer each)")
+      ->excludes(wait, timeout, expiry, topic, key, id);
 }
 
 void define_subscribe(CLI::App& app, Commands& commands) {
@@ -74,6 +83,59 @@ void define_subscribe(CLI::App& app, Commands& commands) {
   command->add_option("--topic", options.topics, "Only these topics");
   command->add_option("--count", options.count, "Exit after this many messages");
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");
+}
+
+void define_apply(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand("apply", "Hand each message to a program, at least once");
+  auto& options = commands.bind(command, apply);
+  add_socket(command, options.socket);
+  command->add_option("--topic", options.topics, "May be repeated")
+      ->required()
+      ->allow_extra_args(false);
+  command->add_option("--cursor", options.cursor, "The file that keeps its place")->required();
+  command->add_flag("--from-now", options.from_now, "A new cursor starts at the end of the log");
+  command->add_flag("--accept-gaps", options.accept_gaps, "Go on past messages that the log lacks");
+  command->add_option("--count", options.count, "Exit after this many messages");
+  command
+      ->add_option("command", options.command, "After --. It reads the message on standard input")
+      ->required();
+}
+
+void define_init(CLI::App& app, Commands& commands) {
+  auto* command =
+      app.add_subcommand("init", "Write every host's config and keys, beside an inventory");
+  auto& options = commands.bind(command, init);
+  command->add_option("inventory", options.inventory, "A TOML file")->required();
+  command->add_flag("--forget", options.forget,
+                    "Drop a controller or topic that no log holds any more");
+
+  command = app.add_subcommand(
+      "first-boot", "Mark this node's disk as new, once, in a cluster that has never run");
+  command->add_option("--config", commands.bind(command, first_boot).config, "The node's config")
+      ->required();
+}
+
+void define_key(CLI::App& app, Commands& commands) {
+  auto* group =
+      app.add_subcommand("key", "Replace a host's key, in three steps")->require_subcommand(1);
+  const auto define = [&](KeyOptions::Step step, const char* name, const char* help) {
+    auto* command = group->add_subcommand(name, help);
+    auto& options = commands.bind(command, key);
+    options.step = step;
+    command->add_option("inventory", options.inventory, "As given to init")->required();
+    command->add_option("host", options.host, "Whose key")->required();
+    auto* signing = command->add_flag("--signing", options.signing,
+                                      "A controller's signing key, not the node key");
+    if (step == KeyOptions::kAdd) {
+      command->add_option("--algorithm", options.algorithm, "rsa or ed25519")->needs(signing);
+    } else if (step == KeyOptions::kRevoke) {
+      command->add_option("--last-seq", options.last_seq, "The last seq that the old key signed")
+          ->needs(signing);
+    }
+  };
+  define(KeyOptions::kAdd, "add", "Make a new key, and have it accepted beside the old");
+  define(KeyOptions::kSwitch, "switch", "Have the host use the new key");
+  define(KeyOptions::kRevoke, "revoke", "Stop accepting the old key");
 }
 
 void define_status(CLI::App& app, Commands& commands) {
@@ -136,8 +198,9 @@ int dispatch(int argc, char** argv) {
   CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
   app.require_subcommand(1);
   Commands commands;
-  for (auto* define : {define_publish, define_subscribe, define_status, define_monitoring,
-                       define_skip_gap, define_log, define_trees}) {
+  for (auto* define :
+       {define_publish, define_subscribe, define_apply, define_status, define_monitoring,
+        define_skip_gap, define_init, define_key, define_log, define_trees}) {
     define(app, commands);
   }
   try {

@@ -11,6 +11,7 @@
 #include "cli/arrival.h"
 #include "cli/commands.h"
 #include "cli/json.h"
+#include "cli/node_status.h"
 #include "cli/output.h"
 
 namespace toruscast::cli {
@@ -150,9 +151,20 @@ Result<> publish_lines(const PublishOptions& options, Input& input) {
   return {};
 }
 
+Time own_deadline(const PublishOptions& options) {
+  return options.timeout_s ? after_seconds(*options.timeout_s) : Time::max();
+}
+
+uint64_t expiry(const PublishOptions& options) {
+  if (options.expires_in_s == 0) return 0;
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return static_cast<uint64_t>((now + options.expires_in_s * 1s) / 1ms);
+}
+
 Result<> publish_one(const PublishOptions& options, Input& input) {
   if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
-  const client::Message message{options.topic, options.key, input.all(kMaxDataBytes), options.id};
+  const client::Message message{options.topic, options.key, input.all(kMaxDataBytes), options.id,
+                                expiry(options)};
   TRY(input.outcome());
   std::optional<Arrival> arrival;
   if (!options.wait.empty()) {
@@ -162,8 +174,8 @@ Result<> publish_one(const PublishOptions& options, Input& input) {
       message.data.size() > kMaxDataBytes
           ? refusal(fmt::format("the message is too long; shorten it to at most {} bytes",
                                 kMaxDataBytes))
-      : arrival ? arrival->publish(message)
-                : client::Publisher(options.socket).publish(message);
+          : publish_by(arrival ? arrival->deadline() : own_deadline(options), options.socket,
+                       message);
   if (arrival && answer.outcome == Answer::kAcknowledged) return arrival->await(answer);
 
   if (options.json) print_line(to_json(answer));

@@ -1,0 +1,187 @@
+"""Talks to the toruscastd on this machine. Each object is one connection, for one thread.
+
+    with toruscast.Publisher() as publisher:
+        source, seq = publisher.publish("routes", "table", b"...")
+
+    for delivery in toruscast.Subscriber(topics=["routes"]):
+        ...
+
+`path` is the node's socket: by default $TORUSCAST_SOCKET, or else the packaged one. Topics, keys
+and ids are str, and bytes in them that are not UTF-8 survive as lone surrogates.
+"""
+
+import json
+import os
+import socket
+import struct
+from typing import NamedTuple
+
+__all__ = ["Error", "Refused", "Unknown", "Delivery", "Publisher", "Subscriber", "status"]
+
+_GREETING = b"TCC1"
+_PUBLISH, _SUBSCRIBE, _ASK_STATUS = 1, 2, 3
+_ACKNOWLEDGED, _REFUSED, _UNKNOWN, _DONE, _DELIVERY, _STATUS, _GOODBYE = range(1, 8)
+_MAX_REPLY_BYTES = 16 << 20
+
+
+class Error(Exception):
+    """The daemon cannot be reached, went away, or turned the request down."""
+
+
+class Refused(Error):
+    """The request had no effect, and never will."""
+
+
+class Unknown(Error):
+    """The message may yet be delivered. Only a retry with the same id is safe."""
+
+
+class Delivery(NamedTuple):
+    source: int
+    seq: int
+    gap: int  # messages of this source, just before this one, that the node lacks
+    durable_unix_ns: int
+    topic: str
+    key: str
+    id: str
+    expires_unix_ms: int  # 0: never
+    data: bytes
+
+
+def _sized(value):
+    if isinstance(value, str):
+        value = value.encode(errors="surrogateescape")
+    return struct.pack("<I", len(value)) + value
+
+
+def _listed(items):
+    return struct.pack("<I", len(items)) + b"".join(items)
+
+
+class _Fields:
+    def __init__(self, frame):
+        self._frame, self._at = frame, 0
+
+    def numbers(self, layout):
+        try:
+            values = struct.unpack_from("<" + layout, self._frame, self._at)
+        except struct.error:
+            raise Error("the daemon speaks another version of the client protocol") from None
+        self._at += struct.calcsize("<" + layout)
+        return values
+
+    def bytes(self):
+        return self.numbers("%ds" % self.numbers("I"))[0]
+
+    def text(self):
+        return self.bytes().decode(errors="surrogateescape")
+
+
+class _Connection:
+    def __init__(self, path):
+        path = os.fspath(path or os.environ.get("TORUSCAST_SOCKET", "/run/toruscast/client.sock"))
+        self._socket = socket.socket(socket.AF_UNIX)
+        self._unread = bytearray()
+        try:
+            # Through its folder, since a socket's address holds only 107 bytes.
+            folder = os.open(os.path.dirname(path) or ".", os.O_PATH)
+            try:
+                self._socket.connect(f"/proc/self/fd/{folder}/{os.path.basename(path)}")
+            finally:
+                os.close(folder)
+            self._socket.sendall(_GREETING)
+        except OSError as error:
+            self.close()
+            raise Error(f"cannot connect to {path}: {error.strerror}") from None
+
+    def close(self):
+        self._socket.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.close()
+
+    def _ask(self, kind, fields, wanted, timeout):
+        try:
+            self._socket.settimeout(timeout)
+            self._socket.sendall(_sized(bytes([kind]) + fields))
+            return self._receive(wanted)
+        except (Refused, Unknown):
+            raise
+        except BaseException as error:
+            self.close()  # or a late answer would be taken for the next request's
+            if isinstance(error, OSError):
+                raise Error(f"no answer from the daemon: {error}") from None
+            raise
+
+    def _receive(self, wanted):
+        self._fill(4)
+        end = 4 + int.from_bytes(self._unread[:4], "little")
+        if end > _MAX_REPLY_BYTES:
+            raise Error("that is not a toruscast socket")
+        self._fill(end)
+        fields = _Fields(bytes(self._unread[4:end]))
+        del self._unread[:end]
+        (kind,) = fields.numbers("B")
+        if kind == wanted:
+            return fields
+        failure = {_REFUSED: Refused, _UNKNOWN: Unknown, _GOODBYE: Error}.get(kind)
+        raise failure(fields.text()) if failure else Error(f"unexpected reply {kind}")
+
+    def _fill(self, size):
+        while len(self._unread) < size:
+            more = self._socket.recv(1 << 16)
+            if not more:
+                raise Error("the connection to the daemon was lost")
+            self._unread += more
+
+
+class Publisher(_Connection):
+    def __init__(self, path=None):
+        super().__init__(path)
+
+    def publish(self, topic, key, data, *, id="", expires_unix_ms=0, timeout=None):
+        """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown."""
+        message = (_sized(topic) + _sized(key) + _sized(id) + struct.pack("<Q", expires_unix_ms)
+                   + _sized(data))
+        try:
+            return self._ask(_PUBLISH, message, _ACKNOWLEDGED, timeout).numbers("IQ")
+        except (Refused, Unknown):
+            raise
+        except Error as error:
+            raise Unknown(str(error)) from None
+
+
+class Subscriber(_Connection):
+    """Iterates over deliveries from now on, or from the start, or `after` {source: seq}."""
+
+    def __init__(self, path=None, *, from_start=False, after=None, topics=(), with_data=True):
+        places = [struct.pack("<IQ", *place) for place in (after or {}).items()]
+        topics = [topics] if isinstance(topics, str) else topics
+        request = (struct.pack("<??", from_start, with_data) + _listed(places)
+                   + _listed([_sized(topic) for topic in topics]))
+        super().__init__(path)
+        self._ask(_SUBSCRIBE, request, _DONE, timeout=30)
+
+    def next(self, timeout=None):
+        """The next Delivery, or None after `timeout` seconds of silence."""
+        try:
+            self._socket.settimeout(timeout)
+            fields = self._receive(_DELIVERY)
+        except (socket.timeout, BlockingIOError):
+            return None
+        except OSError as error:
+            raise Error(f"the connection to the daemon was lost: {error}") from None
+        return Delivery(*fields.numbers("IQQQ"), fields.text(), fields.text(), fields.text(),
+                        *fields.numbers("Q"), fields.bytes())
+
+    def __iter__(self):
+        return iter(self.next, None)
+
+
+def status(path=None, timeout=5):
+    """What `toruscast status --json` prints, as a dict."""
+    with _Connection(path) as connection:
+        return json.loads(connection._ask(_ASK_STATUS, b"", _STATUS, timeout).bytes())

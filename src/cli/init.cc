@@ -1,0 +1,61 @@
+// init and key. Each prints one line: the hosts that need their new files, and then a restart.
+#include <algorithm>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/hostlist.h"
+#include "site/site.h"
+
+namespace toruscast::cli {
+namespace {
+
+Result<> write_and_name_hosts(Site& site, std::optional<NodeId> has_new_secret = {}) {
+  Result<std::vector<NodeId>> changed = site.write();
+  TRY(changed);
+  if (has_new_secret && std::ranges::count(*changed, has_new_secret) == 0) {
+    changed->push_back(*has_new_secret);
+  }
+  std::vector<std::string> names;
+  for (const NodeId node : *changed) names.push_back(site.inventory().hosts[node.value]);
+  if (!names.empty()) print_line(fold_hostlist(names));
+  return {};
+}
+
+Result<> take_step(const KeyOptions& options, Keyring& keyring, Algorithm usual) {
+  const KeyUse use = options.signing ? KeyUse::kSigning : KeyUse::kNode;
+  if (keyring.keys(use).empty()) {
+    return fail("{} has no such key; `toruscast init` makes the first", options.host);
+  }
+  if (options.step == KeyOptions::kSwitch) return keyring.switch_over(use);
+  if (options.step == KeyOptions::kAdd) {
+    const Result<Algorithm> algorithm =
+        options.algorithm.empty() ? usual : parse_algorithm(options.algorithm);
+    TRY(algorithm);
+    return keyring.add(use, *algorithm);
+  }
+  if (!options.signing) return keyring.revoke_node_keys();
+  if (options.last_seq) return keyring.revoke_signing_keys(Seq(*options.last_seq));
+  return fail(
+      "give --last-seq: what the controller had delivered of its own source, once it was ready "
+      "with the new key");
+}
+
+}  // namespace
+
+Result<> init(const InitOptions& options) {
+  Result<Site> site = Site::open(options.inventory, options.forget);
+  TRY(site);
+  return write_and_name_hosts(*site);
+}
+
+Result<> key(const KeyOptions& options) {
+  Result<Site> site = Site::open(options.inventory, false);
+  TRY(site);
+  const Result<NodeId> node = site->inventory().find(options.host);
+  TRY(node);
+  TRY(take_step(options, site->keyring(*node), site->inventory().signing_algorithm));
+  return options.step == KeyOptions::kSwitch ? write_and_name_hosts(*site, *node)
+                                             : write_and_name_hosts(*site);
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,140 @@
+#include "site/inventory.h"
+
+#include <algorithm>
+
+#include "config/files.h"
+#include "config/hostlist.h"
+#include "config/parts.h"
+
+namespace toruscast {
+namespace {
+
+constexpr uint64_t kDefaultPort = 7400;
+
+std::vector<std::string> read_hostlist(Section& top, std::string_view key, const Shape& shape) {
+  const auto names = expand_hostlist(top.text(key));
+  if (!names) {
+    top.reject(key, "is wrong: " + names.error());
+  } else if (names->size() != shape.nodes()) {
+    top.reject(key, fmt::format("must have {} items, and has {}", shape.nodes(), names->size()));
+  }
+  return names.value_or(std::vector<std::string>());
+}
+
+void read_hosts(Section& top, Inventory& inventory) {
+  const Shape& shape = inventory.common.shape;
+  inventory.hosts = read_hostlist(top, "hosts", shape);
+  for (const std::string& host : inventory.hosts) {
+    if (host.starts_with('.') || host.find('/') != host.npos) {
+      top.reject("hosts", fmt::format("has {}, which is no host name", host));
+    }
+  }
+  inventory.addresses =
+      top.has("addresses") ? read_hostlist(top, "addresses", shape) : inventory.hosts;
+  const uint64_t port = top.has("port") ? top.number("port", 1, UINT16_MAX) : kDefaultPort;
+  for (std::string& address : inventory.addresses) address += fmt::format(":{}", port);
+}
+
+void read_paths(Section& top, Config& config) {
+  config.node_key_file = "node.key";
+  config.data_dir = top.has("data_dir") ? top.text("data_dir") : "/var/lib/toruscast";
+  config.socket = top.has("socket") ? top.text("socket") : "/run/toruscast/client.sock";
+  if (top.has("pid_file")) config.pid_file = top.text("pid_file");
+}
+
+void read_controllers(Section& top, Inventory& inventory) {
+  std::vector<ControllerConfig>& controllers = inventory.common.controllers;
+  for (Section& section : top.tables("controller")) {
+    const Result<NodeId> node = inventory.find(section.text("host"));
+    if (!node) section.reject("host", "must be one of `hosts`");
+    ControllerConfig controller{.node = node.value_or(NodeId())};
+    read_stream(section, controller);
+    if (inventory.common.epoch > 1 && !controller.resume_after) {
+      section.reject("resume_after", "must be its last seq before the renumbering, or 0");
+    }
+    for (const ControllerConfig& earlier : controllers) {
+      if (earlier.node != controller.node && earlier.source != controller.source) continue;
+      section.reject("host", "repeats an earlier controller's host or source; list each once");
+    }
+    controllers.push_back(std::move(controller));
+  }
+}
+
+std::vector<std::string> all_topics(const ControllerConfig& controller) {
+  std::vector<std::string> topics = controller.topics;
+  for (const RetiredTopic& retired : controller.retired_topics) topics.push_back(retired.topic);
+  return topics;
+}
+
+}  // namespace
+
+Result<NodeId> Inventory::find(std::string_view host) const {
+  const auto found = std::ranges::find(hosts, host);
+  if (found == hosts.end()) return fail("{} is not one of the hosts, {}", host, common.hosts);
+  return NodeId(found - hosts.begin());
+}
+
+Result<Inventory> load_inventory(const std::filesystem::path& file) {
+  const Result<std::string> text = read_small_file(file);
+  TRY(text);
+  Result<Section> top = Section::parse(*text);
+  if (!top) return fail("{}: {}", file.string(), top.error());
+
+  Inventory inventory;
+  read_cluster(*top, inventory.common);
+  read_hosts(*top, inventory);
+  read_paths(*top, inventory.common);
+  read_tuning(*top, inventory.common);
+  read_controllers(*top, inventory);
+  if (top->has("signing_algorithm")) {
+    const Result<Algorithm> algorithm = parse_algorithm(top->text("signing_algorithm"));
+    if (!algorithm) top->reject("signing_algorithm", "is wrong: " + algorithm.error());
+    inventory.signing_algorithm = algorithm.value_or(Algorithm::kRsa);
+  }
+  if (const Result<> verdict = top->verdict(); !verdict) {
+    return fail("{}: {}", file.string(), verdict.error());
+  }
+  return inventory;
+}
+
+Result<Algorithm> parse_algorithm(std::string_view name) {
+  if (name == "rsa") return Algorithm::kRsa;
+  if (name == "ed25519") return Algorithm::kEd25519;
+  return fail("there is no algorithm {}; choose rsa or ed25519", name);
+}
+
+Result<> check_same_torus(const Config& before, const Config& after) {
+  if (before.cluster != after.cluster) {
+    return fail("this folder holds the cluster {}; give another cluster its own", before.cluster);
+  }
+  bool renumbered = before.shape.to_string() != after.shape.to_string() ||
+                    expand_hostlist(before.hosts) != expand_hostlist(after.hosts);
+  for (const ControllerConfig& old : before.controllers) {
+    const auto now = std::ranges::find(after.controllers, old.source, &ControllerConfig::source);
+    renumbered |= now != after.controllers.end() && now->node != old.node;
+  }
+  if (after.epoch < before.epoch + renumbered) {
+    return fail(
+        "`epoch` must be {} or more: it never falls, and rises when a host or a source "
+        "moves. See renumbering.md",
+        before.epoch + renumbered);
+  }
+  return {};
+}
+
+Result<> check_nothing_dropped(const Config& before, const Config& after) {
+  for (const ControllerConfig& old : before.controllers) {
+    const auto now = std::ranges::find(after.controllers, old.source, &ControllerConfig::source);
+    for (const std::string& topic : all_topics(old)) {
+      if (now != after.controllers.end() && std::ranges::count(all_topics(*now), topic) > 0)
+        continue;
+      return fail(
+          "source {} would lose its topic {}, and a node that catches up could not deliver the "
+          "old messages. Keep it in `retired_topics`; or, once no log holds them, use --forget",
+          old.source, topic);
+    }
+  }
+  return {};
+}
+
+}  // namespace toruscast

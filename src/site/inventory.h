@@ -1,0 +1,26 @@
+// The one file in which an operator describes a cluster. See docs/install.md.
+#pragma once
+
+#include "config/config.h"
+
+namespace toruscast {
+
+struct Inventory {
+  // What every node's config has in common. The controllers have no keys yet.
+  Config common;
+  std::vector<std::string> hosts;      // by node
+  std::vector<std::string> addresses;  // by node, each "host:port"
+  Algorithm signing_algorithm = Algorithm::kRsa;
+
+  Result<NodeId> find(std::string_view host) const;
+};
+
+Result<Inventory> load_inventory(const std::filesystem::path& file);
+Result<Algorithm> parse_algorithm(std::string_view name);
+
+// Refuses a change that would split the cluster, or make messages in its logs invalid: a node that
+// catches up would stall at them.
+Result<> check_same_torus(const Config& before, const Config& after);
+Result<> check_nothing_dropped(const Config& before, const Config& after);
+
+}  // namespace toruscast

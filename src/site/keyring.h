@@ -1,0 +1,41 @@
+// One host's keys, and the three steps that replace one.
+//
+//     keys/HOST.toml            the public keys that others accept, the newest last
+//     keys/HOST.node.key.next   a new secret, from add() until switch_over(); likewise for signing
+//     hosts/HOST/node.key       the secret in use. It need not stay here once the host has it
+#pragma once
+
+#include "config/config.h"
+
+namespace toruscast {
+
+enum class KeyUse { kNode, kSigning };
+
+class Keyring {
+ public:
+  // Empty for a host that is new.
+  static Result<Keyring> open(const std::filesystem::path& site, const std::string& host);
+
+  const std::vector<ControllerConfig::Key>& keys(KeyUse use) const { return keys_[size_t(use)]; }
+
+  // A host's first key is in use at once.
+  Result<> add(KeyUse use, Algorithm signing_algorithm);
+  Result<> switch_over(KeyUse use);
+  // All but the newest.
+  Result<> revoke_node_keys();
+  Result<> revoke_signing_keys(Seq last_seq);
+
+ private:
+  std::filesystem::path record() const;
+  std::filesystem::path secret(KeyUse use) const;
+  std::filesystem::path next_secret(KeyUse use) const;
+  size_t accepted(KeyUse use) const;
+  Result<> check_revocable(KeyUse use) const;
+  Result<> save() const;
+
+  std::filesystem::path site_;
+  std::string host_;
+  std::array<std::vector<ControllerConfig::Key>, 2> keys_;  // by use
+};
+
+}  // namespace toruscast

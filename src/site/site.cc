@@ -1,0 +1,93 @@
+#include "site/site.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cstring>
+
+#include "config/files.h"
+
+namespace toruscast {
+
+namespace fs = std::filesystem;
+
+Result<Site> Site::open(const fs::path& inventory_file, bool forget) {
+  Site site;
+  TRY(load_inventory(inventory_file).map([&](Inventory read) {
+    site.inventory_ = std::move(read);
+  }));
+  site.folder_ = fs::absolute(inventory_file).parent_path();
+  site.lock_ = Fd(::open(site.folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (::flock(site.lock_.get(), LOCK_EX) != 0) {
+    return fail("cannot lock {}: {}", site.folder_.string(), std::strerror(errno));
+  }
+  TRY(site.check_change(forget));
+  for (const std::string& host : site.inventory_.hosts) {
+    Result<Keyring> keyring = Keyring::open(site.folder_, host);
+    TRY(keyring);
+    site.keyrings_.push_back(std::move(*keyring));
+  }
+  return site;
+}
+
+// Any host's config tells what the inventory said last time.
+Result<> Site::check_change(bool forget) const {
+  for (const std::string& host : inventory_.hosts) {
+    const fs::path file = folder_ / "hosts" / host / "config.toml";
+    if (!fs::exists(file)) continue;
+    const Result<Config> before = load_config(file);
+    TRY(before);
+    TRY(check_same_torus(*before, inventory_.common));
+    return forget ? Result<>() : check_nothing_dropped(*before, inventory_.common);
+  }
+  return {};
+}
+
+Result<> Site::make_missing_keys() {
+  const auto provide = [this](Keyring& ring, KeyUse use) {
+    return ring.keys(use).empty() ? ring.add(use, inventory_.signing_algorithm) : Result<>();
+  };
+  for (Keyring& ring : keyrings_) TRY(provide(ring, KeyUse::kNode));
+  for (ControllerConfig& controller : inventory_.common.controllers) {
+    TRY(provide(keyring(controller.node), KeyUse::kSigning));
+    controller.keys = keyring(controller.node).keys(KeyUse::kSigning);
+  }
+  return {};
+}
+
+Config Site::config_for(NodeId node) const {
+  Config config = inventory_.common;
+  config.node = node;
+  config.listen = inventory_.addresses[node.value];
+  if (config.own_controller()) config.signing_key_file = "signing.key";
+  for (Port port; port.value < config.shape.links(); ++port) {
+    const NodeId other = config.shape.neighbour(node, port);
+    Neighbour& neighbour = config.neighbours.emplace_back();
+    neighbour.address = inventory_.addresses[other.value];
+    for (const auto& key : keyrings_[other.value].keys(KeyUse::kNode)) {
+      neighbour.public_keys.push_back(key.public_key);
+    }
+  }
+  return config;
+}
+
+Result<std::vector<NodeId>> Site::write() {
+  TRY(make_missing_keys());
+  std::vector<NodeId> changed;
+  for (NodeId node; node.value < inventory_.hosts.size(); ++node) {
+    const fs::path file = folder_ / "hosts" / inventory_.hosts[node.value] / "config.toml";
+    const std::string text =
+        "# Written by `toruscast init`. Change the inventory, not this file.\n" +
+        to_toml(config_for(node));
+    if (read_small_file(file) == text) continue;
+    fs::create_directories(file.parent_path());
+    TRY(write_small_file(file, text, 0644));
+    changed.push_back(node);
+  }
+  if (::syncfs(lock_.get()) != 0) {
+    return fail("cannot sync {}: {}", folder_.string(), std::strerror(errno));
+  }
+  return changed;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,34 @@
+// The folder around an inventory. Every config in it follows from the inventory and the public
+// keys, so a change is made to one of those, and the configs are written again.
+#pragma once
+
+#include "base/fd.h"
+#include "site/inventory.h"
+#include "site/keyring.h"
+
+namespace toruscast {
+
+// Throws std::filesystem::filesystem_error for a folder that cannot be read or made.
+class Site {
+ public:
+  // Locks the folder. With `forget`, the inventory may have dropped controllers or topics.
+  static Result<Site> open(const std::filesystem::path& inventory_file, bool forget);
+
+  const Inventory& inventory() const { return inventory_; }
+  Keyring& keyring(NodeId node) { return keyrings_[node.value]; }
+
+  // Makes the keys that are missing, and syncs. Returns the nodes whose config is new or changed.
+  Result<std::vector<NodeId>> write();
+
+ private:
+  Result<> check_change(bool forget) const;
+  Result<> make_missing_keys();
+  Config config_for(NodeId node) const;
+
+  std::filesystem::path folder_;
+  Fd lock_;
+  Inventory inventory_;
+  std::vector<Keyring> keyrings_;  // by node
+};
+
+}  // namespace toruscast
