@@ -1,0 +1,150 @@
+"""toruscast apply: in order, at least once, and never skipping in silence."""
+
+import json
+import signal
+import time
+import unittest
+
+from faults import configure
+from harness import PATIENCE_S, ClusterTest, is_running, json_lines, message_line, wait_until
+
+# Notes each message in the file $1, and then does what the message says.
+HANDLER = 'order=$(cat); echo "$TORUSCAST_SOURCE:$TORUSCAST_SEQ $TORUSCAST_KEY" >>"$1"; eval "$order"'
+
+
+class Apply(ClusterTest):
+    def setUp(self):
+        super().setUp()
+        self.node, self.cursor, self.notes = self.nodes[8], self.dir / "cursor", self.dir / "notes"
+        self.notes.touch()
+
+    def arguments(self, *options, topic="launch"):
+        return ["--topic", topic, "--cursor", self.cursor, *options,
+                "--", "sh", "-c", HANDLER, "sh", self.notes]
+
+    def apply(self, *options, **topic):
+        return self.node.try_command("apply", *self.arguments(*options, **topic))
+
+    def start_apply(self):
+        return self.spawn("apply", "--socket", self.node.socket, *self.arguments())
+
+    def handed(self):
+        return self.notes.read_text().splitlines()
+
+    def wait_handed(self, count):
+        wait_until(lambda: len(self.handed()) >= count, f"{count} have been handed over")
+
+    def test_hands_over_its_topic_in_order_and_resumes(self):
+        for source in self.CONTROLLERS:
+            self.nodes[source].publish_lines(
+                message_line(b":", topic=topic, key=f"k{n}")
+                for n, topic in enumerate(["launch", "routes"] * 10, 1))
+        for count in ("7", "13"):
+            self.assertEqual(self.apply("--count", count).returncode, 0)
+        for source in self.CONTROLLERS:
+            self.assertEqual([line for line in self.handed() if line.startswith(f"{source}:")],
+                             [f"{source}:{seq} k{seq}" for seq in range(1, 20, 2)])
+
+    def test_the_program_gets_the_exact_bytes_and_no_key_cut_short(self):
+        data = bytes(range(256)) * 256
+        self.nodes[0].publish_lines([message_line(data, key="a\0b")])
+        script = 'cat; echo "${TORUSCAST_KEY-unset} $TORUSCAST_KEY_BASE64"'
+        output = self.node.command("apply", "--topic", "launch", "--cursor", self.cursor,
+                                   "--count", "1", "--", "sh", "-c", script)
+        self.assertEqual(output, data + b"unset YQBi\n")
+
+    def test_a_failure_stops_it_and_the_message_comes_again(self):
+        mended = self.dir / "mended"
+        self.nodes[0].publish_lines(map(message_line, [b":", f"test -e {mended}".encode(), b":"]))
+        self.assert_fails(self.apply(), "exited with 1 on 0:2")
+        mended.touch()
+        self.assertEqual(self.apply("--count", "2").returncode, 0)
+        self.assertEqual(self.handed(), ["0:1 k", "0:2 k", "0:2 k", "0:3 k"])
+
+    def test_a_crash_repeats_the_message_and_a_clean_stop_does_not(self):
+        go, pid = self.dir / "go", self.dir / "handler"
+        slow = f"echo $$ >{pid}; until test -e {go}; do sleep 0.05; done".encode()
+        self.nodes[0].publish_lines(map(message_line, [b":", slow, b":"]))
+        crashing = self.start_apply()
+        handler = int(wait_until(lambda: pid.exists() and pid.read_text(), "it is at work"))
+        self.assert_fails(self.apply(), "give each its own cursor")
+        crashing.kill()
+        crashing.wait()
+        wait_until(lambda: not is_running(handler), "the handler has died with it")
+
+        stopping = self.start_apply()
+        self.wait_handed(3)
+        stopping.terminate()
+        go.touch()
+        self.assertEqual(stopping.wait(PATIENCE_S), -signal.SIGTERM)
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:1 k", "0:2 k", "0:2 k", "0:3 k"])
+
+    def test_it_outlives_its_node_and_passes_over_what_expired_meanwhile(self):
+        self.start_apply()
+        self.nodes[0].publish(b":")
+        self.wait_handed(1)
+        self.node.stop()
+        self.nodes[0].publish(b":", "--expires-in", "100ms", key="stale")
+        self.nodes[0].publish_lines([message_line(b":", key="stale", expires_unix_ms=1)])
+        self.nodes[0].publish(b":", "--expires-in", "1h", key="fresh")
+        time.sleep(0.1)
+        self.node.start()
+        self.wait_handed(2)
+        self.assertEqual(self.handed(), ["0:1 k", "0:4 fresh"])
+        last = json_lines(self.node.command("subscribe", "--after", "0:3", "--count", "1", "--jsonl"))
+        self.assertAlmostEqual(last[0]["expires_unix_ms"] / 1000, time.time() + 3600, delta=PATIENCE_S)
+
+    def test_retention_is_a_gap_only_if_it_overtakes_the_cursor(self):
+        def oldest_kept():
+            return json.loads(self.node.command("subscribe", "--from-start", "--count", "1", "--jsonl"))["seq"]
+
+        def flood():
+            """With another topic, until all that came before has been trimmed."""
+            first = last = self.nodes[0].publish(b"", topic="policy")["seq"]
+            while oldest_kept() <= first:
+                last = self.nodes[0].publish(bytes(60000), topic="policy")["seq"]
+                self.node.wait_delivered(0, last)
+            return last
+
+        self.node.stop()
+        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.node.start()
+        following = self.start_apply()
+        self.nodes[0].publish(b":")
+        self.wait_handed(1)
+        last = flood()
+        wait_until(lambda: json.loads(self.cursor.read_text())["after"][0]["seq"] == last, "it has followed")
+        following.kill()
+        following.wait()
+        self.nodes[0].publish(b":", key="no gap")
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+
+        self.nodes[0].publish(b":", key="lost")
+        flood()
+        self.nodes[0].publish(b":", key="after the gap")
+        self.assert_fails(self.apply(), "--accept-gaps")
+        self.assertIn(b"this node lacks", self.apply("--accept-gaps", "--count", "1").stderr)
+        self.assertEqual([line.split(" ", 1)[1] for line in self.handed()], ["k", "no gap", "after the gap"])
+
+    def test_a_new_cursor_may_start_now_and_a_foreign_one_is_refused(self):
+        self.node.wait_delivered(0, self.nodes[0].publish(b":")["seq"])
+        self.node.wait_ready()
+        self.assertEqual(self.apply("--from-now", "--count", "0").returncode, 0)
+        self.node.wait_delivered(0, self.nodes[0].publish(b":")["seq"])
+        self.assertEqual(self.apply("--from-now", "--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:2 k"])
+        self.assert_fails(self.apply(topic="routes"), "use another file")
+        self.cursor.write_text("")
+        self.assert_fails(self.apply(), "is not a cursor")
+
+    def test_publish_gives_up_at_its_timeout(self):
+        self.nodes[0].send_signal(signal.SIGSTOP)
+        done = self.nodes[0].try_command("publish", "--topic", "launch", "--timeout", "200ms", "--json")
+        self.nodes[0].send_signal(signal.SIGCONT)
+        self.assert_fails(done, "not acknowledged within --timeout")
+        self.assertEqual(json.loads(done.stdout)["outcome"], "unknown")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,275 @@
+"""The procedures of docs/install.md and docs/runbook.md, on a cluster that `init` has written."""
+
+import hashlib
+import os
+import random
+import shutil
+import signal
+import socket
+import sys
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+
+from faults import links_up, read_config, stream, wait_status, wipe, write_config
+from harness import PATIENCE_S, ClusterTest, Node, run, succeed, wait_until
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
+import toruscast
+
+INVENTORY = """
+cluster = "halvard"
+shape = "3x3"
+hosts = "cn[0-8]"
+addresses = "127.{}.{}.[1-9]"
+data_dir = "data"
+socket = "client.sock"
+pid_file = "pid"
+
+[[controller]]
+host = "cn0"
+topics = ["launch", "policy"]
+"""
+
+
+def expand(hostlist):
+    spans = [span.split("-") for span in hostlist.strip("cn[]\n").split(",") if span]
+    return [n for span in spans for n in range(int(span[0]), int(span[-1]) + 1)]
+
+
+class Traffic(threading.Thread):
+    """Publishes without a break, retrying with the same id through the controller's restarts."""
+
+    def __init__(self, controller):
+        super().__init__(daemon=True)
+        self.controller, self.acknowledged, self.done = controller, {}, threading.Event()
+        self.start()
+
+    def run(self):
+        while not self.done.wait(0.02):
+            data = os.urandom(2000)
+            self.acknowledged[wait_until(lambda: self.attempt(data), "it is acknowledged")] = data
+
+    def attempt(self, data):
+        try:
+            with toruscast.Publisher(self.controller.socket) as publisher:
+                return publisher.publish("launch", "k", data, id=data[:16].hex())
+        except toruscast.Error:
+            return None
+
+    def flows(self):
+        before = len(self.acknowledged)
+        wait_until(lambda: len(self.acknowledged) > before + 1, "traffic flows")
+        return max(list(self.acknowledged))
+
+    def finish(self):
+        self.done.set()
+        self.join()
+
+
+class SiteTest(ClusterTest):
+    """Each host has its own folder, and gets files from the site's only by `push`."""
+
+    def setUp(self):
+        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.inventory = self.dir / "site/inventory.toml"
+        self.inventory.parent.mkdir()
+        self.inventory.write_text(INVENTORY.format(random.randrange(64, 250), random.randrange(250)))
+        self.nodes = [Node(self.dir / f"cn{n}") for n in range(9)]
+        for node in self.nodes:
+            self.addCleanup(node.reap)
+        self.assertEqual(succeed("toruscast", "init", self.inventory), b"cn[0-8]\n")
+
+    def push(self, node):
+        shutil.copytree(self.dir / "site/hosts" / node.folder.name, node.folder, dirs_exist_ok=True)
+
+    def edit(self, old, new):
+        self.inventory.write_text(self.inventory.read_text().replace(old, new))
+
+    def change(self, *arguments):
+        """The nodes that it names."""
+        return [self.nodes[n] for n in expand(succeed("toruscast", *arguments).decode())]
+
+    def key(self, step, host, *options):
+        return self.change("key", step, self.inventory, host, *options)
+
+
+class Init(SiteTest):
+    def test_it_keeps_the_keys_and_refuses_what_would_do_harm(self):
+        self.assertEqual(self.change("init", self.inventory), [])
+        self.assert_fails(run("toruscast", "key", "revoke", self.inventory, "cn3"), "still uses")
+        self.assert_fails(run("toruscast", "key", "switch", self.inventory, "cn3"), "`add` one first")
+        self.assert_fails(run("toruscast", "key", "add", self.inventory, "cn3", "--signing"), "no such key")
+        self.key("add", "cn3")
+        self.assert_fails(run("toruscast", "key", "revoke", self.inventory, "cn3"), "still uses")
+        self.assert_fails(run("toruscast", "key", "add", self.inventory, "cn3"), "already")
+
+        good = self.inventory.read_text()
+        for old, new, advice in [("cn[0-8]", "cn[0-7]", "line 4"),
+                                 ("cn[0-8]", "cn[1-8,0]", "`epoch` must be 2"),
+                                 ('"cn0"', '"cn9"', "must be one of `hosts`"),
+                                 ('"cn0"', '"cn1"\nsource = 0', "`epoch` must be 2"),
+                                 ('"cn0"', '"cn1"', "retired_topics"),
+                                 ("halvard", "other", "holds the cluster halvard"),
+                                 (', "policy"', "", "retired_topics")]:
+            self.inventory.write_text(good.replace(old, new))
+            self.assert_fails(run("toruscast", "init", self.inventory), advice)
+        self.assertEqual(self.change("init", self.inventory, "--forget"), self.nodes)
+        (self.dir / "site/keys/cn5.toml").unlink()
+        self.assert_fails(run("toruscast", "init", self.inventory), "restore it")
+
+    def test_a_new_cluster_takes_no_publish_without_its_first_boot_records(self):
+        for node in self.nodes:
+            self.push(node)
+            node.start()
+        wait_status(self.nodes[0], lambda status: "4 lost theirs" in status["reason"], "it says why")
+        self.nodes[1].stop()
+        self.assert_fails(run("toruscast", "first-boot", "--config", self.nodes[1].config), "already holds")
+
+    def test_it_tells_systemd_and_feeds_the_watchdog_only_while_its_loop_turns(self):
+        node = self.nodes[1]
+        self.push(node)
+        for address in (str(self.dir / "notify"), f"@toruscast-{os.getpid()}"):
+            systemd = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+            systemd.bind(address.replace("@", "\0"))
+            systemd.settimeout(PATIENCE_S)
+            node.start(env=os.environ | {"NOTIFY_SOCKET": address, "WATCHDOG_USEC": "200000"})
+            self.assertEqual(systemd.recv(999), b"READY=1")
+            for _ in range(15):
+                self.assertRegex(systemd.recv(999), b"^WATCHDOG=1\nSTATUS=catching-up: too few")
+
+            node.send_signal(signal.SIGSTOP)
+            systemd.settimeout(0.4)
+            with self.assertRaises(TimeoutError):
+                for _ in range(1000):
+                    systemd.recv(999)
+            systemd.settimeout(PATIENCE_S)
+            node.send_signal(signal.SIGCONT)
+            node.stop(signal.SIGTERM)
+            while systemd.recv(999) != b"STOPPING=1":
+                continue
+
+
+class UnderTraffic(SiteTest):
+    def setUp(self):
+        super().setUp()
+        for node in self.nodes:
+            self.push(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+            node.start()
+        self.controller = self.nodes[0]
+        self.traffic = Traffic(self.controller)
+        self.addCleanup(self.traffic.finish)
+        self.traffic.flows()
+
+    def roll(self, nodes):
+        """One at a time, each back at work before the next goes."""
+        for node in nodes:
+            self.push(node)
+            node.stop(signal.SIGTERM)
+            node.start()
+            wait_status(node, lambda status: links_up(status) == 4 and stream(status)["state"] == "ready",
+                        "it is linked, and has caught up")
+            node.wait_delivered(*self.traffic.flows())
+
+    def replace(self, node):
+        node.stop()
+        shutil.rmtree(node.folder)
+        self.push(node)
+        node.start()
+        node.wait_ready()
+
+    def assert_nothing_lost(self, others=()):
+        self.traffic.flows()
+        self.traffic.finish()
+        sent = self.traffic.acknowledged | dict(others)
+        wanted = sorted((*place, hashlib.sha256(data).hexdigest()) for place, data in sent.items())
+        for node in self.nodes:
+            for source, seq in {source: seq for source, seq, _ in wanted}.items():
+                node.wait_delivered(source, seq)
+            logged = [(line["source"], line["seq"], line["sha256"]) for line in node.dump()]
+            self.assertEqual(sorted(logged), wanted, node.folder)
+            self.assertEqual([each["alarm"] for each in node.status()["sources"] if each["alarm"]], [])
+
+    def test_replacing_nodes_and_rotating_a_node_key(self):
+        node = self.nodes[1]
+        old_key = (node.folder / "node.key").read_text()
+        neighbours = [self.nodes[n] for n in (0, 2, 4, 7)]
+        for step, affected in [("add", neighbours), ("switch", [node]), ("revoke", neighbours)]:
+            self.assertEqual(self.key(step, "cn1"), affected)
+            self.roll(affected)
+
+        node.stop()
+        (node.folder / "node.key").write_text(old_key)
+        node.start()
+        status = wait_status(node, lambda status: all("key" in link["problem"] for link in status["links"]),
+                             "the old key is refused everywhere")
+        self.assertEqual(links_up(status), 0)
+        self.replace(node)
+        self.replace(self.controller)
+        self.assert_nothing_lost()
+
+    def test_rotating_a_signing_key(self):
+        signing_key = self.controller.folder / "signing.key"
+        old_key = signing_key.read_text()
+        self.roll(self.key("add", "cn0", "--signing", "--algorithm", "ed25519"))
+        self.roll(self.key("switch", "cn0", "--signing"))
+        self.assertEqual([old_key[:4], signing_key.read_text()[:8]], ["rsa:", "ed25519:"])
+        last_seq = self.controller.delivered(0)
+        self.roll(self.key("revoke", "cn0", "--signing", "--last-seq", last_seq))
+        self.replace(self.nodes[8])  # it needs the old key's messages too
+        self.assert_nothing_lost()
+
+        self.controller.stop()
+        signing_key.write_text(old_key)
+        self.assert_fails(run("toruscastd", "--config", self.controller.config), "is revoked")
+        config = read_config(self.controller)
+        del config["controller"][0]["keys"][0]["last_seq"]
+        write_config(self.controller, config)
+        self.controller.start()
+        self.controller.wait_ready()
+        seq = self.controller.publish(b"with the revoked key")["seq"]
+        status = wait_status(self.nodes[8], lambda status: "signature" in stream(status)["alarm"], "it objects")
+        self.assertLess(stream(status)["delivered"], seq)
+
+    def test_adding_a_controller(self):
+        new = self.nodes[4]
+        self.inventory.write_text(
+            self.inventory.read_text() + '[[controller]]\nhost = "cn4"\ntopics = ["routes"]\n')
+        first, *rest = [node for node in self.change("init", self.inventory) if node is not new]
+        self.roll([first])
+        wait_status(first, lambda status: "too few trees of source 4" in status["reason"], "it says so")
+        self.roll([*rest, new])
+        for node in self.nodes:
+            node.wait_ready()
+            self.assertEqual([link["bad_frames"] for link in node.status()["links"]], [0] * 4)
+        self.assertEqual(new.publish(b"table", topic="routes"), {"source": 4, "seq": 1})
+        self.assert_nothing_lost({(4, 1): b"table"})
+
+    def test_retiring_a_topic(self):
+        seq = self.controller.publish(b"old", topic="policy")["seq"]
+        self.edit(', "policy"]', ']\nretired_topics = [{ topic = "policy" }]')
+        self.change("init", self.inventory)
+        self.roll([self.controller])
+        self.assert_fails(self.controller.try_command("publish", "--topic", "policy"), "only these topics")
+
+        # One too low, as if the topic had just been deleted: a new disk stalls at the old message.
+        node = self.nodes[8]
+        self.edit('"policy" }', f'"policy", last_seq = {seq - 1} }}')
+        self.change("init", self.inventory)
+        node.stop()
+        wipe(node)
+        self.push(node)
+        node.start()
+        status = wait_status(node, lambda status: "topic" in stream(status)["alarm"], "it objects")
+        self.assertLess(stream(status)["delivered"], seq)
+
+        self.edit(f"last_seq = {seq - 1}", f"last_seq = {seq}")
+        self.change("init", self.inventory)
+        self.roll([node])
+        self.assert_nothing_lost({(0, seq): b"old"})
+
+
+if __name__ == "__main__":
+    unittest.main()
