@@ -11,7 +11,7 @@ namespace toruscast::lab {
 // faults are back within the budget every healthy node catches up within the first bound, and from
 // then on delivers each new message within the second.
 constexpr Duration kCatchUpBound = 5s;
-constexpr Duration kDeliveryBound = 250ms;
+constexpr Duration kDeliveryBound = 100ms;
 
 struct Outcome {
   std::string setting;

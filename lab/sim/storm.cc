@@ -60,11 +60,7 @@ class Storm {
     if (budget_.keys_stolen() || random_.one_in(2)) calm({});
     for (size_t left = random_.between(1, 2); left > 0 && !outcome_.stranded; --left) {
       rage();
-      if (random_.one_in(2)) {
-        // To a node that is behind, a neighbour that has trimmed its log is one more fault.
-        if (trims()) clear_up();
-        calm(leave_some_faults());
-      }
+      if (random_.one_in(2)) calm(leave_some_faults());
       clear_up();
     }
     // A storm must leave no hidden fault behind that would eat into the budget.
@@ -153,38 +149,44 @@ class Storm {
     await("a new message", healthy, sources, kDeliveryBound, outcome_.slowest_delivery);
   }
 
-  void await(std::string_view what, const std::vector<NodeId>& nodes,
-             const std::vector<Source>& sources, Duration bound, Duration& slowest) {
+  // Takes out of `sources` those that have met a limit of retention, which excuses no other.
+  void await(std::string_view what, const std::vector<NodeId>& nodes, std::vector<Source>& sources,
+             Duration bound, Duration& slowest) {
     if (outcome_.stranded) return;
-    // Falling behind retention is a fault, which ends with the skip. The bound runs from the last.
-    Time start = world_.clock().now();
-    uint64_t skips = world_.ledger().skips();
+    const Time start = world_.clock().now();
     const auto done = [&] {
       if (trims()) consent_to_gaps(nodes);
-      if (skips != world_.ledger().skips()) start = world_.clock().now();
-      skips = world_.ledger().skips();
       return world_.unfinished(nodes, sources).empty();
     };
-    for (int extensions = 0; extensions < 10; ++extensions) {
-      const Time from = start;
-      if (world_.run_until(done, from + bound - world_.clock().now())) {
-        slowest = std::max(slowest, world_.clock().now() - start);
-        return;
-      }
-      if (start == from) break;
+    if (world_.run_until(done, bound)) {
+      slowest = std::max(slowest, world_.clock().now() - start);
+      return;
     }
-    // A stranded stream excuses no other.
-    std::vector<Source> others = sources;
-    outcome_.stranded = std::erase_if(others, [&](Source s) { return is_stranded(s); }) > 0;
-    if (outcome_.stranded && world_.unfinished(nodes, others).empty()) return;
-    world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
-                            bound / 1ms, world_.shape().nodes() - nodes.size(),
-                            world_.unfinished(nodes, others));
+    const size_t faulty = world_.shape().nodes() - nodes.size();
+    const size_t stranded = std::erase_if(sources, [&](Source s) { return is_stranded(s, nodes); });
+    outcome_.stranded = stranded > 0 && faulty == 0;
+    if (faulty > 0) std::erase_if(sources, [&](Source s) { return is_outrun(s, nodes); });
+    if (const std::string left = world_.unfinished(nodes, sources); !left.empty()) {
+      world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
+                              bound / 1ms, faulty, left);
+    }
+  }
+
+  // To a node that is behind, a neighbour that has trimmed what it needs is one more fault.
+  bool is_outrun(Source source, const std::vector<NodeId>& nodes) {
+    return std::ranges::any_of(nodes, [&](NodeId node) {
+      const Machine& machine = world_.machine(node);
+      return std::ranges::any_of(world_.neighbours(node), [&](NodeId other) {
+        const Machine& neighbour = world_.machine(other);
+        return machine.running() && neighbour.running() &&
+               neighbour.store().floor(source) > machine.store().next(source);
+      });
+    });
   }
 
   // A restarted controller needs an entry that a neighbour has decided and trimmed, and that too
   // few of the others ever had. It must then refuse to go on.
-  bool is_stranded(Source source) {
+  bool is_stranded(Source source, const std::vector<NodeId>& healthy) {
     const Machine& controller = world_.controller(source);
     if (!controller.running() || controller.status().state < State::kRecovering) return false;
     const Index needed = controller.store().next(source);
@@ -192,6 +194,7 @@ class Storm {
     bool lagging = false;
     size_t holding = 0;
     for (NodeId node : world_.neighbours(controller.id())) {
+      if (!std::ranges::count(healthy, node)) continue;
       const Machine& neighbour = world_.machine(node);
       if (!neighbour.running()) return false;
       const Store& log = neighbour.store();

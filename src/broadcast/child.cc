@@ -12,6 +12,7 @@ void Child::move_window(const Window& window) {
   forget(sent_.begin(), sent_.begin() + std::min<uint64_t>(window.next - next_, sent_.size()));
   next_ = window.next;
   lane_bytes_ = window.lane_bytes;
+  if (!is_open()) rewind(next_);
 }
 
 bool Child::has_room() const {

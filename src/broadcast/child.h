@@ -13,7 +13,7 @@ namespace toruscast {
 class Child {
  public:
   bool is_open() const { return lane_bytes_ > 0; }
-  // A window never moves back while its link stays up.
+  // A window never moves back while its link stays up. Closed and opened, it is sent again.
   void move_window(const Window& window);
 
   // The first index that has not been sent.

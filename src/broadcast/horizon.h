@@ -23,6 +23,7 @@ class Horizon {
   void hear(Tree tree, const Extent& extent);
   void forget(Tree tree);
   bool has_heard(Tree tree) const { return heard_[tree.value].hearsay < kUnknown; }
+  Index floor(Tree tree) const { return heard_[tree.value].floor; }
   // What to tell the children in `tree`, given what this node holds itself.
   Extent pass_on(Tree tree, Extent own, Index next) const;
 

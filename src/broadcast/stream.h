@@ -55,6 +55,7 @@ class Stream {
   struct Told {
     std::optional<Window> window;
     uint64_t decided_bytes = 0;  // at the time of that window
+    bool must_start_over = false;
     Extent extent{.hearsay = Horizon::kUnknown};
   };
 

@@ -29,13 +29,18 @@ void Stream::report(Time now, bool tick) {
   }
 }
 
-// A parent hears of the window before it has used up a quarter, so it is not kept waiting.
+// A parent hears of the window before it has used up a quarter, so it is not kept waiting. One that
+// has trimmed the start of the window can send nothing, and hears as soon as it can help again.
 void Stream::report_window(Port port, bool tick) {
   Told& told = told_[port.value];
   const Window window{source(), next(), static_cast<uint32_t>(window_open_ ? lane_bytes_ : 0)};
+  if (std::exchange(told.must_start_over, false))
+    context_.links.send(port, Window{source(), next(), 0});
   if (told.window && told.window->lane_bytes == window.lane_bytes) {
     if (!window_open_ || told.window->next == next()) return;
-    if (!tick && next() - told.window->next < kWindowEntries / 4 &&
+    const Index floor = horizon_.floor(routes_.in[port.value]);
+    const bool can_help_again = told.window->next < floor && floor <= next();
+    if (!tick && !can_help_again && next() - told.window->next < kWindowEntries / 4 &&
         decided_bytes_ - told.decided_bytes < lane_bytes_ / 4) {
       news_for_tick_ = true;
       return;
@@ -46,7 +51,8 @@ void Stream::report_window(Port port, bool tick) {
   told.decided_bytes = decided_bytes_;
 }
 
-// Only a tree that is mended is urgent, so a liar's chatter goes no further than once a tick.
+// Only a tree that is mended is urgent, or this node's own trimming, so a liar's chatter goes no
+// further than once a tick.
 void Stream::report_extent(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
   if (!relay_.child(port).is_open() || (is_own() && window_open_)) return;
@@ -58,7 +64,9 @@ void Stream::report_extent(Port port, bool tick) {
       (extent.hearsay == Horizon::kUnknown || extent.fields() == told.fields())) {
     return;
   }
-  if (!tick && extent.hearsay >= told.hearsay) {
+  const bool outran_child =
+      std::max(told.floor, relay_.child(port).cursor()) < context_.store.floor(source());
+  if (!tick && !outran_child && extent.hearsay >= told.hearsay) {
     news_for_tick_ = true;
     return;
   }
@@ -103,6 +111,9 @@ void Stream::mind_retention(Time now) {
   if (may_skip_ && (stuck || out_of_reach)) {
     context_.store.skip_to(source(), foothold);
     follow_store();
+    for (Told& told : told_) told.window.reset();  // the parents wait for it
+    // What the source sent to be staged follows nothing now. Decided, it can come again as copies.
+    if (source_port_) told_[source_port_->value].must_start_over = true;
     wake_at_ = now;
   }
 }

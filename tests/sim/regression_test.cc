@@ -2,6 +2,7 @@
 // changes.
 #include <gtest/gtest.h>
 
+#include "broadcast/child.h"
 #include "broadcast/horizon.h"
 #include "lab/sim/campaigns.h"
 #include "tests/sim/solo.h"
@@ -122,6 +123,33 @@ TEST(Regression, AnEntryStagedIntoAHoleIsTheVoteOfItsTree) {
   neighbour.turn();
   neighbour.turn();
   EXPECT_EQ(neighbour.log->next(kSource), Index(3));
+}
+
+TEST(Regression, AfterASkipAllParentsHearAtOnceAndTheControllerStartsOver) {
+  Settings settings = Solo::settings_of(NodeId(1));
+  settings.skip_gaps = true;
+  Solo neighbour(settings);
+  for (Port port; port.value < 6; ++port) {
+    neighbour.reconnect(port);
+    neighbour.hear(port, Extent{kSource, Index(5), Index(6)});
+  }
+  neighbour.turn();
+  neighbour.turn(900ms);  // a tick, so that the skip falls between two
+  neighbour.outbox = {};
+  neighbour.turn(100ms);
+  ASSERT_EQ(neighbour.log->next(kSource), Index(5));
+
+  for (Port port; port.value < 6; ++port) {
+    Child child;  // as the parent keeps it
+    child.move_window({kSource, Index(1), 1000});
+    for (Index index(1); index <= Index(6); ++index) child.sent(index, 10);
+    ASSERT_FALSE(neighbour.outbox[port.value].empty());
+    for (const Bytes& frame : neighbour.outbox[port.value]) {
+      child.move_window(std::get<Window>(*decode_frame(frame)));
+    }
+    EXPECT_TRUE(child.is_open());
+    EXPECT_EQ(child.cursor(), Index(port == settings.port_to(kController) ? 5 : 7));
+  }
 }
 
 TEST(Regression, RetentionOvertakesAHole) {
