@@ -30,3 +30,7 @@ no fault, and fails if one stays down.
 **The `mute` test failed: 18 reconnects where it expected none.** It was written before the rogue
 was. A rogue resets its links when it turns honest, because the node inside believes that it has
 sent what was withheld. The test now expects exactly that one reset on each of the 18 links.
+
+**The `corrupt` test could fail by chance.** It wanted a reconnect on cables that spoil a fifth of all
+chunks to the end, so a handshake had to be lucky. It now wants a link to have fallen, and
+`corrupt-ends` ends the same fault and wants the links back.

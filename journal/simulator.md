@@ -6,7 +6,7 @@ five or six events in the right order. Real processes reach that about never. So
 
 ## Bugs in the system
 
-None showed in the first 300 seeds. All but the last two have a scripted test, in
+None showed in the first 300 seeds. All but the tenth have a scripted test, in
 `tests/sim/regression_test.cc` or, for the fifth, in `tests/log/store_test.cc`.
 
 1. **A wiped node said `ready` with nothing.** Its controller, wiped too and still recovering, told
@@ -35,6 +35,15 @@ None showed in the first 300 seeds. All but the last two have a scripted test, i
    hole were decided where the controller did not note their publish ids.
 9. **A neighbour with a hole never voted for the entry in it** (seed 38,821), if the controller sent
    that entry to be staged: it lay before the newest entry, so it was dropped as old news.
+
+10. **A parent that had trimmed the start of a child's window went silent** until the child's next
+    tick. This was why a delivery could take 210 ms; now the slowest of 30,000 seeds takes 13 ms, and
+    the bound is 100 ms and not 250. We first let the parent step over what it had trimmed. That broke
+    its account of the child's lane, and four seeds blamed a healthy node. Now the two tell each other
+    at once.
+11. **A neighbour that skipped a gap never voted for the next entry**, if that had already come to be
+    staged: it followed nothing, and was not sent again. With two faults the stream stalled
+    everywhere (1 of 30,000). After a skip the neighbour has the controller start over.
 
 Two limits of retention stay, and are in the documentation.
 
@@ -69,3 +78,8 @@ how blunt it was:
 - It waited for a subscriber to see an entry that has no messages.
 - It demanded progress in the two cases of short retention that are now stated as limits, and held
   a cluster that fell behind retention again and again to the bound for doing so once.
+
+The changes for that last point excused too much. A stranded stream excused all others, any node's
+skip restarted the clock for all, and short retention was never tried with nodes that were behind
+when the lasting faults began, which hid bug 11. Now the clock never restarts, and a stream is excused
+only if it has stalled and one of the limits is seen to hold for it.

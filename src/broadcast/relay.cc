@@ -70,6 +70,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
     }
     context_.links.send(port, make_frame());
     child(port).sent(index, piece_bytes);
+    if (index >= tally.next()) undecided_[port.value].spend(piece_bytes + kCostPerEntryBytes);
     return true;
   };
 
@@ -85,7 +86,6 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   }
   const Tally::Vote* vote = tally.find(tree, index);
   return vote && send_if_it_fits(vote->entry_bytes, false, [&] {
-           undecided_[port.value].spend(vote->piece.size() + kCostPerEntryBytes);
            return Copy{source_, index, vote->digest, vote->entry_bytes, vote->piece};
          });
 }

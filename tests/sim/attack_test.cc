@@ -176,5 +176,27 @@ TEST(AttackOnAController, PromisesWithFalseSignatures) {
   EXPECT_EQ(controller.key->checks, 1u);
 }
 
+TEST(AttackOnAController, ClosingAndOpeningAWindow) {
+  Solo controller(Solo::settings_of(NodeId(0)));
+  for (Port port; port.value < 6; ++port) controller.reconnect(port);
+  for (const Frame& answer :
+       {Frame(Noted{Incarnation(1)}), Frame(Promise{1, Incarnation(1), true})}) {
+    controller.turn();
+    for (Port port; port.value < 6; ++port) controller.hear(port, answer);
+  }
+  controller.turn();
+  ASSERT_TRUE(controller.node->publish({.topic = "routes", .data = Bytes(kMaxDataBytes)}));
+
+  size_t sent = 0;
+  for (int round = 0; round < 2000; ++round) {
+    controller.hear(Port(0), Window{kSource, Index(1), 0});
+    controller.hear(Port(0), Window{kSource, Index(1), kMaxLaneBytes});
+    controller.turn(5ms);
+    sent += std::exchange(controller.outbox[0], {}).size();
+  }
+  EXPECT_GT(sent, 1u);
+  EXPECT_LT(sent, 400u);
+}
+
 }  // namespace
 }  // namespace toruscast::lab
