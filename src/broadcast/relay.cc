@@ -44,30 +44,48 @@ bool Relay::send_one(Port port, const Tally& tally) {
 
 bool Relay::send(Port port, Index index, const Tally& tally) {
   const Tree tree = routes_.out[port.value];
-  const auto send_if_it_fits = [&](size_t entry_bytes, bool forced, auto make_frame) {
-    const size_t piece_bytes = context_.carrier.piece_bytes(entry_bytes);
+  const bool is_path = tree == context_.carrier.path(source_, index);
+  const auto send_if_it_fits = [&](size_t piece_bytes, bool forced, const Frame& frame) {
     if (index == child(port).cursor() && !forced && !child(port).has_room_for(piece_bytes)) {
       return false;
     }
-    context_.links.send(port, make_frame());
+    context_.links.send(port, frame);
     child(port).sent(index, piece_bytes);
     return true;
   };
 
   if (index < tally.next()) {
     const EntryPtr entry = context_.store.read(source_, index);
-    return entry && send_if_it_fits(entry->bytes().size(), false,
-                                    [&] { return copy_of(*entry, tree, context_); });
+    if (!entry) return false;
+    Copy copy = copy_of(*entry, tree, context_);
+    if (wants_.contains({index, port})) copy.piece = entry->bytes();
+    if (!send_if_it_fits(copy.piece.size(), false, copy)) return false;
+    wants_.erase({index, port});
+    return true;
   }
   if (proposed_) {
     if (index - tally.next() >= proposed_->size()) return false;
     const ByteSpan entry = (*proposed_)[index - tally.next()]->bytes();
-    return send_if_it_fits(entry.size(), index <= forced_, [&] { return Stage{entry}; });
+    return send_if_it_fits(is_path ? entry.size() : 0, index <= forced_, Stage{entry});
   }
   const Tally::Vote* vote = tally.find(tree, index);
-  return vote && send_if_it_fits(vote->entry_bytes, false, [&] {
-           return Copy{source_, index, vote->digest, vote->entry_bytes, vote->piece};
-         });
+  if (!vote) return false;
+  const ByteSpan piece = is_path ? ByteSpan(vote->piece) : ByteSpan{};
+  return send_if_it_fits(piece.size(), false,
+                         Copy{source_, index, vote->digest, vote->entry_bytes, piece});
+}
+
+void Relay::want(Port port, Index index) {
+  if (wants_.size() >= kMaxLinks * kWindowEntries) wants_.erase(wants_.begin());
+  wants_.emplace(index, port);
+  child(port).outdate(index);
+}
+
+void Relay::serve_wants(Index decided) {
+  for (auto want = wants_.lower_bound({decided, Port{}});
+       want != wants_.end() && want->first == decided; ++want) {
+    child(want->second).outdate(decided);
+  }
 }
 
 }  // namespace toruscast

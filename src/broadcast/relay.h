@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "broadcast/child.h"
 #include "broadcast/context.h"
@@ -25,6 +26,10 @@ class Relay {
   // This node now has something else for `index` than it may have sent down `tree`.
   void outdate(Tree tree, Index index);
 
+  // The child on `port` has pulled this entry.
+  void want(Port port, Index index);
+  void serve_wants(Index decided);
+
   // Sends at most one frame to each child, so that sources take turns on a link. False if it
   // sent nothing.
   bool send_round(const Tally& tally);
@@ -46,6 +51,7 @@ class Relay {
   std::vector<Child> children_;                   // by port
   std::optional<std::deque<EntryPtr>> proposed_;  // only at the source
   Index forced_;
+  std::set<std::pair<Index, Port>> wants_;
   bool blocked_ = false;
 };
 

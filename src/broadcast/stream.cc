@@ -53,7 +53,8 @@ void Stream::vote(Port port, const Entry& entry) {
 Tally::Verdict Stream::count(Tree tree, const Copy& copy) {
   const Tally::Verdict verdict = tally_.add(tree, copy, context_.carrier);
   if (verdict == Tally::Verdict::kCounted) {
-    relay_.outdate(tree, copy.index);
+    const bool pulled = !copy.piece.empty() && tree != context_.carrier.path(source(), copy.index);
+    if (!pulled) relay_.outdate(tree, copy.index);
     stir();
   }
   return verdict;
@@ -96,18 +97,17 @@ void Stream::accept(const EntryPtr& entry) {
   INVARIANT(entry->index() == next());
   for (Port port : context_.ports) {
     const Tree tree = routes_.in[port.value];
-    if (const Tally::Vote* vote = tally_.find(tree, next())) {
-      const Copy truth = copy_of(*entry, tree, context_);
-      const bool was_true = vote->digest == truth.digest &&
-                            vote->entry_bytes == truth.entry_bytes &&
-                            same_bytes(vote->piece, truth.piece);
-      tally_.suspect(tree, !was_true);
-      if (was_true) continue;
-      ++context_.port_status[port.value].bad_copies;
-      diary_.note_outvoted(port);
-    }
+    const Tally::Vote* vote = tally_.find(tree, next());
+    const bool is_path = tree == context_.carrier.path(source(), next());
+    const bool was_true = vote && vote->digest == entry->digest() &&
+                          vote->entry_bytes == entry->bytes().size() &&
+                          (!is_path || same_bytes(vote->piece, entry->bytes()));
+    if (is_path) failing_paths_[tree.value] = !was_true;
+    if (was_true) continue;
+    if (vote) ++context_.port_status[port.value].bad_copies;
     if (!is_own()) relay_.outdate(tree, next());
   }
+  relay_.serve_wants(next());
   context_.store.append(entry);
   decided_bytes_ += context_.carrier.piece_bytes(entry->bytes().size());
   follow_store();

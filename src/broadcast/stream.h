@@ -1,7 +1,9 @@
 // One source's stream at one node: copies in, a majority, the log, copies out.
 #pragma once
 
+#include <map>
 #include "broadcast/diary.h"
+
 #include "broadcast/horizon.h"
 #include "broadcast/relay.h"
 
@@ -23,6 +25,7 @@ class Stream {
   void receive(Port port, const Copy& copy);
   void receive(Port port, const Window& window);
   void receive(Port port, const Extent& extent);
+  void receive(Port port, const Pull& pull);
   // This node has staged `entry` for the controller on `port`, and now speaks for that tree.
   void vote(Port port, const Entry& entry);
 
@@ -62,6 +65,7 @@ class Stream {
   Tally::Verdict count(Tree tree, const Copy& copy);
   Result<> check(const Entry& entry) const;
   void follow_store();
+  void pull_payloads(Time now);
   void mind_horizon(Time now);
   void mind_retention(Time now);
   void report_window(Port port, bool tick);
@@ -84,6 +88,13 @@ class Stream {
   uint64_t decided_bytes_ = 0;
   bool window_open_ = true;
   bool news_for_tick_ = false;
+
+  struct Pulling {
+    Time due;
+    size_t asked = 0;
+  };
+  std::map<Index, Pulling> pulls_;
+  TreeSet failing_paths_;
 
   bool stirred_ = true;
   Time wake_at_ = Time::max();

@@ -16,6 +16,7 @@ constexpr Duration kPatience = 1s;
 
 void Stream::report(Time now, bool tick) {
   mind_horizon(now);
+  pull_payloads(now);
   diary_.date(now, next(), is_owed());
   news_for_tick_ = false;
   stirred_ = context_.store.congested();  // then decide() has not looked

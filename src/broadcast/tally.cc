@@ -32,7 +32,7 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier) {
   if (copy.index < next_) return Verdict::kLate;
   if (copy.index - next_ >= kWindowEntries || copy.entry_bytes == 0 ||
       copy.entry_bytes > kMaxEntryBytes ||
-      copy.piece.size() != carrier.piece_bytes(copy.entry_bytes)) {
+      (!copy.piece.empty() && copy.piece.size() != carrier.piece_bytes(copy.entry_bytes))) {
     return Verdict::kRefused;
   }
 
@@ -94,6 +94,19 @@ EntryPtr Tally::majority_entry(const Carrier& carrier) {
     }
   }
   return nullptr;
+}
+
+TreeSet Tally::majority_at(Index index) const {
+  std::array<const Vote*, kMaxLinks> votes{};
+  for (uint8_t tree = 0; tree < lanes_.size(); ++tree) votes[tree] = find(Tree{tree}, index);
+  for (const Vote* candidate : votes) {
+    TreeSet agreeing;
+    for (size_t tree = 0; candidate && tree < lanes_.size(); ++tree) {
+      agreeing[tree] = votes[tree] && votes[tree]->digest == candidate->digest;
+    }
+    if (agreeing.count() > lanes_.size() / 2) return agreeing;
+  }
+  return {};
 }
 
 size_t Tally::open_tallies() const {

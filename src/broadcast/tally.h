@@ -46,6 +46,9 @@ class Tally {
   // Whether the tree's last copy to be judged was false. Its pieces are then tried last.
   void suspect(Tree tree, bool was_false) { suspects_[tree.value] = was_false; }
 
+  // The trees that agree on `index`, if they are a majority.
+  TreeSet majority_at(Index index) const;
+
   size_t open_tallies() const;
   size_t bytes() const;
 

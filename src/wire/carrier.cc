@@ -1,132 +1,14 @@
 #include "wire/carrier.h"
 
-#include <isa-l/erasure_code.h>
-
-#include <algorithm>
-
 namespace toruscast {
-namespace {
 
-using Shards = std::array<const uint8_t*, kMaxLinks>;
-
-// One shard as a weighted sum of `inputs` others.
-class Sum {
- public:
-  Sum(const uint8_t* weights, size_t inputs) : inputs_(static_cast<int>(inputs)) {
-    ec_init_tables(inputs_, 1, const_cast<uint8_t*>(weights), tables_.data());
-  }
-  void operator()(const Shards& in, uint8_t* out, size_t bytes) const {
-    ec_encode_data(static_cast<int>(bytes), inputs_, 1, const_cast<uint8_t*>(tables_.data()),
-                   const_cast<uint8_t**>(in.data()), &out);
-  }
-
- private:
-  int inputs_;
-  std::array<uint8_t, 32 * kMaxLinks> tables_;
-};
-
-}  // namespace
-
-// How one majority of the shards gives the data shards.
-struct Carrier::Decoder {
-  TreeSet from;
-  std::vector<Sum> data;  // by shard
-};
-
-// The first `majority` shards are the entry itself, cut up and padded with zeros. The rest are rows
-// of a Cauchy matrix, so that every majority of the rows can be inverted.
-struct Carrier::Code {
-  explicit Code(size_t trees) : majority(trees / 2 + 1) {
-    Bytes matrix(trees * majority);
-    gf_gen_cauchy1_matrix(matrix.data(), static_cast<int>(trees), static_cast<int>(majority));
-    for (size_t tree = 0; tree < trees; ++tree)
-      shard.emplace_back(&matrix[tree * majority], majority);
-
-    for (unsigned long set = 0; set < 1ul << trees; ++set) {
-      if (TreeSet(set).count() != majority) continue;
-      Decoder& decoder = decoders.emplace_back(Decoder{set});
-      Bytes rows;
-      for (size_t tree = 0; tree < trees; ++tree) {
-        if (decoder.from[tree])
-          std::copy_n(&matrix[tree * majority], majority, back_inserter(rows));
-      }
-      Bytes inverse(rows.size());
-      INVARIANT(gf_invert_matrix(rows.data(), inverse.data(), static_cast<int>(majority)) == 0);
-      for (size_t i = 0; i < majority; ++i)
-        decoder.data.emplace_back(&inverse[i * majority], majority);
-    }
-  }
-
-  static const Code& of(size_t trees) {
-    static const std::vector<Code> codes = [] {
-      std::vector<Code> all;
-      for (size_t n = 1; n <= kMaxLinks; ++n) all.emplace_back(n);
-      return all;
-    }();
-    return codes.at(trees - 1);
-  }
-
-  size_t majority;
-  std::vector<Sum> shard;  // by tree
-  std::vector<Decoder> decoders;
-};
-
-Carrier::Carrier(size_t trees) : code_(Code::of(trees)), majority_(code_.majority) {}
-
-ByteSpan Carrier::cut(const Entry& entry, Tree tree, Bytes& scratch) const {
-  const ByteSpan bytes = entry.bytes();
-  const size_t size = piece_bytes(bytes.size());
-  const size_t last = majority_ - 1;
-  if (tree.value < last) return bytes.subspan(tree.value * size, size);
-
-  // Scratch holds the last data shard, padded, and then the result.
-  if (scratch.size() < 2 * size) scratch.resize(2 * size);
-  std::fill(copy_bytes(bytes.subspan(last * size), scratch.data()), &scratch[size], 0);
-  if (tree.value == last) return {scratch.data(), size};
-
-  Shards data;
-  for (size_t i = 0; i < last; ++i) data[i] = &bytes[i * size];
-  data[last] = scratch.data();
-  code_.shard[tree.value](data, &scratch[size], size);
-  return {&scratch[size], size};
-}
-
-// A liar may vote for the true digest and alter its shard, and a shard alone cannot be checked. So
-// majorities are tried until one hashes right: at most 15 of them with six trees, and usually one.
-EntryPtr Carrier::rebuild(const Digest& digest, size_t entry_bytes, const Pieces& pieces,
-                          TreeSet suspects) const {
-  TreeSet silent;
-  for (size_t tree = 0; tree < kMaxLinks; ++tree) silent[tree] = pieces[tree].empty();
-
-  for (bool with_suspects : {false, true}) {
-    for (const Decoder& decoder : code_.decoders) {
-      if ((decoder.from & silent).any() || (decoder.from & suspects).any() != with_suspects)
-        continue;
-      EntryPtr entry = Entry::decode(join(decoder, entry_bytes, pieces));
-      if (entry && entry->digest() == digest && entry->body_matches()) return entry;
-    }
+EntryPtr Carrier::rebuild(const Digest& digest, size_t, const Pieces& pieces, TreeSet) const {
+  for (ByteSpan piece : pieces) {
+    if (piece.empty()) continue;
+    EntryPtr entry = Entry::decode(Bytes(piece.begin(), piece.end()));
+    if (entry && entry->digest() == digest && entry->body_matches()) return entry;
   }
   return nullptr;
-}
-
-Bytes Carrier::join(const Decoder& decoder, size_t entry_bytes, const Pieces& pieces) const {
-  Shards chosen;
-  for (size_t tree = 0, count = 0; count < majority_; ++tree) {
-    if (decoder.from[tree]) chosen[count++] = pieces[tree].data();
-  }
-  const size_t size = piece_bytes(entry_bytes);
-  Bytes bytes;
-  bytes.reserve(majority_ * size);
-  for (size_t i = 0; i < majority_; ++i) {
-    if (decoder.from[i]) {
-      bytes.insert(bytes.end(), pieces[i].begin(), pieces[i].end());
-    } else {
-      bytes.resize(bytes.size() + size);
-      decoder.data[i](chosen, &bytes[i * size], size);
-    }
-  }
-  bytes.resize(entry_bytes);
-  return bytes;
 }
 
 }  // namespace toruscast

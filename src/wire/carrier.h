@@ -9,33 +9,32 @@
 
 namespace toruscast {
 
-// By tree. Empty for a tree that is silent, or voted for something else.
+// By tree. Empty for a tree that only votes, is silent, or voted for something else.
 using Pieces = std::array<ByteSpan, kMaxLinks>;
 using TreeSet = std::bitset<kMaxLinks>;
 
-// The pieces are Reed-Solomon shards, of which any majority rebuilds the entry. So the trees that
-// decide an entry also bring it, and six trees carry it one and a half times.
+// One tree, in rotation, carries the whole entry. The others only vote. A node that has a majority
+// and no true payload pulls it from a neighbour.
 class Carrier {
  public:
-  explicit Carrier(size_t trees);
+  explicit Carrier(size_t trees) : trees_(trees) {}
 
-  size_t piece_bytes(size_t entry_bytes) const { return (entry_bytes + majority_ - 1) / majority_; }
+  Tree path(Source source, Index index) const {
+    return Tree{static_cast<uint8_t>((source.value + index.value) % trees_)};
+  }
+  // Of a piece that is not empty.
+  size_t piece_bytes(size_t entry_bytes) const { return entry_bytes; }
 
-  // What `tree` carries of `entry`. Points into the entry or into `scratch`.
-  ByteSpan cut(const Entry& entry, Tree tree, Bytes& scratch) const;
+  ByteSpan cut(const Entry& entry, Tree tree, Bytes&) const {
+    return tree == path(entry.source(), entry.index()) ? entry.bytes() : ByteSpan{};
+  }
 
-  // The entry with this digest, its body checked, if a majority of the pieces are true to it.
-  // Each piece that is present has piece_bytes(entry_bytes) bytes. Suspects are tried last.
+  // The entry with this digest, its body checked, if one of the pieces is it.
   EntryPtr rebuild(const Digest& digest, size_t entry_bytes, const Pieces& pieces,
                    TreeSet suspects = {}) const;
 
  private:
-  struct Code;
-  struct Decoder;
-  Bytes join(const Decoder& decoder, size_t entry_bytes, const Pieces& pieces) const;
-
-  const Code& code_;
-  size_t majority_;
+  size_t trees_;
 };
 
 }  // namespace toruscast

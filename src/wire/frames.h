@@ -125,9 +125,16 @@ struct RollAnswer {
   auto fields() { return std::tie(source, round, first, reports); }
 };
 
+// Child to any parent: send me this entry whole, once you have decided it.
+struct Pull {
+  Source source;
+  Index index;
+  auto fields() { return std::tie(source, index); }
+};
+
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
 using Frame = std::variant<Copy, Window, Extent, Prepare, Fetch, Lead, Stage, Promise, Fetched,
-                           Staged, RollCall, RollAnswer, Bid, Noted>;
+                           Staged, RollCall, RollAnswer, Bid, Noted, Pull>;
 
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);
