@@ -67,9 +67,9 @@ void define_publish(CLI::App& app, Commands& commands) {
   command->add_option("file", options.file, "What to send; by default, standard input");
   command->add_flag("--json", options.json, "Answer in JSON");
   command
-      ->add_flag(
-          "--jsonl", options.jsonl,
-          R"(Send each line, {"topic", "key", "data": base64, "id"?, "expires_unix_ms"?}, and answer each)")
+      ->add_flag("--jsonl", options.jsonl,
+                 R"(Send each line, {"topic", "key", "data": base64, "id"?, )"
+                 R"("expires_unix_ms"?}, and answer each)")
       ->excludes(wait, timeout, expiry, topic, key, id);
 }
 
