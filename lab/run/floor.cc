@@ -130,7 +130,7 @@ Result<Report> run_floor(const Scenario& scenario, const Folder& folder,
   const size_t nodes = scenario.shape.nodes();
   TRY(check_resources({.descriptors = nodes + 64,
                        .threads = nodes,
-                       .memory_bytes = nodes * (MiB + 8 * scenario.messages.size()),
+                       .memory_bytes = nodes * (3 * MiB + 8 * scenario.messages.size()),
                        .disk_bytes = nodes * FloorLog::bytes_for(scenario.messages)},
                       folder.root()));
 

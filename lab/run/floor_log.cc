@@ -41,7 +41,9 @@ Result<> FloorLog::create(const Path& file) {
     const ssize_t bytes = std::min(kCommitBytes, size - at);
     if (::pwrite(file_.get(), zeros, bytes, at) != bytes) return disk_error();
   }
-  buffer_.reset(static_cast<uint8_t*>(std::aligned_alloc(kBlockBytes, kCommitBytes)));
+  memory_ = BlockBuffer(BlockBuffer::kBusy);
+  buffer_ = memory_.take(kCommitBytes).data();
+  buffer_[0] = 0;  // so that the first commit does not wait for its page
   return {};
 }
 
@@ -52,16 +54,16 @@ ByteSpan FloorLog::payload(size_t message) const {
 bool FloorLog::add(size_t message, ByteSpan data) {
   const RecordHeader header = message;
   if (buffered_ + sizeof header + data.size() > kCommitBytes) return false;
-  std::memcpy(buffer_.get() + buffered_, &header, sizeof header);
-  std::memcpy(buffer_.get() + buffered_ + sizeof header, data.data(), data.size());
+  std::memcpy(buffer_ + buffered_, &header, sizeof header);
+  std::memcpy(buffer_ + buffered_ + sizeof header, data.data(), data.size());
   buffered_ += sizeof header + data.size();
   return true;
 }
 
 Result<> FloorLog::commit() {
   const ssize_t bytes = whole_blocks(buffered_);
-  std::memset(buffer_.get() + buffered_, 0, bytes - buffered_);
-  if (::pwrite(file_.get(), buffer_.get(), bytes, end_) != bytes) return disk_error();
+  std::memset(buffer_ + buffered_, 0, bytes - buffered_);
+  if (::pwrite(file_.get(), buffer_, bytes, end_) != bytes) return disk_error();
   end_ += bytes;
   commit_bytes_.push_back(std::exchange(buffered_, 0));
   return {};
@@ -78,10 +80,10 @@ Result<FloorLog::Found> FloorLog::read_back() {
            bytes + whole_blocks(commit_bytes_[last]) <= kCommitBytes) {
       bytes += whole_blocks(commit_bytes_[last++]);
     }
-    if (::pread(file_.get(), buffer_.get(), bytes, at) != bytes) return disk_error();
+    if (::pread(file_.get(), buffer_, bytes, at) != bytes) return disk_error();
     at += bytes;
     for (size_t offset = 0; next < last; offset += whole_blocks(commit_bytes_[next++])) {
-      check_commit({buffer_.get() + offset, commit_bytes_[next]}, found);
+      check_commit({buffer_ + offset, commit_bytes_[next]}, found);
     }
   }
   return found;

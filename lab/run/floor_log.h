@@ -7,6 +7,7 @@
 #include "base/fd.h"
 #include "lab/host/files.h"
 #include "lab/scenario/traffic.h"
+#include "log/block_buffer.h"
 
 namespace toruscast::lab {
 
@@ -40,7 +41,8 @@ class FloorLog {
   std::span<const Planned> messages_;
   ByteSpan pool_;
   Fd file_;
-  std::unique_ptr<uint8_t, decltype(&std::free)> buffer_{nullptr, std::free};
+  BlockBuffer memory_;
+  uint8_t* buffer_ = nullptr;
   size_t buffered_ = 0;
   std::vector<uint32_t> commit_bytes_;
   uint64_t end_ = 0;

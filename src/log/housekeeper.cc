@@ -42,7 +42,8 @@ Result<> Housekeeper::write_spares(uint64_t total_bytes) {
     const std::string name = spare_name(++last_spare_number_);
     const auto file = disk_.create(name);
     TRY(file);
-    const ByteSpan zeros = buffer.take(std::min(segment_bytes_, 4 * MiB));
+    const std::span<uint8_t> zeros = buffer.take(std::min(segment_bytes_, 4 * MiB));
+    std::ranges::fill(zeros, 0);
     if (auto written = write_zeros(**file, segment_bytes_, zeros); !written) {
       std::ignore = disk_.remove(name);
       return written;
@@ -84,6 +85,7 @@ Result<SegmentFile> Housekeeper::prepare(const SegmentHeader& header) {
   TRY(next);
   BlockBuffer buffer;
   const std::span<uint8_t> blocks = buffer.take(2 * kBlockBytes);
+  std::ranges::fill(blocks, 0);
   encode_headers(header, blocks);
   TRY(next->file->write(0, blocks));
   TRY(next->file->sync());

@@ -1,20 +1,11 @@
 // Writes groups of records to the last segment. Only the commit under way may use it.
 #pragma once
 
+#include "log/block_buffer.h"
 #include "log/group.h"
 #include "log/segment.h"
 
 namespace toruscast {
-
-// Memory that a file can be written from.
-class BlockBuffer {
- public:
-  std::span<uint8_t> take(size_t size);
-  size_t capacity() const { return bytes_.size(); }
-
- private:
-  Bytes bytes_;
-};
 
 class SegmentWriter {
  public:
