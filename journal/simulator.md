@@ -44,6 +44,8 @@ None showed in the first 300 seeds. All but the tenth have a scripted test, in
 11. **A neighbour that skipped a gap never voted for the next entry**, if that had already come to be
     staged: it followed nothing, and was not sent again. With two faults the stream stalled
     everywhere (1 of 30,000). After a skip the neighbour has the controller start over.
+12. **Silent trees counted as saying that the stream is empty** (1 of 70,000), so a rolled-back node
+    was `ready` with nothing. Now a majority must say that it has everything.
 
 Two limits of retention stay, and are in the documentation.
 

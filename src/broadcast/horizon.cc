@@ -49,6 +49,15 @@ Index Horizon::head() const {
   return heads.reached_by(fault_budget_ + 1);
 }
 
+// A tree that is silent may know of more, and must not side with those that claim little.
+Index Horizon::ceiling() const {
+  Claims<Index> heads;
+  for (Tree tree; tree.value < trees_; ++tree) {
+    heads.add(has_heard(tree) ? heard_[tree.value].head : Index{UINT64_MAX});
+  }
+  return heads.reached_by(trees_ - majority_ + 1);
+}
+
 bool Horizon::out_of_reach(Index next) const {
   const size_t lacking =
       std::ranges::count_if(heard_, [&](const Extent& extent) { return extent.floor > next; });
@@ -74,7 +83,7 @@ Time Horizon::update(Index next, Time now) {
   if (!settled_at_) settled_at_ = now + kSettle;
   if (now < *settled_at_) return *settled_at_;
 
-  const Index end = head();
+  const Index end = std::max(head(), ceiling());
   if (next > end) {
     caught_up_ = true;
     behind_since_.reset();

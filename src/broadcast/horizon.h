@@ -45,6 +45,8 @@ class Horizon {
 
  private:
   uint8_t hearsay() const;
+  // A majority of the trees say that the stream ends no later than this.
+  Index ceiling() const;
 
   size_t trees_;
   size_t majority_;

@@ -23,7 +23,7 @@ BUGS = {
         ("broadcast/tally.cc", "while (lane.bytes > lane_bytes_)", "while (false)"),
     ],
     "ready-before-catching-up": [
-        ("broadcast/horizon.cc", "const Index end = head();", "const Index end;"),
+        ("broadcast/horizon.cc", "const Index end = std::max(head(), ceiling());", "const Index end;"),
     ],
     "delivery-before-the-sync": [
         ("log/segmented_log.cc", "++segments_.back().entries;",

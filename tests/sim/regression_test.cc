@@ -241,6 +241,16 @@ TEST(Regression, ANodeThatIsBehindDoesNotBecomeReadyByLosingLinks) {
   EXPECT_FALSE(horizon.caught_up());
 }
 
+TEST(Regression, SilentTreesDoNotSideWithLiars) {
+  Horizon horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
+  for (uint8_t tree = 0; tree < 4; ++tree) {
+    horizon.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
+  }
+  horizon.update(Index(1), Time());
+  horizon.update(Index(1), Time(1s));
+  EXPECT_FALSE(horizon.caught_up());
+}
+
 TEST(Regression, BlankDisksDoNotTellEachOtherThatTheStreamIsEmpty) {
   World world(torus("3x3x3"));
   ASSERT_TRUE(world.settle(kCatchUpBound));
