@@ -46,6 +46,8 @@ None showed in the first 300 seeds. All but the tenth have a scripted test, in
     everywhere (1 of 30,000). After a skip the neighbour has the controller start over.
 12. **Silent trees counted as saying that the stream is empty** (1 of 70,000), so a rolled-back node
     was `ready` with nothing. Now a majority must say that it has everything.
+13. **A lie outlived its liar** (1 of 70,000). A node with a hole passed on a forged copy of an entry
+    that it held beyond the hole. Once the hole was filled it never sent the true one.
 
 Two limits of retention stay, and are in the documentation.
 

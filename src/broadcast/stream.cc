@@ -118,6 +118,11 @@ void Stream::accept(const EntryPtr& entry) {
 
 // The store may move on by more than one entry: over a gap, or past what lay beyond a hole.
 void Stream::follow_store() {
+  // What lay beyond a hole is decided without being judged, and may have been passed on false.
+  const Index end = std::min(context_.store.next(source()), next() + kWindowEntries);
+  for (Index index = std::max(next() + 1, context_.store.floor(source())); index < end; ++index) {
+    for (Port port : context_.ports) relay_.child(port).outdate(index);
+  }
   tally_.advance(context_.store.next(source()));
   const bool has_previous = next() > context_.store.floor(source());
   previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;

@@ -125,6 +125,30 @@ TEST(Regression, AnEntryStagedIntoAHoleIsTheVoteOfItsTree) {
   EXPECT_EQ(neighbour.log->next(kSource), Index(3));
 }
 
+TEST(Regression, WhatLayBeyondAHoleReplacesTheLiesThatWerePassedOn) {
+  Solo relay(Solo::settings_of(NodeId(1)));
+  const EntryPtr first = relay.seal(nullptr, 8);
+  const EntryPtr second = relay.seal(first, 8);
+  start_with_a_hole(relay, first, second);
+  for (Port port; port.value < 6; ++port) {
+    relay.hear(port, Window{kSource, Index(2), kMaxLaneBytes});
+    relay.hear_copy(port, *relay.seal(first, 9));
+  }
+  relay.turn();
+  relay.outbox = {};
+
+  for (Port port; port.value < 6; ++port) relay.hear_copy(port, *first);
+  relay.turn();
+  const auto is_true = [&](const Bytes& bytes) {
+    const Frame frame = *decode_frame(bytes);
+    const Copy* copy = std::get_if<Copy>(&frame);
+    return copy && copy->digest == second->digest();
+  };
+  for (Port port; port.value < 6; ++port) {
+    EXPECT_TRUE(std::ranges::any_of(relay.outbox[port.value], is_true));
+  }
+}
+
 TEST(Regression, AfterASkipAllParentsHearAtOnceAndTheControllerStartsOver) {
   Settings settings = Solo::settings_of(NodeId(1));
   settings.skip_gaps = true;
