@@ -41,7 +41,7 @@ class Run {
     TRY(cabling_.open(scenario_, cluster_.nodes(), clock_, bites_));
     TRY(venue_.provision([&](Config& config) {
       config.log = logs->at(config.node);
-      config.pace = scenario_.pace.value_or(config.pace);
+      config.pace = scenario_.pace;
       cabling_.reroute(config);
     }));
     TRY(injector_.recruit_rogues());

@@ -50,8 +50,8 @@ struct Config {
   uint64_t memory_bytes = 64 * MiB;
   LogLimits log;
   bool skip_gaps = false;
-  // Under load, the time between two writes to the links. Each hop adds half of it, on average.
-  std::chrono::microseconds pace{2000};
+  // Under load, the time between two turns. By default a node finds its own.
+  std::optional<std::chrono::microseconds> pace;
 
   const ControllerConfig* own_controller() const;  // null unless this node is one
 };

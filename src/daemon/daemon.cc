@@ -59,7 +59,7 @@ class Daemon {
 
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
-    pacer_.spend(now);
+    pacer_.spend(now, process_cpu_time());
     clients_.take_requests(now);
     const Time protocol = core_.step(now);
     begin_commit();  // before the links, so that the disk works while they are written
