@@ -11,10 +11,11 @@ toruscast_folder(wire      toruscast_base OpenSSL::Crypto PkgConfig::sodium PkgC
 toruscast_folder(broadcast toruscast_torus toruscast_wire)
 toruscast_folder(rollcall  toruscast_broadcast)
 toruscast_folder(log       toruscast_broadcast Threads::Threads)
+toruscast_folder(state     toruscast_log)
 toruscast_folder(net       toruscast_broadcast OpenSSL::SSL spdlog::spdlog)
 toruscast_folder(config    toruscast_log toruscast_net)
 toruscast_folder(site      toruscast_config)
-toruscast_folder(daemon    toruscast_config toruscast_rollcall nlohmann_json::nlohmann_json)
+toruscast_folder(daemon    toruscast_config toruscast_rollcall toruscast_state nlohmann_json::nlohmann_json)
 toruscast_folder(client    Threads::Threads)
 toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall nlohmann_json::nlohmann_json
                            ${PROMETHEUS_PULL} ${PROMETHEUS_CORE})

@@ -23,6 +23,8 @@ toruscast_unit_tests(rollcall toruscast_lab_rogue)
 
 toruscast_unit_tests(log toruscast_lab_disk)
 
+toruscast_unit_tests(state toruscast_state toruscast_lab_disk)
+
 toruscast_unit_tests(sim toruscast_lab_sim)
 add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
 add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)

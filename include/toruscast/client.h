@@ -88,6 +88,12 @@ class Subscriber {
   std::unique_ptr<Parts> parts_;
 };
 
+// The newest message with this key, on a topic whose state is kept; nothing if there has been none.
+// Throws if the node cannot be sure, or if several controllers have one and no `source` is named.
+std::optional<Delivery> get(const std::string& socket, const std::string& topic,
+                            const std::string& key, std::optional<uint32_t> source = std::nullopt,
+                            std::chrono::milliseconds timeout = std::chrono::seconds(30));
+
 // The node's status, as one JSON object.
 std::string status(const std::string& socket,
                    std::chrono::milliseconds timeout = std::chrono::seconds(5));

@@ -6,6 +6,7 @@
 
 #include "lab/rogue/forger.h"
 #include "lab/rogue/perjury.h"
+#include "lab/rogue/stale_state.h"
 
 namespace toruscast::lab {
 namespace {
@@ -54,6 +55,12 @@ void Rogue::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame); act && copy) return lie(*act, port, *copy);
   if (const auto* answer = std::get_if<RollAnswer>(&frame); act && answer) {
     return below_.send(port, perjure(*answer, store_.delivered(answer->source), scratch_));
+  }
+  if (const auto* page = std::get_if<RowsSent>(&frame); act && page) {
+    return below_.send(port, falsify(*page, act->gang, scratch_));
+  }
+  if (const auto* value = std::get_if<ValueSent>(&frame); act && value) {
+    return below_.send(port, falsify(*value, scratch_));
   }
   below_.send(port, frame);
 }

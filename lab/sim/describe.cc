@@ -30,9 +30,10 @@ std::string describe(const Entry& entry) {
 }
 
 std::string describe_frame(ByteSpan bytes) {
-  static constexpr const char* kNames[] = {"Copy",     "Window",     "Extent",  "Prepare", "Fetch",
-                                           "Lead",     "Stage",      "Promise", "Fetched", "Staged",
-                                           "RollCall", "RollAnswer", "Bid",     "Noted"};
+  static constexpr const char* kNames[] = {
+      "Copy",  "Window",  "Extent",     "Prepare",  "Fetch",       "Lead",
+      "Stage", "Promise", "Fetched",    "Staged",   "RollCall",    "RollAnswer",
+      "Bid",   "Noted",   "RowsWanted", "RowsSent", "ValueWanted", "ValueSent"};
   std::optional<Frame> frame = decode_frame(bytes);
   if (!frame) return "garbage";
   std::string text = frame->index() < std::size(kNames) ? kNames[frame->index()] : "Frame";

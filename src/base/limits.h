@@ -13,6 +13,7 @@ constexpr size_t kMaxTopicBytes = 64;
 constexpr size_t kMaxKeyBytes = 1024;
 constexpr size_t kMaxPublishIdBytes = 64;
 constexpr size_t kMaxSignatureBytes = 512;
+constexpr size_t kMaxStampBytes = 1024;
 
 // An entry has room for the largest message, or for as many smaller ones as fit.
 constexpr size_t kMaxEntryBytes = 68 * KiB;
@@ -45,6 +46,11 @@ constexpr size_t kCostPerEntryBytes = 1 * KiB;
 // Bids and Prepares of one controller, each of which may cost a sync.
 constexpr size_t kRequestBurst = 64;
 constexpr size_t kRequestsPerS = 20;
+// The current state that one controller keeps.
+constexpr size_t kMaxStateTopics = 12;
+constexpr size_t kMaxStateKeys = 4096;
+// Values on their way to their files.
+constexpr size_t kMaxUnsavedStateBytes = 2 * MiB;
 
 // Frames waiting for one link's socket.
 constexpr size_t kLinkQueueBytes = 256 * KiB;

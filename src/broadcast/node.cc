@@ -72,11 +72,11 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     if (acceptors[port.value]) acceptors[port.value]->receive(frame);
     return acceptors[port.value] != nullptr;
-  } else if constexpr (std::is_same_v<Kind, RollCall> || std::is_same_v<Kind, RollAnswer>) {
-    return false;  // the sound ones are taken out before they get here
-  } else {
+  } else if constexpr (requires(Origin origin) { origin.receive(port, frame); }) {
     if (origin) origin->receive(port, frame);
     return origin != nullptr;
+  } else {
+    return false;  // of the roll call or the state, whose sound frames never get here
   }
 }
 
@@ -142,6 +142,8 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
 void Node::remember_publish_ids(const Entry& entry) {
   if (entry.source() == own_source()) parts_->origin->remember_publish_ids(entry);
 }
+
+void Node::set_stamper(Stamper& stamper) { parts_->origin->set_stamper(stamper); }
 
 std::optional<Source> Node::own_source() const {
   return parts_->origin ? std::optional(parts_->origin->source()) : std::nullopt;

@@ -10,6 +10,8 @@
 
 namespace toruscast {
 
+class Stamper;
+
 struct Refusal {
   enum Kind {
     kBusy,      // back-pressure: offer it again after the next step()
@@ -36,6 +38,8 @@ class Node final : public LinkListener {
   tl::expected<Seq, Refusal> publish(const MessageView& message);
   // Before the first step(), show it the entries of its own source that the store holds.
   void remember_publish_ids(const Entry& entry);
+  // Before the first step(), on a controller that keeps state.
+  void set_stamper(Stamper& stamper);
   std::optional<Source> own_source() const;
 
   // The operator's consent to skip what the neighbours no longer keep. False if there is no gap.

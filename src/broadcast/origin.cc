@@ -60,7 +60,12 @@ tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
   }
 
   if (batch_.size() + encoded_size(message) > Entry::kMaxBodyBytes) seal();
-  const Seq seq = next_header().first_seq + batch_count_++;
+  const Header header = next_header();
+  const Seq seq = header.first_seq + batch_count_;
+  if (auto refusal = stamper_ ? stamper_->admit(message, header.index, seq) : std::nullopt) {
+    return tl::unexpected(std::move(*refusal));
+  }
+  ++batch_count_;
   append_message(batch_, message);
   ids_.remember(message.publish_id, seq);
   return seq;
@@ -75,7 +80,7 @@ Time Origin::step(Time now) {
     lead(std::move(*outcome));
   }
   commit();
-  if (batch_count_ > 0) seal();
+  if (resume_stamper() || batch_count_ > 0) seal();
   for (Port port : context_.ports) {
     if (context_.can_send(port) && !std::exchange(neighbours_[port.value].told, true)) {
       context_.links.send(port, Lead{incarnation_, next_header().index - 1});
@@ -103,10 +108,16 @@ void Origin::lead(Recovery::Outcome outcome) {
     ids_.remember(*entry);
     propose(std::move(entry));
   }
+  resume_stamper();
   seal();
   closing_ = true;
   // No window moves until the tail is decided, and the tail may fill one.
   stream_.relay().force_through(proposed_.back()->index());
+}
+
+// True if it has news that should not wait for a message.
+bool Origin::resume_stamper() {
+  return stamper_ && stamper_->resume(stream_.previous(), proposed_);
 }
 
 Header Origin::next_header() const {
@@ -122,6 +133,7 @@ Header Origin::next_header() const {
 void Origin::seal() {
   Header header = next_header();
   header.count = std::exchange(batch_count_, 0);
+  if (stamper_) append_stamp(batch_, stamper_->stamp());
   propose(Entry::seal(header, batch_, context_.settings.cluster, *context_.settings.signer));
   batch_.clear();
 }

@@ -4,6 +4,7 @@
 #include "broadcast/node.h"
 #include "broadcast/publish_ids.h"
 #include "broadcast/recovery.h"
+#include "broadcast/stamper.h"
 
 namespace toruscast {
 
@@ -21,6 +22,7 @@ class Origin {
 
   tl::expected<Seq, Refusal> publish(const MessageView& message);
   void remember_publish_ids(const Entry& entry) { ids_.remember(entry); }
+  void set_stamper(Stamper& stamper) { stamper_ = &stamper; }
 
   // Returns when to call it again.
   Time step(Time now);
@@ -37,6 +39,7 @@ class Origin {
 
   EntryPtr regain_entry();
   void lead(Recovery::Outcome outcome);
+  bool resume_stamper();
   void seal();
   void propose(EntryPtr entry);
   void commit();
@@ -54,6 +57,7 @@ class Origin {
   Ticket recovered_at_;                // all that it had said before this start is in its log
   std::vector<Neighbour> neighbours_;  // by port
   PublishIds ids_;
+  Stamper* stamper_ = nullptr;
 };
 
 }  // namespace toruscast

@@ -47,6 +47,15 @@ struct ApplyOptions {
 };
 Result<> apply(const ApplyOptions& options);
 
+struct GetOptions {
+  std::string socket;
+  std::string topic;
+  std::string key;
+  std::optional<uint32_t> source;
+  bool json = false;
+};
+Result<> get(const GetOptions& options);
+
 struct StatusOptions {
   std::string socket;
   bool json = false;

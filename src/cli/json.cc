@@ -44,6 +44,16 @@ std::string to_base64(std::string_view bytes) {
   return text;
 }
 
+std::string to_json(const client::Delivery& delivery) {
+  const client::Message& message = delivery.message;
+  return fmt::format(
+      R"({{"source":{},"seq":{},{}{}"topic":{},"key":{},"data":"{}"}})", delivery.source,
+      delivery.seq, delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
+      message.expires_unix_ms > 0 ? fmt::format(R"("expires_unix_ms":{},)", message.expires_unix_ms)
+                                  : "",
+      json_string(message.topic), json_string(message.key), to_base64(message.data));
+}
+
 Result<client::Message> parse_message(std::string_view line) {
   Json object = Json::parse(line, nullptr, false);
   if (!object.is_object()) {

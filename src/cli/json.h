@@ -11,6 +11,8 @@ std::string json_string(std::string_view text);
 
 std::string to_base64(std::string_view bytes);
 
+std::string to_json(const client::Delivery& delivery);
+
 // {"topic", "key", "data": base64}, and optionally "id" and "expires_unix_ms".
 Result<client::Message> parse_message(std::string_view line);
 

@@ -138,6 +138,16 @@ void define_key(CLI::App& app, Commands& commands) {
   define(KeyOptions::kRevoke, "revoke", "Stop accepting the old key");
 }
 
+void define_get(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand("get", "Print the newest message for a key of a state topic");
+  auto& options = commands.bind(command, get);
+  add_socket(command, options.socket);
+  command->add_option("topic", options.topic, "One of a controller's state_topics")->required();
+  command->add_option("key", options.key, "What the message is about")->required();
+  command->add_option("--source", options.source, "Whose, if several controllers publish it");
+  command->add_flag("--json", options.json, "Answer in JSON, with the source and seq");
+}
+
 void define_status(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand("status", "Show a node's state, links and sources");
   auto& options = commands.bind(command, status);
@@ -199,7 +209,7 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands;
   for (auto* define :
-       {define_publish, define_subscribe, define_apply, define_status, define_monitoring,
+       {define_publish, define_subscribe, define_get, define_apply, define_status, define_monitoring,
         define_skip_gap, define_init, define_key, define_log, define_trees}) {
     define(app, commands);
   }

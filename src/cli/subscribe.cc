@@ -26,16 +26,6 @@ Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
   return subscription;
 }
 
-std::string to_json(const client::Delivery& delivery) {
-  const client::Message& message = delivery.message;
-  return fmt::format(
-      R"({{"source":{},"seq":{},{}{}"topic":{},"key":{},"data":"{}"}})", delivery.source,
-      delivery.seq, delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
-      message.expires_unix_ms > 0 ? fmt::format(R"("expires_unix_ms":{},)", message.expires_unix_ms)
-                                  : "",
-      json_string(message.topic), json_string(message.key), to_base64(message.data));
-}
-
 std::string to_text(const client::Delivery& delivery) {
   constexpr size_t kShownBytes = 60;
   const client::Message& message = delivery.message;

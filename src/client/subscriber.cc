@@ -46,4 +46,14 @@ std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
 
 int Subscriber::fd() const { return parts_->connection.fd(); }
 
+std::optional<Delivery> get(const std::string& socket, const std::string& topic,
+                            const std::string& key, std::optional<uint32_t> source,
+                            std::chrono::milliseconds timeout) {
+  Connection connection(socket);
+  const Reply reply = connection.ask(
+      request::Get{topic, key, source.has_value(), Source(source.value_or(0))}, timeout);
+  if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
+  return to_delivery(expect<reply::Delivery>(connection, reply));
+}
+
 }  // namespace toruscast::client

@@ -22,6 +22,7 @@ struct ControllerConfig {
   NodeId node;
   Source source;  // the node's id, unless the cluster has been renumbered
   std::vector<std::string> topics;
+  std::vector<std::string> state_topics;  // only the controller itself reads these
   std::vector<Key> keys;
   std::optional<Seq> resume_after;  // its last seq before the renumbering
   std::vector<RetiredTopic> retired_topics;

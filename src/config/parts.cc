@@ -61,6 +61,15 @@ void read_tuning(Section& top, Config& config) {
   config.socket_mode = static_cast<uint32_t>(mode);
 }
 
+static void read_state_topics(Section& section, ControllerConfig& controller) {
+  controller.state_topics = section.texts("state_topics");
+  const auto is_its_own = [&](auto& topic) { return std::ranges::count(controller.topics, topic); };
+  if (controller.state_topics.size() > kMaxStateTopics ||
+      !std::ranges::all_of(controller.state_topics, is_its_own)) {
+    section.reject("state_topics", fmt::format("must be at most {} of its topics", kMaxStateTopics));
+  }
+}
+
 void read_stream(Section& section, ControllerConfig& controller) {
   controller.source = Source(section.has("source") ? section.number("source", 0, UINT32_MAX)
                                                    : controller.node.value);
@@ -71,6 +80,7 @@ void read_stream(Section& section, ControllerConfig& controller) {
     if (!topic.empty() && topic.size() <= kMaxTopicBytes) continue;
     section.reject("topics", fmt::format("must each have 1 to {} bytes", kMaxTopicBytes));
   }
+  if (section.has("state_topics")) read_state_topics(section, controller);
   if (!has_retired) return;
   for (Section& retired : section.tables("retired_topics")) {
     controller.retired_topics.push_back({retired.text("topic"), read_seq(retired, "last_seq")});

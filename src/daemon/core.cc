@@ -37,8 +37,10 @@ class EntriesWithIds {
 }  // namespace
 
 Result<> Core::open() {
+  courier_.reset();
   clerk_.reset();
   node_.reset();
+  notary_.reset();
   layer_.reset();
   mesh_.reset();
   log_.reset();
@@ -48,18 +50,7 @@ Result<> Core::open() {
   TRY(make_settings(config_).map([this](Settings made) { settings_ = std::move(made); }));
 
   EntriesWithIds with_ids;
-  LogOptions log_options = make_log_options(config_);
-  log_options.on_entry = [&with_ids, own = config_.own_controller()](const Entry& entry) {
-    if (own && entry.source() == own->source) with_ids.note(entry);
-  };
-  log_options.on_append = [this](const Entry& entry) {
-    for (const MessageView& message : entry.messages()) payload_bytes_ += message.data.size();
-  };
-  auto log = Log::open(disk_, std::move(log_options), std::chrono::system_clock::now());
-  if (!log) return fail("{}: {}", config_.data_dir.string(), log.error());
-  log_ = std::move(*log);
-  for (const std::string& finding : log_->findings()) spdlog::warn("log: {}", finding);
-  note_deliveries(std::chrono::system_clock::now());
+  TRY(open_log([&](const Entry& entry) { with_ids.note(entry); }));
 
   auto mesh = Mesh::open(*mesh_options, loop_);
   TRY(mesh);
@@ -70,17 +61,60 @@ Result<> Core::open() {
   with_ids.show(*log_, *node_);
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, links, *node_,
                                              rollcall::NodeReporter(config_.node, *node_, *log_));
-  mesh_->set_listener(*clerk_);
+  courier_ = std::make_unique<state::Courier>(*keeper_, config_.shape.links(), links, *clerk_);
+  mesh_->set_listener(*courier_);
+  if (const auto* own = config_.own_controller(); own && !own->state_topics.empty()) {
+    notary_ = std::make_unique<state::Notary>(*keeper_, own->source, own->state_topics);
+    node_->set_stamper(*notary_);
+  }
 
   spdlog::info("node {} of {} ({}, epoch {}) listens at {}", config_.node, config_.cluster,
                config_.shape.to_string(), config_.epoch, config_.listen);
   return {};
 }
 
+Result<> Core::open_log(const std::function<void(const Entry&)>& on_own_entry) {
+  keeper_ = std::make_unique<state::Keeper>(disk_);
+  LogOptions options = make_log_options(config_);
+  options.on_entry = [&, own = config_.own_controller()](const Entry& entry) {
+    if (own && entry.source() == own->source) on_own_entry(entry);
+    keeper_->apply(entry);
+  };
+  options.on_append = [this](const Entry& entry) {
+    for (const MessageView& message : entry.messages()) payload_bytes_ += message.data.size();
+    keeper_->apply(entry);
+  };
+  options.keep_from = [this](Source source) { return keeper_->keep_from(source); };
+  auto log = Log::open(disk_, std::move(options), std::chrono::system_clock::now());
+  if (!log) return fail("{}: {}", config_.data_dir.string(), log.error());
+  log_ = std::move(*log);
+  for (const std::string& finding : log_->findings()) spdlog::warn("log: {}", finding);
+  note_deliveries(std::chrono::system_clock::now());
+  return keeper_->open(*log_);
+}
+
 Time Core::step(Time now) {
   const Time layer = layer_ ? layer_->step(now) : Time::max();
   const Time roll_call = clerk_->step(now);  // first, or a backlog would leave it no room on a link
-  return std::min({layer, roll_call, node_->step(now)});
+  return std::min({layer, roll_call, courier_->step(now), node_->step(now), keeper_->step(now)});
+}
+
+std::unique_ptr<Commit> Core::begin_chore(WallTime now) {
+  if (chore_ != Chore::kNone) return nullptr;
+  std::unique_ptr<Commit> chore = log_->begin_chore(now);
+  if (chore) {
+    chore_ = Chore::kLog;
+  } else if ((chore = keeper_->shelf().begin_chore())) {
+    chore_ = Chore::kState;
+  }
+  return chore;
+}
+
+void Core::finish_chore(std::unique_ptr<Commit> chore) {
+  if (std::exchange(chore_, Chore::kNone) == Chore::kState) {
+    return keeper_->shelf().finish_chore(std::move(chore));
+  }
+  log_->finish_chore(std::move(chore));
 }
 
 void Core::finish_commit(std::unique_ptr<Commit> commit, WallTime now) {

@@ -4,6 +4,8 @@
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
 #include "rollcall/clerk.h"
+#include "state/courier.h"
+#include "state/notary.h"
 
 namespace toruscast {
 
@@ -18,6 +20,9 @@ class Core {
 
   Time step(Time now);
   void finish_commit(std::unique_ptr<Commit> commit, WallTime now);
+  // The log's or the state's, one at a time: both change the directory.
+  std::unique_ptr<Commit> begin_chore(WallTime now);
+  void finish_chore(std::unique_ptr<Commit> chore);
 
   const Config& config() const { return config_; }
   const Settings& settings() const { return settings_; }
@@ -25,6 +30,7 @@ class Core {
   Mesh& mesh() const { return *mesh_; }
   Node& node() const { return *node_; }
   rollcall::Clerk& clerk() const { return *clerk_; }
+  state::Keeper& keeper() const { return *keeper_; }
 
   // These outlast open().
   const DeliveryTimes& delivery_times() const { return delivery_times_; }
@@ -33,6 +39,7 @@ class Core {
   uint64_t log_version() const { return log_version_; }
 
  private:
+  Result<> open_log(const std::function<void(const Entry&)>& on_own_entry);
   void note_deliveries(WallTime now);
 
   const Config& config_;
@@ -41,11 +48,15 @@ class Core {
   EventLoop& loop_;
 
   Settings settings_;
+  std::unique_ptr<state::Keeper> keeper_;
   std::unique_ptr<Log> log_;
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<LinkLayer> layer_;  // usually null
   std::unique_ptr<Node> node_;
   std::unique_ptr<rollcall::Clerk> clerk_;
+  std::unique_ptr<state::Courier> courier_;
+  std::unique_ptr<state::Notary> notary_;  // on a controller with state topics
+  enum class Chore { kNone, kLog, kState } chore_ = Chore::kNone;
 
   DeliveryTimes delivery_times_;
   uint64_t payload_bytes_ = 0;

@@ -91,7 +91,7 @@ class Daemon {
 
   // A node that has never filled half a segment does without the thread.
   void begin_chore() {
-    auto chore = core_.log().begin_chore(system_clock::now());
+    auto chore = core_.begin_chore(system_clock::now());
     if (!chore) return;
     if (!housekeeper_) housekeeper_.emplace(loop_);
     housekeeper_->start(std::move(chore));
@@ -101,7 +101,7 @@ class Daemon {
     if (!housekeeper_ || !housekeeper_->busy()) return {};
     auto chore = housekeeper_->collect();
     if (!chore) return fail("stopping, because the log cannot be written: {}", chore.error());
-    core_.log().finish_chore(std::move(*chore));
+    core_.finish_chore(std::move(*chore));
     return {};
   }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "daemon/feed.h"
+#include "daemon/get_request.h"
 #include "daemon/roll_request.h"
 
 namespace toruscast {
@@ -62,6 +63,7 @@ class Session {
   std::optional<Feed> feed_;
   size_t subscription_bytes_ = 0;
   RollRequests roll_;
+  GetRequests get_;
 };
 
 }  // namespace toruscast

@@ -30,6 +30,8 @@ struct LogOptions {
   std::function<void(const Entry&)> on_entry;
   // Shown each entry that is appended after that.
   std::function<void(const Entry&)> on_append;
+  // Asked before each trim. Retention leaves this entry of the source, and all after it.
+  std::function<Index(Source)> keep_from;
 };
 
 // The disk's share of one group commit, or a chore. It may run on another thread while the log is

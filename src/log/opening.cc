@@ -54,8 +54,21 @@ void SegmentedLog::add_checkpoint() {
 }
 
 // Forgets the surplus segments, and returns the newest entries that were in them.
+size_t SegmentedLog::segments_to_trim(WallTime now) const {
+  size_t count = retention_.surplus(segments_, now);
+  if (!options_.keep_from) return count;
+  for (const auto& [source, stream] : streams_) {
+    const Index kept = options_.keep_from(source);
+    while (count > 0 &&
+           stream.held().highest_in_segments_before(segments_[count - 1].number + 1) >= kept) {
+      --count;
+    }
+  }
+  return count;
+}
+
 std::vector<EntryPtr> SegmentedLog::trim(WallTime now) {
-  segments_.erase(segments_.begin(), segments_.begin() + retention_.surplus(segments_, now));
+  segments_.erase(segments_.begin(), segments_.begin() + segments_to_trim(now));
   const SegmentNumber first_kept = segments_.empty() ? last_number_ : segments_.front().number;
   reader_.close_before(first_kept);
   std::vector<EntryPtr> carried;

@@ -71,6 +71,7 @@ class SegmentedLog final : public Log {
   SegmentHeader next_header(WallTime now) const;
   void plan_opening(SegmentHeader& header, WallTime now);
   void add_checkpoint();
+  size_t segments_to_trim(WallTime now) const;
   std::vector<EntryPtr> trim(WallTime now);
   uint64_t salt_for(SegmentNumber number, WallTime now) const;
 

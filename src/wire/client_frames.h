@@ -33,11 +33,18 @@ struct SkipGaps {};
 struct CallRoll {
   Seq seq;
 };
+// Answered by a Delivery, or by Done if the key has not been published.
+struct Get {
+  std::string_view topic;
+  std::string_view key;
+  bool names_source = false;
+  Source source;
+};
 
 }  // namespace request
 
 using Request = std::variant<request::Publish, request::Subscribe, request::Status,
-                             request::SkipGaps, request::CallRoll>;
+                             request::SkipGaps, request::CallRoll, request::Get>;
 
 namespace reply {
 

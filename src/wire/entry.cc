@@ -29,14 +29,16 @@ Bytes statement(const ClusterId& cluster, const Header& header) {
   return bytes;
 }
 
-bool holds_messages(ByteSpan body, uint32_t count) {
+bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp) {
   Reader in(body);
   for (; count > 0; --count) {
     MessageView message;
     message_fields(in, message);
     if (!in.ok() || !check_limits(message)) return false;
   }
-  return in.done();
+  if (in.done()) return true;
+  in(stamp);
+  return in.done() && !stamp.empty() && stamp.size() <= kMaxStampBytes;
 }
 
 }  // namespace
@@ -65,8 +67,12 @@ void append_message(Bytes& body, const MessageView& message) {
   message_fields(out, message);
 }
 
+void append_stamp(Bytes& body, ByteSpan stamp) {
+  if (!stamp.empty()) Writer{body}(stamp);
+}
+
 const size_t Entry::kMaxBodyBytes =
-    kMaxEntryBytes - kHeaderBytes - sizeof(uint32_t) - kMaxSignatureBytes;
+    kMaxEntryBytes - kHeaderBytes - 2 * sizeof(uint32_t) - kMaxSignatureBytes - kMaxStampBytes;
 
 EntryPtr Entry::seal(Header header, ByteSpan body, const ClusterId& cluster, const Signer& signer) {
   header.body = sha256(body);
@@ -99,7 +105,7 @@ EntryPtr Entry::decode(Bytes bytes) {
   const Header& header = entry->header_;
   if (!in.ok() || header.index.value - 1 >= kMaxCounter ||
       header.first_seq.value - 1 >= kMaxCounter || entry->signature_.size() > kMaxSignatureBytes ||
-      !holds_messages(entry->body_, header.count)) {
+      !holds_messages(entry->body_, header.count, entry->stamp_)) {
     return nullptr;
   }
   entry->digest_ = sha256(entry->bytes().first(entry->bytes_.size() - entry->body_.size()));

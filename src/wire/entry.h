@@ -29,6 +29,9 @@ struct MessageView {
 Result<> check_limits(const MessageView& message);
 size_t encoded_size(const MessageView& message);
 void append_message(Bytes& body, const MessageView& message);
+// A body may end in a stamp, which sums up the controller's current state. An empty one adds
+// nothing.
+void append_stamp(Bytes& body, ByteSpan stamp);
 
 struct Header {
   Source source;
@@ -49,7 +52,7 @@ using EntryPtr = std::shared_ptr<const Entry>;
 // Immutable and well formed, but not by that authentic: see body_matches() and signed_by().
 class Entry {
  public:
-  // The most that a body may hold.
+  // The most that a body may hold, besides a stamp.
   static const size_t kMaxBodyBytes;
 
   // Fills in header.body, and signs. `body` is header.count appended messages.
@@ -64,6 +67,7 @@ class Entry {
   const Digest& digest() const { return digest_; }
   ByteSpan bytes() const { return bytes_; }
   std::vector<MessageView> messages() const;
+  ByteSpan stamp() const { return stamp_; }
 
   bool body_matches() const;
   bool signed_by(const ClusterId&, const Verifier&) const;
@@ -78,6 +82,7 @@ class Entry {
   Digest digest_{};
   ByteSpan signature_;
   ByteSpan body_;
+  ByteSpan stamp_;
 };
 
 }  // namespace toruscast

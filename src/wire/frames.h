@@ -125,9 +125,37 @@ struct RollAnswer {
   auto fields() { return std::tie(source, round, first, reports); }
 };
 
+// The current state, between any two neighbours. A slot is the hash of a topic and a key.
+
+// Send me a page of your table, from the first slot past this one.
+struct RowsWanted {
+  Source source;
+  Digest after{};
+  auto fields() { return std::tie(source, after); }
+};
+
+struct RowsSent {
+  Source source;
+  ByteSpan rows;
+  auto fields() { return std::tie(source, rows); }
+};
+
+struct ValueWanted {
+  Source source;
+  Digest slot{};
+  auto fields() { return std::tie(source, slot); }
+};
+
+struct ValueSent {
+  Source source;
+  ByteSpan value;  // empty if I lack it
+  auto fields() { return std::tie(source, value); }
+};
+
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
-using Frame = std::variant<Copy, Window, Extent, Prepare, Fetch, Lead, Stage, Promise, Fetched,
-                           Staged, RollCall, RollAnswer, Bid, Noted>;
+using Frame =
+    std::variant<Copy, Window, Extent, Prepare, Fetch, Lead, Stage, Promise, Fetched, Staged,
+                 RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted, ValueSent>;
 
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <deque>
+
+#include "broadcast/node.h"
+
+namespace toruscast {
+
+// Gives a controller's entries their stamp, which the protocol signs and carries but does not read.
+class Stamper {
+ public:
+  virtual ~Stamper() = default;
+
+  // The controller leads, and its chain is `decided`, which may be null, and then `proposed`.
+  // Called before the first admit() or stamp(), and in every step. True if it wants an entry sealed
+  // even without a message.
+  virtual bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) = 0;
+  // Unless it is refused, the message will be sent at this place.
+  virtual std::optional<Refusal> admit(const MessageView& message, Index index, Seq seq) = 0;
+  // For the entry that holds what was admitted since the last.
+  virtual Bytes stamp() const = 0;
+};
+
+}  // namespace toruscast

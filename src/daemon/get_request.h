@@ -1,0 +1,19 @@
+#pragma once
+
+#include "daemon/client_socket.h"
+#include "daemon/core.h"
+#include "state/lookup.h"
+
+namespace toruscast {
+
+// One client's questions about the current state.
+class GetRequests {
+ public:
+  // False until the answer is delivered, that is, on disk: offer the request again in each turn.
+  bool answer(const request::Get& request, Core& core, ClientSocket& socket, Time now);
+
+ private:
+  std::optional<state::Found> found_;  // kept, or a busy key would never have an answer
+};
+
+}  // namespace toruscast

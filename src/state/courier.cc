@@ -1,0 +1,122 @@
+#include "state/courier.h"
+
+#include <utility>
+
+namespace toruscast::state {
+namespace {
+
+constexpr Duration kValuePatience = 3s;
+// After a neighbour had no such value, and after this node lacked none.
+constexpr Duration kPause = 250ms;
+
+bool is_about_state(ByteSpan frame) {
+  return !frame.empty() && frame[0] > Frame(RowsWanted{}).index() &&
+         frame[0] <= Frame(ValueSent{}).index() + 1;
+}
+
+}  // namespace
+
+void Courier::link_up(Port port) {
+  peers_[port.value].up = true;
+  protocol_.link_up(port);
+}
+
+void Courier::link_down(Port port) {
+  peers_[port.value] = {};
+  inquiry_.link_down(port);
+  protocol_.link_down(port);
+}
+
+// What is malformed goes on to the protocol, which counts it against the link.
+void Courier::receive(Port port, ByteSpan bytes) {
+  const auto frame = is_about_state(bytes) ? decode_frame(bytes) : std::nullopt;
+  if (!frame || !take(port, *frame)) protocol_.receive(port, bytes);
+}
+
+bool Courier::take(Port port, const Frame& frame) {
+  Peer& peer = peers_[port.value];
+  questioned_ = true;
+  if (const auto* wanted = std::get_if<RowsWanted>(&frame)) {
+    peer.wants_rows = *wanted;
+  } else if (const auto* wanted = std::get_if<ValueWanted>(&frame)) {
+    peer.wants_value = *wanted;
+  } else if (const auto* page = std::get_if<RowsSent>(&frame)) {
+    inquiry_.receive(port, *page);
+  } else if (const auto* sent = std::get_if<ValueSent>(&frame)) {
+    peer.had_value = keeper_.shelf().has_room() && keeper_.offer_value(sent->source, sent->value);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+Time Courier::step(Time now) {
+  if (keeper_.tables().empty() && !questioned_) return Time::max();
+  questioned_ = false;
+  if (const auto question = inquiry_.step(now)) {
+    // Small, and one at a time, so it need not wait for room: a busy link may seldom have any.
+    if (peers_[inquiry_.port().value].up) {
+      links_.send(inquiry_.port(), *question);
+    } else {
+      inquiry_.link_down(inquiry_.port());
+      return now;
+    }
+  }
+  Time wake = inquiry_.wake_at();
+  for (Port port; port.value < peers_.size(); ++port) {
+    answer(port);
+    wake = std::min(wake, ask_for_value(port, now));
+  }
+  return wake;
+}
+
+void Courier::answer(Port port) {
+  Peer& peer = peers_[port.value];
+  if (peer.wants_rows && can_send(port)) {
+    const auto [source, after] = *std::exchange(peer.wants_rows, {});
+    const Rows& rows = keeper_.table(source).rows();
+    Bytes page;
+    auto row = rows.upper_bound(after);
+    for (size_t count = 0; count < kRowsInPage && row != rows.end(); ++count, ++row) {
+      append_row(page, row->first, row->second);
+    }
+    links_.send(port, RowsSent{source, page});
+  }
+  if (peer.wants_value && can_send(port)) {
+    const auto [source, slot] = *std::exchange(peer.wants_value, {});
+    const Bytes value = keeper_.read(source, slot).value_or(Bytes());
+    links_.send(port, ValueSent{source, value});
+  }
+  questioned_ |= peer.wants_rows || peer.wants_value;
+}
+
+// Each neighbour is asked for another value. One that does not come is asked for again when the
+// turn comes round to it, so a slow or lying neighbour holds up nothing but its own link.
+Time Courier::ask_for_value(Port port, Time now) {
+  Peer& peer = peers_[port.value];
+  if (peer.had_value) peer.ask_at = *std::exchange(peer.had_value, {}) ? now : now + kPause;
+  if (now < peer.ask_at) return peer.ask_at;
+  if (!can_send(port) || !keeper_.shelf().has_room()) return now + kPause;
+  const auto question = next_lacking(now);
+  if (!question) return look_at_;
+  links_.send(port, *question);
+  return peer.ask_at = now + kValuePatience;
+}
+
+std::optional<ValueWanted> Courier::next_lacking(Time now) {
+  if (now < look_at_) return std::nullopt;
+  for (const ValueWanted from : {last_asked_, ValueWanted{}}) {
+    const auto& tables = keeper_.tables();
+    for (auto table = tables.lower_bound(from.source); table != tables.end(); ++table) {
+      const Source source = table->first;
+      const Rows& rows = table->second.rows();
+      auto row = source == from.source ? rows.upper_bound(from.slot) : rows.begin();
+      while (row != rows.end() && !keeper_.lacks_value(source, row->second)) ++row;
+      if (row != rows.end()) return last_asked_ = {source, row->first};
+    }
+  }
+  look_at_ = now + 4 * kPause;
+  return std::nullopt;
+}
+
+}  // namespace toruscast::state

@@ -1,0 +1,52 @@
+// Fetches the state that this node lacks from its neighbours, and answers them in turn. It has no
+// sockets, threads or clock, and while nothing is lacking it sends nothing.
+#pragma once
+
+#include "broadcast/links.h"
+#include "state/inquiry.h"
+
+namespace toruscast::state {
+
+// Stands between the links and the protocol, and takes out the frames that are its own.
+class Courier final : public LinkListener {
+ public:
+  Courier(Keeper& keeper, size_t ports, Links& links, LinkListener& protocol)
+      : keeper_(keeper),
+        links_(links),
+        protocol_(protocol),
+        peers_(ports),
+        inquiry_(keeper, ports) {}
+
+  void link_up(Port port) override;
+  void link_down(Port port) override;
+  void receive(Port port, ByteSpan frame) override;
+  // Call after any of the above, after a link has drained, and at the time returned.
+  Time step(Time now);
+
+ private:
+  // One question of each kind waits for each neighbour, so none can make this node queue anything.
+  struct Peer {
+    bool up = false;
+    std::optional<RowsWanted> wants_rows;
+    std::optional<ValueWanted> wants_value;
+    std::optional<bool> had_value;  // its answer to this node's question, since the last step
+    Time ask_at = Time::min();
+  };
+
+  bool take(Port port, const Frame& frame);
+  bool can_send(Port port) const { return peers_[port.value].up && links_.has_room(port); }
+  void answer(Port port);
+  Time ask_for_value(Port port, Time now);
+  std::optional<ValueWanted> next_lacking(Time now);
+
+  Keeper& keeper_;
+  Links& links_;
+  LinkListener& protocol_;
+  std::vector<Peer> peers_;  // by port
+  Inquiry inquiry_;
+  ValueWanted last_asked_;
+  Time look_at_ = Time::min();  // for values that are lacking
+  bool questioned_ = false;
+};
+
+}  // namespace toruscast::state

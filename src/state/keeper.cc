@@ -1,0 +1,121 @@
+#include "state/keeper.h"
+
+namespace toruscast::state {
+namespace {
+
+constexpr Duration kRound = 1s;
+
+}  // namespace
+
+void Keeper::apply(const Entry& entry) {
+  if (entry.stamp().empty() && !tables_.contains(entry.source())) return;
+  Table& table = tables_[entry.source()];
+  // An entry that fills a hole is not the newest, and the newest may have no stamp.
+  if (log_ && table.at() == Index()) table.apply(*log_->newest(entry.source()));
+  table.apply(entry);
+}
+
+Index Keeper::keep_from(Source source) const {
+  Index first(UINT64_MAX);
+  for (const auto& [slot, row] : table(source).rows()) {
+    if (row.logged && !shelf_.saved().contains({source, row.hash})) {
+      first = std::min(first, row.index);
+    }
+  }
+  return first;
+}
+
+Result<> Keeper::open(Store& log) {
+  log_ = &log;
+  for (auto& [source, table] : tables_) {
+    if (const EntryPtr newest = log.newest(source)) table.apply(*newest);
+    settled_[source] = table.at();
+  }
+  return shelf_.open([this](Source source, const Value& value) {
+    const auto found = tables_.find(source);
+    if (found != tables_.end() && value.index <= found->second.at()) {
+      found->second.put(value, false);
+    }
+  });
+}
+
+Time Keeper::step(Time now) {
+  if (tables_.empty() && shelf_.saved().empty()) return Time::max();
+  if (now < next_round_) return next_round_;
+  // Either of these is the disk's to mend, and a turn follows each of its commits and chores.
+  if (log_->durable() < round_ticket_ || !shelf_.has_room()) return Time::max();
+
+  for (const auto& [source, table] : tables_) {
+    if (!shelve_settled(source, table)) return Time::max();
+  }
+  for (const auto& [source, table] : tables_) settled_[source] = table.at();
+  clear_out();
+  round_ticket_ = log_->written();
+  return next_round_ = now + kRound;
+}
+
+// False if the shelf had no room for them all.
+bool Keeper::shelve_settled(Source source, const Table& table) {
+  const Index settled = settled_[source];
+  for (const auto& [slot, row] : table.rows()) {
+    if (!row.logged || row.index > settled || shelf_.has({source, row.hash})) continue;
+    if (!shelf_.has_room()) return false;
+    if (auto value = read(source, slot)) shelf_.add({source, row.hash}, std::move(*value));
+  }
+  return true;
+}
+
+// A file goes in the second round that finds it superseded. By then its successor is on disk.
+void Keeper::clear_out() {
+  std::set<Shelf::Label> superseded = shelf_.saved();
+  for (const auto& [source, table] : tables_) {
+    for (const auto& [slot, row] : table.rows()) superseded.erase({source, row.hash});
+  }
+  for (const Shelf::Label& label : superseded) {
+    if (superseded_.contains(label)) shelf_.remove(label);
+  }
+  superseded_ = std::move(superseded);
+}
+
+const Table& Keeper::table(Source source) const {
+  static const Table kEmpty;
+  const auto found = tables_.find(source);
+  return found == tables_.end() ? kEmpty : found->second;
+}
+
+std::optional<Bytes> Keeper::read(Source source, const Slot& slot) {
+  const auto found = table(source).rows().find(slot);
+  if (found == table(source).rows().end()) return std::nullopt;
+  const Row& row = found->second;
+  if (auto value = shelf_.read({source, row.hash})) return value;
+  if (const EntryPtr entry = row.logged ? log_->read(source, row.index) : nullptr) {
+    const MessageView message = entry->messages()[row.seq - entry->header().first_seq];
+    return encode_value({row.index, row.seq, message});
+  }
+  tables_.at(source).note_unreadable(slot);
+  return std::nullopt;
+}
+
+bool Keeper::lacks_value(Source source, const Row& row) const {
+  return !row.logged && !shelf_.has({source, row.hash});
+}
+
+bool Keeper::offer_rows(Source source, const Rows& rows) {
+  Table merged = table(source);
+  for (const auto& [slot, row] : rows) merged.put(slot, row);
+  if (!merged.is_proven()) return false;
+  tables_[source] = std::move(merged);
+  return true;
+}
+
+bool Keeper::offer_value(Source source, ByteSpan bytes) {
+  const auto value = decode_value(bytes);
+  if (!value) return false;
+  const Rows& rows = table(source).rows();
+  const auto row = rows.find(slot_of(value->message.topic, value->message.key));
+  if (row == rows.end() || row->second.hash != sha256(bytes)) return false;
+  shelf_.add({source, row->second.hash}, {bytes.begin(), bytes.end()});
+  return true;
+}
+
+}  // namespace toruscast::state

@@ -1,0 +1,62 @@
+#include "state/lookup.h"
+
+#include <fmt/ranges.h>
+
+namespace toruscast::state {
+namespace {
+
+bool has_published(const Status& status, Source source) {
+  return std::ranges::find(status.sources, source, &SourceStatus::source)->delivered > Seq();
+}
+
+// The controllers whose word on the topic counts, if this node has all of it.
+Result<std::vector<Source>> authorities(const Question& question, const Status& status,
+                                        const Settings& settings, const Keeper& keeper) {
+  std::vector<Source> sources;
+  for (const Controller& controller : settings.controllers) {
+    const Source source = controller.source;
+    if (question.source.value_or(source) != source || !controller.may_publish(question.topic)) {
+      continue;
+    }
+    const Table& table = keeper.table(source);
+    if (!table.topics().contains(question.topic)) {
+      if (!has_published(status, source)) continue;
+      return fail(
+          "source {} may publish this topic and does not keep it; add it to that controller's "
+          "state_topics, or name another source",
+          source);
+    }
+    if (!table.is_proven()) {
+      return fail("this node lacks part of source {}'s state, and is asking its neighbours",
+                  source);
+    }
+    sources.push_back(source);
+  }
+  if (sources.empty()) return fail("no such controller has this topic in its state_topics");
+  return sources;
+}
+
+}  // namespace
+
+Result<std::optional<Found>> look_up(const Question& question, const Status& status,
+                                     const Settings& settings, Keeper& keeper) {
+  if (status.state != State::kReady) {
+    return fail("this node is {}: {}", to_string(status.state), status.reason);
+  }
+  auto sources = authorities(question, status, settings, keeper);
+  TRY(sources);
+  const Slot slot = slot_of(question.topic, question.key);
+  std::erase_if(*sources, [&](Source each) { return !keeper.table(each).rows().contains(slot); });
+  if (sources->empty()) return std::nullopt;
+  if (sources->size() > 1) {
+    return fail(
+        "sources {} have each published this key, and there is no order between them; "
+        "name one",
+        fmt::join(*sources, ", "));
+  }
+  auto value = keeper.read(sources->front(), slot);
+  if (!value) return fail("this node lacks that key's message, and is asking its neighbours");
+  return Found{sources->front(), std::move(*value)};
+}
+
+}  // namespace toruscast::state

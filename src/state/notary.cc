@@ -1,0 +1,52 @@
+#include "state/notary.h"
+
+#include "base/limits.h"
+
+namespace toruscast::state {
+
+bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
+  if (draft_) return false;
+  const EntryPtr& last = proposed.empty() ? decided : proposed.back();
+  if (last) last_stamp_.assign(last->stamp().begin(), last->stamp().end());
+  if (!keeper_.table(source_).is_proven()) return false;
+
+  draft_ = keeper_.table(source_);
+  for (const EntryPtr& entry : proposed) draft_->apply(*entry);
+  Topics topics;
+  for (const std::string& topic : topics_) {
+    const auto kept = draft_->topics().find(topic);
+    topics[topic] = kept != draft_->topics().end() ? kept->second
+                    : last                         ? last->index() + 1
+                                                   : Index(1);
+  }
+  const bool changed = topics != draft_->topics();
+  draft_->keep_only(std::move(topics));
+  return changed;
+}
+
+std::optional<Refusal> Notary::admit(const MessageView& message, Index index, Seq seq) {
+  if (!draft_) {
+    if (std::ranges::count(topics_, message.topic) == 0 &&
+        !decode_stamp(last_stamp_).topics.contains(message.topic)) {
+      return std::nullopt;
+    }
+    return Refusal{Refusal::kNotReady,
+                   "this controller lacks part of its state, and is asking its neighbours"};
+  }
+  if (!draft_->topics().contains(message.topic)) return std::nullopt;
+  if (draft_->rows().size() >= kMaxStateKeys &&
+      !draft_->rows().contains(slot_of(message.topic, message.key))) {
+    return Refusal{Refusal::kInvalid,
+                   fmt::format("this controller already keeps {} keys, which is the limit; publish "
+                               "under one of them, or on another controller",
+                               kMaxStateKeys)};
+  }
+  draft_->put({index, seq, message}, false);
+  return std::nullopt;
+}
+
+Bytes Notary::stamp() const {
+  return draft_ ? encode_stamp({draft_->topics(), draft_->fingerprint()}) : last_stamp_;
+}
+
+}  // namespace toruscast::state

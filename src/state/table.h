@@ -1,0 +1,53 @@
+// For one controller: which message is the newest for each key.
+#pragma once
+
+#include "state/stamp.h"
+#include "state/value.h"
+
+namespace toruscast::state {
+
+struct Row {
+  std::string topic;
+  Index index;
+  Seq seq;
+  Digest hash{};        // of the encoded value
+  bool logged = false;  // this node's log has the message. No part of the fingerprint
+};
+using Rows = std::map<Slot, Row>;
+
+// The higher seq wins, and no key is ever taken out. So entries and rows may be put in any order,
+// and twice: from the log, from files, from a neighbour. What proves that nothing is missing is the
+// fingerprint in the newest entry.
+class Table {
+ public:
+  // A decided entry.
+  void apply(const Entry& entry);
+  // Does nothing if the row is of a topic or a time that is not kept, or the table is full.
+  void put(const Slot& slot, Row row);
+  void put(const Value& value, bool logged);
+  void note_unreadable(const Slot& slot) { rows_.at(slot).logged = false; }
+  // Drops the rows of other topics.
+  void keep_only(Topics topics);
+
+  // The newest entry applied.
+  Index at() const { return at_; }
+  const Topics& topics() const { return stamp_.topics; }
+  const Rows& rows() const { return rows_; }
+  const Digest& fingerprint() const;
+  // Whether these are exactly the rows that the controller had at().
+  bool is_proven() const { return topics().empty() || fingerprint() == stamp_.fingerprint; }
+
+ private:
+  bool keeps(std::string_view topic, Index index) const;
+
+  Index at_;
+  Stamp stamp_;
+  Rows rows_;
+  mutable std::optional<Digest> fingerprint_;
+};
+
+void append_row(Bytes& out, const Slot& slot, const Row& row);
+// Any bytes at all are safe.
+std::optional<Rows> decode_rows(ByteSpan bytes);
+
+}  // namespace toruscast::state

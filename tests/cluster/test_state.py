@@ -1,0 +1,223 @@
+"""The newest message for each key outlives retention, lost disks, liars and its controller."""
+
+import base64
+import json
+import os
+import threading
+import unittest
+
+from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
+                    wait_status, wipe)
+from harness import message_line, wait_until
+
+RETAIN_BYTES = 512 * 1024
+
+
+class StateTest(FaultTest):
+    def setUp(self):
+        super().setUp()
+        self.newest = {}  # (topic, key): (seq, data), of source 0
+        self.seq = 0
+        stop(self.nodes)
+        for node in self.nodes:
+            configure(node, skip_gaps=True, log={"retain_bytes": RETAIN_BYTES})
+        for source in self.CONTROLLERS:
+            self.keep(source, "routes", "policy")
+        start(self.nodes)
+        for node in self.nodes:
+            node.wait_ready()
+
+    def keep(self, source, *topics):
+        controllers = read_config(self.nodes[source])["controller"]
+        next(each for each in controllers if each["node"] == source)["state_topics"] = list(topics)
+        configure(self.nodes[source], controller=controllers)
+
+    def put(self, keys, topic="routes", size=300):
+        sent = [(key, os.urandom(size)) for key in keys]
+        answers = self.nodes[0].publish_lines(message_line(data, topic, key) for key, data in sent)
+        for (key, data), answer in zip(sent, answers, strict=True):
+            self.seq += 1
+            self.assertEqual(answer, {"source": 0, "seq": self.seq})
+            if topic != "launch":
+                self.newest[topic, key] = (self.seq, data)
+
+    def put_some_twice(self):
+        self.put(f"rack-{rack}" for rack in range(12))
+        self.put(["rack-3", "rack-7", "rack-3"])
+        self.put(["rack-3", ""], "policy", size=65536)
+
+    def outlast_retention(self, nodes):
+        """Until none of their logs has anything that has been published so far."""
+        last = self.seq
+
+        def trimmed():
+            self.put(["job"] * 4, "launch", size=16000)
+            for node in nodes:
+                node.wait_delivered(0, self.seq)
+            return all(self.first_logged(node) > last for node in nodes)
+
+        wait_until(trimmed, "retention has taken them")
+
+    @staticmethod
+    def first_logged(node):
+        return min(line["seq"] for line in node.dump() if line["source"] == 0)
+
+    def assert_has_state(self, nodes, wanted=None):
+        """It may refuse for a time. Any answer at all must be the right one."""
+        for node in nodes:
+            for (topic, key), (seq, data) in (wanted or self.newest).items():
+                def answer():
+                    done = node.try_command("get", topic, key, "--json")
+                    self.assertEqual(done.returncode == 0, b'"data"' in done.stdout, done)
+                    return done.stdout and json.loads(done.stdout)
+
+                self.assertEqual(wait_until(answer, f"{node.folder} has {topic} {key}"),
+                                 {"source": 0, "seq": seq, "topic": topic, "key": key,
+                                  "data": base64.b64encode(data).decode()})
+
+    def settle(self, nodes):
+        for node in nodes:
+            node.wait_delivered(0, self.seq)
+
+    def test_it_outlives_retention_and_a_restart_of_every_node(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        self.assert_has_state(self.at(0, 1, 13))
+        stop(self.nodes)
+        start(self.nodes)
+        self.assert_has_state(self.at(0, 1, 13))
+
+        node = self.nodes[13]
+        self.assertEqual(node.command("get", "policy", ""), self.newest["policy", ""][1])
+        self.assert_fails(node.try_command("get", "routes", "none"), "has not been published")
+        self.assert_fails(node.try_command("get", "launch", "job"), "does not keep it")
+        self.put(f"rack-{rack}" for rack in range(12))
+        self.outlast_retention([node])
+        self.assert_has_state([node])
+        wait_until(lambda: len(list(node.data.glob("state-*"))) == len(self.newest),
+                   "the old values' files are gone")
+
+    def test_a_reimaged_node_refuses_until_it_may_skip_and_has_the_state(self):
+        self.put_some_twice()
+        self.put(f"host-{host}" for host in range(600))  # several pages
+        self.outlast_retention(self.nodes)
+        node = self.nodes[13]
+        stop([node])
+        wipe(node)
+        configure(node, skip_gaps=False)
+        start([node])
+        wait_status(node, lambda status: status["state"] == "behind-retention", "it is behind")
+        self.assert_fails(node.try_command("get", "routes", "rack-3"), "behind-retention")
+        node.command("skip-gap")
+        self.assert_has_state([node])
+
+    def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        old, rotten = self.at(13, 14)
+        stop([old])
+        self.put(["rack-3", "new"])
+        self.outlast_retention(self.others([old]))
+        start([old])
+        for file in rotten.data.glob("state-*"):
+            with open(file, "r+b") as value:
+                value.seek(200)
+                value.write(b"rotten")
+        self.assert_has_state([old, rotten])
+
+    def test_two_liars_cannot_withhold_roll_back_or_invent_a_key(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        node = self.nodes[13]
+        liars = self.neighbours(node)[:2]  # it asks these first
+        for gang in range(3):
+            stop([node, *liars])
+            wipe(node)
+            for liar in liars:
+                start_rogue(liar, {"kind": "lie", "gang": gang})
+                liar.wait_ready()
+            start([node])
+            self.assert_has_state([node])
+
+    def test_a_reimaged_block_gets_it_while_the_controller_is_dead(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        block = self.at(13, 14, 16, 17, 22, 23, 25, 26)
+        stop([self.nodes[0], *block])
+        for node in block:
+            wipe(node)
+        start(block)
+        self.assert_has_state(block[:-1])
+
+    def test_a_reimaged_controller_goes_on_from_the_state_that_it_left(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        controller = self.nodes[0]
+        stop([controller])
+        wipe(controller)
+        start([controller])
+        controller.wait_ready()
+        self.put(["job"], "launch")
+        self.assert_has_state([controller])
+        self.put(["rack-3", "new"])
+        self.settle(self.nodes)
+        self.assert_has_state(self.at(0, 13))
+
+    def test_a_node_gets_it_while_it_changes(self):
+        self.put_some_twice()
+        quiet = dict(self.newest)
+        self.outlast_retention(self.nodes)
+        node = self.nodes[13]
+        stop([node])
+        wipe(node)
+        done = threading.Event()
+
+        def churn():
+            while not done.wait(0.02):
+                self.put(f"busy-{key}" for key in range(5))
+
+        thread = threading.Thread(target=churn)
+        thread.start()
+        try:
+            start([node])
+            self.assert_has_state([node], quiet)
+        finally:
+            done.set()
+            thread.join()
+        self.settle([node])
+        self.assert_has_state([node])
+
+    def test_two_controllers_with_one_key_have_no_newest(self):
+        self.put(["rack-1"])
+        self.nodes[26].publish(b"other", topic="routes", key="rack-1")
+        node = self.nodes[13]
+        node.wait_delivered(0, 1)
+        node.wait_delivered(26, 1)
+        node.wait_ready()
+        self.assert_fails(node.try_command("get", "routes", "rack-1"), "sources 0, 26")
+        self.assertEqual(node.command("get", "routes", "rack-1", "--source", 26), b"other")
+
+    def test_a_new_key_past_the_limit_is_refused_until_a_topic_is_given_up(self):
+        self.put(["kept"], "policy")
+        kept = dict(self.newest)
+        self.put(map(str, range(4095)), size=1)
+        controller = self.nodes[0]
+        line = message_line(b"", "policy", "one too many")
+        answer = json.loads(controller.try_command("publish", "--jsonl", input=line).stdout)
+        self.assertEqual(answer["outcome"], "refused")
+        self.assertIn("4096 keys", answer["error"])
+        self.put(["7"])
+
+        stop([controller])
+        self.keep(0, "policy")
+        start([controller])
+        controller.wait_ready()
+        self.put(["one too many"], "policy")
+        node = self.nodes[13]
+        self.settle([node])
+        self.assert_has_state([node], kept)
+        self.assert_fails(node.try_command("get", "routes", "7"), "does not keep it")
+
+
+if __name__ == "__main__":
+    unittest.main()
