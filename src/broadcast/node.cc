@@ -193,7 +193,8 @@ Status Node::status(Time now) const {
     status.reason = std::move(reason);
   };
 
-  if (now > parts.wake_at + kOverslept) worsen(State::kCatchingUp, "this node has been paused");
+  status.paused = now > parts.wake_at + kOverslept;
+  if (status.paused) worsen(State::kCatchingUp, "this node has been paused");
   for (const auto& stream : parts.streams) {
     const SourceStatus& source = status.sources.emplace_back(stream->status(now));
     status.tally_bytes += stream->tally_bytes();

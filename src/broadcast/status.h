@@ -65,7 +65,8 @@ struct PortStatus {
 
 struct Status {
   State state = State::kCatchingUp;
-  std::string reason;  // empty when ready
+  std::string reason;   // empty when ready
+  bool paused = false;  // so recently that `sources` do not show it yet
   std::vector<SourceStatus> sources;
   std::vector<PortStatus> ports;
   size_t tally_bytes = 0;

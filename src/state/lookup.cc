@@ -5,10 +5,6 @@
 namespace toruscast::state {
 namespace {
 
-bool has_published(const Status& status, Source source) {
-  return std::ranges::find(status.sources, source, &SourceStatus::source)->delivered > Seq();
-}
-
 // The controllers whose word on the topic counts, if this node has all of it.
 Result<std::vector<Source>> authorities(const Question& question, const Status& status,
                                         const Settings& settings, const Keeper& keeper) {
@@ -18,9 +14,14 @@ Result<std::vector<Source>> authorities(const Question& question, const Status& 
     if (question.source.value_or(source) != source || !controller.may_publish(question.topic)) {
       continue;
     }
+    const auto stream = std::ranges::find(status.sources, source, &SourceStatus::source);
+    if (stream->state != State::kReady) {
+      return fail("this node is {} on source {}, so it may lack a newer message; see its status",
+                  to_string(stream->state), source);
+    }
     const Table& table = keeper.table(source);
     if (!table.topics().contains(question.topic)) {
-      if (!has_published(status, source)) continue;
+      if (stream->delivered == Seq()) continue;
       return fail(
           "source {} may publish this topic and does not keep it; add it to that controller's "
           "state_topics, or name another source",
@@ -40,9 +41,7 @@ Result<std::vector<Source>> authorities(const Question& question, const Status& 
 
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper) {
-  if (status.state != State::kReady) {
-    return fail("this node is {}: {}", to_string(status.state), status.reason);
-  }
+  if (status.paused) return fail("this node has been paused, and is catching up");
   auto sources = authorities(question, status, settings, keeper);
   TRY(sources);
   const Slot slot = slot_of(question.topic, question.key);

@@ -13,7 +13,7 @@ from harness import message_line, wait_until
 RETAIN_BYTES = 512 * 1024
 
 
-class StateTest(FaultTest):
+class StateCluster(FaultTest):
     def setUp(self):
         super().setUp()
         self.newest = {}  # (topic, key): (seq, data), of source 0
@@ -62,12 +62,12 @@ class StateTest(FaultTest):
     def first_logged(node):
         return min(line["seq"] for line in node.dump() if line["source"] == 0)
 
-    def assert_has_state(self, nodes, wanted=None):
+    def assert_has_state(self, nodes, wanted=None, options=()):
         """It may refuse for a time. Any answer at all must be the right one."""
         for node in nodes:
             for (topic, key), (seq, data) in (wanted or self.newest).items():
                 def answer():
-                    done = node.try_command("get", topic, key, "--json")
+                    done = node.try_command("get", topic, key, "--json", *options)
                     self.assertEqual(done.returncode == 0, b'"data"' in done.stdout, done)
                     return done.stdout and json.loads(done.stdout)
 
@@ -79,6 +79,8 @@ class StateTest(FaultTest):
         for node in nodes:
             node.wait_delivered(0, self.seq)
 
+
+class StateTest(StateCluster):
     def test_it_outlives_retention_and_a_restart_of_every_node(self):
         self.put_some_twice()
         self.outlast_retention(self.nodes)
@@ -147,7 +149,9 @@ class StateTest(FaultTest):
         for node in block:
             wipe(node)
         start(block)
-        self.assert_has_state(block[:-1])
+        self.assert_has_state(block, options=["--source", 0])
+        # The other controller went with three of its neighbours, so nobody here knows its word.
+        self.assert_fails(block[0].try_command("get", "routes", "rack-3"), "on source 26")
 
     def test_a_reimaged_controller_goes_on_from_the_state_that_it_left(self):
         self.put_some_twice()
@@ -217,6 +221,21 @@ class StateTest(FaultTest):
         self.settle([node])
         self.assert_has_state([node], kept)
         self.assert_fails(node.try_command("get", "routes", "7"), "does not keep it")
+
+
+class BlockTest(StateCluster):
+    SHAPE = "4x4x4"
+    CONTROLLERS = (0,)
+
+    def test_it_reaches_a_node_whose_neighbours_were_all_reimaged_with_it(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        block = [node for id, node in enumerate(self.nodes) if id % 4 and id // 4 % 4 and id // 16]
+        stop([self.nodes[0], *block])
+        for node in block:
+            wipe(node)
+        start(block)
+        self.assert_has_state(self.at(42, 21))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include "tests/state/rig.h"
+
+namespace toruscast::state {
+namespace {
+
+const std::string kFiller(8 * KiB, 'x');
+
+void flood(Author& author, Holder& node) {
+  for (int i = 0; i < 60; ++i) ASSERT_TRUE(node.deliver(author.publish("launch", "", kFiller)));
+}
+
+TEST(Table, IsTheSameInWhateverOrderItsEntriesCome) {
+  Author author;
+  std::vector<EntryPtr> entries{author.publish("routes", "dropped", "1")};
+  author.restart({"policy"});
+  entries.push_back(author.publish("policy", "a", "2"));
+  entries.push_back(author.publish("routes", "never kept", "3"));
+  author.restart({"policy", "routes"});
+  entries.push_back(author.publish("routes", "a", "4"));
+  entries.push_back(author.publish("routes", "a", "5"));
+  do {
+    Table table;
+    for (const EntryPtr& entry : entries) table.apply(*entry);
+    ASSERT_TRUE(table.is_proven());
+    ASSERT_EQ(table.rows().size(), 2u);
+  } while (std::ranges::next_permutation(entries, {}, &Entry::index).found);
+}
+
+TEST(Keeper, TheLogKeepsAValueUntilItsFileIsSynced) {
+  Author author;
+  Holder node;
+  ASSERT_TRUE(node.deliver(author.publish("routes", "a", "1")));
+  flood(author, node);
+  node.wall += 48h;
+  node.open();
+  EXPECT_EQ(node.log->floor(kKeeping), Index(1));
+
+  ASSERT_TRUE(node.pass_a_second());
+  flood(author, node);
+  EXPECT_GT(node.log->floor(kKeeping), Index(60));
+  EXPECT_EQ(node.get("a"), "1");
+}
+
+TEST(Keeper, APowerCutAtAnyWriteLosesNothingThatWasDelivered) {
+  for (uint64_t writes = 0; writes < 400; ++writes) {
+    Author author;
+    Holder node(writes);
+    node.disk.fail_after(writes);
+    std::vector<std::pair<std::string, std::string>> sent;
+    do {
+      const size_t i = sent.size();
+      sent.emplace_back(std::to_string(i % 3 ? i % 4 : i), kFiller + std::to_string(i));
+    } while (node.deliver(author.publish("routes", sent.back().first, sent.back().second)) &&
+             (sent.size() % 2 || node.pass_a_second()));
+    node.disk.crash();
+    node.open();
+
+    const size_t delivered = node.log->delivered(kKeeping).value;
+    ASSERT_GE(delivered + 1, sent.size());
+    ASSERT_TRUE(node.table().is_proven()) << writes;
+    std::map<std::string, std::string> newest;
+    for (size_t i = 0; i < delivered; ++i) newest[sent[i].first] = sent[i].second;
+    for (const auto& [key, data] : newest) ASSERT_EQ(node.get(key), data) << writes;
+  }
+}
+
+TEST(Keeper, AKeyThatChangesEverySecondIsNeverWritten) {
+  Author author;
+  Holder node;
+  for (int i = 0; i < 5; ++i) {
+    ASSERT_TRUE(node.deliver(author.publish("routes", "a", "1")));
+    ASSERT_TRUE(node.pass_a_second());
+    EXPECT_TRUE(node.keeper->shelf().saved().empty());
+  }
+}
+
+TEST(Keeper, TakesNothingButWhatTheFingerprintVouchesFor) {
+  Author author;
+  Holder neighbour;
+  ASSERT_TRUE(neighbour.deliver(author.publish("routes", "a", "old")));
+  ASSERT_TRUE(neighbour.deliver(author.publish("routes", "b", "other")));
+  const Slot a = slot_of("routes", "a");
+  const Rows rolled_back = author.rows();
+  const Bytes old_value = *neighbour.keeper->read(kKeeping, a);
+  ASSERT_TRUE(neighbour.deliver(author.publish("routes", "a", "new")));
+  Rows withheld = author.rows();
+  withheld.erase(a);
+  Rows invented = author.rows();
+  invented[slot_of("routes", "c")] = invented[a];
+
+  Holder node;
+  ASSERT_TRUE(node.deliver(author.publish("launch", "", "")));
+  for (const Rows& lie : {rolled_back, withheld, invented, Rows()}) {
+    EXPECT_FALSE(node.keeper->offer_rows(kKeeping, lie));
+    EXPECT_FALSE(node.table().is_proven());
+  }
+  Bytes page;
+  for (const auto& [slot, row] : author.rows()) append_row(page, slot, row);
+  EXPECT_TRUE(node.keeper->offer_rows(kKeeping, *decode_rows(page)));
+  EXPECT_FALSE(node.keeper->offer_value(kKeeping, old_value));
+  EXPECT_EQ(node.get("a"), std::nullopt);
+  EXPECT_TRUE(node.keeper->offer_value(kKeeping, *neighbour.keeper->read(kKeeping, a)));
+  EXPECT_EQ(node.get("a"), "new");
+}
+
+TEST(Notary, WithoutItsStateItRepeatsItsStampAndAdmitsOnlyOtherTopics) {
+  Author author;
+  author.publish("routes", "a", "1");
+  Holder reimaged;
+  ASSERT_TRUE(reimaged.deliver(author.publish("launch", "", "")));
+
+  Notary notary(*reimaged.keeper, kKeeping, {"policy"});
+  EXPECT_FALSE(notary.resume(author.last, {}));
+  EXPECT_TRUE(notary.admit({.topic = "routes"}, Index(3), Seq(3)));
+  EXPECT_TRUE(notary.admit({.topic = "policy"}, Index(3), Seq(3)));
+  EXPECT_FALSE(notary.admit({.topic = "launch"}, Index(3), Seq(3)));
+  EXPECT_TRUE(same_bytes(notary.stamp(), author.last->stamp()));
+}
+
+TEST(Notary, CountsTheUndecidedTailThatItAdopts) {
+  Author author;
+  Holder restarted;
+  const EntryPtr decided = author.publish("routes", "a", "1");
+  ASSERT_TRUE(restarted.deliver(decided));
+  const EntryPtr tail = author.publish("routes", "b", "2");
+
+  Notary notary(*restarted.keeper, kKeeping, {"routes"});
+  EXPECT_FALSE(notary.resume(decided, {tail}));
+  EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
+}
+
+}  // namespace
+}  // namespace toruscast::state

@@ -1,0 +1,100 @@
+// A controller's stamped stream, and nodes that keep its state on simulated disks.
+#pragma once
+
+#include "lab/disk/sim_disk.h"
+#include "state/notary.h"
+
+namespace toruscast::state {
+
+constexpr Source kKeeping{1};
+
+struct Author {
+  explicit Author(std::vector<std::string> topics = {"routes"}) { restart(std::move(topics)); }
+
+  void restart(std::vector<std::string> topics) {
+    notary.emplace(keeper, kKeeping, std::move(topics));
+    notary->resume(last, {});
+  }
+
+  EntryPtr publish(std::string_view topic, std::string_view key, std::string_view data) {
+    struct Unsigned : Signer {
+      Bytes sign(ByteSpan) const override { return {0}; }
+    };
+    Header header{kKeeping, Index(1), Incarnation(1), Seq(1), 1};
+    if (last) {
+      header.index = last->index() + 1;
+      header.first_seq = last->header().next_seq();
+      header.previous = last->digest();
+    }
+    const MessageView message{.topic = topic, .key = key, .data = as_bytes(data)};
+    INVARIANT(!notary->admit(message, header.index, header.first_seq));
+    Bytes body;
+    append_message(body, message);
+    append_stamp(body, notary->stamp());
+    last = Entry::seal(header, body, ClusterId{}, Unsigned());
+    keeper.apply(*last);
+    return last;
+  }
+
+  const Rows& rows() const { return keeper.table(kKeeping).rows(); }
+
+  SimDisk disk{0};
+  Keeper keeper{disk};
+  std::optional<Notary> notary;
+  EntryPtr last;
+};
+
+struct Holder {
+  explicit Holder(uint64_t seed = 1) : disk(seed) { open(); }
+
+  void open() {
+    log.reset();
+    keeper.emplace(disk);
+    LogOptions options{.limits = {.retain_bytes = 128 * KiB, .retain_age = 1h}, .salt = ++starts};
+    options.on_entry = options.on_append = [this](const Entry& entry) { keeper->apply(entry); };
+    options.keep_from = [this](Source source) { return keeper->keep_from(source); };
+    log = *Log::open(disk, options, wall);
+    INVARIANT(keeper->open(*log));
+  }
+
+  // Skips to it if it must.
+  Result<> deliver(const EntryPtr& entry) {
+    log->skip_to(kKeeping, entry->index());
+    log->append(entry);
+    while (true) {
+      if (auto chore = log->begin_chore(wall)) {
+        TRY(chore->run());
+        log->finish_chore(std::move(chore));
+      }
+      auto commit = log->begin_commit(wall);
+      if (!commit) return {};
+      TRY(commit->run());
+      log->finish_commit(std::move(commit));
+    }
+  }
+
+  Result<> pass_a_second() {
+    keeper->step(now += 1s);
+    if (auto chore = keeper->shelf().begin_chore()) {
+      TRY(chore->run());
+      keeper->shelf().finish_chore(std::move(chore));
+    }
+    return {};
+  }
+
+  const Table& table() const { return keeper->table(kKeeping); }
+  std::optional<std::string> get(std::string_view key) {
+    const auto value = keeper->read(kKeeping, slot_of("routes", key));
+    if (!value) return std::nullopt;
+    return std::string(as_text(decode_value(*value)->message.data));
+  }
+
+  SimDisk disk;
+  std::optional<Keeper> keeper;
+  std::unique_ptr<Log> log;
+  uint64_t starts = 0;
+  Time now{1h};
+  WallTime wall{1h};
+};
+
+}  // namespace toruscast::state
