@@ -46,11 +46,14 @@ constexpr size_t kCostPerEntryBytes = 1 * KiB;
 // Bids and Prepares of one controller, each of which may cost a sync.
 constexpr size_t kRequestBurst = 64;
 constexpr size_t kRequestsPerS = 20;
+
 // The current state that one controller keeps.
 constexpr size_t kMaxStateTopics = 12;
 constexpr size_t kMaxStateKeys = 4096;
 // Values on their way to their files.
 constexpr size_t kMaxUnsavedStateBytes = 2 * MiB;
+// What one neighbour may have read out at once. After that it gets kReplayBytesPerS.
+constexpr size_t kStateBurstBytes = 64 * MiB;
 
 // Frames waiting for one link's socket.
 constexpr size_t kLinkQueueBytes = 256 * KiB;

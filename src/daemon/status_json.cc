@@ -72,6 +72,22 @@ Json describe(Port port, const LinkStatus& link, const PortStatus& traffic, cons
           {"bad_frames_lately", traffic.bad_frames_lately}};
 }
 
+Json describe(const state::Keeper& keeper) {
+  Json kept = Json::array();
+  for (const auto& [source, table] : keeper.tables()) {
+    Json topics = Json::array();
+    for (const auto& [topic, since] : table.topics()) topics.push_back(topic);
+    size_t lacking = 0;
+    for (const auto& [slot, row] : table.rows()) lacking += keeper.lacks_value(source, row);
+    kept.push_back({{"source", source.value},
+                    {"topics", topics},
+                    {"keys", table.rows().size()},
+                    {"lacks_keys", !table.is_proven()},
+                    {"lacking_values", lacking}});
+  }
+  return kept;
+}
+
 }  // namespace
 
 std::string status_json(const Core& core, Time now) {
@@ -106,6 +122,7 @@ std::string status_json(const Core& core, Time now) {
                        {"budget_left_after_lies", budget - faults_in_sight(status)},
                        {"sources", sources},
                        {"links", links},
+                       {"kept", describe(core.keeper())},
                        {"tally_bytes", status.tally_bytes},
                        {"payload_bytes_delivered", core.payload_bytes_delivered()},
                        {"log",

@@ -22,7 +22,7 @@ void Courier::link_up(Port port) {
 }
 
 void Courier::link_down(Port port) {
-  peers_[port.value] = {};
+  peers_[port.value] = {.allowance = peers_[port.value].allowance};
   inquiry_.link_down(port);
   protocol_.link_down(port);
 }
@@ -64,15 +64,15 @@ Time Courier::step(Time now) {
   }
   Time wake = inquiry_.wake_at();
   for (Port port; port.value < peers_.size(); ++port) {
-    answer(port);
+    answer(port, now);
     wake = std::min(wake, ask_for_value(port, now));
   }
-  return wake;
+  return questioned_ ? std::min(wake, now + kPause) : wake;
 }
 
-void Courier::answer(Port port) {
+void Courier::answer(Port port, Time now) {
   Peer& peer = peers_[port.value];
-  if (peer.wants_rows && can_send(port)) {
+  if (peer.wants_rows && can_send(port) && peer.allowance.has_some(now)) {
     const auto [source, after] = *std::exchange(peer.wants_rows, {});
     const Rows& rows = keeper_.table(source).rows();
     Bytes page;
@@ -80,11 +80,13 @@ void Courier::answer(Port port) {
     for (size_t count = 0; count < kRowsInPage && row != rows.end(); ++count, ++row) {
       append_row(page, row->first, row->second);
     }
+    peer.allowance.spend(kCostPerEntryBytes + page.size());
     links_.send(port, RowsSent{source, page});
   }
-  if (peer.wants_value && can_send(port)) {
+  if (peer.wants_value && can_send(port) && peer.allowance.has_some(now)) {
     const auto [source, slot] = *std::exchange(peer.wants_value, {});
     const Bytes value = keeper_.read(source, slot).value_or(Bytes());
+    peer.allowance.spend(kBlockBytes + value.size());
     links_.send(port, ValueSent{source, value});
   }
   questioned_ |= peer.wants_rows || peer.wants_value;

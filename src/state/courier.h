@@ -2,6 +2,8 @@
 // sockets, threads or clock, and while nothing is lacking it sends nothing.
 #pragma once
 
+#include "base/limits.h"
+#include "broadcast/allowance.h"
 #include "broadcast/links.h"
 #include "state/inquiry.h"
 
@@ -31,11 +33,12 @@ class Courier final : public LinkListener {
     std::optional<ValueWanted> wants_value;
     std::optional<bool> had_value;  // its answer to this node's question, since the last step
     Time ask_at = Time::min();
+    Allowance allowance{kStateBurstBytes, kReplayBytesPerS, Time()};
   };
 
   bool take(Port port, const Frame& frame);
   bool can_send(Port port) const { return peers_[port.value].up && links_.has_room(port); }
-  void answer(Port port);
+  void answer(Port port, Time now);
   Time ask_for_value(Port port, Time now);
   std::optional<ValueWanted> next_lacking(Time now);
 

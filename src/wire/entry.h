@@ -38,7 +38,7 @@ struct Header {
   Index index;
   Incarnation incarnation;
   Seq first_seq;
-  uint32_t count = 0;  // of messages; 0 in the entry that closes a recovery
+  uint32_t count = 0;  // of messages; may be 0, as in the entry that closes a recovery
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
 

@@ -112,6 +112,8 @@ class StateTest(StateCluster):
         self.assert_fails(node.try_command("get", "routes", "rack-3"), "behind-retention")
         node.command("skip-gap")
         self.assert_has_state([node])
+        self.assertIn({"source": 0, "topics": ["policy", "routes"], "keys": len(self.newest),
+                       "lacks_keys": False, "lacking_values": 0}, node.status()["kept"])
 
     def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
         self.put_some_twice()

@@ -9,18 +9,6 @@ using namespace toruscast::state;
 
 namespace {
 
-struct Void final : Links, LinkListener {
-  void send(Port, const Frame& frame) override {
-    Bytes bytes;
-    encode_frame(frame, bytes);
-    INVARIANT(bytes.size() <= kMaxFrameBytes);
-  }
-  bool has_room(Port) const override { return true; }
-  void link_up(Port) override {}
-  void link_down(Port) override {}
-  void receive(Port, ByteSpan) override {}
-};
-
 Bytes spoilt_frame(fuzz::Choices& choose, Holder& truth) {
   const Source source = choose.near(kKeeping);
   const Slot slot = choose.near(slot_of("routes", std::to_string(choose.below(3))));

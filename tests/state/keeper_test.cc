@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "state/courier.h"
 #include "tests/state/rig.h"
 
 namespace toruscast::state {
@@ -103,6 +104,25 @@ TEST(Keeper, TakesNothingButWhatTheFingerprintVouchesFor) {
   EXPECT_EQ(node.get("a"), std::nullopt);
   EXPECT_TRUE(node.keeper->offer_value(kKeeping, *neighbour.keeper->read(kKeeping, a)));
   EXPECT_EQ(node.get("a"), "new");
+}
+
+TEST(Courier, ANeighbourThatAsksWithoutEndIsHeldToItsAllowance) {
+  Author author;
+  Holder node;
+  const std::string data(kMaxDataBytes, 'x');
+  ASSERT_TRUE(node.deliver(author.publish("routes", "a", data)));
+  Void outside;
+  Courier courier(*node.keeper, 1, outside, outside);
+  Bytes question;
+  encode_frame(ValueWanted{kKeeping, slot_of("routes", "a")}, question);
+  for (int i = 0; i < 4000; ++i) {
+    courier.link_up(Port(0));
+    courier.receive(Port(0), question);
+    courier.step(node.now);
+    courier.link_down(Port(0));
+  }
+  EXPECT_GT(outside.sent_bytes, kStateBurstBytes / 2);
+  EXPECT_LT(outside.sent_bytes, 2 * kStateBurstBytes);
 }
 
 TEST(Notary, WithoutItsStateItRepeatsItsStampAndAdmitsOnlyOtherTopics) {

@@ -1,6 +1,8 @@
 // A controller's stamped stream, and nodes that keep its state on simulated disks.
 #pragma once
 
+#include "base/limits.h"
+#include "broadcast/links.h"
 #include "lab/disk/sim_disk.h"
 #include "state/notary.h"
 
@@ -95,6 +97,22 @@ struct Holder {
   uint64_t starts = 0;
   Time now{1h};
   WallTime wall{1h};
+};
+
+// All that is around a courier.
+struct Void final : Links, LinkListener {
+  void send(Port, const Frame& frame) override {
+    Bytes bytes;
+    encode_frame(frame, bytes);
+    INVARIANT(bytes.size() <= kMaxFrameBytes);
+    sent_bytes += bytes.size();
+  }
+  bool has_room(Port) const override { return true; }
+  void link_up(Port) override {}
+  void link_down(Port) override {}
+  void receive(Port, ByteSpan) override {}
+
+  size_t sent_bytes = 0;
 };
 
 }  // namespace toruscast::state
