@@ -209,8 +209,8 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands;
   for (auto* define :
-       {define_publish, define_subscribe, define_get, define_apply, define_status, define_monitoring,
-        define_skip_gap, define_init, define_key, define_log, define_trees}) {
+       {define_publish, define_subscribe, define_get, define_apply, define_status,
+        define_monitoring, define_skip_gap, define_init, define_key, define_log, define_trees}) {
     define(app, commands);
   }
   try {

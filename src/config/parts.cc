@@ -66,7 +66,8 @@ static void read_state_topics(Section& section, ControllerConfig& controller) {
   const auto is_its_own = [&](auto& topic) { return std::ranges::count(controller.topics, topic); };
   if (controller.state_topics.size() > kMaxStateTopics ||
       !std::ranges::all_of(controller.state_topics, is_its_own)) {
-    section.reject("state_topics", fmt::format("must be at most {} of its topics", kMaxStateTopics));
+    section.reject("state_topics",
+                   fmt::format("must be at most {} of its topics", kMaxStateTopics));
   }
 }
 

@@ -68,8 +68,8 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   if (controller.resume_after) line(out, "resume_after = {}", *controller.resume_after);
   if (!controller.topics.empty()) line(out, "topics = {}", toml_list(controller.topics));
   if (!controller.state_topics.empty()) {
- line(out, "state_topics = {}", toml_list(controller.state_topics));
-}
+    line(out, "state_topics = {}", toml_list(controller.state_topics));
+  }
   if (!controller.retired_topics.empty()) {
     line(out, "retired_topics = {}", list_with_last_seqs("topic", controller.retired_topics));
   }
