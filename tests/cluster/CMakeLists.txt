@@ -13,9 +13,14 @@ endforeach()
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 toruscast_cluster_test(lab-fleet fleet_test.py $<TARGET_FILE:toruscast-lab> -v)
 
-foreach(name forgery miswiring renumbering restarts clients daemon arrival monitoring state)
+foreach(name forgery miswiring renumbering restarts clients daemon arrival monitoring)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
+
+foreach(group State Rejoin Hostile Controller Block)
+  toruscast_cluster_test(cluster/state/${group} -B test_state.py -v ${group}Test)
+  set_tests_properties(cluster/state/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
 # A daemon of a release with another tree rule. Its own wiring.cc takes the place of the library's.

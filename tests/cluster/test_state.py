@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import subprocess
 import threading
 import unittest
 
@@ -99,100 +100,6 @@ class StateTest(StateCluster):
         wait_until(lambda: len(list(node.data.glob("state-*"))) == len(self.newest),
                    "the old values' files are gone")
 
-    def test_a_reimaged_node_refuses_until_it_may_skip_and_has_the_state(self):
-        self.put_some_twice()
-        self.put(f"host-{host}" for host in range(600))  # several pages
-        self.outlast_retention(self.nodes)
-        node = self.nodes[13]
-        stop([node])
-        wipe(node)
-        configure(node, skip_gaps=False)
-        start([node])
-        wait_status(node, lambda status: status["state"] == "behind-retention", "it is behind")
-        self.assert_fails(node.try_command("get", "routes", "rack-3"), "behind-retention")
-        node.command("skip-gap")
-        self.assert_has_state([node])
-        self.assertIn({"source": 0, "topics": ["policy", "routes"], "keys": len(self.newest),
-                       "lacks_keys": False, "lacking_values": 0}, node.status()["kept"])
-
-    def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
-        self.put_some_twice()
-        self.outlast_retention(self.nodes)
-        old, rotten = self.at(13, 14)
-        stop([old])
-        self.put(["rack-3", "new"])
-        self.outlast_retention(self.others([old]))
-        start([old])
-        for file in rotten.data.glob("state-*"):
-            with open(file, "r+b") as value:
-                value.seek(200)
-                value.write(b"rotten")
-        self.assert_has_state([old, rotten])
-
-    def test_two_liars_cannot_withhold_roll_back_or_invent_a_key(self):
-        self.put_some_twice()
-        self.outlast_retention(self.nodes)
-        node = self.nodes[13]
-        liars = self.neighbours(node)[:2]  # it asks these first
-        for gang in range(3):
-            stop([node, *liars])
-            wipe(node)
-            for liar in liars:
-                start_rogue(liar, {"kind": "lie", "gang": gang})
-                liar.wait_ready()
-            start([node])
-            self.assert_has_state([node])
-
-    def test_a_reimaged_block_gets_it_while_the_controller_is_dead(self):
-        self.put_some_twice()
-        self.outlast_retention(self.nodes)
-        block = self.at(13, 14, 16, 17, 22, 23, 25, 26)
-        stop([self.nodes[0], *block])
-        for node in block:
-            wipe(node)
-        start(block)
-        self.assert_has_state(block, options=["--source", 0])
-        # The other controller went with three of its neighbours, so nobody here knows its word.
-        self.assert_fails(block[0].try_command("get", "routes", "rack-3"), "on source 26")
-
-    def test_a_reimaged_controller_goes_on_from_the_state_that_it_left(self):
-        self.put_some_twice()
-        self.outlast_retention(self.nodes)
-        controller = self.nodes[0]
-        stop([controller])
-        wipe(controller)
-        start([controller])
-        controller.wait_ready()
-        self.put(["job"], "launch")
-        self.assert_has_state([controller])
-        self.put(["rack-3", "new"])
-        self.settle(self.nodes)
-        self.assert_has_state(self.at(0, 13))
-
-    def test_a_node_gets_it_while_it_changes(self):
-        self.put_some_twice()
-        quiet = dict(self.newest)
-        self.outlast_retention(self.nodes)
-        node = self.nodes[13]
-        stop([node])
-        wipe(node)
-        done = threading.Event()
-
-        def churn():
-            while not done.wait(0.02):
-                self.put(f"busy-{key}" for key in range(5))
-
-        thread = threading.Thread(target=churn)
-        thread.start()
-        try:
-            start([node])
-            self.assert_has_state([node], quiet)
-        finally:
-            done.set()
-            thread.join()
-        self.settle([node])
-        self.assert_has_state([node])
-
     def test_two_controllers_with_one_key_have_no_newest(self):
         self.put(["rack-1"])
         self.nodes[26].publish(b"other", topic="routes", key="rack-1")
@@ -223,6 +130,128 @@ class StateTest(StateCluster):
         self.settle([node])
         self.assert_has_state([node], kept)
         self.assert_fails(node.try_command("get", "routes", "7"), "does not keep it")
+
+
+class RejoinTest(StateCluster):
+    def test_a_reimaged_node_refuses_until_it_may_skip_and_has_the_state(self):
+        self.put_some_twice()
+        self.put(f"host-{host}" for host in range(600))  # several pages
+        self.outlast_retention(self.nodes)
+        node = self.nodes[13]
+        stop([node])
+        wipe(node)
+        configure(node, skip_gaps=False)
+        start([node])
+        wait_status(node, lambda status: status["state"] == "behind-retention", "it is behind")
+        self.assert_fails(node.try_command("get", "routes", "rack-3"), "behind-retention")
+        node.command("skip-gap")
+        self.assert_has_state([node])
+        self.assertIn({"source": 0, "topics": ["policy", "routes"], "keys": len(self.newest),
+                       "lacks_keys": False, "lacking_values": 0}, node.status()["kept"])
+
+    def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        old, rotten = self.at(13, 14)
+        stop([old])
+        self.put(["rack-3", "new"])
+        self.outlast_retention(self.others([old]))
+        start([old])
+        for file in rotten.data.glob("state-*"):
+            with open(file, "r+b") as value:
+                value.seek(200)
+                value.write(b"rotten")
+        self.assert_has_state([old, rotten])
+
+    def test_a_node_gets_it_while_it_changes(self):
+        self.put_some_twice()
+        quiet = dict(self.newest)
+        self.outlast_retention(self.nodes)
+        node = self.nodes[13]
+        stop([node])
+        wipe(node)
+        done = threading.Event()
+
+        def churn():
+            while not done.wait(0.02):
+                self.put(f"busy-{key}" for key in range(5))
+
+        thread = threading.Thread(target=churn)
+        thread.start()
+        try:
+            start([node])
+            self.assert_has_state([node], quiet)
+        finally:
+            done.set()
+            thread.join()
+        self.settle([node])
+        self.assert_has_state([node])
+
+
+class HostileTest(StateCluster):
+    def test_two_liars_cannot_withhold_roll_back_or_invent_a_key(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        node = self.nodes[13]
+        liars = self.neighbours(node)[:2]  # it asks these first
+        for gang in range(3):
+            stop([node, *liars])
+            wipe(node)
+            for liar in liars:
+                start_rogue(liar, {"kind": "lie", "gang": gang})
+                liar.wait_ready()
+            start([node])
+            self.assert_has_state([node])
+
+    def test_a_reimaged_block_gets_it_while_the_controller_is_dead(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        block = self.at(13, 14, 16, 17, 22, 23, 25, 26)
+        stop([self.nodes[0], *block])
+        for node in block:
+            wipe(node)
+        start(block)
+        self.assert_has_state(block, options=["--source", 0])
+        # The other controller went with three of its neighbours, so nobody here knows its word.
+        self.assert_fails(block[0].try_command("get", "routes", "rack-3"), "on source 26")
+
+
+class ControllerTest(StateCluster):
+    def test_a_reimaged_controller_goes_on_from_the_state_that_it_left(self):
+        self.put_some_twice()
+        self.outlast_retention(self.nodes)
+        controller = self.nodes[0]
+        stop([controller])
+        wipe(controller)
+        start([controller])
+        controller.wait_ready()
+        self.put(["job"], "launch")
+        self.assert_has_state([controller])
+        self.put(["rack-3", "new"])
+        self.settle(self.nodes)
+        self.assert_has_state(self.at(0, 13))
+
+    def test_a_controller_that_is_killed_in_mid_stream_stamps_what_survived(self):
+        controller, node = self.at(0, 13)
+        lines = self.dir / "lines"
+        lines.write_bytes(b"".join(message_line(b"%d" % n, "routes", str(n % 7))
+                                   for n in range(50000)))
+        for _ in range(3):
+            with open(lines) as source:
+                self.spawn("publish", "--socket", controller.socket, "--jsonl", stdin=source,
+                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            node.wait_delivered(0, self.seq + 100)
+            stop([controller])
+            start([controller])
+            controller.wait_ready()
+            last = controller.publish(b"")["seq"]
+            # Each run starts the file again, so the last seven messages say what the keys hold.
+            for seq in range(last - 7, last):
+                n = seq - self.seq - 1
+                self.newest["routes", str(n % 7)] = (seq, b"%d" % n)
+            self.seq = last
+            self.settle(self.nodes)
+            self.assert_has_state([controller, node])
 
 
 class BlockTest(StateCluster):
