@@ -44,3 +44,6 @@ and three of that one's neighbours, so that stream could not recover, and `get` 
 that controller might have published the key. But it also refused with `--source`, because it asked
 whether the whole node was ready. It now asks only about the controllers that count. The test keeps
 its faults and checks both answers, and a second one wipes 27 of 64 nodes.
+
+These tests also ran `log dump` on nodes that were trimming, and once it called a sound log damaged.
+A segment had gone between its scan and its read. It now scans again and goes on where it was.

@@ -8,6 +8,8 @@
 namespace toruscast::cli {
 namespace {
 
+constexpr int kMostScans = 10;
+
 std::string describe(Source source, Seq seq, const MessageView& message, bool json) {
   const std::string hash = to_hex(sha256(message.data));
   if (json) {
@@ -19,9 +21,10 @@ std::string describe(Source source, Seq seq, const MessageView& message, bool js
                      printable(message.key), message.data.size(), hash);
 }
 
-void dump(Log& log, bool json) {
-  std::vector<Cursor> cursors;
-  for (const Source source : log.sources()) cursors.push_back({source});
+void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
+  for (const Source source : log.sources()) {
+    if (std::ranges::count(cursors, source, &Cursor::source) == 0) cursors.push_back({source});
+  }
   while (const EntryPtr entry = log.read_next(cursors)) {
     Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);
     const Seq first = entry->header().first_seq;
@@ -42,11 +45,17 @@ void dump(Log& log, bool json) {
 Result<> log_dump(const LogDumpOptions& options) {
   const auto disk = open_directory(options.data, Access::kReadOnly);
   TRY(disk);
-  const auto log = Log::inspect(**disk);
-  if (!log) return fail("{}: {}", options.data, log.error());
-  for (const std::string& finding : (*log)->findings()) warn(finding);
 
-  dump(**log, options.jsonl);
+  // A running node may trim a segment between the scan and the read. A new scan tells that from
+  // damage, and the dump goes on where it was.
+  Result<std::unique_ptr<Log>> log;
+  std::vector<Cursor> cursors;
+  for (int scan = 0; scan == 0 || (scan < kMostScans && (*log)->needs_reopening()); ++scan) {
+    log = Log::inspect(**disk);
+    if (!log) return fail("{}: {}", options.data, log.error());
+    for (const std::string& finding : (*log)->findings()) warn(finding);
+    dump(**log, cursors, options.jsonl);
+  }
   if ((*log)->has_holes() || (*log)->needs_reopening()) {
     return fail(
         "the log is damaged, and each source is listed only up to its first hole; a running node "

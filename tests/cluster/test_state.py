@@ -100,6 +100,19 @@ class StateTest(StateCluster):
         wait_until(lambda: len(list(node.data.glob("state-*"))) == len(self.newest),
                    "the old values' files are gone")
 
+    def test_log_dump_takes_a_segment_that_is_trimmed_under_it_for_no_damage(self):
+        node = self.nodes[13]
+        while len(list(node.data.glob("segment*"))) < 6:
+            self.put(["job"] * 50, "launch")
+            self.settle([node])
+        dump = self.spawn("log", "dump", "--data", node.data, "--jsonl", stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE, pipesize=4096, bufsize=0)
+        dump.stdout.read(1)  # it has scanned the log, and now waits for this reader
+        for _ in range(2):
+            self.outlast_retention([node])
+        complaints = dump.communicate()[1]
+        self.assertEqual(dump.returncode, 0, complaints)
+
     def test_two_controllers_with_one_key_have_no_newest(self):
         self.put(["rack-1"])
         self.nodes[26].publish(b"other", topic="routes", key="rack-1")
