@@ -31,6 +31,10 @@ class Witness final : public Store, public Links {
 
   Index next(Source source) const override { return store_.next(source); }
   Index floor(Source source) const override { return store_.floor(source); }
+  // The simulated disk reads at once, so this pretends that it sometimes does not.
+  bool is_at_hand(Source source, Index index) override {
+    return ++looks_ % 64 != 0 && store_.is_at_hand(source, index);
+  }
   EntryPtr read(Source source, Index index) override { return store_.read(source, index); }
   EntryPtr newest(Source source) const override { return store_.newest(source); }
   Seq delivered(Source source) const override { return store_.delivered(source); }
@@ -44,6 +48,7 @@ class Witness final : public Store, public Links {
   bool congested() const override { return store_.congested(); }
 
  private:
+  uint64_t looks_ = 0;
   // Every value that has come for an undecided entry since the node started, and on which ports.
   using Votes = std::map<std::tuple<Source, Index, Digest>, std::bitset<kMaxLinks>>;
 

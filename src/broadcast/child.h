@@ -28,6 +28,7 @@ class Child {
   // What was sent for `index`, if anything, is not what would be sent now.
   void outdate(Index index);
   std::optional<Index> first_outdated() const;
+  Index due() const { return first_outdated().value_or(cursor()); }
   // Sends everything from `index` on again.
   void rewind(Index index);
 

@@ -48,6 +48,7 @@ struct Context {
   Time now;                       // of this step
   std::vector<Allowance> replay;  // by port: for reading the log, across connections
   bool short_of_allowance = false;
+  bool waiting_for_read = false;
 };
 
 }  // namespace toruscast

@@ -13,6 +13,7 @@ constexpr Duration kTick = 200ms;
 // A step this much later than asked for, or than the longest rest, means the node was paused.
 constexpr Duration kOverslept = 500ms;
 constexpr Duration kLongestRest = 1s;
+constexpr Duration kReadWait = 500us;
 // Work that waits for an allowance is tried again this often.
 constexpr Duration kRefillWait = 10ms;
 
@@ -181,6 +182,7 @@ Time Node::step(Time now) {
   }
   if (std::exchange(parts.context.short_of_allowance, false))
     wake = std::min(wake, now + kRefillWait);
+  if (std::exchange(parts.context.waiting_for_read, false)) wake = std::min(wake, now + kReadWait);
   return parts.wake_at = std::max(wake, now);
 }
 

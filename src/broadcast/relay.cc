@@ -34,8 +34,17 @@ void Relay::earn(const Entry& decided) {
 
 // The one that pays for the child's next copy.
 Allowance& Relay::allowance(Port port, const Tally& tally) {
-  const Index index = child(port).first_outdated().value_or(child(port).cursor());
-  return index < tally.next() ? context_.replay[port.value] : undecided_[port.value];
+  return child(port).due() < tally.next() ? context_.replay[port.value] : undecided_[port.value];
+}
+
+// A node that waited for its disk on one child's behalf would keep all the others waiting too.
+bool Relay::is_at_hand(Port port, const Tally& tally) {
+  const Index index = child(port).due();
+  const bool would_read =
+      index < tally.next() && (index < child(port).cursor() || child(port).has_room());
+  if (!would_read || context_.store.is_at_hand(source_, index)) return true;
+  context_.waiting_for_read = true;
+  return false;
 }
 
 bool Relay::send_round(const Tally& tally) {
@@ -43,7 +52,8 @@ bool Relay::send_round(const Tally& tally) {
   bool sent = false;
   for (Port port : context_.ports) {
     if (!child(port).is_open()) continue;
-    if (!context_.can_send(port) || !context_.can_afford(allowance(port, tally))) {
+    if (!context_.can_send(port) || !context_.can_afford(allowance(port, tally)) ||
+        !is_at_hand(port, tally)) {
       blocked_ = true;
     } else if (send_one(port, tally)) {
       sent = true;

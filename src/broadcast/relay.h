@@ -41,6 +41,7 @@ class Relay {
 
  private:
   Allowance& allowance(Port port, const Tally& tally);
+  bool is_at_hand(Port port, const Tally& tally);
   bool send_one(Port port, const Tally& tally);
   bool send(Port port, Index index, const Tally& tally);
 

@@ -39,6 +39,8 @@ class Store {
   virtual Index floor(Source) const = 0;
   // Null if it is not held, or turns out damaged.
   virtual EntryPtr read(Source, Index) = 0;
+  // False if read() would wait for the disk. The entry is then on its way: ask again soon.
+  virtual bool is_at_hand(Source, Index) = 0;
   // The held entry with the highest index, or null. Retention never takes it.
   virtual EntryPtr newest(Source) const = 0;
   // The last seq before next() that is on disk: what subscribers may see.

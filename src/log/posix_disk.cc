@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <filesystem>
 #include <system_error>
@@ -45,6 +46,12 @@ class PosixFile final : public File {
 
   void prefetch(uint64_t offset, uint64_t size) override {
     ::posix_fadvise(fd_.get(), offset, size, POSIX_FADV_WILLNEED);
+  }
+
+  bool is_cached(uint64_t offset) override {
+    uint8_t byte;
+    const iovec into{&byte, 1};
+    return ::preadv2(fd_.get(), &into, 1, offset, RWF_NOWAIT) >= 0 || errno != EAGAIN;
   }
 
   Result<> write(uint64_t offset, ByteSpan bytes) override {

@@ -5,11 +5,19 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kMaxOpenFiles = 8;
+constexpr size_t kMaxOpenFiles = 32;
 // Whoever reads one old entry wants the next ones too, and usually those of every source. No
 // kernel cuts a hint of this size short.
 constexpr uint32_t kChunkBytes = 128 * KiB;
-constexpr uint32_t kPrefetchChunks = 16;
+constexpr uint32_t kPrefetchChunks = 8;
+// A bad sector never reaches the cache, so now and then a read is let through to find out.
+constexpr uint32_t kMissesBeforeWaiting = 16384;
+
+const Segment& segment(const Segments& segments, SegmentNumber number) {
+  const auto found = std::ranges::lower_bound(segments, number, {}, &Segment::number);
+  INVARIANT(found != segments.end() && found->number == number);
+  return *found;
+}
 
 EntryPtr entry_in(const RecordView& record) {
   if (record.type == RecordType::kDecided) {
@@ -24,21 +32,32 @@ EntryPtr entry_in(const RecordView& record) {
 
 EntryPtr SegmentReader::read(const Segments& segments, Location location, Source source,
                              Index index) {
-  const auto segment = std::ranges::lower_bound(segments, location.segment, {}, &Segment::number);
-  INVARIANT(segment != segments.end() && segment->number == location.segment);
   OpenFile* file = open(location.segment);
   if (!file) return nullptr;
-  prefetch(*file, location.offset, segment->bytes);
+  prefetch(*file, segments, location.offset);
 
   if (buffer_.size() < location.max_bytes) buffer_.resize(location.max_bytes);
   const auto got = file->file->read(location.offset, std::span(buffer_).first(location.max_bytes));
   const ByteSpan bytes = ByteSpan(buffer_).first(got.value_or(0));
-  const auto record = Framing(segment->salt).decode(bytes, location.offset);
+  const auto record =
+      Framing(segment(segments, location.segment).salt).decode(bytes, location.offset);
   EntryPtr entry = record ? entry_in(*record) : nullptr;
   return entry && entry->source() == source && entry->index() == index ? entry : nullptr;
 }
 
+bool SegmentReader::is_at_hand(const Segments& segments, Location location) {
+  OpenFile* open_file = open(location.segment);
+  if (!open_file) return true;
+  File& file = *open_file->file;
+  if (file.is_cached(location.offset) && file.is_cached(location.offset + location.max_bytes - 1)) {
+    return true;
+  }
+  prefetch(*open_file, segments, location.offset);
+  return ++misses_ % kMissesBeforeWaiting == 0;
+}
+
 void SegmentReader::close_before(SegmentNumber number) {
+  hinted_file_.reset();
   std::erase_if(files_, [&](const OpenFile& file) { return file.number < number; });
 }
 
@@ -54,14 +73,23 @@ SegmentReader::OpenFile* SegmentReader::open(SegmentNumber number) {
   return &files_.emplace_back(OpenFile{number, std::move(*file)});
 }
 
-// Only whole chunks of what is durable: the writer would have to evict any other page.
-void SegmentReader::prefetch(OpenFile& open, uint32_t offset, uint32_t segment_bytes) {
+// Only whole chunks of what is durable: the writer would have to evict any other page. And one
+// stretch at a time, or commits would queue behind a whole log's worth of reads.
+void SegmentReader::prefetch(OpenFile& open, const Segments& segments, uint32_t offset) {
   const uint32_t first = offset / kChunkBytes;
-  const uint32_t end = std::min(first + kPrefetchChunks, segment_bytes / kChunkBytes);
+  const uint32_t end =
+      std::min(first + kPrefetchChunks, segment(segments, open.number).bytes / kChunkBytes);
   if (open.prefetched.size() < end) open.prefetched.resize(end);
-  for (uint32_t chunk = first; chunk < end; ++chunk) {
-    if (!open.prefetched[chunk]) open.file->prefetch(chunk * kChunkBytes, kChunkBytes);
+  uint32_t chunk = first;
+  while (chunk < end && open.prefetched[chunk]) ++chunk;
+  if (chunk >= end || (hinted_file_ && !hinted_file_->is_cached(hinted_offset_))) return;
+
+  for (; chunk < end; ++chunk) {
+    if (open.prefetched[chunk]) continue;
+    open.file->prefetch(chunk * kChunkBytes, kChunkBytes);
     open.prefetched[chunk] = true;
+    hinted_file_ = open.file;
+    hinted_offset_ = (chunk + 1) * kChunkBytes - 1;
   }
 }
 

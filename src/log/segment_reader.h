@@ -12,6 +12,8 @@ class SegmentReader {
 
   // Null unless the record there is intact, and is that entry.
   EntryPtr read(const Segments& segments, Location location, Source source, Index index);
+  // False if read() would wait for the disk, which has then been asked.
+  bool is_at_hand(const Segments& segments, Location location);
   void close_before(SegmentNumber number);
 
  private:
@@ -22,11 +24,14 @@ class SegmentReader {
   };
 
   OpenFile* open(SegmentNumber number);
-  static void prefetch(OpenFile& open, uint32_t offset, uint32_t segment_bytes);
+  void prefetch(OpenFile& open, const Segments& segments, uint32_t offset);
 
   Disk& disk_;
   std::vector<OpenFile> files_;  // the last used last
   Bytes buffer_;
+  std::shared_ptr<File> hinted_file_;  // where the last prefetch ended, until that has arrived
+  uint32_t hinted_offset_ = 0;
+  uint32_t misses_ = 0;
 };
 
 }  // namespace toruscast

@@ -15,18 +15,29 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered)
       last_number_(recovered.last_number) {}
 
 EntryPtr SegmentedLog::read(Source source, Index index) {
-  const LoggedStream& from = stream(source);
-  if (index < from.facts().first) return nullptr;
-  if (from.newest() && from.newest()->index() == index) return from.newest();
-  if (EntryPtr cached = cache_.find(source, index)) return cached;
-  const auto location = from.held().find(index);
-  if (!location) return nullptr;
-  for (const EntryPtr& entry : carried_) {
-    if (entry->source() == source && entry->index() == index) return entry;
-  }
-  EntryPtr entry = reader_.read(segments_, *location, source, index);
+  const Place place = find(source, index);
+  if (!place.on_disk) return place.in_memory;
+  EntryPtr entry = reader_.read(segments_, *place.on_disk, source, index);
   if (!entry) needs_reopening_ = true;
   return entry;
+}
+
+bool SegmentedLog::is_at_hand(Source source, Index index) {
+  const Place place = find(source, index);
+  return !place.on_disk || reader_.is_at_hand(segments_, *place.on_disk);
+}
+
+SegmentedLog::Place SegmentedLog::find(Source source, Index index) const {
+  const LoggedStream& from = stream(source);
+  if (index < from.facts().first) return {};
+  if (from.newest() && from.newest()->index() == index) return {from.newest()};
+  if (EntryPtr cached = cache_.find(source, index)) return {std::move(cached)};
+  const auto location = from.held().find(index);
+  if (!location) return {};
+  for (const EntryPtr& entry : carried_) {
+    if (entry->source() == source && entry->index() == index) return {entry};
+  }
+  return {nullptr, location};
 }
 
 EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {

@@ -22,6 +22,7 @@ class SegmentedLog final : public Log {
   Index next(Source source) const override { return stream(source).next(); }
   Index floor(Source source) const override { return stream(source).floor(); }
   EntryPtr read(Source source, Index index) override;
+  bool is_at_hand(Source source, Index index) override;
   EntryPtr newest(Source source) const override { return stream(source).newest(); }
   Seq delivered(Source source) const override { return stream(source).delivered.last_seq; }
   void append(EntryPtr entry) override;
@@ -52,6 +53,12 @@ class SegmentedLog final : public Log {
   uint64_t disk_bytes() const override;
 
  private:
+  struct Place {
+    EntryPtr in_memory;
+    std::optional<Location> on_disk;
+  };
+  Place find(Source source, Index index) const;
+
   struct PlannedCommit;
   struct PlannedChore;
 

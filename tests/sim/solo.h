@@ -111,6 +111,7 @@ class Solo final : private Store, private Links {
   }
   bool has_room(Port) const override { return true; }
 
+  bool is_at_hand(Source, Index) override { return true; }
   EntryPtr read(Source source, Index index) override {
     EntryPtr entry = log->read(source, index);
     if (entry) bytes_read += entry->bytes().size();
