@@ -6,6 +6,8 @@ namespace {
 
 // Damage to the last group looks like a torn write, so a quiet log follows it with an empty one.
 constexpr auto kSealAfter = 1s;
+// So much gathers for one commit only if the one before took long.
+constexpr size_t kSlowCommitBytes = 256 * KiB;
 
 Result<> with_advice(Result<> result) {
   if (result) return result;
@@ -92,6 +94,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
     }
   }
   in_flight_bytes_ = commit->group.size();
+  reader_.give_way(in_flight_bytes_ > kSlowCommitBytes);
   committing_ = true;
   if (prepared_ && (retention_.is_full(segments_.back(), opening_bytes_, in_flight_bytes_) ||
                     retention_.is_due(segments_, began_, now))) {

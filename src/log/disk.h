@@ -22,6 +22,8 @@ class File {
   virtual Result<size_t> read(uint64_t offset, std::span<uint8_t> into) = 0;
   // A hint that these bytes will soon be read. It does not wait for them.
   virtual void prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
+  // From now on it reads ahead only when prefetch() says so.
+  virtual void stop_reading_ahead() {}
   // False if reading this byte is known to wait for the disk.
   virtual bool is_cached(uint64_t /*offset*/) { return true; }
   // Until sync() returns, a crash may keep any part of it.

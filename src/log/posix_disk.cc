@@ -48,6 +48,8 @@ class PosixFile final : public File {
     ::posix_fadvise(fd_.get(), offset, size, POSIX_FADV_WILLNEED);
   }
 
+  void stop_reading_ahead() override { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM); }
+
   bool is_cached(uint64_t offset) override {
     uint8_t byte;
     const iovec into{&byte, 1};

@@ -10,6 +10,7 @@ constexpr size_t kMaxOpenFiles = 32;
 // kernel cuts a hint of this size short.
 constexpr uint32_t kChunkBytes = 128 * KiB;
 constexpr uint32_t kPrefetchChunks = 8;
+constexpr uint32_t kFewestChunks = 2;  // enough for any one record
 // A bad sector never reaches the cache, so now and then a read is let through to find out.
 constexpr uint32_t kMissesBeforeWaiting = 16384;
 
@@ -48,12 +49,16 @@ EntryPtr SegmentReader::read(const Segments& segments, Location location, Source
 bool SegmentReader::is_at_hand(const Segments& segments, Location location) {
   OpenFile* open_file = open(location.segment);
   if (!open_file) return true;
-  File& file = *open_file->file;
-  if (file.is_cached(location.offset) && file.is_cached(location.offset + location.max_bytes - 1)) {
-    return true;
-  }
   prefetch(*open_file, segments, location.offset);
-  return ++misses_ % kMissesBeforeWaiting == 0;
+  // Looking into a chunk that has not been asked for would start a small read of its own.
+  const auto has_come = [&](uint32_t offset) {
+    const auto& asked = open_file->prefetched;
+    return offset / kChunkBytes < asked.size() && asked[offset / kChunkBytes] &&
+           open_file->file->is_cached(offset);
+  };
+  const uint32_t end =
+      std::min(location.offset + location.max_bytes, segment(segments, location.segment).bytes);
+  return (has_come(location.offset) && has_come(end - 1)) || ++misses_ % kMissesBeforeWaiting == 0;
 }
 
 void SegmentReader::close_before(SegmentNumber number) {
@@ -70,26 +75,29 @@ SegmentReader::OpenFile* SegmentReader::open(SegmentNumber number) {
   if (files_.size() == kMaxOpenFiles) files_.erase(files_.begin());
   auto file = open_segment(disk_, number);
   if (!file) return nullptr;
+  (*file)->stop_reading_ahead();
   return &files_.emplace_back(OpenFile{number, std::move(*file)});
 }
 
-// Only whole chunks of what is durable: the writer would have to evict any other page. And one
-// stretch at a time, or commits would queue behind a whole log's worth of reads.
+// One stretch at a time, or commits would queue behind a whole log's worth of reads.
 void SegmentReader::prefetch(OpenFile& open, const Segments& segments, uint32_t offset) {
   const uint32_t first = offset / kChunkBytes;
-  const uint32_t end =
-      std::min(first + kPrefetchChunks, segment(segments, open.number).bytes / kChunkBytes);
+  const uint32_t bytes = segment(segments, open.number).bytes;
+  const uint32_t end = std::min(first + kPrefetchChunks, (bytes - 1) / kChunkBytes + 1);
   if (open.prefetched.size() < end) open.prefetched.resize(end);
   uint32_t chunk = first;
   while (chunk < end && open.prefetched[chunk]) ++chunk;
   if (chunk >= end || (hinted_file_ && !hinted_file_->is_cached(hinted_offset_))) return;
 
-  for (; chunk < end; ++chunk) {
+  for (uint32_t left = giving_way_ ? kFewestChunks : kPrefetchChunks; left > 0 && chunk < end;
+       ++chunk) {
     if (open.prefetched[chunk]) continue;
-    open.file->prefetch(chunk * kChunkBytes, kChunkBytes);
+    const uint32_t size = std::min(kChunkBytes, bytes - chunk * kChunkBytes);
+    open.file->prefetch(chunk * kChunkBytes, size);
     open.prefetched[chunk] = true;
     hinted_file_ = open.file;
-    hinted_offset_ = (chunk + 1) * kChunkBytes - 1;
+    hinted_offset_ = chunk * kChunkBytes + size - 1;
+    --left;
   }
 }
 

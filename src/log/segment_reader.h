@@ -14,6 +14,8 @@ class SegmentReader {
   EntryPtr read(const Segments& segments, Location location, Source source, Index index);
   // False if read() would wait for the disk, which has then been asked.
   bool is_at_hand(const Segments& segments, Location location);
+  // While commits are slow, it asks the disk for little at a time.
+  void give_way(bool to_commits) { giving_way_ = to_commits; }
   void close_before(SegmentNumber number);
 
  private:
@@ -32,6 +34,7 @@ class SegmentReader {
   std::shared_ptr<File> hinted_file_;  // where the last prefetch ended, until that has arrived
   uint32_t hinted_offset_ = 0;
   uint32_t misses_ = 0;
+  bool giving_way_ = false;
 };
 
 }  // namespace toruscast
