@@ -1,0 +1,48 @@
+# Which signature, and which hash
+
+**The problem.** With shards and pacing in, libsodium was 38% of a node's profile at peak. About
+2,500 entries a second each need a check. Batching at the source helps little, since 39 of the 40
+controllers send a message only every 17 ms or so.
+
+**Options.**
+
+1. *One check for a stretch of the chain.* It works only when a source's next entry is already
+   there, which at peak is true of the busiest controller alone. Waiting for it is latency. Not built.
+2. *Only some nodes check.* Then enough liars without the key could forge. No.
+3. *Ed25519 in batches, or with tables for the 40 known keys.* Debian 12 has no library that we found
+   for either, and we will not write curve code.
+4. *A scheme that is cheap to check.* An entry is signed once and checked 4,096 times, which is just
+   how RSA's costs lie.
+
+On a busy Xeon, best of seven, in microseconds:
+
+| | sign | check | bytes |
+|---|---|---|---|
+| Ed25519, libsodium | 30 | 78 | 64 |
+| RSA-2048 PSS, exponent 3, OpenSSL | 428 | 12 | 256 |
+
+On `calm.toml` for 5 s, on a 32-vCPU AMD EPYC VM, just before and after 9912d9d: 0.53 core a node with
+Ed25519 (one run), and 0.44 and 0.45 with RSA. The busiest controller went from 0.55 to 0.75. With
+48 nodes the signing is a tenth of that mean; with 4,096 it is nothing.
+
+**We made RSA the default, and kept Ed25519 as the operator's choice**, for each key. The price is
+real. RSA-2048 is rated at 112 bits against 128, and NIST means to deprecate that level after 2030.
+Signing adds 0.4 ms or more to each message, and the signature 2% to the log. We accept it because
+this is the second lock, and keys can be rotated under traffic. RSA-3072 signs in 1.9 ms, which the
+busiest controller cannot afford. The exponent is 3 because its known attacks are on encryption and
+on lax parsers of the old padding, not on PSS; `openssl speed` gave 18 us for 65537 on the same machine.
+
+**Where it is checked.** Once, after the majority, the window and the hash. A spray of ids
+therefore costs no checks at all. A controller's neighbours do not check what they stage: the link
+already tells them who sent it.
+
+**The hash.** Same machine, microseconds:
+
+| | 2 KB | 10 KB | 64 KB |
+|---|---|---|---|
+| SHA-256, OpenSSL with SHA-NI | 1.6 | 7.5 | 47 |
+| BLAKE3, its own assembly | 1.1 | 3.7 | 13 |
+
+SHA-256 is 10% of a node at peak, so BLAKE3 would save 5 or 6%, about 0.017 core (projected). Debian
+12 ships its C source only inside a Rust package, so we would build it ourselves and miss the
+distribution's fixes. We kept SHA-256. With a packaged BLAKE3 it is the next thing to take.
