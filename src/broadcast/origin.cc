@@ -67,6 +67,7 @@ tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
   }
   ++batch_count_;
   append_message(batch_, message);
+  seal();
   ids_.remember(message.publish_id, seq);
   return seq;
 }
