@@ -67,7 +67,6 @@ tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
   }
   ++batch_count_;
   append_message(batch_, message);
-  seal();
   ids_.remember(message.publish_id, seq);
   return seq;
 }
@@ -87,7 +86,7 @@ Time Origin::step(Time now) {
       context_.links.send(port, Lead{incarnation_, next_header().index - 1});
     }
   }
-  return Time::max();
+  return batch_count_ > 0 ? next_seal_ : Time::max();
 }
 
 // Logs the next entry of its own history, if that has come back.

@@ -51,6 +51,7 @@ class Origin {
   size_t proposed_bytes_ = 0;
   Bytes batch_;  // the messages admitted since the last seal
   uint32_t batch_count_ = 0;
+  Time next_seal_;
   std::optional<Recovery> recovery_;
   Incarnation incarnation_;
   bool closing_ = false;               // an adopted tail is not yet decided
