@@ -35,7 +35,12 @@ target_link_libraries(log_bench PRIVATE toruscast_log)
 
 enable_testing()
 add_subdirectory(lab)
-add_subdirectory(tests)
+find_package(GTest CONFIG QUIET)
+if(TARGET GTest::gmock)
+  add_subdirectory(tests)
+else()
+  message(STATUS "Leaving out the tests, which need GoogleTest. `make test` installs it.")
+endif()
 
 option(TORUSCAST_PEERS "Build bench/peers, which needs Redis and Open MPI" OFF)
 if(TORUSCAST_PEERS)

@@ -2,33 +2,45 @@
 JOBS ?= $(shell nproc)
 SOURCES = $(shell find include src lab tests bench examples -name '*.cc' -o -name '*.h' 2>/dev/null)
 
-.PHONY: all packages demo test package sanitize fuzz lint peers format format-check clean
+.PHONY: all configure programs packages test-packages demo test package sanitize fuzz lint peers format format-check clean
 
-all: packages
-	@test -f build/build.ninja || cmake -S . -B build -G Ninja
+# The programs, and the tests too if GoogleTest is installed.
+all: configure
 	cmake --build build -j $(JOBS)
+
+programs: configure
+	cmake --build build -j $(JOBS) --target toruscastd toruscast toruscast-lab
+
+configure: packages
+	@test -f build/build.ninja || cmake -S . -B build -G Ninja
 
 packages:
 	@packaging/install-packages packaging/build-packages.txt
 
-demo: all
+test-packages: packages
+	@packaging/install-packages packaging/test-packages.txt packaging/deb-packages.txt
+
+demo: programs
 	build/bin/toruscast-lab demo
 
-test: all
-	ctest --test-dir build --output-on-failure -j $(JOBS)
+test: test-packages
+	cmake -S . -B build -G Ninja
+	cmake --build build -j $(JOBS)
+	ctest --test-dir build --output-on-failure --no-tests=error -j $(JOBS)
 
 package: all
+	@packaging/install-packages packaging/deb-packages.txt
 	cd build && cpack
 
 # The tests that start no cluster, under AddressSanitizer and UndefinedBehaviorSanitizer.
-sanitize: packages
+sanitize: test-packages
 	cmake -S . -B build-sanitize -G Ninja -DTORUSCAST_SANITIZE=ON
 	cmake --build build-sanitize -j $(JOBS)
-	ctest --test-dir build-sanitize --output-on-failure -j $(JOBS) -L unit
+	ctest --test-dir build-sanitize --output-on-failure --no-tests=error -j $(JOBS) -L unit
 
 # Every parser, for FUZZ_S seconds each, under the same sanitizers.
 FUZZ_S ?= 20
-fuzz: packages
+fuzz: test-packages
 	@packaging/install-packages packaging/fuzz-packages.txt
 	cmake -S . -B build-fuzz -G Ninja -DTORUSCAST_FUZZ=ON -DCMAKE_CXX_COMPILER=clang++-16
 	cmake --build build-fuzz -j $(JOBS) --target fuzzers
@@ -48,10 +60,12 @@ peers: packages
 	cmake -S . -B build -G Ninja -DTORUSCAST_PEERS=ON
 	cmake --build build -j $(JOBS) --target toruscast-peer toruscast-peer-rank
 
-format: packages
+format:
+	@packaging/install-packages packaging/format-packages.txt
 	@clang-format -i $(SOURCES)
 
-format-check: packages
+format-check:
+	@packaging/install-packages packaging/format-packages.txt
 	@clang-format --dry-run -Werror $(SOURCES)
 
 clean:

@@ -1,5 +1,3 @@
-find_package(GTest REQUIRED)
-
 # One test program for each folder here, linked with the rest of the arguments.
 function(toruscast_unit_tests folder)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
