@@ -65,8 +65,7 @@ void forge_header(Bytes& file, Choices& choose) {
   header->first = choose.near(header->first);
   header->opening_bytes = choose.near(header->opening_bytes);
   header->previous_bytes = choose.near(header->previous_bytes);
-  encode_header(*header, file);
-  encode_header(*header, std::span(file).subspan(kBlockBytes));
+  encode_headers(*header, file);
 }
 
 void forge_record(Bytes& file, Choices& choose) {
