@@ -10,9 +10,10 @@ namespace {
 
 // How often the neighbours hear news that nobody is waiting for.
 constexpr Duration kTick = 200ms;
-// A step this much later than asked for, or than the longest rest, means the node was paused.
+// A step this much later than asked for means that the node was paused. It always asks for one.
 constexpr Duration kOverslept = 500ms;
 constexpr Duration kLongestRest = 1s;
+// An entry that is on its way from the disk is looked for this often.
 constexpr Duration kReadWait = 500us;
 // Work that waits for an allowance is tried again this often.
 constexpr Duration kRefillWait = 10ms;
@@ -27,6 +28,8 @@ struct Node::Parts {
   template <class Kind>
   bool route(Port port, const Kind& frame);
   Time step_streams(Time now);
+  void date_bad_frames(Time now);
+  bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
   Context context;
   std::vector<std::unique_ptr<Stream>> streams;                // by source
@@ -108,6 +111,13 @@ Time Node::Parts::step_streams(Time now) {
   return wake;
 }
 
+void Node::Parts::date_bad_frames(Time now) {
+  for (Port port : context.ports) {
+    const uint64_t count = context.port_status[port.value].bad_frames;
+    if (count != bad_frames[port.value].count) bad_frames[port.value] = {count, now + kLately};
+  }
+}
+
 Node::Node(Settings settings, Store& store, Links& links, Time now)
     : parts_(std::make_unique<Parts>(std::move(settings), store, links, now)) {}
 
@@ -159,15 +169,10 @@ bool Node::skip_gaps() {
 Time Node::step(Time now) {
   Parts& parts = *parts_;
   parts.context.now = now;
-  if (now > parts.wake_at + kOverslept) {
+  if (parts.has_overslept(now)) {
     for (auto& stream : parts.streams) stream->doubt(now);
   }
-
-  for (Port port : parts.context.ports) {
-    const uint64_t count = parts.context.port_status[port.value].bad_frames;
-    auto& seen = parts.bad_frames[port.value];
-    if (count != seen.count) seen = {count, now + kLately};
-  }
+  parts.date_bad_frames(now);
 
   for (auto& acceptor : parts.acceptors) {
     if (acceptor) acceptor->cast_votes();
@@ -189,43 +194,21 @@ Time Node::step(Time now) {
 Status Node::status(Time now) const {
   const Parts& parts = *parts_;
   Status status{.state = State::kReady};
-  const auto worsen = [&](State state, std::string reason) {
-    if (state <= status.state) return;
-    status.state = state;
-    status.reason = std::move(reason);
-  };
-
-  status.paused = now > parts.wake_at + kOverslept;
-  if (status.paused) worsen(State::kCatchingUp, "this node has been paused");
+  status.paused = parts.has_overslept(now);
+  if (status.paused) status.worsen(State::kCatchingUp, "this node has been paused");
   for (const auto& stream : parts.streams) {
     const SourceStatus& source = status.sources.emplace_back(stream->status(now));
     status.tally_bytes += stream->tally_bytes();
-    if (source.state == State::kBehindRetention) {
-      worsen(source.state,
-             fmt::format("the neighbours no longer keep what follows seq {} of source "
-                         "{}; `toruscast skip-gap` goes on without it",
-                         source.delivered, source.source));
-    } else if (source.lag_entries > 0) {
-      worsen(source.state,
-             fmt::format("{} entries behind source {}", source.lag_entries, source.source));
-    } else {
-      worsen(source.state,
-             fmt::format("too few trees of source {} have been heard from", source.source));
-    }
+    if (source.state != State::kReady) status.worsen(source.state, source.obstacle());
   }
   if (auto obstacle = parts.origin ? parts.origin->obstacle() : std::nullopt) {
-    worsen(State::kRecovering, std::move(*obstacle));
+    status.worsen(State::kRecovering, std::move(*obstacle));
   }
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);
     status.ports.back().bad_frames_lately = now < parts.bad_frames[port.value].lately_until;
   }
   return status;
-}
-
-std::string_view to_string(State state) {
-  constexpr std::array kNames{"ready", "catching-up", "recovering", "behind-retention"};
-  return kNames[static_cast<size_t>(state)];
 }
 
 }  // namespace toruscast

@@ -51,6 +51,8 @@ struct SourceStatus {
   std::optional<Duration> idle_for;  // since the last entry, if this run has seen one
   Duration stuck_for{};              // on an entry that is known to exist; 0 unless that is long
   std::bitset<kMaxLinks> outvoted_lately;  // by port
+
+  std::string obstacle() const;  // if it is not ready
 };
 
 struct PortStatus {
@@ -70,6 +72,10 @@ struct Status {
   std::vector<SourceStatus> sources;
   std::vector<PortStatus> ports;
   size_t tally_bytes = 0;
+
+  // Of equally bad states, the first reason stays.
+  void worsen(State to, std::string why);
+  std::string headline() const;  // "catching-up: 3 entries behind source 0"
 };
 
 }  // namespace toruscast

@@ -63,11 +63,16 @@ class Stream {
   Tally::Verdict count(Tree tree, const Copy& copy);
   Result<> check(const Entry& entry) const;
   void follow_store();
+
+  // In stream_report.cc.
   void mind_horizon(Time now);
   void mind_retention(Time now);
   void report_window(Port port, bool tick);
   void report_extent(Port port, bool tick);
+
+  // In stream_status.cc.
   bool is_owed() const;
+  bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;
 
   Context& context_;

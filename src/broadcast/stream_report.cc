@@ -1,5 +1,5 @@
-// What a stream says of itself: its window to its parents, its extent to its children, and its
-// status to the operator.
+// What a stream tells its neighbours, its window to its parents and its extent to its children, and
+// what it makes of their extents: whether it has caught up, or fallen behind retention.
 #include <algorithm>
 
 #include "broadcast/stream.h"
@@ -127,72 +127,6 @@ bool Stream::consent_to_skip() {
 void Stream::doubt(Time now) {
   horizon_.doubt(now);
   stir();
-}
-
-SourceStatus Stream::status(Time now) const {
-  const bool caught_up = horizon_.caught_up() && context_.store.durable() >= caught_up_at_;
-  const Index head = horizon_.head();
-  SourceStatus status{
-      .source = source(),
-      .node = controller_.node,
-      .delivered = context_.store.delivered(source()),
-      .undecided = tally_.open_tallies(),
-      .lag_entries = window_open_ && head >= next() ? head - next() + 1 : 0,
-      .state = behind_retention_            ? State::kBehindRetention
-               : caught_up || !window_open_ ? State::kReady
-                                            : State::kCatchingUp,
-      .waiting_for = undecided(now),
-      .alarm = alarm_,
-  };
-  diary_.fill_in(status, now);
-  return status;
-}
-
-// More trees speak of the next entry than the fault budget, so it is no liar's invention.
-bool Stream::is_owed() const {
-  if (!window_open_ || !waiting_since_) return false;
-  const size_t spoken = std::ranges::count_if(
-      context_.ports, [this](Port port) { return tally_.find(routes_.in[port.value], next()); });
-  return spoken > context_.settings.fault_budget || horizon_.head() >= next();
-}
-
-std::optional<Undecided> Stream::undecided(Time now) const {
-  if (!window_open_) return std::nullopt;
-  const size_t trees = context_.ports.size();
-  Undecided waiting{
-      .index = next(),
-      .first_seq = previous_ ? previous_->header().next_seq() : Seq{next() == Index{1} ? 1u : 0u},
-      .age = now - waiting_since_.value_or(now),
-      .votes = std::vector<std::optional<Digest>>(trees),
-      .parents = std::vector<Port>(trees)};
-  for (Port port : context_.ports) {
-    const Tree tree = routes_.in[port.value];
-    waiting.parents[tree.value] = port;
-    if (const auto* vote = tally_.find(tree, next())) waiting.votes[tree.value] = vote->digest;
-  }
-
-  size_t spoken = 0;
-  size_t agreeing = 0;
-  for (const auto& vote : waiting.votes) {
-    if (!vote) continue;
-    ++spoken;
-    agreeing = std::max<size_t>(agreeing, std::ranges::count(waiting.votes, vote));
-  }
-  if (spoken == 0 && horizon_.head() < next()) return std::nullopt;
-
-  const size_t majority = context_.settings.shape.majority();
-  waiting.credible = spoken > context_.settings.fault_budget || horizon_.head() >= next();
-  if (agreeing < majority) {
-    waiting.reason = fmt::format("{} of {} trees have spoken and {} agree; it takes {}", spoken,
-                                 trees, agreeing, majority);
-  } else if (!objection_.empty()) {
-    waiting.reason = fmt::format("{} trees agree, but {}", agreeing, objection_);
-  } else if (context_.store.congested()) {
-    waiting.reason = "this node's disk is behind";
-  } else {
-    waiting.reason = fmt::format("{} trees agree, but too few carry the true bytes", agreeing);
-  }
-  return waiting;
 }
 
 }  // namespace toruscast

@@ -46,8 +46,7 @@ void StateNews::report(const Node& node, Time now) {
   next_look_ = now + 1s;
   const Status status = node.status(now);
   if (std::exchange(state_, status.state) != status.state) {
-    spdlog::info("{}{}{}", to_string(status.state), status.reason.empty() ? "" : ": ",
-                 status.reason);
+    spdlog::info("{}", status.headline());
   }
   for (const SourceStatus& source : status.sources) {
     if (source.alarm.empty() || !alarmed_.insert(source.source).second) continue;

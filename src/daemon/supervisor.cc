@@ -24,9 +24,7 @@ Supervisor::Supervisor() {
 Time Supervisor::step(const Node& node, Time now) {
   if (!socket_) return Time::max();
   if (now < next_) return next_;
-  const Status status = node.status(now);
-  send(fmt::format("WATCHDOG=1\nSTATUS={}{}{}", to_string(status.state),
-                   status.reason.empty() ? "" : ": ", status.reason));
+  send("WATCHDOG=1\nSTATUS=" + node.status(now).headline());
   return next_ = now + period_;
 }
 

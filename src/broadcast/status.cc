@@ -1,0 +1,33 @@
+#include "broadcast/status.h"
+
+#include <array>
+
+namespace toruscast {
+
+std::string_view to_string(State state) {
+  constexpr std::array kNames{"ready", "catching-up", "recovering", "behind-retention"};
+  return kNames[static_cast<size_t>(state)];
+}
+
+std::string SourceStatus::obstacle() const {
+  if (state == State::kBehindRetention) {
+    return fmt::format(
+        "the neighbours no longer keep what follows seq {} of source {}; `toruscast skip-gap` goes "
+        "on without it",
+        delivered, source);
+  }
+  if (lag_entries > 0) return fmt::format("{} entries behind source {}", lag_entries, source);
+  return fmt::format("too few trees of source {} have been heard from", source);
+}
+
+void Status::worsen(State to, std::string why) {
+  if (to <= state) return;
+  state = to;
+  reason = std::move(why);
+}
+
+std::string Status::headline() const {
+  return fmt::format("{}{}{}", to_string(state), reason.empty() ? "" : ": ", reason);
+}
+
+}  // namespace toruscast
