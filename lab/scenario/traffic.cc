@@ -1,12 +1,12 @@
 #include "lab/scenario/traffic.h"
 
 #include <algorithm>
-#include <charconv>
 #include <numeric>
 #include <random>
 #include <sstream>
 
 #include "base/limits.h"
+#include "base/parse_number.h"
 
 namespace toruscast::lab {
 namespace {
@@ -81,12 +81,6 @@ class Generator {
   PowerLaw sizes_;
   std::vector<Planned> messages_;
 };
-
-bool parse_number(const std::string& text, auto& number) {
-  const char* end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data(), end, number);
-  return error == std::errc() && stop == end;
-}
 
 // Commas between double quotes do not split.
 std::vector<std::string> split_row(std::string_view row) {

@@ -91,7 +91,7 @@ void Acceptor::receive(const Lead& lead) {
 
 void Acceptor::receive(const Stage& stage) {
   if (!leader_) return;
-  EntryPtr entry = Entry::decode(Bytes(stage.entry.begin(), stage.entry.end()));
+  EntryPtr entry = Entry::decode_copy(stage.entry);
   if (!entry || entry->source() != source_ || entry->header().incarnation > leader_->incarnation ||
       !entry->body_matches() || !make_room_for(*entry)) {
     ++context_.port_status[port_.value].bad_frames;

@@ -7,7 +7,8 @@
 namespace toruscast {
 
 // How much work a neighbour may still cause. Real traffic earns more than it costs, so only a
-// neighbour that has the same work done over and over is ever held to the refill.
+// neighbour that has the same work done over and over is ever held to the refill. A plain
+// RateLimit cannot earn.
 class Allowance {
  public:
   Allowance(double most, double refill_per_s, Time now)

@@ -58,7 +58,7 @@ void Recovery::receive(Port port, const Promise& promise) {
   if (!neighbour.asked || neighbour.answered || promise.nonce != nonce_) return;
   neighbour.answered = true;  // even if falsely, or a liar could have signatures checked for ever
   if (!promise.tip.empty()) {
-    EntryPtr tip = Entry::decode(Bytes(promise.tip.begin(), promise.tip.end()));
+    EntryPtr tip = Entry::decode_copy(promise.tip);
     if (!tip || tip->source() != stream_.source() || !tip->body_matches() ||
         !stream_.controller().has_signed(*tip, context_.settings.cluster)) {
       ++context_.port_status[port.value].bad_frames;
@@ -79,7 +79,7 @@ void Recovery::receive(Port port, const Fetched& fetched) {
       neighbour.chain_bytes + fetched.entry.size() > kMaxTailBytes) {
     return;
   }
-  EntryPtr entry = Entry::decode(Bytes(fetched.entry.begin(), fetched.entry.end()));
+  EntryPtr entry = Entry::decode_copy(fetched.entry);
   if (!entry || !neighbour.chain.front()->follows(entry.get()) || !entry->body_matches()) return;
   neighbour.chain_bytes += entry->bytes().size();
   neighbour.chain.push_front(std::move(entry));

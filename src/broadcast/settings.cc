@@ -29,13 +29,6 @@ size_t Settings::lane_bytes() const {
   return std::min(kMaxLaneBytes, tally_bytes / lanes);
 }
 
-std::optional<Port> Settings::port_to(NodeId neighbour) const {
-  for (uint8_t port = 0; port < shape.links(); ++port) {
-    if (shape.neighbour(self, Port{port}) == neighbour) return Port{port};
-  }
-  return std::nullopt;
-}
-
 namespace {
 
 Result<> check_controllers(const Settings& settings) {

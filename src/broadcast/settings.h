@@ -57,7 +57,7 @@ struct Settings {
 
   // What one tree of one source may hold.
   size_t lane_bytes() const;
-  std::optional<Port> port_to(NodeId neighbour) const;
+  std::optional<Port> port_to(NodeId neighbour) const { return shape.port_to(self, neighbour); }
 };
 
 // Refuses a budget that the shape cannot give, too little memory, trees that fail the verifier and

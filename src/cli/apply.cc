@@ -1,6 +1,6 @@
-#include <csignal>
 #include <thread>
 
+#include "base/signals.h"
 #include "base/time.h"
 #include "cli/bookmark.h"
 #include "cli/commands.h"
@@ -23,10 +23,7 @@ constexpr auto kFetchPatience = 30s;
 class StopsHeld {
  public:
   StopsHeld() {
-    sigset_t stops;
-    sigemptyset(&stops);
-    sigaddset(&stops, SIGTERM);
-    sigaddset(&stops, SIGINT);
+    const sigset_t stops = stop_signal_set();
     ::sigprocmask(SIG_BLOCK, &stops, &before_);
   }
   ~StopsHeld() { ::sigprocmask(SIG_SETMASK, &before_, nullptr); }

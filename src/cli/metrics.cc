@@ -4,8 +4,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-#include <csignal>
-
+#include "base/signals.h"
 #include "cli/commands.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
@@ -124,10 +123,7 @@ class Exporter final : public prometheus::Collectable {
 };
 
 Result<> serve(const std::string& address, const std::shared_ptr<Exporter>& exporter) try {
-  sigset_t stop;
-  sigemptyset(&stop);
-  sigaddset(&stop, SIGTERM);
-  sigaddset(&stop, SIGINT);
+  const sigset_t stop = stop_signal_set();
   pthread_sigmask(SIG_BLOCK, &stop, nullptr);  // before the server's threads inherit the mask
 
   prometheus::Exposer exposer(address);

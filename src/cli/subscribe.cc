@@ -1,5 +1,5 @@
-#include <charconv>
 
+#include "base/parse_number.h"
 #include "base/time.h"
 #include "cli/commands.h"
 #include "cli/json.h"
@@ -7,11 +7,6 @@
 
 namespace toruscast::cli {
 namespace {
-
-bool parse_number(std::string_view text, auto& number) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end();
-}
 
 Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
   client::Subscription subscription{.from_start = options.from_start, .topics = options.topics};

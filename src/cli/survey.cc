@@ -31,8 +31,7 @@ std::vector<std::string> describe(const rollcall::Findings& findings, const Host
   if (findings.blame.beyond_budget) phrases.push_back("more liars than the fault budget");
   list("stuck", findings.nodes_that_are(Condition::kStuck));
   list("lying", findings.nodes_that_are(Condition::kLiar));
-  for (const auto& [nodes, accuser, accused] : findings.blame.suspicions) {
-    if (findings.conditions[nodes[0].value] == Condition::kLiar && nodes.size() == 1) continue;
+  for (const auto& [nodes, accuser, accused] : findings.open_suspicions()) {
     phrases.push_back(fmt::format("suspect: one of {}, seen on the cable from {} to {}",
                                   hosts.fold(nodes), hosts.name(accused), hosts.name(accuser)));
   }

@@ -64,9 +64,7 @@ class Drawing {
 
   // Of the cable between two neighbours, the end on a + port, and its axis.
   std::pair<NodeId, uint8_t> plus_end(NodeId a, NodeId b) const {
-    Port port;
-    while (shape_.neighbour(a, port) != b) ++port;
-    const Direction direction = shape_.direction(port);
+    const Direction direction = shape_.direction(*shape_.port_to(a, b));
     return {direction.sign > 0 ? a : b, direction.axis};
   }
 
@@ -82,8 +80,7 @@ Json ids(const std::vector<NodeId>& nodes) {
 
 Json to_json(const Findings& findings) {
   Json suspects = Json::array();
-  for (const auto& [nodes, accuser, accused] : findings.blame.suspicions) {
-    if (findings.conditions[nodes[0].value] == Condition::kLiar && nodes.size() == 1) continue;
+  for (const auto& [nodes, accuser, accused] : findings.open_suspicions()) {
     suspects.push_back({{"one_of", ids(nodes)}, {"cable", ids({accused, accuser})}});
   }
   Json cables = Json::array();

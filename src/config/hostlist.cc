@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <cctype>
-#include <charconv>
 #include <optional>
 #include <set>
 #include <unordered_map>
 
+#include "base/parse_number.h"
 #include "torus/shape.h"
 
 namespace toruscast {
@@ -19,8 +19,7 @@ constexpr size_t kMaxNameBytes = 253;
 
 std::optional<uint32_t> to_number(std::string_view digits) {
   uint32_t number = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
-  return error == std::errc() && end == digits.end() ? std::optional(number) : std::nullopt;
+  return parse_number(digits, number) ? std::optional(number) : std::nullopt;
 }
 
 bool is_name_character(unsigned char c) {

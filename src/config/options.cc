@@ -103,8 +103,7 @@ LogOptions make_log_options(const Config& config) {
                      .limits = config.log,
                      .salt = random_number()};
   for (const ControllerConfig& controller : config.controllers) {
-    for (Port port; port.value < config.shape.links(); ++port) {
-      if (config.shape.neighbour(config.node, port) != controller.node) continue;
+    if (config.shape.port_to(config.node, controller.node)) {
       options.staging_for.push_back(controller.source);
     }
   }

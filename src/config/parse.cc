@@ -1,6 +1,6 @@
 #include <algorithm>
-#include <charconv>
 
+#include "base/parse_number.h"
 #include "config/config.h"
 #include "config/files.h"
 #include "config/parts.h"
@@ -17,10 +17,9 @@ NodeId read_node(Section& section, const Shape& shape) {
 std::string read_address(Section& section, std::string_view key) {
   const std::string address = section.text(key);
   const size_t colon = address.rfind(':');
-  const char* const end = address.data() + address.size();
   uint16_t port = 0;
-  if (colon == 0 || colon == std::string::npos ||
-      std::from_chars(address.data() + colon + 1, end, port).ptr != end || port == 0) {
+  if (colon == 0 || colon == std::string::npos || !parse_number(address.substr(colon + 1), port) ||
+      port == 0) {
     section.reject(key, "must be \"host:port\", such as \"10.0.0.7:7400\"");
   }
   return address;

@@ -1,10 +1,9 @@
 #include "config/provision.h"
 
 #include <algorithm>
-#include <atomic>
 #include <mutex>
-#include <thread>
 
+#include "base/parallel.h"
 #include "config/files.h"
 
 namespace toruscast {
@@ -23,22 +22,7 @@ std::vector<NodeId> nodes_of(const Shape& shape) {
 
 // Stops at the first failure.
 Result<> for_each_node(std::span<const NodeId> nodes, const std::function<Result<>(NodeId)>& work) {
-  std::atomic<uint32_t> next = 0;
-  std::mutex mutex;
-  Result<> outcome;
-  const auto take_turns = [&] {
-    for (uint32_t i = next++; i < nodes.size(); i = next++) {
-      if (Result<> done = work(nodes[i]); !done) {
-        const std::lock_guard lock(mutex);
-        if (outcome) outcome = std::move(done);
-        next = nodes.size();
-      }
-    }
-  };
-  std::vector<std::thread> threads(std::min<size_t>(kThreads, nodes.size()));
-  for (std::thread& thread : threads) thread = std::thread(take_turns);
-  for (std::thread& thread : threads) thread.join();
-  return outcome;
+  return in_parallel(nodes.size(), kThreads, [&](size_t i) { return work(nodes[i]); });
 }
 
 fs::path folder_of(const fs::path& nodes_dir, NodeId node) {

@@ -5,21 +5,18 @@
 
 #include <mutex>
 
+#include "base/rate_limit.h"
+
 namespace toruscast {
 namespace {
 
-// A burst of lines, and then one for each interval.
+// A burst of lines, and then one a second.
 class RationedStderr final : public spdlog::sinks::base_sink<std::mutex> {
-  static constexpr int kBurstLines = 60;
-  static constexpr Duration kInterval = 1s;
-
   void sink_it_(const spdlog::details::log_msg& message) override {
-    const Time now = std::chrono::steady_clock::now();
-    if (spent_until_ > now + kBurstLines * kInterval) {
+    if (!lines_.try_spend(std::chrono::steady_clock::now())) {
       ++dropped_;
       return;
     }
-    spent_until_ = std::max(spent_until_, now) + kInterval;
 
     spdlog::memory_buf_t line;
     if (dropped_ > 0) fmt::format_to(fmt::appender(line), "({} lines left out)\n", dropped_);
@@ -29,7 +26,7 @@ class RationedStderr final : public spdlog::sinks::base_sink<std::mutex> {
   }
   void flush_() override {}
 
-  Time spent_until_{};
+  RateLimit lines_{1s, 60};
   uint64_t dropped_ = 0;
 };
 

@@ -3,10 +3,10 @@
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 
-#include <csignal>
 #include <cstring>
 #include <thread>
 
+#include "base/signals.h"
 #include "base/time.h"
 #include "base/unix_socket.h"
 #include "config/files.h"
@@ -41,10 +41,7 @@ Result<Fd> take_over_signals() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
 
-  sigset_t stops;
-  sigemptyset(&stops);
-  sigaddset(&stops, SIGTERM);
-  sigaddset(&stops, SIGINT);
+  const sigset_t stops = stop_signal_set();
   pthread_sigmask(SIG_BLOCK, &stops, nullptr);
   Fd fd(::signalfd(-1, &stops, SFD_NONBLOCK | SFD_CLOEXEC));
   if (!fd) return fail("cannot watch for signals: {}", std::strerror(errno));

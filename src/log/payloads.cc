@@ -14,8 +14,6 @@ Record make_record(RecordType type, EntryPtr entry, const Fields&... fields) {
   return record;
 }
 
-EntryPtr decode_entry(ByteSpan bytes) { return Entry::decode(Bytes(bytes.begin(), bytes.end())); }
-
 template <class Codec, class LoggedStream>
 void checkpoint_fields(Codec& codec, LoggedStream& stream) {
   auto& facts = stream.facts;
@@ -30,7 +28,7 @@ EntryLabel EntryLabel::of(const Entry& entry) {
 }
 
 EntryPtr Decided::decode() const {
-  EntryPtr entry = decode_entry(bytes);
+  EntryPtr entry = Entry::decode_copy(bytes);
   const bool as_labelled = entry && entry->source() == label.source &&
                            entry->index() == label.index && entry->header().count == label.count &&
                            entry->header().first_seq == label.first_seq;
@@ -58,7 +56,7 @@ std::optional<StagedEntry> parse_staged(ByteSpan payload) {
   Reader in(payload);
   StagedEntry staged;
   in(staged.vouched);
-  staged.entry = decode_entry(in.rest());
+  staged.entry = Entry::decode_copy(in.rest());
   if (!in.ok() || !staged.entry) return {};
   return staged;
 }

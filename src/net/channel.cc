@@ -46,7 +46,7 @@ Channel::Channel(EventLoop& loop, const TlsContext& tls, Fd socket, Receiver rec
       tls_(tls),
       receiver_(std::move(receiver)),
       watched_events_(EPOLLIN | EPOLLOUT),
-      read_budget_(kUnitOfWork, kBurstUnits) {
+      read_limit_(kUnitOfWork, kBurstUnits) {
   loop_.watch(socket_.get(), watched_events_, [this](uint32_t events) { handle(events); });
 }
 
@@ -79,11 +79,11 @@ Time Channel::flush(Time now) {
   if (is_open() && !connecting_ && !socket_is_full_) write();
   if (!is_open() || connecting_) return Time::max();
 
-  read_budget_.spend(std::exchange(unpaid_work_, 0), now);
-  const bool may_read = read_budget_.available_at() <= now;
+  read_limit_.spend(std::exchange(unpaid_work_, 0), now);
+  const bool may_read = read_limit_.available_at() <= now;
   const uint32_t events = (may_read ? +EPOLLIN : 0) | (socket_is_full_ ? +EPOLLOUT : 0);
   if (std::exchange(watched_events_, events) != events) loop_.change(socket_.get(), events);
-  return may_read ? Time::max() : read_budget_.available_at();
+  return may_read ? Time::max() : read_limit_.available_at();
 }
 
 void Channel::write() {

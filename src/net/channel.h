@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/fd.h"
-#include "net/budget.h"
+#include "base/rate_limit.h"
 #include "net/event_loop.h"
 #include "net/splitter.h"
 #include "net/tls.h"
@@ -68,7 +68,7 @@ class Channel {
   Bytes plain_;
 
   Splitter splitter_;
-  Budget read_budget_;
+  RateLimit read_limit_;
   size_t unpaid_work_ = 0;
 
   uint64_t plain_bytes_received_ = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/budget.h"
+#include "base/rate_limit.h"
 #include "net/mesh.h"
 
 namespace toruscast {
@@ -29,7 +29,7 @@ class LinkReport {
   std::string name_;
   LinkStatus status_;
   Time refusal_shown_until_;
-  Budget log_lines_{10s, 6};
+  RateLimit log_lines_{10s, 6};
   bool change_is_unlogged_ = false;
 };
 

@@ -32,7 +32,7 @@ struct Call {
 
   std::optional<Channel> channel;
   bool is_outgoing = false;
-  std::optional<Port> knock;  // whose budget an incoming call was let in on
+  std::optional<Port> knock;  // whose limit an incoming call was let in on
   Port port;                  // of an incoming call, known from its Hello on
   Stage stage = Stage::kAwaitingHello;
   uint64_t peer_run = 0;
@@ -55,7 +55,7 @@ struct Link {
   Duration backoff = kFirstRedial;
 
   // If we answer.
-  Budget handshakes{100ms, 8};
+  RateLimit handshakes{100ms, 8};
   std::optional<uint64_t> ousted_run;
 };
 
@@ -160,12 +160,12 @@ class TlsMesh final : public Mesh {
     link.backoff = std::min(2 * link.backoff, kLastRedial);
   }
 
-  // Each neighbour has its own budget and its own place, and all strangers share another, so
+  // Each neighbour has its own limit and its own place, and all strangers share another, so
   // nobody's flood keeps out anybody else. A newer call takes the place of the oldest.
   void answer(Fd socket, ByteSpan first_bytes) {
     const std::optional<Port> knock = wiring_.port_knocked(first_bytes);
-    Budget& budget = knock ? links_[knock->value].handshakes : strangers_handshakes_;
-    if (!budget.try_spend(now_)) return;
+    RateLimit& limit = knock ? links_[knock->value].handshakes : strangers_handshakes_;
+    if (!limit.try_spend(now_)) return;
 
     const auto is_rival = [&](const Call& call) {
       return !call.is_outgoing && call.knock == knock && call.stage != Call::Stage::kUp &&
@@ -332,7 +332,7 @@ class TlsMesh final : public Mesh {
   std::vector<Link> links_;         // by port
   std::list<Call> calls_;           // oldest first
   Lobby lobby_;
-  Budget strangers_handshakes_{200ms, 8};
+  RateLimit strangers_handshakes_{200ms, 8};
   Time now_ = std::chrono::steady_clock::now();  // as of the last step
   Time next_tick_;
   std::minstd_rand random_{std::random_device()()};

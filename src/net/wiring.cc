@@ -174,13 +174,6 @@ std::optional<Port> Wiring::port_of_key(const NodeKeyBytes& key) const {
   return pin == pins_.end() ? std::nullopt : std::optional(pin->port);
 }
 
-std::optional<Port> Wiring::port_of_node(NodeId node) const {
-  for (Port port; port.value < shape_.links(); ++port) {
-    if (neighbour(port) == node) return port;
-  }
-  return std::nullopt;
-}
-
 std::optional<Port> Wiring::port_claimed(const Hello& theirs) const {
   if (const auto port = port_of_node(theirs.from)) return port;
   if (theirs.port.value < shape_.links()) return shape_.opposite(theirs.port);

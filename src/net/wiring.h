@@ -36,7 +36,7 @@ class Wiring {
   Result<> check_same_cluster(const Hello& theirs) const;
   Result<> check_identity(Port port, const NodeKeyBytes& key, const Hello& theirs) const;
   Result<> check_their_view(Port port, const Hello& theirs) const;
-  std::optional<Port> port_of_node(NodeId node) const;
+  std::optional<Port> port_of_node(NodeId node) const { return shape_.port_to(mine_.from, node); }
   NodeId neighbour(Port port) const { return shape_.neighbour(mine_.from, port); }
 
   Shape shape_;

@@ -8,11 +8,6 @@ namespace {
 // A controller calls a little less often than its neighbours would let it, so none has to wait.
 constexpr Duration kSlack = 10ms;
 
-template <class Kind>
-bool is(ByteSpan frame) {
-  return !frame.empty() && frame[0] == Frame(Kind{}).index() + 1;
-}
-
 }  // namespace
 
 Clerk::Clerk(const Settings& settings, Links& links, LinkListener& protocol, Reporter reporter)
@@ -35,11 +30,11 @@ void Clerk::link_down(Port port) {
 
 // The protocol counts what is refused here as a bad frame.
 void Clerk::receive(Port port, ByteSpan bytes) {
-  if (is<RollCall>(bytes) || is<RollAnswer>(bytes)) {
+  if (is_frame<RollCall, RollAnswer>(bytes)) {
     stirred_ = true;
     const std::optional<Frame> frame = decode_frame(bytes);
-    if (frame && (is<RollCall>(bytes) ? take(port, std::get<RollCall>(*frame))
-                                      : take(port, std::get<RollAnswer>(*frame)))) {
+    if (frame && (is_frame<RollCall>(bytes) ? take(port, std::get<RollCall>(*frame))
+                                            : take(port, std::get<RollAnswer>(*frame)))) {
       return;
     }
   }

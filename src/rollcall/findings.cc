@@ -52,6 +52,14 @@ Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<c
   }
 }
 
+std::vector<Suspicion> Findings::open_suspicions() const {
+  std::vector<Suspicion> open = blame.suspicions;
+  std::erase_if(open, [this](const Suspicion& one) {
+    return one.nodes.size() == 1 && conditions[one.nodes[0].value] == Condition::kLiar;
+  });
+  return open;
+}
+
 std::vector<NodeId> Findings::nodes_that_are(Condition condition) const {
   std::vector<NodeId> nodes;
   for (NodeId node; node.value < conditions.size(); ++node) {

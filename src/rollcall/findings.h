@@ -21,6 +21,8 @@ struct Findings {
   Findings(const Shape& shape, NodeId caller, size_t budget, std::span<const Report> survey);
 
   std::vector<NodeId> nodes_that_are(Condition condition) const;
+  // Those that have not come down to one proven liar.
+  std::vector<Suspicion> open_suspicions() const;
 
   std::vector<Condition> conditions;  // by node
   std::vector<NodeId> alarms;

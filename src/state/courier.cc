@@ -10,8 +10,7 @@ constexpr Duration kValuePatience = 3s;
 constexpr Duration kPause = 250ms;
 
 bool is_about_state(ByteSpan frame) {
-  return !frame.empty() && frame[0] > Frame(RowsWanted{}).index() &&
-         frame[0] <= Frame(ValueSent{}).index() + 1;
+  return is_frame<RowsWanted, RowsSent, ValueWanted, ValueSent>(frame);
 }
 
 }  // namespace

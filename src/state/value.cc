@@ -6,9 +6,8 @@ namespace toruscast::state {
 namespace {
 
 void fields(auto& io, auto& value) {
-  auto& message = value.message;
-  io(value.index, value.seq, message.topic, message.key, message.publish_id,
-     message.expires_unix_ms, message.data);
+  io(value.index, value.seq);
+  message_fields(io, value.message);
 }
 
 }  // namespace

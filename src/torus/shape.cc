@@ -1,6 +1,6 @@
 #include "torus/shape.h"
 
-#include <charconv>
+#include "base/parse_number.h"
 
 namespace toruscast {
 namespace {
@@ -16,11 +16,8 @@ Result<Shape> Shape::parse(std::string_view text) {
   uint64_t nodes = 1;
   for (size_t start = 0; start <= text.size();) {
     const std::string_view field = text.substr(start, text.find('x', start) - start);
-    const char* field_end = field.data() + field.size();
     uint32_t side = 0;
-    const auto [end, error] = std::from_chars(field.data(), field_end, side);
-    if (error != std::errc() || end != field_end || side == 0 || side > kMaxSide ||
-        shape.axes_ == kMaxAxes) {
+    if (!parse_number(field, side) || side == 0 || side > kMaxSide || shape.axes_ == kMaxAxes) {
       return fail("\"{}\" is not a shape: give 1 to {} sides of 1 to {}, such as 16x16x16", text,
                   kMaxAxes, kMaxSide);
     }
@@ -96,6 +93,13 @@ NodeId Shape::neighbour(NodeId node, Port port) const {
   Coordinates at = coordinates(node);
   at[axis] = (at[axis] + sides_[axis] + sign) % sides_[axis];
   return node_at(at);
+}
+
+std::optional<Port> Shape::port_to(NodeId from, NodeId to) const {
+  for (Port port; port.value < links(); ++port) {
+    if (neighbour(from, port) == to) return port;
+  }
+  return std::nullopt;
 }
 
 }  // namespace toruscast

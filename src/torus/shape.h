@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -47,6 +48,7 @@ class Shape {
   Port opposite(Port port) const;          // the port at the cable's other end
   std::string port_name(Port port) const;  // "+x"
   NodeId neighbour(NodeId node, Port port) const;
+  std::optional<Port> port_to(NodeId from, NodeId to) const;  // if they are neighbours
 
  private:
   size_t axes_ = 1;

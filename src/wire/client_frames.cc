@@ -9,9 +9,6 @@ namespace {
 template <class T, class Frame>
 concept Is = std::same_as<std::remove_const_t<T>, Frame>;
 
-void fields(auto& io, Is<MessageView> auto& message) {
-  io(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data);
-}
 void fields(auto& io, Is<std::string_view> auto& text) { io(text); }
 void fields(auto& io, Is<std::pair<Source, Seq>> auto& place) { io(place.first, place.second); }
 
@@ -29,7 +26,7 @@ void list(Reader& in, std::vector<T>& items) {
   while (items.size() < count && in.ok()) fields(in, items.emplace_back());
 }
 
-void fields(auto& io, Is<request::Publish> auto& frame) { fields(io, frame.message); }
+void fields(auto& io, Is<request::Publish> auto& frame) { message_fields(io, frame.message); }
 void fields(auto& io, Is<request::Subscribe> auto& frame) {
   io(frame.from_start, frame.with_data);
   list(io, frame.after);
@@ -48,7 +45,7 @@ void fields(auto& io, Is<reply::Unknown> auto& frame) { io(frame.reason); }
 void fields(auto&, Is<reply::Done> auto&) {}
 void fields(auto& io, Is<reply::Delivery> auto& frame) {
   io(frame.source, frame.seq, frame.gap, frame.durable_unix_ns);
-  fields(io, frame.message);
+  message_fields(io, frame.message);
 }
 void fields(auto& io, Is<reply::Status> auto& frame) { io(frame.json); }
 void fields(auto& io, Is<reply::Goodbye> auto& frame) { io(frame.reason); }

@@ -8,14 +8,10 @@ namespace {
 
 constexpr size_t kHeaderBytes = 96;
 
-// These two list the fields once, for a Reader and for a Writer.
+// Lists the fields once, for a Reader and for a Writer.
 void header_fields(auto& io, auto& header) {
   io(header.source, header.index, header.incarnation, header.first_seq, header.count,
      header.previous, header.body);
-}
-
-void message_fields(auto& io, auto& message) {
-  io(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data);
 }
 
 // What a controller signs. The cluster is in it, so that a signature is worthless in another.

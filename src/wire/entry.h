@@ -26,6 +26,11 @@ struct MessageView {
   ByteSpan data;
 };
 
+// A message is laid out alike in every format. `io` is a Reader or a Writer.
+void message_fields(auto& io, auto& message) {
+  io(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data);
+}
+
 Result<> check_limits(const MessageView& message);
 size_t encoded_size(const MessageView& message);
 void append_message(Bytes& body, const MessageView& message);
@@ -59,6 +64,7 @@ class Entry {
   static EntryPtr seal(Header header, ByteSpan body, const ClusterId&, const Signer&);
   // Null unless the bytes are a well-formed entry.
   static EntryPtr decode(Bytes bytes);
+  static EntryPtr decode_copy(ByteSpan bytes) { return decode({bytes.begin(), bytes.end()}); }
 
   const Header& header() const { return header_; }
   Source source() const { return header_.source; }

@@ -160,4 +160,10 @@ using Frame =
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);
 
+// By its first byte alone: the rest may be malformed.
+template <class... Kinds>
+bool is_frame(ByteSpan bytes) {
+  return !bytes.empty() && ((bytes[0] == Frame(Kinds{}).index() + 1) || ...);
+}
+
 }  // namespace toruscast

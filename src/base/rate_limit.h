@@ -6,10 +6,11 @@
 
 namespace toruscast {
 
-// A rate limit: one unit each `interval`, of which `burst` may be saved up.
-class Budget {
+// One unit each `interval`, of which `burst` may be saved up.
+class RateLimit {
  public:
-  Budget(Duration interval, int64_t burst) : interval_(interval), slack_(interval * (burst - 1)) {}
+  RateLimit(Duration interval, int64_t burst)
+      : interval_(interval), slack_(interval * (burst - 1)) {}
 
   Time available_at() const { return paid_until_ - slack_; }
 
