@@ -4,8 +4,10 @@ project(toruscast VERSION 0.1.0 LANGUAGES CXX)
 include(cmake/settings.cmake)
 include(cmake/targets.cmake)
 
-# One target a folder. Each depends only on those above it.
-toruscast_folder(base      fmt::fmt tl::expected)
+# One target a folder. Each depends only on those above it. base/ is all headers.
+add_library(toruscast_base INTERFACE)
+target_include_directories(toruscast_base INTERFACE src)
+target_link_libraries(toruscast_base INTERFACE fmt::fmt tl::expected Threads::Threads)
 toruscast_folder(torus     toruscast_base)
 toruscast_folder(wire      toruscast_base OpenSSL::Crypto PkgConfig::sodium PkgConfig::isal)
 toruscast_folder(broadcast toruscast_torus toruscast_wire)

@@ -1,26 +1,19 @@
 # One test program for each folder here, linked with the rest of the arguments.
 function(toruscast_unit_tests folder)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
-  if(sources)
-    add_executable(${folder}_test ${sources})
-    set_target_properties(${folder}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-    target_include_directories(${folder}_test PRIVATE ${PROJECT_SOURCE_DIR})
-    target_link_libraries(${folder}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-    add_test(NAME ${folder} COMMAND ${folder}_test)
-    set_tests_properties(${folder} PROPERTIES LABELS unit)
-  endif()
+  add_executable(${folder}_test ${sources})
+  set_target_properties(${folder}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_include_directories(${folder}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${folder}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  add_test(NAME ${folder} COMMAND ${folder}_test)
+  set_tests_properties(${folder} PROPERTIES LABELS unit)
 endfunction()
 
 toruscast_unit_tests(torus toruscast_torus toruscast_wire)
-
 toruscast_unit_tests(wire toruscast_wire)
-
 toruscast_unit_tests(broadcast toruscast_broadcast)
-
 toruscast_unit_tests(rollcall toruscast_lab_rogue)
-
 toruscast_unit_tests(log toruscast_lab_disk)
-
 toruscast_unit_tests(state toruscast_state toruscast_lab_disk)
 
 toruscast_unit_tests(sim toruscast_lab_sim)
@@ -34,9 +27,7 @@ add_test(NAME stalls_scattered COMMAND toruscast-lab stalls --shape 8x8x8 --tria
 set_tests_properties(stalls stalls_scattered PROPERTIES LABELS sim PROCESSORS 2)
 
 toruscast_unit_tests(net toruscast_net)
-
 toruscast_unit_tests(config toruscast_config)
-
 toruscast_unit_tests(daemon toruscast_daemon)
 
 toruscast_unit_tests(lab toruscast_lab_fleet)

@@ -6,7 +6,7 @@
 namespace toruscast::lab {
 namespace {
 
-// Mostly six links, the brief's case.
+// Mostly six links, as on a torus of three dimensions.
 constexpr const char* kShapes[] = {
     "3x3x3", "3x3x3", "3x3x3", "3x3x3", "3x3x3", "3x3x3",   "3x3x3",   "3x3x3",   "4x3x3",  "3x4x4",
     "3x3x2", "2x3x4", "2x2x3", "2x2x2", "3x3",   "3x3",     "4x5",     "3x1x4",   "2x3",    "2x2",

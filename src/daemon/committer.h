@@ -10,7 +10,7 @@
 
 namespace toruscast {
 
-// Runs commits on a thread of its own, one at a time, so that a node relays while its disk syncs.
+// Runs commits or chores on a thread of its own, one at a time, so that a node relays meanwhile.
 // Everything here is called from the loop's thread.
 class Committer {
  public:

@@ -89,7 +89,7 @@ class Daemon {
     return {};
   }
 
-  // A node that has never filled half a segment does without the thread.
+  // A node that has never filled half a segment, and keeps no state, does without the thread.
   void begin_chore() {
     auto chore = core_.begin_chore(system_clock::now());
     if (!chore) return;

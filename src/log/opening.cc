@@ -53,7 +53,6 @@ void SegmentedLog::add_checkpoint() {
   pending_.end_block();
 }
 
-// Forgets the surplus segments, and returns the newest entries that were in them.
 size_t SegmentedLog::segments_to_trim(WallTime now) const {
   size_t count = retention_.surplus(segments_, now);
   if (!options_.keep_from) return count;
@@ -67,6 +66,7 @@ size_t SegmentedLog::segments_to_trim(WallTime now) const {
   return count;
 }
 
+// Forgets the surplus segments, and returns the newest entries that were in them.
 std::vector<EntryPtr> SegmentedLog::trim(WallTime now) {
   segments_.erase(segments_.begin(), segments_.begin() + segments_to_trim(now));
   const SegmentNumber first_kept = segments_.empty() ? last_number_ : segments_.front().number;

@@ -1,4 +1,5 @@
-// The log's reads and writes. Its commits and chores are in commit.cc.
+// The log's reads and writes. Its commits and chores are in commit.cc, and how a segment begins
+// is in opening.cc.
 #include "log/segmented_log.h"
 
 namespace toruscast {

@@ -1,5 +1,5 @@
-// The log as its owner's thread sees it. It plans commits for a SegmentWriter to carry out, and
-// chores for a Housekeeper.
+// The log as the event loop's thread sees it. It plans commits for a SegmentWriter to carry out,
+// and chores for a Housekeeper.
 #pragma once
 
 #include "log/entry_cache.h"

@@ -11,8 +11,9 @@
 
 namespace toruscast {
 
-// Frames over TLS over one socket. A turn of the loop costs at most one recv and one send, however
-// many frames there are. Once it has failed it does nothing more, and waits to be destroyed.
+// Frames over TLS over one socket. A turn of the loop costs one send and a few recvs at most,
+// however many frames there are. Once it has failed it does nothing more, and waits to be
+// destroyed.
 class Channel {
  public:
   // Is given heartbeats too, as empty frames. May close the channel, but not destroy it.
