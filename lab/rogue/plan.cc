@@ -42,6 +42,9 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
     auto keys = load_keys(text["stolen_keys"]);
     TRY(keys);
     act.stolen_keys = std::move(*keys);
+    // An RSA signature takes a third of a millisecond. A sprayer that signed all of its 3,000
+    // entries a second would have no time left to spray.
+    act.signs_one_in = 1 + act.per_s / 10'000;
   }
   return act;
 }

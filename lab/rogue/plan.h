@@ -28,6 +28,7 @@ struct Act {
   uint64_t gang = 0;  // liars of one gang tell the same lie
   uint64_t per_s = 0;
   StolenKeys stolen_keys;
+  uint64_t signs_one_in = 1;        // of the whole entries that a sprayer invents
   PortSet ports = PortSet().set();  // one port makes it a faulty cable, not a faulty node
 
   bool active(Time now) const { return from <= now && now < until; }

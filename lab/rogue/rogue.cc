@@ -154,11 +154,13 @@ void Rogue::invent(const Act& act, Port port) {
   const Index index =
       store_.next(controller.source) + (inside ? random_() % kWindowEntries : random_() >> 8);
 
-  // Signing them all would tire the forger long before its victims.
+  // Sealing them all would tire the forger long before its victims.
   if (random_() % 32 == 0) {
     const EntryPtr previous = store_.newest(controller.source);
+    const Act keyless{.gang = act.gang};
+    const Act& sealer = ++invented_entries_ % act.signs_one_in == 0 ? act : keyless;
     return send_entry(streams_.at(controller.source), port,
-                      *forge(act, settings_.cluster, controller, previous.get(), index));
+                      *forge(sealer, settings_.cluster, controller, previous.get(), index));
   }
   const bool large = random_() % 256 == 0;
   Copy copy{.source = controller.source,

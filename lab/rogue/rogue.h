@@ -56,6 +56,7 @@ class Rogue final : public LinkLayer {
   Time change_at_ = Time::min();
   Time stepped_at_{};
   double spray_owed_ = 0;
+  uint64_t invented_entries_ = 0;
   std::mt19937_64 random_;
   Bytes scratch_;
 };
