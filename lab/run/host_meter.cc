@@ -34,7 +34,11 @@ void read_processors(Counters& counters) {
   counters["lab_s"] = to_seconds(cpu_time(::getpid()).value_or(0s));
 }
 
-void read_interfaces(Counters& counters) {
+void read_network(Counters& counters) {
+  const std::string protocols = read_file("/proc/net/snmp").value_or("");
+  if (const size_t tcp = protocols.rfind("Tcp:"); tcp != protocols.npos) {
+    counters["resent"] = numbers_in(protocols.substr(tcp + 4))[11];
+  }
   std::istringstream lines(read_file("/proc/net/dev").value_or(""));
   for (std::string line; std::getline(lines, line);) {
     const size_t colon = line.find(':');
@@ -72,7 +76,7 @@ void read_disk(const Path& disk, Counters& counters) {
 Counters read_counters(const Path& disk) {
   Counters counters;
   read_processors(counters);
-  read_interfaces(counters);
+  read_network(counters);
   read_disk(disk, counters);
   return counters;
 }
@@ -89,6 +93,7 @@ std::map<std::string, double> figures_between(Counters first, Counters last, dou
           {"stolen_cores", rate("stolen_s")},
           {"lab_cores", rate("lab_s")},
           {"sent_mb_s", sent / 1e6},
+          {"tcp_resent_s", rate("resent")},
           {"disk_mb_s", rate("written") / 1e6},
           {"disk_writes_s", rate("writes")},
           {"disk_write_ms", rate("writing_ms") / std::max(rate("writes"), 1.0)}};

@@ -63,10 +63,10 @@ class Run {
       const Source source(controller.value);
       feeds_.try_emplace(source, source, folder_.socket(controller), ledger_, payloads_, clock_);
     }
-    CpuMeter meter(scenario_, cluster_.nodes(), options_.from, clock_,
+    const RunTime from = std::max(options_.from, joined_);
+    CpuMeter meter(scenario_, cluster_.nodes(), from, clock_,
                    [&](NodeId node) { return cpu_time(cluster_.pid(node)); });
-    HostMeter host_meter({std::max(options_.from, joined_), scenario_.duration}, clock_,
-                         folder_.root(),
+    HostMeter host_meter({from, scenario_.duration}, clock_, folder_.root(),
                          [&] { return sample_memory(scenario_, cluster_, rss_bytes); });
 
     const RunTime last_event = scenario_.last_event();
