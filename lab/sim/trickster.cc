@@ -80,7 +80,9 @@ void Trickster::flood(Port port, Copy copy) {
   copy.entry_bytes = kMaxEntryBytes;
   const Bytes piece(Carrier(settings_.shape.links()).piece_bytes(copy.entry_bytes));
   copy.piece = piece;
-  for (size_t left = random_.spread(1, 16); left > 0; --left, ++copy.index) put(port, copy);
+  // It takes a majority of pieces to weigh as much as one entry.
+  const size_t pieces = random_.spread(1, 16) * settings_.shape.majority();
+  for (size_t left = pieces; left > 0; --left, ++copy.index) put(port, copy);
 }
 
 void Trickster::twist(Port port, Window window) {
