@@ -25,6 +25,7 @@ struct Options {
 struct Totals {
   uint64_t runs = 0;
   uint64_t stranded = 0;
+  uint64_t excused = 0;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
   Duration slowest_catch_up{};
@@ -34,6 +35,7 @@ struct Totals {
   void add(uint64_t seed, const Outcome& outcome) {
     ++runs;
     stranded += outcome.stranded;
+    excused += outcome.excused;
     acknowledged += outcome.acknowledged;
     frames += outcome.frames;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -84,9 +86,11 @@ Result<> simulate(Options options) {
   for (const auto& [seed, outcome] : totals.failures) {
     fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
   }
-  fmt::print("{} runs, {} failed, {} stranded by retention; {} messages acknowledged, {} frames\n",
-             totals.runs, totals.failures.size(), totals.stranded, totals.acknowledged,
-             totals.frames);
+  fmt::print(
+      "{} runs, {} failed, {} stranded and {} excused by retention; "
+      "{} messages acknowledged, {} frames\n",
+      totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.acknowledged,
+      totals.frames);
   fmt::print("simulated time: slowest catch-up {} ms (bound {}), delivery {} ms (bound {})\n",
              totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
              kDeliveryBound / 1ms);

@@ -37,8 +37,6 @@ class SimLedger {
   void turned_rogue(NodeId node) { rogues_.insert(node); }
   bool was_ever_rogue(NodeId node) const { return rogues_.contains(node); }
 
-  void skipped() { ++skips_; }
-  uint64_t skips() const { return skips_; }
   // Every node has delivered all that is decided now.
   void mark_everywhere();
   Index everywhere(Source source) { return streams_[source].everywhere; }
@@ -79,7 +77,6 @@ class SimLedger {
   std::map<Source, Stream> streams_;
   std::set<NodeId> rogues_;
   uint64_t acknowledgements_ = 0;
-  uint64_t skips_ = 0;
   std::string violation_;
 };
 

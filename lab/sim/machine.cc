@@ -189,6 +189,7 @@ void Machine::set_plan(Plan plan) {
 
 void Machine::set_tricks(uint64_t seed) {
   if (seed != 0) ledger_.turned_rogue(id());
+  ever_tricked_ = ever_tricked_ || seed != 0;
   if (std::exchange(tricks_, seed) == seed || !process_) return;
   process_->trickster.set_seed(seed);
   for (Port port; port.value < settings_.shape.links(); ++port) network_.reset(id(), port);
@@ -210,8 +211,8 @@ void Machine::repair() {
 void Machine::audit() {
   if (!process_) return;
   const Status seen = status();
-  // A rogue may have asked for what it then refuses.
-  for (Port port; port.value < seen.ports.size() && !ledger_.was_ever_rogue(id()); ++port) {
+  // A trickster may have asked, in a false window, for what it then refuses.
+  for (Port port; port.value < seen.ports.size() && !ever_tricked_; ++port) {
     const NodeId neighbour = settings_.shape.neighbour(id(), port);
     if (seen.ports[port.value].bad_frames == 0 || ledger_.was_ever_rogue(neighbour)) continue;
     ledger_.violate("false blame: n{} counts bad frames from n{}", id(), neighbour);

@@ -101,6 +101,7 @@ class Machine final : public Host {
   Time last_turn_{};
   Plan plan_;
   uint64_t tricks_ = 0;
+  bool ever_tricked_ = false;
   std::map<Source, Seq> delivered_;
   bool newly_damaged_ = false;  // since the log was last opened
   bool ever_damaged_ = false;

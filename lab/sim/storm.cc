@@ -165,22 +165,28 @@ class Storm {
     const size_t faulty = world_.shape().nodes() - nodes.size();
     const size_t stranded = std::erase_if(sources, [&](Source s) { return is_stranded(s, nodes); });
     outcome_.stranded = stranded > 0 && faulty == 0;
-    if (faulty > 0) std::erase_if(sources, [&](Source s) { return is_outrun(s, nodes); });
+    if (faulty > 0) {
+      const size_t outrun = std::erase_if(sources, [&](Source s) { return is_outrun(s, nodes); });
+      outcome_.excused = outcome_.excused || stranded + outrun > 0;
+    }
     if (const std::string left = world_.unfinished(nodes, sources); !left.empty()) {
       world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
                               bound / 1ms, faulty, left);
     }
   }
 
-  // To a node that is behind, a neighbour that has trimmed what it needs is one more fault.
-  bool is_outrun(Source source, const std::vector<NodeId>& nodes) {
-    return std::ranges::any_of(nodes, [&](NodeId node) {
+  // To a node that is behind, a neighbour that has trimmed what it needs is one more fault. That
+  // excuses a stall only if it takes the faults past the budget.
+  bool is_outrun(Source source, const std::vector<NodeId>& healthy) {
+    const size_t faulty = world_.shape().nodes() - healthy.size();
+    return std::ranges::any_of(healthy, [&](NodeId node) {
       const Machine& machine = world_.machine(node);
-      return std::ranges::any_of(world_.neighbours(node), [&](NodeId other) {
+      const size_t trimmed = std::ranges::count_if(world_.neighbours(node), [&](NodeId other) {
         const Machine& neighbour = world_.machine(other);
-        return machine.running() && neighbour.running() &&
+        return std::ranges::count(healthy, other) && machine.running() && neighbour.running() &&
                neighbour.store().floor(source) > machine.store().next(source);
       });
+      return faulty + trimmed > world_.shape().max_fault_budget();
     });
   }
 

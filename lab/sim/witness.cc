@@ -111,7 +111,6 @@ void Witness::skip_to(Source source, Index index) {
   if (!ledger_.entry(source, index - 1)) {
     ledger_.violate("n{} skipped to {}/{}, past the stream's end", settings_.self, source, index);
   }
-  ledger_.skipped();
   store_.skip_to(source, index);
 }
 
