@@ -30,7 +30,8 @@ the staged limit; chatter about extents that travels (tested); a healthy node bl
 
 **What remains.**
 
-- A neighbour gets its first 16 GiB of the log at full speed, as a wiped one must.
+- A neighbour gets its first 16 GiB of the log at full speed, as a wiped one must. A cold read
+  for a controller's fetch holds up the node's one thread; for a child it no longer does.
 - A compromised controller can publish, or have its neighbours stage, as fast as disks go.
 - While an entry has four votes and too few true shards, which takes a third tree being late, a
   liar's each new shard costs another attempt to rebuild it, at most once a step.

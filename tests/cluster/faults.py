@@ -25,7 +25,7 @@ def write_config(node, config):
     node.config.write_text("".join(f"{key} = {toml(value)}\n" for key, value in config.items()))
 
 
-def configure(node, **settings):
+def configure(node, /, **settings):
     write_config(node, read_config(node) | settings)
 
 

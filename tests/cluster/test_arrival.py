@@ -102,6 +102,7 @@ class Liars(FaultTest):
     def test_two_can_neither_vouch_for_a_node_nor_hide_one(self):
         self.surround_node_13(12, 14)
         wait_until_only_these_lack_it(self, self.nodes[0], "[13]")
+        self.assert_fails(publish(self.nodes[0], "[13]", 1)[0], "not confirmed by [13]")
         self.assertEqual(self.nodes[13].dump(), [])
         send_signal(self.at(13), signal.SIGCONT)
         self.assertEqual(publish(self.nodes[0], "all")[1]["arrived"], 27)

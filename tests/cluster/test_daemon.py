@@ -1,21 +1,14 @@
 """toruscastd as a process: how it starts, stops, and meets a disk that fails."""
 
 import os
-import re
 import resource
 import signal
 import stat
 import unittest
 
-from faults import flip_a_bit_in
+from faults import configure, flip_a_bit_in, read_config
 from harness import PATIENCE_S, ClusterTest, message_line, run, wait_until
 from raw_client import RawClient
-
-
-def configure(node, key, value):
-    text, edits = re.subn(f"(?m)^{key} = .*$", f"{key} = {value}", node.config.read_text(), count=1)
-    assert edits == 1
-    node.config.write_text(text)
 
 
 class Daemon(ClusterTest):
@@ -40,9 +33,9 @@ class Daemon(ClusterTest):
     def test_a_wrong_config_stops_it_with_the_line_to_change(self):
         node = self.nodes[1]
         node.stop()
-        configure(node, "socket", '"node.key"')
+        configure(node, socket="node.key")
         self.assert_fails(run("toruscastd", "--config", node.config), "is not a socket")
-        configure(node, "node", 9)
+        configure(node, node=9)
         self.assert_fails(run("toruscastd", "--config", node.config), "config.toml: line 4: `node`")
         self.assert_fails(run("toruscastd"), "--config FILE")
 
@@ -51,7 +44,7 @@ class Daemon(ClusterTest):
         node.stop()
         node.socket = node.folder / ("long" * 50) / "client.sock"
         node.socket.parent.mkdir()
-        configure(node, "socket", f'"{node.socket}"')
+        configure(node, socket=str(node.socket))
         for _ in range(2):  # the second time, over a stale one
             node.start()
         node.wait_ready()
@@ -101,8 +94,8 @@ class Daemon(ClusterTest):
         late.stop()
         for node in others:
             node.stop(signal.SIGTERM)
-            configure(node, "segment_bytes", 1 << 20)
-            configure(node, "retain_bytes", 2 << 20)
+            trimmed = {"segment_bytes": 1 << 20, "retain_bytes": 2 << 20}
+            configure(node, log=read_config(node)["log"] | trimmed)
             node.start()
         self.nodes[0].wait_ready()
         for seq in range(1, 201):  # in step, so that nobody else falls behind

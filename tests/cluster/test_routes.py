@@ -7,7 +7,7 @@ import sys
 import unittest
 from pathlib import Path
 
-from faults import FaultTest, links_up, start_rogue, stop, wait_status
+from faults import FaultTest, configure, links_up, read_config, start_rogue, stop, wait_status
 from harness import BIN, wait_until
 
 INSTALL_ROUTES = Path(__file__).parents[2] / "examples/routes/install-routes"
@@ -43,8 +43,10 @@ class Routes(FaultTest):
         stolen = {"0": str(self.nodes[0].folder / "signing.key")}
         stop(liars)
         for liar in liars:  # a liar forges the first topic in its config
-            liar.config.write_text(liar.config.read_text().replace('"launch", "routes"', '"routes", "launch"'))
-        for liar in liars:
+            controllers = read_config(liar)["controller"]
+            controllers[0]["topics"].sort(key=lambda topic: topic != "routes")
+            self.assertEqual(controllers[0]["topics"][0], "routes")
+            configure(liar, controller=controllers)
             start_rogue(liar, {"kind": "lie", "stolen_keys": stolen})
         healthy = self.others(liars)
         for node in healthy:

@@ -226,7 +226,8 @@ class HostileTest(StateCluster):
         start(block)
         self.assert_has_state(block, options=["--source", 0])
         # The other controller went with three of its neighbours, so nobody here knows its word.
-        self.assert_fails(block[0].try_command("get", "routes", "rack-3"), "on source 26")
+        for node in block:
+            self.assert_fails(node.try_command("get", "routes", "rack-3"), "on source 26")
 
 
 class ControllerTest(StateCluster):
@@ -279,7 +280,7 @@ class BlockTest(StateCluster):
         for node in block:
             wipe(node)
         start(block)
-        self.assert_has_state(self.at(42, 21))
+        self.assert_has_state([self.nodes[42], *block])  # the innermost first
 
 
 if __name__ == "__main__":
