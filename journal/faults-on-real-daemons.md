@@ -41,6 +41,13 @@ deliver. Six is past the budget, and node 7 rightly stalled. The test now lets a
 puts the six disks back. Later it failed once more: it waited for a quorum, which is five, and then
 asserted six links. It now waits for both.
 
+The first run of `bench/memory.toml` at peak failed, with 17,093 messages missing on one node: the
+forger itself. It signed one id in 32 with its stolen keys, and since the move to RSA that is 3,125
+signatures a second at 0.35 ms each, on its only thread. So it fell behind its neighbours' retention,
+and sprayed less than it should: its victims counted 2.56 million bad frames. It now signs one such
+entry in eleven and scribbles on the rest, which a victim cannot tell apart before a majority. Then
+they counted 2.94 million, and nothing was missing. The largest node used 56 MiB in both runs.
+
 ## Searching for the worst three pauses
 
 There are 11 billion placements at 16x16x16, too many to run even a model on. But a node can stall

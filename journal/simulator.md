@@ -71,6 +71,8 @@ how blunt it was:
 - Healing hides recovery bugs: once one node has decided, all soon have, and the controller is told
   by majority. The liars have to help an entry along and keep it from the controller.
 - The last bug fell only to liars that offer exactly the proposal that has lost its place.
+- Shards blunted it unnoticed. A flood of pieces weighed a quarter of what it had, and a lane with no
+  bound passed 2,000 seeds. Floods now carry as many bytes as before, and seed 129 catches it.
 
 ## Where the simulator itself was wrong
 
