@@ -89,3 +89,9 @@ The changes for that last point excused too much. A stranded stream excused all 
 skip restarted the clock for all, and short retention was never tried with nodes that were behind
 when the lasting faults began, which hid bug 11. Now the clock never restarts, and a stream is excused
 only if it has stalled and one of the limits is seen to hold for it.
+
+A second reading found two excuses still too wide. Any neighbour that had trimmed excused a stream,
+even a faulty one, and whether or not the budget was spent. And any rogue, even a mute one, could
+blame its neighbours unchecked. Both were narrowed, and 30,000 seeds still passed. What is left of
+the second is needed: without it seed 483 fails, and without false windows and garbling as well,
+10,000 seeds pass.
