@@ -2,10 +2,19 @@
 """Checks a record against each promise. Give it one record folder, or one from each machine."""
 
 import argparse
+import collections
+import gc
+import statistics
 import sys
 
+import promises  # noqa: F401 (it adds to PROMISES)
+import promises_features
 import record as records
-from promises import PROMISES
+from evidence import PROMISES
+
+# These need logs that are trimmed, or an order of episodes that not every seed gives.
+OFTEN_UNTRIED = (promises_features.stops_behind_retention, promises_features.gaps_are_real,
+                 promises_features.no_healthy_liar)
 
 
 def judge(promise, record):
@@ -28,13 +37,24 @@ def summary(record):
     return f"{counts}; up to {outvoted} copies outvoted at one node"
 
 
+def load(record):
+    """The rate that was really acknowledged, repeats aside."""
+    sizes = {send["fingerprint"]: send["message"].get("bytes", 2048) for send in record["send"]}
+    times = {ack["fingerprint"]: int(ack["t"]) for ack in reversed(record["ack"])}
+    per_second = collections.Counter(times.values())
+    rates = [per_second[second] for second in range(min(per_second), max(per_second) + 1)]
+    return (f"{len(times)} messages of {statistics.mean(sizes[mark] for mark in times) / 1000:.1f} KB on average "
+            f"in {len(rates)} s: {statistics.mean(rates):.0f} a second, and {statistics.median(rates):.0f} in the median second")
+
+
 def report(folders, need_evidence=False):
     """Prints a line for each promise, and returns whether all held."""
+    gc.disable()  # Millions of events, and none of them garbage.
     record = records.read(folders)
     if not record["cluster"] or not record["ack"]:
         print("FAILED: the record has no cluster, or no acknowledged publish")
         return False
-    print(summary(record))
+    print(summary(record), load(record), sep="\n")
     held = True
     for promise in PROMISES:
         count, wrong, examples = judge(promise, record)
@@ -42,7 +62,7 @@ def report(folders, need_evidence=False):
         print(f"{verdict:8}{count:>9}  {promise.__name__}: {promise.__doc__}")
         if wrong:
             print(f"{wrong:>17}  wrong, first:", *examples, sep="\n" + " " * 21)
-        held &= not wrong and (count > 0 or not need_evidence)
+        held &= not wrong and (count > 0 or not need_evidence or promise in OFTEN_UNTRIED)
     return held
 
 

@@ -5,22 +5,34 @@ import itertools
 import json
 import math
 import multiprocessing
+import random
 import signal
 import subprocess
 import threading
 import time
 
+import applier
 import publisher
+import queries
 import record
 import subscriber
-from node import Node, heads_of
-from promises import BOUND_S
+from evidence import BOUND_S
+from node import Node, heads_of, is_behind_retention
 
 
-def create(folder, shape, controllers):
+def create(folder, shape, controllers, retain_bytes=0):
     """Has the lab make the configs and keys. The daemons are then ours to start, and to wait for."""
     for command in (["up", "--shape", shape, "--controllers", ",".join(map(str, controllers))], ["down"]):
         subprocess.run(["toruscast-lab", *command, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
+    topics = 'topics = ["launch", "routes", "policy"'
+    for number in range(size_of(shape)):
+        node = Node(folder, number, None)
+        node.edit_config(topics, topics + ', "jobs"')
+        for keeper in controllers[1:]:  # The first keeps no state, so that both kinds of stream are tried.
+            table = f"[[controller]]\nnode = {keeper}\n"
+            node.edit_config(table + topics, f'{table}state_topics = ["state"]\n{topics}, "state"')
+        if retain_bytes:
+            node.edit_config("retain_bytes = 0", f"retain_bytes = {retain_bytes}")
 
 
 def size_of(shape):
@@ -76,9 +88,12 @@ class Cluster:
         config = Node(folder, numbers[0] if numbers else 0, self.recorder).config
         self.shape = config["shape"]
         self.controllers = [controller["node"] for controller in config["controller"]]
+        self.keepers = [controller["node"] for controller in config["controller"] if "state_topics" in controller]
+        self.trims = config["log"]["retain_bytes"] > 0
         self.nodes = {n: Node(folder, n, self.recorder) for n in numbers or range(size_of(self.shape))}
-        self.recorder.note("cluster", size=size_of(self.shape), controllers=self.controllers)
-        self._ending = threading.Event()
+        self.recorder.note("cluster", size=size_of(self.shape), controllers=self.controllers,
+                           retain_bytes=config["log"]["retain_bytes"], skew_s=1 if numbers else 0)
+        self._quiet, self._ending = threading.Event(), threading.Event()
 
     def neighbours(self, node):
         return neighbours_of(self.shape, node)
@@ -90,13 +105,51 @@ class Cluster:
             self.recorder.note("trees", source=source, parents=json.loads(answer.splitlines()[-1])["parents"],
                                neighbours=[self.neighbours(n) for n in range(size_of(self.shape))])
 
-    def start_clients(self, rate, seed, watched):
+    def start_clients(self, rate, seed, watched, peak_mix):
+        self.watched = sorted(watched)
         self.publishers = Clients(publisher.run, [
-            (self._record_folder, n, self.nodes[n].socket, rate / len(self.controllers), seed)
+            (self._record_folder, n, self.nodes[n].socket, rate / len(self.controllers), seed,
+             peak_mix, n in self.keepers, self.trims)
             for n in self.controllers if n in self.nodes])
         self.subscribers = Clients(subscriber.run, [
             (self._record_folder, n, self.nodes[n].socket) for n in watched])
+        self.appliers = Clients(applier.run, [
+            (self._record_folder, n, self.nodes[n].socket, seed) for n in self.watched[:1] if not self.trims])
         threading.Thread(target=self._sample, daemon=True).start()
+        self._askers = [threading.Thread(target=self._ask, args=(query, random.Random(seed)), daemon=True)
+                        for query in (self._wait_for_all, self._get_any)]
+        for asker in self._askers:
+            asker.start()
+
+    def stop_load(self):
+        self._quiet.set()
+        self.publishers.finish()
+        for asker in self._askers:
+            asker.join()
+
+    def _ask(self, query, rng):
+        while not self._quiet.wait(0.1):
+            query(rng)
+
+    def _wait_for_all(self, rng):
+        if local := [n for n in self.controllers if n in self.nodes]:
+            queries.publish_and_wait(self.recorder, self.nodes[rng.choice(local)], range(size_of(self.shape)), 1)
+
+    def _get_any(self, rng):
+        if self.keepers:
+            source = rng.choice(self.keepers)
+            key = publisher.slot_key(source, rng.randrange(publisher.SLOTS + 1))  # The last is never published.
+            queries.get(self.recorder, rng.choice(list(self.nodes.values())), source, key, rng.random() < 0.5)
+
+    def fetch_state(self, numbers):
+        """Asks these nodes for each keeper's oldest key, until they answer."""
+        def fetch(pair):
+            node, source = self.nodes[pair[0]], pair[1]
+            wait_until(lambda: queries.get(self.recorder, node, source, publisher.slot_key(source, 0)))
+
+        since = time.time()
+        in_parallel(fetch, itertools.product(numbers, self.keepers))
+        self.recorder.note("fetched", since=since, nodes=list(numbers), sources=self.keepers)
 
     def _sample(self):
         for node in itertools.cycle(self.nodes.values()):
@@ -115,13 +168,17 @@ class Cluster:
         connection.close(wait_s=BOUND_S)
         return heads
 
-    def wait_for(self, numbers, heads, ready=False):
-        """Waits until these nodes have delivered that far."""
+    def wait_for(self, numbers, heads, ready=False, linked=False):
+        """Waits until these nodes have delivered that far. To get them ready, it skips gaps as an operator would."""
         behind = list(numbers)
 
         def there(number):
             status = self.nodes[number].status()
+            if status and ready and self.trims and is_behind_retention(status):
+                self.nodes[number].skip_gap()
             if not status or (ready and (status["state"] != "ready" or status["log"]["has_holes"])):
+                return False
+            if linked and not all(link["up"] for link in status["links"]):
                 return False
             return all(heads_of(status)[source] >= seq for source, seq in heads.items())
 
@@ -138,18 +195,19 @@ class Cluster:
         heads = {}
         for answer in in_parallel(self.probe, self.controllers):
             heads |= answer
-        if len(heads) < len(self.controllers) or not self.wait_for(self.nodes, heads, ready=True):
+        if len(heads) < len(self.controllers) or not self.wait_for(self.nodes, heads, ready=True, linked=True):
             return False
-        self.recorder.note("settled", heads=heads)
         return True
 
     def finish(self):
         self.subscribers.finish()
+        self.appliers.finish()
         self._ending.set()
         in_parallel(lambda node: node.end(signal.SIGTERM), self.nodes.values())
         in_parallel(lambda node: node.dump("final"), self.nodes.values())
 
     def kill(self):
+        self._quiet.set()
         self._ending.set()
         for node in self.nodes.values():
             node.end()

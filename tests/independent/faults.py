@@ -8,24 +8,46 @@ import contextlib
 import signal
 import time
 
+import keys
+import publisher
+import queries
+from cables import KINDS, Cable
 from cluster import in_parallel, wait_until
+from evidence import BOUND_S
+from node import is_behind_retention, read_log
 
 DAMAGE = ["wipe", "rollback", "rot"]
 ROGUES = ["lie", "mute", "spray"]
+
+
+def has_trimmed(node, source, seq):
+    messages, error = read_log(node.data)
+    return not error and all(m[1] > seq for m in messages if m[0] == source)
 
 
 class Faults:
     def __init__(self, cluster, rng):
         self.cluster, self.rng = cluster, rng
         self.relays = [n for n in cluster.nodes if n not in cluster.controllers]
+        self._starvable = [n for n in self.relays if len(set(cluster.neighbours(n)) & set(self.relays)) >= 3]
+        # All six cables of a controller and of a relay can be made faulty.
+        self._hubs = [rng.choice(cluster.controllers), rng.choice(self.relays)]
+        links = {frozenset((hub, n)) for hub in self._hubs for n in cluster.neighbours(hub)}
+        self._cables = {link: Cable(*(cluster.nodes[n] for n in link)) for link in links}
 
     def deck(self):
         """Every episode once, and every kind of fault at least once within the budget."""
         kinds = ["pause", "kill", *DAMAGE, "mute", "spray", "lie"]
         self.rng.shuffle(kinds)
         deck = [(self.two_faults, *kinds[i:i + 2]) for i in range(0, len(kinds), 2)]
-        deck += [(episode,) for episode in (self.two_liars, self.many_liars, self.starve, self.gag,
-                                            self.rack, self.blackout, self.churn)]
+        cables = self.rng.sample(KINDS[1:], len(KINDS) - 1)
+        deck += [(self.two_cables, *cables[:2]), (self.two_cables, *cables[2:4]), (self.cable_and_liar, cables[4])]
+        deck += [(self.two_liars,), (self.blackout,)]
+        if self.cluster.trims:  # The others would meet the documented limits of retention.
+            deck += [(self.outrun, kind) for kind in ("pause", "kill", "wipe")] + [(self.reimage,)]
+        else:
+            deck += [(episode,) for episode in (self.many_liars, self.starve, self.gag, self.rack, self.churn,
+                                                self.isolate, self.rotate)]
         self.rng.shuffle(deck)
         return deck
 
@@ -42,6 +64,62 @@ class Faults:
         liars = self._relays_beside(self.rng.choice(list(self.cluster.nodes)), 2)
         self._within_budget(dict.fromkeys(liars, "lie"), stolen=True)
 
+    def two_cables(self, *kinds):
+        with self._spoiled(self.rng.choice(self._hubs), kinds):
+            self._within_budget({})
+
+    def cable_and_liar(self, kind):
+        hub = self.rng.choice(self._hubs)
+        with self._spoiled(hub, [kind]):
+            self._within_budget(dict.fromkeys(self._relays_beside(hub, 1), "lie"), stolen=True)
+
+    def isolate(self):
+        """Cuts three to six of a controller's cables, for longer than it takes to notice."""
+        with self._spoiled(self._hubs[0], ["cut"] * self.rng.randint(3, 6)), self._held({}, gagged=self._hubs[0]):
+            time.sleep(self.rng.uniform(5, 7))
+
+    def rotate(self):
+        """Replaces a controller's keys. A wiped node then needs the old one, and four liars use it."""
+        controller = self.cluster.nodes[self.rng.choice(self.cluster.controllers)]
+        keys.replace(self.cluster, controller)
+        with self._held({self.rng.choice(self.relays): "wipe"}):
+            pass
+        # The old key still vouches for old messages, so nobody may be fetching those.
+        self.cluster.settle()
+        liars = self._relays_beside(self.rng.choice(self.relays), 4)
+        with self._held(dict.fromkeys(liars, "lie"), {controller.id: str(controller.folder / "revoked.key")}):
+            time.sleep(self.rng.uniform(1, 3))
+
+    def outrun(self, kind):
+        """A node that has a subscriber stays away until its neighbours have trimmed what it lacks."""
+        node = self.cluster.nodes[self.rng.choice([n for n in self.cluster.watched if n in self.relays])]
+        source = self.rng.choice(self.cluster.keepers)
+        neighbours = [self.cluster.nodes[n] for n in self.cluster.neighbours(node.id)]
+        with self._held({node.id: kind}):
+            time.sleep(6 if kind == "pause" else 0)  # Until its links are down, its sockets fill.
+            lacks = self.cluster.probe(source)
+            self.cluster.wait_for([n.id for n in neighbours], lacks)
+            for neighbour in neighbours:
+                if not wait_until(lambda: has_trimmed(neighbour, source, lacks[str(source)])):
+                    raise RuntimeError("too little load to make the logs trim: raise --rate")
+        since = time.time()
+        wait_until(lambda: (status := node.status()) and is_behind_retention(status))
+        time.sleep(2)
+        queries.get(self.cluster.recorder, node, source, publisher.slot_key(source, 1))
+        self.cluster.recorder.note("outrun", since=since, node=node.id, source=source, seq=lacks[str(source)])
+
+    def reimage(self):
+        """Two neighbours lose their disks while a controller is dead, and must get that one's state back."""
+        dead = self.rng.choice(self.cluster.keepers)
+        far = [n for n in self.relays if n not in self.cluster.neighbours(dead)]
+        first = self.rng.choice(far)
+        wiped = [first, *[n for n in self.cluster.neighbours(first) if n in far][:1]]
+        with self._held({dead: "kill"}):
+            with self._held(dict.fromkeys(wiped, "wipe")):
+                pass
+            self.cluster.wait_for(wiped, {}, ready=True)
+            self.cluster.fetch_state(wiped)
+
     def many_liars(self):
         """Three with the keys but no majority, or a majority without the keys, around one node."""
         stolen = self.rng.random() < 0.5
@@ -51,7 +129,7 @@ class Faults:
 
     def starve(self):
         """Leaves a node three trees, one short of a majority."""
-        victim = self.rng.choice(self.relays)
+        victim = self.rng.choice(self._starvable)
         down = self._relays_beside(victim, 3)
         sources = [n for n in self.cluster.controllers if len(set(self.cluster.neighbours(n)) & set(down)) < 3]
         node = self.cluster.nodes[victim]
@@ -114,20 +192,41 @@ class Faults:
             time.sleep(self.rng.uniform(1, 3))
             probes = in_parallel(self.cluster.probe, [n for n in self.cluster.controllers if n in healthy])
             self.cluster.wait_for(healthy, {source: seq for probe in probes for source, seq in probe.items()})
+            caller = self.cluster.nodes[self.rng.choice([n for n in self.cluster.controllers if n in healthy])]
+            queries.publish_and_wait(self.cluster.recorder, caller, healthy, BOUND_S, owed=True)
+            queries.torus(self.cluster.recorder, caller)
+
+    @contextlib.contextmanager
+    def _spoiled(self, hub, kinds):
+        """Keeps as many of a node's cables faulty as there are kinds."""
+        ends = self.rng.sample(self.cluster.neighbours(hub), len(kinds))
+        cables = [self._cables[frozenset((hub, end))] for end in ends]
+        self.cluster.recorder.note("cables", node=hub, ends=ends, kinds=kinds)
+        for cable, kind in zip(cables, kinds):
+            cable.become(kind)
+        if not wait_until(lambda: all(cable.felt() for cable in cables)):
+            raise RuntimeError("nothing crossed a faulty cable")
+        yield
+        for cable in cables:
+            cable.become("sound")
 
     @contextlib.contextmanager
     def _held(self, kinds, stolen=False, **claims):
-        """Keeps {node: kind of fault} in force for the length of the block."""
+        """Keeps {node: kind of fault} in force for the length of the block.
+
+        Rogues have no signing keys, all of them if `stolen` is True, or those in its {source: file}.
+        """
         nodes = {self.cluster.nodes[n]: kind for n, kind in kinds.items()}
         rogues = [n for n, kind in kinds.items() if kind in ROGUES]
-        self.cluster.recorder.note("attack", kinds=kinds, rogues=rogues, stolen=stolen)
+        self.cluster.recorder.note("attack", kinds=kinds, rogues=rogues, stolen=bool(stolen))
         self._age_snapshots([node for node, kind in nodes.items() if kind == "rollback"])
         self._strike(nodes)
         for node, kind in nodes.items():
             self._prepare(node, kind, stolen)
         since = time.time()
         yield
-        self.cluster.recorder.note("held", since=since, faulty=list(kinds), **claims)
+        self.cluster.recorder.note("held", since=since, faulty=list(kinds),
+                                   down=[n for n in kinds if n not in rogues], **claims)
         for node in self.rng.sample(list(nodes), len(nodes)):
             self._lift(node, nodes[node])
             time.sleep(self.rng.uniform(0, 1 / len(nodes)))
@@ -139,6 +238,7 @@ class Faults:
             node.resume()
         if nodes:
             time.sleep(self.rng.uniform(0.3, 1.5))
+            in_parallel(lambda node: node.status(), self.cluster.nodes.values())  # Shows that all had more.
 
     def _strike(self, nodes):
         # All freeze first, so that they die at one moment however long the killing takes.
@@ -156,11 +256,11 @@ class Faults:
         elif kind == "rot":
             node.rot(self.rng)
         elif kind in ROGUES:
-            keys = {n: str(self.cluster.nodes[n].folder / "signing.key") for n in self.cluster.controllers}
+            every_key = {n: str(self.cluster.nodes[n].folder / "signing.key") for n in self.cluster.controllers}
             node.snapshot()
             node.start_rogue({"kind": kind, "gang": 0, "from_unix_ns": 0, "until_unix_ns": None,
                               "per_s": 100_000 if kind == "spray" else 0,
-                              "stolen_keys": keys if stolen else {}})
+                              "stolen_keys": every_key if stolen is True else stolen or {}})
 
     def _lift(self, node, kind):
         if kind == "pause":

@@ -9,7 +9,7 @@ import time
 import tomllib
 
 import cluster as clusters
-from promises import BOUND_S
+from evidence import BOUND_S
 
 
 def spread(arguments):
@@ -41,11 +41,12 @@ def serve(arguments):
             if node.id in arguments.wipe:
                 node.wipe()
             node.start()
-        cluster.start_clients(arguments.rate, arguments.seed, numbers)
+        cluster.start_clients(arguments.rate, arguments.seed, numbers[::arguments.watch_every], arguments.peak_mix)
         time.sleep(max(0, arguments.until - time.time()))
-        cluster.publishers.finish()
+        cluster.stop_load()
         # Hosts do not talk to each other, so each stays for as long as another might need it.
         time.sleep(max(0, arguments.until + BOUND_S - time.time()))
+        cluster.fetch_state(numbers)
         cluster.finish()
     finally:
         cluster.kill()
@@ -67,6 +68,8 @@ def main():
     command.add_argument("--record", required=True, help="a folder that the loss of power spares")
     command.add_argument("--until", type=float, required=True, help="the Unix time at which load ends")
     command.add_argument("--rate", type=float, default=300, help="messages a second, of all hosts")
+    command.add_argument("--peak-mix", action="store_true", help="sizes with a mean of 10 KB, and not 6")
+    command.add_argument("--watch-every", type=int, default=1, help="one node in this many has a subscriber")
     command.add_argument("--seed", type=int, default=1)
     command.add_argument("--wipe", type=int, nargs="*", default=[], help="nodes that return with no disk")
     arguments = parser.parse_args()

@@ -1,6 +1,9 @@
 """One node, handled as an operator could: its process, its data folder, and the toruscast command."""
 
+import concurrent.futures
+import functools
 import json
+import multiprocessing
 import os
 import pathlib
 import shutil
@@ -11,6 +14,12 @@ import time
 import tomllib
 
 from record import fingerprint
+
+
+@functools.cache
+def readers():
+    """Parsing a long log in this process would hold up the faults and the samples of status."""
+    return concurrent.futures.ProcessPoolExecutor(8, multiprocessing.get_context("spawn"))
 
 
 def ask_status(socket):
@@ -27,6 +36,18 @@ def heads_of(status):
     return {str(source["source"]): source["delivered"] for source in status["sources"]}
 
 
+def is_behind_retention(status):
+    return any(part["state"] == "behind-retention" for part in (status, *status["sources"]))
+
+
+def read_log(data):
+    """Returns [source, seq, fingerprint] of each message, and what went wrong, if anything."""
+    answer = subprocess.run(["toruscast", "log", "dump", "--data", data, "--jsonl"], capture_output=True, text=True)
+    messages = [[m["source"], m["seq"], fingerprint(m["topic"], m["key"], m["sha256"])]
+                for m in map(json.loads, answer.stdout.splitlines())]
+    return messages, (answer.stderr.strip() or "failed") if answer.returncode else ""
+
+
 class Node:
     def __init__(self, cluster_dir, number, recorder):
         self.id = number
@@ -40,6 +61,13 @@ class Node:
 
     def _note(self, kind, **fields):
         self._recorder.note(kind, node=self.id, **fields)
+
+    def edit_config(self, old, new):
+        text = self.config_file.read_text()
+        if old not in text:
+            raise RuntimeError(f"{self.config_file} lacks {old}")
+        self.config_file.write_text(text.replace(old, new))
+        self.config = tomllib.loads(self.config_file.read_text())
 
     def _spawn(self, *command):
         with open(self.folder / "stderr.log", "ab") as log:
@@ -95,6 +123,7 @@ class Node:
                                 if s["waiting_for"] and s["undecided"]},
                        alarms=[s["alarm"] for s in sources if s["alarm"]],
                        bad_frames_from=[k["neighbour"] for k in status["links"] if k["bad_frames"]],
+                       links_down=[k["neighbour"] for k in status["links"] if not k["up"]],
                        bad_copies=sum(link["bad_copies"] for link in status["links"]),
                        peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"])
         return status
@@ -110,12 +139,12 @@ class Node:
         """Records the log on disk. `when` is "crashed", "rotten" or "final"."""
         if not self.data.exists():
             return self._note("dump", when=when, error="no data folder", messages=[])
-        answer = subprocess.run(["toruscast", "log", "dump", "--data", self.data, "--jsonl"],
-                                capture_output=True, text=True)
-        messages = [[m["source"], m["seq"], fingerprint(m["topic"], m["key"], m["sha256"])]
-                    for m in map(json.loads, answer.stdout.splitlines())]
-        error = (answer.stderr.strip() or "failed") if answer.returncode else ""
+        messages, error = readers().submit(read_log, self.data).result()
         self._note("dump", when=when, error=error, messages=messages)
+
+    def skip_gap(self):
+        self._note("skip")
+        subprocess.run(["toruscast", "skip-gap", "--socket", self.socket], capture_output=True)
 
     def snapshot(self):
         shutil.rmtree(self.folder / "snapshot", ignore_errors=True)

@@ -1,59 +1,14 @@
-"""The promises, a function each. They see the record, and nothing else.
+"""The promises of the broadcast itself, a function each. They see the record, and nothing else.
 
 Each yields once for every piece of evidence: None if the promise held there, or else what was wrong.
 An event's `t` is after the thing happened, and its `since` is before it can have.
 """
 
+import bisect
 import collections
 
-# The documents say "soon". This is what that is taken to mean, with room for a busy two-core machine.
-BOUND_S = 30
-
-PROMISES = []
-
-
-def promise(function):
-    PROMISES.append(function)
-    return function
-
-
-def deliveries(record):
-    """(node, source, seq, fingerprint) of all that any subscriber or any disk showed."""
-    for event in record["deliver"]:
-        yield event["node"], event["source"], event["seq"], event["fingerprint"]
-    for dump in record["dump"]:
-        for message in dump["messages"]:
-            yield dump["node"], *message
-
-
-def final_logs(record):
-    """{node: {(source, seq): fingerprint}} for every node. One that left no log has an empty one."""
-    logs = {node: {} for node in range(record["cluster"][0]["size"])}
-    for dump in record["dump"]:
-        if dump["when"] == "final":
-            logs[dump["node"]] = {(source, seq): mark for source, seq, mark in dump["messages"]}
-    return logs
-
-
-def by_node(events):
-    groups = collections.defaultdict(list)
-    for event in events:
-        groups[event["node"]].append(event)
-    return groups
-
-
-def during(events, held):
-    return [event for event in events if held["since"] < event["since"] and event["t"] < held["t"]]
-
-
-def first_acks(record, held):
-    """Acknowledgements of messages that were first sent while these faults were in force."""
-    older = {send["fingerprint"] for send in record["send"] if send["t"] <= held["since"]}
-    return [ack for ack in during(record["ack"], held) if ack["fingerprint"] not in older]
-
-
-def reaches(status, heads):
-    return all(status["heads"][str(source)] >= seq for source, seq in heads.items())
+from evidence import (BOUND_S, attacks_between, by_node, deliveries, during, final_logs, first_acks, kept_from,
+                      last_before, promise, reaches, rogues_of, trims)
 
 
 @promise
@@ -80,16 +35,21 @@ def in_order(record):
     """Each source's seq k comes right after k-1, in a subscription and in a log."""
     sessions = collections.defaultdict(list)
     for event in record["deliver"]:
-        sessions[event["node"], event["since"]].append((event["source"], event["seq"]))
-    streams = [(f"the subscriber of node {s['node']}", s["after"], sessions[s["node"], s["since"]])
-               for s in record["subscribe"]]
-    streams += [(f"the {dump['when']} log of node {dump['node']}", {}, dump["messages"])
-                for dump in record["dump"] if dump["when"] != "rotten"]
-    for name, after, messages in streams:
-        last = {int(source): seq for source, seq in after.items()}
-        for source, seq, *_ in messages:
-            before, last[source] = last.get(source, 0), seq
-            yield None if seq == before + 1 else f"{name} has {source}:{seq} after {before}"
+        sessions[event["node"], event["since"]].append(event)
+    for session in record["subscribe"]:
+        last = {int(source): seq for source, seq in session["after"].items()}
+        for event in sessions[session["node"], session["since"]]:
+            source, seq = event["source"], event["seq"]
+            before, last[source] = last.get(source, seq - 1 - event["gap"] if trims(record) else 0), seq
+            yield None if seq == before + 1 + event["gap"] else (
+                f"the subscriber of node {event['node']} has {source}:{seq} after {before}, with a gap of {event['gap']}")
+    skips, trimming = by_node(record["skip"]), trims(record)
+    for dump in (dump for dump in record["dump"] if dump["when"] != "rotten"):
+        last, skipped = {}, last_before(skips[dump["node"]], dump["t"]) >= 0
+        for source, seq, _ in dump["messages"]:
+            before, last[source] = last.get(source, seq - 1 if trimming else 0), seq
+            yield None if seq == before + 1 or (skipped and seq > before) else (
+                f"the {dump['when']} log of node {dump['node']} has {source}:{seq} after {before}")
 
 
 @promise
@@ -101,13 +61,16 @@ def durable(record):
         node = dump["node"]
         if dump["when"] == "rotten":
             continue
-        intact_since = max((e["t"] for e in damage[node] if e["t"] < dump["t"]), default=-1)
+        intact_since = last_before(damage[node], dump["t"])
         on_disk = {str(source): seq for source, seq, _ in dump["messages"]}
         owed = collections.Counter()
         for claim in claims[node]:
             if intact_since < claim["since"] and claim["t"] < dump["t"]:
-                owed |= claim["heads"] if "heads" in claim else {str(claim["source"]): claim["seq"]}
+                for source, seq in claim["heads"].items() if "heads" in claim else [(claim["source"], claim["seq"])]:
+                    owed[str(source)] = max(owed[str(source)], seq)
         for source, seq in owed.items():
+            if trims(record) and source not in on_disk:  # The entry that is always kept may be an empty one.
+                continue
             has = on_disk.get(source, 0)
             yield None if has >= seq else f"node {node} showed {source}:{seq}; at {dump['t']} its disk ends at {has}"
 
@@ -116,7 +79,8 @@ def durable(record):
 def never_lost(record):
     """An acknowledged publish ends up in every node's log."""
     for node, log in final_logs(record).items():
-        for ack in record["ack"]:
+        first = kept_from(record, log)
+        for ack in (ack for ack in record["ack"] if ack["seq"] >= first[ack["source"]]):
             kept = log.get((ack["source"], ack["seq"])) == ack["fingerprint"]
             yield None if kept else f"node {node} lacks {ack['source']}:{ack['seq']}"
 
@@ -130,7 +94,8 @@ def all_or_none(record):
     for node in by_node(record["subscribe"]):
         holders[f"the subscriber of node {node}"] = {(e["source"], e["seq"]) for e in seen[node]}
     for name, held in holders.items():
-        missing = anywhere - held
+        first = kept_from(record, held)
+        missing = {(source, seq) for source, seq in anywhere - held if seq >= first[source]}
         yield f"{name} lacks {len(missing)}, from {min(missing)}" if missing else None
 
 
@@ -160,7 +125,7 @@ def refusals(record):
 
 @promise
 def two_faults_stall_nothing(record):
-    """While two nodes are faulty, healthy controllers publish and every healthy node delivers."""
+    """While two nodes or cables are faulty, healthy controllers publish and every healthy node delivers."""
     cluster = record["cluster"][0]
     for held in (held for held in record["held"] if held.get("within_budget")):
         acks, statuses = first_acks(record, held), by_node(during(record["status"], held))
@@ -176,14 +141,14 @@ def two_faults_stall_nothing(record):
 
 @promise
 def catches_up(record):
-    """Soon after faults end, every node is ready and has all that was acknowledged."""
+    """Soon after faults end, every node is ready, linked, and has all that was acknowledged."""
     # On several machines nobody records the end of a fault, but the last start is one.
     for end in record["lifted"] or record["start"][-1:]:
         heads = {ack["source"]: ack["seq"] for ack in sorted(record["ack"], key=lambda ack: ack["seq"])
                  if ack["t"] < end["t"]}
         there = {status["node"] for status in record["status"]
                  if end["t"] < status["since"] and status["t"] < end["t"] + BOUND_S
-                 and status["state"] == "ready" and reaches(status, heads)}
+                 and status["state"] == "ready" and not status["links_down"] and reaches(status, heads)}
         for node in range(record["cluster"][0]["size"]):
             yield None if node in there else f"node {node} was not ready at {heads} {BOUND_S} s after {end['t']}"
 
@@ -212,25 +177,34 @@ def no_majority_no_ack(record):
 
 @promise
 def ready_is_true(record):
-    """A node on an old, empty or rotten disk does not say "ready" before it has caught up."""
+    """A node on an old, empty or rotten disk does not say "ready" while it lacks what all once had."""
+    had = [collections.Counter() for _ in range(record["cluster"][0]["size"])]
+    times, floors = [], []
+    for status in record["status"]:
+        had[status["node"]] |= status["heads"]
+        times.append(status["t"])
+        floors.append({source: min(heads[source] for heads in had) for source in status["heads"]})
     for status in (status for status in record["status"] if status["state"] == "ready"):
-        floors = [settled["heads"] for settled in record["settled"] if settled["t"] < status["since"]]
-        if floors:
-            yield None if reaches(status, floors[-1]) else (
-                f"node {status['node']} was ready at {status['heads']} at {status['t']}; all had had {floors[-1]}")
+        if earlier := bisect.bisect_left(times, status["since"]):
+            floor = floors[earlier - 1]
+            yield None if reaches(status, floor) else (
+                f"node {status['node']} was ready at {status['heads']} at {status['t']}; all had had {floor}")
 
 
 @promise
 def ready_takes_publishes(record):
     """Between a controller's saying "ready" and its next exit, it refuses no valid message."""
     valid = {send["fingerprint"] for send in record["send"] if send["message"]["valid"]}
+    # A controller that has lost its disk may refuse state topics until it has its table back.
+    damaged = by_node(record["damage"]).keys()
+    valid -= {s["fingerprint"] for s in record["send"] if s["message"]["topic"] == "state" and s["source"] in damaged}
     ready = by_node(status for status in record["status"] if status["state"] == "ready")
     starts = by_node(record["start"])
     for ack in record["ack"]:
         yield None
     for answer in (answer for answer in record["refused"] if answer["fingerprint"] in valid):
         node = answer["node"]
-        started = max((start["t"] for start in starts[node] if start["t"] < answer["t"]), default=0)
+        started = last_before(starts[node], answer["t"])
         if any(started < status["since"] and status["t"] < answer["since"] for status in ready[node]):
             yield f"controller {node} was ready, and at {answer['t']} said: {answer['error']}"
 
@@ -256,9 +230,10 @@ def bounded_memory(record):
 @promise
 def no_false_blame(record):
     """Only rogues send bad frames, and no alarm sounds unless keys or over two nodes are in bad hands."""
+    starts = by_node(record["start"])
     for status in record["status"]:
-        attacks = [attack for attack in record["attack"] if attack["t"] < status["t"]]
-        blamed = set(status["bad_frames_from"]) - {n for attack in attacks for n in attack["rogues"]}
+        attacks = attacks_between(record, last_before(starts[status["node"]], status["since"]), status["t"])
+        blamed = set(status["bad_frames_from"]) - rogues_of(attacks)
         yield f"node {status['node']} blames {sorted(blamed)} at {status['t']}" if blamed else None
         if status["alarms"] and not any(attack["stolen"] or len(attack["rogues"]) > 2 for attack in attacks):
             yield f"node {status['node']} at {status['t']}: {status['alarms'][0]}"

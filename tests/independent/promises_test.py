@@ -6,8 +6,11 @@ import tempfile
 import unittest
 
 import check
-import promises
 import record
+from evidence import PROMISES
+
+
+MARKS = {"a": "a", "b": "b", "c": record.fingerprint("jobs", "job", "hash")}
 
 
 def sound_record():
@@ -18,38 +21,49 @@ def sound_record():
         now = next(clock)
         events[name] = {"kind": kind, "t": now, "since": now - 0.5, **fields}
 
-    def publish(mark, seq):
-        add(f"send {mark}", "send", source=0, fingerprint=mark, message={"valid": True})
-        add(f"ack {mark}", "ack", node=0, source=0, seq=seq, fingerprint=mark)
+    def publish(name, seq, **message):
+        add(f"send {name}", "send", source=0, fingerprint=MARKS[name], message={"valid": True, **message})
+        add(f"ack {name}", "ack", node=0, source=0, seq=seq, fingerprint=MARKS[name])
 
     def status(name, node, head, state="ready", waiting=()):
         add(name, "status", node=node, state=state, heads={"0": head}, waiting=dict(waiting), alarms=[],
-            bad_frames_from=[], peak_bytes=10, memory_bytes=64)
+            bad_frames_from=[], links_down=[], peak_bytes=10, memory_bytes=64)
 
     def dump(when, node, marks):
         add(f"{when} {node}", "dump", node=node, when=when, error="",
-            messages=[[0, seq, mark] for seq, mark in enumerate(marks, 1)])
+            messages=[[0, seq, MARKS[name]] for seq, name in enumerate(marks, 1)])
 
-    add("cluster", "cluster", size=3, controllers=[0])
+    add("cluster", "cluster", size=3, controllers=[0], retain_bytes=0, skew_s=0)
     add("trees", "trees", source=0, parents=[[], [0, 2], [1, 0]], neighbours=[[1, 2], [0, 2], [0, 1]])
     add("subscribe", "subscribe", node=1, since=0, after={})
     status("first status", 0, 0)
-    publish("a", 1)
-    add("settled", "settled", heads={"0": 1})
-    add("send x", "send", source=0, fingerprint="x", message={"valid": False})
+    publish("a", 1, topic="state", slot="table")
+    for node in range(3):
+        status(f"all have a {node}", node, 1)
+    add("send x", "send", source=0, fingerprint="x", message={"valid": False, "topic": "launch"})
     add("refused x", "refused", node=0, fingerprint="x", error="no")
-    publish("b", 2)
+    publish("b", 2, topic="state", slot="table")
+    add("arrival", "arrival", source=0, seq=2, code=0, asked=[0, 1], confirmed=[0, 1], owed=True)
+    add("torus", "torus", node=0, lying=[])
     status("healthy 0", 0, 2)
     status("healthy 1", 1, 2)
-    add("two faults", "held", since=events["send b"]["t"] - 1, faulty=[2], within_budget=True)
-    publish("c", 3)
+    add("two faults", "held", since=events["send b"]["t"] - 1, faulty=[2], down=[2], within_budget=True)
+    add("get", "get", node=1, source=0, key="table", answered=True, seq=2, fingerprint="b", before=2, after=2)
+    add("fetched", "fetched", since=0, nodes=[1], sources=[0])
+    publish("c", 3, topic="jobs", expired=False)
+    add("refused get", "get", node=2, source=0, key="table", answered=False)
+    status("left behind", 2, 1, "behind-retention")
+    add("outrun", "outrun", since=events["send c"]["t"], node=2, source=0, seq=2)
     status("starving", 1, 2, "catching-up", {"0": 3})
-    add("starved", "held", since=events["send c"]["t"] - 1, starved=1)
-    add("gagged", "held", gagged=0)
+    add("starved", "held", since=events["send c"]["t"] - 1, starved=1, down=[])
+    add("gagged", "held", gagged=0, down=[])
     dump("crashed", 0, "abc")
     add("lifted", "lifted")
-    for seq, mark in enumerate("abc", 1):
-        add(f"deliver {mark}", "deliver", node=1, since=0, source=0, seq=seq, fingerprint=mark)
+    for seq, name in enumerate("abc", 1):
+        add(f"deliver {name}", "deliver", node=1, since=0, source=0, seq=seq, fingerprint=MARKS[name], gap=0)
+    for run, after_crash in (("first", False), ("second", True)):
+        add(f"{run} apply", "apply", node=1, after_crash=after_crash)
+        add(f"{run} applied", "applied", node=1, source=0, seq=3, key="job", sha256="hash")
     for node in range(3):
         status(f"last status {node}", node, 3)
         add(f"exit {node}", "exit", node=node, signal="SIGTERM", early=False, code=0)
@@ -57,7 +71,18 @@ def sound_record():
     return events
 
 
-A, B, C = [0, 1, "a"], [0, 2, "b"], [0, 3, "c"]
+A, B, C = [0, 1, "a"], [0, 2, "b"], [0, 3, MARKS["c"]]
+
+
+def trimmed_record():
+    """The same, but node 1 has trimmed a and b before its subscriber could read b."""
+    events = sound_record()
+    events["cluster"]["retain_bytes"] = 1
+    del events["deliver b"]
+    events["deliver c"]["gap"] = 1
+    events["final 1"]["messages"] = [C]
+    return events
+
 
 # The check that must notice, the event, and the fields to change in it. None removes the event.
 DOCTORINGS = [
@@ -80,7 +105,7 @@ DOCTORINGS = [
     ("sent_once", "final 2", {"messages": [A, B, C, [0, 4, "a"]]}),
     ("sent_once", "ack c", {"fingerprint": "b"}),
     ("refusals", "refused x", {"fingerprint": "b"}),
-    ("refusals", "send b", {"message": {"valid": False}}),
+    ("refusals", "send b", {"message": {"valid": False, "topic": "launch"}}),
     ("two_faults_stall_nothing", "healthy 1", {"heads": {"0": 1}}),
     ("two_faults_stall_nothing", "ack b", None),
     ("catches_up", "last status 2", {"state": "catching-up"}),
@@ -90,7 +115,7 @@ DOCTORINGS = [
     ("no_majority_no_delivery", "starving", {"waiting": {}}),
     ("no_majority_no_ack", "gagged", {"since": 0}),
     ("ready_is_true", "healthy 1", {"heads": {"0": 0}}),
-    ("ready_takes_publishes", "send x", {"message": {"valid": True}}),
+    ("ready_takes_publishes", "send x", {"message": {"valid": True, "topic": "launch"}}),
     ("stays_up", "exit 1", {"code": 1}),
     ("stays_up", "exit 1", {"signal": "SIGKILL", "early": True}),
     ("stays_up", "final 1", {"error": "damaged"}),
@@ -99,25 +124,56 @@ DOCTORINGS = [
     ("no_false_blame", "healthy 1", {"alarms": ["two entries"]}),
     ("independent_trees", "trees", {"parents": [[], [0, 0], [1, 1]]}),
     ("independent_trees", "trees", {"parents": [[], [2, 0], [1, 0]]}),
+    ("catches_up", "last status 2", {"links_down": [0]}),
+    ("wait_is_true", "healthy 1", {"heads": {"0": 1}}),
+    ("wait_is_true", "arrival", {"confirmed": [0]}),
+    ("wait_is_true", "two faults", {"down": [1]}),
+    ("wait_hides_nobody", "arrival", {"confirmed": [0], "code": 1}),
+    ("no_healthy_liar", "torus", {"lying": [1]}),
+    ("get_is_newest", "get", {"seq": 1, "fingerprint": "a"}),
+    ("get_is_newest", "get", {"seq": 0, "fingerprint": None}),
+    ("get_is_newest", "get", {"fingerprint": "forged"}),
+    ("get_is_newest", "get", {"before": 1, "after": 1}),
+    ("state_returns", "get", {"answered": False}),
+    ("apply_skips_nothing", "second apply", {"after_crash": False}),
+    ("apply_skips_nothing", "first applied", {"sha256": "forged"}),
+    ("apply_skips_nothing", "send c", {"message": {"topic": "jobs", "expired": True}}),
+    ("apply_skips_nothing", "send b", {"message": {"topic": "jobs", "expired": False}}),
+    ("stops_behind_retention", "left behind", {"state": "ready"}),
+    ("stops_behind_retention", "left behind", {"heads": {"0": 3}}),
+    ("stops_behind_retention", "refused get", {"answered": True}),
+    ("gaps_are_real", "deliver c", {"gap": 1}),
+]
+
+# Retention excuses the start of a log and an announced gap, and no more.
+DOCTORINGS_WHEN_TRIMMED = [
+    ("in_order", "deliver c", {"gap": 0}),
+    ("in_order", "deliver c", {"gap": 2}),
+    ("in_order", "final 2", {"messages": [A, C]}),
+    ("never_lost", "final 1", {"messages": [A, B]}),
+    ("never_lost", "final 1", {"messages": []}),
+    ("all_or_none", "deliver c", None),
+    ("gaps_are_real", "final 1", {"messages": [B, C]}),
 ]
 
 
 def judge(name, events):
-    return check.judge(getattr(promises, name), record.by_kind(events.values()))
+    return check.judge(next(p for p in PROMISES if p.__name__ == name), record.by_kind(events.values()))
 
 
 class PromisesTest(unittest.TestCase):
     def test_a_sound_record_gives_every_check_evidence_and_passes(self):
-        for promise in promises.PROMISES:
+        for promise in PROMISES:
             with self.subTest(promise.__name__):
-                count, _, examples = judge(promise.__name__, sound_record())
-                self.assertGreater(count, 0)
-                self.assertEqual(examples, [])
+                verdicts = [judge(promise.__name__, make()) for make in (sound_record, trimmed_record)]
+                self.assertTrue(any(count for count, _, _ in verdicts))
+                self.assertEqual([examples for _, _, examples in verdicts], [[], []])
 
     def test_each_doctored_record_fails(self):
-        for name, event, change in DOCTORINGS:
+        cases = [(sound_record, *case) for case in DOCTORINGS]
+        for make, name, event, change in cases + [(trimmed_record, *case) for case in DOCTORINGS_WHEN_TRIMMED]:
             with self.subTest(name, event=event, change=change):
-                events = sound_record()
+                events = make()
                 if change is None:
                     del events[event]
                 else:
@@ -125,7 +181,7 @@ class PromisesTest(unittest.TestCase):
                 self.assertTrue(judge(name, events)[2])
 
     def test_every_check_has_a_doctored_record(self):
-        self.assertEqual({name for name, _, _ in DOCTORINGS}, {p.__name__ for p in promises.PROMISES})
+        self.assertEqual({name for name, _, _ in DOCTORINGS}, {p.__name__ for p in PROMISES})
 
     def test_damage_excuses_only_what_came_before_it(self):
         for after, excused in (("starved", True), ("send a", False)):

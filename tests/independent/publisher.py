@@ -14,6 +14,12 @@ import record
 
 TOPICS = ["launch", "routes", "policy"]
 MAX_BYTES = 65536
+JOBS_PER_S = 2  # of each controller; `apply` starts a process for each
+SLOTS = 16  # keys of each controller's state
+
+
+def slot_key(source, slot):
+    return f"slot-{source}-{slot}"
 
 
 def draw_message(rng, key):
@@ -26,6 +32,12 @@ def draw_message(rng, key):
         message |= rng.choice([{"topic": "forbidden"}, {"bytes": MAX_BYTES + 1}])
         message |= {"valid": False, "retry_id": False}
     return message
+
+
+def draw_peak_size(rng):
+    """A power law from 2 to 64 KB with a mean of 10."""
+    power, low = -0.63, 2048
+    return round((low ** power + rng.random() * (MAX_BYTES ** power - low ** power)) ** (1 / power))
 
 
 class Connection:
@@ -48,14 +60,17 @@ class Connection:
     def send(self, message):
         # The payload follows from the key, so that a later process can retry from the record alone.
         data = hashlib.shake_128(message["key"].encode()).digest(message["bytes"])
-        line = {"topic": message["topic"], "key": message["key"], "data": base64.b64encode(data).decode()}
+        key = message.get("slot", message["key"])
+        line = {"topic": message["topic"], "key": key}
+        if "expired" in message:
+            line["expires_unix_ms"] = int(time.time() + (-600 if message["expired"] else 86400)) * 1000
         if message["retry_id"]:
             line["id"] = message["key"]
-        mark = record.fingerprint(message["topic"], message["key"], hashlib.sha256(data).hexdigest())
+        mark = record.fingerprint(message["topic"], key, hashlib.sha256(data).hexdigest())
         self._recorder.note("send", source=self._source, fingerprint=mark, message=message)
         self.waiting.append((message, mark, time.time()))
         with contextlib.suppress(BrokenPipeError):
-            self._process.stdin.write(json.dumps(line).encode() + b"\n")
+            self._process.stdin.write(b'%b,"data":"%b"}\n' % (json.dumps(line)[:-1].encode(), base64.b64encode(data)))
 
     def _read(self):
         with open(self._process.stdout.fileno(), "rb", closefd=False) as lines:
@@ -80,8 +95,10 @@ class Connection:
 class Publisher:
     """Steady load on one controller. It retries what has an id, and repeats some that succeeded."""
 
-    def __init__(self, folder, source, socket, rate, seed):
+    def __init__(self, folder, source, socket, rate, seed, peak_mix, keeps_state, trims):
         self._source, self._socket, self._rate = source, socket, rate
+        self._peak_mix, self._keeps_state, self._trims = peak_mix, keeps_state, trims
+        self._cold_is_set = False
         self._rng = random.Random(f"{seed}/{source}")
         self._unsettled = collections.deque()
         self._settled = collections.deque(maxlen=1000)
@@ -97,6 +114,7 @@ class Publisher:
             self._answered(message, {"seq"} if mark in acknowledged else {})
 
     def _answered(self, message, answer):
+        self._cold_is_set |= "seq" in answer and message["topic"] == "state"
         if message["retry_id"]:
             (self._settled if "seq" in answer else self._unsettled).append(message)
 
@@ -104,7 +122,19 @@ class Publisher:
         if self._settled and self._rng.random() < 0.02:
             return self._rng.choice(self._settled)
         self._count += 1
-        return draw_message(self._rng, f"{self._key_prefix}-{self._count}")
+        message = draw_message(self._rng, f"{self._key_prefix}-{self._count}")
+        message["retry_id"] &= not self._trims  # An id is remembered only within retention.
+        if not message["valid"] or message["bytes"] < 2048:
+            return message
+        if self._peak_mix:
+            message["bytes"] = draw_peak_size(self._rng)
+        if self._rng.random() < min(0.1, JOBS_PER_S / self._rate):
+            return message | {"topic": "jobs", "expired": self._rng.random() < 0.25}
+        if self._keeps_state and self._rng.random() < 0.1:
+            # Slot 0 is set at first and never again, so that retention passes it.
+            slot = self._rng.randrange(1, SLOTS) if self._cold_is_set else 0
+            return message | {"topic": "state", "slot": slot_key(self._source, slot)}
+        return message
 
     def _feed(self, connection, stop):
         # The last acknowledged are the ones that a restarted controller is likeliest to forget.

@@ -14,7 +14,7 @@ import time
 
 
 def fingerprint(topic, key, payload_sha256):
-    """Stands for a whole message. Keys are never reused, so it also tells messages apart."""
+    """Stands for a whole message. No two messages have both key and payload in common."""
     return hashlib.sha256(f"{topic}\n{key}\n{payload_sha256}".encode()).hexdigest()[:16]
 
 

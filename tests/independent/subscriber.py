@@ -40,7 +40,7 @@ class Subscriber:
     def _deliver(self, message, since):
         digest = hashlib.sha256(base64.b64decode(message["data"])).hexdigest()
         source, seq = message["source"], message["seq"]
-        self._recorder.note("deliver", node=self._node, since=since, source=source, seq=seq,
+        self._recorder.note("deliver", node=self._node, since=since, source=source, seq=seq, gap=message.get("gap", 0),
                             fingerprint=record.fingerprint(message["topic"], message["key"], digest))
         self._position[str(source)] = max(seq, self._position.get(str(source), 0))
 

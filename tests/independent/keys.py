@@ -1,0 +1,54 @@
+"""Replaces a controller's two keys as the runbook says, by editing configs and rolling the nodes."""
+
+import pathlib
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+
+from node import heads_of
+
+INVENTORY = 'cluster = "keys"\nshape = "2"\nhosts = "n[0-1]"\n[[controller]]\nhost = "n0"\ntopics = ["none"]\n'
+
+
+def roll(cluster, numbers):
+    for number in numbers:
+        cluster.nodes[number].end(signal.SIGTERM)
+        cluster.nodes[number].start()
+        cluster.wait_for([number], {}, ready=True)
+
+
+def public_keys(folder):
+    """The node key and the signing key of the host that `init` made."""
+    text = (folder / "keys/n0.toml").read_text()
+    return [re.search(f'"{algorithm}:[^"]*"', text)[0] for algorithm in ("ed25519", "rsa")]
+
+
+def replace(cluster, controller):
+    """Leaves the revoked signing key in the controller's folder, as revoked.key."""
+    neighbours = [cluster.nodes[n] for n in cluster.neighbours(controller.id)]
+    old_node = re.search(rf'# node {controller.id}\n.*\n.*\npublic_keys = \[(.*)\]',
+                         neighbours[0].config_file.read_text())[1]
+    listed = next(c["keys"] for c in controller.config["controller"] if c["node"] == controller.id)
+    old = f'public_key = "{listed[-1]["public_key"]}"'
+    with tempfile.TemporaryDirectory() as scratch:
+        scratch = pathlib.Path(scratch)
+        (scratch / "inventory.toml").write_text(INVENTORY)
+        subprocess.run(["toruscast", "init", scratch / "inventory.toml"], check=True, capture_output=True)
+        new_node, new = public_keys(scratch)
+        for node in neighbours:
+            node.edit_config(old_node, f"{old_node}, {new_node}")
+        for node in cluster.nodes.values():
+            node.edit_config(old, f"{old} }}, {{ public_key = {new}")
+        roll(cluster, cluster.nodes)
+        shutil.copy(controller.folder / "signing.key", controller.folder / "revoked.key")
+        for name in ("node.key", "signing.key"):
+            shutil.copy(scratch / "hosts/n0" / name, controller.folder / name)
+    roll(cluster, [controller.id])
+    last_seq = heads_of(controller.status())[str(controller.id)]
+    for node in neighbours:
+        node.edit_config(f"{old_node}, ", "")
+    for node in cluster.nodes.values():
+        node.edit_config(old, f"{old}, last_seq = {last_seq}")
+    roll(cluster, cluster.nodes)
