@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "broadcast/acceptor.h"
+#include "broadcast/lane_shares.h"
 #include "broadcast/origin.h"
 
 namespace toruscast {
@@ -28,6 +29,7 @@ struct Node::Parts {
   template <class Kind>
   bool route(Port port, const Kind& frame);
   Time step_streams(Time now);
+  void share_lanes(size_t place, Time now);
   void date_bad_frames(Time now);
   bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
@@ -36,8 +38,10 @@ struct Node::Parts {
   std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
   std::unique_ptr<Origin> origin;                              // if this node is one
 
+  LaneShares shares;  // in the order of `streams`
   std::vector<Stream*> active;
   size_t turn = 0;
+  bool wake_again = false;  // a stream has news that it may have been passed over for
   Time next_tick;
   Time wake_at;
 
@@ -49,7 +53,11 @@ struct Node::Parts {
 };
 
 Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
-    : context(std::move(settings), store, links, now), next_tick(now), wake_at(now) {
+    : context(std::move(settings), store, links, now),
+      shares(context.settings.controllers.size(), context.settings.least_lane_bytes(),
+             context.settings.tally_bytes / context.ports.size(), now),
+      next_tick(now),
+      wake_at(now) {
   for (const Controller& controller : context.settings.controllers) {
     Stream& stream = *streams.emplace_back(std::make_unique<Stream>(context, controller, now));
     if (controller.node == context.settings.self) {
@@ -84,15 +92,26 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   }
 }
 
+void Node::Parts::share_lanes(size_t place, Time now) {
+  if (origin && origin->source() == streams[place]->source()) return;  // it needs no lanes
+  if (const auto giver = shares.note(place, streams[place]->decided_bytes(), now)) {
+    streams[*giver]->set_lane_bytes(shares.bytes(*giver));
+    wake_again = true;
+  }
+  streams[place]->set_lane_bytes(shares.bytes(place));
+}
+
 Time Node::Parts::step_streams(Time now) {
   const bool tick = now >= next_tick;
   if (tick) next_tick = now + kTick;
 
   active.clear();
   for (size_t i = 0; i < streams.size(); ++i) {
-    Stream& stream = *streams[(turn + i) % streams.size()];
+    const size_t place = (turn + i) % streams.size();
+    Stream& stream = *streams[place];
     if (!stream.needs_step(now) && !(tick && stream.has_news_for_tick())) continue;
     while (stream.decide()) continue;
+    share_lanes(place, now);
     stream.report(now, tick);
     active.push_back(&stream);
   }
@@ -103,7 +122,7 @@ Time Node::Parts::step_streams(Time now) {
     std::erase_if(active, [](Stream* stream) { return !stream->send_round(); });
   }
 
-  Time wake = Time::max();
+  Time wake = std::exchange(wake_again, false) ? now : Time::max();
   for (const auto& stream : streams) {
     wake = std::min(wake, stream->wake_at());
     if (stream->has_news_for_tick()) wake = std::min(wake, next_tick);

@@ -24,9 +24,19 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const 
   });
 }
 
-size_t Settings::lane_bytes() const {
-  const size_t lanes = std::max<size_t>(1, controllers.size() * shape.links());
-  return std::min(kMaxLaneBytes, tally_bytes / lanes);
+namespace {
+
+// Three quarters of a lane must hold the largest piece: a parent may not know of the rest.
+size_t narrowest_lane(const Shape& shape) {
+  return Carrier(shape.links()).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1;
+}
+
+}  // namespace
+
+// Two thirds of an even share, which leaves a third for the busy sources.
+size_t Settings::least_lane_bytes() const {
+  const size_t even = tally_bytes / std::max<size_t>(1, controllers.size() * shape.links());
+  return std::clamp(even * 2 / 3, narrowest_lane(shape), kMaxLaneBytes);
 }
 
 namespace {
@@ -65,10 +75,8 @@ Result<> check_settings(const Settings& settings) {
   }
   TRY(check_controllers(settings));
 
-  // Three quarters of a lane must hold the largest piece: a parent may not know of the rest.
-  const size_t least_lane = Carrier(shape.links()).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1;
-  if (settings.lane_bytes() < least_lane) {
-    const size_t needed = least_lane * settings.controllers.size() * shape.links();
+  const size_t needed = narrowest_lane(shape) * settings.controllers.size() * shape.links();
+  if (settings.tally_bytes < needed) {
     return fail("too little memory for {} controllers; allow at least {} MiB more",
                 settings.controllers.size(), (needed - settings.tally_bytes) / MiB + 1);
   }

@@ -42,7 +42,7 @@ struct Settings {
   ClusterId cluster{};
   size_t fault_budget = 0;  // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
-  // All undecided copies together. Split evenly among sources and trees.
+  // All undecided copies together. LaneShares divides it.
   size_t tally_bytes = 24 * MiB;
   // How much of the log one neighbour may have read out at full speed: enough for all of it, twice.
   uint64_t replay_bytes = 16384 * MiB;
@@ -55,8 +55,8 @@ struct Settings {
   Incarnation first_incarnation{1};
   uint64_t nonce = 0;  // random, and new at every start
 
-  // What one tree of one source may hold.
-  size_t lane_bytes() const;
+  // What one tree of one source may always hold.
+  size_t least_lane_bytes() const;
   std::optional<Port> port_to(NodeId neighbour) const { return shape.port_to(self, neighbour); }
 };
 

@@ -9,8 +9,8 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
       controller_(controller),
       source_(controller.source),
       routes_(routes_at(context.settings.shape, controller.node, context.settings.self)),
-      lane_bytes_(context.settings.lane_bytes()),
-      tally_(context.ports.size(), lane_bytes_, context.store.next(source())),
+      tally_(context.ports.size(), context.settings.least_lane_bytes(),
+             context.store.next(source())),
       relay_(context, source(), routes_, is_own()),
       horizon_(context.settings),
       source_port_(context.settings.port_to(controller.node)),
@@ -129,6 +129,15 @@ void Stream::follow_store() {
   waiting_since_.reset();
   objection_.clear();
   stir();
+}
+
+// The parents' accounts do not cover what a narrower lane drops, so they start over.
+void Stream::set_lane_bytes(size_t bytes) {
+  if (bytes < tally_.lane_bytes() && window_open_) {
+    for (Told& told : told_) told.must_start_over = true;
+    stir();
+  }
+  tally_.set_lane_bytes(bytes);
 }
 
 void Stream::close_window() {

@@ -30,6 +30,8 @@ class Stream {
   EntryPtr decide();
   // Logs the next entry. The source calls this itself, once a majority has staged it.
   void accept(const EntryPtr& entry);
+  uint64_t decided_bytes() const { return decided_bytes_; }  // of one tree's pieces
+  void set_lane_bytes(size_t bytes);
   // At the source, which needs its own stream sent to it only while it recovers.
   void close_window();
 
@@ -79,7 +81,6 @@ class Stream {
   const Controller& controller_;
   const Source source_;
   const Routes routes_;
-  const size_t lane_bytes_;
   Tally tally_;
   Relay relay_;
   Horizon horizon_;

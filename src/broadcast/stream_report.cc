@@ -33,15 +33,18 @@ void Stream::report(Time now, bool tick) {
 // has trimmed the start of the window can send nothing, and hears as soon as it can help again.
 void Stream::report_window(Port port, bool tick) {
   Told& told = told_[port.value];
-  const Window window{source(), next(), static_cast<uint32_t>(window_open_ ? lane_bytes_ : 0)};
-  if (std::exchange(told.must_start_over, false))
+  const Window window{source(), next(),
+                      static_cast<uint32_t>(window_open_ ? tally_.lane_bytes() : 0)};
+  if (std::exchange(told.must_start_over, false)) {
     context_.links.send(port, Window{source(), next(), 0});
+    told.window.reset();
+  }
   if (told.window && told.window->lane_bytes == window.lane_bytes) {
     if (!window_open_ || told.window->next == next()) return;
     const Index floor = horizon_.floor(routes_.in[port.value]);
     const bool can_help_again = told.window->next < floor && floor <= next();
     if (!tick && !can_help_again && next() - told.window->next < kWindowEntries / 4 &&
-        decided_bytes_ - told.decided_bytes < lane_bytes_ / 4) {
+        decided_bytes_ - told.decided_bytes < window.lane_bytes / 4) {
       news_for_tick_ = true;
       return;
     }

@@ -54,13 +54,24 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier) {
   lane.bytes += copy.piece.size();
   news_ = news_ || copy.index == next_;
 
-  // The copies needed last go first. An honest parent counts alike, and will send them again.
+  fit(lane);
+  if (find(tree, copy.index)) return Verdict::kCounted;
+  return replaces || narrowed_ ? Verdict::kCrowdedOut : Verdict::kRefused;
+}
+
+// The copies needed last go first. An honest parent counts alike, and will send them again.
+void Tally::fit(Lane& lane) const {
   while (lane.bytes > lane_bytes_) {
     lane.bytes -= lane.votes.back().piece.size();
     lane.votes.pop_back();
   }
-  if (find(tree, copy.index)) return Verdict::kCounted;
-  return replaces ? Verdict::kCrowdedOut : Verdict::kRefused;
+}
+
+void Tally::set_lane_bytes(size_t bytes) {
+  const bool narrower = bytes < std::exchange(lane_bytes_, bytes);
+  if (!narrower) return;
+  narrowed_ = true;
+  for (Lane& lane : lanes_) fit(lane);
 }
 
 const Tally::Vote* Tally::find(Tree tree, Index index) const {

@@ -24,7 +24,7 @@ class Tally {
     kCounted,     // new, or in place of the tree's earlier copy
     kRepeated,    // the tree had said just this
     kLate,        // already decided
-    kCrowdedOut,  // a replacement too large for its lane, which an honest parent may pass on
+    kCrowdedOut,  // too large for its lane, through no fault of the parent's
     kRefused,     // beyond the window or the lane's budget, or a piece of the wrong size
   };
 
@@ -35,6 +35,8 @@ class Tally {
   // Forgets every copy before `next`.
   void advance(Index next);
   void clear();
+  size_t lane_bytes() const { return lane_bytes_; }
+  void set_lane_bytes(size_t bytes);
 
   Verdict add(Tree tree, const Copy& copy, const Carrier& carrier);
   const Vote* find(Tree tree, Index index) const;
@@ -55,8 +57,11 @@ class Tally {
     size_t bytes = 0;
   };
 
+  void fit(Lane& lane) const;
+
   std::vector<Lane> lanes_;  // by tree
   size_t lane_bytes_;
+  bool narrowed_ = false;  // ever, so that a parent may not have heard yet
   Index next_;
   TreeSet suspects_;
   bool news_ = false;  // about next_

@@ -1,0 +1,61 @@
+#include "broadcast/lane_shares.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace toruscast {
+namespace {
+
+// Several round trips, staging included. A lane that lasts less may be holding its source back.
+constexpr Duration kQuickLap = 100ms;
+// Narrowing a lane has its copies sent again, so it is done only for a much busier source.
+constexpr int kMuchSlower = 4;
+
+}  // namespace
+
+LaneShares::LaneShares(size_t sources, size_t least_bytes, size_t total_bytes, Time now)
+    : shares_(sources, Share{.bytes = least_bytes, .lap_began = now}),
+      least_bytes_(least_bytes),
+      spare_bytes_(total_bytes - std::min(total_bytes, sources * least_bytes)) {}
+
+std::optional<size_t> LaneShares::note(size_t source, uint64_t decided_bytes, Time now) {
+  Share& share = shares_[source];
+  if (decided_bytes - share.lap_began_bytes < share.bytes) return std::nullopt;
+  share.last_lap = now - share.lap_began;
+  share.lap_began = now;
+  share.lap_began_bytes = decided_bytes;
+
+  const size_t wanted = std::min(2 * share.bytes, kMaxLaneBytes) - share.bytes;
+  if (share.last_lap >= kQuickLap || wanted == 0) return std::nullopt;
+
+  const auto giver =
+      spare_bytes_ < wanted ? slowest(kMuchSlower * share.last_lap, now) : std::nullopt;
+  if (giver) {
+    Share& from = shares_[*giver];
+    const size_t given = from.bytes - std::max(least_bytes_, from.bytes / 2);
+    from.bytes -= given;
+    from.last_lap /= 2;
+    spare_bytes_ += given;
+  }
+  const size_t taken = std::min(wanted, spare_bytes_);
+  spare_bytes_ -= taken;
+  share.bytes += taken;
+  return giver;
+}
+
+// Of those that have something to give.
+std::optional<size_t> LaneShares::slowest(Duration slower_than, Time now) const {
+  std::optional<size_t> found;
+  for (size_t source = 0; source < shares_.size(); ++source) {
+    const Share& share = shares_[source];
+    const Duration lap = std::max(share.last_lap, now - share.lap_began);
+    if (share.bytes > least_bytes_ && lap > slower_than) {
+      found = source;
+      slower_than = lap;
+    }
+  }
+  return found;
+}
+
+}  // namespace toruscast
