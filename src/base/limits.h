@@ -58,7 +58,7 @@ constexpr size_t kStateBurstBytes = 64 * MiB;
 // Frames waiting for one link's socket.
 constexpr size_t kLinkQueueBytes = 256 * KiB;
 // Records waiting for the disk. Past this a node decides nothing more, but goes on relaying.
-constexpr size_t kLogBacklogBytes = 4 * MiB;
+constexpr size_t kLogBacklogBytes = 3 * MiB;
 // The newest entries stay in memory, for children and subscribers that are only a little behind.
 // It outlasts two full commits, or a slow disk would be made slower by reading back what it wrote.
 constexpr size_t kLogCacheBytes = 3 * kLogBacklogBytes;

@@ -147,6 +147,7 @@ class Daemon {
 }  // namespace
 
 Result<> run_daemon(const Config& config, const LinkLayerFactory& layer) {
+  tame_allocator();
   start_logging();
   const Result<Fd> stop_signals = take_over_signals();
   TRY(stop_signals);

@@ -1,5 +1,6 @@
 #include "daemon/process.h"
 
+#include <malloc.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 
@@ -31,6 +32,12 @@ Result<> remove_stale_socket(const std::filesystem::path& file) {
 }
 
 }  // namespace
+
+// Left alone, glibc raises both thresholds to the largest block that it has seen freed.
+void tame_allocator() {
+  ::mallopt(M_MMAP_THRESHOLD, 1 * MiB);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * MiB);
+}
 
 OwnedFile::~OwnedFile() {
   if (!file_.empty()) ::unlink(file_.c_str());

@@ -8,6 +8,9 @@
 
 namespace toruscast {
 
+// Has large buffers go back to the system when they are freed, so that bursts do not add up.
+void tame_allocator();
+
 // A file that means "this daemon is running", and goes when it stops.
 class OwnedFile {
  public:
