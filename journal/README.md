@@ -1,0 +1,33 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+Figures here are mostly single runs that steered the work. [The results](../bench/RESULTS.md) are
+the ones to quote.
+
+**Being right**
+
+- [source-recovery.md](source-recovery.md): how a controller avoids contradicting itself, and why Raft's way and not Paxos's
+- [log.md](log.md): telling a torn write from damage
+- [simulator.md](simulator.md): the bugs that seeds found
+- [faults-on-real-daemons.md](faults-on-real-daemons.md): the bugs that they did not
+- [attacks.md](attacks.md): what two hostile nodes can cost the others
+- [fuzzers.md](fuzzers.md): fuzzers that found nothing, and how far to believe them
+- [lab.md](lab.md): how the lab measures
+
+**Being fast**
+
+- [payload.md](payload.md): six copies, shards, or one path with pull
+- [links.md](links.md): epoll, TLS over buffers, and what a write costs
+- [pacing.md](pacing.md): batching at each hop, or at the source
+- [signatures.md](signatures.md): why RSA, and why still SHA-256
+- [shared-disk.md](shared-disk.md): chasing the tail into the disk
+- [log-speed.md](log-speed.md): every commit is one write and one sync
+- [lanes.md](lanes.md): windows that follow the load
+- [scale.md](scale.md): running all 4,096 nodes
+
+**Being used**
+
+- [clients-without-queues.md](clients-without-queues.md): slow subscribers and fast publishers
+- [roll-call.md](roll-call.md): "has it arrived?" and "who is faulty?"
+- [current-state.md](current-state.md): state that outlives retention
+- [operating.md](operating.md): old messages under new configs
