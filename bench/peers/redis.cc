@@ -210,7 +210,7 @@ class RedisTree final : public Peer {
 
   const Scenario& scenario_;
   const Folder& folder_;
-  const Addresses addresses_;
+  const Addresses addresses_{scenario_.shape};
   const Payloads payloads_;
   std::deque<Server> servers_;
   Connection publisher_;
