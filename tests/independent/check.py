@@ -33,8 +33,9 @@ def summary(record):
              "deliver": "deliveries to subscribers", "status": "status samples", "dump": "log dumps",
              "start": "starts", "damage": "damaged disks"}
     outvoted = max((status["bad_copies"] for status in record["status"]), default=0)
+    peak_mib = max((status["peak_bytes"] for status in record["status"]), default=0) / 2**20
     counts = ", ".join(f"{len(record[kind])} {name}" for kind, name in kinds.items())
-    return f"{counts}; up to {outvoted} copies outvoted at one node"
+    return f"{counts}; up to {outvoted} copies outvoted at one node, and {peak_mib:.1f} MiB resident"
 
 
 def load(record):

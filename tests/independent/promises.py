@@ -195,15 +195,15 @@ def ready_is_true(record):
 def ready_takes_publishes(record):
     """Between a controller's saying "ready" and its next exit, it refuses no valid message."""
     valid = {send["fingerprint"] for send in record["send"] if send["message"]["valid"]}
-    # A controller that has lost its disk may refuse state topics until it has its table back.
-    damaged = by_node(record["damage"]).keys()
-    valid -= {s["fingerprint"] for s in record["send"] if s["message"]["topic"] == "state" and s["source"] in damaged}
+    of_state = {send["fingerprint"] for send in record["send"] if send["message"]["topic"] == "state"}
     ready = by_node(status for status in record["status"] if status["state"] == "ready")
-    starts = by_node(record["start"])
+    starts, damage = by_node(record["start"]), by_node(record["damage"])
     for ack in record["ack"]:
         yield None
     for answer in (answer for answer in record["refused"] if answer["fingerprint"] in valid):
         node = answer["node"]
+        if answer["fingerprint"] in of_state and last_before(damage[node], answer["t"]) >= 0:
+            continue  # Having lost its disk, it may refuse state topics until it has its table back.
         started = last_before(starts[node], answer["t"])
         if any(started < status["since"] and status["t"] < answer["since"] for status in ready[node]):
             yield f"controller {node} was ready, and at {answer['t']} said: {answer['error']}"

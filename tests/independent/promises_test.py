@@ -190,6 +190,22 @@ class PromisesTest(unittest.TestCase):
             events["damage"] = {"kind": "damage", "node": 0, "t": events[after]["t"]}
             self.assertEqual(not judge("durable", events)[2], excused)
 
+    def test_only_earlier_damage_excuses_a_refusal_of_state(self):
+        for after, excused in (("send a", True), ("send b", False)):
+            events = sound_record()
+            events["send x"]["message"] = {"valid": True, "topic": "state"}
+            events["damage"] = {"kind": "damage", "node": 0, "t": events[after]["t"]}
+            self.assertEqual(not judge("ready_takes_publishes", events)[2], excused)
+
+    def test_a_rogue_may_be_blamed_only_by_a_process_that_met_it(self):
+        for started, excused in ((1, True), (4, False)):
+            events = sound_record()
+            events["healthy 1"]["bad_frames_from"] = [0]
+            events["attack"] = {"kind": "attack", "t": 2, "rogues": [0], "stolen": False}
+            events["attack ends"] = {"kind": "lifted", "t": 3}
+            events["start"] = {"kind": "start", "t": started, "node": 1}
+            self.assertEqual(not judge("no_false_blame", events)[2], excused)
+
     def test_records_merge_and_a_torn_line_is_dropped(self):
         with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
             for node, folder in enumerate((other, one)):
