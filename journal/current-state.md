@@ -47,3 +47,7 @@ its faults and checks both answers, and a second one wipes 27 of 64 nodes.
 
 These tests also ran `log dump` on nodes that were trimming, and once it called a sound log damaged.
 A segment had gone between its scan and its read. It now scans again and goes on where it was.
+
+**What it costs the main job.** `bench/peak.toml` for 3.5 s with logs on tmpfs, three alternating runs
+on a quiet 32-vCPU Xeon VM. Before it (6b31479): p99 20.3, 20.0 and 19.6 ms, at 0.33, 0.33 and 0.32
+core. After it, unconfigured (1071273): 20.2, 19.7 and 18.9 ms, at 0.33, 0.33 and 0.31.
