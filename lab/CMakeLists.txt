@@ -18,10 +18,11 @@ toruscast_lab_folder(faults   toruscast_lab_cluster)
 toruscast_lab_folder(load     toruscast_lab_cluster)
 toruscast_lab_folder(check    toruscast_lab_faults toruscast_lab_load)
 toruscast_lab_folder(run      toruscast_lab_check)
+toruscast_lab_folder(fleet    toruscast_lab_run)
 
 # A model of tail stalls, checked against the simulator.
 toruscast_lab_folder(stalls   toruscast_lab_host toruscast_lab_sim)
 
-toruscast_lab_folder(cli      toruscast_lab_run toruscast_lab_stalls)
+toruscast_lab_folder(cli      toruscast_lab_fleet toruscast_lab_stalls)
 add_executable(toruscast-lab cli/main.cc)
 target_link_libraries(toruscast-lab PRIVATE toruscast_lab_cli)

@@ -37,7 +37,7 @@ toruscast_unit_tests(config toruscast_config)
 
 toruscast_unit_tests(daemon toruscast_daemon)
 
-toruscast_unit_tests(lab toruscast_lab_run)
+toruscast_unit_tests(lab toruscast_lab_fleet)
 target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")
 
 add_subdirectory(cluster)

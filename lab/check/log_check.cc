@@ -22,6 +22,7 @@ void LogCheck::read(Source source, Seq seq, const MessageView& message) {
   if (!index) return ledger_.accuse(index.error(), node_, source, seq);
   if (!is_exact(*index, message)) return ledger_.accuse(Wrong::kOtherBytes, node_, source, seq);
   held_[*index] = true;
+  if (seq == unbroken_[source] + 1 || (first && leeway_.trimmed)) unbroken_[source] = seq;
 }
 
 bool LogCheck::is_exact(size_t index, const MessageView& message) {

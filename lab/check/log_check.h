@@ -25,6 +25,8 @@ class LogCheck {
   // The acknowledged messages of each source that it lacks.
   std::map<Source, uint64_t> missing() const;
   const Heads& heads() const { return heads_; }
+  // The last seq of each source before the first that it lacks, retention aside.
+  const Heads& unbroken_heads() const { return unbroken_; }
 
  private:
   bool is_exact(size_t index, const MessageView& message);
@@ -34,6 +36,7 @@ class LogCheck {
   Ledger& ledger_;
   const Payloads& payloads_;
   Heads heads_;
+  Heads unbroken_;
   std::map<Source, Seq> firsts_;
   std::vector<bool> held_;  // by message
   Bytes expected_;

@@ -4,7 +4,6 @@ namespace toruscast::lab {
 namespace {
 
 constexpr RunTime kStall = 1s;
-constexpr RunTime kNobody = RunTime::min();
 
 }  // namespace
 
@@ -26,9 +25,10 @@ const Outage* Waits::first_outage(NodeId node, Interval during) const {
   return nullptr;
 }
 
-void Waits::add(NodeId node, const Arrivals& arrivals) {
+void Waits::add(NodeId node, const Arrivals& arrivals, RunTime since) {
   bool stalled = false;
   for (size_t i = 0; i < messages_.size(); ++i) {
+    if (messages_[i].due < since) continue;
     Interval waiting{messages_[i].due, std::max(arrivals.at(i), messages_[i].due)};
     if (const Outage* own = first_outage(node, waiting)) {
       if (own->from <= waiting.from) continue;
@@ -39,12 +39,25 @@ void Waits::add(NodeId node, const Arrivals& arrivals) {
       continue;
     }
     stalled |= std::min(waiting.until, run_end_) - waiting.from > kStall;
-    RunTime wait = waiting.until == kNever ? kNever : waiting.until - waiting.from;
-    for (RunTime& kept : std::span(slowest_).subspan(i * kept_, kept_)) {
-      if (wait > kept) std::swap(wait, kept);
-    }
+    keep(i, waiting.until == kNever ? kNever : waiting.until - waiting.from);
   }
   stalled_nodes_ += stalled;
+}
+
+Result<> Waits::add(const Partial& partial) {
+  if (partial.slowest.size() != slowest_.size() || partial.excused.size() != excused_.size()) {
+    return fail("its waits are of other messages");
+  }
+  for (size_t i = 0; i < slowest_.size(); ++i) keep(i / kept_, partial.slowest[i]);
+  for (size_t i = 0; i < excused_.size(); ++i) excused_[i] = excused_[i] || partial.excused[i];
+  stalled_nodes_ += partial.stalled_nodes;
+  return {};
+}
+
+void Waits::keep(size_t message, RunTime wait) {
+  for (RunTime& kept : std::span(slowest_).subspan(message * kept_, kept_)) {
+    if (wait > kept) std::swap(wait, kept);
+  }
 }
 
 std::vector<Waits::Wait> Waits::per_message() const {

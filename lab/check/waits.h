@@ -19,7 +19,18 @@ class Waits {
 
   Waits(std::span<const Planned> messages, size_t cluster_nodes, Outages outages, RunTime run_end);
 
-  void add(NodeId node, const Arrivals& arrivals);
+  // Of the messages due from `since` on.
+  void add(NodeId node, const Arrivals& arrivals, RunTime since = {});
+
+  // What the nodes of one machine add up to, for the machine that merges them.
+  struct Partial {
+    std::vector<RunTime> slowest;
+    std::vector<bool> excused;
+    size_t stalled_nodes = 0;
+  };
+  static constexpr RunTime kNobody = RunTime::min();  // in `slowest`
+  Partial partial() const { return {slowest_, excused_, stalled_nodes_}; }
+  Result<> add(const Partial& partial);
 
   // Leaves out the messages that no healthy node waited for.
   std::vector<Wait> per_message() const;
@@ -28,6 +39,7 @@ class Waits {
 
  private:
   const Outage* first_outage(NodeId node, Interval during) const;
+  void keep(size_t message, RunTime wait);
 
   std::span<const Planned> messages_;
   Outages outages_;

@@ -17,6 +17,9 @@ Action define_down(CLI::App& command);
 Action define_run(CLI::App& command);
 Action define_floor(CLI::App& command);
 Action define_demo(CLI::App& command);
+Action define_keys(CLI::App& command);
+Action define_host(CLI::App& command);
+Action define_merge(CLI::App& command);
 
 struct Command {
   const char* name;

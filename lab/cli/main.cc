@@ -14,6 +14,11 @@ const std::vector<Command> kCommands = {
     {"floor", "Write a scenario's traffic to the same disk, with no network", define_floor},
     {"demo", "Show a liar outvoted and a killed node caught up", define_demo},
 
+    // Real clusters on several machines.
+    {"keys", "Make the keys for a scenario that several machines will play", define_keys},
+    {"host", "Play this machine's block of a scenario, and write a summary", define_host},
+    {"merge", "Make one report of the machines' summaries", define_merge},
+
     // The simulator and the rogue nodes.
     {"sim", "Run the protocol and the log on a simulated network, clock and disk", define_sim},
     {"stalls", "Model how many nodes stall past the budget, and simulate the worst", define_stalls},

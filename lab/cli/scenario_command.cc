@@ -3,47 +3,11 @@
 #include "lab/host/process.h"
 
 namespace toruscast::lab {
-namespace {
 
-struct Options {
-  std::string scenario;
-  std::string dir;
-  Overrides overrides;
-  double from_s = 0;
-  std::string timeline;
-  bool json = false;
-};
-
-Result<> execute(const Options& options, Runner runner) {
-  take_children_along_when_interrupted();
-  const Result<Scenario> scenario = load_scenario(options.scenario, options.overrides);
-  TRY(scenario);
-  const RunTime from = from_seconds(options.from_s);
-  const auto say = [](const std::string& line) { std::fputs((line + "\n").c_str(), stderr); };
-  const Result<Report> report = runner(*scenario, Folder(options.dir), {from, say});
-  TRY(report);
-
-  fmt::print("{}", options.json ? to_json(*report, *scenario, from) + "\n"
-                                : to_text(*report, *scenario, from));
-  std::fflush(stdout);
-  if (!options.timeline.empty())
-    TRY(replace_file(options.timeline, timeline_csv(*report, *scenario)));
-  if (!report->ok()) return fail("{}", fmt::join(report->problems, "\n  "));
-  return {};
-}
-
-}  // namespace
-
-Action define_scenario_command(CLI::App& command, Runner runner) {
-  auto options = std::make_shared<Options>();
-  Overrides& overrides = options->overrides;
+void ScenarioOptions::add_to(CLI::App& command) {
   const CLI::Range seconds(0.0, to_seconds(kLongestRun));
-  command.add_option("scenario", options->scenario, "A scenario file")->required();
-  command
-      .add_option("--dir", options->dir, "For the nodes; an earlier lab cluster there is removed")
-      ->required();
-  command.add_flag("--json", options->json, "Print the report as one JSON object");
-  command.add_option("--from-s", options->from_s, "Measure latency and CPU from this second on")
+  command.add_option("scenario", file, "A scenario file")->required();
+  command.add_option("--from-s", from_s, "Measure latency and CPU from this second on")
       ->check(seconds);
   command.add_option("--rate-scale", overrides.rate_scale, "Multiply the rate of messages")
       ->check(CLI::Range(1e-4, 1e3));
@@ -52,9 +16,42 @@ Action define_scenario_command(CLI::App& command, Runner runner) {
   command.add_option("--duration-s", overrides.duration_s, "Another length of load")
       ->check(seconds);
   command.add_option("--seed", overrides.seed, "Other arrival times and sizes");
-  command.add_option("--timeline", options->timeline,
-                     "Write the latency of each 100 ms to this CSV");
-  return [options, runner] { return execute(*options, runner); };
+}
+
+RunOptions ScenarioOptions::for_run() const {
+  return {from_seconds(from_s),
+          [](const std::string& line) { std::fputs((line + "\n").c_str(), stderr); }};
+}
+
+void ReportOptions::add_to(CLI::App& command) {
+  command.add_flag("--json", json, "Print the report as one JSON object");
+  command.add_option("--timeline", timeline, "Write the latency of each 100 ms to this CSV");
+}
+
+Result<> ReportOptions::give(const Report& report, const Scenario& scenario, RunTime from) const {
+  fmt::print("{}", json ? to_json(report, scenario, from) + "\n" : to_text(report, scenario, from));
+  std::fflush(stdout);
+  if (!timeline.empty()) TRY(replace_file(timeline, timeline_csv(report, scenario)));
+  if (!report.ok()) return fail("{}", fmt::join(report.problems, "\n  "));
+  return {};
+}
+
+Action define_scenario_command(CLI::App& command, Runner runner) {
+  auto what = std::make_shared<ScenarioOptions>();
+  auto how = std::make_shared<ReportOptions>();
+  auto dir = std::make_shared<std::string>();
+  what->add_to(command);
+  how->add_to(command);
+  command.add_option("--dir", *dir, "For the nodes; an earlier lab cluster there is removed")
+      ->required();
+  return [=]() -> Result<> {
+    take_children_along_when_interrupted();
+    const Result<Scenario> scenario = what->load();
+    TRY(scenario);
+    const Result<Report> report = runner(*scenario, Folder(*dir), what->for_run());
+    TRY(report);
+    return how->give(*report, *scenario, from_seconds(what->from_s));
+  };
 }
 
 }  // namespace toruscast::lab

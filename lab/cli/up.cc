@@ -53,7 +53,8 @@ Result<> up(const Options& options) {
     const LogLimits log{.segment_bytes = nodes > 256 ? MiB : 4 * MiB, .retain_bytes = 0};
     TRY(check_resources(needs_of_nodes(nodes, log), folder.root()));
     TRY(folder.clear());
-    TRY(folder.provision(*layout, Addresses(), [&](Config& config) { config.log = log; }));
+    TRY(folder.provision(*layout, Addresses(layout->shape),
+                         [&](Config& config) { config.log = log; }));
   }
   Cluster cluster(folder, all_nodes(layout->shape), Lifetime::kDetached);
   TRY(cluster.bring_up());

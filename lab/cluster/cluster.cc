@@ -57,18 +57,19 @@ Cluster::~Cluster() {
 
 void Cluster::make_rogue(NodeId node, const Path& plan) { processes_.at(node).rogue_plan = plan; }
 
-Result<> Cluster::bring_up() {
+Result<> Cluster::bring_up(Until until) {
   for (NodeId node : nodes_) {
     if (!folder_.running(node)) TRY(start(node));
   }
   // Generous, because the nodes may first write gigabytes of spare segments to one disk.
   const Time deadline = now() + 180s;
-  return in_parallel(nodes_.size(), [&](size_t i) { return await_ready(nodes_[i], deadline); });
+  return in_parallel(nodes_.size(), [&](size_t i) { return await(nodes_[i], until, deadline); });
 }
 
-Result<> Cluster::await_ready(NodeId node, Time deadline) {
+Result<> Cluster::await(NodeId node, Until until, Time deadline) {
   for (int round = 1;; ++round, std::this_thread::sleep_for(50ms)) {
     const Result<NodeStatus> status = ask_status(folder_.socket(node), 5s);
+    if (status && until == Until::kAnswering) return {};
     if (status && status->ready() && status->links_down.empty()) return {};
     if (round % 20 != 0) continue;  // looking for a crash asks after every node
     if (const std::vector<std::string> crashed = crashes(); !crashed.empty()) {

@@ -29,8 +29,10 @@ class Cluster {
   // From its next start on, the node is a rogue that follows this plan.
   void make_rogue(NodeId node, const Path& plan);
 
-  // Starts the nodes that do not run yet, and waits until all are ready with every link up.
-  Result<> bring_up();
+  // Starts the nodes that do not run yet, and waits until all are ready with every link up, or only
+  // until they answer.
+  enum class Until { kReady, kAnswering };
+  Result<> bring_up(Until until = Until::kReady);
   Result<> stop_all();
   void release();
 
@@ -55,7 +57,7 @@ class Cluster {
   };
 
   void notice_crash(NodeId node, Process& process);
-  Result<> await_ready(NodeId node, Time deadline);
+  Result<> await(NodeId node, Until until, Time deadline);
 
   Folder folder_;
   std::vector<NodeId> nodes_;

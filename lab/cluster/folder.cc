@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "config/provision.h"
 #include "lab/host/process.h"
 #include "lab/scenario/traffic.h"
 
@@ -19,15 +18,24 @@ std::vector<NodeId> all_nodes(const Shape& shape) {
   return nodes;
 }
 
-Addresses::Addresses() {
+Addresses::Addresses(const Shape& shape) {
   std::random_device random;
-  first_ = 0x01'0000 + random() % 0xe0'0000;
-  port_ = 10'000 + random() % 20'000;
+  const uint32_t first = 0x01'0000 + random() % 0xe0'0000;
+  const uint16_t port = 10'000 + random() % 20'000;
+  for (uint32_t host = first; host < first + shape.nodes(); ++host) {
+    by_node_.push_back(
+        fmt::format("127.{}.{}.{}:{}", host >> 16, host >> 8 & 255, host & 255, port));
+  }
 }
 
-std::string Addresses::of(NodeId node) const {
-  const uint32_t host = first_ + node.value;
-  return fmt::format("127.{}.{}.{}:{}", host >> 16, host >> 8 & 255, host & 255, port_);
+ClusterPlan plan_cluster(std::string name, const Layout& layout, const Addresses& addresses,
+                         std::function<void(Config&)> adjust) {
+  return {.name = std::move(name),
+          .shape = layout.shape,
+          .controllers = layout.controllers,
+          .topics = [](NodeId) { return std::vector<std::string>(kTopics.begin(), kTopics.end()); },
+          .address = [&addresses](NodeId node) { return addresses.of(node); },
+          .adjust = std::move(adjust)};
 }
 
 Result<Fd> Folder::lock() const {
@@ -62,27 +70,24 @@ Result<> Folder::clear() const {
     }
   }
   const bool ours = read_file(marker()).value_or("").find("toruscast-lab") != std::string::npos;
-  for (const Path& path : {root_ / "nodes", marker()}) {
+  for (const Path& path : {nodes(), marker()}) {
     if (ours || !std::filesystem::exists(path)) continue;
     return fail("the lab did not make {}, and will not touch it; choose another --dir",
                 path.string());
   }
   // From here on the marker claims nodes/, but describes no cluster until one is complete.
   TRY(replace_file(marker(), "{\"made_by\":\"toruscast-lab\"}\n"));
-  return remove_tree(root_ / "nodes");
+  return remove_tree(nodes());
 }
 
 Result<> Folder::provision(const Layout& layout, const Addresses& addresses,
                            std::function<void(Config&)> adjust) const {
-  const ClusterPlan plan{
-      .name = fmt::format("lab-{:08x}", std::random_device()()),
-      .shape = layout.shape,
-      .controllers = layout.controllers,
-      .topics = [](NodeId) { return std::vector<std::string>(kTopics.begin(), kTopics.end()); },
-      .address = [&](NodeId node) { return addresses.of(node); },
-      .adjust = std::move(adjust)};
-  TRY(toruscast::provision(plan, root_ / "nodes"));
+  const std::string name = fmt::format("lab-{:08x}", std::random_device()());
+  TRY(toruscast::provision(plan_cluster(name, layout, addresses, std::move(adjust)), nodes()));
+  return describe(layout);
+}
 
+Result<> Folder::describe(const Layout& layout) const {
   nlohmann::json json = {{"made_by", "toruscast-lab"}, {"shape", layout.shape.to_string()}};
   for (NodeId controller : layout.controllers) json["controllers"].push_back(controller.value);
   return replace_file(marker(), json.dump() + "\n");

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/fd.h"
-#include "config/config.h"
+#include "config/provision.h"
 #include "lab/host/files.h"
 
 namespace toruscast::lab {
@@ -21,20 +21,27 @@ std::vector<NodeId> all_nodes(const Shape& shape);
 // no outgoing connection takes a dead node's port, because that is below the ephemeral range.
 class Addresses {
  public:
-  Addresses();
-  std::string of(NodeId node) const;
+  explicit Addresses(const Shape& shape);
+  // For a cluster that is not on loopback: "a.b.c.d:port" of each node.
+  explicit Addresses(std::vector<std::string> by_node) : by_node_(std::move(by_node)) {}
+
+  const std::string& of(NodeId node) const { return by_node_[node.value]; }
 
  private:
-  uint32_t first_;
-  uint16_t port_;
+  std::vector<std::string> by_node_;
 };
+
+// The lab's controllers may publish kTopics. The plan refers to `addresses`.
+ClusterPlan plan_cluster(std::string name, const Layout&, const Addresses& addresses,
+                         std::function<void(Config&)> adjust);
 
 class Folder {
  public:
   explicit Folder(const Path& root) : root_(std::filesystem::absolute(root).lexically_normal()) {}
 
   const Path& root() const { return root_; }
-  Path home(NodeId node) const { return root_ / "nodes" / std::to_string(node.value); }
+  Path nodes() const { return root_ / "nodes"; }
+  Path home(NodeId node) const { return nodes() / std::to_string(node.value); }
   Path config(NodeId node) const { return home(node) / "config.toml"; }
   Path socket(NodeId node) const { return home(node) / "client.sock"; }
   Path data(NodeId node) const { return home(node) / "data"; }
@@ -48,6 +55,8 @@ class Folder {
   Result<> clear() const;
   // Keys, configs and empty logs, in a folder that is clear.
   Result<> provision(const Layout&, const Addresses&, std::function<void(Config&)> adjust) const;
+  // Says that the folder holds these nodes, or those of them that live on this machine.
+  Result<> describe(const Layout&) const;
 
   // The process in the node's pid file, if it is alive and runs on this node's config.
   std::optional<pid_t> running(NodeId node) const;

@@ -26,10 +26,12 @@ Cabling::~Cabling() {
 
 size_t Cabling::proxies_for(const Scenario& scenario) { return faults_by_cable(scenario).size(); }
 
-Result<> Cabling::open(const Scenario& scenario, const RunClock& clock, Bites& bites) {
+Result<> Cabling::open(const Scenario& scenario, std::span<const NodeId> sorted_nodes,
+                       const RunClock& clock, Bites& bites) {
   const Source victim(scenario.controllers.front().value);
   for (const auto& [cable, faults] : faults_by_cable(scenario)) {
     const auto [node, port] = dialling_end(shape_, cable);
+    if (!std::ranges::binary_search(sorted_nodes, node)) continue;
     auto proxy = Proxy::open(addresses_.of(shape_.neighbour(node, port)),
                              Tamperer(faults, victim, bites), clock);
     TRY(proxy);

@@ -15,7 +15,8 @@ class Cabling {
   ~Cabling();
 
   static size_t proxies_for(const Scenario& scenario);
-  Result<> open(const Scenario&, const RunClock&, Bites&);
+  // Only for the cables that these nodes dial.
+  Result<> open(const Scenario&, std::span<const NodeId> sorted_nodes, const RunClock&, Bites&);
 
   // Points the node at the proxies of the cables that it dials.
   void reroute(Config& config) const;

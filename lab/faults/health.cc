@@ -25,6 +25,15 @@ void Health::caught_up(NodeId node, RunTime since, RunTime at, uint64_t messages
   outage.messages_caught_up = messages;
 }
 
+void Health::overhear(NodeId node, Interval outage) {
+  std::lock_guard lock(mutex_);
+  std::vector<Outage>& outages = outages_[node];
+  if (outages.empty() || outages.back().caught_up < outage.from) outages.push_back({outage.from});
+  outages.back().fault_ended = outages.back().caught_up = outage.until;
+  active_faults_.erase(node);
+  if (outage.until == kNever) active_faults_[node] = 1;
+}
+
 bool Health::under_fault(NodeId node) const {
   std::lock_guard lock(mutex_);
   return active_faults_.contains(node);

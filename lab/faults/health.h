@@ -29,6 +29,8 @@ class Health {
   void fault_ended(NodeId node, RunTime at);
   // Ignored if another fault has struck since the one that ended at `since`.
   void caught_up(NodeId node, RunTime since, RunTime at, uint64_t messages);
+  // Of a node on another machine, which is under a fault until it has caught up.
+  void overhear(NodeId node, Interval outage);
 
   bool under_fault(NodeId node) const;
   // Each with the time at which its fault ended.

@@ -43,6 +43,8 @@ uint64_t peak_rss_bytes(pid_t pid) {
   return bytes_in(fmt::format("/proc/{}/status", pid), "\nVmHWM:");
 }
 
+uint64_t rss_bytes(pid_t pid) { return bytes_in(fmt::format("/proc/{}/status", pid), "\nVmRSS:"); }
+
 uint64_t pss_bytes(pid_t pid) {
   return bytes_in(fmt::format("/proc/{}/smaps_rollup", pid), "\nPss:");
 }
@@ -61,6 +63,9 @@ Result<> check_resources(const Needs& needs, const Path& disk) {
   };
   compare(needs.descriptors, raise_limit(RLIMIT_NOFILE), "file descriptors (ulimit -n)");
   compare(needs.threads, raise_limit(RLIMIT_NPROC), "processes and threads (ulimit -u)");
+  if (const Result<std::string> pids = read_file("/proc/sys/kernel/pid_max")) {
+    compare(needs.threads, std::stoull(*pids), "process ids (kernel.pid_max)");
+  }
   compare(needs.memory_bytes / MiB, bytes_in("/proc/meminfo", "MemAvailable:") / MiB,
           "MiB of memory");
   compare(needs.disk_bytes / MiB, free_disk_bytes(disk) / MiB, "MiB of disk at " + disk.string());

@@ -16,6 +16,7 @@ std::optional<Duration> cpu_time(pid_t pid);
 std::optional<Duration> read_cpu_clock(clockid_t clock);
 
 uint64_t peak_rss_bytes(pid_t pid);
+uint64_t rss_bytes(pid_t pid);
 uint64_t pss_bytes(pid_t pid);
 uint64_t free_disk_bytes(const Path& path);
 

@@ -11,7 +11,7 @@ Feed::Feed(Source source, Path socket, Ledger& ledger, const Payloads& payloads,
            const RunClock& clock)
     : socket_(std::move(socket)), ledger_(ledger), payloads_(payloads), clock_(clock) {
   for (size_t i = 0; i < ledger.messages().size(); ++i) {
-    if (ledger.messages()[i].source == source) open_.insert(open_.end(), i);
+    if (ledger.messages()[i].source == source && ledger.owns(i)) open_.insert(open_.end(), i);
   }
   thread_ = std::jthread([this](std::stop_token stop) { run(stop); });
 }

@@ -42,8 +42,7 @@ void Ledger::note_acknowledged(size_t message, Source source, Seq seq) {
   }
   std::atomic<uint64_t>& head = streams_.at(publisher).acknowledged_head;
   head = std::max(head.load(), seq.value);  // only its own publisher writes it
-  fates_[message].acknowledged = true;
-  ++acknowledged_;
+  if (!fates_[message].acknowledged.exchange(true)) ++acknowledged_;
 }
 
 tl::expected<size_t, Wrong> Ledger::identify(std::string_view id, Source source, Seq seq) {
@@ -52,13 +51,53 @@ tl::expected<size_t, Wrong> Ledger::identify(std::string_view id, Source source,
   uint32_t attempt = 0;
   const auto [dot, error] = std::from_chars(id.data(), end, message);
   if (error != std::errc() || dot == end || *dot != '.' ||
-      std::from_chars(dot + 1, end, attempt).ptr != end || message >= fates_.size() ||
-      !was_sent(message) || attempt > fates_[message].attempt) {
+      std::from_chars(dot + 1, end, attempt).ptr != end || message >= fates_.size()) {
     return tl::unexpected(Wrong::kInvented);
   }
-  if (attempt < fates_[message].attempt) return tl::unexpected(Wrong::kRefused);
+  if (const auto wrong = check_attempt(message, attempt)) return tl::unexpected(*wrong);
   if (const std::optional<Wrong> wrong = bind(message, source, seq)) return tl::unexpected(*wrong);
   return message;
+}
+
+std::optional<Wrong> Ledger::check_attempt(size_t message, uint32_t attempt) {
+  if (!owns(message)) return tell_attempt(message, Record::kFirstAttempt + attempt);
+  if (!was_sent(message) || attempt > fates_[message].attempt) return Wrong::kInvented;
+  if (attempt < fates_[message].attempt) return Wrong::kRefused;
+  return std::nullopt;
+}
+
+std::optional<Wrong> Ledger::tell_attempt(size_t message, uint64_t attempt) {
+  Fate& fate = fates_[message];
+  if (attempt != Record::kNeverSent && !fate.ever_sent) fate.ever_sent = true;
+  if (claim(fate.told_attempt, attempt)) return std::nullopt;
+  const bool unsent = std::min(attempt, fate.told_attempt.load()) == Record::kNeverSent;
+  return unsent ? Wrong::kInvented : Wrong::kRefused;
+}
+
+void Ledger::disown(size_t message) { fates_[message].owned = false; }
+
+Ledger::Record Ledger::record(size_t message) const {
+  const Fate& fate = fates_[message];
+  const uint64_t own = fate.ever_sent ? Record::kFirstAttempt + fate.attempt : Record::kNeverSent;
+  return {fate.seq, fate.owned ? own : fate.told_attempt.load(), fate.owned, fate.acknowledged};
+}
+
+void Ledger::absorb(size_t message, const Record& record, NodeId witness) {
+  const Source source = messages_[message].source;
+  const Seq seq(record.seq);
+  if (record.owned) fates_[message].owned = true;
+  std::optional<Wrong> wrong;
+  if (record.attempt != Record::kUnknown) wrong = tell_attempt(message, record.attempt);
+  if (!wrong && seq != Seq(0)) wrong = bind(message, source, seq);
+  if (wrong) return accuse(*wrong, witness, source, seq);
+  if (record.acknowledged) note_acknowledged(message, source, seq);
+}
+
+std::optional<size_t> Ledger::holder(Source source, Seq seq) const {
+  const auto stream = streams_.find(source);
+  if (stream == streams_.end() || seq.value - 1 >= stream->second.holders.size()) return {};
+  const uint64_t held = stream->second.holders[seq.value - 1];
+  return held == 0 ? std::nullopt : std::optional<size_t>(held - 1);
 }
 
 std::optional<Wrong> Ledger::bind(size_t message, Source source, Seq seq) {
@@ -85,6 +124,16 @@ void Ledger::accuse(Wrong wrong, NodeId node, Source source, Seq seq) {
   if (charges_.examples.size() == kExamples) return;
   charges_.examples.push_back(fmt::format("node {} has seq {} of source {} wrong: {}", node, seq,
                                           source, kWrongNames[size_t(wrong)]));
+}
+
+void Ledger::add_charges(const Charges& others) {
+  std::lock_guard lock(charges_mutex_);
+  for (size_t kind = 0; kind < others.counts.size(); ++kind) {
+    charges_.counts[kind] += others.counts[kind];
+  }
+  for (const std::string& example : others.examples) {
+    if (charges_.examples.size() < kExamples) charges_.examples.push_back(example);
+  }
 }
 
 uint64_t Ledger::Charges::total() const { return std::reduce(counts.begin(), counts.end()); }

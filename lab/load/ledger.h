@@ -43,6 +43,26 @@ class Ledger {
   // Which message has this publish id, or what is wrong with seeing it there.
   tl::expected<size_t, Wrong> identify(std::string_view publish_id, Source source, Seq seq);
 
+  // Another lab process publishes this message, or did until its machine was lost. Any attempt may
+  // then show up, though only one.
+  void disown(size_t message);
+  bool owns(size_t message) const { return fates_[message].owned; }
+
+  // All that a ledger knows of one message. Ledgers of several machines must agree on it.
+  struct Record {
+    static constexpr uint64_t kUnknown = 0, kNeverSent = 1, kFirstAttempt = 2;
+    uint64_t seq = 0;
+    uint64_t attempt = kUnknown;  // the only one that may be delivered
+    bool owned = false;
+    bool acknowledged = false;
+    bool operator==(const Record&) const = default;
+  };
+  Record record(size_t message) const;
+  // For a message that was disowned. A disagreement is charged to `witness`.
+  void absorb(size_t message, const Record& record, NodeId witness);
+  // Which message has this seq, if that is known.
+  std::optional<size_t> holder(Source source, Seq seq) const;
+
   bool was_sent(size_t message) const { return fates_[message].ever_sent; }
   bool is_acknowledged(size_t message) const { return fates_[message].acknowledged; }
   Seq seq_of(size_t message) const { return Seq(fates_[message].seq); }
@@ -57,10 +77,13 @@ class Ledger {
     uint64_t total() const;
   };
   Charges charges() const;
+  void add_charges(const Charges& others);
 
  private:
   struct Fate {
+    std::atomic<uint64_t> told_attempt = Record::kUnknown;  // once it is disowned
     std::atomic<uint32_t> attempt = 0;
+    std::atomic<bool> owned = true;
     std::atomic<bool> ever_sent = false;
     std::atomic<bool> in_doubt = false;  // an earlier send with the present id may be delivered
     std::atomic<bool> acknowledged = false;
@@ -71,6 +94,8 @@ class Ledger {
     std::atomic<uint64_t> acknowledged_head = 0;
   };
 
+  std::optional<Wrong> check_attempt(size_t message, uint32_t attempt);
+  std::optional<Wrong> tell_attempt(size_t message, uint64_t attempt);
   std::optional<Wrong> bind(size_t message, Source source, Seq seq);
 
   std::span<const Planned> messages_;

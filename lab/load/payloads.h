@@ -9,11 +9,15 @@ namespace toruscast::lab {
 // Random bytes for every message of a run, which can be made again instead of kept.
 class Payloads {
  public:
+  using Seed = std::array<uint8_t, 16>;
+
   Payloads();  // with a new seed
+  explicit Payloads(const Seed& seed) : seed_(seed) {}
+
   void fill(uint64_t message, std::span<uint8_t> into) const;
 
  private:
-  std::array<uint8_t, 16> seed_;
+  Seed seed_;
 };
 
 }  // namespace toruscast::lab

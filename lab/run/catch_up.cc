@@ -5,7 +5,12 @@
 namespace toruscast::lab {
 namespace {
 
-constexpr RunTime kShortLap = 100ms;
+// Longer on a large torus, where even a healthy node is further behind its controllers.
+RunTime short_lap(const Shape& shape) {
+  size_t diameter = 0;
+  for (size_t axis = 0; axis < shape.axes(); ++axis) diameter += shape.side(axis) / 2;
+  return std::max<RunTime>(100ms, 16ms * diameter);
+}
 
 }  // namespace
 
@@ -15,9 +20,10 @@ Heads owed_heads(const Ledger& ledger, const Health& health) {
   return heads;
 }
 
-CatchUp::CatchUp(const Folder& folder, const Ledger& ledger, const Feeds& feeds,
+CatchUp::CatchUp(const Shape& shape, const Folder& folder, const Ledger& ledger, const Feeds& feeds,
                  const Watcher& watcher, Health& health, const RunClock& clock)
-    : folder_(folder),
+    : short_lap_(short_lap(shape)),
+      folder_(folder),
       ledger_(ledger),
       feeds_(feeds),
       watcher_(watcher),
@@ -34,7 +40,7 @@ void CatchUp::look() {
     std::erase_if(chase.goal, [&](auto& head) { return !owed.contains(head.first); });
     if (!finished_lap(node, chase)) continue;
 
-    if (now - chase.lap_began <= kShortLap) {
+    if (now - chase.lap_began <= short_lap_) {
       const Result<NodeStatus> status = ask_status(folder_.socket(node), 50ms);
       if (status && status->ready()) {
         const uint64_t held = std::max(held_by(node), chase.held_at_first);

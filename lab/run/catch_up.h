@@ -16,7 +16,8 @@ Heads owed_heads(const Ledger& ledger, const Health& health);
 // acknowledged when the lap began, and has caught up when a lap is short and it says it is ready.
 class CatchUp {
  public:
-  CatchUp(const Folder&, const Ledger&, const Feeds&, const Watcher&, Health&, const RunClock&);
+  CatchUp(const Shape&, const Folder&, const Ledger&, const Feeds&, const Watcher&, Health&,
+          const RunClock&);
 
   // Call it often.
   void look();
@@ -32,6 +33,7 @@ class CatchUp {
   bool finished_lap(NodeId node, const Chase& chase) const;
   uint64_t held_by(NodeId node) const;
 
+  const RunTime short_lap_;
   const Folder& folder_;
   const Ledger& ledger_;
   const Feeds& feeds_;

@@ -51,6 +51,31 @@ Json catch_ups(const Outages& outages) {
   return list;
 }
 
+// For each figure, its mean and its largest value among the hosts, and which host that is.
+Json hosts(const std::vector<HostUse>& uses) {
+  Json json = {{"count", uses.size()}};
+  std::map<std::string, double> named;
+  for (const HostUse& use : uses) named.insert(use.figures.begin(), use.figures.end());
+  for (const auto& [name, unused] : named) {
+    double sum = 0, max = 0;
+    size_t busiest = 0;
+    for (const HostUse& use : uses) {
+      const double figure = use.figures.contains(name) ? use.figures.at(name) : 0;
+      sum += figure;
+      if (figure > max) std::tie(max, busiest) = std::pair(figure, &use - uses.data());
+    }
+    json[name] = {{"mean", rounded(sum / uses.size())}, {"max", rounded(max)}, {"host", busiest}};
+  }
+  std::vector<double> rss;
+  for (const HostUse& use : uses) {
+    rss.resize(std::max(rss.size(), use.rss_mib.size()));
+    for (size_t i = 0; i < use.rss_mib.size(); ++i)
+      rss[i] = std::max(rss[i], rounded(use.rss_mib[i]));
+  }
+  json["node_rss_mib_by_tenth"] = rss;
+  return json;
+}
+
 Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
   Json json = {{"ok", report.ok()},
                {"published", scenario.messages.size()},
@@ -63,15 +88,19 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"rss_mib", {{"max", rounded(double(report.max_rss_bytes) / MiB)}}},
                {"wire_ratio", rounded(double(report.link_bytes) / report.payload_bytes)},
                {"most_nodes_ms", latency(report, scenario, from, &Wait::most_nodes)},
-               {"pss_mib", {{"max", rounded(double(report.max_pss_bytes) / MiB)}}},
+               {"pss_mib",
+                {{"max", rounded(double(report.max_pss_bytes) / MiB)},
+                 {"idle", rounded(double(report.idle_pss_bytes) / MiB)}}},
                {"nodes", report.nodes},
                {"unsent", report.unsent},
                {"logs_checked", report.logs_checked},
                {"distinct_logs", report.distinct_logs},
+               {"bring_up_s", to_seconds(report.bring_up)},
                {"drain_s", to_seconds(report.drain)},
                {"catch_up", catch_ups(report.outages)},
                {"evidence", report.evidence},
                {"problems", report.problems}};
+  if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);
   if (scenario.bursting) {
     json["others_last_node_ms"] =
         latency(report, scenario, from, &Wait::last_node, scenario.bursting);
@@ -120,7 +149,14 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
   line("a node",
        fmt::format("{} cores (at most {}), at most {} MiB", show(json["cpu_cores"]["mean"]),
                    show(json["cpu_cores"]["max"]), show(json["rss_mib"]["max"])));
-  line("wire ratio", show(json["wire_ratio"]));
+  if (report.payload_bytes > 0) line("wire ratio", show(json["wire_ratio"]));
+  if (report.hosts.size() > 1) {
+    for (const auto& [name, figure] : json["hosts"].items()) {
+      if (!figure.is_object()) continue;
+      line("a host", fmt::format("{} {} (at most {}, on host {})", name, show(figure["mean"]),
+                                 show(figure["max"]), show(figure["host"])));
+    }
+  }
   for (const Json& catch_up : json["catch_up"]) {
     line("caught up", fmt::format("node {}: {} messages, {}", show(catch_up["node"]),
                                   show(catch_up["messages"]), show_ms(catch_up["ms"])));

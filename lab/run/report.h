@@ -3,6 +3,7 @@
 
 #include "lab/check/waits.h"
 #include "lab/load/ledger.h"
+#include "lab/run/host_meter.h"
 #include "lab/scenario/scenario.h"
 
 namespace toruscast::lab {
@@ -17,18 +18,22 @@ struct Report {
   Ledger::Charges wrong;
   uint64_t missing = 0;
   size_t logs_checked = 0;
-  size_t distinct_logs = 0;  // among the nodes that are under no fault at the end
+  size_t distinct_logs = 0;         // among the nodes that are under no fault at the end
+  std::map<Heads, size_t> endings;  // how many of their logs end there
 
   std::vector<Waits::Wait> waits;
   size_t stalled_nodes = 0;
   Outages outages;
+  RunTime bring_up{};
   RunTime drain{};
 
   std::vector<double> cpu_cores;  // of each healthy node
   uint64_t max_rss_bytes = 0;
   uint64_t max_pss_bytes = 0;
+  uint64_t idle_pss_bytes = 0;  // the most among a sample of the nodes, before the load
   uint64_t link_bytes = 0;
   uint64_t payload_bytes = 0;
+  std::vector<HostUse> hosts;
 
   // Signs that the faults were felt: what the nodes counted, and what the lab did.
   std::map<std::string, uint64_t> evidence;

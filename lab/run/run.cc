@@ -7,6 +7,7 @@
 #include "lab/run/cpu_meter.h"
 #include "lab/run/narrator.h"
 #include "lab/run/sizing.h"
+#include "lab/run/venue.h"
 #include "lab/run/verdict.h"
 
 namespace toruscast::lab {
@@ -16,45 +17,56 @@ constexpr RunTime kTick = 20ms;
 
 class Run {
  public:
-  Run(const Scenario& scenario, const Folder& folder, const RunOptions& options)
-      : scenario_(scenario), folder_(folder), options_(options) {}
+  Run(const Scenario& scenario, const Folder& folder, const RunOptions& options, Venue& venue,
+      Books& books)
+      : scenario_(scenario), folder_(folder), options_(options), venue_(venue), books_(books) {}
 
-  Result<Report> go(const std::vector<LogLimits>& logs) {
-    TRY(bring_up(logs));
+  Result<Waits> go() {
+    TRY(bring_up());
     TRY(play());
     TRY(bring_down());
     options_.say(fmt::format("checking {} logs against what was sent", cluster_.nodes().size()));
     check_logs(scenario_, cluster_, watcher_, health_, ledger_, payloads_, report_);
-    tally_waits();
-    judge(scenario_, ledger_, health_, report_);
-    return report_;
+    Waits waits(scenario_.messages, scenario_.shape.nodes(), report_.outages, ended_);
+    for (NodeId node : cluster_.nodes()) waits.add(node, watcher_.arrivals(node), joined_);
+    return waits;
   }
 
  private:
-  Result<> bring_up(const std::vector<LogLimits>& logs) {
+  Result<> bring_up() {
+    const Time began = std::chrono::steady_clock::now();
+    const auto logs = size_run(scenario_, cluster_.nodes(), venue_.is_rejoining(), folder_.root());
+    TRY(logs);
     options_.say(fmt::format("starting {} nodes", cluster_.nodes().size()));
-    TRY(cabling_.open(scenario_, clock_, bites_));
-    TRY(folder_.provision({scenario_.shape, scenario_.controllers}, addresses_,
-                          [&](Config& config) {
-                            config.log = logs[config.node.value];
-                            cabling_.reroute(config);
-                          }));
+    TRY(cabling_.open(scenario_, cluster_.nodes(), clock_, bites_));
+    TRY(venue_.provision([&](Config& config) {
+      config.log = logs->at(config.node);
+      cabling_.reroute(config);
+    }));
     TRY(injector_.recruit_rogues());
+    if (venue_.is_rejoining()) return cluster_.bring_up(Cluster::Until::kAnswering);
     TRY(cluster_.bring_up());
+    report_.bring_up = std::chrono::ceil<RunTime>(std::chrono::steady_clock::now() - began);
+    report_.idle_pss_bytes = sample_memory(scenario_, cluster_, pss_bytes);
     settle_disk(folder_.root());
     return {};
   }
 
   Result<> play() {
-    clock_.start_in(300ms + 1ms * cluster_.nodes().size());
+    TRY(venue_.start_clock());
+    joined_ = std::max(clock_.now(), 0us);
     TRY(watcher_.start());
     TRY(injector_.start());
     for (NodeId controller : scenario_.controllers) {
+      if (!std::ranges::binary_search(cluster_.nodes(), controller)) continue;
       const Source source(controller.value);
       feeds_.try_emplace(source, source, folder_.socket(controller), ledger_, payloads_, clock_);
     }
     CpuMeter meter(scenario_, cluster_.nodes(), options_.from, clock_,
                    [&](NodeId node) { return cpu_time(cluster_.pid(node)); });
+    HostMeter host_meter({std::max(options_.from, joined_), scenario_.duration}, clock_,
+                         folder_.root(),
+                         [&] { return sample_memory(scenario_, cluster_, rss_bytes); });
 
     const RunTime last_event = scenario_.last_event();
     while (clock_.now() < last_event || !injector_.finished()) {
@@ -62,7 +74,9 @@ class Run {
       tick();
     }
     report_.cpu_cores = meter.cores();
+    report_.hosts = {host_meter.use()};
     drain();
+    meet(Milestone::kDrained);
     return injector_.outcome();
   }
 
@@ -77,23 +91,40 @@ class Run {
     const RunTime began = clock_.now();
     const RunTime patience = scenario_.safe_only ? 3s : 15s;
     RunTime last_moved = began;
-    for (uint64_t seen = 0; !is_drained(); tick()) {
+    for (uint64_t seen = 0;; tick()) {
       const RunTime now = clock_.now();
+      const bool published = has_published();
+      if (published || now - last_moved > patience) venue_.reach(Milestone::kPublished);
+      // Until then more may be acknowledged elsewhere.
+      const bool all_known = venue_.others_have_reached(Milestone::kPublished);
+      if (all_known && published && has_all_that_is_owed()) break;
       const uint64_t progress = ledger_.acknowledged() + watcher_.deliveries();
       if (std::exchange(seen, progress) != progress) last_moved = now;
-      if (now - last_moved > patience || now - began > scenario_.longest_drain) break;
+      if ((all_known && now - last_moved > patience) || now - began > scenario_.longest_drain)
+        break;
     }
     report_.drain = clock_.now() - began;
   }
 
-  bool is_drained() const {
+  // No machine may stop its nodes while another still needs them.
+  void meet(Milestone milestone) {
+    venue_.reach(milestone);
+    const RunTime deadline = clock_.now() + scenario_.longest_drain + 30s;
+    while (!venue_.others_have_reached(milestone) && clock_.now() < deadline) tick();
+  }
+
+  bool has_published() const {
     for (const auto& [source, feed] : feeds_) {
       if (feed.oldest_open() != kNever && !health_.under_fault(NodeId(source.value))) return false;
     }
+    return health_.catching_up().empty();
+  }
+
+  bool has_all_that_is_owed() const {
     const Heads owed = owed_heads(ledger_, health_);
-    return health_.catching_up().empty() && std::ranges::all_of(cluster_.nodes(), [&](NodeId node) {
-             return health_.under_fault(node) || watcher_.has_reached(node, owed);
-           });
+    return std::ranges::all_of(cluster_.nodes(), [&](NodeId node) {
+      return health_.under_fault(node) || watcher_.has_reached(node, owed);
+    });
   }
 
   Result<> bring_down() {
@@ -109,6 +140,7 @@ class Run {
     survey_nodes(scenario_, cluster_, bites_, report_);
     report_.problems = cluster_.crashes();
     if (!links) report_.problems.push_back(links.error());
+    meet(Milestone::kSurveyed);
     TRY(cluster_.stop_all());
     return in_parallel(cluster_.nodes().size(),
                        [&](size_t i) { return tidy(cluster_.nodes()[i]); });
@@ -123,43 +155,72 @@ class Run {
     return replace_file(folder_.config(node), to_toml(*config));
   }
 
-  void tally_waits() {
-    Waits waits(scenario_.messages, scenario_.shape.nodes(), report_.outages, ended_);
-    for (NodeId node : cluster_.nodes()) waits.add(node, watcher_.arrivals(node));
-    report_.waits = waits.per_message();
-    report_.stalled_nodes = waits.stalled_nodes();
-  }
-
   const Scenario& scenario_;
   const Folder& folder_;
   const RunOptions& options_;
-  Report report_{.nodes = scenario_.shape.nodes()};
-  RunClock clock_;
+  Venue& venue_;
+  Books& books_;
+  Report& report_ = books_.report;
+  const RunClock& clock_ = books_.clock;
+  const Payloads& payloads_ = books_.payloads;
+  Ledger& ledger_ = books_.ledger;
+  Health& health_ = books_.health;
+  RunTime joined_{};
   RunTime ended_{};
-  Addresses addresses_;
-  Payloads payloads_;
-  Ledger ledger_{scenario_.messages};
-  Health health_;
   Bites bites_;
   Narrator narrator_{scenario_, options_.say};
-  Cabling cabling_{scenario_.shape, addresses_};
-  Cluster cluster_{folder_, all_nodes(scenario_.shape), Lifetime::kTied};
+  Cabling cabling_{scenario_.shape, venue_.addresses()};
+  Cluster cluster_{folder_, venue_.nodes(), Lifetime::kTied};
   Watcher watcher_{scenario_, cluster_, ledger_, clock_};
   Injector injector_{scenario_, cluster_, health_, bites_, clock_};
   Feeds feeds_;
-  CatchUp catch_up_{folder_, ledger_, feeds_, watcher_, health_, clock_};
+  CatchUp catch_up_{scenario_.shape, folder_, ledger_, feeds_, watcher_, health_, clock_};
+};
+
+// This machine, with the whole torus on loopback.
+class OneMachine final : public Venue {
+ public:
+  OneMachine(const Scenario& scenario, const Folder& folder, RunClock& clock)
+      : layout_{scenario.shape, scenario.controllers}, folder_(folder), clock_(clock) {}
+
+  std::vector<NodeId> nodes() const override { return all_nodes(layout_.shape); }
+  const Addresses& addresses() const override { return addresses_; }
+  bool is_rejoining() const override { return false; }
+  Result<> provision(std::function<void(Config&)> adjust) override {
+    return folder_.provision(layout_, addresses_, std::move(adjust));
+  }
+  Result<> start_clock() override {
+    clock_.start_in(300ms + 1ms * layout_.shape.nodes());
+    return {};
+  }
+  void reach(Milestone) override {}
+  bool others_have_reached(Milestone) const override { return true; }
+
+ private:
+  const Layout layout_;
+  const Addresses addresses_{layout_.shape};
+  const Folder& folder_;
+  RunClock& clock_;
 };
 
 }  // namespace
+
+Result<Waits> play_at(Venue& venue, const Scenario& scenario, const Folder& folder,
+                      const RunOptions& options, Books& books) {
+  return Run(scenario, folder, options, venue, books).go();
+}
 
 Result<Report> run_scenario(const Scenario& scenario, const Folder& folder,
                             const RunOptions& options) {
   const Result<Fd> lock = folder.lock();
   TRY(lock);
   TRY(folder.clear());
-  const Result<std::vector<LogLimits>> logs = size_run(scenario, folder.root());
-  TRY(logs);
-  return Run(scenario, folder, options).go(*logs);
+  Books books{.ledger = Ledger(scenario.messages), .report = {.nodes = scenario.shape.nodes()}};
+  OneMachine machine(scenario, folder, books.clock);
+  const Result<Waits> waits = play_at(machine, scenario, folder, options, books);
+  TRY(waits);
+  judge(scenario, books.ledger, books.health, *waits, books.report);
+  return books.report;
 }
 
 }  // namespace toruscast::lab

@@ -23,8 +23,7 @@ uint64_t log_bytes(const Scenario& scenario, const std::map<Source, uint64_t>& v
   return scenario.log.retain_bytes == 0 ? bytes : std::min(bytes, scenario.log.retain_bytes);
 }
 
-Needs needs_of(const Scenario& scenario, const LogLimits& log, uint64_t log_bytes) {
-  const size_t nodes = scenario.shape.nodes();
+Needs needs_of(const Scenario& scenario, size_t nodes, const LogLimits& log, uint64_t log_bytes) {
   const size_t proxies = Cabling::proxies_for(scenario);
   const size_t controllers = scenario.controllers.size();
   Needs needs = needs_of_nodes(nodes, log);
@@ -38,22 +37,26 @@ Needs needs_of(const Scenario& scenario, const LogLimits& log, uint64_t log_byte
 
 }  // namespace
 
-Result<std::vector<LogLimits>> size_run(const Scenario& scenario, const Path& folder) {
+Result<std::map<NodeId, LogLimits>> size_run(const Scenario& scenario,
+                                             std::span<const NodeId> nodes, bool rejoining,
+                                             const Path& folder) {
   std::map<Source, uint64_t> volumes;
   for (const Planned& message : scenario.messages) {
     volumes[message.source] += message.bytes + kOverheadBytes;
   }
-  std::vector<LogLimits> logs;
+  std::map<NodeId, LogLimits> logs;
   uint64_t total = 0;
-  for (NodeId node : all_nodes(scenario.shape)) {
+  for (NodeId node : nodes) {
     const uint64_t bytes = log_bytes(scenario, volumes, node);
     total += bytes;
-    LogLimits& log = logs.emplace_back(scenario.log);
+    LogLimits& log = logs[node] = scenario.log;
     if (log.segment_bytes == 0)
       log.segment_bytes = std::clamp(std::bit_floor(bytes / 8), MiB, 64 * MiB);
-    if (!scenario.strikes(node, &Fault::kills)) log.spare_bytes = bytes;
+    if (!rejoining && !scenario.strikes(node, &Fault::kills)) log.spare_bytes = bytes;
   }
-  TRY(check_resources(needs_of(scenario, logs.front(), total), folder));
+  Needs needs = needs_of(scenario, nodes.size(), logs.begin()->second, total);
+  if (rejoining) needs.disk_bytes = 0;  // it had the room, and its logs have taken some
+  TRY(check_resources(needs, folder));
   return logs;
 }
 

@@ -10,8 +10,11 @@ namespace toruscast::lab {
 
 Result<> await_links(const Scenario& scenario, const Cluster& cluster, const Health& health) {
   std::set<Cable> still_faulty;
+  std::set<NodeId> still_struck;  // on any machine
   for (const Fault& fault : scenario.faults) {
-    if (fault.during.until == kNever) still_faulty.insert(fault.cables.begin(), fault.cables.end());
+    if (fault.during.until != kNever) continue;
+    still_faulty.insert(fault.cables.begin(), fault.cables.end());
+    still_struck.insert(fault.nodes.begin(), fault.nodes.end());
   }
   const Time deadline = std::chrono::steady_clock::now() + 15s;
   return in_parallel(cluster.nodes().size(), [&](size_t i) -> Result<> {
@@ -21,7 +24,7 @@ Result<> await_links(const Scenario& scenario, const Cluster& cluster, const Hea
       Result<NodeStatus> status = ask_status(cluster.folder().socket(node), 15s);
       if (!status) return fail("node {} does not answer: {}", node, status.error());
       std::erase_if(status->links_down, [&](NodeId other) {
-        return health.under_fault(other) || still_faulty.contains(cable_between(node, other));
+        return still_struck.contains(other) || still_faulty.contains(cable_between(node, other));
       });
       if (status->links_down.empty()) break;
       if (std::chrono::steady_clock::now() > deadline) {
@@ -30,6 +33,17 @@ Result<> await_links(const Scenario& scenario, const Cluster& cluster, const Hea
     }
     return {};
   });
+}
+
+uint64_t sample_memory(const Scenario& scenario, const Cluster& cluster,
+                       uint64_t (*measure)(pid_t)) {
+  uint64_t most = 0;
+  for (size_t i = 0; i < cluster.nodes().size(); i += 1 + (cluster.nodes().size() - 1) / 64) {
+    const NodeId node = cluster.nodes()[i];
+    if (!scenario.strikes(node, &Fault::is_rogue))
+      most = std::max(most, measure(cluster.pid(node)));
+  }
+  return most;
 }
 
 void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites& bites,
@@ -64,7 +78,6 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
 void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher& watcher,
                 const Health& health, Ledger& ledger, const Payloads& payloads, Report& report) {
   std::mutex mutex;
-  std::set<Heads> distinct;
   in_parallel(cluster.nodes().size(), [&](size_t i) -> Result<> {
     const NodeId node = cluster.nodes()[i];
     const bool healthy = !health.under_fault(node);
@@ -83,22 +96,25 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
       report.problems.push_back(fmt::format("node {}'s log is unreadable: {}", node, read.error()));
     }
     if (!healthy) return {};
-    distinct.insert(check.heads());
+    ++report.endings[check.unbroken_heads()];
     for (const auto& [source, count] : missing) {
       if (!health.under_fault(NodeId(source.value))) report.missing += count;
     }
     return {};
   });
-  report.distinct_logs = distinct.size();
+  report.distinct_logs = report.endings.size();
 }
 
-void judge(const Scenario& scenario, const Ledger& ledger, const Health& health, Report& report) {
+void judge(const Scenario& scenario, const Ledger& ledger, const Health& health, const Waits& waits,
+           Report& report) {
+  report.waits = waits.per_message();
+  report.stalled_nodes = waits.stalled_nodes();
   report.acknowledged = ledger.acknowledged();
   report.wrong = ledger.charges();
   size_t turned_away = 0;
   for (size_t i = 0; i < scenario.messages.size(); ++i) {
     report.unsent += !ledger.was_sent(i);
-    turned_away += !ledger.is_acknowledged(i) &&
+    turned_away += ledger.owns(i) && !ledger.is_acknowledged(i) &&
                    !health.under_fault(NodeId(scenario.messages[i].source.value));
   }
 

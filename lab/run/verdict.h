@@ -11,6 +11,9 @@ namespace toruscast::lab {
 // Every link that is under no fault any more must come back by itself. Waits a while for that.
 Result<> await_links(const Scenario&, const Cluster&, const Health&);
 
+// The most that one of up to 64 honest nodes, spread over the cluster, has by this measure.
+uint64_t sample_memory(const Scenario&, const Cluster&, uint64_t (*measure)(pid_t));
+
 // While the nodes still run: their memory, their traffic, and what they noticed of the faults.
 void survey_nodes(const Scenario&, const Cluster&, const Bites&, Report&);
 
@@ -18,6 +21,6 @@ void survey_nodes(const Scenario&, const Cluster&, const Bites&, Report&);
 void check_logs(const Scenario&, const Cluster&, const Watcher&, const Health&, Ledger&,
                 const Payloads&, Report&);
 
-void judge(const Scenario&, const Ledger&, const Health&, Report&);
+void judge(const Scenario&, const Ledger&, const Health&, const Waits&, Report&);
 
 }  // namespace toruscast::lab

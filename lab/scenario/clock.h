@@ -28,18 +28,22 @@ struct Interval {
 class RunClock {
  public:
   // Until this is called, now() is negative.
-  void start_in(Duration delay) {
-    wall_zero_ = std::chrono::system_clock::now() + delay;
-    zero_ = std::chrono::steady_clock::now() + delay;
+  void start_in(Duration delay) { start_at(std::chrono::steady_clock::now() + delay); }
+  // Call it again to follow another machine's clock.
+  void start_at(Time zero) {
+    wall_zero_ = std::chrono::system_clock::now() + (zero - std::chrono::steady_clock::now());
+    zero_ = zero;
   }
 
   RunTime now() const {
     return std::chrono::floor<RunTime>(std::chrono::steady_clock::now() - zero_.load());
   }
   Time steady(RunTime time) const { return zero_.load() + time; }
-  uint64_t unix_ns(RunTime time) const { return (wall_zero_ + time).time_since_epoch() / 1ns; }
+  uint64_t unix_ns(RunTime time) const {
+    return (wall_zero_.load() + time).time_since_epoch() / 1ns;
+  }
   RunTime from_unix_ns(uint64_t ns) const {
-    return std::chrono::floor<RunTime>(WallTime(std::chrono::nanoseconds(ns)) - wall_zero_);
+    return std::chrono::floor<RunTime>(WallTime(std::chrono::nanoseconds(ns)) - wall_zero_.load());
   }
 
   // False if it was told to stop first.
@@ -52,7 +56,7 @@ class RunClock {
 
  private:
   std::atomic<Time> zero_ = std::chrono::steady_clock::now() + 1000h;
-  WallTime wall_zero_;
+  std::atomic<WallTime> wall_zero_;
 };
 
 }  // namespace toruscast::lab

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <map>
 #include <mutex>
 #include <thread>
 
 #include "config/files.h"
-#include "net/node_key.h"
 
 namespace toruscast {
 namespace {
@@ -17,26 +15,27 @@ namespace fs = std::filesystem;
 // They mostly wait for syncs, which the file system can then commit together.
 constexpr uint32_t kThreads = 64;
 
-struct Keys {
-  std::vector<NodeKeyPair> nodes;
-  std::map<NodeId, SigningKeyPair> controllers;
-};
+std::vector<NodeId> nodes_of(const Shape& shape) {
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value < shape.nodes(); ++node) nodes.push_back(node);
+  return nodes;
+}
 
 // Stops at the first failure.
-Result<> for_each_node(const Shape& shape, const std::function<Result<>(NodeId)>& work) {
+Result<> for_each_node(std::span<const NodeId> nodes, const std::function<Result<>(NodeId)>& work) {
   std::atomic<uint32_t> next = 0;
   std::mutex mutex;
   Result<> outcome;
   const auto take_turns = [&] {
-    for (uint32_t node = next++; node < shape.nodes(); node = next++) {
-      if (Result<> done = work(NodeId(node)); !done) {
+    for (uint32_t i = next++; i < nodes.size(); i = next++) {
+      if (Result<> done = work(nodes[i]); !done) {
         const std::lock_guard lock(mutex);
         if (outcome) outcome = std::move(done);
-        next = shape.nodes();
+        next = nodes.size();
       }
     }
   };
-  std::vector<std::thread> threads(std::min(kThreads, shape.nodes()));
+  std::vector<std::thread> threads(std::min<size_t>(kThreads, nodes.size()));
   for (std::thread& thread : threads) thread = std::thread(take_turns);
   for (std::thread& thread : threads) thread.join();
   return outcome;
@@ -68,7 +67,7 @@ Result<> check_plan(const ClusterPlan& plan, const fs::path& nodes_dir) {
 }
 
 // All that the nodes' configs have in common.
-Config common_config(const ClusterPlan& plan, const Keys& keys) {
+Config common_config(const ClusterPlan& plan, const ClusterKeys& keys) {
   Config config{.cluster = plan.name,
                 .shape = plan.shape,
                 .node_key_file = "node.key",
@@ -84,7 +83,7 @@ Config common_config(const ClusterPlan& plan, const Keys& keys) {
   return config;
 }
 
-Config config_for(NodeId node, Config config, const ClusterPlan& plan, const Keys& keys) {
+Config config_for(NodeId node, Config config, const ClusterPlan& plan, const ClusterKeys& keys) {
   config.node = node;
   config.listen = plan.address(node);
   if (config.own_controller()) config.signing_key_file = "signing.key";
@@ -97,7 +96,9 @@ Config config_for(NodeId node, Config config, const ClusterPlan& plan, const Key
   return config;
 }
 
-Result<> write_node(const fs::path& folder, const Config& config, const Keys& keys, NodeId node) {
+Result<> write_node(const fs::path& folder, const Config& config, const ClusterKeys& keys,
+                    bool first_boot) {
+  const NodeId node = config.node;
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) return fail("cannot create {}: {}", folder.string(), error.message());
@@ -108,31 +109,44 @@ Result<> write_node(const fs::path& folder, const Config& config, const Keys& ke
     const std::string& signing_key = keys.controllers.at(node).secret_key;
     TRY(write_small_file(folder / config.signing_key_file, signing_key + "\n", 0600));
   }
-  const auto disk = open_directory(folder / config.data_dir, Access::kReadWrite);
-  TRY(disk);
-  TRY(Log::found(**disk, cluster_id(config.cluster), node, std::chrono::system_clock::now()));
+  if (first_boot) {
+    const auto disk = open_directory(folder / config.data_dir, Access::kReadWrite);
+    TRY(disk);
+    TRY(Log::found(**disk, cluster_id(config.cluster), node, std::chrono::system_clock::now()));
+  }
   return write_small_file(folder / "config.toml", to_toml(config), 0644);
 }
 
 }  // namespace
 
-Result<> provision(const ClusterPlan& plan, const fs::path& nodes_dir) {
-  TRY(check_plan(plan, nodes_dir));
-  Keys keys{.nodes = std::vector<NodeKeyPair>(plan.shape.nodes())};
-  for (const NodeId node : plan.controllers) keys.controllers[node] = generate_signing_key();
-  TRY(for_each_node(plan.shape, [&](NodeId node) {
+ClusterKeys generate_keys(const Shape& shape, std::span<const NodeId> controllers) {
+  ClusterKeys keys{.nodes = std::vector<NodeKeyPair>(shape.nodes())};
+  for (const NodeId node : controllers) keys.controllers[node] = {};
+  for_each_node(nodes_of(shape), [&](NodeId node) {
     keys.nodes[node.value] = generate_node_key();
+    if (keys.controllers.contains(node)) keys.controllers.at(node) = generate_signing_key();
     return Result<>();
-  }));
+  });
+  return keys;
+}
 
+Result<> provision_nodes(const ClusterPlan& plan, const ClusterKeys& keys,
+                         std::span<const NodeId> nodes, bool first_boot,
+                         const fs::path& nodes_dir) {
   const Config common = common_config(plan, keys);
   std::mutex one_caller;  // the plan's functions need not be safe for threads
-  return for_each_node(plan.shape, [&](NodeId node) {
+  return for_each_node(nodes, [&](NodeId node) {
     std::unique_lock lock(one_caller);
     const Config config = config_for(node, common, plan, keys);
     lock.unlock();
-    return write_node(folder_of(nodes_dir, node), config, keys, node);
+    return write_node(folder_of(nodes_dir, node), config, keys, first_boot);
   });
+}
+
+Result<> provision(const ClusterPlan& plan, const fs::path& nodes_dir) {
+  TRY(check_plan(plan, nodes_dir));
+  return provision_nodes(plan, generate_keys(plan.shape, plan.controllers), nodes_of(plan.shape),
+                         true, nodes_dir);
 }
 
 }  // namespace toruscast

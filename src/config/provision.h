@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "config/config.h"
+#include "net/node_key.h"
 
 namespace toruscast {
 
@@ -20,5 +22,15 @@ struct ClusterPlan {
 // Fills `nodes_dir`/I/ for each node I: config.toml, node.key, signing.key for a controller, and
 // data/ with the first-boot record. The config names client.sock and pid there too.
 Result<> provision(const ClusterPlan& plan, const std::filesystem::path& nodes_dir);
+
+// The same in steps, for a cluster whose machines each set up their own nodes.
+struct ClusterKeys {
+  std::vector<NodeKeyPair> nodes;
+  std::map<NodeId, SigningKeyPair> controllers;
+};
+ClusterKeys generate_keys(const Shape&, std::span<const NodeId> controllers);
+// Without `first_boot` data/ is left as it is, and a node that finds none knows its disk is lost.
+Result<> provision_nodes(const ClusterPlan&, const ClusterKeys&, std::span<const NodeId> nodes,
+                         bool first_boot, const std::filesystem::path& nodes_dir);
 
 }  // namespace toruscast

@@ -11,6 +11,7 @@ foreach(scenario ${scenarios})
 endforeach()
 
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+toruscast_cluster_test(lab-fleet fleet_test.py $<TARGET_FILE:toruscast-lab> -v)
 
 foreach(name forgery miswiring renumbering restarts clients daemon)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)

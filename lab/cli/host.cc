@@ -1,0 +1,53 @@
+#include "lab/cli/scenario_command.h"
+#include "lab/fleet/host_run.h"
+#include "lab/fleet/key_file.h"
+#include "lab/host/process.h"
+
+namespace toruscast::lab {
+namespace {
+
+struct Options {
+  ScenarioOptions scenario;
+  std::vector<std::string> hosts;
+  size_t index = 0;
+  std::string keys;
+  std::string dir;
+  std::string summary;
+  bool excuse_silence = false;
+};
+
+Result<> host(const Options& options) {
+  take_children_along_when_interrupted();
+  const Result<Scenario> scenario = options.scenario.load();
+  TRY(scenario);
+  const Result<Roster> roster = Roster::make(scenario->shape, options.hosts, options.index);
+  TRY(roster);
+  const Result<ClusterKeys> keys =
+      load_keys(options.keys, {scenario->shape, scenario->controllers});
+  TRY(keys);
+  const Result<Summary> summary = run_host(*scenario, {*roster, *keys, options.excuse_silence},
+                                           Folder(options.dir), options.scenario.for_run());
+  TRY(summary);
+  return save_summary(*summary, *scenario, options.summary);
+}
+
+}  // namespace
+
+Action define_host(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  options->scenario.add_to(command);
+  command.add_option("--hosts", options->hosts, "All of them, as NAME or NAME:PORT, with commas")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->required();
+  command.add_option("--index", options->index, "This machine's place among them, from 0")
+      ->required();
+  command.add_option("--keys", options->keys, "The file from `keys`")->required();
+  command.add_option("--dir", options->dir, "For this machine's nodes")->required();
+  command.add_option("--summary", options->summary, "The file to write, for `merge`")->required();
+  command.add_flag("--excuse-silence", options->excuse_silence,
+                   "Count this machine as partitioned while it cannot hear the first");
+  return [options] { return host(*options); };
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,90 @@
+#include "lab/fleet/merger.h"
+
+#include "lab/run/catch_up.h"
+#include "lab/run/verdict.h"
+
+namespace toruscast::lab {
+namespace {
+
+template <class T>
+void append(std::vector<T>& all, const std::vector<T>& more) {
+  all.insert(all.end(), more.begin(), more.end());
+}
+
+template <class T>
+void raise(T& most, T other) {
+  most = std::max(most, other);
+}
+
+}  // namespace
+
+Merger::Merger(const Scenario& scenario)
+    : scenario_(scenario),
+      ledger_(scenario.messages),
+      waits_(scenario.messages, scenario.shape.nodes(), {}, kNever),
+      report_{.nodes = scenario.shape.nodes()} {
+  for (size_t i = 0; i < scenario.messages.size(); ++i) ledger_.disown(i);
+}
+
+Result<> Merger::add(const Summary& summary) {
+  if (places_.empty()) {
+    run_ = summary.run;
+    report_.hosts.resize(summary.hosts);
+  }
+  if (summary.run != run_ || summary.place >= report_.hosts.size()) {
+    return fail("it is of another run");
+  }
+  if (!places_.insert(summary.place).second) return fail("host {} is there twice", summary.place);
+  for (size_t i = 0; i < summary.records.size(); ++i) {
+    ledger_.absorb(i, summary.records[i], summary.first_node);
+  }
+  add_report(summary.report, summary.place);
+  return waits_.add(summary.waits);
+}
+
+void Merger::add_report(const Report& part, size_t place) {
+  append(report_.problems, part.problems);
+  append(report_.cpu_cores, part.cpu_cores);
+  ledger_.add_charges(part.wrong);
+  report_.logs_checked += part.logs_checked;
+  report_.link_bytes += part.link_bytes;
+  report_.payload_bytes += part.payload_bytes;
+  raise(report_.bring_up, part.bring_up);
+  raise(report_.drain, part.drain);
+  raise(report_.max_rss_bytes, part.max_rss_bytes);
+  raise(report_.max_pss_bytes, part.max_pss_bytes);
+  raise(report_.idle_pss_bytes, part.idle_pss_bytes);
+  for (const auto& [heads, logs] : part.endings) report_.endings[heads] += logs;
+  for (const auto& [name, count] : part.evidence) report_.evidence[name] += count;
+  report_.outages.insert(part.outages.begin(), part.outages.end());
+  report_.hosts[place] = part.hosts.at(0);
+}
+
+// Seqs have no gaps, so a log lacks all between its end and the last acknowledgement.
+uint64_t Merger::count_missing(const Health& health) const {
+  uint64_t missing = 0;
+  for (const auto& [source, owed] : owed_heads(ledger_, health)) {
+    for (const auto& [heads, logs] : report_.endings) {
+      const Seq held = heads.contains(source) ? heads.at(source) : Seq(0);
+      if (held < owed) missing += logs * (owed - held);
+    }
+  }
+  return missing;
+}
+
+Report Merger::finish() {
+  for (size_t place = 0; place < report_.hosts.size(); ++place) {
+    if (places_.contains(place)) continue;
+    report_.problems.push_back(fmt::format("host {} left no summary", place));
+  }
+  Health health;
+  for (const auto& [node, outages] : report_.outages) {
+    if (outages.back().fault_ended == kNever) health.fault_began(node, outages.back().from);
+  }
+  report_.missing = count_missing(health);
+  report_.distinct_logs = report_.endings.size();
+  judge(scenario_, ledger_, health, waits_, report_);
+  return report_;
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,31 @@
+// Makes one report of the machines' summaries, and holds each machine's word against the others'.
+#pragma once
+
+#include <set>
+
+#include "lab/fleet/summary.h"
+
+namespace toruscast::lab {
+
+class Merger {
+ public:
+  explicit Merger(const Scenario& scenario);
+
+  // In any order.
+  Result<> add(const Summary& summary);
+  // A machine without a summary is a problem in the report.
+  Report finish();
+
+ private:
+  void add_report(const Report& part, size_t place);
+  uint64_t count_missing(const Health& health) const;
+
+  const Scenario& scenario_;
+  std::string run_;
+  std::set<size_t> places_;
+  Ledger ledger_;
+  Waits waits_;
+  Report report_;
+};
+
+}  // namespace toruscast::lab

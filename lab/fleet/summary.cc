@@ -1,0 +1,189 @@
+#include "lab/fleet/summary.h"
+
+#include <nlohmann/json.hpp>
+
+#include "wire/hash.h"
+
+namespace toruscast::lab {
+namespace {
+
+using Json = nlohmann::json;
+using Record = Ledger::Record;
+
+constexpr RunTime kWaitUnit = 100us;
+constexpr int64_t kNeverCode = -1, kNobodyCode = -2;
+
+std::vector<size_t> messages_by_source(const Scenario& scenario) {
+  std::vector<size_t> order(scenario.messages.size());
+  for (size_t i = 0; i < order.size(); ++i) order[i] = i;
+  std::ranges::stable_sort(order, {}, [&](size_t i) { return scenario.messages[i].source; });
+  return order;
+}
+
+Record following(Record record) {
+  if (record.seq != 0) ++record.seq;
+  return record;
+}
+
+// A source's messages mostly share one fate and take one seq after another, so a million records
+// make a few runs: [length, the first's seq, attempt, owned, acknowledged].
+Json pack_records(const std::vector<Record>& records, const Scenario& scenario) {
+  std::vector<std::pair<size_t, Record>> runs;
+  Record expected;
+  for (size_t message : messages_by_source(scenario)) {
+    if (runs.empty() || records[message] != expected) runs.emplace_back(0, records[message]);
+    ++runs.back().first;
+    expected = following(records[message]);
+  }
+  Json json = Json::array();
+  for (const auto& [length, first] : runs) {
+    json.push_back({length, first.seq, first.attempt, first.owned, first.acknowledged});
+  }
+  return json;
+}
+
+std::vector<Record> unpack_records(const Json& runs, const Scenario& scenario) {
+  const std::vector<size_t> order = messages_by_source(scenario);
+  std::vector<Record> records(order.size());
+  size_t next = 0;
+  for (const Json& run : runs) {
+    Record record{run.at(1), run.at(2), run.at(3), run.at(4)};
+    for (size_t left = run.at(0); left > 0; --left, record = following(record)) {
+      records[order.at(next++)] = record;
+    }
+  }
+  return records;
+}
+
+Json pack_waits(const Waits::Partial& waits) {
+  std::vector<int64_t> slowest;
+  for (RunTime wait : waits.slowest) {
+    slowest.push_back(wait == kNever           ? kNeverCode
+                      : wait == Waits::kNobody ? kNobodyCode
+                                               : (wait + kWaitUnit - 1us) / kWaitUnit);
+  }
+  std::vector<size_t> excused;
+  for (size_t i = 0; i < waits.excused.size(); ++i) {
+    if (waits.excused[i]) excused.push_back(i);
+  }
+  return {{"slowest", slowest}, {"excused", excused}, {"stalled_nodes", waits.stalled_nodes}};
+}
+
+Waits::Partial unpack_waits(const Json& json, size_t messages) {
+  Waits::Partial waits{.excused = std::vector<bool>(messages),
+                       .stalled_nodes = json.at("stalled_nodes")};
+  for (int64_t code : json.at("slowest")) {
+    waits.slowest.push_back(code == kNeverCode    ? kNever
+                            : code == kNobodyCode ? Waits::kNobody
+                                                  : code * kWaitUnit);
+  }
+  for (size_t message : json.at("excused")) waits.excused.at(message) = true;
+  return waits;
+}
+
+// The fields of a report that JSON takes as they are.
+void each_plain_field(auto& report, auto visit) {
+  visit("problems", report.problems);
+  visit("wrong", report.wrong.counts);
+  visit("wrong_examples", report.wrong.examples);
+  visit("logs_checked", report.logs_checked);
+  visit("cpu_cores", report.cpu_cores);
+  visit("max_rss_bytes", report.max_rss_bytes);
+  visit("max_pss_bytes", report.max_pss_bytes);
+  visit("idle_pss_bytes", report.idle_pss_bytes);
+  visit("link_bytes", report.link_bytes);
+  visit("payload_bytes", report.payload_bytes);
+  visit("evidence", report.evidence);
+  visit("use", report.hosts.at(0).figures);
+  visit("node_rss_mib", report.hosts.at(0).rss_mib);
+}
+
+Json pack_report(const Report& report) {
+  Json json = {{"bring_up_us", report.bring_up.count()},
+               {"drain_us", report.drain.count()},
+               {"endings", Json::array()},
+               {"outages", Json::array()}};
+  each_plain_field(report, [&](const char* name, const auto& field) { json[name] = field; });
+  for (const auto& [heads, logs] : report.endings) {
+    Json seqs = Json::array();
+    for (const auto& [source, seq] : heads) seqs.push_back({source.value, seq.value});
+    json["endings"].push_back({{"logs", logs}, {"heads", seqs}});
+  }
+  for (const auto& [node, outages] : report.outages) {
+    for (const Outage& outage : outages) {
+      json["outages"].push_back({node.value, outage.from.count(), outage.fault_ended.count(),
+                                 outage.caught_up.count(), outage.messages_caught_up});
+    }
+  }
+  return json;
+}
+
+Report unpack_report(const Json& json) {
+  const auto time = [](const Json& micros) { return RunTime(micros.get<int64_t>()); };
+  Report report{.bring_up = time(json.at("bring_up_us")),
+                .drain = time(json.at("drain_us")),
+                .hosts = {HostUse()}};
+  each_plain_field(report, [&](const char* name, auto& field) { json.at(name).get_to(field); });
+  for (const Json& ending : json.at("endings")) {
+    Heads heads;
+    for (const Json& head : ending.at("heads")) {
+      heads[Source(head.at(0).get<uint32_t>())] = Seq(head.at(1).get<uint64_t>());
+    }
+    report.endings[heads] = ending.at("logs");
+  }
+  for (const Json& outage : json.at("outages")) {
+    report.outages[NodeId(outage.at(0).get<uint32_t>())].push_back(
+        {time(outage.at(1)), time(outage.at(2)), time(outage.at(3)), outage.at(4)});
+  }
+  return report;
+}
+
+}  // namespace
+
+std::string traffic_digest(const Scenario& scenario) {
+  std::string text = scenario.shape.to_string();
+  for (const Planned& message : scenario.messages) {
+    text += fmt::format(" {},{}", message.source, message.bytes);
+  }
+  for (const Fault& fault : scenario.faults) {
+    text += fmt::format(" {},{},{}", fault.name(), fault.during.from.count(),
+                        fmt::join(fault.nodes, ","));
+  }
+  return fmt::format("{:02x}", fmt::join(sha256(as_bytes(text)), ""));
+}
+
+Result<> save_summary(const Summary& summary, const Scenario& scenario, const Path& file) {
+  const Json json = {{"run", summary.run},
+                     {"traffic", summary.traffic},
+                     {"place", summary.place},
+                     {"hosts", summary.hosts},
+                     {"first_node", summary.first_node.value},
+                     {"report", pack_report(summary.report)},
+                     {"waits", pack_waits(summary.waits)},
+                     {"records", pack_records(summary.records, scenario)}};
+  return replace_file(file, json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
+}
+
+Result<Summary> load_summary(const Path& file, const Scenario& scenario) {
+  const Result<std::string> text = read_file(file);
+  TRY(text);
+  try {
+    const Json json = Json::parse(*text);
+    if (json.at("traffic") != traffic_digest(scenario)) {
+      return fail("{} is of other traffic; give `merge` the scenario and options that `host` had",
+                  file.string());
+    }
+    return Summary{json.at("run"),
+                   json.at("traffic"),
+                   json.at("place"),
+                   json.at("hosts"),
+                   NodeId(json.at("first_node").get<uint32_t>()),
+                   unpack_report(json.at("report")),
+                   unpack_waits(json.at("waits"), scenario.messages.size()),
+                   unpack_records(json.at("records"), scenario)};
+  } catch (const std::exception& error) {
+    return fail("{} is not a summary: {}", file.string(), error.what());
+  }
+}
+
+}  // namespace toruscast::lab

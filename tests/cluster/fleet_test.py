@@ -1,0 +1,169 @@
+#!/usr/bin/env python3
+"""The lab on several machines, played by several processes on loopback."""
+import json
+import os
+import pathlib
+import random
+import re
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import unittest
+
+LAB = None
+SCENARIO = """
+shape = "3x3x3"
+controllers = [0, 13, 26]
+[traffic]
+per_s = 100
+mean_kb = 3
+duration_s = {seconds}
+"""
+LIAR_AND_CUT = """
+[[fault]]
+kind = "lie"
+at_s = 0.5
+nodes = [9]
+stolen_key = true
+[[fault]]
+kind = "cut"
+at_s = 0.5
+for_s = 1.0
+links = [[0, 18]]
+"""
+HOSTS = 3  # each has one plane of nine nodes, and one controller
+
+
+class Fleet(unittest.TestCase):
+    def setUp(self):
+        self.root = pathlib.Path(tempfile.mkdtemp(prefix="toruscast-"))
+        self.addCleanup(shutil.rmtree, self.root, ignore_errors=True)
+        net = f"127.{random.randint(230, 250)}.{random.randint(0, 255)}"
+        port = random.randint(10_000, 30_000)
+        self.hosts = ",".join(f"{net}.{place + 1}:{port}" for place in range(HOSTS))
+        self.scenario = self.root / "scenario.toml"
+        self.running = {}
+
+    def begin(self, scenario):
+        self.scenario.write_text(scenario)
+        subprocess.run([LAB, "keys", self.scenario, "--out", self.root / "keys"], check=True)
+        for place in range(HOSTS):
+            self.start(place)
+
+    def start(self, place):
+        host = subprocess.Popen(
+            [LAB, "host", self.scenario, "--hosts", self.hosts, "--index", str(place),
+             "--keys", self.root / "keys", "--dir", self.root / str(place),
+             "--summary", self.summary(place)], stderr=subprocess.PIPE, text=True)
+        self.addCleanup(host.stderr.close)
+        self.addCleanup(host.wait)
+        self.addCleanup(host.kill)
+        self.running[place] = host
+
+    def summary(self, place):
+        return self.root / f"{place}.json"
+
+    def await_acknowledgements(self, place, count):
+        for line in self.running[place].stderr:
+            if (seen := re.search(r"(\d+) acknowledged", line)) and int(seen[1]) >= count:
+                return
+        self.fail("the host ended early")
+
+    def switch_off(self, place):
+        """Its nodes die with it. They are waited for, because they hold its ports."""
+        pids = [int(file.read_text()) for file in (self.root / str(place)).glob("nodes/*/pid")]
+        nodes = [os.pidfd_open(pid) for pid in pids]
+        self.running[place].send_signal(signal.SIGKILL)
+        self.running[place].wait()
+        for node in nodes:
+            select.select([node], [], [], 60)
+            os.close(node)
+
+    def finish(self):
+        for host in self.running.values():
+            said = host.stderr.read()
+            self.assertEqual(host.wait(), 0, said)
+
+    def merge(self, places=range(HOSTS)):
+        merged = subprocess.run([LAB, "merge", self.scenario, "--json", *map(self.summary, places)],
+                                capture_output=True, text=True)
+        report = json.loads(merged.stdout)
+        self.assertEqual(merged.returncode == 0, report["ok"])
+        return report
+
+    def merge_altered(self, place, alter):
+        true = self.summary(place).read_text()
+        summary = json.loads(true)
+        alter(summary)
+        self.summary(place).write_text(json.dumps(summary))
+        report = self.merge()
+        self.summary(place).write_text(true)
+        return report
+
+    def assert_whole(self, report):
+        facts = [report[name] for name in ("ok", "wrong", "missing", "logs_checked", "distinct_logs")]
+        self.assertEqual(facts, [True, 0, 0, 27, 1], report)
+
+    def test_faults_cross_machines_and_the_merge_sees_disagreement(self):
+        self.begin(SCENARIO.format(seconds=3) + LIAR_AND_CUT)
+        self.finish()
+        report = self.merge()
+        self.assert_whole(report)
+        self.assertEqual(report["acknowledged"], report["published"])
+        self.assertEqual(report["last_node_ms"]["messages"], report["published"])
+        self.assertGreater(report["evidence"]["bad_copies"], 0)
+        self.assertEqual(report["evidence"]["cables_cut"], 1)
+        self.assertGreater(report["hosts"]["clock_error_ms"]["max"], 0)
+        self.assertIn("host 1 left no summary", self.merge([0, 2])["problems"])
+
+        def shorten_logs(summary):
+            summary["report"]["endings"][0]["heads"][0][1] -= 2
+        def shift_seqs(summary):
+            summary["records"][0][1] += 1
+        def see_another_attempt(summary):
+            summary["records"][0][2] += 1
+        self.assertEqual(self.merge_altered(2, shorten_logs)["missing"], 2 * 9)
+        self.assertIn("two_contents", self.merge_altered(2, shift_seqs)["wrong_by_kind"])
+        self.assertIn("refused_but_delivered", self.merge_altered(2, see_another_attempt)["wrong_by_kind"])
+
+    def lose_and_rejoin(self, place, scenario, keep_disk):
+        self.begin(scenario.format(seconds=8))
+        self.await_acknowledgements(place, 100)
+        self.switch_off(place)
+        if not keep_disk:
+            shutil.rmtree(self.root / str(place))
+        self.start(place)
+        self.finish()
+        return self.merge()
+
+    def assert_caught_up(self, place, report):
+        self.assert_whole(report)
+        caught_up = {entry["node"] for entry in report["catch_up"] if entry["ms"] is not None}
+        self.assertEqual(caught_up, set(range(9 * place, 9 * place + 9)))
+
+    def assert_first_publisher_is_remembered(self, place):
+        records = json.loads(self.summary(place).read_text())["records"]
+        self.assertTrue(any(acknowledged and not owned for *_, owned, acknowledged in records))
+
+    def test_the_machine_that_keeps_the_time_is_switched_off(self):
+        self.assert_caught_up(0, self.lose_and_rejoin(0, SCENARIO, keep_disk=True))
+        self.assert_first_publisher_is_remembered(0)
+
+    def test_a_machine_is_replaced_by_an_empty_one(self):
+        report = self.lose_and_rejoin(1, SCENARIO.replace("13, ", ""), keep_disk=False)
+        self.assert_caught_up(1, report)
+        self.assertEqual(report["evidence"]["log_findings"], 9)
+
+    def test_a_controller_that_loses_its_disk_with_four_neighbours_stalls_and_is_never_wrong(self):
+        report = self.lose_and_rejoin(1, 'expect = "safe-only"' + SCENARIO, keep_disk=False)
+        self.assertEqual((report["ok"], report["wrong"], report["logs_checked"]), (True, 0, 27))
+        self.assertGreater(report["evidence"]["undecided"], 0)
+        self.assertGreater(report["missing"], 0, "what it acknowledged before is still owed")
+
+
+if __name__ == "__main__":
+    LAB = sys.argv.pop(1)
+    unittest.main()
