@@ -71,7 +71,7 @@ class BenchNode : LinkListener {
       while (now() < due) loop_.poll(std::min(due, mesh_->step(now())));
       for (; sent < batch * load.frames_per_s / load.batches_per_s; ++sent) {
         const Port port(sent % shape_.links());
-        if (mesh_->has_room(port)) mesh_->send(port, Stage{payload});
+        if (mesh_->has_room(port)) mesh_->send(port, Accept{payload});
       }
     }
   }

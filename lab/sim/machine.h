@@ -1,12 +1,12 @@
 // One simulated node: a disk, and a process that runs the daemon's own Node and Log on it.
 #pragma once
 
-#include "broadcast/node.h"
 #include "lab/disk/sim_disk.h"
 #include "lab/rogue/plan.h"
 #include "lab/sim/network.h"
 #include "lab/sim/publisher.h"
 #include "log/log.h"
+#include "node/node.h"
 
 namespace toruscast::lab {
 

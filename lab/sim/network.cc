@@ -40,7 +40,7 @@ void Network::set_paused(NodeId node, bool paused) {
 }
 
 void Network::send(NodeId from, Port port, const Frame& frame) {
-  if (End& here = end(from, port); here.stages_left && std::holds_alternative<Stage>(frame)) {
+  if (End& here = end(from, port); here.stages_left && std::holds_alternative<Accept>(frame)) {
     here.hung = here.hung || *here.stages_left == 0;
     if (!here.hung) --*here.stages_left;
   }

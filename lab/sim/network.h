@@ -43,7 +43,7 @@ class Network {
   void set_cut(NodeId node, Port port, bool cut);
   // One way only: added to what `from` sends.
   void set_extra_delay(NodeId from, Port port, Duration delay) { end(from, port).extra = delay; }
-  // The connection hangs, one way, at the first Stage frame after this many. Null lifts the limit.
+  // The connection hangs, one way, at the first Accept frame after this many. Null lifts the limit.
   void ration_stages(NodeId from, Port port, std::optional<size_t> stages) {
     end(from, port).stages_left = stages;
   }

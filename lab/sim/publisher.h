@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "broadcast/node.h"
 #include "lab/sim/ledger.h"
+#include "node/node.h"
 
 namespace toruscast::lab {
 

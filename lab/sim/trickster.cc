@@ -30,9 +30,9 @@ void Trickster::received(Port port, ByteSpan bytes) {
   if (const auto* fetch = std::get_if<Fetch>(&*frame); fetch && plays(kFalseFetched)) {
     serve_dead_chain(port, *fetch);
   }
-  if (const auto* stage = std::get_if<Stage>(&*frame)) {
+  if (const auto* stage = std::get_if<Accept>(&*frame)) {
     const EntryPtr entry = Entry::decode(Bytes(stage->entry.begin(), stage->entry.end()));
-    if (entry && plays(kFalseStaged)) put(port, Staged{entry->index(), entry->digest()});
+    if (entry && plays(kFalseStaged)) put(port, Accepted{entry->index(), entry->digest()});
     for (Port out; plays(kEarlyCopies) && out.value < settings_.shape.links(); ++out) {
       if (entry) vote_for(out, *entry);
     }
@@ -93,7 +93,7 @@ void Trickster::twist(Port port, Window window) {
   put(port, window);
 }
 
-void Trickster::twist(Port port, Extent extent) {
+void Trickster::twist(Port port, RangeAdvert extent) {
   if (plays(kFalseExtent)) {
     extent.floor = false_index(extent.floor);
     extent.head = false_index(extent.head);
@@ -156,7 +156,7 @@ void Trickster::pose_as_controller(Port port) {
   const Incarnation incarnation = entry->header().incarnation + random_.below(3);
   put(port, Prepare{incarnation, random_.next()});
   put(port, Lead{incarnation, entry->index()});
-  put(port, Stage{entry->bytes()});
+  put(port, Accept{entry->bytes()});
 }
 
 Index Trickster::false_index(Index truth) {

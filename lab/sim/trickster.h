@@ -61,7 +61,7 @@ class Trickster final : public Links {
 
   void twist(Port port, Copy copy);
   void twist(Port port, Window window);
-  void twist(Port port, Extent extent);
+  void twist(Port port, RangeAdvert extent);
   void twist(Port port, Promise promise);
   void twist(Port port, Fetched fetched);
   void twist(Port port, const auto& other) { put(port, other); }

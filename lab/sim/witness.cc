@@ -30,7 +30,7 @@ void Witness::received(Port port, ByteSpan bytes) {
     votes_[{copy->source, copy->index, copy->digest}].set(port.value);
   }
   // An entry in a hole cannot be staged, but it has come from that tree's parent all the same.
-  if (const Stage* stage = frame ? std::get_if<Stage>(&*frame) : nullptr) {
+  if (const Accept* stage = frame ? std::get_if<Accept>(&*frame) : nullptr) {
     const EntryPtr entry = Entry::decode(Bytes(stage->entry.begin(), stage->entry.end()));
     const Controller* root = entry ? controller(entry->source()) : nullptr;
     if (!root || settings_.port_to(root->node) != port) return;
@@ -58,7 +58,7 @@ std::bitset<kMaxLinks> Witness::carriers(Source source, Index index, const Diges
 
 void Witness::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame)) check_relay(port, *copy);
-  if (const Stage* stage = std::get_if<Stage>(&frame)) ledger_.proposed(stage->entry);
+  if (const Accept* stage = std::get_if<Accept>(&frame)) ledger_.proposed(stage->entry);
   size_t& overflow = sent_without_room_[port.value];
   overflow = has_room(port) ? 0 : overflow + 1;
   if (overflow > 2) ledger_.violate("memory: n{} goes on sending to a full link", settings_.self);

@@ -38,13 +38,17 @@ class Witness final : public Store, public Links {
   EntryPtr read(Source source, Index index) override { return store_.read(source, index); }
   EntryPtr newest(Source source) const override { return store_.newest(source); }
   Seq delivered(Source source) const override { return store_.delivered(source); }
-  Pledge pledge(Source source) const override { return store_.pledge(source); }
-  void set_pledge(Source source, Pledge pledge) override { store_.set_pledge(source, pledge); }
+  AcceptorState acceptor_state(Source source) const override {
+    return store_.acceptor_state(source);
+  }
+  void set_acceptor_state(Source source, AcceptorState state) override {
+    store_.set_acceptor_state(source, state);
+  }
   const std::deque<StagedEntry>& staged(Source source) const override {
     return store_.staged(source);
   }
-  Ticket written() const override { return store_.written(); }
-  Ticket durable() const override { return store_.durable(); }
+  Lsn written() const override { return store_.written(); }
+  Lsn durable() const override { return store_.durable(); }
   bool congested() const override { return store_.congested(); }
 
  private:

@@ -2,11 +2,11 @@
 
 #include <array>
 
-#include "broadcast/allowance.h"
 #include "broadcast/links.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
 #include "broadcast/store.h"
+#include "broadcast/token_bucket.h"
 #include "wire/carrier.h"
 
 namespace toruscast {
@@ -20,13 +20,13 @@ struct Context {
         carrier(settings.shape.links()),
         now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
-    replay.assign(ports.size(), Allowance(settings.replay_bytes, kReplayBytesPerS, now));
+    replay.assign(ports.size(), TokenBucket(settings.replay_bytes, kReplayBytesPerS, now));
   }
 
   bool can_send(Port port) const { return port_status[port.value].up && links.has_room(port); }
 
   // If not, there will be another step soon.
-  bool can_afford(Allowance& allowance) {
+  bool can_afford(TokenBucket& allowance) {
     if (allowance.has_some(now)) return true;
     short_of_allowance = true;
     return false;
@@ -44,9 +44,9 @@ struct Context {
   const Carrier carrier;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
-  Bytes scratch;                  // for Carrier::cut
-  Time now;                       // of this step
-  std::vector<Allowance> replay;  // by port: for reading the log, across connections
+  Bytes scratch;                    // for Carrier::cut
+  Time now;                         // of this step
+  std::vector<TokenBucket> replay;  // by port: for reading the log, across connections
   bool short_of_allowance = false;
   bool waiting_for_read = false;
 };

@@ -13,7 +13,8 @@ Relay::Relay(Context& context, Source source, const Routes& routes, bool at_sour
       source_(source),
       routes_(routes),
       children_(context.ports.size()),
-      undecided_(context.ports.size(), Allowance(kRelayBurstBytes, kRelayBytesPerS, context.now)) {
+      undecided_(context.ports.size(),
+                 TokenBucket(kRelayBurstBytes, kRelayBytesPerS, context.now)) {
   if (at_source) proposed_.emplace();
 }
 
@@ -33,7 +34,7 @@ void Relay::earn(const Entry& decided) {
 }
 
 // The one that pays for the child's next copy.
-Allowance& Relay::allowance(Port port, const Tally& tally) {
+TokenBucket& Relay::allowance(Port port, const Tally& tally) {
   return child(port).due() < tally.next() ? context_.replay[port.value] : undecided_[port.value];
 }
 
@@ -92,7 +93,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   if (proposed_) {
     if (index - tally.next() >= proposed_->size()) return false;
     const ByteSpan entry = (*proposed_)[index - tally.next()]->bytes();
-    return send_if_it_fits(entry.size(), index <= forced_, [&] { return Stage{entry}; });
+    return send_if_it_fits(entry.size(), index <= forced_, [&] { return Accept{entry}; });
   }
   const Tally::Vote* vote = tally.find(tree, index);
   return vote && send_if_it_fits(vote->entry_bytes, false, [&] {

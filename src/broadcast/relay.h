@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "broadcast/child.h"
+#include "broadcast/child_progress.h"
 #include "broadcast/context.h"
 #include "broadcast/tally.h"
 #include "torus/trees.h"
@@ -21,7 +21,7 @@ class Relay {
  public:
   Relay(Context& context, Source source, const Routes& routes, bool at_source);
 
-  Child& child(Port port) { return children_[port.value]; }
+  ChildProgress& child(Port port) { return children_[port.value]; }
   // This node now has something else for `index` than it may have sent down `tree`.
   void outdate(Tree tree, Index index);
 
@@ -40,7 +40,7 @@ class Relay {
   void force_through(Index index) { forced_ = index; }
 
  private:
-  Allowance& allowance(Port port, const Tally& tally);
+  TokenBucket& allowance(Port port, const Tally& tally);
   bool is_at_hand(Port port, const Tally& tally);
   bool send_one(Port port, const Tally& tally);
   bool send(Port port, Index index, const Tally& tally);
@@ -48,8 +48,8 @@ class Relay {
   Context& context_;
   Source source_;
   const Routes& routes_;
-  std::vector<Child> children_;  // by port
-  std::vector<Allowance>
+  std::vector<ChildProgress> children_;  // by port
+  std::vector<TokenBucket>
       undecided_;  // by port: or a liar above could have copies replaced for ever
   std::optional<std::deque<EntryPtr>> proposed_;  // only at the source
   Index forced_;

@@ -42,7 +42,7 @@ struct Settings {
   ClusterId cluster{};
   size_t fault_budget = 0;  // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
-  // All undecided copies together. LaneShares divides it.
+  // All undecided copies together. WindowAllocator divides it.
   size_t tally_bytes = 16 * MiB;
   // How much of the log one neighbour may have read out at full speed: enough for all of it, twice.
   uint64_t replay_bytes = 16384 * MiB;

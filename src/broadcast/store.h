@@ -9,16 +9,16 @@ namespace toruscast {
 
 // A place in the order of writes. A write is on disk once durable() has reached the written() that
 // followed it. Writes survive a crash in order: none without all those before it.
-using Ticket = Number<struct TicketTag, uint64_t>;
+using Lsn = Number<struct LsnTag, uint64_t>;
 
 // What a node has promised a neighbouring controller.
-struct Pledge {
+struct AcceptorState {
   Incarnation promised;
   uint64_t nonce = 0;  // of the Prepare
   // The disk was lost or damaged, so this node may have promised or staged more than it knows.
   bool forgot = false;
   Incarnation bid;  // nothing lower will be promised
-  bool operator==(const Pledge&) const = default;
+  bool operator==(const AcceptorState&) const = default;
 };
 
 struct StagedEntry {
@@ -52,15 +52,15 @@ class Store {
   // Gives up the entries from next() until `index`, or until the first that is held.
   virtual void skip_to(Source, Index) = 0;
 
-  virtual Pledge pledge(Source) const = 0;
-  virtual void set_pledge(Source, Pledge) = 0;
+  virtual AcceptorState acceptor_state(Source) const = 0;
+  virtual void set_acceptor_state(Source, AcceptorState) = 0;
   // The undecided chain that follows newest().
   virtual const std::deque<StagedEntry>& staged(Source) const = 0;
   // Drops the staged entries from this one's index on, and adds it. It follows what remains.
   virtual void stage(StagedEntry) = 0;
 
-  virtual Ticket written() const = 0;
-  virtual Ticket durable() const = 0;
+  virtual Lsn written() const = 0;
+  virtual Lsn durable() const = 0;
   // So much waits for the disk that nothing more should be appended or staged.
   virtual bool congested() const = 0;
 };

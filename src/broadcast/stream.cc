@@ -12,7 +12,7 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
       tally_(context.ports.size(), context.settings.least_lane_bytes(),
              context.store.next(source())),
       relay_(context, source(), routes_, is_own()),
-      horizon_(context.settings),
+      heads_(context.settings),
       source_port_(context.settings.port_to(controller.node)),
       told_(context.ports.size()),
       started_(now) {
@@ -23,7 +23,7 @@ void Stream::link_down(Port port) {
   relay_.child(port) = {};
   told_[port.value] = {};
   // The tree's copies stay: they were its votes. A dead source's last word stays true.
-  if (port != source_port_) horizon_.forget(routes_.in[port.value]);
+  if (port != source_port_) heads_.forget(routes_.in[port.value]);
   stir();
 }
 
@@ -40,8 +40,8 @@ void Stream::receive(Port port, const Window& window) {
   stir();
 }
 
-void Stream::receive(Port port, const Extent& extent) {
-  horizon_.hear(routes_.in[port.value], extent);
+void Stream::receive(Port port, const RangeAdvert& extent) {
+  heads_.hear(routes_.in[port.value], extent);
   stir();
 }
 
@@ -106,7 +106,7 @@ void Stream::accept(const EntryPtr& entry) {
       tally_.suspect(tree, !was_true);
       if (was_true) continue;
       ++context_.port_status[port.value].bad_copies;
-      diary_.note_outvoted(port);
+      stats_.note_outvoted(port);
     }
     if (!is_own()) relay_.outdate(tree, next());
   }

@@ -1,9 +1,9 @@
 // One source's stream at one node: copies in, a majority, the log, copies out.
 #pragma once
 
-#include "broadcast/diary.h"
-#include "broadcast/horizon.h"
+#include "broadcast/head_tracker.h"
 #include "broadcast/relay.h"
+#include "broadcast/stream_stats.h"
 
 namespace toruscast {
 
@@ -22,7 +22,7 @@ class Stream {
   void link_down(Port port);
   void receive(Port port, const Copy& copy);
   void receive(Port port, const Window& window);
-  void receive(Port port, const Extent& extent);
+  void receive(Port port, const RangeAdvert& extent);
   // This node has staged `entry` for the controller on `port`, and now speaks for that tree.
   void vote(Port port, const Entry& entry);
 
@@ -58,7 +58,7 @@ class Stream {
     std::optional<Window> window;
     uint64_t decided_bytes = 0;  // at the time of that window
     bool must_start_over = false;
-    Extent extent{.hearsay = Horizon::kUnknown};
+    RangeAdvert extent{.hearsay = HeadTracker::kUnknown};
   };
 
   bool is_own() const { return controller_.node == context_.settings.self; }
@@ -67,10 +67,10 @@ class Stream {
   void follow_store();
 
   // In stream_report.cc.
-  void mind_horizon(Time now);
+  void track_head(Time now);
   void mind_retention(Time now);
   void report_window(Port port, bool tick);
-  void report_extent(Port port, bool tick);
+  void report_range(Port port, bool tick);
 
   // In stream_status.cc.
   bool is_owed() const;
@@ -83,7 +83,7 @@ class Stream {
   const Routes routes_;
   Tally tally_;
   Relay relay_;
-  Horizon horizon_;
+  HeadTracker heads_;
   EntryPtr previous_;
   std::optional<Port> source_port_;  // if the source is a neighbour
 
@@ -96,12 +96,12 @@ class Stream {
   Time wake_at_ = Time::max();
   const Time started_;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
-  Ticket caught_up_at_;
+  Lsn caught_up_at_;
   bool behind_retention_ = false;
   bool may_skip_ = false;
   std::string objection_;  // to the majority's entry at next()
   std::string alarm_;
-  Diary diary_;
+  StreamStats stats_;
 };
 
 }  // namespace toruscast

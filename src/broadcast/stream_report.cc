@@ -15,14 +15,14 @@ constexpr Duration kPatience = 1s;
 }  // namespace
 
 void Stream::report(Time now, bool tick) {
-  mind_horizon(now);
-  diary_.date(now, next(), is_owed());
+  track_head(now);
+  stats_.date(now, next(), is_owed());
   news_for_tick_ = false;
   stirred_ = context_.store.congested();  // then decide() has not looked
   for (Port port : context_.ports) {
     if (context_.can_send(port)) {
       report_window(port, tick);
-      report_extent(port, tick);
+      report_range(port, tick);
     } else if (context_.port_status[port.value].up) {
       stirred_ = true;
     }
@@ -41,7 +41,7 @@ void Stream::report_window(Port port, bool tick) {
   }
   if (told.window && told.window->lane_bytes == window.lane_bytes) {
     if (!window_open_ || told.window->next == next()) return;
-    const Index floor = horizon_.floor(routes_.in[port.value]);
+    const Index floor = heads_.floor(routes_.in[port.value]);
     const bool can_help_again = told.window->next < floor && floor <= next();
     if (!tick && !can_help_again && next() - told.window->next < kWindowEntries / 4 &&
         decided_bytes_ - told.decided_bytes < window.lane_bytes / 4) {
@@ -56,15 +56,15 @@ void Stream::report_window(Port port, bool tick) {
 
 // Only a tree that is mended is urgent, or this node's own trimming, so a liar's chatter goes no
 // further than once a tick.
-void Stream::report_extent(Port port, bool tick) {
+void Stream::report_range(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
   if (!relay_.child(port).is_open() || (is_own() && window_open_)) return;
-  Extent extent{source(), context_.store.floor(source()), next() - 1};
-  if (!is_own()) extent = horizon_.pass_on(routes_.out[port.value], extent, next());
+  RangeAdvert extent{source(), context_.store.floor(source()), next() - 1};
+  if (!is_own()) extent = heads_.pass_on(routes_.out[port.value], extent, next());
 
-  Extent& told = told_[port.value].extent;
+  RangeAdvert& told = told_[port.value].extent;
   if (extent.hearsay == told.hearsay &&
-      (extent.hearsay == Horizon::kUnknown || extent.fields() == told.fields())) {
+      (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
     return;
   }
   const bool outran_child =
@@ -77,35 +77,35 @@ void Stream::report_extent(Port port, bool tick) {
   told = extent;
 }
 
-void Stream::mind_horizon(Time now) {
+void Stream::track_head(Time now) {
   wake_at_ = Time::max();
-  if (source_port_ && !horizon_.has_heard(routes_.in[source_port_->value]) &&
-      !context_.store.pledge(source()).forgot) {
+  if (source_port_ && !heads_.has_heard(routes_.in[source_port_->value]) &&
+      !context_.store.acceptor_state(source()).forgot) {
     if (now < started_ + kSourceGrace) {
       wake_at_ = started_ + kSourceGrace;
     } else {
-      horizon_.hear(routes_.in[source_port_->value], Extent{source()});
+      heads_.hear(routes_.in[source_port_->value], RangeAdvert{source()});
     }
   }
 
-  if (!waiting_since_ && window_open_ && (horizon_.head() >= next() || tally_.bytes() > 0)) {
+  if (!waiting_since_ && window_open_ && (heads_.head() >= next() || tally_.bytes() > 0)) {
     waiting_since_ = now;
   }
   mind_retention(now);
 
-  const bool was_caught_up = horizon_.caught_up();
-  wake_at_ = std::min(wake_at_, horizon_.update(next(), now));
-  if (horizon_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
-  if (horizon_.caught_up() && next() > horizon_.head()) may_skip_ = false;
+  const bool was_caught_up = heads_.caught_up();
+  wake_at_ = std::min(wake_at_, heads_.update(next(), now));
+  if (heads_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
+  if (heads_.caught_up() && next() > heads_.head()) may_skip_ = false;
 }
 
 void Stream::mind_retention(Time now) {
   behind_retention_ = false;
-  const Index foothold = horizon_.next_foothold(next());
+  const Index foothold = heads_.next_foothold(next());
   if (!window_open_ || !waiting_since_ || foothold == next()) return;
 
   const bool stuck = now >= *waiting_since_ + kPatience;
-  const bool out_of_reach = horizon_.out_of_reach(next());
+  const bool out_of_reach = heads_.out_of_reach(next());
   if (!stuck) wake_at_ = std::min(wake_at_, *waiting_since_ + kPatience);
   behind_retention_ = stuck && out_of_reach;
   may_skip_ = may_skip_ || (behind_retention_ && context_.settings.skip_gaps);
@@ -128,7 +128,7 @@ bool Stream::consent_to_skip() {
 }
 
 void Stream::doubt(Time now) {
-  horizon_.doubt(now);
+  heads_.doubt(now);
   stir();
 }
 

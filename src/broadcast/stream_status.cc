@@ -6,8 +6,8 @@
 namespace toruscast {
 
 SourceStatus Stream::status(Time now) const {
-  const bool caught_up = horizon_.caught_up() && context_.store.durable() >= caught_up_at_;
-  const Index head = horizon_.head();
+  const bool caught_up = heads_.caught_up() && context_.store.durable() >= caught_up_at_;
+  const Index head = heads_.head();
   SourceStatus status{
       .source = source(),
       .node = controller_.node,
@@ -20,7 +20,7 @@ SourceStatus Stream::status(Time now) const {
       .waiting_for = undecided(now),
       .alarm = alarm_,
   };
-  diary_.fill_in(status, now);
+  stats_.fill_in(status, now);
   return status;
 }
 
@@ -30,7 +30,7 @@ bool Stream::is_owed() const { return window_open_ && waiting_since_ && next_is_
 bool Stream::next_is_credible() const {
   const size_t spoken = std::ranges::count_if(
       context_.ports, [this](Port port) { return tally_.find(routes_.in[port.value], next()); });
-  return spoken > context_.settings.fault_budget || horizon_.head() >= next();
+  return spoken > context_.settings.fault_budget || heads_.head() >= next();
 }
 
 std::optional<Undecided> Stream::undecided(Time now) const {
@@ -55,7 +55,7 @@ std::optional<Undecided> Stream::undecided(Time now) const {
     ++spoken;
     agreeing = std::max<size_t>(agreeing, std::ranges::count(waiting.votes, vote));
   }
-  if (spoken == 0 && horizon_.head() < next()) return std::nullopt;
+  if (spoken == 0 && heads_.head() < next()) return std::nullopt;
 
   const size_t majority = context_.settings.shape.majority();
   waiting.credible = next_is_credible();

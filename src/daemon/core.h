@@ -1,8 +1,8 @@
 #pragma once
 
-#include "broadcast/node.h"
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
+#include "node/node.h"
 #include "rollcall/clerk.h"
 #include "state/courier.h"
 #include "state/notary.h"

@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "broadcast/node.h"
+#include "node/node.h"
 
 namespace toruscast {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/fd.h"
-#include "broadcast/node.h"
+#include "node/node.h"
 
 namespace toruscast {
 

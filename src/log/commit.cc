@@ -33,7 +33,7 @@ struct SegmentedLog::PlannedCommit final : Commit {
   bool succeeded = false;
 
   // What it makes durable.
-  Ticket written;
+  Lsn written;
   std::vector<std::pair<LoggedStream*, LoggedStream::Frontier>> frontiers;
 };
 

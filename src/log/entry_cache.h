@@ -12,14 +12,14 @@ namespace toruscast {
 class EntryCache {
  public:
   // A source's entries come in rising order of index.
-  void add(EntryPtr entry, Ticket written) {
+  void add(EntryPtr entry, Lsn written) {
     Recent& recent = by_source_[entry->source()];
     bytes_ += cost(*entry);
     order_.push_back({&recent, written});
     recent.push_back(std::move(entry));
   }
 
-  void evict(Ticket durable) {
+  void evict(Lsn durable) {
     while (bytes_ > kLogCacheBytes && order_.front().written <= durable) {
       Recent& recent = *order_.front().recent;
       bytes_ -= cost(*recent.front());
@@ -43,7 +43,7 @@ class EntryCache {
   using Recent = std::deque<EntryPtr>;
   struct Arrival {
     Recent* recent;
-    Ticket written;
+    Lsn written;
   };
 
   static size_t cost(const Entry& entry) { return entry.bytes().size() + sizeof entry; }

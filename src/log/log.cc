@@ -7,16 +7,16 @@ namespace {
 constexpr int kInspectAttempts = 4;
 
 // Keeps only the staged entries that this node is to keep, and owns up to what it may have lost.
-void settle_pledges(Recovered& recovered, const std::vector<Source>& staging_for) {
+void settle_acceptor_states(Recovered& recovered, const std::vector<Source>& staging_for) {
   for (auto& [source, stream] : recovered.streams) {
     if (std::ranges::count(staging_for, source) == 0) stream.drop_staged();
   }
   for (Source source : staging_for) {
     if (!recovered.in_doubt(source)) continue;
     LoggedStream& stream = recovered.streams[source];
-    Pledge pledge = stream.facts().pledge;
-    pledge.forgot = true;
-    stream.set_pledge(pledge);
+    AcceptorState acceptor = stream.facts().acceptor;
+    acceptor.forgot = true;
+    stream.set_acceptor_state(acceptor);
   }
 }
 
@@ -36,7 +36,7 @@ Result<> Log::found(Disk& disk, const ClusterId& cluster, NodeId self, WallTime 
 Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime now) {
   auto recovered = recover(disk, &options, now);
   TRY(recovered);
-  settle_pledges(*recovered, options.staging_for);
+  settle_acceptor_states(*recovered, options.staging_for);
   const Listing listing = std::move(recovered->listing);
   options.on_entry = nullptr;
   auto log = std::make_unique<SegmentedLog>(disk, std::move(options), std::move(*recovered));

@@ -18,7 +18,7 @@ template <class Codec, class LoggedStream>
 void checkpoint_fields(Codec& codec, LoggedStream& stream) {
   auto& facts = stream.facts;
   codec(stream.source, stream.newest, facts.first, facts.trimmed_seq, facts.highest,
-        facts.pledge.promised, facts.pledge.nonce, facts.pledge.forgot, facts.pledge.bid);
+        facts.acceptor.promised, facts.acceptor.nonce, facts.acceptor.forgot, facts.acceptor.bid);
 }
 
 }  // namespace
@@ -74,18 +74,18 @@ std::optional<StagedReference> parse_reference(ByteSpan payload) {
   return reference;
 }
 
-Record pledge_record(Source source, const Pledge& pledge) {
-  return make_record(RecordType::kPledge, {}, source, pledge.promised, pledge.nonce, pledge.forgot,
-                     pledge.bid);
+Record acceptor_state_record(Source source, const AcceptorState& acceptor) {
+  return make_record(RecordType::kAcceptorState, {}, source, acceptor.promised, acceptor.nonce,
+                     acceptor.forgot, acceptor.bid);
 }
 
-std::optional<std::pair<Source, Pledge>> parse_pledge(ByteSpan payload) {
+std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan payload) {
   Reader in(payload);
   Source source;
-  Pledge pledge;
-  in(source, pledge.promised, pledge.nonce, pledge.forgot, pledge.bid);
+  AcceptorState acceptor;
+  in(source, acceptor.promised, acceptor.nonce, acceptor.forgot, acceptor.bid);
   if (!in.done()) return {};
-  return {{source, pledge}};
+  return {{source, acceptor}};
 }
 
 Record skip_record(Source source, Skip skip) {

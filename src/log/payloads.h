@@ -42,7 +42,7 @@ struct StreamFacts {
   Index first{1};   // the entries before it are trimmed
   Seq trimmed_seq;  // the last message in those
   Index highest;    // the highest that was ever held
-  Pledge pledge;
+  AcceptorState acceptor;
   std::vector<Skip> skips;  // in order
 };
 
@@ -56,14 +56,14 @@ using Checkpoint = std::vector<StreamCheckpoint>;
 Record decided_record(EntryPtr entry);
 Record staged_record(const StagedEntry& staged);
 Record reference_record(StagedReference reference);
-Record pledge_record(Source source, const Pledge& pledge);
+Record acceptor_state_record(Source source, const AcceptorState& acceptor);
 Record skip_record(Source source, Skip skip);
 Record checkpoint_record(const Checkpoint& checkpoint);
 
 std::optional<Decided> parse_decided(ByteSpan payload);
 std::optional<StagedEntry> parse_staged(ByteSpan payload);
 std::optional<StagedReference> parse_reference(ByteSpan payload);
-std::optional<std::pair<Source, Pledge>> parse_pledge(ByteSpan payload);
+std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan payload);
 std::optional<std::pair<Source, Skip>> parse_skip(ByteSpan payload);
 std::optional<Checkpoint> parse_checkpoint(ByteSpan payload);
 

@@ -42,7 +42,7 @@ std::optional<SegmentHeader> decode_header(ByteSpan bytes);
 enum class RecordType : uint8_t {
   kDecided = 1,
   kStaged,
-  kPledge,
+  kAcceptorState,
   kSkip,
   kCheckpoint,
   kSeal,

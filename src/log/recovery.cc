@@ -155,10 +155,10 @@ class Recovery {
         return apply_staged(record, location, header.node);
       case RecordType::kReference:
         return apply_reference(record);
-      case RecordType::kPledge: {
-        const auto pledge = parse_pledge(record.payload);
-        if (pledge) out_.streams[pledge->first].set_pledge(pledge->second);
-        return pledge.has_value();
+      case RecordType::kAcceptorState: {
+        const auto acceptor = parse_acceptor_state(record.payload);
+        if (acceptor) out_.streams[acceptor->first].set_acceptor_state(acceptor->second);
+        return acceptor.has_value();
       }
       case RecordType::kSkip: {
         const auto skip = parse_skip(record.payload);

@@ -83,9 +83,9 @@ void SegmentedLog::skip_to(Source source, Index index) {
   to.skip(skip);
 }
 
-void SegmentedLog::set_pledge(Source source, Pledge pledge) {
-  write(pledge_record(source, pledge));
-  streams_[source].set_pledge(pledge);
+void SegmentedLog::set_acceptor_state(Source source, AcceptorState acceptor) {
+  write(acceptor_state_record(source, acceptor));
+  streams_[source].set_acceptor_state(acceptor);
 }
 
 void SegmentedLog::stage(StagedEntry staged) {

@@ -28,15 +28,17 @@ class SegmentedLog final : public Log {
   void append(EntryPtr entry) override;
   void skip_to(Source source, Index index) override;
 
-  Pledge pledge(Source source) const override { return stream(source).facts().pledge; }
-  void set_pledge(Source source, Pledge pledge) override;
+  AcceptorState acceptor_state(Source source) const override {
+    return stream(source).facts().acceptor;
+  }
+  void set_acceptor_state(Source source, AcceptorState acceptor) override;
   const std::deque<StagedEntry>& staged(Source source) const override {
     return stream(source).staged();
   }
   void stage(StagedEntry staged) override;
 
-  Ticket written() const override { return written_; }
-  Ticket durable() const override { return durable_; }
+  Lsn written() const override { return written_; }
+  Lsn durable() const override { return durable_; }
   bool congested() const override { return in_flight_bytes_ + pending_.size() >= kLogBacklogBytes; }
 
   std::unique_ptr<Commit> begin_commit(WallTime now) override;
@@ -111,8 +113,8 @@ class SegmentedLog final : public Log {
 
   std::shared_ptr<SegmentWriter> writer_;  // shared with the commit, which may outlive the log
   Group pending_;
-  Ticket written_;
-  Ticket durable_;
+  Lsn written_;
+  Lsn durable_;
   bool committing_ = false;
   size_t in_flight_bytes_ = 0;
   std::vector<EntryPtr> carried_;    // out of trimmed segments, until the opening is durable

@@ -24,7 +24,7 @@ class LoggedStream {
   void set_newest(EntryPtr entry);
   void stage(StagedEntry staged);
   void drop_staged() { staged_.clear(); }
-  void set_pledge(Pledge pledge) { facts_.pledge = pledge; }
+  void set_acceptor_state(AcceptorState acceptor) { facts_.acceptor = acceptor; }
   void skip(Skip skip);
 
   // Gives up all up to the last entry in the segments before `first_kept`. True if that is the

@@ -65,15 +65,15 @@ bool Branch::hear(Port port, const RollAnswer& answer) {
 }
 
 Time Branch::step(Time now, Ports up, const std::function<Report()>& own_report) {
-  if (stage_ == Stage::kResting && called_ && now >= begun_ + interval()) begin(now, own_report());
-  if (stage_ == Stage::kCollecting) {
+  if (stage_ == Accept::kResting && called_ && now >= begun_ + interval()) begin(now, own_report());
+  if (stage_ == Accept::kCollecting) {
     const Time give_up_at = begun_ + kPatiencePerLevel * (height_ + 1);
     if (!collect(up) && now < give_up_at) return give_up_at;
-    stage_ = Stage::kAnswering;
+    stage_ = Accept::kAnswering;
   }
-  if (stage_ == Stage::kAnswering) {
+  if (stage_ == Accept::kAnswering) {
     if (parent_ && has_port(up, *parent_) && !answer()) return Time::max();  // until it drains
-    stage_ = Stage::kResting;
+    stage_ = Accept::kResting;
   }
 
   if (called_) return begun_ + interval();
@@ -85,7 +85,7 @@ Time Branch::step(Time now, Ports up, const std::function<Report()>& own_report)
 void Branch::begin(Time now, Report own) {
   own.round = round_ = *called_;
   called_.reset();
-  stage_ = Stage::kCollecting;
+  stage_ = Accept::kCollecting;
   begun_ = now;
   sent_ = 0;
   for (Stretch& child : children_) child.called = child.answered = false;

@@ -38,14 +38,14 @@ class Branch {
   // `up` are the links that are. Returns when to call it again.
   Time step(Time now, Ports up, const std::function<Report()>& own_report);
 
-  bool is_busy() const { return called_ || stage_ != Stage::kResting; }
+  bool is_busy() const { return called_ || stage_ != Accept::kResting; }
   // The latest that was heard of each node, in this round or an earlier. Freed when calls stop.
   ByteSpan reports() const { return reports_; }
   // The least time between two rounds.
   Duration interval() const;
 
  private:
-  enum class Stage { kResting, kCollecting, kAnswering };
+  enum class Accept { kResting, kCollecting, kAnswering };
   struct Stretch {
     Port port;
     uint32_t first;
@@ -67,7 +67,7 @@ class Branch {
 
   std::optional<Round> called_;
   Round round_ = 0;
-  Stage stage_ = Stage::kResting;
+  Accept stage_ = Accept::kResting;
   Time begun_ = Time::min();
   uint32_t sent_ = 0;
   Bytes reports_;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "broadcast/node.h"
+#include "node/node.h"
 #include "rollcall/report.h"
 
 namespace toruscast::rollcall {

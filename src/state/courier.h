@@ -3,8 +3,8 @@
 #pragma once
 
 #include "base/limits.h"
-#include "broadcast/allowance.h"
 #include "broadcast/links.h"
+#include "broadcast/token_bucket.h"
 #include "state/inquiry.h"
 
 namespace toruscast::state {
@@ -33,7 +33,7 @@ class Courier final : public LinkListener {
     std::optional<ValueWanted> wants_value;
     std::optional<bool> had_value;  // its answer to this node's question, since the last step
     Time ask_at = Time::min();
-    Allowance allowance{kStateBurstBytes, kReplayBytesPerS, Time()};
+    TokenBucket allowance{kStateBurstBytes, kReplayBytesPerS, Time()};
   };
 
   bool take(Port port, const Frame& frame);

@@ -43,14 +43,14 @@ Time Keeper::step(Time now) {
   if (tables_.empty() && shelf_.saved().empty()) return Time::max();
   if (now < next_round_) return next_round_;
   // Either of these is the disk's to mend, and a turn follows each of its commits and chores.
-  if (log_->durable() < round_ticket_ || !shelf_.has_room()) return Time::max();
+  if (log_->durable() < round_lsn_ || !shelf_.has_room()) return Time::max();
 
   for (const auto& [source, table] : tables_) {
     if (!shelve_settled(source, table)) return Time::max();
   }
   for (const auto& [source, table] : tables_) settled_[source] = table.at();
   clear_out();
-  round_ticket_ = log_->written();
+  round_lsn_ = log_->written();
   return next_round_ = now + kRound;
 }
 

@@ -47,7 +47,7 @@ class Keeper {
   // As of the last round.
   std::map<Source, Index> settled_;
   std::set<Shelf::Label> superseded_;
-  Ticket round_ticket_;
+  Lsn round_lsn_;
   Time next_round_ = Time::min();
 };
 

@@ -1,7 +1,7 @@
 // A controller's end of its state: it stamps each entry with the fingerprint of its table.
 #pragma once
 
-#include "broadcast/stamper.h"
+#include "consensus/stamper.h"
 #include "state/keeper.h"
 
 namespace toruscast::state {

@@ -32,7 +32,7 @@ struct Window {
 
 // Parent to child: as far as this tree knows the stream ends at `head`, and it has nothing before
 // `floor`.
-struct Extent {
+struct RangeAdvert {
   Source source;
   Index floor;
   Index head;
@@ -71,7 +71,7 @@ struct Lead {
 };
 
 // Put this on your disk, and only then pass it on.
-struct Stage {
+struct Accept {
   ByteSpan entry;
   auto fields() { return std::tie(entry); }
 };
@@ -101,7 +101,7 @@ struct Fetched {
 };
 
 // Your chain is on my disk up to this entry.
-struct Staged {
+struct Accepted {
   Index index;
   Digest digest{};
   auto fields() { return std::tie(index, digest); }
@@ -153,9 +153,9 @@ struct ValueSent {
 };
 
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
-using Frame =
-    std::variant<Copy, Window, Extent, Prepare, Fetch, Lead, Stage, Promise, Fetched, Staged,
-                 RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted, ValueSent>;
+using Frame = std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise,
+                           Fetched, Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted,
+                           RowsSent, ValueWanted, ValueSent>;
 
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);

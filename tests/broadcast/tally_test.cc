@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "broadcast/child.h"
+#include "broadcast/child_progress.h"
 #include "tests/wire/sample_entries.h"
 
 namespace toruscast {
@@ -83,7 +83,7 @@ TEST_F(TallyTest, ASprayFillsOnlyItsOwnLane) {
 // The parent never hears that the child dropped a copy. It has to know.
 TEST_F(TallyTest, AChildHoldsWhateverItsParentBelievesItHolds) {
   std::mt19937 random(1);
-  Child child;
+  ChildProgress child;
   child.move_window({Source{7}, Index{1}, kLaneBytes});
   size_t rewinds = 0;
   for (int step = 0; step < 20'000; ++step) {

@@ -58,7 +58,7 @@ TEST_F(Provision, TellsAllOfANodesNeighboursTheSameOfIt) {
 TEST_F(Provision, LeavesADiskThatIsKnownToBeNewAndNotLost) {
   const auto disk = open_directory(config(1).data_dir, Access::kReadWrite).value();
   const auto log = Log::open(*disk, make_log_options(config(1)), {}).value();
-  EXPECT_FALSE(log->pledge(Source(0)).forgot);
+  EXPECT_FALSE(log->acceptor_state(Source(0)).forgot);
 }
 
 TEST_F(Provision, OnlyAControllersNeighboursStageForIt) {

@@ -32,7 +32,7 @@ struct Sample {
     INVARIANT(Log::found(disk, kCluster, NodeId{7}, kNow));
     const std::unique_ptr<Log> log = *open(disk, 1);
     for (uint64_t i = 1; i <= 16; ++i) {
-      log->set_pledge(kNear, {Incarnation{i}, i});
+      log->set_acceptor_state(kNear, {Incarnation{i}, i});
       log->append(next(kNear));
       if (i == 12) log->skip_to(kFar, next(kFar)->index() + 1);
       log->append(next(kFar));

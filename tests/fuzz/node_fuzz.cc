@@ -1,9 +1,9 @@
 // A real node on a real log, either a controller or a controller's neighbour. The fuzzer is all of
 // its neighbours and has the signing key, which is far past any budget. So nothing is promised of
 // what the node delivers, but it may not crash, outgrow its memory, or write a log it cannot open.
-#include "broadcast/node.h"
 #include "lab/disk/sim_disk.h"
 #include "log/log.h"
+#include "node/node.h"
 #include "tests/fuzz/choices.h"
 #include "torus/trees.h"
 #include "wire/carrier.h"
@@ -45,7 +45,7 @@ class Siege final : public Links {
     INVARIANT(bytes.size() <= kMaxFrameBytes);
     if (const auto* bid = std::get_if<Bid>(&frame)) prepared_.incarnation = bid->incarnation;
     if (const auto* prepare = std::get_if<Prepare>(&frame)) prepared_ = *prepare;
-    if (const auto* stage = std::get_if<Stage>(&frame); stage && port == Port{0}) {
+    if (const auto* stage = std::get_if<Accept>(&frame); stage && port == Port{0}) {
       entries_.push_back(copy_of(stage->entry));
     }
   }
@@ -204,8 +204,8 @@ class Siege final : public Links {
       case 1:
         return Window{choose_.near(kSource), index, choose_.near(uint32_t{128 * KiB})};
       case 2:
-        return Extent{choose_.near(kSource), choose_.flag() ? index : choose_.near(Index{1}), index,
-                      choose_.near(uint8_t{0})};
+        return RangeAdvert{choose_.near(kSource), choose_.flag() ? index : choose_.near(Index{1}),
+                           index, choose_.near(uint8_t{0})};
       case 3:
         if (choose_.rarely()) return Bid{choose_.near(incarnation)};
         return Prepare{choose_.near(incarnation), choose_.below(2)};
@@ -214,7 +214,7 @@ class Siege final : public Links {
       case 5:
         return Lead{choose_.near(incarnation), index};
       case 6:
-        return Stage{bytes};
+        return Accept{bytes};
       case 7:
         if (choose_.flag()) return Noted{choose_.near(prepared_.incarnation)};
         return Promise{choose_.near(prepared_.nonce), choose_.near(prepared_.incarnation),
@@ -222,7 +222,7 @@ class Siege final : public Links {
       case 8:
         return Fetched{bytes};
       default:
-        return Staged{index, choose_.near(entry.digest())};
+        return Accepted{index, choose_.near(entry.digest())};
     }
   }
 

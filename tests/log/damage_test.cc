@@ -20,7 +20,7 @@ TEST_F(DamageTest, ATornTailIsCutAtItsFirstBadRecordAndIsNoDamage) {
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("torn")));
   EXPECT_EQ(log->next(kFar), Index(3));
   EXPECT_FALSE(holds(kFar, 4));
-  EXPECT_FALSE(log->pledge(kNear).forgot);
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
   reopen();
   EXPECT_THAT(log->findings(), IsEmpty());
   EXPECT_EQ(log->next(kFar), Index(3));
@@ -32,7 +32,7 @@ TEST_F(DamageTest, RotInTheLastGroupIsDamageAfterACleanStop) {
   rot(entry(kFar, 2));
   reopen();
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("damaged")));
-  EXPECT_TRUE(log->pledge(kNear).forgot);
+  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
 }
 
 TEST_F(DamageTest, RotInTheLastGroupIsDamageAfterAQuietSecond) {
@@ -91,11 +91,11 @@ TEST_F(DamageTest, KnownDamageIsForgottenOnlyOnce) {
   rot(entry(kFar, 1));
   reopen();
   reopen();
-  EXPECT_TRUE(log->pledge(kNear).forgot);
-  log->set_pledge(kNear, {Incarnation(2)});
+  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
+  log->set_acceptor_state(kNear, {Incarnation(2)});
   commit();
   reopen();
-  EXPECT_FALSE(log->pledge(kNear).forgot);
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
 }
 
 TEST_F(DamageTest, RotBeforeACheckpointIsForgottenOnlyIfItTookTheNewestEntry) {
@@ -103,21 +103,21 @@ TEST_F(DamageTest, RotBeforeACheckpointIsForgottenOnlyIfItTookTheNewestEntry) {
   reopen();
   rot(entry(kNear, 2));
   reopen();
-  EXPECT_FALSE(log->pledge(kNear).forgot);
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
   rot(entry(kNear, 3));
   reopen();
-  EXPECT_TRUE(log->pledge(kNear).forgot);
+  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
   fill(kNear, 2);
   EXPECT_TRUE(log->has_holes());
 }
 
 TEST_F(DamageTest, RotInAStagedEntryKeepsThePromiseAndOwnsUp) {
-  log->set_pledge(kNear, {Incarnation(3), 9});
+  log->set_acceptor_state(kNear, {Incarnation(3), 9});
   for (int i = 1; i <= 3; ++i) log->stage({entry(kNear, i), true});
   stop_cleanly();
   rot(entry(kNear, 2));
   reopen();
-  EXPECT_EQ(log->pledge(kNear), (Pledge{Incarnation(3), 9, true}));
+  EXPECT_EQ(log->acceptor_state(kNear), (AcceptorState{Incarnation(3), 9, true}));
   EXPECT_THAT(log->staged(kNear), IsEmpty());
 }
 
@@ -127,7 +127,7 @@ TEST_F(DamageTest, AnEmptyDiskIsNeverTakenForANewCluster) {
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("empty")));
   disk.crash();
   reopen();
-  EXPECT_TRUE(log->pledge(kNear).forgot);
+  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
 }
 
 // Once while the last file is only prepared, and once while it is the one being written.
@@ -154,7 +154,7 @@ TEST_F(DamageTest, AMissingFirstMiddleOrLastSegmentIsNoticedAndTheRestKept) {
       disk.lose_file(name);
       reopen();
       EXPECT_THAT(log->findings(), Contains(HasSubstr("missing")));
-      EXPECT_EQ(log->pledge(kNear).forgot, name >= written);
+      EXPECT_EQ(log->acceptor_state(kNear).forgot, name >= written);
       EXPECT_EQ(holds(kFar, last), name != written);
       fill(kFar, last);
       reopen();
@@ -177,7 +177,7 @@ TEST_F(DamageTest, ASegmentCutShortIsDamage) {
 
 TEST_F(DamageTest, ALostBlockOfHeaderOrCheckpointLosesNothingElse) {
   fill(kFar, 3);
-  log->set_pledge(kNear, {Incarnation(3)});
+  log->set_acceptor_state(kNear, {Incarnation(3)});
   commit();
   options.limits.retain_age = 1s;
   reopen();
@@ -191,7 +191,7 @@ TEST_F(DamageTest, ALostBlockOfHeaderOrCheckpointLosesNothingElse) {
     zero_block(segments()[0], block);
     reopen();
     EXPECT_EQ(log->floor(kFar), Index(3));
-    EXPECT_EQ(log->pledge(kNear).promised, Incarnation(3));
+    EXPECT_EQ(log->acceptor_state(kNear).promised, Incarnation(3));
     EXPECT_TRUE(holds(kFar, 4) && holds(kFar, 5));
   }
 }
@@ -260,18 +260,18 @@ TEST_F(DamageTest, AFullDiskIsAnErrorAndLosesNothingDelivered) {
   disk.set_capacity({});
   reopen();
   EXPECT_GE(log->delivered(kFar), delivered);
-  EXPECT_FALSE(log->pledge(kNear).forgot);
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
 }
 
 // One bit of every byte. Whatever it takes is reported, and nothing but its own record is taken.
 TEST_F(DamageTest, AFlippedBitAnywhereCostsOneRecordAtMost) {
-  const Pledge pledge{Incarnation(2), 3};
+  const AcceptorState pledge{Incarnation(2), 3};
   log->stage({entry(kNear, 1), true});
   fill(kNear, 2);
-  log->set_pledge(kNear, {Incarnation(1)});
+  log->set_acceptor_state(kNear, {Incarnation(1)});
   fill(kFar, 1);
   reopen();
-  log->set_pledge(kNear, pledge);
+  log->set_acceptor_state(kNear, pledge);
   log->stage({entry(kNear, 3), true});
   fill(kFar, 3);
   stop_cleanly();
@@ -288,8 +288,8 @@ TEST_F(DamageTest, AFlippedBitAnywhereCostsOneRecordAtMost) {
       EXPECT_GE(held, log->findings().empty() ? 5 : 4);
       EXPECT_FALSE(log->needs_reopening());
       const bool remembers =
-          log->pledge(kNear) == pledge && log->staged(kNear).size() == 1 && holds(kNear, 2);
-      EXPECT_TRUE(remembers || (log->pledge(kNear).forgot && !log->findings().empty()));
+          log->acceptor_state(kNear) == pledge && log->staged(kNear).size() == 1 && holds(kNear, 2);
+      EXPECT_TRUE(remembers || (log->acceptor_state(kNear).forgot && !log->findings().empty()));
     }
   }
 }

@@ -11,7 +11,7 @@ struct StreamModel {
   std::map<Index, EntryPtr> decided;
   EntryPtr last;  // the entry before `next`, even if it was skipped
   std::deque<StagedEntry> staged;
-  Pledge pledge;
+  AcceptorState pledge;
 
   EntryPtr newest() const { return decided.empty() ? nullptr : decided.rbegin()->second; }
 };
@@ -24,7 +24,7 @@ bool agrees(const Log& log, const Model& model) {
   return std::ranges::all_of(model, [&](const auto& each) {
     const auto& [source, stream] = each;
     const EntryPtr newest = stream.newest();
-    return log.next(source) == stream.next && log.pledge(source) == stream.pledge &&
+    return log.next(source) == stream.next && log.acceptor_state(source) == stream.pledge &&
            (newest ? same(log.newest(source), newest) : !log.newest(source)) &&
            std::ranges::equal(log.staged(source), stream.staged, same_staged);
   });
@@ -155,7 +155,7 @@ class Story {
     const uint64_t choice = roll(40);
     if (choice < 4) {
       stream.pledge = {stream.pledge.promised + 1, random_(), false, stream.pledge.promised + 2};
-      log_->set_pledge(source, stream.pledge);
+      log_->set_acceptor_state(source, stream.pledge);
     } else if (choice < 5 && stream.staged.empty()) {
       for (int i = 0; i < 3; ++i, ++stream.next) stream.last = invent(source, stream.last);
       log_->skip_to(source, stream.next);
@@ -176,10 +176,10 @@ class Story {
 
   void repair(Source source, StreamModel& stream) {
     const EntryPtr newest = stream.newest();
-    const bool remembers = log_->pledge(source) == stream.pledge &&
+    const bool remembers = log_->acceptor_state(source) == stream.pledge &&
                            log_->staged(source).size() == stream.staged.size() &&
                            (!newest || same(log_->newest(source), newest));
-    EXPECT_TRUE(remembers || log_->pledge(source).forgot);
+    EXPECT_TRUE(remembers || log_->acceptor_state(source).forgot);
     while (log_->next(source) < stream.next) {
       const auto held = stream.decided.lower_bound(log_->next(source));
       if (held != stream.decided.end() && held->first == log_->next(source)) {
@@ -188,7 +188,7 @@ class Story {
         log_->skip_to(source, held == stream.decided.end() ? stream.next : held->first);
       }
     }
-    stream.pledge = log_->pledge(source);
+    stream.pledge = log_->acceptor_state(source);
     stream.staged = log_->staged(source);
   }
 

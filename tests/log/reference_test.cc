@@ -25,7 +25,7 @@ class ReferenceTest : public LogTest {
   void expect_a_hole_at_two_that_can_be_filled() {
     reopen();
     EXPECT_THAT(log->findings(), Contains(HasSubstr("damaged")));
-    EXPECT_TRUE(log->has_holes() && log->pledge(kNear).forgot);
+    EXPECT_TRUE(log->has_holes() && log->acceptor_state(kNear).forgot);
     EXPECT_EQ(log->next(kNear), Index(2));
     EXPECT_FALSE(log->read(kNear, Index(2)));
     fill(kNear, 3);
@@ -84,7 +84,7 @@ TEST_F(ReferenceTest, ATearInTheStagedRecordTakesItsReferenceAndIsNoDamage) {
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("torn")));
   EXPECT_EQ(log->next(kNear), Index(2));
   EXPECT_THAT(log->staged(kNear), IsEmpty());
-  EXPECT_FALSE(log->pledge(kNear).forgot);
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
 }
 
 TEST_F(ReferenceTest, ATornReferenceLeavesTheEntryStaged) {
@@ -94,7 +94,7 @@ TEST_F(ReferenceTest, ATornReferenceLeavesTheEntryStaged) {
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("torn")));
   EXPECT_EQ(log->next(kNear), Index(2));
   EXPECT_EQ(log->staged(kNear).size(), 1u);
-  EXPECT_FALSE(log->pledge(kNear).forgot);
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
 }
 
 }  // namespace

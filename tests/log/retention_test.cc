@@ -31,13 +31,13 @@ TEST_F(RetentionTest, AnIdleSourceKeepsItsNewestEntryItsPledgeAndWhatIsStaged) {
   options.limits.retain_bytes = 128 * KiB;
   reopen();
   fill(kNear, 3);
-  log->set_pledge(kNear, {Incarnation(4), 5});
+  log->set_acceptor_state(kNear, {Incarnation(4), 5});
   log->stage({entry(kNear, 4), true});
   fill(kFar, 200);
   reopen();
   EXPECT_EQ(log->floor(kNear), Index(3));
   EXPECT_THAT(subscribe(kNear), ElementsAre(3));
-  EXPECT_EQ(log->pledge(kNear), (Pledge{Incarnation(4), 5}));
+  EXPECT_EQ(log->acceptor_state(kNear), (AcceptorState{Incarnation(4), 5}));
   EXPECT_EQ(log->staged(kNear).size(), 1u);
 }
 

@@ -15,7 +15,7 @@ class RollTest : public LogTest {
   RollTest() {
     options.limits.retain_bytes = 512 * KiB;
     reopen();
-    log->set_pledge(kNear, kPledge);
+    log->set_acceptor_state(kNear, kAcceptorState);
     log->stage({entry(kNear, 1), true});
     fill(kFar, 200);  // by now it trims and recycles
   }
@@ -33,11 +33,11 @@ class RollTest : public LogTest {
   void expect_nothing_lost_up_to(uint64_t index) {
     EXPECT_EQ(log->next(kFar), Index(index + 1));
     EXPECT_FALSE(log->has_holes());
-    EXPECT_EQ(log->pledge(kNear), kPledge);
+    EXPECT_EQ(log->acceptor_state(kNear), kAcceptorState);
     EXPECT_EQ(log->staged(kNear).size(), 1u);
   }
 
-  static constexpr Pledge kPledge{Incarnation(3), 4};
+  static constexpr AcceptorState kAcceptorState{Incarnation(3), 4};
   uint64_t last = 200;
 };
 
@@ -107,13 +107,13 @@ TEST_F(RollTest, AJustBegunSegmentIsMissedIfItOrBothItsHeadersAreLost) {
   disk.lose_file(segments().back());
   reopen();
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("missing")));
-  EXPECT_TRUE(log->pledge(kNear).forgot);
+  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
 
   disk.restore(whole);
   for (uint64_t block : {0, 1}) zero_block(segments().back(), block);
   reopen();
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("Both headers")));
-  EXPECT_TRUE(log->pledge(kNear).forgot);
+  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
 }
 
 TEST_F(RollTest, APreparedSegmentDoesNotHideTheLossOfTheOneBeingWritten) {
@@ -129,7 +129,7 @@ TEST_F(RollTest, APreparedSegmentDoesNotHideTheLossOfTheOneBeingWritten) {
     names.pop_back();
     reopen();
     EXPECT_THAT(log->findings(), Contains(HasSubstr("missing")));
-    EXPECT_TRUE(log->pledge(kNear).forgot);
+    EXPECT_TRUE(log->acceptor_state(kNear).forgot);
   }
 }
 

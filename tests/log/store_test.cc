@@ -10,7 +10,7 @@ using testing::IsEmpty;
 using StoreTest = LogTest;
 
 TEST_F(StoreTest, AFoundedLogIsEmptySmallAndHasForgottenNothing) {
-  EXPECT_EQ(log->pledge(kNear), Pledge{});
+  EXPECT_EQ(log->acceptor_state(kNear), AcceptorState{});
   EXPECT_EQ(log->next(kFar), Index(1));
   EXPECT_THAT(log->findings(), IsEmpty());
   EXPECT_THAT(log->sources(), IsEmpty());
@@ -22,7 +22,7 @@ TEST_F(StoreTest, AFoundedLogIsEmptySmallAndHasForgottenNothing) {
 
 TEST_F(StoreTest, AnEntryIsDeliveredOnlyOnceItsCommitHasFinished) {
   log->append(entry(kFar, 1));
-  const Ticket first = log->written();
+  const Lsn first = log->written();
   auto running = log->begin_commit(now);
   log->append(entry(kFar, 2));
   EXPECT_FALSE(log->begin_commit(now));
@@ -41,7 +41,7 @@ TEST_F(StoreTest, AnEntryIsDeliveredOnlyOnceItsCommitHasFinished) {
 TEST_F(StoreTest, ACommitIsOneWriteAndOneSync) {
   const uint64_t before = disk.changes();
   for (int i = 1; i <= 20; ++i) log->append(entry(kFar, i));
-  log->set_pledge(kNear, {Incarnation(1)});
+  log->set_acceptor_state(kNear, {Incarnation(1)});
   commit();
   EXPECT_EQ(disk.changes() - before, 2u);
 }
@@ -122,7 +122,7 @@ TEST_F(StoreTest, SkippingIntoTheStagedChainForgetsNothing) {
   commit();
   reopen();
   EXPECT_EQ(log->staged(kNear).size(), 3u);
-  EXPECT_FALSE(log->pledge(kNear).forgot);
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
   log->append(log->staged(kNear).back().entry);
   EXPECT_THAT(log->staged(kNear), IsEmpty());
 }

@@ -60,8 +60,8 @@ TEST_F(Meshes, CarryFramesOfEverySizeInOrder) {
   for (size_t size = 0; size <= kMaxEntryBytes; size += 1024) {
     const Bytes entry(size, uint8_t(size / 1024));
     ASSERT_TRUE(eventually([&] { return a.mesh->has_room(kPlusX); }));
-    a.mesh->send(kPlusX, Stage{entry});
-    sent.push_back(encoded(Stage{entry}));
+    a.mesh->send(kPlusX, Accept{entry});
+    sent.push_back(encoded(Accept{entry}));
   }
   ASSERT_TRUE(eventually([&] { return b.frames.size() == sent.size(); }));
   EXPECT_TRUE(b.frames == sent);
@@ -78,7 +78,7 @@ TEST_F(Meshes, PushBackOnASenderAndLoseNothing) {
   const Bytes entry(60000, 7);
   size_t sent = 0;
   do {
-    for (; a.mesh->has_room(kPlusX); ++sent) a.mesh->send(kPlusX, Stage{entry});
+    for (; a.mesh->has_room(kPlusX); ++sent) a.mesh->send(kPlusX, Accept{entry});
     const Time before = now();
     const Time next = a.mesh->step(before);
     ASSERT_EQ(next == before, a.mesh->has_room(kPlusX));

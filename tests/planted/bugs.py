@@ -23,40 +23,40 @@ BUGS = {
         ("broadcast/tally.cc", "while (lane.bytes > lane_bytes_)", "while (false)"),
     ],
     "ready-before-catching-up": [
-        ("broadcast/horizon.cc", "const Index end = std::max(head(), ceiling());", "const Index end;"),
+        ("broadcast/head_tracker.cc", "const Index end = std::max(head(), ceiling());", "const Index end;"),
     ],
     "delivery-before-the-sync": [
         ("log/segmented_log.cc", "++segments_.back().entries;",
          "++segments_.back().entries; to.delivered = to.frontier();"),
     ],
     "relay-before-staging": [
-        ("broadcast/acceptor.cc", "store_.stage({entry, vouched});",
+        ("consensus/acceptor.cc", "store_.stage({entry, vouched});",
          "store_.stage({entry, vouched}); if (vouched) stream_.vote(port_, *entry);"),
     ],
     "acknowledged-when-three-have-staged": [
-        ("broadcast/origin.cc", "staged.reached_by(context_.settings.shape.majority())",
+        ("consensus/proposer.cc", "staged.reached_by(context_.settings.shape.majority())",
          "staged.reached_by((context_.ports.size() + 1) / 2)"),
     ],
     "reused-seq": [
-        ("broadcast/origin.cc", "if (outcome.tail.empty()) return;", "if (true) return;"),
+        ("consensus/proposer.cc", "if (outcome.tail.empty()) return;", "if (true) return;"),
     ],
     "recovery-quorum-of-three": [
-        ("broadcast/recovery.cc", "remembering >= quorum_size(context_.settings)",
+        ("consensus/recovery.cc", "remembering >= quorum_size(context_.settings)",
          "remembering + context_.settings.fault_budget >= quorum_size(context_.settings)"),
     ],
     "recovery-quorum-of-four": [
-        ("broadcast/recovery.cc", "remembering >= quorum_size(context_.settings)",
+        ("consensus/recovery.cc", "remembering >= quorum_size(context_.settings)",
          "remembering + (neighbours_.size() == 6) >= quorum_size(context_.settings)"),
     ],
     "longest-chain-wins": [
-        ("broadcast/recovery.cc", "rank(neighbour.chain.back()) > rank(best->chain.back())",
+        ("consensus/recovery.cc", "rank(neighbour.chain.back()) > rank(best->chain.back())",
          "neighbour.chain.size() > best->chain.size()"),
     ],
     "old-incarnation-relayed": [
-        ("broadcast/acceptor.cc", "vouched = entry->header().incarnation == leader_->incarnation;",
+        ("consensus/acceptor.cc", "vouched = entry->header().incarnation == leader_->incarnation;",
          "vouched = true;"),
     ],
     "tail-forgets-publish-ids": [
-        ("broadcast/origin.cc", "ids_.remember(*entry);\n    propose(", "propose("),
+        ("consensus/proposer.cc", "ids_.remember(*entry);\n    propose(", "propose("),
     ],
 }

@@ -130,7 +130,7 @@ TEST_F(Attack, AControllerAsksForPromisesWithoutEnd) {
   EXPECT_LT(victim.log->written().value, 300u);
   EXPECT_LT(take<Promise>(controller), 300u);
   victim.turn(1s);
-  EXPECT_EQ(victim.log->pledge(kSource).promised, Incarnation(2000));
+  EXPECT_EQ(victim.log->acceptor_state(kSource).promised, Incarnation(2000));
 }
 
 // No commit runs meanwhile, so each record would wait in memory.
@@ -146,7 +146,7 @@ TEST_F(Attack, AControllerMakesItAddUpItsStagedEntriesForEachFrame) {
   victim.hear(controller, Lead{Incarnation(1), Index()});
   const EntryPtr first = victim.seal(nullptr, 8);
   victim.looks_at_staged = 0;
-  for (int frames = 0; frames < 1000; ++frames) victim.hear(controller, Stage{first->bytes()});
+  for (int frames = 0; frames < 1000; ++frames) victim.hear(controller, Accept{first->bytes()});
   EXPECT_LE(victim.looks_at_staged, 1u);
 }
 
@@ -154,11 +154,11 @@ TEST_F(Attack, ChatterAboutExtentsGoesNoFurther) {
   for (Port port; port.value < 6; ++port) victim.hear(port, Window{kSource, Index(1), 1});
   keep_up([&](uint64_t round) {
     for (Port liar : {controller, attacker}) {
-      victim.hear(liar, Extent{kSource, Index(1), Index(round), uint8_t(4 - round % 5)});
+      victim.hear(liar, RangeAdvert{kSource, Index(1), Index(round), uint8_t(4 - round % 5)});
     }
   });
   // At most five for each tick of 200 ms.
-  for (Port port; port.value < 6; ++port) EXPECT_LE(take<Extent>(port), 5 * 51u);
+  for (Port port; port.value < 6; ++port) EXPECT_LE(take<RangeAdvert>(port), 5 * 51u);
 }
 
 TEST(AttackOnAController, PromisesWithFalseSignatures) {

@@ -2,8 +2,8 @@
 // changes.
 #include <gtest/gtest.h>
 
-#include "broadcast/child.h"
-#include "broadcast/horizon.h"
+#include "broadcast/child_progress.h"
+#include "broadcast/head_tracker.h"
 #include "lab/sim/campaigns.h"
 #include "tests/sim/solo.h"
 
@@ -95,7 +95,7 @@ TEST(Regression, AControllerNotesThePublishIdsThatFollowAFilledHole) {
   const EntryPtr third = controller.seal(second, 8, "once");
   start_with_a_hole(controller, first, second);
 
-  const Pledge asked = controller.log->pledge(kSource);
+  const AcceptorState asked = controller.log->acceptor_state(kSource);
   for (Port port; port.value < 6; ++port) controller.hear(port, Noted{asked.promised});
   controller.turn();
   const Promise promise{asked.nonce, asked.promised, true, false, second->bytes()};
@@ -118,7 +118,7 @@ TEST(Regression, AnEntryStagedIntoAHoleIsTheVoteOfItsTree) {
 
   const Port controller = *neighbour.settings.port_to(kController);
   neighbour.hear(controller, Lead{Incarnation(1), Index(2)});
-  neighbour.hear(controller, Stage{first->bytes()});
+  neighbour.hear(controller, Accept{first->bytes()});
   for (Port port : {Port(2), Port(3), Port(4)}) neighbour.hear_copy(port, *first);
   neighbour.turn();
   neighbour.turn();
@@ -155,7 +155,7 @@ TEST(Regression, AfterASkipAllParentsHearAtOnceAndTheControllerStartsOver) {
   Solo neighbour(settings);
   for (Port port; port.value < 6; ++port) {
     neighbour.reconnect(port);
-    neighbour.hear(port, Extent{kSource, Index(5), Index(6)});
+    neighbour.hear(port, RangeAdvert{kSource, Index(5), Index(6)});
   }
   neighbour.turn();
   neighbour.turn(900ms);  // a tick, so that the skip falls between two
@@ -164,7 +164,7 @@ TEST(Regression, AfterASkipAllParentsHearAtOnceAndTheControllerStartsOver) {
   ASSERT_EQ(neighbour.log->next(kSource), Index(5));
 
   for (Port port; port.value < 6; ++port) {
-    Child child;  // as the parent keeps it
+    ChildProgress child;  // as the parent keeps it
     child.move_window({kSource, Index(1), 1000});
     for (Index index(1); index <= Index(6); ++index) child.sent(index, 10);
     ASSERT_FALSE(neighbour.outbox[port.value].empty());
@@ -226,7 +226,7 @@ TEST(Regression, ABidThatAMajorityNotedOutlastsAPowerCut) {
   Machine& controller = world.machine(kController);
   const std::vector<NodeId> neighbours = world.neighbours(kController);
   const auto promised = [&] {
-    return world.machine(neighbours[0]).store().pledge(kSource).promised;
+    return world.machine(neighbours[0]).store().acceptor_state(kSource).promised;
   };
   for (Port port : world.ports()) world.network().set_cut(kController, port, port != Port(0));
   for (int starts = 0; starts < 20; ++starts) {
@@ -254,7 +254,7 @@ TEST(Regression, ABidThatAMajorityNotedOutlastsAPowerCut) {
 }
 
 TEST(Regression, ANodeThatIsBehindDoesNotBecomeReadyByLosingLinks) {
-  Horizon horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
+  HeadTracker horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
   for (uint8_t tree = 0; tree < 6; ++tree) {
     horizon.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
   }
@@ -266,7 +266,7 @@ TEST(Regression, ANodeThatIsBehindDoesNotBecomeReadyByLosingLinks) {
 }
 
 TEST(Regression, SilentTreesDoNotSideWithLiars) {
-  Horizon horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
+  HeadTracker horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
   for (uint8_t tree = 0; tree < 4; ++tree) {
     horizon.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
   }

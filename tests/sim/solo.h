@@ -4,9 +4,9 @@
 
 #include <deque>
 
-#include "broadcast/node.h"
 #include "lab/disk/sim_disk.h"
 #include "log/log.h"
+#include "node/node.h"
 #include "torus/trees.h"
 #include "wire/carrier.h"
 
@@ -127,11 +127,13 @@ class Solo final : private Store, private Links {
   Seq delivered(Source source) const override { return log->delivered(source); }
   void append(EntryPtr entry) override { log->append(std::move(entry)); }
   void skip_to(Source source, Index index) override { log->skip_to(source, index); }
-  Pledge pledge(Source source) const override { return log->pledge(source); }
-  void set_pledge(Source source, Pledge pledge) override { log->set_pledge(source, pledge); }
+  AcceptorState acceptor_state(Source source) const override { return log->acceptor_state(source); }
+  void set_acceptor_state(Source source, AcceptorState state) override {
+    log->set_acceptor_state(source, state);
+  }
   void stage(StagedEntry staged) override { log->stage(std::move(staged)); }
-  Ticket written() const override { return log->written(); }
-  Ticket durable() const override { return log->durable(); }
+  Lsn written() const override { return log->written(); }
+  Lsn durable() const override { return log->durable(); }
   bool congested() const override { return log->congested(); }
 };
 

@@ -10,7 +10,7 @@ namespace toruscast {
 
 // It holds no copies, only what was sent, so a slow child costs no memory and holds nobody back.
 // The child's window is a claim: it decides what goes on that child's link, and nothing else.
-class Child {
+class ChildProgress {
  public:
   bool is_open() const { return lane_bytes_ > 0; }
   // A window never moves back while its link stays up. Closed and opened, it is sent again.

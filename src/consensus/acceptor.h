@@ -20,25 +20,23 @@ class Acceptor {
   void receive(const Prepare& prepare);
   void receive(const Fetch& fetch);
   void receive(const Lead& lead);
-  void receive(const Stage& stage);
+  void receive(const Accept& stage);
 
   // Before the stream decides: turns what has reached the disk into votes.
   void cast_votes();
   // After it has: stages what now follows its chain, and answers the controller.
   void step();
   // Whether cast_votes() has something to do right now.
-  bool has_votes() const {
-    return !unsynced_.empty() && unsynced_.front().ticket <= store_.durable();
-  }
+  bool has_votes() const { return !unsynced_.empty() && unsynced_.front().lsn <= store_.durable(); }
 
  private:
   struct Unsynced {
-    Ticket ticket;
+    Lsn lsn;
     EntryPtr entry;
     bool is_vote;
   };
   struct Answer {
-    Ticket ticket;
+    Lsn lsn;
     uint64_t nonce;
     bool granted;
   };
@@ -68,18 +66,18 @@ class Acceptor {
 
   std::deque<Unsynced> unsynced_;
   std::optional<Held> held_;  // until the next step
-  Allowance requests_;
+  TokenBucket requests_;
 
   // These last as long as the link.
   std::optional<Lead> leader_;
   std::deque<EntryPtr> waiting_;  // for the entries before them to be decided
   std::optional<Bid> bid_;
   std::optional<Prepare> prepare_;
-  std::optional<Ticket> noted_;  // of a bid that is yet to be answered
+  std::optional<Lsn> noted_;  // of a bid that is yet to be answered
   std::optional<Answer> answer_;
   std::optional<Fetch> fetch_;
   EntryPtr awaited_tip_;
-  std::optional<Staged> staged_;  // to be sent
+  std::optional<Accepted> staged_;  // to be sent
 };
 
 }  // namespace toruscast

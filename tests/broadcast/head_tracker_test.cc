@@ -1,4 +1,4 @@
-#include "broadcast/horizon.h"
+#include "broadcast/head_tracker.h"
 
 #include <gtest/gtest.h>
 
@@ -18,7 +18,7 @@ struct HorizonTest : testing::Test {
     return horizon.caught_up();
   }
 
-  Horizon horizon{Settings{.shape = *Shape::parse("4x4x4"), .fault_budget = 2}};
+  HeadTracker horizon{Settings{.shape = *Shape::parse("4x4x4"), .fault_budget = 2}};
   Time now;
 };
 
@@ -49,8 +49,8 @@ TEST_F(HorizonTest, TwoLiarsCannotPutAnEntryOutOfReach) {
 TEST_F(HorizonTest, APatchedTreeIsHearsayAndHearsayRunsOut) {
   say({0, 1, 2, 3}, 1, 50);
   EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, 1);
-  say({3}, 1, 50, Horizon::kUnknown - 1);
-  EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, Horizon::kUnknown);
+  say({3}, 1, 50, HeadTracker::kUnknown - 1);
+  EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, HeadTracker::kUnknown);
 }
 
 }  // namespace

@@ -14,18 +14,18 @@ namespace toruscast {
 //
 // A node in touch with a majority of the trees patches the broken ones. Each patch adds to the
 // extent's hearsay, so nodes that are cut off together cannot reassure each other for ever.
-class Horizon {
+class HeadTracker {
  public:
   static constexpr uint8_t kUnknown = 4;  // this much hearsay is worth nothing
 
-  explicit Horizon(const Settings& settings);
+  explicit HeadTracker(const Settings& settings);
 
-  void hear(Tree tree, const Extent& extent);
+  void hear(Tree tree, const RangeAdvert& extent);
   void forget(Tree tree);
   bool has_heard(Tree tree) const { return heard_[tree.value].hearsay < kUnknown; }
   Index floor(Tree tree) const { return heard_[tree.value].floor; }
   // What to tell the children in `tree`, given what this node holds itself.
-  Extent pass_on(Tree tree, Extent own, Index next) const;
+  RangeAdvert pass_on(Tree tree, RangeAdvert own, Index next) const;
 
   // Whether a majority of the trees are heard from.
   bool in_touch() const { return hearsay() < kUnknown; }
@@ -51,7 +51,7 @@ class Horizon {
   size_t trees_;
   size_t majority_;
   size_t fault_budget_;
-  std::array<Extent, kMaxLinks> heard_;  // by tree
+  std::array<RangeAdvert, kMaxLinks> heard_;  // by tree
 
   bool caught_up_ = false;
   std::optional<Time> settled_at_;  // when the stragglers have had their time to speak

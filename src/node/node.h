@@ -7,20 +7,11 @@
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
 #include "broadcast/store.h"
+#include "consensus/refusal.h"
 
 namespace toruscast {
 
 class Stamper;
-
-struct Refusal {
-  enum Kind {
-    kBusy,      // back-pressure: offer it again after the next step()
-    kNotReady,  // the controller is recovering
-    kInvalid,   // it will never be admitted
-  };
-  Kind kind;
-  std::string reason;
-};
 
 // Tell it what happened, then call step(). It sends frames and writes to the store as it goes.
 class Node final : public LinkListener {

@@ -1,4 +1,4 @@
-#include "broadcast/horizon.h"
+#include "broadcast/head_tracker.h"
 
 #include "broadcast/claims.h"
 
@@ -12,45 +12,45 @@ constexpr Duration kMostLag = 1s;
 
 }  // namespace
 
-Horizon::Horizon(const Settings& settings)
+HeadTracker::HeadTracker(const Settings& settings)
     : trees_(settings.shape.links()),
       majority_(settings.shape.majority()),
       fault_budget_(settings.fault_budget) {
   heard_.fill({.hearsay = kUnknown});
 }
 
-void Horizon::hear(Tree tree, const Extent& extent) {
+void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
   if (extent.hearsay >= kUnknown) return forget(tree);
   heard_[tree.value] = extent;
 }
 
 // The head stays. A stream does not shrink because a tree has gone quiet.
-void Horizon::forget(Tree tree) {
+void HeadTracker::forget(Tree tree) {
   heard_[tree.value] = {.head = heard_[tree.value].head, .hearsay = kUnknown};
 }
 
-Extent Horizon::pass_on(Tree tree, Extent own, Index next) const {
-  const Extent& parent = heard_[tree.value];
+RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index next) const {
+  const RangeAdvert& parent = heard_[tree.value];
   own.head = std::max(own.head, has_heard(tree) ? parent.head : head());
   if (parent.floor > next) own.floor = parent.floor;
   own.hearsay = std::min<uint8_t>(parent.hearsay, hearsay() + 1);
   return own;
 }
 
-uint8_t Horizon::hearsay() const {
+uint8_t HeadTracker::hearsay() const {
   Claims<uint8_t> freshness;
   for (size_t tree = 0; tree < trees_; ++tree) freshness.add(kUnknown - heard_[tree].hearsay);
   return kUnknown - freshness.reached_by(majority_);
 }
 
-Index Horizon::head() const {
+Index HeadTracker::head() const {
   Claims<Index> heads;
   for (size_t tree = 0; tree < trees_; ++tree) heads.add(heard_[tree].head);
   return heads.reached_by(fault_budget_ + 1);
 }
 
 // A tree that is silent may know of more, and must not side with those that claim little.
-Index Horizon::ceiling() const {
+Index HeadTracker::ceiling() const {
   Claims<Index> heads;
   for (Tree tree; tree.value < trees_; ++tree) {
     heads.add(has_heard(tree) ? heard_[tree.value].head : Index{UINT64_MAX});
@@ -58,15 +58,15 @@ Index Horizon::ceiling() const {
   return heads.reached_by(trees_ - majority_ + 1);
 }
 
-bool Horizon::out_of_reach(Index next) const {
+bool HeadTracker::out_of_reach(Index next) const {
   const size_t lacking =
-      std::ranges::count_if(heard_, [&](const Extent& extent) { return extent.floor > next; });
+      std::ranges::count_if(heard_, [&](const RangeAdvert& extent) { return extent.floor > next; });
   return trees_ - lacking < majority_;
 }
 
-Index Horizon::next_foothold(Index next) const {
+Index HeadTracker::next_foothold(Index next) const {
   Claims<Index> floors;
-  for (const Extent& extent : heard_) {
+  for (const RangeAdvert& extent : heard_) {
     if (extent.floor > next) floors.add(extent.floor);
   }
   if (floors.size() == 0) return next;
@@ -74,7 +74,7 @@ Index Horizon::next_foothold(Index next) const {
   return std::max(next, std::min(foothold, head()));  // a liar's floor may be past the end
 }
 
-Time Horizon::update(Index next, Time now) {
+Time HeadTracker::update(Index next, Time now) {
   if (!in_touch()) {
     caught_up_ = false;
     settled_at_.reset();
@@ -94,7 +94,7 @@ Time Horizon::update(Index next, Time now) {
   return caught_up_ ? *behind_since_ + kMostLag : Time::max();
 }
 
-void Horizon::doubt(Time now) {
+void HeadTracker::doubt(Time now) {
   caught_up_ = false;
   settled_at_ = now + kSettle;
 }

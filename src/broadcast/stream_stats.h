@@ -8,7 +8,7 @@
 namespace toruscast {
 
 // When things last happened to one stream. It is for the operator, and steers nothing.
-class Diary {
+class StreamStats {
  public:
   void note_outvoted(Port port) { undated_.set(port.value); }
 

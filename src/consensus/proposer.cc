@@ -1,4 +1,4 @@
-#include "broadcast/origin.h"
+#include "consensus/proposer.h"
 
 #include <fmt/ranges.h>
 
@@ -6,32 +6,32 @@
 
 namespace toruscast {
 
-Origin::Origin(Context& context, Stream& stream, Time now)
+Proposer::Proposer(Context& context, Stream& stream, Time now)
     : context_(context),
       stream_(stream),
       proposed_(stream.relay().proposed()),
       recovery_(std::in_place, context, stream, now),
       neighbours_(context.ports.size()) {}
 
-void Origin::link_down(Port port) {
+void Proposer::link_down(Port port) {
   if (recovery_) recovery_->link_down(port);
   neighbours_[port.value] = {};
 }
 
-void Origin::receive(Port port, const Noted& noted) {
+void Proposer::receive(Port port, const Noted& noted) {
   if (recovery_) recovery_->receive(port, noted);
 }
 
-void Origin::receive(Port port, const Promise& promise) {
+void Proposer::receive(Port port, const Promise& promise) {
   if (recovery_) recovery_->receive(port, promise);
 }
 
-void Origin::receive(Port port, const Fetched& fetched) {
+void Proposer::receive(Port port, const Fetched& fetched) {
   if (recovery_) recovery_->receive(port, fetched);
 }
 
 // Only entries of this incarnation are counted. Older ones are decided along with them.
-void Origin::receive(Port port, const Staged& staged) {
+void Proposer::receive(Port port, const Accepted& staged) {
   const uint64_t place = staged.index - stream_.next();
   if (place < proposed_.size() && proposed_[place]->digest() == staged.digest &&
       proposed_[place]->header().incarnation == incarnation_) {
@@ -40,7 +40,7 @@ void Origin::receive(Port port, const Staged& staged) {
   }
 }
 
-tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
+tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   const auto refuse = [](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason)});
   };
@@ -71,7 +71,7 @@ tl::expected<Seq, Refusal> Origin::publish(const MessageView& message) {
   return seq;
 }
 
-Time Origin::step(Time now) {
+Time Proposer::step(Time now) {
   if (recovery_) {
     while (const EntryPtr entry = regain_entry()) ids_.remember(*entry);
     auto outcome = recovery_->step(now);
@@ -90,7 +90,7 @@ Time Origin::step(Time now) {
 }
 
 // Logs the next entry of its own history, if that has come back.
-EntryPtr Origin::regain_entry() {
+EntryPtr Proposer::regain_entry() {
   if (EntryPtr decided = stream_.decide()) return decided;
   EntryPtr filling = recovery_->filling_for_hole();
   if (filling) stream_.accept(filling);
@@ -99,7 +99,7 @@ EntryPtr Origin::regain_entry() {
 
 // An adopted tail is closed with an empty entry of the new incarnation. Once a majority has staged
 // that, no later recovery can prefer another chain.
-void Origin::lead(Recovery::Outcome outcome) {
+void Proposer::lead(Recovery::Outcome outcome) {
   incarnation_ = outcome.incarnation;
   recovered_at_ = context_.store.written();
   stream_.close_window();
@@ -116,11 +116,11 @@ void Origin::lead(Recovery::Outcome outcome) {
 }
 
 // True if it has news that should not wait for a message.
-bool Origin::resume_stamper() {
+bool Proposer::resume_stamper() {
   return stamper_ && stamper_->resume(stream_.previous(), proposed_);
 }
 
-Header Origin::next_header() const {
+Header Proposer::next_header() const {
   Header header{stream_.source(), Index{1}, incarnation_, Seq{1}};
   if (const EntryPtr& last = proposed_.empty() ? stream_.previous() : proposed_.back()) {
     header.index = last->index() + 1;
@@ -130,7 +130,7 @@ Header Origin::next_header() const {
   return header;
 }
 
-void Origin::seal() {
+void Proposer::seal() {
   Header header = next_header();
   header.count = std::exchange(batch_count_, 0);
   if (stamper_) append_stamp(batch_, stamper_->stamp());
@@ -138,13 +138,13 @@ void Origin::seal() {
   batch_.clear();
 }
 
-void Origin::propose(EntryPtr entry) {
+void Proposer::propose(EntryPtr entry) {
   proposed_bytes_ += entry->bytes().size();
   proposed_.push_back(std::move(entry));
   stream_.stir();
 }
 
-void Origin::commit() {
+void Proposer::commit() {
   Claims<Index> staged;
   for (const Neighbour& neighbour : neighbours_) staged.add(neighbour.staged);
   const Index chosen = staged.reached_by(context_.settings.shape.majority());
@@ -161,7 +161,7 @@ void Origin::commit() {
   if (std::exchange(closing_, false)) recovered_at_ = context_.store.written();
 }
 
-std::optional<std::string> Origin::obstacle() const {
+std::optional<std::string> Proposer::obstacle() const {
   if (recovery_) return recovery_->obstacle();
   if (closing_) return "this controller waits for its neighbours to stage its unfinished messages";
   if (context_.store.durable() < recovered_at_) return "this controller waits for its disk";

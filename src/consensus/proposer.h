@@ -1,24 +1,23 @@
 // A controller's own end of its stream.
 #pragma once
 
-#include "broadcast/node.h"
-#include "broadcast/publish_ids.h"
-#include "broadcast/recovery.h"
-#include "broadcast/stamper.h"
+#include "consensus/dedup_cache.h"
+#include "consensus/recovery.h"
+#include "consensus/stamper.h"
 
 namespace toruscast {
 
 // It recovers, and then leads: it seals the messages of each step into an entry, proposes that to
 // its neighbours, and logs it once a majority of them have staged it.
-class Origin {
+class Proposer {
  public:
-  Origin(Context& context, Stream& stream, Time now);
+  Proposer(Context& context, Stream& stream, Time now);
 
   void link_down(Port port);
   void receive(Port port, const Noted& noted);
   void receive(Port port, const Promise& promise);
   void receive(Port port, const Fetched& fetched);
-  void receive(Port port, const Staged& staged);
+  void receive(Port port, const Accepted& staged);
 
   tl::expected<Seq, Refusal> publish(const MessageView& message);
   void remember_publish_ids(const Entry& entry) { ids_.remember(entry); }
@@ -54,9 +53,9 @@ class Origin {
   std::optional<Recovery> recovery_;
   Incarnation incarnation_;
   bool closing_ = false;               // an adopted tail is not yet decided
-  Ticket recovered_at_;                // all that it had said before this start is in its log
+  Lsn recovered_at_;                   // all that it had said before this start is in its log
   std::vector<Neighbour> neighbours_;  // by port
-  PublishIds ids_;
+  DedupCache ids_;
   Stamper* stamper_ = nullptr;
 };
 

@@ -11,10 +11,10 @@ namespace toruscast {
 // A source can send one lane's worth in each round trip, so a busy source needs wider lanes than a
 // quiet one. Each has a least share for good, and the rest goes to those that get through theirs
 // fastest. Only decided entries count, so a liar has no say.
-class LaneShares {
+class WindowAllocator {
  public:
   // The shares never add up to more than `total_bytes`.
-  LaneShares(size_t sources, size_t least_bytes, size_t total_bytes, Time now);
+  WindowAllocator(size_t sources, size_t least_bytes, size_t total_bytes, Time now);
 
   size_t bytes(size_t source) const { return shares_[source].bytes; }
 

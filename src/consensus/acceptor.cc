@@ -1,4 +1,4 @@
-#include "broadcast/acceptor.h"
+#include "consensus/acceptor.h"
 
 #include <algorithm>
 
@@ -49,9 +49,9 @@ bool Acceptor::take_request() {
 }
 
 void Acceptor::note(const Bid& bid) {
-  if (Pledge pledge = store_.pledge(source_); bid.incarnation > pledge.bid) {
-    pledge.bid = bid.incarnation;
-    store_.set_pledge(source_, pledge);
+  if (AcceptorState state = store_.acceptor_state(source_); bid.incarnation > state.bid) {
+    state.bid = bid.incarnation;
+    store_.set_acceptor_state(source_, state);
   }
   noted_ = store_.written();
 }
@@ -59,11 +59,12 @@ void Acceptor::note(const Bid& bid) {
 void Acceptor::promise(const Prepare& prepare) {
   fetch_.reset();
 
-  const Pledge pledge = store_.pledge(source_);
-  const bool repeated = prepare.incarnation == pledge.promised && prepare.nonce == pledge.nonce;
-  const bool fresh = prepare.incarnation > promised() && prepare.incarnation >= pledge.bid;
+  const AcceptorState state = store_.acceptor_state(source_);
+  const bool repeated = prepare.incarnation == state.promised && prepare.nonce == state.nonce;
+  const bool fresh = prepare.incarnation > promised() && prepare.incarnation >= state.bid;
   if (fresh)
-    store_.set_pledge(source_, {prepare.incarnation, prepare.nonce, pledge.forgot, pledge.bid});
+    store_.set_acceptor_state(source_,
+                              {prepare.incarnation, prepare.nonce, state.forgot, state.bid});
   answer_ = {store_.written(), prepare.nonce, fresh || repeated};
 }
 
@@ -80,8 +81,9 @@ void Acceptor::receive(const Lead& lead) {
         "for it, which is one fault. It may be running twice: stop one, and restart the other",
         lead.incarnation, promised()));
   }
-  if (const Pledge pledge = store_.pledge(source_); lead.incarnation > pledge.promised) {
-    store_.set_pledge(source_, {lead.incarnation, 0, pledge.forgot, pledge.bid});
+  if (const AcceptorState state = store_.acceptor_state(source_);
+      lead.incarnation > state.promised) {
+    store_.set_acceptor_state(source_, {lead.incarnation, 0, state.forgot, state.bid});
   }
   leader_ = lead;
   bid_.reset();
@@ -89,7 +91,7 @@ void Acceptor::receive(const Lead& lead) {
   awaited_tip_.reset();
 }
 
-void Acceptor::receive(const Stage& stage) {
+void Acceptor::receive(const Accept& stage) {
   if (!leader_) return;
   EntryPtr entry = Entry::decode_copy(stage.entry);
   if (!entry || entry->source() != source_ || entry->header().incarnation > leader_->incarnation ||
@@ -107,7 +109,7 @@ EntryPtr Acceptor::tip() const {
 
 Incarnation Acceptor::promised() const {
   const EntryPtr last = tip();
-  return std::max(store_.pledge(source_).promised,
+  return std::max(store_.acceptor_state(source_).promised,
                   last ? last->header().incarnation : Incarnation{});
 }
 
@@ -142,9 +144,10 @@ void Acceptor::step() {
     if (const EntryPtr last = tip(); last && last != awaited_tip_) await_disk(last, false);
 
     // Once it holds all that the controller had sent, nothing that it forgot matters any more.
-    if (Pledge pledge = store_.pledge(source_); pledge.forgot && stream_.next() > leader_->head) {
-      pledge.forgot = false;
-      store_.set_pledge(source_, pledge);
+    if (AcceptorState state = store_.acceptor_state(source_);
+        state.forgot && stream_.next() > leader_->head) {
+      state.forgot = false;
+      store_.set_acceptor_state(source_, state);
     }
   }
 
@@ -199,17 +202,17 @@ void Acceptor::await_disk(const EntryPtr& entry, bool is_vote) {
 
 void Acceptor::send_noted() {
   if (!noted_ || *noted_ > store_.durable() || !context_.can_send(port_)) return;
-  context_.links.send(port_, Noted{store_.pledge(source_).bid});
+  context_.links.send(port_, Noted{store_.acceptor_state(source_).bid});
   noted_.reset();
 }
 
 void Acceptor::send_promise() {
-  if (!answer_ || answer_->ticket > store_.durable() || !context_.can_send(port_)) return;
+  if (!answer_ || answer_->lsn > store_.durable() || !context_.can_send(port_)) return;
   const EntryPtr last = tip();
-  const Pledge pledge = store_.pledge(source_);
+  const AcceptorState state = store_.acceptor_state(source_);
   context_.links.send(port_,
-                      Promise{answer_->nonce, std::max(promised(), pledge.bid), answer_->granted,
-                              pledge.forgot, last ? last->bytes() : ByteSpan{}});
+                      Promise{answer_->nonce, std::max(promised(), state.bid), answer_->granted,
+                              state.forgot, last ? last->bytes() : ByteSpan{}});
   answer_.reset();
 }
 

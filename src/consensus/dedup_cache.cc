@@ -1,24 +1,24 @@
-#include "broadcast/publish_ids.h"
+#include "consensus/dedup_cache.h"
 
 #include "base/limits.h"
 #include "wire/codec.h"
 
 namespace toruscast {
 
-PublishIds::Key PublishIds::key_of(std::string_view id) {
+DedupCache::Key DedupCache::key_of(std::string_view id) {
   const Digest digest = sha256(as_bytes(id));
   Key key;
   Reader{digest}(key.first, key.second);
   return key;
 }
 
-std::optional<Seq> PublishIds::find(std::string_view id) const {
+std::optional<Seq> DedupCache::find(std::string_view id) const {
   if (id.empty()) return std::nullopt;
   const auto found = seqs_.find(key_of(id));
   return found == seqs_.end() ? std::nullopt : std::optional(found->second);
 }
 
-void PublishIds::remember(std::string_view id, Seq seq) {
+void DedupCache::remember(std::string_view id, Seq seq) {
   if (id.empty()) return;
   const Key key = key_of(id);
   if (!seqs_.emplace(key, seq).second) return;
@@ -29,7 +29,7 @@ void PublishIds::remember(std::string_view id, Seq seq) {
   }
 }
 
-void PublishIds::remember(const Entry& entry) {
+void DedupCache::remember(const Entry& entry) {
   Seq seq = entry.header().first_seq;
   for (const MessageView& message : entry.messages()) {
     remember(message.publish_id, seq);

@@ -9,9 +9,9 @@ namespace toruscast {
 // How much work a neighbour may still cause. Real traffic earns more than it costs, so only a
 // neighbour that has the same work done over and over is ever held to the refill. A plain
 // RateLimit cannot earn.
-class Allowance {
+class TokenBucket {
  public:
-  Allowance(double most, double refill_per_s, Time now)
+  TokenBucket(double most, double refill_per_s, Time now)
       : most_(most), refill_per_s_(refill_per_s), left_(most), refilled_at_(now) {}
 
   bool has_some(Time now) {

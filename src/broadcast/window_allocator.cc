@@ -1,4 +1,4 @@
-#include "broadcast/lane_shares.h"
+#include "broadcast/window_allocator.h"
 
 #include <algorithm>
 
@@ -14,12 +14,12 @@ constexpr int kMuchSlower = 4;
 
 }  // namespace
 
-LaneShares::LaneShares(size_t sources, size_t least_bytes, size_t total_bytes, Time now)
+WindowAllocator::WindowAllocator(size_t sources, size_t least_bytes, size_t total_bytes, Time now)
     : shares_(sources, Share{.bytes = least_bytes, .lap_began = now}),
       least_bytes_(least_bytes),
       spare_bytes_(total_bytes - std::min(total_bytes, sources * least_bytes)) {}
 
-std::optional<size_t> LaneShares::note(size_t source, uint64_t decided_bytes, Time now) {
+std::optional<size_t> WindowAllocator::note(size_t source, uint64_t decided_bytes, Time now) {
   Share& share = shares_[source];
   if (decided_bytes - share.lap_began_bytes < share.bytes) return std::nullopt;
   share.last_lap = now - share.lap_began;
@@ -45,7 +45,7 @@ std::optional<size_t> LaneShares::note(size_t source, uint64_t decided_bytes, Ti
 }
 
 // Of those that have something to give.
-std::optional<size_t> LaneShares::slowest(Duration slower_than, Time now) const {
+std::optional<size_t> WindowAllocator::slowest(Duration slower_than, Time now) const {
   std::optional<size_t> found;
   for (size_t source = 0; source < shares_.size(); ++source) {
     const Share& share = shares_[source];

@@ -1,4 +1,4 @@
-#include "broadcast/lane_shares.h"
+#include "broadcast/window_allocator.h"
 
 #include <gtest/gtest.h>
 
@@ -29,7 +29,7 @@ struct LaneSharesTest : testing::Test {
   }
 
   Time now;
-  LaneShares shares{kSources, kLeast, kTotal, now};
+  WindowAllocator shares{kSources, kLeast, kTotal, now};
   std::array<uint64_t, kSources> decided{};
   size_t narrowings = 0;
 };

@@ -1,10 +1,10 @@
-#include "broadcast/node.h"
+#include "node/node.h"
 
 #include <algorithm>
 
-#include "broadcast/acceptor.h"
-#include "broadcast/lane_shares.h"
-#include "broadcast/origin.h"
+#include "broadcast/window_allocator.h"
+#include "consensus/acceptor.h"
+#include "consensus/proposer.h"
 
 namespace toruscast {
 namespace {
@@ -36,9 +36,9 @@ struct Node::Parts {
   Context context;
   std::vector<std::unique_ptr<Stream>> streams;                // by source
   std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
-  std::unique_ptr<Origin> origin;                              // if this node is one
+  std::unique_ptr<Proposer> proposer;                          // if this node is one
 
-  LaneShares shares;  // in the order of `streams`
+  WindowAllocator shares;  // in the order of `streams`
   std::vector<Stream*> active;
   size_t turn = 0;
   bool wake_again = false;  // a stream has news that it may have been passed over for
@@ -61,7 +61,7 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
   for (const Controller& controller : context.settings.controllers) {
     Stream& stream = *streams.emplace_back(std::make_unique<Stream>(context, controller, now));
     if (controller.node == context.settings.self) {
-      origin = std::make_unique<Origin>(context, stream, now);
+      proposer = std::make_unique<Proposer>(context, stream, now);
     } else if (const auto port = context.settings.port_to(controller.node)) {
       acceptors[port->value] = std::make_unique<Acceptor>(context, stream, *port);
     }
@@ -84,16 +84,16 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     if (acceptors[port.value]) acceptors[port.value]->receive(frame);
     return acceptors[port.value] != nullptr;
-  } else if constexpr (requires(Origin origin) { origin.receive(port, frame); }) {
-    if (origin) origin->receive(port, frame);
-    return origin != nullptr;
+  } else if constexpr (requires(Proposer proposer) { proposer.receive(port, frame); }) {
+    if (proposer) proposer->receive(port, frame);
+    return proposer != nullptr;
   } else {
     return false;  // of the roll call or the state, whose sound frames never get here
   }
 }
 
 void Node::Parts::share_lanes(size_t place, Time now) {
-  if (origin && origin->source() == streams[place]->source()) return;  // it needs no lanes
+  if (proposer && proposer->source() == streams[place]->source()) return;  // it needs no lanes
   if (const auto giver = shares.note(place, streams[place]->decided_bytes(), now)) {
     streams[*giver]->set_lane_bytes(shares.bytes(*giver));
     wake_again = true;
@@ -152,7 +152,7 @@ void Node::link_down(Port port) {
   parts_->context.port_status[port.value].up = false;
   for (auto& stream : parts_->streams) stream->link_down(port);
   if (auto& acceptor = parts_->acceptors[port.value]) acceptor->link_down();
-  if (parts_->origin) parts_->origin->link_down(port);
+  if (parts_->proposer) parts_->proposer->link_down(port);
 }
 
 void Node::receive(Port port, ByteSpan bytes) {
@@ -163,20 +163,20 @@ void Node::receive(Port port, ByteSpan bytes) {
 }
 
 tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
-  if (parts_->origin) return parts_->origin->publish(message);
+  if (parts_->proposer) return parts_->proposer->publish(message);
   return tl::unexpected(
       Refusal{Refusal::kInvalid, fmt::format("node {} is not a controller; publish on one that is",
                                              parts_->context.settings.self)});
 }
 
 void Node::remember_publish_ids(const Entry& entry) {
-  if (entry.source() == own_source()) parts_->origin->remember_publish_ids(entry);
+  if (entry.source() == own_source()) parts_->proposer->remember_publish_ids(entry);
 }
 
-void Node::set_stamper(Stamper& stamper) { parts_->origin->set_stamper(stamper); }
+void Node::set_stamper(Stamper& stamper) { parts_->proposer->set_stamper(stamper); }
 
 std::optional<Source> Node::own_source() const {
-  return parts_->origin ? std::optional(parts_->origin->source()) : std::nullopt;
+  return parts_->proposer ? std::optional(parts_->proposer->source()) : std::nullopt;
 }
 
 bool Node::skip_gaps() {
@@ -197,7 +197,7 @@ Time Node::step(Time now) {
     if (acceptor) acceptor->cast_votes();
   }
   Time wake = now + kLongestRest;
-  if (parts.origin) wake = std::min(wake, parts.origin->step(now));
+  if (parts.proposer) wake = std::min(wake, parts.proposer->step(now));
   wake = std::min(wake, parts.step_streams(now));
   for (auto& acceptor : parts.acceptors) {
     if (!acceptor) continue;
@@ -220,7 +220,7 @@ Status Node::status(Time now) const {
     status.tally_bytes += stream->tally_bytes();
     if (source.state != State::kReady) status.worsen(source.state, source.obstacle());
   }
-  if (auto obstacle = parts.origin ? parts.origin->obstacle() : std::nullopt) {
+  if (auto obstacle = parts.proposer ? parts.proposer->obstacle() : std::nullopt) {
     status.worsen(State::kRecovering, std::move(*obstacle));
   }
   for (Port port : parts.context.ports) {

@@ -1,4 +1,4 @@
-#include "broadcast/child.h"
+#include "broadcast/child_progress.h"
 
 #include <algorithm>
 #include <utility>
@@ -7,7 +7,7 @@
 
 namespace toruscast {
 
-void Child::move_window(const Window& window) {
+void ChildProgress::move_window(const Window& window) {
   if (window.next < next_) return;
   forget(sent_.begin(), sent_.begin() + std::min<uint64_t>(window.next - next_, sent_.size()));
   next_ = window.next;
@@ -15,16 +15,16 @@ void Child::move_window(const Window& window) {
   if (!is_open()) rewind(next_);
 }
 
-bool Child::has_room() const {
+bool ChildProgress::has_room() const {
   return sent_.size() < kWindowEntries && sent_bytes_ + cursor_bytes_ <= lane_bytes_;
 }
 
-bool Child::has_room_for(size_t piece_bytes) {
+bool ChildProgress::has_room_for(size_t piece_bytes) {
   cursor_bytes_ = piece_bytes;
   return has_room();
 }
 
-void Child::sent(Index index, size_t piece_bytes) {
+void ChildProgress::sent(Index index, size_t piece_bytes) {
   const bool replaces = index != cursor();
   Sent& sent = replaces ? sent_[index - next_] : sent_.emplace_back();
   outdated_ -= sent.outdated;
@@ -36,24 +36,24 @@ void Child::sent(Index index, size_t piece_bytes) {
   while (replaces && sent_bytes_ > lane_bytes_) forget(sent_.end() - 1, sent_.end());
 }
 
-void Child::outdate(Index index) {
+void ChildProgress::outdate(Index index) {
   if (index == cursor()) cursor_bytes_ = 0;
   if (index >= next_ && index - next_ < sent_.size()) {
     outdated_ += !std::exchange(sent_[index - next_].outdated, true);
   }
 }
 
-std::optional<Index> Child::first_outdated() const {
+std::optional<Index> ChildProgress::first_outdated() const {
   if (outdated_ == 0) return std::nullopt;
   return next_ + (std::ranges::find(sent_, true, &Sent::outdated) - sent_.begin());
 }
 
-void Child::rewind(Index index) {
+void ChildProgress::rewind(Index index) {
   const uint64_t kept = index < next_ ? 0 : std::min<uint64_t>(index - next_, sent_.size());
   forget(sent_.begin() + kept, sent_.end());
 }
 
-void Child::forget(SentList::iterator first, SentList::iterator last) {
+void ChildProgress::forget(SentList::iterator first, SentList::iterator last) {
   for (auto sent = first; sent != last; ++sent) {
     sent_bytes_ -= sent->piece_bytes;
     outdated_ -= sent->outdated;

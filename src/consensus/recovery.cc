@@ -1,4 +1,4 @@
-#include "broadcast/recovery.h"
+#include "consensus/recovery.h"
 
 #include "broadcast/claims.h"
 
@@ -30,7 +30,7 @@ size_t quorum_size(const Settings& settings) {
 
 Recovery::Recovery(Context& context, const Stream& stream, Time now)
     : context_(context), stream_(stream), nonce_(context.settings.nonce), progress_at_(now) {
-  const Incarnation last = std::max(context.store.pledge(stream.source()).promised,
+  const Incarnation last = std::max(context.store.acceptor_state(stream.source()).promised,
                                     rank(context.store.newest(stream.source())).first);
   begin_round(std::max(context.settings.first_incarnation, last + 1), now);
 }
@@ -43,7 +43,7 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
   quorum_since_.reset();
   neighbours_.assign(context_.ports.size(), {});
   // Not needed for safety. It saves a later start the round trip of a bid that is too low.
-  context_.store.set_pledge(stream_.source(), {incarnation, nonce_, false});
+  context_.store.set_acceptor_state(stream_.source(), {incarnation, nonce_, false});
   recorded_ = context_.store.written();
 }
 

@@ -65,7 +65,7 @@ class Recovery {
 
   Incarnation incarnation_;
   uint64_t nonce_;
-  Ticket recorded_;  // of the incarnation, on this node's own disk
+  Lsn recorded_;  // of the incarnation, on this node's own disk
   unsigned rounds_ = 0;
   Time round_began_;
   std::optional<Time> quorum_since_;

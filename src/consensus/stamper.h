@@ -2,7 +2,8 @@
 
 #include <deque>
 
-#include "broadcast/node.h"
+#include "consensus/refusal.h"
+#include "wire/entry.h"
 
 namespace toruscast {
 

@@ -10,7 +10,7 @@ namespace toruscast {
 
 // The seqs that a controller gave its latest publish ids. Ids travel inside entries, so they come
 // back with the stream when the controller's disk does not.
-class PublishIds {
+class DedupCache {
  public:
   std::optional<Seq> find(std::string_view id) const;
   void remember(std::string_view id, Seq seq);

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+namespace toruscast {
+
+// Why a controller did not admit a message.
+struct Refusal {
+  enum Kind {
+    kBusy,      // back-pressure: offer it again after the next step()
+    kNotReady,  // the controller is recovering
+    kInvalid,   // it will never be admitted
+  };
+  Kind kind;
+  std::string reason;
+};
+
+}  // namespace toruscast
