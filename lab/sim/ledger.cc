@@ -44,6 +44,7 @@ void SimLedger::check_messages(NodeId node, const Entry& entry) {
     std::from_chars(got.key.begin(), got.key.end(), id);
     if (id >= offers_.size() || offers_[id].source != entry.source() ||
         got.topic != message(id).view().topic || !std::ranges::equal(got.data, message(id).data)) {
+      if (streams_[entry.source()].compromised) return;
       return violate("forgery: n{} decided {}, which no client sent", node, describe(entry));
     }
     if (offers_[id].seq != Seq()) {

@@ -37,6 +37,9 @@ class SimLedger {
   void turned_rogue(NodeId node) { rogues_.insert(node); }
   bool was_ever_rogue(NodeId node) const { return rogues_.contains(node); }
 
+  // From now on this controller may sign what no client sent. Nodes must still agree on it.
+  void compromise(Source source) { streams_[source].compromised = true; }
+
   // Every node has delivered all that is decided now.
   void mark_everywhere();
   Index everywhere(Source source) { return streams_[source].everywhere; }
@@ -68,6 +71,7 @@ class SimLedger {
     std::map<Index, EntryPtr> decided;
     std::vector<EntryPtr> proposals;
     Index everywhere;
+    bool compromised = false;
   };
 
   void check_messages(NodeId node, const Entry& entry);

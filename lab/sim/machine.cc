@@ -10,7 +10,7 @@ namespace toruscast::lab {
 struct Machine::Process {
   Process(Machine& machine, std::unique_ptr<Log> opened)
       : log(std::move(opened)),
-        trickster(machine.settings_, *log, machine.network_, machine.ledger_),
+        trickster(machine.settings_, *log, machine.network_, machine.ledger_, machine.interceptor_),
         witness(machine.settings_, *log, trickster, machine.ledger_, machine.clock_),
         node(machine.settings_, witness, witness, machine.clock_.now()) {}
 
@@ -173,6 +173,18 @@ SimDisk& Machine::damage_disk() {
   return disk_;
 }
 
+void Machine::intercept(Interceptor interceptor) {
+  interceptor_ = std::move(interceptor);
+  ledger_.turned_rogue(id());
+  ever_tricked_ = true;
+  wake();
+}
+
+void Machine::inject_copy(Port port, const Entry& entry) {
+  Bytes scratch;
+  inject(port, false_copy(settings_, port, entry, scratch));
+}
+
 void Machine::set_plan(Plan plan) {
   plan_ = std::move(plan);
   if (!plan_.empty()) ledger_.turned_rogue(id());
@@ -202,6 +214,7 @@ void Machine::repair() {
   if (process_ && process_->commit_due != Time::max()) {
     schedule<&Machine::run_commit>(process_->commit_due = clock_.now() + options_.sync_time);
   }
+  interceptor_ = {};
   set_plan({});
   set_tricks(0);
   set_paused(false);
@@ -234,6 +247,10 @@ void Machine::link_down(Port port) {
 }
 
 void Machine::receive(Port port, ByteSpan frame) {
+  if (interceptor_.on_receive) {
+    const std::optional<Frame> decoded = decode_frame(frame);
+    if (decoded && !interceptor_.on_receive(port, *decoded)) return wake();
+  }
   process_->trickster.received(port, frame);
   process_->witness.received(port, frame);
   process_->node.receive(port, frame);
@@ -273,6 +290,7 @@ void Machine::step() {
   if (process.paused) return;
   if (process.log->needs_reopening()) return fail("a read met damage");
 
+  if (interceptor_.before_step) interceptor_.before_step();
   const Time now = clock_.now();
   Time next = process.rogue ? process.rogue->step(now) : Time::max();
   if (publisher_) publisher_->offer_to(process.node);

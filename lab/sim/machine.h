@@ -3,6 +3,7 @@
 
 #include "lab/disk/sim_disk.h"
 #include "lab/rogue/plan.h"
+#include "lab/sim/interceptor.h"
 #include "lab/sim/network.h"
 #include "lab/sim/publisher.h"
 #include "log/log.h"
@@ -51,10 +52,16 @@ class Machine final : public Host {
 
   // From the next start on.
   void set_log_limits(LogLimits limits) { options_.log = limits; }
+  Settings& settings() { return settings_; }
 
-  // Both outlast a restart.
+  // These outlast a restart.
+  void intercept(Interceptor interceptor);
   void set_plan(Plan plan);
   void set_tricks(uint64_t seed);
+
+  // Sends what the node itself would not.
+  void inject(Port port, const Frame& frame) { network_.send(id(), port, frame); }
+  void inject_copy(Port port, const Entry& entry);
 
   // Ends every fault of this node.
   void repair();
@@ -99,6 +106,7 @@ class Machine final : public Host {
   uint64_t life_ = 0;  // counts starts and stops
   Duration extra_sync_time_{};
   Time last_turn_{};
+  Interceptor interceptor_;
   Plan plan_;
   uint64_t tricks_ = 0;
   bool ever_tricked_ = false;

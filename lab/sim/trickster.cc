@@ -4,8 +4,23 @@
 
 namespace toruscast::lab {
 
-Trickster::Trickster(const Settings& settings, Store& store, Network& network, SimLedger& ledger)
-    : settings_(settings), store_(store), network_(network), ledger_(ledger) {}
+Copy false_copy(const Settings& settings, Port port, const Entry& entry, Bytes& scratch) {
+  const auto root = std::ranges::find(settings.controllers, entry.source(), &Controller::source);
+  const Tree tree = routes_at(settings.shape, root->node, settings.self).out[port.value];
+  return {.source = entry.source(),
+          .index = entry.index(),
+          .digest = entry.digest(),
+          .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
+          .piece = Carrier(settings.shape.links()).cut(entry, tree, scratch)};
+}
+
+Trickster::Trickster(const Settings& settings, Store& store, Network& network, SimLedger& ledger,
+                     const Interceptor& interceptor)
+    : settings_(settings),
+      store_(store),
+      network_(network),
+      ledger_(ledger),
+      interceptor_(interceptor) {}
 
 void Trickster::set_seed(uint64_t seed) {
   random_ = Random(seed);
@@ -40,6 +55,7 @@ void Trickster::received(Port port, ByteSpan bytes) {
 }
 
 void Trickster::send(Port port, const Frame& frame) {
+  if (interceptor_.on_send && !interceptor_.on_send(port, frame)) return;
   if (tricks_ == 0) return put(port, frame);
   if (plays(kShun) && (shunned_ports_ >> port.value & 1)) return;
   if (plays(kWithhold) && random_.one_in(4)) return;
@@ -134,14 +150,8 @@ void Trickster::serve_dead_chain(Port port, const Fetch& fetch) {
 
 void Trickster::vote_for(Port port, const Entry& entry) {
   if (hides(port, entry.source(), entry.digest())) return;
-  const auto root = std::ranges::find(settings_.controllers, entry.source(), &Controller::source);
-  const Tree tree = routes_at(settings_.shape, root->node, settings_.self).out[port.value];
   Bytes scratch;
-  put(port, Copy{.source = entry.source(),
-                 .index = entry.index(),
-                 .digest = entry.digest(),
-                 .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
-                 .piece = Carrier(settings_.shape.links()).cut(entry, tree, scratch)});
+  put(port, false_copy(settings_, port, entry, scratch));
 }
 
 void Trickster::vote_early(Port port) {

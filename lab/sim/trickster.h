@@ -6,15 +6,20 @@
 #include "broadcast/links.h"
 #include "broadcast/settings.h"
 #include "broadcast/store.h"
+#include "lab/sim/interceptor.h"
 #include "lab/sim/ledger.h"
 #include "lab/sim/network.h"
 #include "torus/trees.h"
 
 namespace toruscast::lab {
 
+// The copy that a parent would send on `port` if it vouched for `entry`.
+Copy false_copy(const Settings& settings, Port port, const Entry& entry, Bytes& scratch);
+
 class Trickster final : public Links {
  public:
-  Trickster(const Settings& settings, Store& store, Network& network, SimLedger& ledger);
+  Trickster(const Settings& settings, Store& store, Network& network, SimLedger& ledger,
+            const Interceptor& interceptor);
 
   // The seed of the worst for a recovery: it helps each entry on its way, and then denies it.
   static constexpr uint64_t kTwoFaced = 1;
@@ -70,6 +75,7 @@ class Trickster final : public Links {
   Store& store_;
   Network& network_;
   SimLedger& ledger_;
+  const Interceptor& interceptor_;
   Random random_{0};
   uint64_t tricks_ = 0;
   bool two_faced_ = false;
