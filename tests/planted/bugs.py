@@ -25,6 +25,9 @@ BUGS = {
     "ready-before-catching-up": [
         ("broadcast/head_tracker.cc", "const Index end = std::max(head(), ceiling());", "const Index end;"),
     ],
+    "silent-trees-claim-nothing": [
+        ("broadcast/head_tracker.cc", ": Index{UINT64_MAX});", ": Index{});"),
+    ],
     "delivery-before-the-sync": [
         ("log/segmented_log.cc", "++segments_.back().entries;",
          "++segments_.back().entries; to.delivered = to.frontier();"),
@@ -59,4 +62,10 @@ BUGS = {
     "tail-forgets-publish-ids": [
         ("consensus/proposer.cc", "ids_.remember(*entry);\n    propose(", "propose("),
     ],
+}
+
+# The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
+# GoogleTest filter for the tests that must catch it.
+SCRIPTED = {
+    "silent-trees-claim-nothing": ("sim_test", "Regression.SilentTreesDoNotSideWithLiars"),
 }
