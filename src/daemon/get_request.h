@@ -9,8 +9,10 @@ namespace toruscast {
 // One client's questions about the current state.
 class GetRequests {
  public:
+  // Whether this is a Get, a GetSlot or a ListKeys.
+  static bool handles(const Request& request);
   // False until the answer is delivered, that is, on disk: offer the request again in each turn.
-  bool answer(const request::Get& request, Core& core, ClientSocket& socket, Time now);
+  bool answer(const Request& request, Core& core, ClientSocket& socket, Time now);
 
  private:
   std::optional<state::Found> found_;  // kept, or a busy key would never have an answer

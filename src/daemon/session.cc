@@ -38,8 +38,8 @@ Session::Progress Session::take_request(Time now, bool may_publish) {
     say_goodbye(kNotOurProtocol);
   } else if (const auto* roll = std::get_if<request::CallRoll>(&*request); roll && !feed_) {
     if (!roll_.answer(*roll, core_, socket_)) return Progress::kWaiting;
-  } else if (const auto* get = std::get_if<request::Get>(&*request); get && !feed_) {
-    if (!get_.answer(*get, core_, socket_, now)) return Progress::kWaiting;
+  } else if (GetRequests::handles(*request) && !feed_) {
+    if (!get_.answer(*request, core_, socket_, now)) return Progress::kWaiting;
   } else {
     answer(*request, now);
   }

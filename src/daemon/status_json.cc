@@ -95,8 +95,11 @@ std::string status_json(const Core& core, Time now) {
   const Status status = core.node().status(now);
 
   Json sources = Json::array();
-  for (const SourceStatus& source : status.sources)
+  for (const SourceStatus& source : status.sources) {
     sources.push_back(describe(source, config.shape));
+    sources.back()["topics"] =
+        std::ranges::find(config.controllers, source.source, &ControllerConfig::source)->topics;
+  }
 
   Json links = Json::array();
   const auto budget = static_cast<int64_t>(core.settings().fault_budget);

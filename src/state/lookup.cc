@@ -8,6 +8,7 @@ namespace {
 // The controllers whose word on the topic counts, if this node has all of it.
 Result<std::vector<Source>> authorities(const Question& question, const Status& status,
                                         const Settings& settings, const Keeper& keeper) {
+  if (status.paused) return fail("this node has been paused, and is catching up");
   std::vector<Source> sources;
   for (const Controller& controller : settings.controllers) {
     const Source source = controller.source;
@@ -41,11 +42,15 @@ Result<std::vector<Source>> authorities(const Question& question, const Status& 
 
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper) {
-  if (status.paused) return fail("this node has been paused, and is catching up");
   auto sources = authorities(question, status, settings, keeper);
   TRY(sources);
-  const Slot slot = slot_of(question.topic, question.key);
-  std::erase_if(*sources, [&](Source each) { return !keeper.table(each).rows().contains(slot); });
+  const Slot slot = question.slot;
+  const auto lacks_key = [&](Source source) {
+    const Rows& rows = keeper.table(source).rows();
+    const auto row = rows.find(slot);
+    return row == rows.end() || row->second.topic != question.topic;
+  };
+  std::erase_if(*sources, lacks_key);
   if (sources->empty()) return std::nullopt;
   if (sources->size() > 1) {
     return fail(
@@ -56,6 +61,12 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
   auto value = keeper.read(sources->front(), slot);
   if (!value) return fail("this node lacks that key's message, and is asking its neighbours");
   return Found{sources->front(), std::move(*value)};
+}
+
+Result<const Table*> current_table(std::string_view topic, Source source, const Status& status,
+                                   const Settings& settings, const Keeper& keeper) {
+  TRY(authorities({.topic = topic, .source = source}, status, settings, keeper));
+  return &keeper.table(source);
 }
 
 }  // namespace toruscast::state

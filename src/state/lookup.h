@@ -1,4 +1,4 @@
-// The answer to `toruscast get`.
+// The answers to `toruscast get` and `toruscast apply`.
 #pragma once
 
 #include "broadcast/status.h"
@@ -8,7 +8,7 @@ namespace toruscast::state {
 
 struct Question {
   std::string_view topic;
-  std::string_view key;
+  Slot slot{};
   std::optional<Source> source;  // by default, whichever controller has published the key
 };
 
@@ -20,5 +20,9 @@ struct Found {
 // Nothing if the key has not been published. An error whenever this node cannot be sure.
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper);
+
+// The table of a source that keeps this topic, if the node is as sure of it as look_up() must be.
+Result<const Table*> current_table(std::string_view topic, Source source, const Status& status,
+                                   const Settings& settings, const Keeper& keeper);
 
 }  // namespace toruscast::state

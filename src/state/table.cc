@@ -30,6 +30,8 @@ void Table::put(const Slot& slot, Row row) {
   if (!keeps(row.topic, row.index)) return;
   const auto known = rows_.find(slot);
   if (known == rows_.end() ? rows_.size() < kMaxStateKeys : known->second.seq < row.seq) {
+    if (known != rows_.end()) by_seq_[known->second.topic].erase({known->second.seq, slot});
+    by_seq_[row.topic].emplace(row.seq, slot);
     rows_[slot] = std::move(row);
     fingerprint_.reset();
   } else if (known != rows_.end() && known->second.hash == row.hash) {
@@ -41,7 +43,19 @@ void Table::keep_only(Topics topics) {
   if (topics == stamp_.topics) return;
   stamp_.topics = std::move(topics);
   std::erase_if(rows_, [&](auto& each) { return !keeps(each.second.topic, each.second.index); });
+  by_seq_.clear();
+  for (const auto& [slot, row] : rows_) by_seq_[row.topic].emplace(row.seq, slot);
   fingerprint_.reset();
+}
+
+std::vector<std::pair<Seq, Slot>> Table::changed_after(std::string_view topic, Seq after,
+                                                       size_t count) const {
+  const auto keys = by_seq_.find(topic);
+  if (keys == by_seq_.end()) return {};
+  Slot highest;
+  highest.fill(0xff);
+  const auto first = keys->second.upper_bound({after, highest});
+  return {first, std::ranges::next(first, static_cast<ptrdiff_t>(count), keys->second.end())};
 }
 
 bool Table::keeps(std::string_view topic, Index index) const {

@@ -1,6 +1,8 @@
 // For one controller: which message is the newest for each key.
 #pragma once
 
+#include <set>
+
 #include "state/stamp.h"
 #include "state/value.h"
 
@@ -33,6 +35,9 @@ class Table {
   Index at() const { return at_; }
   const Topics& topics() const { return stamp_.topics; }
   const Rows& rows() const { return rows_; }
+  // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
+  std::vector<std::pair<Seq, Slot>> changed_after(std::string_view topic, Seq after,
+                                                  size_t count) const;
   const Digest& fingerprint() const;
   // Whether these are exactly the rows that the controller had at().
   bool is_proven() const { return topics().empty() || fingerprint() == stamp_.fingerprint; }
@@ -43,6 +48,8 @@ class Table {
   Index at_;
   Stamp stamp_;
   Rows rows_;
+  // The same rows again, for each topic in the order of their seqs.
+  std::map<std::string, std::set<std::pair<Seq, Slot>>, std::less<>> by_seq_;
   mutable std::optional<Digest> fingerprint_;
 };
 

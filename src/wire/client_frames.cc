@@ -11,6 +11,7 @@ concept Is = std::same_as<std::remove_const_t<T>, Frame>;
 
 void fields(auto& io, Is<std::string_view> auto& text) { io(text); }
 void fields(auto& io, Is<std::pair<Source, Seq>> auto& place) { io(place.first, place.second); }
+void fields(auto& io, Is<std::pair<Seq, Digest>> auto& key) { io(key.first, key.second); }
 
 template <class T>
 void list(Writer& out, const std::vector<T>& items) {
@@ -38,6 +39,12 @@ void fields(auto& io, Is<request::CallRoll> auto& frame) { io(frame.seq); }
 void fields(auto& io, Is<request::Get> auto& frame) {
   io(frame.topic, frame.key, frame.names_source, frame.source);
 }
+void fields(auto& io, Is<request::ListKeys> auto& frame) {
+  io(frame.topic, frame.source, frame.after);
+}
+void fields(auto& io, Is<request::GetSlot> auto& frame) {
+  io(frame.topic, frame.source, frame.slot);
+}
 
 void fields(auto& io, Is<reply::Acknowledged> auto& frame) { io(frame.source, frame.seq); }
 void fields(auto& io, Is<reply::Refused> auto& frame) { io(frame.reason); }
@@ -50,6 +57,7 @@ void fields(auto& io, Is<reply::Delivery> auto& frame) {
 void fields(auto& io, Is<reply::Status> auto& frame) { io(frame.json); }
 void fields(auto& io, Is<reply::Goodbye> auto& frame) { io(frame.reason); }
 void fields(auto& io, Is<reply::Roll> auto& frame) { io(frame.answers); }
+void fields(auto& io, Is<reply::Keys> auto& frame) { list(io, frame.keys); }
 
 template <class Variant>
 void append_frame(Bytes& bytes, const Variant& variant) {

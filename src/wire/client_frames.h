@@ -16,6 +16,8 @@ constexpr std::string_view kClientGreeting = "TCC1";
 // counted from 1, and its fields. Decoded frames point into the bytes that they came from.
 constexpr size_t kLengthBytes = 4;
 
+constexpr size_t kKeysInReply = 512;
+
 namespace request {
 
 struct Publish {
@@ -40,11 +42,24 @@ struct Get {
   bool names_source = false;
   Source source;
 };
+// The keys of a state topic whose newest message from `source` has a seq above `after`.
+struct ListKeys {
+  std::string_view topic;
+  Source source;
+  Seq after;
+};
+// The same as Get, for a key as ListKeys names it.
+struct GetSlot {
+  std::string_view topic;
+  Source source;
+  Digest slot{};
+};
 
 }  // namespace request
 
-using Request = std::variant<request::Publish, request::Subscribe, request::Status,
-                             request::SkipGaps, request::CallRoll, request::Get>;
+using Request =
+    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
+                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot>;
 
 namespace reply {
 
@@ -79,11 +94,17 @@ struct Goodbye {
 struct Roll {
   ByteSpan answers;
 };
+// Each key's newest seq and its slot, by rising seq. Fewer than kKeysInReply means that these are
+// all.
+struct Keys {
+  std::vector<std::pair<Seq, Digest>> keys;
+};
 
 }  // namespace reply
 
-using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
-                           reply::Delivery, reply::Status, reply::Goodbye, reply::Roll>;
+using Reply =
+    std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done, reply::Delivery,
+                 reply::Status, reply::Goodbye, reply::Roll, reply::Keys>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

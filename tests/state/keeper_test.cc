@@ -29,6 +29,24 @@ TEST(Table, IsTheSameInWhateverOrderItsEntriesCome) {
   } while (std::ranges::next_permutation(entries, {}, &Entry::index).found);
 }
 
+TEST(Table, ListsEachKeyOfATopicOnceAtItsNewestSeq) {
+  Author author({"policy", "routes"});
+  for (const char* key : {"a", "b", "c", "a"}) author.publish("routes", key, "");
+  author.publish("policy", "b", "");
+  const auto key = [](uint64_t seq, const char* name) {
+    return std::pair(Seq(seq), slot_of("routes", name));
+  };
+  const Table& table = author.keeper.table(kKeeping);
+  EXPECT_EQ(table.changed_after("routes", Seq(0), 2), (std::vector{key(2, "b"), key(3, "c")}));
+  EXPECT_EQ(table.changed_after("routes", Seq(3), 2), (std::vector{key(4, "a")}));
+  EXPECT_TRUE(table.changed_after("routes", Seq(UINT64_MAX), 2).empty());
+
+  author.restart({"policy"});
+  author.publish("launch", "", "");
+  EXPECT_TRUE(table.changed_after("routes", Seq(0), 2).empty());
+  EXPECT_EQ(table.changed_after("policy", Seq(0), 2).size(), 1u);
+}
+
 TEST(Keeper, TheLogKeepsAValueUntilItsFileIsSynced) {
   Author author;
   Holder node;
