@@ -10,6 +10,7 @@ the ones to quote.
 - [log.md](log.md): telling a torn write from damage
 - [simulator.md](simulator.md): the bugs that seeds found
 - [faults-on-real-daemons.md](faults-on-real-daemons.md): the bugs that they did not
+- [stalled-controllers.md](stalled-controllers.md): four seeds in 300,000, and the two deadlocks behind them
 - [attacks.md](attacks.md): what two hostile nodes can cost the others
 - [fuzzers.md](fuzzers.md): fuzzers that found nothing, and how far to believe them
 - [lab.md](lab.md): how the lab measures

@@ -54,9 +54,10 @@ class Store {
 
   virtual AcceptorState acceptor_state(Source) const = 0;
   virtual void set_acceptor_state(Source, AcceptorState) = 0;
-  // The undecided chain that follows newest().
+  // The undecided chain. It follows newest(), or begins where a skip ended.
   virtual const std::deque<StagedEntry>& staged(Source) const = 0;
-  // Drops the staged entries from this one's index on, and adds it. It follows what remains.
+  // Drops the staged entries from this one's index on, and adds it. If it does not follow what
+  // remains, as after a skip, it begins a new chain.
   virtual void stage(StagedEntry) = 0;
 
   virtual Lsn written() const = 0;

@@ -163,7 +163,8 @@ void Acceptor::step() {
 // False if the entry must wait until the trees have decided those before it.
 bool Acceptor::try_to_stage(const EntryPtr& entry) {
   const EntryPtr newest = store_.newest(source_);
-  const Index first_undecided = newest ? newest->index() + 1 : Index{1};
+  const Index after_newest = newest ? newest->index() + 1 : Index{1};
+  const Index first_undecided = std::max(after_newest, store_.next(source_));
   if (entry->index() < first_undecided) {
     // Decided already, so it needs no staging. But it may lie in a hole, and will not come again.
     stream_.vote(port_, *entry);
@@ -171,9 +172,14 @@ bool Acceptor::try_to_stage(const EntryPtr& entry) {
   }
 
   const auto& staged = store_.staged(source_);
-  const size_t place = entry->index() - first_undecided;
-  if (place > staged.size()) return false;
-  if (!entry->follows(place == 0 ? newest.get() : staged[place - 1].entry.get())) return false;
+  const size_t place =
+      entry->index() - (staged.empty() ? first_undecided : staged[0].entry->index());
+  const bool follows = place <= staged.size() &&
+                       entry->follows(place == 0 ? newest.get() : staged[place - 1].entry.get());
+  // The first entry after a skip follows nothing that this node holds. It cannot wait to be
+  // decided, since that may take this node's own vote.
+  const bool ends_gap = entry->index() == first_undecided && first_undecided > after_newest;
+  if (!follows && !ends_gap) return false;
 
   if (place < staged.size()) {
     const StagedEntry& held = staged[place];

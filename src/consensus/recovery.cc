@@ -71,25 +71,44 @@ void Recovery::receive(Port port, const Promise& promise) {
   neighbour.promised = promise.promised;
 }
 
-// The tip is signed, and each entry names the one before it, so these need no signature check.
 void Recovery::receive(Port port, const Fetched& fetched) {
   Neighbour& neighbour = neighbours_[port.value];
-  if (!neighbour.fetched_at || neighbour.chain.empty() ||
-      neighbour.chain.front()->index() <= stream_.next() ||
-      neighbour.chain_bytes + fetched.entry.size() > kMaxTailBytes) {
-    return;
+  if (neighbour.fetched_at) extend(neighbour, Entry::decode_copy(fetched.entry));
+}
+
+// The tip is signed, and each entry names the one before it, so these need no signature check.
+bool Recovery::extend(Neighbour& neighbour, const EntryPtr& entry) const {
+  auto& chain = neighbour.chain;
+  if (!entry || chain.empty() || chain.front()->index() <= stream_.next() ||
+      neighbour.chain_bytes + entry->bytes().size() > kMaxTailBytes ||
+      !chain.front()->follows(entry.get()) || !entry->body_matches()) {
+    return false;
   }
-  EntryPtr entry = Entry::decode_copy(fetched.entry);
-  if (!entry || !neighbour.chain.front()->follows(entry.get()) || !entry->body_matches()) return;
   neighbour.chain_bytes += entry->bytes().size();
-  neighbour.chain.push_front(std::move(entry));
+  chain.push_front(entry);
+  return true;
+}
+
+// A neighbour may lack an entry below its own tip, after damage or a skip. The hash identifies the
+// entry, so it may come from any other neighbour's chain. False if none has it.
+bool Recovery::borrow_entry(Neighbour& neighbour) const {
+  if (!neighbour.fetched_at || neighbour.chain.empty()) return false;
+  const Index wanted = neighbour.chain.front()->index() - 1;
+  return std::ranges::any_of(neighbours_, [&](const Neighbour& other) {
+    if (other.chain.empty()) return false;
+    const uint64_t place = wanted - other.chain.front()->index();
+    return place < other.chain.size() && extend(neighbour, other.chain[place]);
+  });
 }
 
 std::optional<Recovery::Outcome> Recovery::step(Time now) {
   wake_at_ = Time::max();
   if (std::exchange(next_seen_, stream_.next()) != stream_.next()) progress_at_ = now;
   if (is_outbid(now)) begin_round(higher_bid(), now);
-  for (Neighbour& neighbour : neighbours_) prune(neighbour);
+  for (Neighbour& neighbour : neighbours_) {
+    while (borrow_entry(neighbour)) continue;
+    prune(neighbour);
+  }
   for (Port port : context_.ports) ask(port, now);
 
   const auto counts = [&](const Neighbour& n) { return n.granted && is_accounted_for(n); };

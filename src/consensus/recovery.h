@@ -50,6 +50,8 @@ class Recovery {
   Incarnation higher_bid() const;
   bool bid_is_known() const;
   void ask(Port port, Time now);
+  bool extend(Neighbour& neighbour, const EntryPtr& entry) const;
+  bool borrow_entry(Neighbour& neighbour) const;
   void prune(Neighbour& neighbour) const;
   bool is_anchored() const;
   bool lacks_earlier_epoch() const;

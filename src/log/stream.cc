@@ -13,9 +13,13 @@ void LoggedStream::hold(const EntryLabel& label, Location location) {
 }
 
 // Entries are chained by hash, so if a different entry was decided, none of the staged follows it.
+// A chain that was begun after a skip has nothing to follow.
 void LoggedStream::set_newest(EntryPtr entry) {
   newest_ = std::move(entry);
-  if (!staged_.empty() && !staged_.front().entry->follows(newest_.get())) staged_.clear();
+  if (staged_.empty()) return;
+  const Entry& first = *staged_.front().entry;
+  const bool after_gap = held_.highest() + 1 < first.index() && first.index() <= next_;
+  if (!after_gap && !first.follows(newest_.get())) staged_.clear();
 }
 
 void LoggedStream::stage(StagedEntry staged) {

@@ -127,6 +127,20 @@ TEST_F(StoreTest, SkippingIntoTheStagedChainForgetsNothing) {
   EXPECT_THAT(log->staged(kNear), IsEmpty());
 }
 
+TEST_F(StoreTest, AChainStagedAfterASkipOutlastsRestartsAndFurtherSkips) {
+  fill(kNear, 2);
+  log->skip_to(kNear, Index(10));
+  for (int i = 10; i <= 12; ++i) log->stage({entry(kNear, i), true});
+  for (const Index next : {Index(10), Index(11)}) {
+    log->skip_to(kNear, next);
+    commit();
+    reopen();
+    EXPECT_EQ(log->staged(kNear).size(), 3u);
+  }
+  log->append(entry(kNear, 11));
+  EXPECT_EQ(log->staged(kNear).size(), 1u);
+}
+
 TEST_F(StoreTest, AnotherClustersLogIsRefusedAndLeftAlone) {
   const uint64_t before = disk.changes();
   options.cluster = cluster_id("another");

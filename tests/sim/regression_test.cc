@@ -5,6 +5,7 @@
 #include "broadcast/child_progress.h"
 #include "broadcast/head_tracker.h"
 #include "lab/sim/campaigns.h"
+#include "tests/sim/rot.h"
 #include "tests/sim/solo.h"
 
 namespace toruscast::lab {
@@ -24,21 +25,8 @@ void publish(World& world, int messages) {
   }
 }
 
-// Flips a bit wherever the disk holds this entry.
-void rot(SimDisk& disk, ByteSpan entry) {
-  const std::vector<std::string> names = *disk.list();
-  for (const std::string& name : names) {
-    const std::shared_ptr<File> file = *disk.open(name);
-    Bytes bytes(*file->size());
-    ASSERT_TRUE(file->read(0, bytes));
-    for (size_t at = 0; (at = as_text(bytes).find(as_text(entry), at)) != std::string::npos; ++at) {
-      disk.flip_bit(name, 8 * at);
-    }
-  }
-}
-
 void rot(World& world, NodeId node, Index index) {
-  rot(world.machine(node).damage_disk(), world.ledger().entry(kSource, index)->bytes());
+  rot_entry(world.machine(node).damage_disk(), world.ledger().entry(kSource, index)->bytes());
 }
 
 // Restarts it with the second of these entries, and a hole where the first was.
@@ -47,7 +35,7 @@ void start_with_a_hole(Solo& solo, const EntryPtr& first, const EntryPtr& second
     for (Port port; port.value < 6; ++port) solo.hear_copy(port, *entry);
     solo.turn();
   }
-  rot(solo.disk, first->bytes());
+  rot_entry(solo.disk, first->bytes());
   solo.start();
   for (Port port; port.value < 6; ++port) solo.reconnect(port);
   solo.turn();
