@@ -14,6 +14,7 @@ class Publisher {
   Publisher(Source source, SimLedger& ledger) : source_(source), ledger_(ledger) {}
 
   void add(MessageId id) { waiting_.push_back(id); }
+  size_t waiting() const { return waiting_.size(); }
   bool idle() const { return waiting_.empty() && admitted_.empty(); }
 
   // Whether the node took any.

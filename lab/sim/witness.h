@@ -49,7 +49,7 @@ class Witness final : public Store, public Links {
   }
   Lsn written() const override { return store_.written(); }
   Lsn durable() const override { return store_.durable(); }
-  bool congested() const override { return store_.congested(); }
+  bool congested(Source source) const override { return store_.congested(source); }
 
  private:
   uint64_t looks_ = 0;

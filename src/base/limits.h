@@ -57,11 +57,12 @@ constexpr size_t kStateBurstBytes = 64 * MiB;
 
 // Frames waiting for one link's socket.
 constexpr size_t kLinkQueueBytes = 256 * KiB;
-// Records waiting for the disk. Past this a node decides nothing more, but goes on relaying.
-constexpr size_t kLogBacklogBytes = 3 * MiB;
+// Records waiting for the disk. Once a source has used up its share (log/backlog.h), a node decides
+// nothing more of it, but goes on relaying.
+constexpr size_t kLogBacklogBytes = 9 * MiB / 2;
 // The newest entries stay in memory, for children and subscribers that are only a little behind.
 // It outlasts two full commits, or a slow disk would be made slower by reading back what it wrote.
-constexpr size_t kLogCacheBytes = 3 * kLogBacklogBytes;
+constexpr size_t kLogCacheBytes = 2 * kLogBacklogBytes;
 
 // One frame from a local client: the largest message, with room for its topic, key and id.
 constexpr size_t kMaxRequestBytes = 68 * KiB;

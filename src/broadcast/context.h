@@ -49,6 +49,7 @@ struct Context {
   std::vector<TokenBucket> replay;  // by port: for reading the log, across connections
   bool short_of_allowance = false;
   bool waiting_for_read = false;
+  Time rate_allows_at = Time::max();  // the earliest that a source in debt may go on
 };
 
 }  // namespace toruscast

@@ -22,6 +22,19 @@ struct RetiredTopic {
   std::optional<Seq> last_seq;  // none while the controller may still be sending
 };
 
+// What one source may send. The bytes are those of whole entries. The defaults carry 3,000 of the
+// largest messages a second.
+struct SourceRate {
+  // With less, one entry could keep a source in debt for longer than a second.
+  static constexpr uint64_t kMinBytesPerS = 100'000;
+  static constexpr uint64_t kMinEntriesPerS = 2;
+  // In either unit, this is more than any link carries.
+  static constexpr uint64_t kUnlimited = 1'000'000'000'000;
+
+  uint64_t bytes_per_s = 220'000'000;
+  uint64_t entries_per_s = 4000;
+};
+
 struct Controller {
   Source source;
   NodeId node;
@@ -30,6 +43,7 @@ struct Controller {
   // It sent this much before it had its present neighbours, so they cannot vouch for it.
   Seq resume_after;
   std::vector<RetiredTopic> retired_topics;
+  SourceRate rate;
 
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;

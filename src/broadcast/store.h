@@ -62,8 +62,9 @@ class Store {
 
   virtual Lsn written() const = 0;
   virtual Lsn durable() const = 0;
-  // So much waits for the disk that nothing more should be appended or staged.
-  virtual bool congested() const = 0;
+  // This source has used up its share of what may wait for the disk, so nothing more of it should
+  // be appended or staged.
+  virtual bool congested(Source) const = 0;
 };
 
 }  // namespace toruscast

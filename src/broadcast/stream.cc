@@ -13,6 +13,8 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
              context.store.next(source())),
       relay_(context, source(), routes_, is_own()),
       heads_(context.settings),
+      limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
+                        : SourceLimiter::at_neighbour(controller.rate)),
       source_port_(context.settings.port_to(controller.node)),
       told_(context.ports.size()),
       started_(now) {
@@ -62,7 +64,7 @@ Tally::Verdict Stream::count(Tree tree, const Copy& copy) {
 EntryPtr Stream::decide() {
   // Retention may overtake a hole before it has been filled.
   if (context_.store.next(source()) != next()) follow_store();
-  if (context_.store.congested()) return nullptr;
+  if (context_.store.congested(source())) return nullptr;
   const EntryPtr entry = tally_.majority_entry(context_.carrier);
   if (!entry) return nullptr;
   if (const Result<> checked = check(*entry); !checked) {
@@ -110,10 +112,24 @@ void Stream::accept(const EntryPtr& entry) {
     }
     if (!is_own()) relay_.outdate(tree, next());
   }
+  // A neighbour also pays for what only the others staged. Otherwise a controller could multiply
+  // its rate by leaving out each neighbour in turn.
+  if (source_port_ && !is_staged(*entry)) charge(*entry);
   context_.store.append(entry);
   relay_.earn(*entry);
   decided_bytes_ += context_.carrier.piece_bytes(entry->bytes().size());
   follow_store();
+}
+
+bool Stream::is_staged(const Entry& entry) const {
+  const auto& staged = context_.store.staged(source());
+  return !staged.empty() && staged.front().entry->digest() == entry.digest();
+}
+
+bool Stream::within_rate() {
+  if (limiter_.paid_at() <= context_.now) return true;
+  context_.rate_allows_at = std::min(context_.rate_allows_at, limiter_.paid_at());
+  return false;
 }
 
 // The store may move on by more than one entry: over a gap, or past what lay beyond a hole.

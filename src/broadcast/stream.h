@@ -3,6 +3,7 @@
 
 #include "broadcast/head_tracker.h"
 #include "broadcast/relay.h"
+#include "broadcast/source_limiter.h"
 #include "broadcast/stream_stats.h"
 
 namespace toruscast {
@@ -35,6 +36,11 @@ class Stream {
   // At the source, which needs its own stream sent to it only while it recovers.
   void close_window();
 
+  // The source's rate, at its controller and at its neighbours. Ask before sealing or staging an
+  // entry, and charge it afterwards. If the answer is no, a step follows when it would be yes.
+  bool within_rate();
+  void charge(const Entry& entry) { limiter_.charge(entry.bytes().size(), context_.now); }
+
   // False if it is not behind retention.
   bool consent_to_skip();
   void raise_alarm(std::string alarm) { alarm_ = std::move(alarm); }
@@ -64,6 +70,7 @@ class Stream {
   bool is_own() const { return controller_.node == context_.settings.self; }
   Tally::Verdict count(Tree tree, const Copy& copy);
   Result<> check(const Entry& entry) const;
+  bool is_staged(const Entry& entry) const;
   void follow_store();
 
   // In stream_report.cc.
@@ -84,6 +91,7 @@ class Stream {
   Tally tally_;
   Relay relay_;
   HeadTracker heads_;
+  SourceLimiter limiter_;
   EntryPtr previous_;
   std::optional<Port> source_port_;  // if the source is a neighbour
 

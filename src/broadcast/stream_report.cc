@@ -18,7 +18,7 @@ void Stream::report(Time now, bool tick) {
   track_head(now);
   stats_.date(now, next(), is_owed());
   news_for_tick_ = false;
-  stirred_ = context_.store.congested();  // then decide() has not looked
+  stirred_ = context_.store.congested(source());  // then decide() has not looked
   for (Port port : context_.ports) {
     if (context_.can_send(port)) {
       report_window(port, tick);

@@ -64,7 +64,7 @@ std::optional<Undecided> Stream::undecided(Time now) const {
                                  trees, agreeing, majority);
   } else if (!objection_.empty()) {
     waiting.reason = fmt::format("{} trees agree, but {}", agreeing, objection_);
-  } else if (context_.store.congested()) {
+  } else if (context_.store.congested(source())) {
     waiting.reason = "this node's disk is behind";
   } else {
     waiting.reason = fmt::format("{} trees agree, but too few carry the true bytes", agreeing);

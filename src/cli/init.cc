@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "cli/commands.h"
+#include "cli/node_status.h"
 #include "cli/output.h"
 #include "config/hostlist.h"
 #include "site/site.h"
@@ -45,7 +46,12 @@ Result<> take_step(const KeyOptions& options, Keyring& keyring, Algorithm usual)
 Result<> init(const InitOptions& options) {
   Result<Site> site = Site::open(options.inventory, options.forget);
   TRY(site);
-  return write_and_name_hosts(*site);
+  TRY(write_and_name_hosts(*site));
+  warn(fmt::format(
+      "with every controller at its full rate, a log keeps at least {} of history. For more, lower "
+      "max_bytes_per_s and max_entries_per_s, or raise retain_bytes",
+      roughly(site->inventory().common.least_retention().count())));
+  return {};
 }
 
 Result<> key(const KeyOptions& options) {

@@ -33,6 +33,8 @@ void print_summary(const NodeStatus& node) {
   fmt::print("log {}{}, tallies {}\n", mebibytes(log, "disk_bytes"),
              log.at("has_holes") == true ? " and under repair" : "",
              mebibytes(status, "tally_bytes"));
+  fmt::print("  keeps at least {} of history, whatever the controllers send\n",
+             roughly(log.at("least_retention_ms")));
   for (const Json& finding : log.at("findings")) {
     fmt::print("  at start: {}\n", printable(finding.get<std::string>()));
   }

@@ -26,6 +26,7 @@ struct ControllerConfig {
   std::vector<Key> keys;
   std::optional<Seq> resume_after;  // its last seq before the renumbering
   std::vector<RetiredTopic> retired_topics;
+  SourceRate rate;
 };
 
 // In the file, paths may be relative to its folder.
@@ -55,6 +56,8 @@ struct Config {
   std::optional<std::chrono::microseconds> pace;
 
   const ControllerConfig* own_controller() const;  // null unless this node is one
+  // How much history the log keeps even if every controller always sends at its full rate.
+  std::chrono::milliseconds least_retention() const;
 };
 
 // Touches no file, and is safe for any bytes at all.

@@ -19,6 +19,7 @@ Result<Controller> make_controller(const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
   controller.resume_after = config.resume_after.value_or(Seq());
   controller.retired_topics = config.retired_topics;
+  controller.rate = config.rate;
   for (const auto& [public_key, last_seq] : config.keys) {
     const auto verifier = parse_verifier(public_key);
     if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());

@@ -4,6 +4,7 @@
 #include "config/config.h"
 #include "config/files.h"
 #include "config/parts.h"
+#include "log/retention.h"
 
 namespace toruscast {
 namespace {
@@ -91,6 +92,15 @@ void read_paths(Section& top, const fs::path& folder, Config& config) {
 const ControllerConfig* Config::own_controller() const {
   const auto own = std::ranges::find(controllers, node, &ControllerConfig::node);
   return own == controllers.end() ? nullptr : &*own;
+}
+
+std::chrono::milliseconds Config::least_retention() const {
+  SourceRate total{.bytes_per_s = 0, .entries_per_s = 0};
+  for (const ControllerConfig& controller : controllers) {
+    total.bytes_per_s += controller.rate.bytes_per_s;
+    total.entries_per_s += controller.rate.entries_per_s;
+  }
+  return Retention(log).least_time(total);
 }
 
 Result<Config> parse_config(std::string_view toml, const fs::path& folder) {

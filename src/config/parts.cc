@@ -71,10 +71,22 @@ static void read_state_topics(Section& section, ControllerConfig& controller) {
   }
 }
 
+static void read_rate(Section& section, SourceRate& rate) {
+  if (section.has("max_bytes_per_s")) {
+    rate.bytes_per_s =
+        section.number("max_bytes_per_s", SourceRate::kMinBytesPerS, SourceRate::kUnlimited);
+  }
+  if (section.has("max_entries_per_s")) {
+    rate.entries_per_s =
+        section.number("max_entries_per_s", SourceRate::kMinEntriesPerS, SourceRate::kUnlimited);
+  }
+}
+
 void read_stream(Section& section, ControllerConfig& controller) {
   controller.source = Source(section.has("source") ? section.number("source", 0, UINT32_MAX)
                                                    : controller.node.value);
   controller.resume_after = read_seq(section, "resume_after");
+  read_rate(section, controller.rate);
   const bool has_retired = section.has("retired_topics");
   if (section.has("topics") || !has_retired) controller.topics = section.texts("topics");
   for (const std::string& topic : controller.topics) {

@@ -73,6 +73,8 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   if (!controller.retired_topics.empty()) {
     line(out, "retired_topics = {}", list_with_last_seqs("topic", controller.retired_topics));
   }
+  line(out, "max_bytes_per_s = {}", controller.rate.bytes_per_s);
+  line(out, "max_entries_per_s = {}", controller.rate.entries_per_s);
   line(out, "keys = {}", toml_list(controller.keys));
 }
 

@@ -136,9 +136,7 @@ void Acceptor::cast_votes() {
 }
 
 void Acceptor::step() {
-  while (!waiting_.empty() && !store_.congested() && try_to_stage(waiting_.front())) {
-    waiting_.pop_front();
-  }
+  while (!waiting_.empty() && try_to_stage(waiting_.front())) waiting_.pop_front();
   if (leader_) {
     // The tip also moves when the trees decide an entry before the controller's own copy comes.
     if (const EntryPtr last = tip(); last && last != awaited_tip_) await_disk(last, false);
@@ -160,7 +158,8 @@ void Acceptor::step() {
   send_fetched();
 }
 
-// False if the entry must wait until the trees have decided those before it.
+// False if the entry must wait: until the trees have decided those before it, for the disk, or for
+// the source's rate.
 bool Acceptor::try_to_stage(const EntryPtr& entry) {
   const EntryPtr newest = store_.newest(source_);
   const Index after_newest = newest ? newest->index() + 1 : Index{1};
@@ -193,6 +192,8 @@ bool Acceptor::try_to_stage(const EntryPtr& entry) {
       return true;
     }
   }
+  if (store_.congested(source_) || !stream_.within_rate()) return false;
+  stream_.charge(*entry);
   // An entry of an earlier incarnation is kept but not passed on. Votes for it from two
   // incarnations could add up to a majority that no later recovery is bound to find.
   const bool vouched = entry->header().incarnation == leader_->incarnation;

@@ -54,12 +54,15 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   }
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
   if (const auto seq = ids_.find(message.publish_id)) return *seq;
-  if (proposed_.size() + 1 >= kWindowEntries || context_.store.congested() ||
+  if (proposed_.size() + 1 >= kWindowEntries || context_.store.congested(source()) ||
       proposed_bytes_ + batch_.size() + encoded_size(message) > kMaxUnstagedBytes) {
     return refuse(Refusal::kBusy, "the neighbours have not yet staged the earlier messages");
   }
 
-  if (batch_.size() + encoded_size(message) > Entry::kMaxBodyBytes) seal();
+  if (batch_.size() + encoded_size(message) > Entry::kMaxBodyBytes) {
+    if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
+    seal();
+  }
   const Header header = next_header();
   const Seq seq = header.first_seq + batch_count_;
   if (auto refusal = stamper_ ? stamper_->admit(message, header.index, seq) : std::nullopt) {
@@ -80,7 +83,7 @@ Time Proposer::step(Time now) {
     lead(std::move(*outcome));
   }
   commit();
-  if (resume_stamper() || batch_count_ > 0) seal();
+  if (resume_stamper() || (batch_count_ > 0 && stream_.within_rate())) seal();
   for (Port port : context_.ports) {
     if (context_.can_send(port) && !std::exchange(neighbours_[port.value].told, true)) {
       context_.links.send(port, Lead{incarnation_, next_header().index - 1});
@@ -139,6 +142,7 @@ void Proposer::seal() {
 }
 
 void Proposer::propose(EntryPtr entry) {
+  stream_.charge(*entry);
   proposed_bytes_ += entry->bytes().size();
   proposed_.push_back(std::move(entry));
   stream_.stir();

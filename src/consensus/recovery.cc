@@ -132,7 +132,8 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
 // hash, is decided too.
 EntryPtr Recovery::filling_for_hole() {
   const EntryPtr newest = context_.store.newest(stream_.source());
-  if (!newest || newest->index() < stream_.next() || context_.store.congested()) return nullptr;
+  if (!newest || newest->index() < stream_.next() || context_.store.congested(stream_.source()))
+    return nullptr;
   const size_t place = newest->index() - stream_.next();
   for (Neighbour& neighbour : neighbours_) {
     prune(neighbour);

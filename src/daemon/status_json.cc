@@ -130,6 +130,7 @@ std::string status_json(const Core& core, Time now) {
                        {"payload_bytes_delivered", core.payload_bytes_delivered()},
                        {"log",
                         {{"disk_bytes", core.log().disk_bytes()},
+                         {"least_retention_ms", config.least_retention().count()},
                          {"has_holes", core.log().has_holes()},
                          {"findings", core.log().findings()}}}};
   // A link's problem may quote a stranger's bytes.

@@ -94,6 +94,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
     }
   }
   in_flight_bytes_ = commit->group.size();
+  backlog_.begin_commit();
   reader_.give_way(in_flight_bytes_ > kSlowCommitBytes);
   committing_ = true;
   if (prepared_ && (retention_.is_full(segments_.back(), opening_bytes_, in_flight_bytes_) ||
@@ -143,6 +144,7 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   }
   grown_bytes_ = writer_->grown_bytes();
   in_flight_bytes_ = 0;
+  backlog_.finish_commit();
   committing_ = false;
 }
 

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "broadcast/source_limiter.h"
+
 namespace toruscast {
 namespace {
 
 constexpr uint64_t kMinSegmentBytes = 4 * kBlockBytes;
 // A limit on bytes, age or entries is divided among at least this many segments.
 constexpr int kSegmentsInLimit = 8;
+// At worst an entry is staged in one commit and decided in another, and each is padded to a block.
+constexpr double kOverheadPerEntryBytes = 2 * kBlockBytes;
 
 }  // namespace
 
@@ -53,6 +57,21 @@ size_t Retention::surplus(const Segments& segments, WallTime now) const {
     ++count;
   }
   return count;
+}
+
+// docs/rate-limits.md explains each term.
+std::chrono::milliseconds Retention::least_time(SourceRate total) const {
+  constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxIndexedEntries / kSegmentsInLimit;
+  double seconds = kKeptEntries / std::max<double>(1, total.entries_per_s);
+  if (limits_.retain_bytes) {
+    const double kept_bytes =
+        double(limits_.retain_bytes) - 3.0 * segment_bytes_ - kLogBacklogBytes;
+    const double written_per_s = total.bytes_per_s + kOverheadPerEntryBytes * total.entries_per_s;
+    seconds = std::min(seconds, kept_bytes / std::max(1.0, written_per_s));
+  }
+  auto time = std::chrono::floor<std::chrono::milliseconds>(seconds * 1.0s - SourceLimiter::kBurst);
+  if (limits_.retain_age > 0s) time = std::min<std::chrono::milliseconds>(time, limits_.retain_age);
+  return std::max(time, 0ms);
 }
 
 bool Retention::expired(const Segment& segment, WallTime now) const {

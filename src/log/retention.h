@@ -1,6 +1,7 @@
 // When to begin a new segment, and which old ones to give up then.
 #pragma once
 
+#include "broadcast/settings.h"
 #include "log/log.h"
 #include "log/segment.h"
 
@@ -25,6 +26,9 @@ class Retention {
   bool is_due(const Segments& segments, WallTime began, WallTime now) const;
   // How many of the oldest segments should go, now that a new one will follow these.
   size_t surplus(const Segments& segments, WallTime now) const;
+
+  // How much history the log keeps even if its sources together always send at `total`.
+  std::chrono::milliseconds least_time(SourceRate total) const;
 
  private:
   bool expired(const Segment& segment, WallTime now) const;

@@ -79,17 +79,17 @@ void SegmentedLog::skip_to(Source source, Index index) {
   LoggedStream& to = streams_[source];
   const Skip skip{to.next(), std::min(index, to.held().first_held(to.next()).value_or(index))};
   if (skip.to <= skip.from) return;
-  write(skip_record(source, skip));
+  write(source, skip_record(source, skip));
   to.skip(skip);
 }
 
 void SegmentedLog::set_acceptor_state(Source source, AcceptorState acceptor) {
-  write(acceptor_state_record(source, acceptor));
+  write(source, acceptor_state_record(source, acceptor));
   streams_[source].set_acceptor_state(acceptor);
 }
 
 void SegmentedLog::stage(StagedEntry staged) {
-  staged_places_.note(staged.entry, write(staged_record(staged)));
+  staged_places_.note(staged.entry, write(staged.entry->source(), staged_record(staged)));
   LoggedStream& to = streams_[staged.entry->source()];
   to.stage(std::move(staged));
 }
@@ -113,9 +113,10 @@ uint64_t SegmentedLog::disk_bytes() const {
   return bytes;
 }
 
-Location SegmentedLog::write(Record record) {
+Location SegmentedLog::write(Source source, Record record) {
   INVARIANT(writer_);
   ++written_;
+  backlog_.add(source, record.size());
   return place(std::move(record));
 }
 
@@ -128,9 +129,10 @@ Location SegmentedLog::place(Record record) {
 Location SegmentedLog::write_decided(const EntryPtr& entry) {
   const auto staged = staged_places_.take(entry->source(), entry->index());
   if (!staged || !std::ranges::equal(staged->entry->bytes(), entry->bytes())) {
-    return write(decided_record(entry));
+    return write(entry->source(), decided_record(entry));
   }
-  write(reference_record({entry->source(), entry->index(), staged->location.offset}));
+  write(entry->source(),
+        reference_record({entry->source(), entry->index(), staged->location.offset}));
   return staged->location;
 }
 

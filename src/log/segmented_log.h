@@ -2,6 +2,7 @@
 // and chores for a Housekeeper.
 #pragma once
 
+#include "log/backlog.h"
 #include "log/entry_cache.h"
 #include "log/housekeeper.h"
 #include "log/recovery.h"
@@ -39,7 +40,9 @@ class SegmentedLog final : public Log {
 
   Lsn written() const override { return written_; }
   Lsn durable() const override { return durable_; }
-  bool congested() const override { return in_flight_bytes_ + pending_.size() >= kLogBacklogBytes; }
+  bool congested(Source source) const override {
+    return backlog_.is_used_up(source, in_flight_bytes_ + pending_.size());
+  }
 
   std::unique_ptr<Commit> begin_commit(WallTime now) override;
   void finish_commit(std::unique_ptr<Commit> commit) override;
@@ -68,7 +71,7 @@ class SegmentedLog final : public Log {
     const auto found = streams_.find(source);
     return found == streams_.end() ? unknown_stream_ : found->second;
   }
-  Location write(Record record);
+  Location write(Source source, Record record);
   Location write_decided(const EntryPtr& entry);
   Location place(Record record);
 
@@ -117,6 +120,7 @@ class SegmentedLog final : public Log {
   Lsn durable_;
   bool committing_ = false;
   size_t in_flight_bytes_ = 0;
+  BacklogShares backlog_;
   std::vector<EntryPtr> carried_;    // out of trimmed segments, until the opening is durable
   std::optional<WallTime> seal_at_;  // unset while the last group needs no seal
   bool stopping_ = false;

@@ -207,6 +207,7 @@ Time Node::step(Time now) {
   if (std::exchange(parts.context.short_of_allowance, false))
     wake = std::min(wake, now + kRefillWait);
   if (std::exchange(parts.context.waiting_for_read, false)) wake = std::min(wake, now + kReadWait);
+  wake = std::min(wake, std::exchange(parts.context.rate_allows_at, Time::max()));
   return parts.wake_at = std::max(wake, now);
 }
 

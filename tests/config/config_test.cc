@@ -99,6 +99,20 @@ TEST(Config, NamesAMisspeltKeyAndTheKeysThatItKnows) {
   EXPECT_THAT(complaint(replaced("last_seq", "last")), HasSubstr("`controller.keys.last`"));
 }
 
+TEST(Config, TheRatesAndTheLogsLimitsGiveALeastRetentionTime) {
+  const auto least = [](const std::string& more) {
+    const Config config = parse_config(kRing + more, "/node").value();
+    return parse_config(to_toml(config), "/node").value().least_retention() / 1s;
+  };
+  const std::string slow = "max_bytes_per_s = 1000000\nmax_entries_per_s = 100\n";
+  EXPECT_EQ(least(""), 32);
+  EXPECT_EQ(least(slow), 4608);
+  EXPECT_EQ(least(slow + "[log]\nretain_bytes = 0"), 18349);
+  EXPECT_EQ(least(slow + "[log]\nretain_age_s = 60"), 60);
+  EXPECT_EQ(least(slow + replaced("node = 3", "node = 4\n" + slow).substr(kRing.find("[[con"))),
+            2304);
+}
+
 TEST(Config, SaysWhatToChangeInABadValue) {
   const std::pair<std::string, std::string_view> cases[] = {
       {replaced("cluster = \"halvard\"", ""), "`cluster` is missing"},
@@ -120,6 +134,7 @@ TEST(Config, SaysWhatToChangeInABadValue) {
       {"socket_mode = 660\n" + kRing, "such as 0o660"},
       {"memory_bytes = 64\n" + kRing, "`memory_bytes` must be a whole number, 51380224 or more"},
       {"skip_gaps = \"yes\"\n" + kRing, "must be true or false"},
+      {kRing + "max_entries_per_s = 0", "`controller.max_entries_per_s` must be a whole number"},
       {"log = 1\n" + kRing, "must be a table, headed [log]"},
       {"\n\n= 1", "line 3: not TOML"},
       {"\xc3\xa5 = 1", "line 1: not TOML"},

@@ -1,4 +1,6 @@
 // The log's contract while nothing goes wrong.
+#include <numeric>
+
 #include "base/limits.h"
 #include "tests/log/fixture.h"
 
@@ -49,16 +51,28 @@ TEST_F(StoreTest, ACommitIsOneWriteAndOneSync) {
 TEST_F(StoreTest, ABacklogIsCongestionAndStaysReadablePastTheCache) {
   data_bytes = 60 * KiB;
   uint64_t last = 0;
-  while (!log->congested()) log->append(entry(kFar, ++last));
-  EXPECT_NEAR(last * data_bytes, kLogBacklogBytes, 2 * data_bytes);
+  while (!log->congested(kFar)) log->append(entry(kFar, ++last));
+  EXPECT_NEAR(last * data_bytes, 3 * MiB, 2 * data_bytes);
   auto running = log->begin_commit(now);
-  EXPECT_TRUE(log->congested());
+  EXPECT_TRUE(log->congested(kFar));
   for (int i = 0; i < 100; ++i) log->append(entry(kFar, ++last));
   ASSERT_TRUE(running->run());
   log->finish_commit(std::move(running));
   for (uint64_t i = 1; i <= last; ++i) EXPECT_TRUE(holds(kFar, i)) << i;
   commit();
-  EXPECT_FALSE(log->congested());
+  EXPECT_FALSE(log->congested(kFar));
+}
+
+TEST_F(StoreTest, TwoSourcesThatFillTheirSharesOfTheBacklogLeaveRoomForOthers) {
+  data_bytes = 60 * KiB;
+  std::vector<size_t> written;
+  for (Source source{100}; source < Source(140); ++source) {
+    uint64_t last = 0;
+    while (!log->congested(source)) log->append(entry(source, ++last));
+    written.push_back(last * data_bytes);
+  }
+  EXPECT_GE(written[2], 256 * KiB);
+  EXPECT_LE(std::reduce(written.begin(), written.end()), kLogBacklogBytes + kMaxEntryBytes);
 }
 
 TEST_F(StoreTest, ReadNextFollowsTheLogsOrderAndPassesOverEmptyEntries) {

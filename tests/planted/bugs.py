@@ -28,6 +28,19 @@ BUGS = {
     "silent-trees-claim-nothing": [
         ("broadcast/head_tracker.cc", ": Index{UINT64_MAX});", ": Index{});"),
     ],
+    "one-disk-backlog-for-all-sources": [
+        ("log/backlog.h", "total_bytes + own / 2 >= kLogBacklogBytes", "total_bytes + 0 * own >= 3 * MiB"),
+    ],
+    "neighbours-enforce-no-rate": [
+        ("consensus/acceptor.cc", " || !stream_.within_rate()", ""),
+    ],
+    "neighbours-pay-only-for-what-they-stage": [
+        ("broadcast/stream.cc", "if (source_port_ && !is_staged(*entry)) charge(*entry);", ""),
+    ],
+    "no-cap-on-a-neighbours-debt": [
+        ("broadcast/source_limiter.cc", "now + burst_ + time_for(largest_cost)",
+         "now + 1h + time_for(largest_cost)"),
+    ],
     "delivery-before-the-sync": [
         ("log/segmented_log.cc", "++segments_.back().entries;",
          "++segments_.back().entries; to.delivered = to.frontier();"),
@@ -67,5 +80,9 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "one-disk-backlog-for-all-sources": ("sim_test", "Flood.TwoFlooders*"),
+    "neighbours-enforce-no-rate": ("sim_test", "Flood.NeighboursHold*"),
+    "neighbours-pay-only-for-what-they-stage": ("sim_test", "Flood.LeavingOut*"),
+    "no-cap-on-a-neighbours-debt": ("sim_test", "Flood.ANeighbourThat*"),
     "silent-trees-claim-nothing": ("sim_test", "Regression.SilentTreesDoNotSideWithLiars"),
 }

@@ -134,7 +134,7 @@ class Solo final : private Store, private Links {
   void stage(StagedEntry staged) override { log->stage(std::move(staged)); }
   Lsn written() const override { return log->written(); }
   Lsn durable() const override { return log->durable(); }
-  bool congested() const override { return log->congested(); }
+  bool congested(Source source) const override { return log->congested(source); }
 };
 
 }  // namespace toruscast::lab

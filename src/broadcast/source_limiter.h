@@ -1,0 +1,37 @@
+// Holds one source to its configured rate, in bytes and in entries.
+#pragma once
+
+#include "base/time.h"
+#include "broadcast/settings.h"
+
+namespace toruscast {
+
+// Two token buckets that may run into debt. Each is kept as the time at which its debt will be
+// paid, as in the generic cell rate algorithm. See docs/rate-limits.md.
+class SourceLimiter {
+ public:
+  // A neighbour's buckets hold this much of the rate. Its debt is capped at as much again, plus one
+  // entry, so that catching up on history does not shut it out for long.
+  static constexpr Duration kBurst = 200ms;
+  // A controller holds itself to this part of its rate and to half the burst, so that its entries
+  // may bunch up on the way without putting a neighbour in debt.
+  static constexpr double kOwnShare = 0.95;
+
+  static SourceLimiter at_neighbour(SourceRate rate) { return {rate, 1, kBurst}; }
+  static SourceLimiter at_controller(SourceRate rate) { return {rate, kOwnShare, kBurst / 2}; }
+
+  void charge(size_t entry_bytes, Time now);
+  // The source is in debt until then.
+  Time paid_at() const { return std::max(bytes_paid_at_, entries_paid_at_); }
+
+ private:
+  SourceLimiter(SourceRate rate, double share, Duration burst);
+
+  double bytes_per_s_;
+  double entries_per_s_;
+  Duration burst_;
+  Time bytes_paid_at_ = Time::min();
+  Time entries_paid_at_ = Time::min();
+};
+
+}  // namespace toruscast
