@@ -31,4 +31,5 @@ the ones to quote.
 - [clients-without-queues.md](clients-without-queues.md): slow subscribers and fast publishers
 - [roll-call.md](roll-call.md): "has it arrived?" and "who is faulty?"
 - [current-state.md](current-state.md): state that outlives retention
+- [client-rights.md](client-rights.md): reading, publishing and operating as separate rights
 - [operating.md](operating.md): old messages under new configs

@@ -29,6 +29,16 @@ struct ControllerConfig {
   SourceRate rate;
 };
 
+// What some local users may do besides reading. Users and groups are names, or ids in decimal.
+struct Grant {
+  std::vector<std::string> users;
+  std::vector<std::string> groups;
+  std::vector<std::string> publish;  // topics
+  bool operate = false;              // the requests that change the node
+
+  bool operator==(const Grant&) const = default;
+};
+
 // In the file, paths may be relative to its folder.
 struct Config {
   std::string cluster;
@@ -47,6 +57,7 @@ struct Config {
   std::filesystem::path data_dir;
   std::filesystem::path socket;
   uint32_t socket_mode = 0660;
+  std::vector<Grant> grants;
   std::filesystem::path pid_file;
 
   uint64_t memory_bytes = 64 * MiB;

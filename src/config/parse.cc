@@ -114,6 +114,7 @@ Result<Config> parse_config(std::string_view toml, const fs::path& folder) {
   read_controllers(*top, config);
   read_paths(*top, folder, config);
   read_tuning(*top, config);
+  read_grants(*top, config);
   TRY(top->verdict());
   return config;
 }

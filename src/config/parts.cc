@@ -111,4 +111,26 @@ std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::stri
   return keys;
 }
 
+void read_grants(Section& top, Config& config) {
+  if (!top.has("grant")) return;
+  for (Section& section : top.tables("grant")) {
+    Grant& grant = config.grants.emplace_back();
+    if (section.has("users")) grant.users = section.texts("users");
+    if (section.has("groups")) grant.groups = section.texts("groups");
+    if (section.has("publish")) grant.publish = section.texts("publish");
+    if (section.has("operate")) grant.operate = section.flag("operate");
+    if (grant.users.empty() && grant.groups.empty()) {
+      section.reject("users", "must say whom the grant is for, unless `groups` does");
+    }
+    if (grant.publish.empty() && !grant.operate) {
+      section.reject("publish", "must list topics, unless the grant has `operate = true`");
+    }
+    for (const std::string& topic : grant.publish) {
+      const auto has_it = [&](const auto& each) { return std::ranges::count(each.topics, topic); };
+      if (std::ranges::any_of(config.controllers, has_it)) continue;
+      section.reject("publish", fmt::format("has {}, which is in no controller's `topics`", topic));
+    }
+  }
+}
+
 }  // namespace toruscast

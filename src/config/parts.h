@@ -13,5 +13,7 @@ void read_tuning(Section& top, Config& config);
 // A controller's source, topics and resume_after. Its node must be set.
 void read_stream(Section& section, ControllerConfig& controller);
 std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::string_view name);
+// The controllers must have been read.
+void read_grants(Section& top, Config& config);
 
 }  // namespace toruscast

@@ -61,6 +61,14 @@ void write_log(std::string& out, const LogLimits& log) {
   line(out, "spare_bytes = {}", log.spare_bytes);
 }
 
+void write_grant(std::string& out, const Grant& grant) {
+  line(out, "\n[[grant]]");
+  if (!grant.users.empty()) line(out, "users = {}", toml_list(grant.users));
+  if (!grant.groups.empty()) line(out, "groups = {}", toml_list(grant.groups));
+  if (!grant.publish.empty()) line(out, "publish = {}", toml_list(grant.publish));
+  if (grant.operate) line(out, "operate = true");
+}
+
 void write_controller(std::string& out, const ControllerConfig& controller) {
   line(out, "\n[[controller]]");
   line(out, "node = {}", controller.node);
@@ -94,6 +102,7 @@ std::string to_toml(const Config& config) {
   std::string out;
   write_node(out, config);
   write_log(out, config.log);
+  for (const Grant& grant : config.grants) write_grant(out, grant);
   for (Port port; port.value < config.neighbours.size(); ++port) {
     line(out, "\n[[neighbour]]  # node {}", config.shape.neighbour(config.node, port));
     line(out, "port = {}", quote(config.shape.port_name(port)));

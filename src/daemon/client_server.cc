@@ -69,7 +69,7 @@ Time ClientServer::accept_clients(Time now) {
 
 // Connections that were opened and forgotten must not lock an operator out.
 void ClientServer::admit(Fd fd, Time now) {
-  auto session = std::make_unique<Session>(std::move(fd), core_, loop_, now);
+  auto session = std::make_unique<Session>(std::move(fd), policy_, core_, loop_, now);
   if (sessions_.size() >= kMaxClients) {
     const std::string full =
         fmt::format("the node has its limit of {} clients; close some, or share them", kMaxClients);

@@ -8,7 +8,8 @@ namespace toruscast {
 // The local socket. It shares a bounded amount of memory, and of each turn, among its clients.
 class ClientServer {
  public:
-  ClientServer(Core& core, EventLoop& loop) : core_(core), loop_(loop) {}
+  ClientServer(Core& core, EventLoop& loop)
+      : core_(core), loop_(loop), policy_(core.config().grants) {}
   ~ClientServer();
 
   Result<> listen(const std::filesystem::path& file, uint32_t mode);
@@ -29,6 +30,7 @@ class ClientServer {
 
   Core& core_;
   EventLoop& loop_;
+  const AccessPolicy policy_;
   OwnedFile socket_file_;
   Fd listener_;
   bool callers_waiting_ = false;

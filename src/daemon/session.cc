@@ -28,12 +28,15 @@ Session::Progress Session::take_request(Time now, bool may_publish) {
   has_spoken_ = true;
 
   const auto request = decode_request(socket_.input().subspan(kLengthBytes, length));
-  if (request && !feed_ && std::holds_alternative<request::Publish>(*request)) {
+  const Result<> allowed = request && !feed_ ? rights_.check(*request) : Result<>();
+  if (allowed && request && !feed_ && std::holds_alternative<request::Publish>(*request)) {
     if (!may_publish) return Progress::kWaiting;
     const Progress progress = publish(std::get<request::Publish>(*request).message, now);
     if (progress != Progress::kTaken) return progress;
   } else if (!unanswered_.empty()) {
     return Progress::kWaiting;  // their answers come first
+  } else if (!allowed) {
+    socket_.queue(reply::Refused{allowed.error()});
   } else if (!request) {
     say_goodbye(kNotOurProtocol);
   } else if (const auto* roll = std::get_if<request::CallRoll>(&*request); roll && !feed_) {

@@ -4,6 +4,7 @@
 
 #include "daemon/feed.h"
 #include "daemon/get_request.h"
+#include "daemon/rights.h"
 #include "daemon/roll_request.h"
 
 namespace toruscast {
@@ -20,8 +21,8 @@ class Session {
     kBusy,     // the controller has no room for this publish
   };
 
-  Session(Fd fd, Core& core, EventLoop& loop, Time now)
-      : socket_(std::move(fd), loop, now), core_(core) {}
+  Session(Fd fd, const AccessPolicy& policy, Core& core, EventLoop& loop, Time now)
+      : rights_(policy.rights_of_peer(fd.get())), socket_(std::move(fd), loop, now), core_(core) {}
 
   // Unless `may_publish`, a publish waits.
   Progress take_request(Time now, bool may_publish);
@@ -50,6 +51,7 @@ class Session {
   void subscribe(const request::Subscribe& request);
   void answer(const Request& request, Time now);
 
+  const ClientRights rights_;
   ClientSocket socket_;
   Core& core_;
   bool greeted_ = false;

@@ -86,6 +86,7 @@ Result<Inventory> load_inventory(const std::filesystem::path& file) {
   read_paths(*top, inventory.common);
   read_tuning(*top, inventory.common);
   read_controllers(*top, inventory);
+  read_grants(*top, inventory.common);
   if (top->has("signing_algorithm")) {
     const Result<Algorithm> algorithm = parse_algorithm(top->text("signing_algorithm"));
     if (!algorithm) top->reject("signing_algorithm", "is wrong: " + algorithm.error());

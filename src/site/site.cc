@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "config/files.h"
@@ -10,6 +11,18 @@
 namespace toruscast {
 
 namespace fs = std::filesystem;
+
+// So that a change in who may publish a topic changes only the configs of that topic's controllers.
+static void drop_grants_for_other_hosts(Config& config) {
+  const ControllerConfig* own = config.own_controller();
+  for (Grant& grant : config.grants) {
+    std::erase_if(grant.publish, [own](const std::string& topic) {
+      return !own || std::ranges::count(own->topics, topic) == 0;
+    });
+  }
+  std::erase_if(config.grants,
+                [](const Grant& grant) { return grant.publish.empty() && !grant.operate; });
+}
 
 Result<Site> Site::open(const fs::path& inventory_file, bool forget) {
   Site site;
@@ -60,6 +73,7 @@ Config Site::config_for(NodeId node) const {
   config.node = node;
   config.listen = inventory_.addresses[node.value];
   if (config.own_controller()) config.signing_key_file = "signing.key";
+  drop_grants_for_other_hosts(config);
   for (Port port; port.value < config.shape.links(); ++port) {
     const NodeId other = config.shape.neighbour(node, port);
     Neighbour& neighbour = config.neighbours.emplace_back();

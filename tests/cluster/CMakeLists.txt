@@ -35,7 +35,7 @@ target_link_libraries(toruscastd-other-rule PRIVATE toruscast_daemon)
 set_target_properties(toruscastd-other-rule PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
 # Operating it. A test exits 77 where the machine lacks what it needs, and says what.
-foreach(name apply site package routes)
+foreach(name apply site package routes rights)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES SKIP_RETURN_CODE 77
                        ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

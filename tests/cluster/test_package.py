@@ -65,6 +65,16 @@ class Contents(unittest.TestCase):
         self.assertNotIn("toruscast", shell("systemd-analyze", "verify", "--man=no", *units))
         shell("systemd-analyze", "security", "--offline=yes", "--threshold=15", WORK / "toruscastd.service")
 
+    def test_the_packaged_clients_run_as_users_that_can_only_read(self):
+        """test_rights.py shows what such a user can do, and what a user namespace does to grants."""
+        def identity(name):
+            (unit,) = USR.rglob(f"{name}.service")
+            return re.findall(r"^(?:\w*Users?|Group|SupplementaryGroups)=.*", unit.read_text(), re.MULTILINE)
+
+        for client in ("toruscast-metrics", "toruscast-routes"):
+            self.assertEqual(identity(client), ["DynamicUser=yes", "SupplementaryGroups=toruscast"])
+        self.assertEqual(identity("toruscastd"), ["User=toruscast", "Group=toruscast"])
+
     def test_the_man_page_has_every_command_and_the_runbook_every_alert(self):
         listing = shell(USR / "bin/toruscast", "--help").split("Subcommands:")[1]
         page = (USR / "share/man/man1/toruscast.1").read_text().replace("\\-", "-")

@@ -119,6 +119,21 @@ class Init(SiteTest):
         (self.dir / "site/keys/cn5.toml").unlink()
         self.assert_fails(run("toruscast", "init", self.inventory), "restore it")
 
+    def test_a_grant_goes_only_to_the_hosts_where_it_has_an_effect(self):
+        def add(text):
+            self.inventory.write_text(self.inventory.read_text() + text)
+            return self.change("init", self.inventory)
+
+        add('[[controller]]\nhost = "cn4"\ntopics = ["routes"]\n')
+        self.assertEqual(add('[[grant]]\nusers = ["slurm"]\npublish = ["launch"]\n'), [self.nodes[0]])
+        self.assertEqual(add('[[grant]]\ngroups = ["adm"]\npublish = ["routes"]\noperate = true\n'), self.nodes)
+        operators = {"groups": ["adm"], "operate": True}
+        for number, grants in [(0, [{"users": ["slurm"], "publish": ["launch"]}, operators]),
+                               (4, [operators | {"publish": ["routes"]}]),
+                               (8, [operators])]:
+            self.push(self.nodes[number])
+            self.assertEqual(read_config(self.nodes[number])["grant"], grants)
+
     def test_a_new_cluster_takes_no_publish_without_its_first_boot_records(self):
         for node in self.nodes:
             self.push(node)

@@ -91,6 +91,22 @@ TEST(Config, ReadsBackWhatItWrites) {
   EXPECT_EQ(again.controllers[0].source, Source(44));
 }
 
+TEST(Config, ReadsBackItsGrants) {
+  Config config = parse_config(kRing, "/node").value();
+  EXPECT_TRUE(config.grants.empty());
+  config.grants = {{.users = {"slurm", "1001"}, .publish = {"launch"}},
+                   {.groups = {"wheel"}, .operate = true}};
+  EXPECT_EQ(parse_config(to_toml(config), "/node").value().grants, config.grants);
+}
+
+TEST(Config, RefusesAGrantThatCouldHaveNoEffect) {
+  const std::string grant = kRing + "[[grant]]\n";
+  EXPECT_THAT(complaint(grant + "operate = true"), HasSubstr("whom the grant is for"));
+  EXPECT_THAT(complaint(grant + "users = ['a']"), HasSubstr("must list topics"));
+  EXPECT_THAT(complaint(grant + "users = ['a']\npublish = ['lunch']"),
+              HasSubstr("has lunch, which is in no controller's `topics`"));
+}
+
 TEST(Config, NamesAMisspeltKeyAndTheKeysThatItKnows) {
   EXPECT_THAT(complaint(replaced("data_dir", "datadir")),
               AllOf(HasSubstr("line 6: unknown key `datadir`"), HasSubstr("data_dir")));

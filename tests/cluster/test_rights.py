@@ -1,0 +1,158 @@
+"""Who may read, publish and operate, with clients that run as different users."""
+
+import collections
+import grp
+import os
+import pwd
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+from faults import configure
+from harness import BIN, PATIENCE_S, ClusterTest, Node, json_lines, message_line
+
+# These users and groups need no accounts. SOCKET_GROUP stands for the package's group toruscast.
+User = collections.namedtuple("User", "uid gid groups")
+SOCKET_GROUP, NETWORK_GROUP, OPERATOR_GROUP = 61000, 61001, 61002
+OWNER = User(61100, SOCKET_GROUP, [])
+READER = User(61101, 61101, [SOCKET_GROUP])
+SCHEDULER = User(61102, 61102, [SOCKET_GROUP])
+STRANGER = User(61103, 61103, [])
+ROOT = User(0, 0, [])
+NOBODY = 65534
+
+
+def member_of(*groups):
+    return User(61104, 61104, [SOCKET_GROUP, *groups])
+
+
+def become(user):
+    return {"user": user.uid, "group": user.gid, "extra_groups": user.groups, "cwd": "/"}
+
+
+def setUpModule():
+    """Copies the programs, since other users may not be able to reach the build folder."""
+    global PROGRAMS
+    PROGRAMS = Path(unittest.enterModuleContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+    PROGRAMS.chmod(0o755)
+    for program in ("toruscast", "toruscastd", "toruscast-lab"):
+        shutil.copy(BIN / program, PROGRAMS)
+        (PROGRAMS / program).chmod(0o755)
+
+
+def run_as(user, program, *arguments, input=b""):
+    return subprocess.run([PROGRAMS / program, *map(str, arguments)], input=input,
+                          capture_output=True, timeout=PATIENCE_S, **become(user))
+
+
+class Rights(ClusterTest):
+    """The daemons run as OWNER, who is not root."""
+
+    def setUp(self):
+        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        os.chown(self.dir, OWNER.uid, OWNER.gid)
+        self.dir.chmod(0o755)
+        self.addCleanup(run_as, OWNER, "toruscast-lab", "down", "--dir", self.dir)
+        up = run_as(OWNER, "toruscast-lab", "up", "--shape", "3x3", "--controllers", 0, "--dir", self.dir)
+        self.assertEqual(up.returncode, 0, up)
+        self.nodes = [Node(self.dir / "nodes" / str(node)) for node in range(9)]
+        self.controller = self.nodes[0]
+        self.addCleanup(self.controller.reap)
+
+    def grant(self, *grants, wrapper=()):
+        self.controller.stop(signal.SIGTERM)
+        configure(self.controller, grant=list(grants))
+        self.controller.start([*wrapper, PROGRAMS / "toruscastd"], **become(OWNER))
+        self.controller.wait_ready()
+
+    def ask(self, user, command, *arguments, input=b""):
+        return run_as(user, "toruscast", command, "--socket", self.controller.socket, *arguments, input=input)
+
+    def topics_of(self, user):
+        """Those that the user can publish. It tries all of them down one connection."""
+        topics = ["launch", "routes", "policy"]
+        lines = b"".join(message_line(b"", topic=topic) for topic in topics)
+        answers = json_lines(self.ask(user, "publish", "--jsonl", input=lines).stdout)
+        self.assertEqual(len(answers), len(topics))
+        for topic, answer in zip(topics, answers):
+            if "seq" not in answer:
+                self.assertEqual(answer["outcome"], "refused")
+                self.assertIn(f'publish = ["{topic}"]', answer["error"])
+        return [topic for topic, answer in zip(topics, answers) if "seq" in answer]
+
+    def may_operate(self, user):
+        error = self.ask(user, "skip-gap").stderr.decode()
+        self.assertRegex(error, "nothing to skip|operate = true")
+        return "nothing to skip" in error
+
+    def test_by_default_the_sockets_group_can_only_read(self):
+        self.assertEqual(self.topics_of(READER), [])
+        self.assertFalse(self.may_operate(READER))
+        refused = self.ask(READER, "publish", "--topic", "routes", "--key", "k", "--id", "a", "--json")
+        self.assert_fails(refused, f"user {READER.uid} may not")
+        self.assertEqual(json_lines(refused.stdout)[0]["outcome"], "refused")
+        self.assertEqual(self.controller.publish(b"the first")["seq"], 1)
+
+        for command in (["status"], ["metrics"], ["torus"], ["subscribe", "--from-start", "--count", 1]):
+            done = self.ask(READER, *command)
+            self.assertEqual(done.returncode, 0, done)
+        self.assert_fails(self.ask(STRANGER, "status"), "join the socket's group")
+
+    def test_the_daemons_user_and_root_need_no_grant(self):
+        for user in (OWNER, ROOT):
+            self.assertEqual(self.topics_of(user), ["launch", "routes", "policy"])
+            self.assertTrue(self.may_operate(user))
+
+    def test_each_grant_gives_its_own_rights_to_its_own_users_and_groups(self):
+        self.grant({"users": [str(SCHEDULER.uid)], "publish": ["launch", "policy"]},
+                   {"groups": [str(NETWORK_GROUP)], "publish": ["routes"]},
+                   {"groups": [str(OPERATOR_GROUP)], "operate": True})
+        many_groups = range(50000, 51000)
+        for user, topics, operates in [
+                (READER, [], False),
+                (SCHEDULER, ["launch", "policy"], False),
+                (member_of(NETWORK_GROUP), ["routes"], False),
+                (READER._replace(gid=NETWORK_GROUP), ["routes"], False),
+                (member_of(OPERATOR_GROUP), [], True),
+                (member_of(*many_groups, NETWORK_GROUP, OPERATOR_GROUP), ["routes"], True),
+                (member_of(SCHEDULER.uid), [], False),
+                (READER._replace(uid=NETWORK_GROUP), [], False)]:
+            with self.subTest(uid=user.uid, gid=user.gid, groups=user.groups[-2:]):
+                self.assertEqual(self.topics_of(user), topics)
+                self.assertEqual(self.may_operate(user), operates)
+        self.nodes[8].wait_delivered(0, 5)
+        self.assertEqual([message["topic"] for message in self.nodes[8].dump()],
+                         ["launch", "policy", "routes", "routes", "routes"])
+
+    def test_names_are_looked_up_and_an_unknown_one_grants_nothing(self):
+        self.grant({"users": ["no-such-user", "daemon"], "publish": ["launch"]},
+                   {"groups": ["mail", "no-such-group"], "publish": ["routes"]})
+        self.assertEqual(self.topics_of(READER._replace(uid=pwd.getpwnam("daemon").pw_uid)), ["launch"])
+        self.assertEqual(self.topics_of(member_of(grp.getgrnam("mail").gr_gid)), ["routes"])
+        self.assertEqual(self.topics_of(member_of(0)), [])
+        self.assertIn("no-such-group", (self.controller.folder / "by-hand.log").read_text())
+
+    def test_users_that_the_daemons_namespace_cannot_tell_apart_can_only_read(self):
+        unshare = ["unshare", "--user"]  # the daemon sees itself, and every client, as nobody
+        if subprocess.run([*unshare, "true"], **become(OWNER)).returncode != 0:
+            self.skipTest("this machine does not let users make a user namespace")
+        self.grant({"users": [str(NOBODY)], "groups": [str(NOBODY)], "publish": ["launch"]}, wrapper=unshare)
+        self.assert_fails(self.ask(READER, "publish", "--topic", "launch"), "user namespace")
+        self.assert_fails(self.ask(READER, "skip-gap"), "user namespace")
+
+    def test_nobody_is_an_ordinary_user_outside_a_namespace(self):
+        if Path("/proc/self/uid_map").read_text().split() != ["0", "0", str(2**32 - 1)]:
+            self.skipTest("the test itself runs in a user namespace")
+        self.grant({"users": [str(NOBODY)], "publish": ["launch"]})
+        self.assertEqual(self.topics_of(READER._replace(uid=NOBODY)), ["launch"])
+
+
+if __name__ == "__main__":
+    if os.geteuid() != 0:
+        print("SKIPPED: only root can run clients as other users")
+        sys.exit(77)
+    unittest.main()
