@@ -8,6 +8,7 @@ the ones to quote.
 
 - [source-recovery.md](source-recovery.md): how a controller avoids contradicting itself, and why Raft's way and not Paxos's
 - [log.md](log.md): telling a torn write from damage
+- [vanished-log.md](vanished-log.md): a sync that succeeds on a file that is gone
 - [simulator.md](simulator.md): the bugs that seeds found
 - [faults-on-real-daemons.md](faults-on-real-daemons.md): the bugs that they did not
 - [stalled-controllers.md](stalled-controllers.md): four seeds in 300,000, and the two deadlocks behind them

@@ -82,6 +82,12 @@ class SimDisk::SimFile final : public File {
     return {};
   }
 
+  Result<> check_name(const std::string& name) override {
+    const auto found = disk_.directory_.find(name);
+    if (found != disk_.directory_.end() && found->second == inode_) return {};
+    return fail("{} is not this file", name);
+  }
+
  private:
   uint64_t largest_size() const {
     if (!disk_.capacity_) return UINT64_MAX;

@@ -19,6 +19,8 @@ using std::chrono::system_clock;
 
 // Retention by age needs a turn this often, even when nothing happens.
 constexpr Duration kLongestSleep = 1s;
+// Shorter than the longest sleep, so that an idle node checks each time it wakes.
+constexpr Duration kCheckFilesEvery = kLongestSleep / 2;
 
 class Daemon {
  public:
@@ -39,6 +41,7 @@ class Daemon {
       loop_.poll(std::exchange(disk_has_news_, false) ? Time::min() : wake);
       if (committer_.done()) TRY(finish_commit());
       if (housekeeper_ && housekeeper_->done()) TRY(finish_chore());
+      TRY(check_files(steady_clock::now()));
       if (core_.log().needs_reopening()) TRY(reopen());
       wake = turn(steady_clock::now());
     }
@@ -100,12 +103,21 @@ class Daemon {
   Result<> finish_chore() {
     if (!housekeeper_ || !housekeeper_->busy()) return {};
     auto chore = housekeeper_->collect();
+    if (!chore) TRY(core_.log().check_files());  // if that is the cause, it has the better advice
     if (!chore) return fail("stopping, because the log cannot be written: {}", chore.error());
     core_.finish_chore(std::move(*chore));
     return {};
   }
 
+  // A node with nothing to commit would otherwise go on vouching for a log that is gone.
+  Result<> check_files(Time now) {
+    if (now < next_check_of_files_) return {};
+    next_check_of_files_ = now + kCheckFilesEvery;
+    return core_.log().check_files();
+  }
+
   Result<> commit_everything() {
+    TRY(core_.log().check_files());  // neither a repair nor a clean stop may hide the loss
     TRY(finish_chore());
     do {
       TRY(finish_commit());
@@ -140,6 +152,7 @@ class Daemon {
   Pacer pacer_;
   StateNews news_;
   Supervisor supervisor_;
+  Time next_check_of_files_;
   bool disk_has_news_ = false;  // since the last turn
   bool stopping_ = false;
 };

@@ -18,7 +18,7 @@ class LinkLayer : public Links {
 using LinkLayerFactory =
     std::function<std::unique_ptr<LinkLayer>(const Settings&, Store&, Mesh& below)>;
 
-// Runs a node until SIGTERM or SIGINT, or until its disk fails.
+// Runs a node until SIGTERM or SIGINT, or until its disk fails or its log vanishes.
 Result<> run_daemon(const Config& config, const LinkLayerFactory& layer = {});
 
 }  // namespace toruscast

@@ -23,6 +23,8 @@ struct SegmentedLog::PlannedCommit final : Commit {
   Result<> run() override {
     if (begins) writer->begin(*begins);
     TRY(with_advice(writer->append(group)));
+    // After the sync, so that success proves that the file was still there with the group in it.
+    TRY(check_in_place(writer->segment()));
     succeeded = true;
     return {};
   }
@@ -74,6 +76,7 @@ Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now)
   plan_opening(header, now);
   auto file = housekeeper_->take_file(header);
   TRY(file);
+  last_file_ = *file;
   writer_->begin(std::move(*file));
   TRY(writer_->append(cut_group()));
   TRY(housekeeper_->install(header.number));
@@ -176,7 +179,13 @@ void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   doing_chore_ = false;
 }
 
+Result<> SegmentedLog::check_files() const {
+  if (prepared_) TRY(check_in_place(*prepared_));
+  return last_file_ ? check_in_place(*last_file_) : Result<>();
+}
+
 void SegmentedLog::roll(WallTime now) {
+  last_file_ = prepared_;
   unopened_ = std::exchange(prepared_, {});
   plan_opening(unopened_->header, now);
   unproven_ = unopened_->header;

@@ -30,6 +30,9 @@ class File {
   virtual Result<> write(uint64_t offset, ByteSpan bytes) = 0;
   virtual Result<> sync() = 0;
   virtual Result<> resize(uint64_t size) = 0;
+  // Fails unless a process that started now would find this very file under `name`. Writes and
+  // syncs do not tell: they go on succeeding after a file or its directory is removed or moved.
+  virtual Result<> check_name(const std::string& name) = 0;
 };
 
 // Other threads may open and use files while one changes the directory.

@@ -66,6 +66,10 @@ class Log : public Store {
   // trimming. A chore may run beside a commit. Without chores the log stays in one segment.
   virtual std::unique_ptr<Commit> begin_chore(WallTime now) = 0;
   virtual void finish_chore(std::unique_ptr<Commit> chore) = 0;
+  // Fails if the segment being written, or the one prepared to follow it, has been removed, moved
+  // or replaced. A commit checks its own segment, so this is only to notice sooner. It may be
+  // called while a commit or a chore runs.
+  virtual Result<> check_files() const = 0;
   // Before a clean stop, call this and then commit until begin_commit() gives null. The last
   // commit is then an empty one, so that damage to the one before is not taken for a torn write.
   virtual void seal() = 0;

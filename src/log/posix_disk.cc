@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <system_error>
+#include <tuple>
 
 #include "base/fd.h"
 #include "log/disk.h"
@@ -85,6 +86,22 @@ class PosixFile final : public File {
   Result<> resize(uint64_t size) override {
     resized_ = true;
     if (::ftruncate(fd_.get(), size) != 0) return os_error("resize", path_);
+    return {};
+  }
+
+  // By the whole path, and not through the directory's descriptor, which follows a rename. An open
+  // file's inode number is never reused. Asking for no timestamps spares the next write an update.
+  Result<> check_name(const std::string& name) override {
+    const fs::path path = path_.parent_path() / name;
+    const auto identity = [](const struct statx& file) {
+      return std::tuple(file.stx_dev_major, file.stx_dev_minor, file.stx_ino);
+    };
+    struct statx named, own;
+    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO, &named) != 0) return os_error("find", path);
+    if (::statx(fd_.get(), "", AT_EMPTY_PATH, STATX_INO, &own) != 0) {
+      return os_error("examine", path);
+    }
+    if (identity(named) != identity(own)) return fail("{} is now another file", path.string());
     return {};
   }
 

@@ -14,6 +14,16 @@ Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number) {
   return disk.open(closed_name(number));
 }
 
+// A chore may be closing the segment meanwhile, so the name that it loses is tried first.
+Result<> check_in_place(const SegmentFile& segment) {
+  const Result<> as_open = segment.file->check_name(open_name(segment.header.number));
+  if (as_open || segment.file->check_name(closed_name(segment.header.number))) return {};
+  return fail(
+      "the log has vanished ({}). Something removed, moved or replaced its files while the node "
+      "ran. Start the node again, and it fetches what it lacks from its neighbours",
+      as_open.error());
+}
+
 Result<Listing> list_files(Disk& disk) {
   const auto names = disk.list();
   TRY(names);

@@ -37,6 +37,9 @@ std::string spare_name(uint32_t number);
 // Under either name, while a writer may be renaming it.
 Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number);
 
+// Fails, with advice for the operator, if the next start would not find this file.
+Result<> check_in_place(const SegmentFile& segment);
+
 // Files with other names are not ours, and are left alone.
 struct Listing {
   std::map<SegmentNumber, std::string> segments;

@@ -14,6 +14,7 @@ class SegmentWriter {
   // One write and one sync.
   Result<> append(const Group& group);
 
+  const SegmentFile& segment() const { return segment_; }
   // By how much its writes have made files longer.
   uint64_t grown_bytes() const { return grown_bytes_; }
 

@@ -48,6 +48,7 @@ class SegmentedLog final : public Log {
   void finish_commit(std::unique_ptr<Commit> commit) override;
   std::unique_ptr<Commit> begin_chore(WallTime now) override;
   void finish_chore(std::unique_ptr<Commit> chore) override;
+  Result<> check_files() const override;
   void seal() override { stopping_ = true; }
 
   std::vector<Source> sources() const override;
@@ -101,9 +102,10 @@ class SegmentedLog final : public Log {
 
   Segments segments_;
   SegmentNumber last_number_;
-  uint32_t opening_bytes_ = 0;  // of the last segment
-  WallTime began_;              // the last segment
-  int64_t kept_bytes_ = 0;      // these two add up to the size of the files
+  std::optional<SegmentFile> last_file_;  // for check_files(), since the writer's is the commit's
+  uint32_t opening_bytes_ = 0;            // of the last segment
+  WallTime began_;                        // the last segment
+  int64_t kept_bytes_ = 0;                // these two add up to the size of the files
   int64_t grown_bytes_ = 0;
 
   // A roll, step by step.

@@ -42,6 +42,39 @@ TEST_F(PosixDiskTest, AReadAfterAWriteSeesNoStalePage) {
   }
 }
 
+TEST_F(PosixDiskTest, NothingBecomesDurableOnceTheLogHasVanished) {
+  namespace fs = std::filesystem;
+  const std::string segment = path + "/segment-000000001.open";
+  const std::string aside = root + "/aside";
+  const std::map<std::string, std::function<void()>> ways = {
+      {"the folder is removed", [&] { fs::remove_all(path); }},
+      {"the folder is renamed", [&] { fs::rename(path, aside); }},
+      {"the folder above it is renamed", [&] { fs::rename(root + "/node", aside); }},
+      {"the folder is replaced by a copy", [&] { fs::rename(path, aside), fs::copy(aside, path); }},
+      {"the segment is removed", [&] { fs::remove(segment); }},
+      {"the segment is moved away", [&] { fs::rename(segment, aside); }},
+      {"the segment is replaced by a copy",
+       [&] { fs::copy(segment, aside), fs::rename(aside, segment); }},
+  };
+  for (const auto& [way, vanish] : ways) {
+    SCOPED_TRACE(way);
+    fs::remove_all(root);
+    const auto disk = *open_directory(path, Access::kReadWrite);
+    const auto log = *Log::open(*disk, test_options(), {});
+    log->append(entry_after(kFar, nullptr));
+    ASSERT_TRUE(commit_all(*log, {}) && log->check_files());
+
+    log->append(entry_after(kFar, log->newest(kFar)));
+    const auto commit = log->begin_commit({});
+    vanish();
+    for (const Result<>& outcome : {log->check_files(), commit->run()}) {
+      ASSERT_FALSE(outcome);
+      EXPECT_THAT(outcome.error(), testing::AllOf(HasSubstr("has vanished"), HasSubstr(segment)));
+    }
+    EXPECT_EQ(log->delivered(kFar), Seq(1));
+  }
+}
+
 TEST_F(PosixDiskTest, InspectingBesideARunningWriterFindsNoDamage) {
   const auto disk = *open_directory(path, Access::kReadWrite);
   LogOptions options = test_options();

@@ -57,6 +57,36 @@ TEST_F(RollTest, EveryEntryCostsOneWriteAndOneSyncThroughRollsAndTrims) {
   EXPECT_GT(log->floor(kFar), floor + 180);
 }
 
+TEST_F(RollTest, TheFilesAreFoundInPlaceAtEveryStepOfARoll) {
+  while (last < 400) {
+    log->append(entry(kFar, ++last));
+    auto running = log->begin_commit(now);
+    ASSERT_TRUE(log->check_files());
+    auto chore = log->begin_chore(now);
+    ASSERT_TRUE(!chore || chore->run());
+    ASSERT_TRUE(log->check_files());
+    ASSERT_TRUE(running->run());
+    log->finish_commit(std::move(running));
+    if (chore) log->finish_chore(std::move(chore));
+    ASSERT_TRUE(log->check_files());
+  }
+}
+
+TEST_F(RollTest, ThePreparedSegmentIsMissedBeforeItIsNeeded) {
+  go_until_prepared();
+  disk.lose_file(segments().back());
+  EXPECT_FALSE(log->check_files());
+}
+
+TEST_F(RollTest, TheSegmentBeingWrittenIsMissedAfterItHasBeenClosed) {
+  go_until_prepared();
+  disk.lose_file(segments().end()[-2]);
+  EXPECT_FALSE(log->check_files());
+  log->append(entry(kFar, ++last));
+  EXPECT_FALSE(commit_all(*log, now));
+  EXPECT_EQ(log->delivered(kFar), Seq(last - 1));
+}
+
 TEST_F(RollTest, CommitsGoOnWhileAChoreIsStuck) {
   go_until_begun();
   std::unique_ptr<Commit> stuck;

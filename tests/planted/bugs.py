@@ -5,6 +5,9 @@ BUGS = {
         ("broadcast/tally.cc", "majority = trees / 2 + 1;", "majority = (trees + 1) / 2;"),
         ("wire/carrier.cc", "majority(trees / 2 + 1)", "majority((trees + 1) / 2)"),
     ],
+    "commit-to-a-vanished-segment": [
+        ("log/commit.cc", "TRY(check_in_place(writer->segment()));", ""),
+    ],
     "copy-from-a-non-parent": [
         ("broadcast/stream.cc", "count(routes_.in[port.value], copy)",
          "count(routes_.out[port.value], copy)"),
@@ -80,6 +83,7 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "commit-to-a-vanished-segment": ("log_test", "PosixDiskTest.NothingBecomesDurable*"),
     "one-disk-backlog-for-all-sources": ("sim_test", "Flood.TwoFlooders*"),
     "neighbours-enforce-no-rate": ("sim_test", "Flood.NeighboursHold*"),
     "neighbours-pay-only-for-what-they-stage": ("sim_test", "Flood.LeavingOut*"),
