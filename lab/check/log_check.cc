@@ -18,11 +18,29 @@ void LogCheck::read(Source source, Seq seq, const MessageView& message) {
   }
   heads_[source] = std::max(previous, seq);
 
-  const auto index = ledger_.identify(message.publish_id, source, seq);
-  if (!index) return ledger_.accuse(index.error(), node_, source, seq);
-  if (!is_exact(*index, message)) return ledger_.accuse(Wrong::kOtherBytes, node_, source, seq);
-  held_[*index] = true;
+  if (const auto wrong = judge(source, seq, message))
+    return ledger_.accuse(*wrong, node_, source, seq);
   if (seq == unbroken_[source] + 1 || (first && leeway_.trimmed)) unbroken_[source] = seq;
+}
+
+std::optional<Wrong> LogCheck::judge(Source source, Seq seq, const MessageView& message) {
+  if (ledger_.is_compromised(source)) {
+    Bytes encoded;
+    append_message(encoded, message);
+    if (!ledger_.agrees(source, seq, sha256(encoded))) return Wrong::kTwoContents;
+  }
+  if (ledger_.is_unplanned(message.publish_id, source)) return std::nullopt;
+  const auto index = ledger_.identify(message.publish_id, source, seq);
+  if (!index) return index.error();
+  if (!is_exact(*index, message)) return Wrong::kOtherBytes;
+  held_[*index] = true;
+  return std::nullopt;
+}
+
+void LogCheck::count(const Entry& entry) {
+  if (entry.source().value != node_.value) return;
+  ++own_.entries;
+  own_.bytes += entry.bytes().size();
 }
 
 bool LogCheck::is_exact(size_t index, const MessageView& message) {
@@ -45,10 +63,15 @@ std::map<Source, uint64_t> LogCheck::missing() const {
   for (size_t index = 0; index < held_.size(); ++index) {
     if (held_[index] || !ledger_.is_acknowledged(index)) continue;
     const Source source = ledger_.messages()[index].source;
+    if (ledger_.is_compromised(source)) continue;
     const auto first = firsts_.find(source);
     if (leeway_.trimmed && first != firsts_.end() && ledger_.seq_of(index) < first->second)
       continue;
     ++counts[source];
+  }
+  for (const auto& [source, owed] : ledger_.acknowledged_heads()) {
+    const Seq held = unbroken_.contains(source) ? unbroken_.at(source) : Seq();
+    if (ledger_.is_compromised(source) && held < owed) counts[source] = owed - held;
   }
   return counts;
 }

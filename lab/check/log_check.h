@@ -19,6 +19,7 @@ class LogCheck {
 
   // In the log's order.
   void read(Source source, Seq seq, const MessageView& message);
+  void count(const Entry& entry);
   // After the last: all that the node has shown to a subscriber must have been there.
   void compare_with_shown(const Heads& shown);
 
@@ -28,7 +29,15 @@ class LogCheck {
   // The last seq of each source before the first that it lacks, retention aside.
   const Heads& unbroken_heads() const { return unbroken_; }
 
+  struct Volume {
+    uint64_t entries = 0;
+    uint64_t bytes = 0;
+  };
+  // What count() was shown of the node's own source.
+  Volume own() const { return own_; }
+
  private:
+  std::optional<Wrong> judge(Source source, Seq seq, const MessageView& message);
   bool is_exact(size_t index, const MessageView& message);
 
   NodeId node_;
@@ -40,6 +49,7 @@ class LogCheck {
   std::map<Source, Seq> firsts_;
   std::vector<bool> held_;  // by message
   Bytes expected_;
+  Volume own_;
 };
 
 }  // namespace toruscast::lab

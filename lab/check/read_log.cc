@@ -15,6 +15,7 @@ Result<> read_log(const Path& data, LogCheck& check) {
   for (Source source : (*log)->sources()) cursors.push_back({source});
 
   while (const EntryPtr entry = (*log)->read_next(cursors)) {
+    check.count(*entry);
     Seq seq = entry->header().first_seq;
     for (const MessageView& message : entry->messages()) {
       check.read(entry->source(), seq, message);

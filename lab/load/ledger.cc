@@ -16,11 +16,30 @@ bool claim(std::atomic<uint64_t>& slot, uint64_t value) {
 
 }  // namespace
 
-Ledger::Ledger(std::span<const Planned> messages) : messages_(messages), fates_(messages.size()) {
+Ledger::Ledger(std::span<const Planned> messages, std::span<const Source> compromised)
+    : messages_(messages), fates_(messages.size()) {
   std::map<Source, size_t> counts;
   for (const Planned& message : messages) ++counts[message.source];
   for (const auto& [source, count] : counts) {
     streams_[source].holders = std::vector<std::atomic<uint64_t>>(count);
+  }
+  for (Source source : compromised) streams_[source].compromised = true;
+}
+
+bool Ledger::is_compromised(Source source) const {
+  const auto stream = streams_.find(source);
+  return stream != streams_.end() && stream->second.compromised;
+}
+
+bool Ledger::agrees(Source source, Seq seq, const Digest& fingerprint) {
+  std::lock_guard lock(fingerprints_mutex_);
+  return streams_.at(source).fingerprints.try_emplace(seq, fingerprint).first->second ==
+         fingerprint;
+}
+
+void Ledger::raise_acknowledged_head(Source source, Seq seq) {
+  std::atomic<uint64_t>& head = streams_.at(source).acknowledged_head;
+  for (uint64_t seen = head; seen < seq.value && !head.compare_exchange_weak(seen, seq.value);) {
   }
 }
 
@@ -40,8 +59,7 @@ void Ledger::note_acknowledged(size_t message, Source source, Seq seq) {
   if (const std::optional<Wrong> wrong = bind(message, source, seq)) {
     accuse(*wrong, NodeId(publisher.value), source, seq);
   }
-  std::atomic<uint64_t>& head = streams_.at(publisher).acknowledged_head;
-  head = std::max(head.load(), seq.value);  // only its own publisher writes it
+  raise_acknowledged_head(publisher, seq);
   if (!fates_[message].acknowledged.exchange(true)) ++acknowledged_;
 }
 
@@ -107,6 +125,7 @@ std::optional<Wrong> Ledger::bind(size_t message, Source source, Seq seq) {
   const uint64_t holder = in_range ? holders[seq.value - 1].load() : 0;
   if (holder != 0 && holder != message + 1) return Wrong::kTwoContents;
   if (!claim(fates_[message].seq, seq.value)) return Wrong::kDuplicated;
+  if (is_compromised(source)) return std::nullopt;
   if (!in_range) return Wrong::kOutOfOrder;  // more seqs than there are messages
   if (!claim(holders[seq.value - 1], message + 1)) return Wrong::kTwoContents;
   return std::nullopt;

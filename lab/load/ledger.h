@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "lab/scenario/traffic.h"
+#include "wire/hash.h"
 
 namespace toruscast::lab {
 
@@ -29,7 +30,7 @@ using Heads = std::map<Source, Seq>;
 // first fixes the message's seq, and the rest must agree. Safe to use from several threads.
 class Ledger {
  public:
-  explicit Ledger(std::span<const Planned> messages);
+  explicit Ledger(std::span<const Planned> messages, std::span<const Source> compromised = {});
 
   std::span<const Planned> messages() const { return messages_; }
 
@@ -42,6 +43,16 @@ class Ledger {
 
   // Which message has this publish id, or what is wrong with seeing it there.
   tl::expected<size_t, Wrong> identify(std::string_view publish_id, Source source, Seq seq);
+
+  // A compromised controller may sign messages that were not planned, which have no publish id.
+  // They are not wrong, but every log must have the same message at each of its seqs.
+  bool is_compromised(Source source) const;
+  bool is_unplanned(std::string_view publish_id, Source source) const {
+    return publish_id.empty() && is_compromised(source);
+  }
+  // False if another log had a message with another fingerprint there.
+  bool agrees(Source source, Seq seq, const Digest& fingerprint);
+  void raise_acknowledged_head(Source source, Seq seq);
 
   // Another lab process publishes this message, or did until its machine was lost. Any attempt may
   // then show up, though only one.
@@ -92,6 +103,8 @@ class Ledger {
   struct Stream {
     std::vector<std::atomic<uint64_t>> holders;  // of seq - 1: its message + 1, or 0
     std::atomic<uint64_t> acknowledged_head = 0;
+    bool compromised = false;
+    std::map<Seq, Digest> fingerprints;  // take the place of `holders` if it is compromised
   };
 
   std::optional<Wrong> check_attempt(size_t message, uint32_t attempt);
@@ -102,6 +115,7 @@ class Ledger {
   std::vector<Fate> fates_;
   std::map<Source, Stream> streams_;
   std::atomic<size_t> acknowledged_ = 0;
+  std::mutex fingerprints_mutex_;
   mutable std::mutex charges_mutex_;
   Charges charges_;
 };

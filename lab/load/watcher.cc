@@ -89,7 +89,9 @@ void Watcher::note(Post& post, const client::Delivery& delivery) {
   if (std::exchange(post.heads[source], seq) + gap + 1 != seq) {
     ledger_.accuse(Wrong::kOutOfOrder, post.node, source, seq);
   }
-  if (const auto message = ledger_.identify(delivery.message.id, source, seq)) {
+  if (ledger_.is_unplanned(delivery.message.id, source)) {
+    // Only the logs can show whether the nodes agree on it.
+  } else if (const auto message = ledger_.identify(delivery.message.id, source, seq)) {
     const uint64_t stamp = delivery.durable_unix_ns;
     post.arrivals.note(*message, stamp != 0 ? clock_.from_unix_ns(stamp) : clock_.now());
   } else {

@@ -32,9 +32,10 @@ struct Writer {
 
 Result<> write_all(const Scenario& scenario, const RunClock& clock, Writer& writer) {
   ::prctl(PR_SET_TIMERSLACK, 1);
-  // In a run, a rogue goes on writing its log, and a node under any other fault does not.
+  // In a run, a rogue or a flooder goes on writing its log, and a node under another fault does
+  // not.
   std::vector<const Fault*> stops = scenario.faults_on(writer.node);
-  std::erase_if(stops, [](const Fault* fault) { return fault->is_rogue(); });
+  std::erase_if(stops, [](const Fault* fault) { return fault->is_rogue() || fault->floods(); });
   const std::vector<Planned>& messages = scenario.messages;
   const auto is_away = [&](size_t i) {
     return std::ranges::any_of(

@@ -1,8 +1,11 @@
 #include "lab/run/run.h"
 
+#include <list>
+
 #include "lab/faults/cabling.h"
 #include "lab/faults/injector.h"
 #include "lab/host/parallel.h"
+#include "lab/load/flooder.h"
 #include "lab/run/catch_up.h"
 #include "lab/run/cpu_meter.h"
 #include "lab/run/narrator.h"
@@ -42,6 +45,7 @@ class Run {
     TRY(venue_.provision([&](Config& config) {
       config.log = logs->at(config.node);
       config.pace = scenario_.pace;
+      set_rates(config);
       cabling_.reroute(config);
     }));
     TRY(injector_.recruit_rogues());
@@ -53,6 +57,28 @@ class Run {
     return {};
   }
 
+  // A flooder knows no limit of its own, and seals each message as soon as it has it.
+  void set_rates(Config& config) const {
+    const bool floods = scenario_.strikes(config.node, &Fault::floods);
+    if (floods) config.pace = 0us;
+    for (ControllerConfig& controller : config.controllers) {
+      if (floods && controller.node == config.node) {
+        controller.rate = {SourceRate::kUnlimited, SourceRate::kUnlimited};
+      } else if (scenario_.rates.contains(controller.node)) {
+        controller.rate = scenario_.rates.at(controller.node);
+      }
+    }
+  }
+
+  void start_flooders(NodeId controller) {
+    for (const Fault* fault : scenario_.faults_on(controller)) {
+      if (!fault->floods()) continue;
+      flooders_.emplace_back(Source(controller.value), folder_.socket(controller),
+                             fault->message_bytes, scenario_.rates.at(controller),
+                             scenario_.before_drain(fault->during), ledger_, clock_);
+    }
+  }
+
   Result<> play() {
     TRY(venue_.start_clock());
     joined_ = std::max(clock_.now(), 0us);
@@ -62,6 +88,7 @@ class Run {
       if (!std::ranges::binary_search(cluster_.nodes(), controller)) continue;
       const Source source(controller.value);
       feeds_.try_emplace(source, source, folder_.socket(controller), ledger_, payloads_, clock_);
+      start_flooders(controller);
     }
     const RunTime from = std::max(options_.from, joined_);
     CpuMeter meter(scenario_, cluster_.nodes(), from, clock_,
@@ -118,7 +145,7 @@ class Run {
     for (const auto& [source, feed] : feeds_) {
       if (feed.oldest_open() != kNever && !health_.under_fault(NodeId(source.value))) return false;
     }
-    return health_.catching_up().empty();
+    return health_.catching_up().empty() && std::ranges::all_of(flooders_, &Flooder::finished);
   }
 
   bool has_all_that_is_owed() const {
@@ -135,6 +162,7 @@ class Run {
       options_.say(fmt::format("controller {} last said: {}", source, feed.last_error()));
     }
     feeds_.clear();
+    flooders_.clear();
     watcher_.stop();
     report_.outages = health_.outages();
     const Result<> links = await_links(scenario_, cluster_, health_);
@@ -175,6 +203,7 @@ class Run {
   Watcher watcher_{scenario_, cluster_, ledger_, clock_};
   Injector injector_{scenario_, cluster_, health_, bites_, clock_};
   Feeds feeds_;
+  std::list<Flooder> flooders_;
   CatchUp catch_up_{scenario_.shape, folder_, ledger_, feeds_, watcher_, health_, clock_};
 };
 
@@ -216,7 +245,8 @@ Result<Report> run_scenario(const Scenario& scenario, const Folder& folder,
   const Result<Fd> lock = folder.lock();
   TRY(lock);
   TRY(folder.clear());
-  Books books{.ledger = Ledger(scenario.messages), .report = {.nodes = scenario.shape.nodes()}};
+  Books books{.ledger = Ledger(scenario.messages, scenario.compromised()),
+              .report = {.nodes = scenario.shape.nodes()}};
   OneMachine machine(scenario, folder, books.clock);
   const Result<Waits> waits = play_at(machine, scenario, folder, options, books);
   TRY(waits);

@@ -11,6 +11,24 @@ namespace {
 // Headers, and the padding that ends a commit, if every message is committed alone.
 constexpr uint64_t kOverheadBytes = 512 + kBlockBytes / 2;
 
+// The most that the neighbours let through.
+uint64_t flood_bytes(const Scenario& scenario) {
+  double bytes = 0;
+  for (const Fault& fault : scenario.faults) {
+    if (!fault.floods()) continue;
+    const Interval during = scenario.before_drain(fault.during);
+    for (NodeId node : fault.nodes) {
+      const SourceRate rate = scenario.rates.at(node);
+      const double entries_per_s =
+          std::min<double>(rate.entries_per_s, rate.bytes_per_s / (fault.message_bytes + 1.0));
+      bytes += entries_per_s * (fault.message_bytes + kOverheadBytes) *
+                   to_seconds(during.until - during.from) +
+               kMaxUnstagedBytes;
+    }
+  }
+  return bytes;
+}
+
 // What one node's log must have room for. A controller's neighbour commits twice for each of its
 // messages, but writes the message once.
 uint64_t log_bytes(const Scenario& scenario, uint64_t payload,
@@ -42,7 +60,7 @@ Result<std::map<NodeId, LogLimits>> size_run(const Scenario& scenario,
                                              const Path& folder) {
   std::map<Source, uint64_t> counts;
   for (const Planned& message : scenario.messages) ++counts[message.source];
-  const uint64_t payload = scenario.payload_bytes();
+  const uint64_t payload = scenario.payload_bytes() + flood_bytes(scenario);
   std::map<NodeId, LogLimits> logs;
   uint64_t total = 0;
   for (NodeId node : nodes) {

@@ -95,6 +95,10 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
     if (!read && !leeway.damaged) {
       report.problems.push_back(fmt::format("node {}'s log is unreadable: {}", node, read.error()));
     }
+    if (scenario.strikes(node, &Fault::floods)) {
+      report.evidence["flood_entries"] += check.own().entries;
+      report.evidence["flood_bytes"] += check.own().bytes;
+    }
     if (!healthy) return {};
     ++report.endings[check.unbroken_heads()];
     for (const auto& [source, count] : missing) {

@@ -24,15 +24,16 @@ struct Fault {
     kSpray,
     kMute,
     kPartition,
+    kFlood,
     kCut,
     kDrop,
     kCorrupt,
     kDelay,
     kForge,
   };
-  static constexpr std::array<std::string_view, 14> kNames = {
-      "pause", "kill",      "wipe", "rollback", "rot",     "lie",   "spray",
-      "mute",  "partition", "cut",  "drop",     "corrupt", "delay", "forge"};
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"pause", "kill", "wipe", "rollback", "rot", "lie", "spray", "mute", "partition", "flood",
+       "cut", "drop", "corrupt", "delay", "forge"});
 
   Kind kind = kPause;
   Interval during;
@@ -42,12 +43,14 @@ struct Fault {
   double per_s = 0;           // spray, forge
   double percent = 0;         // drop, corrupt
   RunTime delay{};            // delay
+  size_t message_bytes = 0;   // flood
   bool stolen_key = false;    // lie, spray, mute
 
   std::string_view name() const { return kNames[kind]; }
   bool kills() const { return kind >= kKill && kind <= kRot; }
   bool damages_disk() const { return kind >= kWipe && kind <= kRot; }
   bool is_rogue() const { return kind >= kLie && kind <= kMute; }
+  bool floods() const { return kind == kFlood; }
   bool is_on_links() const { return kind >= kCut; }
 };
 

@@ -118,7 +118,16 @@ std::vector<Cable> read_cables(Table& table, const Shape& shape) {
   return {cables.begin(), cables.end()};
 }
 
-Fault read_fault(Table table, const Shape& shape) {
+void require_controllers(const Table& table, std::span<const NodeId> nodes,
+                         const Scenario& scenario) {
+  for (NodeId node : nodes) {
+    if (std::ranges::count(scenario.controllers, node) == 0)
+      table.reject("nodes", "must be controllers");
+  }
+}
+
+Fault read_fault(Table table, const Scenario& scenario) {
+  const Shape& shape = scenario.shape;
   const auto name = std::ranges::find(Fault::kNames, table.get<std::string>("kind"));
   if (name == Fault::kNames.end()) {
     table.reject("kind", fmt::format("must be one of {}", fmt::join(Fault::kNames, ", ")));
@@ -140,6 +149,10 @@ Fault read_fault(Table table, const Shape& shape) {
   if (fault.kind == Fault::kDelay) fault.delay = from_seconds(table.number("ms", 0, 60'000) / 1e3);
   if (fault.kind == Fault::kDrop || fault.kind == Fault::kCorrupt) {
     fault.percent = table.number("percent", 0, 100);
+  }
+  if (fault.floods()) {
+    require_controllers(table, fault.nodes, scenario);
+    fault.message_bytes = table.number("bytes", 0, kMaxDataBytes, kMaxDataBytes);
   }
   if (fault.kind == Fault::kRollback) {
     fault.snapshot_at = table.seconds("snapshot_at_s");
@@ -195,6 +208,25 @@ void read_log(Table table, LogLimits& log) {
   log.retain_age = std::chrono::ceil<std::chrono::seconds>(table.seconds("retain_s", 0));
 }
 
+void read_rate(Table table, Scenario& scenario) {
+  SourceRate rate;
+  rate.bytes_per_s = table.number("max_bytes_per_s", SourceRate::kMinBytesPerS,
+                                  SourceRate::kUnlimited, rate.bytes_per_s);
+  rate.entries_per_s = table.number("max_entries_per_s", SourceRate::kMinEntriesPerS,
+                                    SourceRate::kUnlimited, rate.entries_per_s);
+  const std::vector<NodeId> nodes = table.nodes("nodes", scenario.shape);
+  require_controllers(table, nodes, scenario);
+  for (NodeId node : nodes) scenario.rates[node] = rate;
+}
+
+void read_rates(Table& table, Scenario& scenario) {
+  // The lab's logs keep everything, so a flood at the daemon's default rate would fill the disk.
+  constexpr SourceRate kHalfThePeak{.bytes_per_s = 15'000'000, .entries_per_s = 1500};
+  for (Source source : scenario.compromised()) scenario.rates[NodeId(source.value)] = kHalfThePeak;
+  if (!table.find("rate")) return;
+  for (const toml::node& rate : table.list("rate")) read_rate(Table(rate, "[[rate]]"), scenario);
+}
+
 Scenario read_scenario(Table table, const Path& folder, const Overrides& overrides) {
   Scenario scenario;
   if (table.find("pace_us")) scenario.pace = RunTime(int64_t(table.number("pace_us", 0, 1e5)));
@@ -221,9 +253,10 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
     if (!faults->is_array()) table.reject("fault", "must be written [[fault]]");
     for (const toml::node& fault : *faults->as_array()) {
       const std::string name = fmt::format("fault {}", scenario.faults.size() + 1);
-      scenario.faults.push_back(read_fault(Table(fault, name), scenario.shape));
+      scenario.faults.push_back(read_fault(Table(fault, name), scenario));
     }
   }
+  read_rates(table, scenario);
   if (scenario.last_event() > kLongestRun) throw Invalid{"a run may last an hour at most"};
   return scenario;
 }

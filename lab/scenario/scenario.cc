@@ -22,6 +22,14 @@ bool Scenario::strikes(NodeId node, bool (Fault::*sort)() const) const {
   return std::ranges::any_of(faults_on(node), sort);
 }
 
+std::vector<Source> Scenario::compromised() const {
+  std::vector<Source> sources;
+  for (NodeId node : controllers) {
+    if (strikes(node, &Fault::floods)) sources.emplace_back(node.value);
+  }
+  return sources;
+}
+
 RunTime Scenario::last_event() const {
   RunTime last = duration;
   for (const Fault& fault : faults) {

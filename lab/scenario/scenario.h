@@ -2,7 +2,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
+#include "broadcast/settings.h"
 #include "lab/scenario/fault.h"
 #include "lab/scenario/traffic.h"
 #include "log/log.h"
@@ -18,6 +20,7 @@ struct Scenario {
   std::vector<Planned> messages;
   RunTime duration{};  // of the load
   std::optional<Source> bursting;
+  std::map<NodeId, SourceRate> rates;  // of the controllers that do not have the default
   std::vector<Fault> faults;
   bool safe_only = false;
   RunTime longest_drain = 60s;
@@ -31,8 +34,13 @@ struct Scenario {
   std::vector<const Fault*> faults_on(NodeId node) const;
   // Whether some fault of this sort ever strikes the node.
   bool strikes(NodeId node, bool (Fault::*sort)() const) const;
+  // The sources whose controllers will sign messages that are not among `messages`.
+  std::vector<Source> compromised() const;
   // When the last message is due and the last fault has begun, and ended if it ever does.
   RunTime last_event() const;
+  Interval before_drain(Interval during) const {
+    return {during.from, std::min(during.until, last_event())};
+  }
 };
 
 // From the command line.

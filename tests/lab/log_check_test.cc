@@ -44,6 +44,28 @@ TEST_F(LogCheckTest, PassesAnExactLogWithOrWithoutTheUnansweredMessage) {
   EXPECT_EQ(ledger_.charges().total(), 0);
 }
 
+TEST_F(LogCheckTest, FailsAMessageWithoutAnIdFromAnHonestController) {
+  open().read(kSource, Seq(1), {.topic = "routes"});
+  EXPECT_EQ(charged(Wrong::kInvented), 1);
+}
+
+TEST_F(LogCheckTest, LetsACompromisedControllerSignAnythingButLogsMustAgreeOnIt) {
+  Ledger ledger(messages_, {&kSource, 1});
+  ledger.raise_acknowledged_head(kSource, Seq(3));
+  const auto log_with = [&](std::vector<std::string> values) {
+    LogCheck check(NodeId(1), {}, ledger, payloads_);
+    for (size_t i = 0; i < values.size(); ++i) {
+      check.read(kSource, Seq(i + 1), {.topic = "routes", .data = as_bytes(values[i])});
+    }
+    return check;
+  };
+  EXPECT_TRUE(log_with({"a", "b", "c"}).missing().empty());
+  EXPECT_EQ(log_with({"a"}).missing().at(kSource), 2);
+  EXPECT_EQ(ledger.charges().total(), 0);
+  log_with({"a", "x", "c"});
+  EXPECT_EQ(ledger.charges().counts[size_t(Wrong::kTwoContents)], 1);
+}
+
 TEST_F(LogCheckTest, FailsOneFlippedBit) {
   LogCheck check = log_of({1, 2});
   const MessageView message = as_sent(2);

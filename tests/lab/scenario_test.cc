@@ -70,6 +70,7 @@ TEST(Scenario, SaysWhatToChange) {
   EXPECT_EQ(complaint("kind = 'cut', links = [[0, 3]], at_s = 1"), "");
   EXPECT_THAT(complaint("kind = 'melt', nodes = [1]"), HasSubstr("must be one of pause, kill"));
   EXPECT_THAT(complaint("kind = 'kill', nodes = [64]"), HasSubstr("from 0 to 63"));
+  EXPECT_THAT(complaint("kind = 'flood', nodes = [1]"), HasSubstr("must be controllers"));
   EXPECT_THAT(complaint("kind = 'cut', links = [[0, 2]]"), HasSubstr("not neighbours"));
   EXPECT_THAT(complaint("kind = 'drop', links = [[0, 1]]"),
               HasSubstr("`percent` in fault 1 is missing"));
