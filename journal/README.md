@@ -7,6 +7,7 @@ the ones to quote.
 **Being right**
 
 - [source-recovery.md](source-recovery.md): how a controller avoids contradicting itself, and why Raft's way and not Paxos's
+- [publish-ids.md](publish-ids.md): how a retry is recognised after retention has taken the first try
 - [log.md](log.md): telling a torn write from damage
 - [vanished-log.md](vanished-log.md): a sync that succeeds on a file that is gone
 - [simulator.md](simulator.md): the bugs that seeds found

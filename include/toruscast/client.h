@@ -103,4 +103,9 @@ std::string status(const std::string& socket,
 void skip_gaps(const std::string& socket,
                std::chrono::milliseconds timeout = std::chrono::seconds(5));
 
+// Tells a controller whose publish ids are lost to go on without them. A retry of an earlier id is
+// then sent again. Throws if it is not waiting for them.
+void forget_ids(const std::string& socket,
+                std::chrono::milliseconds timeout = std::chrono::seconds(5));
+
 }  // namespace toruscast::client

@@ -16,6 +16,8 @@ std::string field(const auto& value) {
   using Type = std::decay_t<decltype(value)>;
   if constexpr (std::is_same_v<Type, Digest> || std::is_same_v<Type, ByteSpan>) {
     return brief(value);
+  } else if constexpr (std::is_same_v<Type, ShortDigest>) {
+    return to_hex(ByteSpan(value).first(3));
   } else {
     return fmt::format("{}", value);
   }
@@ -31,9 +33,9 @@ std::string describe(const Entry& entry) {
 
 std::string describe_frame(ByteSpan bytes) {
   static constexpr const char* kNames[] = {
-      "Copy",   "Window",  "RangeAdvert", "Prepare",  "Fetch",       "Lead",
-      "Accept", "Promise", "Fetched",     "Accepted", "RollCall",    "RollAnswer",
-      "Bid",    "Noted",   "RowsWanted",  "RowsSent", "ValueWanted", "ValueSent"};
+      "Copy",       "Window",   "RangeAdvert", "Prepare",   "Fetch",      "Lead",   "Accept",
+      "Promise",    "Fetched",  "Accepted",    "RollCall",  "RollAnswer", "Bid",    "Noted",
+      "RowsWanted", "RowsSent", "ValueWanted", "ValueSent", "IdsWanted",  "IdsSent"};
   std::optional<Frame> frame = decode_frame(bytes);
   if (!frame) return "garbage";
   std::string text = frame->index() < std::size(kNames) ? kNames[frame->index()] : "Frame";

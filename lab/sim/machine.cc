@@ -76,13 +76,8 @@ void Machine::start() {
       options.staging_for.push_back(controller.source);
     }
   }
-  std::vector<EntryPtr> own_entries;
-  options.on_entry = [&](const Entry& entry) {
-    ledger_.shown_to_subscriber(id(), entry);
-    if (publisher_ && entry.source().value == id().value) {
-      own_entries.push_back(ledger_.entry(entry.source(), entry.index()));
-    }
-  };
+  if (publisher_) options.own_source = Source(id().value);
+  options.on_entry = [&](const Entry& entry) { ledger_.shown_to_subscriber(id(), entry); };
   const bool newly_blank = disk_.used_bytes() == 0;
   auto log = Log::open(disk_, std::move(options), clock_.wall());
   if (!log) return fail(log.error());
@@ -93,9 +88,6 @@ void Machine::start() {
       Incarnation(newly_blank || random_.one_in(2) ? 1 : random_.between(1, life_));
   settings_.nonce = random_.next();
   process_ = std::make_unique<Process>(*this, std::move(*log));
-  for (const EntryPtr& entry : own_entries) {
-    if (entry) process_->node.remember_publish_ids(*entry);
-  }
   for (const Controller& controller : settings_.controllers) {
     process_->subscriber.push_back({controller.source});
   }

@@ -37,10 +37,9 @@ WorldOptions pick_world(Random& random) {
   return options;
 }
 
-Traffic pick_traffic(Random& random, const WorldOptions& world) {
+Traffic pick_traffic(Random& random) {
   return {.largest_message = random.one_in(16) ? kMaxDataBytes : random.spread(8, 2 * KiB),
-          .largest_burst = random.spread(1, 6),
-          .retries = world.machine.log.retain_bytes == 0};
+          .largest_burst = random.spread(1, 6)};
 }
 
 class Storm {
@@ -49,7 +48,7 @@ class Storm {
       : random_(random),
         world_(std::move(options)),
         budget_(world_, /*keys_stolen=*/random.one_in(6)),
-        weather_(world_, budget_, pick_traffic(random, world_.options()), random.next()) {}
+        weather_(world_, budget_, pick_traffic(random), random.next()) {}
 
   Outcome run() {
     outcome_.setting = fmt::format("{}, controllers {}{}{}", world_.shape().to_string(),
@@ -98,7 +97,7 @@ class Storm {
   void stream(Source source) {
     const size_t bytes = random_.one_in(world_.shape().nodes()) ? 24 * KiB : 8;
     for (size_t left = kWindowEntries + 64; left > 0; --left) {
-      world_.publish(source, bytes, !trims());
+      world_.publish(source, bytes);
       if (random_.one_in(64)) weather_.strike();
       world_.run_for(world_.options().machine.sync_time + world_.options().network.delay);
     }
@@ -145,7 +144,7 @@ class Storm {
 
     world_.run_for(10ms);  // for news of the last broken links to get round
     await("catching up", healthy, sources, kCatchUpBound, outcome_.slowest_catch_up);
-    for (Source source : sources) world_.publish(source, 64, !trims());
+    for (Source source : sources) world_.publish(source, 64);
     await("a new message", healthy, sources, kDeliveryBound, outcome_.slowest_delivery);
   }
 

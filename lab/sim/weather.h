@@ -8,8 +8,6 @@ namespace toruscast::lab {
 struct Traffic {
   size_t largest_message = 256;
   size_t largest_burst = 4;
-  // A log that is trimmed forgets publish ids too, so then clients do not retry.
-  bool retries = true;
 };
 
 class Weather {

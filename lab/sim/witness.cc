@@ -107,7 +107,8 @@ void Witness::append(EntryPtr entry) {
 
 void Witness::skip_to(Source source, Index index) {
   clock_.trace("n{} skips to {}/{}", settings_.self, source, index);
-  if (!may_skip_) ledger_.violate("n{} skipped to {}/{} unasked", settings_.self, source, index);
+  if (!may_skip_ && controller(source)->node != settings_.self)
+    ledger_.violate("n{} skipped to {}/{} unasked", settings_.self, source, index);
   if (!ledger_.entry(source, index - 1)) {
     ledger_.violate("n{} skipped to {}/{}, past the stream's end", settings_.self, source, index);
   }

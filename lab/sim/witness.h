@@ -47,6 +47,7 @@ class Witness final : public Store, public Links {
   const std::deque<StagedEntry>& staged(Source source) const override {
     return store_.staged(source);
   }
+  IdHistory& id_history(Source source) override { return store_.id_history(source); }
   Lsn written() const override { return store_.written(); }
   Lsn durable() const override { return store_.durable(); }
   bool congested(Source source) const override { return store_.congested(source); }

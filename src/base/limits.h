@@ -31,8 +31,9 @@ constexpr size_t kMaxStagedEntries = 2 * kMaxTailEntries;
 constexpr size_t kMaxStagedBytes = 2 * kMaxTailBytes + MiB;
 // Messages that a controller has admitted and its neighbours have not yet staged.
 constexpr size_t kMaxUnstagedBytes = 2 * MiB;
-// How many of its latest publish ids a controller remembers.
+// How many of a controller's latest publish ids it and its neighbours keep, at 40 bytes each.
 constexpr size_t kRememberedPublishIds = 65536;
+constexpr size_t kIdsPerFrame = 1024;
 
 // Allowances. Once a neighbour has had Settings::replay_bytes of the log read out, it gets this
 // much and a multiple of the live traffic, so that it can still catch up.

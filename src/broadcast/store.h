@@ -7,6 +7,8 @@
 
 namespace toruscast {
 
+class IdHistory;
+
 // A place in the order of writes. A write is on disk once durable() has reached the written() that
 // followed it. Writes survive a crash in order: none without all those before it.
 using Lsn = Number<struct LsnTag, uint64_t>;
@@ -59,6 +61,10 @@ class Store {
   // Drops the staged entries from this one's index on, and adds it. If it does not follow what
   // remains, as after a skip, it begins a new chain.
   virtual void stage(StagedEntry) = 0;
+
+  // The publish ids up to newest(), which retention does not take. They are kept only for this
+  // node's own source and for the neighbouring controllers.
+  virtual IdHistory& id_history(Source) = 0;
 
   virtual Lsn written() const = 0;
   virtual Lsn durable() const = 0;

@@ -108,7 +108,8 @@ void Stream::mind_retention(Time now) {
   const bool out_of_reach = heads_.out_of_reach(next());
   if (!stuck) wake_at_ = std::min(wake_at_, *waiting_since_ + kPatience);
   behind_retention_ = stuck && out_of_reach;
-  may_skip_ = may_skip_ || (behind_retention_ && context_.settings.skip_gaps);
+  // A controller needs no consent for its own stream, which nobody else could continue.
+  may_skip_ = may_skip_ || (behind_retention_ && (context_.settings.skip_gaps || is_own()));
 
   // Consent lasts until it has caught up: the floors may move on, or a liar withhold its vote.
   if (may_skip_ && (stuck || out_of_reach)) {

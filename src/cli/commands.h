@@ -92,6 +92,12 @@ struct SkipGapOptions {
 };
 Result<> skip_gap(const SkipGapOptions& options);
 
+struct ForgetIdsOptions {
+  std::string socket;
+  bool json = false;
+};
+Result<> forget_ids(const ForgetIdsOptions& options);
+
 struct LogDumpOptions {
   std::string data;
   bool jsonl = false;

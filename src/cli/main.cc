@@ -188,6 +188,17 @@ void define_skip_gap(CLI::App& app, Commands& commands) {
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 
+void define_forget_ids(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand(
+      "forget-ids", "Let a controller go on without publish ids that no neighbour has kept");
+  command->footer(
+      "A retry of an earlier publish is then sent a second time, unless its id has the form\n"
+      "after:SEQ:NAME. Stop the clients that are still retrying first.");
+  auto& options = commands.bind(command, forget_ids);
+  add_socket(command, options.socket);
+  command->add_flag("--json", options.json, "Answer in JSON");
+}
+
 void define_log(CLI::App& app, Commands& commands) {
   auto* log = app.add_subcommand("log", "Read a node's log from its disk")->require_subcommand(1);
   auto* command = log->add_subcommand("dump", "List the delivered messages; needs no running node");
@@ -208,9 +219,9 @@ int dispatch(int argc, char** argv) {
   CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
   app.require_subcommand(1);
   Commands commands;
-  for (auto* define :
-       {define_publish, define_subscribe, define_get, define_apply, define_status,
-        define_monitoring, define_skip_gap, define_init, define_key, define_log, define_trees}) {
+  for (auto* define : {define_publish, define_subscribe, define_get, define_apply, define_status,
+                       define_monitoring, define_skip_gap, define_forget_ids, define_init,
+                       define_key, define_log, define_trees}) {
     define(app, commands);
   }
   try {

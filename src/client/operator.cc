@@ -15,4 +15,9 @@ void skip_gaps(const std::string& socket, std::chrono::milliseconds timeout) {
   expect<reply::Done>(connection, connection.ask(request::SkipGaps{}, timeout));
 }
 
+void forget_ids(const std::string& socket, std::chrono::milliseconds timeout) {
+  Connection connection(socket);
+  expect<reply::Done>(connection, connection.ask(request::ForgetIds{}, timeout));
+}
+
 }  // namespace toruscast::client

@@ -107,6 +107,7 @@ LogOptions make_log_options(const Config& config) {
     if (config.shape.port_to(config.node, controller.node)) {
       options.staging_for.push_back(controller.source);
     }
+    if (controller.node == config.node) options.own_source = controller.source;
   }
   return options;
 }

@@ -1,30 +1,42 @@
+// Tells a controller whether a publish is a retry.
 #pragma once
 
 #include <deque>
 #include <optional>
+#include <string>
 #include <unordered_map>
 
-#include "wire/entry.h"
+#include "consensus/id_history.h"
+#include "consensus/refusal.h"
 
 namespace toruscast {
 
-// The seqs that a controller gave its latest publish ids. Ids travel inside entries, so they come
-// back with the stream when the controller's disk does not.
+// Maps the latest publish ids to their seqs. It starts from the IdHistory and answers nothing until
+// that is complete, so an id that it does not find is not among the latest kRememberedPublishIds.
 class DedupCache {
  public:
-  std::optional<Seq> find(std::string_view id) const;
+  explicit DedupCache(const IdHistory& history) : history_(history) {}
+
+  // Says why no publish with an id can be judged, if that is so.
+  std::optional<std::string> obstacle() const;
+  // The seq of the first try, or nothing if there was none. All entries of the controller's earlier
+  // runs must be in its log by now, and `next_seq` is the seq that a new message would get.
+  tl::expected<std::optional<Seq>, Refusal> find(std::string_view id, Seq next_seq);
   void remember(std::string_view id, Seq seq);
-  void remember(const Entry& entry);
 
  private:
-  using Key = std::pair<uint64_t, uint64_t>;  // half of the id's SHA-256
   struct KeyHash {
-    size_t operator()(const Key& key) const noexcept { return key.first; }
+    size_t operator()(const ShortDigest& key) const noexcept;
   };
-  static Key key_of(std::string_view id);
 
-  std::unordered_map<Key, Seq, KeyHash> seqs_;
-  std::deque<Key> oldest_first_;
+  void load();
+  void insert(const ShortDigest& key, Seq seq);
+
+  const IdHistory& history_;
+  bool loaded_ = false;
+  std::unordered_map<ShortDigest, Seq, KeyHash> seqs_;
+  std::deque<ShortDigest> oldest_first_;
+  Seq complete_after_;  // the id of every later message is here
 };
 
 }  // namespace toruscast

@@ -11,7 +11,8 @@ Proposer::Proposer(Context& context, Stream& stream, Time now)
       stream_(stream),
       proposed_(stream.relay().proposed()),
       recovery_(std::in_place, context, stream, now),
-      neighbours_(context.ports.size()) {}
+      neighbours_(context.ports.size()),
+      ids_(context.store.id_history(stream.source())) {}
 
 void Proposer::link_down(Port port) {
   if (recovery_) recovery_->link_down(port);
@@ -53,7 +54,9 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
                               fmt::join(stream_.controller().topics, ", ")));
   }
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
-  if (const auto seq = ids_.find(message.publish_id)) return *seq;
+  const auto first_try = ids_.find(message.publish_id, next_header().first_seq + batch_count_);
+  if (!first_try) return tl::unexpected(first_try.error());
+  if (*first_try) return **first_try;
   if (proposed_.size() + 1 >= kWindowEntries || context_.store.congested(source()) ||
       proposed_bytes_ + batch_.size() + encoded_size(message) > kMaxUnstagedBytes) {
     return refuse(Refusal::kBusy, "the neighbours have not yet staged the earlier messages");
@@ -74,9 +77,15 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   return seq;
 }
 
+bool Proposer::forget_ids() {
+  if (obstacle() || !obstacle_to_ids() || proposed_.size() + 2 >= kWindowEntries) return false;
+  seal(/*forget_ids=*/true);
+  return true;
+}
+
 Time Proposer::step(Time now) {
   if (recovery_) {
-    while (const EntryPtr entry = regain_entry()) ids_.remember(*entry);
+    while (regain_entry()) continue;
     auto outcome = recovery_->step(now);
     if (!outcome) return recovery_->wake_at();
     recovery_.reset();
@@ -107,10 +116,7 @@ void Proposer::lead(Recovery::Outcome outcome) {
   recovered_at_ = context_.store.written();
   stream_.close_window();
   if (outcome.tail.empty()) return;
-  for (EntryPtr& entry : outcome.tail) {
-    ids_.remember(*entry);
-    propose(std::move(entry));
-  }
+  for (EntryPtr& entry : outcome.tail) propose(std::move(entry));
   resume_stamper();
   seal();
   closing_ = true;
@@ -129,12 +135,14 @@ Header Proposer::next_header() const {
     header.index = last->index() + 1;
     header.first_seq = last->header().next_seq();
     header.previous = last->digest();
+    header.ids = last->ids_after();
   }
   return header;
 }
 
-void Proposer::seal() {
+void Proposer::seal(bool forget_ids) {
   Header header = next_header();
+  if (forget_ids) header.ids = {.begins_after = header.first_seq - 1};
   header.count = std::exchange(batch_count_, 0);
   if (stamper_) append_stamp(batch_, stamper_->stamp());
   propose(Entry::seal(header, batch_, context_.settings.cluster, *context_.settings.signer));

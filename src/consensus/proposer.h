@@ -20,7 +20,8 @@ class Proposer {
   void receive(Port port, const Accepted& staged);
 
   tl::expected<Seq, Refusal> publish(const MessageView& message);
-  void remember_publish_ids(const Entry& entry) { ids_.remember(entry); }
+  // Begins a new chain of publish ids. Returns false unless missing ids are all that it waits for.
+  bool forget_ids();
   void set_stamper(Stamper& stamper) { stamper_ = &stamper; }
 
   // Returns when to call it again.
@@ -29,6 +30,8 @@ class Proposer {
   Source source() const { return stream_.source(); }
   // Why it takes no publishes, if it does not.
   std::optional<std::string> obstacle() const;
+  // Why it takes no publishes with an id, if it does not.
+  std::optional<std::string> obstacle_to_ids() const { return ids_.obstacle(); }
 
  private:
   struct Neighbour {
@@ -39,7 +42,7 @@ class Proposer {
   EntryPtr regain_entry();
   void lead(Recovery::Outcome outcome);
   bool resume_stamper();
-  void seal();
+  void seal(bool forget_ids = false);
   void propose(EntryPtr entry);
   void commit();
   Header next_header() const;

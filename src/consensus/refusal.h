@@ -7,9 +7,10 @@ namespace toruscast {
 // Why a controller did not admit a message.
 struct Refusal {
   enum Kind {
-    kBusy,      // back-pressure: offer it again after the next step()
-    kNotReady,  // the controller is recovering
-    kInvalid,   // it will never be admitted
+    kBusy,       // back-pressure: offer it again after the next step()
+    kNotReady,   // the controller is recovering
+    kInvalid,    // it will never be admitted
+    kForgotten,  // it may be a retry from before the oldest id that the controller remembers
   };
   Kind kind;
   std::string reason;

@@ -8,33 +8,6 @@
 #include "rollcall/reporter.h"
 
 namespace toruscast {
-namespace {
-
-// Which of a controller's own entries hold its latest publish ids. The log shows its entries before
-// there is a Node to tell, so this keeps their places, and reads only those again.
-class EntriesWithIds {
- public:
-  void note(const Entry& entry) {
-    const size_t ids = std::ranges::count_if(
-        entry.messages(), [](const MessageView& message) { return !message.publish_id.empty(); });
-    if (ids == 0 || !ids_at_.emplace(entry.index(), ids).second) return;
-    for (ids_ += ids; ids_ - ids_at_.begin()->second >= kRememberedPublishIds;) {
-      ids_ -= ids_at_.extract(ids_at_.begin()).mapped();
-    }
-  }
-
-  void show(Log& log, Node& node) const {
-    for (const auto& [index, ids] : ids_at_) {
-      if (EntryPtr entry = log.read(*node.own_source(), index)) node.remember_publish_ids(*entry);
-    }
-  }
-
- private:
-  std::map<Index, size_t> ids_at_;
-  size_t ids_ = 0;
-};
-
-}  // namespace
 
 Result<> Core::open() {
   courier_.reset();
@@ -49,8 +22,7 @@ Result<> Core::open() {
   TRY(mesh_options);
   TRY(make_settings(config_).map([this](Settings made) { settings_ = std::move(made); }));
 
-  EntriesWithIds with_ids;
-  TRY(open_log([&](const Entry& entry) { with_ids.note(entry); }));
+  TRY(open_log());
 
   auto mesh = Mesh::open(*mesh_options, loop_);
   TRY(mesh);
@@ -58,7 +30,6 @@ Result<> Core::open() {
   if (make_layer_) layer_ = make_layer_(settings_, *log_, *mesh_);
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
   node_ = std::make_unique<Node>(settings_, *log_, links, std::chrono::steady_clock::now());
-  with_ids.show(*log_, *node_);
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, links, *node_,
                                              rollcall::NodeReporter(config_.node, *node_, *log_));
   courier_ = std::make_unique<state::Courier>(*keeper_, config_.shape.links(), links, *clerk_);
@@ -73,13 +44,10 @@ Result<> Core::open() {
   return {};
 }
 
-Result<> Core::open_log(const std::function<void(const Entry&)>& on_own_entry) {
+Result<> Core::open_log() {
   keeper_ = std::make_unique<state::Keeper>(disk_);
   LogOptions options = make_log_options(config_);
-  options.on_entry = [&, own = config_.own_controller()](const Entry& entry) {
-    if (own && entry.source() == own->source) on_own_entry(entry);
-    keeper_->apply(entry);
-  };
+  options.on_entry = [this](const Entry& entry) { keeper_->apply(entry); };
   options.on_append = [this](const Entry& entry) {
     for (const MessageView& message : entry.messages()) payload_bytes_ += message.data.size();
     keeper_->apply(entry);

@@ -39,7 +39,7 @@ class Core {
   uint64_t log_version() const { return log_version_; }
 
  private:
-  Result<> open_log(const std::function<void(const Entry&)>& on_own_entry);
+  Result<> open_log();
   void note_deliveries(WallTime now);
 
   const Config& config_;

@@ -13,6 +13,9 @@ constexpr std::string_view kNotOurProtocol =
     "that is not version 1 of the toruscast client protocol; use the toruscast command or the "
     "client library of this release";
 
+constexpr std::string_view kNoIdsMissing =
+    "nothing to forget: the node is not a controller that waits only for its publish ids";
+
 }  // namespace
 
 Session::Progress Session::take_request(Time now, bool may_publish) {
@@ -102,7 +105,7 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
   if (!unanswered_.empty()) return Progress::kWaiting;
 
   // With an id it may be a retry, and the recovery may yet turn up the first try.
-  if (kind == Refusal::kNotReady && !message.publish_id.empty()) {
+  if (kind != Refusal::kInvalid && !message.publish_id.empty()) {
     socket_.queue(reply::Unknown{reason});
   } else {
     socket_.queue(reply::Refused{reason});
@@ -117,6 +120,8 @@ void Session::answer(const Request& request, Time now) {
     subscribe(*subscription);
   } else if (std::holds_alternative<request::Status>(request)) {
     socket_.queue(reply::Status{status_json(core_, now)});
+  } else if (std::holds_alternative<request::ForgetIds>(request)) {
+    socket_.queue(core_.node().forget_ids() ? Reply(reply::Done{}) : reply::Refused{kNoIdsMissing});
   } else if (core_.node().skip_gaps()) {
     socket_.queue(reply::Done{});
   } else {

@@ -43,6 +43,7 @@ struct SegmentedLog::PlannedChore final : Commit {
   // Tidying comes first, because it may yield the spare.
   Result<> run() override {
     if (to_tidy) TRY(with_advice(housekeeper->tidy(*to_tidy)));
+    TRY(with_advice(ids.write(*disk)));
     if (to_prepare) {
       const auto keep = [this](SegmentFile file) { prepared = std::move(file); };
       TRY(with_advice(housekeeper->prepare(*to_prepare).map(keep)));
@@ -52,6 +53,8 @@ struct SegmentedLog::PlannedChore final : Commit {
   }
 
   std::shared_ptr<Housekeeper> housekeeper;
+  Disk* disk = nullptr;
+  IdSnapshots::Batch ids;
   std::optional<SegmentHeader> to_tidy;
   std::optional<SegmentHeader> to_prepare;
   std::optional<SegmentFile> prepared;
@@ -72,6 +75,10 @@ Result<> SegmentedLog::start(const Listing& listing, WallTime now) {
 Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now) {
   TRY(housekeeper_->adopt(listing));
   TRY(housekeeper_->write_spares(options_.limits.spare_bytes));
+  // A disk that is too full for this must still be trimmed. The first chore then tries again.
+  if (retention_.surplus(segments_, now) > 0) {
+    ids_.finish_saving(ids_.begin_saving(last_soon_trimmed(now)).write(disk_).has_value());
+  }
   SegmentHeader header = next_header(now);
   plan_opening(header, now);
   auto file = housekeeper_->take_file(header);
@@ -158,10 +165,13 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   const bool wants_next =
       !unproven_ && !prepared_ &&
       (retention_.is_half_full(segments_.back()) || retention_.is_due(segments_, began_, now));
-  if (!untidy_ && !wants_next) return nullptr;
+  IdSnapshots::Batch ids = ids_.begin_saving(wants_next ? last_soon_trimmed(now) : std::nullopt);
+  if (!untidy_ && !wants_next && ids.histories.empty()) return nullptr;
 
   auto chore = std::make_unique<PlannedChore>();
   chore->housekeeper = housekeeper_;
+  chore->disk = &disk_;
+  chore->ids = std::move(ids);
   chore->to_tidy = std::exchange(untidy_, {});
   if (wants_next) {
     chore->to_prepare = next_header(now);
@@ -174,6 +184,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
 void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   auto& finished = static_cast<PlannedChore&>(*chore);
   INVARIANT(doing_chore_ && finished.housekeeper == housekeeper_ && finished.succeeded);
+  ids_.finish_saving(true);
   if (finished.prepared) prepared_ = std::move(finished.prepared);
   kept_bytes_ = housekeeper_->bytes();
   doing_chore_ = false;

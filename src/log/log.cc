@@ -20,6 +20,17 @@ void settle_acceptor_states(Recovered& recovered, const std::vector<Source>& sta
   }
 }
 
+// Has recovery show its entries to `ids` as well.
+void gather_ids(LogOptions& options, IdSnapshots& ids) {
+  if (options.staging_for.empty() && !options.own_source) return;
+  for (Source source : options.staging_for) ids.track(source);
+  if (options.own_source) ids.track(*options.own_source);
+  options.on_entry = [&ids, show = std::move(options.on_entry)](const Entry& entry) {
+    ids.add(entry, SegmentNumber());
+    if (show) show(entry);
+  };
+}
+
 }  // namespace
 
 // The first-boot record is a first segment whose checkpoint has nothing forgotten in it.
@@ -34,12 +45,16 @@ Result<> Log::found(Disk& disk, const ClusterId& cluster, NodeId self, WallTime 
 }
 
 Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime now) {
+  IdSnapshots ids;
+  gather_ids(options, ids);
   auto recovered = recover(disk, &options, now);
   TRY(recovered);
   settle_acceptor_states(*recovered, options.staging_for);
+  std::ranges::move(ids.load(disk), std::back_inserter(recovered->findings));
   const Listing listing = std::move(recovered->listing);
   options.on_entry = nullptr;
-  auto log = std::make_unique<SegmentedLog>(disk, std::move(options), std::move(*recovered));
+  auto log = std::make_unique<SegmentedLog>(disk, std::move(options), std::move(*recovered),
+                                            std::move(ids));
   TRY(log->start(listing, now));
   return log;
 }
@@ -52,7 +67,8 @@ Result<std::unique_ptr<Log>> Log::inspect(Disk& disk) {
     const bool sound = recovered && !recovered->damaged;
     if (sound || attempt == kInspectAttempts || list_files(disk) == before) {
       TRY(recovered);
-      return std::make_unique<SegmentedLog>(disk, LogOptions(), std::move(*recovered));
+      return std::make_unique<SegmentedLog>(disk, LogOptions(), std::move(*recovered),
+                                            IdSnapshots());
     }
   }
 }

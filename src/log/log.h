@@ -32,6 +32,8 @@ struct LogOptions {
   std::function<void(const Entry&)> on_append;
   // Asked before each trim. Retention leaves this entry of the source, and all after it.
   std::function<Index(Source)> keep_from;
+  // If this node is a controller. The publish ids of this source and of `staging_for` are kept.
+  std::optional<Source> own_source;
 };
 
 // The disk's share of one group commit, or a chore. It may run on another thread while the log is

@@ -53,8 +53,17 @@ void SegmentedLog::add_checkpoint() {
   pending_.end_block();
 }
 
+// Looks half the log ahead, so that publish ids are saved seldom and yet before they hold up a
+// trim.
+std::optional<SegmentNumber> SegmentedLog::last_soon_trimmed(WallTime now) const {
+  if (segments_.empty()) return std::nullopt;
+  const size_t place = retention_.surplus(segments_, now) + segments_.size() / 2;
+  return segments_[std::min(place, segments_.size() - 1)].number;
+}
+
 size_t SegmentedLog::segments_to_trim(WallTime now) const {
   size_t count = retention_.surplus(segments_, now);
+  while (count > 0 && ids_.needs(segments_[count - 1].number)) --count;
   if (!options_.keep_from) return count;
   for (const auto& [source, stream] : streams_) {
     const Index kept = options_.keep_from(source);

@@ -4,13 +4,14 @@
 
 namespace toruscast {
 
-SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered)
+SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, IdSnapshots ids)
     : disk_(disk),
       options_(std::move(options)),
       retention_(options_.limits),
       unknown_stream_(),
       findings_(std::move(recovered.findings)),
       streams_(std::move(recovered.streams)),
+      ids_(std::move(ids)),
       reader_(disk),
       segments_(std::move(recovered.segments)),
       last_number_(recovered.last_number) {}
@@ -68,11 +69,22 @@ EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
 void SegmentedLog::append(EntryPtr entry) {
   LoggedStream& to = streams_[entry->source()];
   INVARIANT(entry->index() == to.next());
+  note_ids(*entry);
   to.hold(EntryLabel::of(*entry), write_decided(entry));
   if (entry->index() == to.held().highest()) to.set_newest(entry);
   ++segments_.back().entries;
   if (options_.on_append) options_.on_append(*entry);
   cache_.add(std::move(entry), written_);
+}
+
+// An entry that comes after a gap drops the staged entries in that gap. If the controller and its
+// neighbours were all away when those were decided, no other record of their ids is left.
+void SegmentedLog::note_ids(const Entry& entry) {
+  ids_.add(entry, last_number_);
+  for (const StagedEntry& one : staged(entry.source())) {
+    if (one.entry->index() >= entry.index()) break;
+    ids_.salvage(*one.entry);
+  }
 }
 
 void SegmentedLog::skip_to(Source source, Index index) {

@@ -5,6 +5,7 @@
 #include "log/backlog.h"
 #include "log/entry_cache.h"
 #include "log/housekeeper.h"
+#include "log/id_snapshots.h"
 #include "log/recovery.h"
 #include "log/retention.h"
 #include "log/segment_reader.h"
@@ -16,7 +17,7 @@ namespace toruscast {
 class SegmentedLog final : public Log {
  public:
   // Read-only until start().
-  SegmentedLog(Disk& disk, LogOptions options, Recovered recovered);
+  SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, IdSnapshots ids);
   // Makes all that was recovered durable, and begins a new segment.
   Result<> start(const Listing& listing, WallTime now);
 
@@ -37,6 +38,8 @@ class SegmentedLog final : public Log {
     return stream(source).staged();
   }
   void stage(StagedEntry staged) override;
+
+  IdHistory& id_history(Source source) override { return ids_.history(source); }
 
   Lsn written() const override { return written_; }
   Lsn durable() const override { return durable_; }
@@ -75,6 +78,7 @@ class SegmentedLog final : public Log {
   Location write(Source source, Record record);
   Location write_decided(const EntryPtr& entry);
   Location place(Record record);
+  void note_ids(const Entry& entry);
 
   Result<> begin_first_segment(const Listing& listing, WallTime now);
   bool gather_group(WallTime now);
@@ -84,6 +88,7 @@ class SegmentedLog final : public Log {
   SegmentHeader next_header(WallTime now) const;
   void plan_opening(SegmentHeader& header, WallTime now);
   void add_checkpoint();
+  std::optional<SegmentNumber> last_soon_trimmed(WallTime now) const;
   size_t segments_to_trim(WallTime now) const;
   std::vector<EntryPtr> trim(WallTime now);
   uint64_t salt_for(SegmentNumber number, WallTime now) const;
@@ -95,6 +100,7 @@ class SegmentedLog final : public Log {
   std::vector<std::string> findings_;
 
   Streams streams_;
+  IdSnapshots ids_;
   StagedPlaces staged_places_;  // in the last segment
   EntryCache cache_;
   SegmentReader reader_;

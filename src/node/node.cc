@@ -4,6 +4,7 @@
 
 #include "broadcast/window_allocator.h"
 #include "consensus/acceptor.h"
+#include "consensus/id_sync.h"
 #include "consensus/proposer.h"
 
 namespace toruscast {
@@ -37,6 +38,7 @@ struct Node::Parts {
   std::vector<std::unique_ptr<Stream>> streams;                // by source
   std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
   std::unique_ptr<Proposer> proposer;                          // if this node is one
+  std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
 
   WindowAllocator shares;  // in the order of `streams`
   std::vector<Stream*> active;
@@ -64,7 +66,10 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
       proposer = std::make_unique<Proposer>(context, stream, now);
     } else if (const auto port = context.settings.port_to(controller.node)) {
       acceptors[port->value] = std::make_unique<Acceptor>(context, stream, *port);
+    } else {
+      continue;
     }
+    id_syncs.emplace_back(context, controller);
   }
   std::ranges::sort(streams, {}, &Stream::source);
 }
@@ -87,6 +92,10 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (requires(Proposer proposer) { proposer.receive(port, frame); }) {
     if (proposer) proposer->receive(port, frame);
     return proposer != nullptr;
+  } else if constexpr (requires(IdSync sync) { sync.receive(port, frame); }) {
+    const auto sync = std::ranges::find(id_syncs, frame.source, &IdSync::source);
+    if (sync != id_syncs.end()) sync->receive(port, frame);
+    return sync != id_syncs.end();
   } else {
     return false;  // of the roll call or the state, whose sound frames never get here
   }
@@ -153,6 +162,7 @@ void Node::link_down(Port port) {
   for (auto& stream : parts_->streams) stream->link_down(port);
   if (auto& acceptor = parts_->acceptors[port.value]) acceptor->link_down();
   if (parts_->proposer) parts_->proposer->link_down(port);
+  for (IdSync& sync : parts_->id_syncs) sync.link_down(port);
 }
 
 void Node::receive(Port port, ByteSpan bytes) {
@@ -169,10 +179,6 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
                                              parts_->context.settings.self)});
 }
 
-void Node::remember_publish_ids(const Entry& entry) {
-  if (entry.source() == own_source()) parts_->proposer->remember_publish_ids(entry);
-}
-
 void Node::set_stamper(Stamper& stamper) { parts_->proposer->set_stamper(stamper); }
 
 std::optional<Source> Node::own_source() const {
@@ -184,6 +190,8 @@ bool Node::skip_gaps() {
   for (auto& stream : parts_->streams) any |= stream->consent_to_skip();
   return any;
 }
+
+bool Node::forget_ids() { return parts_->proposer && parts_->proposer->forget_ids(); }
 
 Time Node::step(Time now) {
   Parts& parts = *parts_;
@@ -204,6 +212,7 @@ Time Node::step(Time now) {
     acceptor->step();
     if (acceptor->has_votes()) wake = now;
   }
+  for (IdSync& sync : parts.id_syncs) sync.step();
   if (std::exchange(parts.context.short_of_allowance, false))
     wake = std::min(wake, now + kRefillWait);
   if (std::exchange(parts.context.waiting_for_read, false)) wake = std::min(wake, now + kReadWait);
@@ -223,6 +232,8 @@ Status Node::status(Time now) const {
   }
   if (auto obstacle = parts.proposer ? parts.proposer->obstacle() : std::nullopt) {
     status.worsen(State::kRecovering, std::move(*obstacle));
+  } else if (auto missing = parts.proposer ? parts.proposer->obstacle_to_ids() : std::nullopt) {
+    status.worsen(State::kRecovering, std::move(*missing));
   }
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);

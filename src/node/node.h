@@ -27,14 +27,14 @@ class Node final : public LinkListener {
   // The message's seq. Acknowledge it once store.delivered(*own_source()) has reached that. A
   // publish id that was seen before gives its first seq again.
   tl::expected<Seq, Refusal> publish(const MessageView& message);
-  // Before the first step(), show it the entries of its own source that the store holds.
-  void remember_publish_ids(const Entry& entry);
   // Before the first step(), on a controller that keeps state.
   void set_stamper(Stamper& stamper);
   std::optional<Source> own_source() const;
 
   // The operator's consent to skip what the neighbours no longer keep. False if there is no gap.
   bool skip_gaps();
+  // The operator's consent to go on without publish ids that are lost. False if none are missing.
+  bool forget_ids();
 
   // Call after any of the above, after store.durable() has moved, after a link that had no room
   // has drained, and at the time returned.

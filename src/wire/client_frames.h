@@ -54,12 +54,13 @@ struct GetSlot {
   Source source;
   Digest slot{};
 };
+struct ForgetIds {};
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
-                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot>;
+using Request = std::variant<request::Publish, request::Subscribe, request::Status,
+                             request::SkipGaps, request::CallRoll, request::Get, request::ListKeys,
+                             request::GetSlot, request::ForgetIds>;
 
 namespace reply {
 

@@ -6,12 +6,12 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kHeaderBytes = 96;
+constexpr size_t kHeaderBytes = 128;
 
 // Lists the fields once, for a Reader and for a Writer.
 void header_fields(auto& io, auto& header) {
   io(header.source, header.index, header.incarnation, header.first_seq, header.count,
-     header.previous, header.body);
+     header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after);
 }
 
 // What a controller signs. The cluster is in it, so that a signature is worthless in another.
@@ -115,6 +115,17 @@ std::vector<MessageView> Entry::messages() const {
   return messages;
 }
 
+const Entry::Ids& Entry::ids() const {
+  if (ids_) return *ids_;
+  Ids& ids = ids_.emplace(Ids{.end = header_.ids});
+  Seq seq = header_.first_seq;
+  for (const MessageView& message : messages()) {
+    if (!message.publish_id.empty()) ids.records.push_back(ids.end.extend(seq, message.publish_id));
+    ++seq;
+  }
+  return ids;
+}
+
 bool Entry::body_matches() const { return sha256(body_) == header_.body; }
 
 bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const {
@@ -122,13 +133,18 @@ bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const 
 }
 
 bool Entry::follows(const Entry* previous) const {
+  // A controller may begin a new chain of ids. It may not name ids that it never sent, which its
+  // successor would wait for in vain.
+  const bool begins_ids = header_.ids.count == 0 && header_.ids.begins_after < header_.first_seq;
   if (previous == nullptr) {
-    return index() == Index{1} && header_.first_seq == Seq{1} && header_.previous == Digest{};
+    return index() == Index{1} && header_.first_seq == Seq{1} && header_.previous == Digest{} &&
+           begins_ids;
   }
   const Header& before = previous->header_;
   return source() == before.source && index() == before.index + 1 &&
          header_.first_seq == before.next_seq() && header_.incarnation >= before.incarnation &&
-         header_.previous == previous->digest_;
+         header_.previous == previous->digest_ &&
+         (begins_ids || header_.ids == previous->ids_after());
 }
 
 }  // namespace toruscast

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "wire/hash.h"
+#include "wire/id_chain.h"
 #include "wire/signing.h"
 
 namespace toruscast {
@@ -46,6 +47,7 @@ struct Header {
   uint32_t count = 0;  // of messages; may be 0, as in the entry that closes a recovery
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
+  IdChain ids;  // the publish ids of the entries before this one
 
   Seq next_seq() const { return first_seq + count; }
   Seq last_seq() const { return next_seq() - 1; }
@@ -74,6 +76,9 @@ class Entry {
   ByteSpan bytes() const { return bytes_; }
   std::vector<MessageView> messages() const;
   ByteSpan stamp() const { return stamp_; }
+  // What its messages add to header().ids, and where that chain then ends.
+  const std::vector<IdRecord>& id_records() const { return ids().records; }
+  const IdChain& ids_after() const { return ids().end; }
 
   bool body_matches() const;
   bool signed_by(const ClusterId&, const Verifier&) const;
@@ -81,7 +86,13 @@ class Entry {
   bool follows(const Entry* previous) const;
 
  private:
+  struct Ids {
+    std::vector<IdRecord> records;
+    IdChain end;
+  };
+
   Entry() = default;
+  const Ids& ids() const;
 
   Bytes bytes_;
   Header header_;
@@ -89,6 +100,7 @@ class Entry {
   ByteSpan signature_;
   ByteSpan body_;
   ByteSpan stamp_;
+  mutable std::optional<Ids> ids_;  // hashed on first use, so that decoding a forgery is cheap
 };
 
 }  // namespace toruscast

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "wire/hash.h"
+#include "wire/id_chain.h"
 
 namespace toruscast {
 
@@ -152,10 +153,27 @@ struct ValueSent {
   auto fields() { return std::tie(source, value); }
 };
 
+// A source's publish ids, between its controller and a neighbour, in either direction.
+
+// Send me this record of the IdChain and those before it, as soon as you hold it.
+struct IdsWanted {
+  Source source;
+  uint64_t number = 0;
+  ShortDigest digest{};
+  auto fields() { return std::tie(source, number, digest); }
+};
+
+struct IdsSent {
+  Source source;
+  uint64_t last = 0;
+  ByteSpan records;  // from number `last` downwards
+  auto fields() { return std::tie(source, last, records); }
+};
+
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
 using Frame = std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise,
                            Fetched, Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted,
-                           RowsSent, ValueWanted, ValueSent>;
+                           RowsSent, ValueWanted, ValueSent, IdsWanted, IdsSent>;
 
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);

@@ -88,13 +88,11 @@ class Siege final : public Links {
     LogOptions options{kCluster, settings_.self, {.segment_bytes = 16 * KiB}, {}, ++salt_};
     if (choose_.flag()) options.limits.retain_bytes = 32 * KiB;
     if (settings_.self != kController) options.staging_for = {kSource};
-    std::vector<EntryPtr> logged;
-    options.on_entry = [&](const Entry& entry) { logged.push_back(copy_of(entry.bytes())); };
+    if (settings_.self == kController) options.own_source = kSource;
     auto opened = Log::open(disk_, options, kWall);
     INVARIANT(opened);
     log_ = std::move(*opened);
     node_.emplace(settings_, *log_, *this, now_);
-    for (const EntryPtr& entry : logged) node_->remember_publish_ids(*entry);
     for (Port port; port.value < links(); ++port) {
       up_[port.value] = true;
       node_->link_up(port);

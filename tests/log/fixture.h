@@ -11,12 +11,13 @@ namespace toruscast {
 constexpr Source kNear{1};  // a neighbouring controller
 constexpr Source kFar{2};
 
+struct NoSigner : Signer {
+  Bytes sign(ByteSpan) const override { return {0}; }
+};
+
 // The entry after `previous`. Its messages are each `fill`, `bytes` times over.
 inline EntryPtr entry_after(Source source, const EntryPtr& previous, uint32_t messages = 1,
                             size_t bytes = 100, char fill = 'x') {
-  struct NoSigner : Signer {
-    Bytes sign(ByteSpan) const override { return {0}; }
-  };
   Header header{source, Index(1), Incarnation(1), Seq(1), messages};
   if (previous) {
     header.index = previous->index() + 1;

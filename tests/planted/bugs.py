@@ -75,8 +75,11 @@ BUGS = {
         ("consensus/acceptor.cc", "vouched = entry->header().incarnation == leader_->incarnation;",
          "vouched = true;"),
     ],
-    "tail-forgets-publish-ids": [
-        ("consensus/proposer.cc", "ids_.remember(*entry);\n    propose(", "propose("),
+    "restart-forgets-publish-ids": [
+        ("consensus/dedup_cache.cc", "insert(record.id, record.seq);", "(void)record;"),
+    ],
+    "retention-takes-publish-ids": [
+        ("log/id_snapshots.cc", "history.offer(number, record);", "(void)history;"),
     ],
 }
 
@@ -84,6 +87,7 @@ BUGS = {
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
     "commit-to-a-vanished-segment": ("log_test", "PosixDiskTest.NothingBecomesDurable*"),
+    "retention-takes-publish-ids": ("sim_test", "Retry.*"),
     "one-disk-backlog-for-all-sources": ("sim_test", "Flood.TwoFlooders*"),
     "neighbours-enforce-no-rate": ("sim_test", "Flood.NeighboursHold*"),
     "neighbours-pay-only-for-what-they-stage": ("sim_test", "Flood.LeavingOut*"),

@@ -132,6 +132,7 @@ class Solo final : private Store, private Links {
     log->set_acceptor_state(source, state);
   }
   void stage(StagedEntry staged) override { log->stage(std::move(staged)); }
+  IdHistory& id_history(Source source) override { return log->id_history(source); }
   Lsn written() const override { return log->written(); }
   Lsn durable() const override { return log->durable(); }
   bool congested(Source source) const override { return log->congested(source); }

@@ -1,0 +1,50 @@
+// The latest publish ids of one source. The controller and each of its neighbours keep them, also
+// after retention has taken the messages.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/entry.h"
+
+namespace toruscast {
+
+// Holds the last kRememberedPublishIds records of the source's IdChain. A record counts only once
+// hashes lead to it from the newest decided entry, so records may come from anywhere, in any order.
+class IdHistory {
+ public:
+  // Names one record of the chain.
+  struct Link {
+    uint64_t number = 0;
+    ShortDigest digest{};
+    bool operator==(const Link&) const = default;
+  };
+
+  // Adds the ids of a decided entry.
+  void add(const Entry& entry);
+  // Keeps those records that may turn out to be the missing ones. They need not be authentic.
+  void offer(const Entry& entry);
+  void offer(uint64_t number, const IdRecord& record);
+  // Takes the record only if it is the one that missing() names.
+  bool fill(const IdRecord& record);
+
+  // The newest record that is not yet known, or nothing if the history is complete.
+  std::optional<Link> missing() const;
+  bool holds(const Link& link) const;
+
+  // The records are numbered from first() to chain().count. Those up to missing() may be wrong.
+  uint64_t first() const;
+  const IdChain& chain() const { return chain_; }
+  IdRecord record(uint64_t number) const;
+
+ private:
+  void put(uint64_t number, const IdRecord& record);
+  void verify();
+
+  std::vector<IdRecord> ring_;  // by number, modulo kRememberedPublishIds
+  Index newest_;                // the highest entry that was added
+  IdChain chain_;               // as of the end of that entry
+  Link unverified_;             // all records after this one are verified
+};
+
+}  // namespace toruscast

@@ -1,0 +1,41 @@
+// A hash chain over the publish ids of one source. Every entry names the end of the chain, so the
+// newest entry alone authenticates all earlier ids, whoever supplies them.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace toruscast {
+
+// The first half of a SHA-256.
+using ShortDigest = std::array<uint8_t, 16>;
+
+ShortDigest hash_publish_id(std::string_view id);
+
+// One link of the chain: a message that had a publish id.
+struct IdRecord {
+  Seq seq;
+  ShortDigest id{};
+  ShortDigest previous{};  // the digest of the record before; zeros in the first
+
+  ShortDigest digest() const;
+};
+
+// `io` is a Reader or a Writer.
+void id_record_fields(auto& io, auto& record) { io(record.seq, record.id, record.previous); }
+
+// The end of the chain. Records are numbered from 1, so the last one is number `count`.
+struct IdChain {
+  uint64_t count = 0;
+  ShortDigest last{};
+  // The chain begins after this seq. It is 0 until an operator has the controller forget its ids.
+  Seq begins_after;
+
+  // Moves the end past a new record, and returns that.
+  IdRecord extend(Seq seq, std::string_view publish_id);
+  bool operator==(const IdChain&) const = default;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,146 @@
+// Publish ids outlive the entries that held them.
+#include "base/limits.h"
+#include "consensus/dedup_cache.h"
+#include "tests/log/fixture.h"
+
+namespace toruscast {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// In the stream of kNear, the message with seq N has the id "N".
+class PublishIdsTest : public LogTest {
+ protected:
+  PublishIdsTest() {
+    options.limits = {.segment_bytes = 16 * KiB, .retain_bytes = 128 * KiB};
+    reopen();
+  }
+
+  EntryPtr next_entry(uint32_t messages = 1) {
+    Header header = entry_after(kNear, last)->header();
+    header.count = messages;
+    if (last) header.ids = last->ids_after();
+    Bytes body;
+    for (Seq seq = header.first_seq; seq < header.next_seq(); ++seq) {
+      append_message(body, {"t", "", std::to_string(seq.value)});
+    }
+    return last = Entry::seal(header, body, options.cluster, NoSigner());
+  }
+  void append(size_t entries, uint32_t messages = 1) {
+    for (; entries > 0; --entries) {
+      log->append(next_entry(messages));
+      commit();
+    }
+  }
+  void turn_over() { fill(kFar, log->next(kFar).value + 100); }
+
+  // What a controller that starts with this log makes of a publish.
+  tl::expected<std::optional<Seq>, Refusal> find(std::string_view id) {
+    return DedupCache(log->id_history(kNear)).find(id, last->header().next_seq());
+  }
+
+  EntryPtr last;
+};
+
+TEST_F(PublishIdsTest, OutliveRetentionAndARestart) {
+  append(10);
+  turn_over();
+  reopen();
+  ASSERT_EQ(log->floor(kNear), Index(10));
+  EXPECT_EQ(find("1").value(), Seq(1));
+  EXPECT_EQ(find("11").value(), std::nullopt);
+}
+
+TEST_F(PublishIdsTest, OutliveAStartThatTrims) {
+  options.limits.retain_bytes = 0;
+  reopen();
+  turn_over();
+  append(10);
+  fill(kFar, 130);
+  ASSERT_FALSE(disk.open("publish-ids-1"));
+  options.limits.retain_bytes = 64 * KiB;
+  reopen();
+  reopen();
+  ASSERT_EQ(log->floor(kNear), Index(10));
+  EXPECT_EQ(find("1").value(), Seq(1));
+}
+
+TEST_F(PublishIdsTest, ADamagedFileLeavesThemMissingAndNotForgotten) {
+  append(10);
+  turn_over();
+  disk.flip_bit("publish-ids-1", 8 * 100);
+  reopen();
+  EXPECT_THAT(log->findings(), Contains(HasSubstr("publish-ids-1")));
+  EXPECT_EQ(find("1").error().kind, Refusal::kNotReady);
+  EXPECT_EQ(find("").value(), std::nullopt);
+}
+
+TEST_F(PublishIdsTest, ThoseOfAGapAreTakenFromWhatWasStaged) {
+  append(2);
+  for (int i = 0; i < 3; ++i) log->stage({next_entry()});
+  log->skip_to(kNear, Index(6));
+  append(1);
+  reopen();
+  EXPECT_EQ(find("4").value(), Seq(4));
+}
+
+TEST_F(PublishIdsTest, AGapTakesOnlyTheTrueRecordAndKeepsItAcrossARestart) {
+  append(2);
+  const IdRecord truth = next_entry()->id_records().front();
+  log->skip_to(kNear, Index(4));
+  append(1);
+
+  IdHistory& history = log->id_history(kNear);
+  EXPECT_FALSE(history.fill({truth.seq, hash_publish_id("another"), truth.previous}));
+  EXPECT_FALSE(history.fill({truth.seq + 1, truth.id, truth.previous}));
+  EXPECT_FALSE(history.fill({truth.seq, truth.id, {}}));
+  EXPECT_EQ(find("3").error().kind, Refusal::kNotReady);
+  EXPECT_TRUE(history.fill(truth));
+  commit();
+  reopen();
+  EXPECT_EQ(find("1").value(), Seq(1));
+  EXPECT_EQ(find("3").value(), Seq(3));
+}
+
+TEST_F(PublishIdsTest, OnlyTheLatestAreKeptAndAnIdWithABoundKnowsIt) {
+  append(kRememberedPublishIds / 1024 + 1, 1024);
+  turn_over();
+  reopen();
+  EXPECT_EQ(find("1025").value(), Seq(1025));
+  EXPECT_EQ(find("1024").value(), std::nullopt);
+  EXPECT_EQ(find("after:1023:job").error().kind, Refusal::kForgotten);
+  EXPECT_EQ(find("after:1024:job").value(), std::nullopt);
+  EXPECT_EQ(find("after:99999:job").error().kind, Refusal::kInvalid);
+}
+
+TEST_F(PublishIdsTest, ARetryWithABoundIsNotFreshOnceLaterIdsHavePushedItOut) {
+  DedupCache cache(log->id_history(kNear));
+  Seq seq{1};
+  ASSERT_EQ(cache.find("after:0:job", seq).value(), std::nullopt);
+  cache.remember("after:0:job", seq);
+  while (seq.value < kRememberedPublishIds) {
+    ++seq;
+    cache.remember(std::to_string(seq.value), seq);
+  }
+  EXPECT_EQ(cache.find("after:0:job", seq + 1).value(), Seq(1));
+  cache.remember("one more", seq + 1);
+  EXPECT_EQ(cache.find("after:0:job", seq + 2).error().kind, Refusal::kForgotten);
+}
+
+TEST_F(PublishIdsTest, AnEntryCannotNameIdsThatWereNeverSent) {
+  const EntryPtr first = next_entry();
+  const auto follows_with = [&](IdChain ids) {
+    Header header = entry_after(kNear, first, 0)->header();
+    header.ids = ids;
+    return Entry::seal(header, {}, options.cluster, NoSigner())->follows(first.get());
+  };
+  EXPECT_TRUE(follows_with(first->ids_after()));
+  EXPECT_TRUE(follows_with({.begins_after = Seq(1)}));
+  EXPECT_FALSE(follows_with({.begins_after = Seq(2)}));
+  EXPECT_FALSE(follows_with({.count = 1}));
+  EXPECT_FALSE(follows_with({.count = 2, .last = first->ids_after().last}));
+}
+
+}  // namespace
+}  // namespace toruscast
