@@ -39,6 +39,14 @@ Result<Layout> wanted_layout(const Options& options, const std::optional<Layout>
   return layout;
 }
 
+// A test may well use a new key for each message, so the limit on keys is as high as it goes.
+void keep_state(Config& config) {
+  for (ControllerConfig& controller : config.controllers) {
+    controller.state_topics = {"routes", "policy"};
+  }
+  config.max_state_keys = kMostStateKeys;
+}
+
 Result<> up(const Options& options) {
   take_children_along_when_interrupted();
   const Folder folder(options.dir);
@@ -53,8 +61,10 @@ Result<> up(const Options& options) {
     const LogLimits log{.segment_bytes = nodes > 256 ? MiB : 4 * MiB, .retain_bytes = 0};
     TRY(check_resources(needs_of_nodes(nodes, log), folder.root()));
     TRY(folder.clear());
-    TRY(folder.provision(*layout, Addresses(layout->shape),
-                         [&](Config& config) { config.log = log; }));
+    TRY(folder.provision(*layout, Addresses(layout->shape), [&](Config& config) {
+      config.log = log;
+      keep_state(config);
+    }));
   }
   Cluster cluster(folder, all_nodes(layout->shape), Lifetime::kDetached);
   TRY(cluster.bring_up());

@@ -50,7 +50,9 @@ constexpr size_t kRequestsPerS = 20;
 
 // The current state that one controller keeps.
 constexpr size_t kMaxStateTopics = 12;
-constexpr size_t kMaxStateKeys = 4096;
+// The default of `max_state_keys`, and the most that it may be set to.
+constexpr size_t kDefaultStateKeys = 4096;
+constexpr size_t kMostStateKeys = 1024 * 1024;
 // Values on their way to their files.
 constexpr size_t kMaxUnsavedStateBytes = 2 * MiB;
 // What one neighbour may have read out at once. After that it gets kReplayBytesPerS.

@@ -61,6 +61,7 @@ struct Config {
   std::filesystem::path pid_file;
 
   uint64_t memory_bytes = 64 * MiB;
+  size_t max_state_keys = kDefaultStateKeys;  // of each controller
   LogLimits log;
   bool skip_gaps = false;
   // Under load, the time between two turns. By default a node finds its own.

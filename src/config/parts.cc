@@ -52,6 +52,9 @@ void read_tuning(Section& top, Config& config) {
   if (top.has("pace_us")) {
     config.pace = std::chrono::microseconds(top.number("pace_us", 0, 100'000));
   }
+  if (top.has("max_state_keys")) {
+    config.max_state_keys = top.number("max_state_keys", 1, kMostStateKeys);
+  }
   if (top.has("skip_gaps")) config.skip_gaps = top.flag("skip_gaps");
   if (top.has("log")) read_log(top.table("log"), config.log);
 

@@ -49,6 +49,7 @@ void write_node(std::string& out, const Config& config) {
   path_line(out, "socket", config.socket);
   line(out, "socket_mode = 0o{:o}", config.socket_mode);
   line(out, "memory_bytes = {}", config.memory_bytes);
+  line(out, "max_state_keys = {}", config.max_state_keys);
   if (config.pace) line(out, "pace_us = {}", config.pace->count());
   line(out, "skip_gaps = {}", config.skip_gaps);
 }

@@ -45,14 +45,18 @@ Result<> Core::open() {
 }
 
 Result<> Core::open_log() {
-  keeper_ = std::make_unique<state::Keeper>(disk_);
+  keeper_ = std::make_unique<state::Keeper>(disk_, config_.max_state_keys);
+  if (config_.log.retain_bytes > 0 || config_.log.retain_age > 0s) keeper_->expect_trimming();
   LogOptions options = make_log_options(config_);
   options.on_entry = [this](const Entry& entry) { keeper_->apply(entry); };
   options.on_append = [this](const Entry& entry) {
     for (const MessageView& message : entry.messages()) payload_bytes_ += message.data.size();
     keeper_->apply(entry);
   };
-  options.keep_from = [this](Source source) { return keeper_->keep_from(source); };
+  options.keep_from = [this](Source source) {
+    keeper_->expect_trimming();  // even a log without limits is trimmed once its index is full
+    return keeper_->keep_from(source);
+  };
   auto log = Log::open(disk_, std::move(options), std::chrono::system_clock::now());
   if (!log) return fail("{}: {}", config_.data_dir.string(), log.error());
   log_ = std::move(*log);

@@ -78,7 +78,9 @@ Json describe(const state::Keeper& keeper) {
     Json topics = Json::array();
     for (const auto& [topic, since] : table.topics()) topics.push_back(topic);
     size_t lacking = 0;
-    for (const auto& [slot, row] : table.rows()) lacking += keeper.lacks_value(source, row);
+    if (!table.is_all_logged()) {
+      for (const auto& [slot, row] : table.rows()) lacking += keeper.lacks_value(source, row);
+    }
     kept.push_back({{"source", source.value},
                     {"topics", topics},
                     {"keys", table.rows().size()},

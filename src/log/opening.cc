@@ -64,7 +64,7 @@ std::optional<SegmentNumber> SegmentedLog::last_soon_trimmed(WallTime now) const
 size_t SegmentedLog::segments_to_trim(WallTime now) const {
   size_t count = retention_.surplus(segments_, now);
   while (count > 0 && ids_.needs(segments_[count - 1].number)) --count;
-  if (!options_.keep_from) return count;
+  if (count == 0 || !options_.keep_from) return count;
   for (const auto& [source, stream] : streams_) {
     const Index kept = options_.keep_from(source);
     while (count > 0 &&

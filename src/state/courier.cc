@@ -109,6 +109,7 @@ std::optional<ValueWanted> Courier::next_lacking(Time now) {
   for (const ValueWanted from : {last_asked_, ValueWanted{}}) {
     const auto& tables = keeper_.tables();
     for (auto table = tables.lower_bound(from.source); table != tables.end(); ++table) {
+      if (table->second.is_all_logged()) continue;
       const Source source = table->first;
       const Rows& rows = table->second.rows();
       auto row = source == from.source ? rows.upper_bound(from.slot) : rows.begin();

@@ -1,7 +1,5 @@
 #include "state/inquiry.h"
 
-#include "base/limits.h"
-
 namespace toruscast::state {
 namespace {
 
@@ -63,9 +61,9 @@ void Inquiry::receive(Port port, const RowsSent& page) {
   std::optional<Rows> rows = decode_rows(page.rows);
   const size_t before = offered_.size();
   if (rows) offered_.merge(*rows);
-  phase_ = !rows || offered_.size() > kMaxStateKeys ? Phase::kFailed
-           : offered_.size() - before < kRowsInPage ? Phase::kAllReceived
-                                                    : Phase::kMoreToAsk;
+  phase_ = !rows || offered_.size() > keeper_.max_keys() ? Phase::kFailed
+           : offered_.size() - before < kRowsInPage      ? Phase::kAllReceived
+                                                         : Phase::kMoreToAsk;
 }
 
 void Inquiry::link_down(Port port) {

@@ -9,7 +9,7 @@ constexpr Duration kRound = 1s;
 
 void Keeper::apply(const Entry& entry) {
   if (entry.stamp().empty() && !tables_.contains(entry.source())) return;
-  Table& table = tables_[entry.source()];
+  Table& table = tables_.try_emplace(entry.source(), max_keys_).first->second;
   // An entry that fills a hole is not the newest, and the newest may have no stamp.
   if (log_ && table.at() == Index()) table.apply(*log_->newest(entry.source()));
   table.apply(entry);
@@ -46,7 +46,7 @@ Time Keeper::step(Time now) {
   if (log_->durable() < round_lsn_ || !shelf_.has_room()) return Time::max();
 
   for (const auto& [source, table] : tables_) {
-    if (!shelve_settled(source, table)) return Time::max();
+    if (expects_trimming_ && !shelve_settled(source, table)) return Time::max();
   }
   for (const auto& [source, table] : tables_) settled_[source] = table.at();
   clear_out();
@@ -69,6 +69,7 @@ bool Keeper::shelve_settled(Source source, const Table& table) {
 void Keeper::clear_out() {
   std::set<Shelf::Label> superseded = shelf_.saved();
   for (const auto& [source, table] : tables_) {
+    if (superseded.empty()) break;
     for (const auto& [slot, row] : table.rows()) superseded.erase({source, row.hash});
   }
   for (const Shelf::Label& label : superseded) {
@@ -78,9 +79,8 @@ void Keeper::clear_out() {
 }
 
 const Table& Keeper::table(Source source) const {
-  static const Table kEmpty;
   const auto found = tables_.find(source);
-  return found == tables_.end() ? kEmpty : found->second;
+  return found == tables_.end() ? empty_ : found->second;
 }
 
 std::optional<Bytes> Keeper::read(Source source, const Slot& slot) {
@@ -104,7 +104,7 @@ bool Keeper::offer_rows(Source source, const Rows& rows) {
   Table merged = table(source);
   for (const auto& [slot, row] : rows) merged.put(slot, row);
   if (!merged.is_proven()) return false;
-  tables_[source] = std::move(merged);
+  tables_.insert_or_assign(source, std::move(merged));
   return true;
 }
 

@@ -13,7 +13,8 @@ namespace toruscast::state {
 // Until an entry has a stamp this holds nothing, and does nothing.
 class Keeper {
  public:
-  explicit Keeper(Disk& disk) : shelf_(disk) {}
+  explicit Keeper(Disk& disk, size_t max_keys = kDefaultStateKeys)
+      : shelf_(disk), empty_(max_keys), max_keys_(max_keys) {}
 
   // The log calls these two, also while it is being opened.
   void apply(const Entry& entry);
@@ -21,10 +22,15 @@ class Keeper {
   // Once the log is open.
   Result<> open(Store& log);
 
+  // A log that is never trimmed keeps the values itself, so nothing is copied until this is called.
+  void expect_trimming() { expects_trimming_ = true; }
+
   // Returns when to call it again. Then see whether the shelf has a chore.
   Time step(Time now);
   Shelf& shelf() { return shelf_; }
 
+  // For each source.
+  size_t max_keys() const { return max_keys_; }
   const std::map<Source, Table>& tables() const { return tables_; }
   // An empty one if the source keeps nothing.
   const Table& table(Source source) const;
@@ -43,6 +49,9 @@ class Keeper {
   Store* log_ = nullptr;
   Shelf shelf_;
   std::map<Source, Table> tables_;
+  const Table empty_;
+  const size_t max_keys_;
+  bool expects_trimming_ = false;
 
   // As of the last round.
   std::map<Source, Index> settled_;

@@ -1,7 +1,5 @@
 #include "state/notary.h"
 
-#include "base/limits.h"
-
 namespace toruscast::state {
 
 bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
@@ -34,12 +32,13 @@ std::optional<Refusal> Notary::admit(const MessageView& message, Index index, Se
                    "this controller lacks part of its state, and is asking its neighbours"};
   }
   if (!draft_->topics().contains(message.topic)) return std::nullopt;
-  if (draft_->rows().size() >= kMaxStateKeys &&
+  if (draft_->rows().size() >= keeper_.max_keys() &&
       !draft_->rows().contains(slot_of(message.topic, message.key))) {
-    return Refusal{Refusal::kInvalid,
-                   fmt::format("this controller already keeps {} keys, which is the limit; publish "
-                               "under one of them, or on another controller",
-                               kMaxStateKeys)};
+    return Refusal{
+        Refusal::kInvalid,
+        fmt::format("this controller already keeps {} keys, which is max_state_keys; publish "
+                    "under one of them, or on another controller",
+                    keeper_.max_keys())};
   }
   draft_->put({index, seq, message}, false);
   return std::nullopt;

@@ -1,9 +1,27 @@
 #include "state/table.h"
 
-#include "base/limits.h"
+#include <utility>
+
 #include "wire/codec.h"
 
 namespace toruscast::state {
+namespace {
+
+// The fingerprint is the root of a Merkle tree, so that a controller need not hash its whole table
+// for each entry. A node at depth d covers the slots that start with the same d hex digits.
+constexpr uint32_t kLeafDepth = 3;
+constexpr uint32_t kDigitBits = 4;
+
+uint32_t prefix_of(const Slot& slot, uint32_t depth) {
+  return static_cast<uint32_t>(slot[0] << 8 | slot[1]) >> (16 - kDigitBits * depth);
+}
+
+Slot first_slot(uint32_t depth, uint32_t prefix) {
+  const uint32_t bits = prefix << (16 - kDigitBits * depth);
+  return {static_cast<uint8_t>(bits >> 8), static_cast<uint8_t>(bits)};
+}
+
+}  // namespace
 
 void Table::apply(const Entry& entry) {
   if (entry.index() > at_) {
@@ -29,14 +47,24 @@ void Table::put(const Value& value, bool logged) {
 void Table::put(const Slot& slot, Row row) {
   if (!keeps(row.topic, row.index)) return;
   const auto known = rows_.find(slot);
-  if (known == rows_.end() ? rows_.size() < kMaxStateKeys : known->second.seq < row.seq) {
-    if (known != rows_.end()) by_seq_[known->second.topic].erase({known->second.seq, slot});
+  if (known == rows_.end() ? rows_.size() < max_keys_ : known->second.seq < row.seq) {
+    if (known != rows_.end()) {
+      by_seq_[known->second.topic].erase({known->second.seq, slot});
+      unlogged_ -= !known->second.logged;
+    }
     by_seq_[row.topic].emplace(row.seq, slot);
+    unlogged_ += !row.logged;
     rows_[slot] = std::move(row);
-    fingerprint_.reset();
-  } else if (known != rows_.end() && known->second.hash == row.hash) {
-    known->second.logged |= row.logged;
+    for (uint32_t depth = 0; depth <= kLeafDepth; ++depth) {
+      digests_.erase({depth, prefix_of(slot, depth)});
+    }
+  } else if (known != rows_.end() && known->second.hash == row.hash && row.logged) {
+    unlogged_ -= !std::exchange(known->second.logged, true);
   }
+}
+
+void Table::note_unreadable(const Slot& slot) {
+  unlogged_ += std::exchange(rows_.at(slot).logged, false);
 }
 
 void Table::keep_only(Topics topics) {
@@ -45,7 +73,8 @@ void Table::keep_only(Topics topics) {
   std::erase_if(rows_, [&](auto& each) { return !keeps(each.second.topic, each.second.index); });
   by_seq_.clear();
   for (const auto& [slot, row] : rows_) by_seq_[row.topic].emplace(row.seq, slot);
-  fingerprint_.reset();
+  unlogged_ = std::ranges::count_if(rows_, [](const auto& each) { return !each.second.logged; });
+  digests_.clear();
 }
 
 std::vector<std::pair<Seq, Slot>> Table::changed_after(std::string_view topic, Seq after,
@@ -63,13 +92,25 @@ bool Table::keeps(std::string_view topic, Index index) const {
   return kept != topics().end() && index >= kept->second;
 }
 
-const Digest& Table::fingerprint() const {
-  if (!fingerprint_) {
-    Bytes bytes;
-    for (const auto& [slot, row] : rows_) append_row(bytes, slot, row);
-    fingerprint_ = sha256(bytes);
+Digest Table::subtree_digest(uint32_t depth, uint32_t prefix) const {
+  if (const auto known = digests_.find({depth, prefix}); known != digests_.end()) {
+    return known->second;
   }
-  return *fingerprint_;
+  auto row = rows_.lower_bound(first_slot(depth, prefix));
+  const auto is_covered = [&] {
+    return row != rows_.end() && prefix_of(row->first, depth) == prefix;
+  };
+  if (!is_covered()) return {};
+
+  Bytes bytes;
+  if (depth == kLeafDepth) {
+    for (; is_covered(); ++row) append_row(bytes, row->first, row->second);
+  } else {
+    for (uint32_t digit = 0; digit < 1 << kDigitBits; ++digit) {
+      Writer{bytes}(subtree_digest(depth + 1, prefix << kDigitBits | digit));
+    }
+  }
+  return digests_[{depth, prefix}] = sha256(bytes);
 }
 
 void append_row(Bytes& out, const Slot& slot, const Row& row) {

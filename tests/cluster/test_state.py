@@ -21,7 +21,7 @@ class StateCluster(FaultTest):
         self.seq = 0
         stop(self.nodes)
         for node in self.nodes:
-            configure(node, skip_gaps=True, log={"retain_bytes": RETAIN_BYTES})
+            configure(node, skip_gaps=True, max_state_keys=4096, log={"retain_bytes": RETAIN_BYTES})
         for source in self.CONTROLLERS:
             self.keep(source, "routes", "policy")
         start(self.nodes)

@@ -27,6 +27,7 @@ def create(folder, shape, controllers, retain_bytes=0):
     topics = 'topics = ["launch", "routes", "policy"'
     for number in range(size_of(shape)):
         node = Node(folder, number, None)
+        node.edit_config('state_topics = ["routes", "policy"]\n', "")  # This check chooses its own, below.
         node.edit_config(topics, topics + ', "jobs"')
         for keeper in controllers[1:]:  # The first keeps no state, so that both kinds of stream are tried.
             table = f"[[controller]]\nnode = {keeper}\n"

@@ -47,6 +47,20 @@ TEST(Table, ListsEachKeyOfATopicOnceAtItsNewestSeq) {
   EXPECT_EQ(table.changed_after("policy", Seq(0), 2).size(), 1u);
 }
 
+TEST(Table, ItsFingerprintFollowsEveryRowAndNotTheirHistory) {
+  Table table(5000);
+  table.keep_only({{"routes", Index(1)}});
+  std::set<Digest> seen{table.fingerprint()};
+  for (uint64_t seq = 1; seq <= 6000; ++seq) {
+    table.put(slot_of("routes", std::to_string(seq % 5000)), {"routes", Index(1), Seq(seq)});
+    ASSERT_TRUE(seen.insert(table.fingerprint()).second) << seq;
+  }
+  Table at_once(5000);
+  at_once.keep_only(table.topics());
+  for (const auto& [slot, row] : table.rows()) at_once.put(slot, row);
+  EXPECT_EQ(at_once.fingerprint(), table.fingerprint());
+}
+
 TEST(Keeper, TheLogKeepsAValueUntilItsFileIsSynced) {
   Author author;
   Holder node;

@@ -52,6 +52,7 @@ struct Holder {
   void open() {
     log.reset();
     keeper.emplace(disk);
+    keeper->expect_trimming();
     LogOptions options{.limits = {.retain_bytes = 128 * KiB, .retain_age = 1h}, .salt = ++starts};
     options.on_entry = options.on_append = [this](const Entry& entry) { keeper->apply(entry); };
     options.keep_from = [this](Source source) { return keeper->keep_from(source); };
