@@ -34,4 +34,5 @@ the ones to quote.
 - [roll-call.md](roll-call.md): "has it arrived?" and "who is faulty?"
 - [current-state.md](current-state.md): state that outlives retention
 - [client-rights.md](client-rights.md): reading, publishing and operating as separate rights
+- [applying-state.md](applying-state.md): why `apply` compares with the state, and does not replay the log
 - [operating.md](operating.md): old messages under new configs

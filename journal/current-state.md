@@ -24,7 +24,7 @@ Smaller choices:
 - **No deletes.** Then a table is a maximum over rows, and the order in which log, files and pages
   arrive does not matter. Nobody needs a snapshot. The price is that only dropping a topic frees keys.
 - **A flat hash.** An XOR of row hashes would be incremental, but a liar could solve for it. A Merkle
-  tree is not needed at 4,096 keys.
+  tree is not needed at 4,096 keys. It came [later](applying-state.md#many-keys), with a higher limit.
 - **Files are written late, and the log waits for them.** A file for each message would cost a sync
   each. Saving just before a trim leaves a hole: a node that starts after a long stop trims by age
   while it opens its log.

@@ -1,53 +1,54 @@
 #include <thread>
 
-#include "base/signals.h"
 #include "base/time.h"
 #include "cli/bookmark.h"
 #include "cli/commands.h"
 #include "cli/handler.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
+#include "cli/reconciler.h"
 
 namespace toruscast::cli {
 namespace {
 
 using client::Delivery;
+using enum ApplyMode;
 using std::chrono::steady_clock;
 
 // Other topics' messages move the cursor too. Losing that much of it repeats nothing.
 constexpr auto kSaveEvery = 1s;
 constexpr auto kReconnectEvery = 250ms;
 constexpr auto kFetchPatience = 30s;
+constexpr size_t kNoticesInBatch = 1024;
 
-// While one lives, a request to stop waits: a clean stop then repeats no message.
-class StopsHeld {
- public:
-  StopsHeld() {
-    const sigset_t stops = stop_signal_set();
-    ::sigprocmask(SIG_BLOCK, &stops, &before_);
+// Waits for the first until the deadline, and then takes those that have already arrived.
+std::vector<Delivery> read_notices(client::Subscriber& subscriber, Time deadline) {
+  const Time now = steady_clock::now();
+  auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now);
+  std::vector<Delivery> notices;
+  while (notices.size() < kNoticesInBatch) {
+    std::optional<Delivery> notice = subscriber.next(std::exchange(patience, 0ms));
+    if (!notice) break;
+    notices.push_back(std::move(*notice));
   }
-  ~StopsHeld() { ::sigprocmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_;
-};
-
-bool has_expired(const client::Message& message) {
-  const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  return message.expires_unix_ms != 0 && message.expires_unix_ms <= now_ms;
+  return notices;
 }
 
 // It follows every topic, without the data. A cursor that moved only with its own topics would be
-// overtaken by retention while they are quiet, and could not tell that from a loss.
+// overtaken by retention while they are quiet, and could not tell that from a loss. On a
+// state topic a message is only a prompt for that topic's Reconciler to look at the state.
 class Applier {
  public:
   Applier(const ApplyOptions& options, Bookmark bookmark)
-      : options_(options), bookmark_(std::move(bookmark)) {}
+      : options_(options), bookmark_(std::move(bookmark)) {
+    for (const std::string& topic : options.topics) reconcilers_.try_emplace(topic, options, topic);
+  }
 
   Result<> run() {
     while (true) {
       try {
-        return follow();
+        while (!is_done()) TRY(follow());
+        return {};
       } catch (const client::Error& error) {
         if (std::exchange(connected_, false)) warn(fmt::format("{}; trying again", error.what()));
       }
@@ -57,29 +58,85 @@ class Applier {
   }
 
  private:
+  bool is_done() const { return handed_ >= options_.count; }
+
+  // Returns when it is done, or needs a new subscription for a source that it has held back.
   Result<> follow() {
-    client::Subscriber subscriber(
-        options_.socket, {.from_start = true, .after = bookmark_.after(), .with_data = false});
-    connected_ = true;
-    for (Time save_at = steady_clock::now() + kSaveEvery; handed_ < options_.count;) {
-      if (const auto notice = subscriber.next(kSaveEvery)) TRY(take(*notice));
-      if (steady_clock::now() < save_at) continue;
-      TRY(bookmark_.save());
-      save_at = steady_clock::now() + kSaveEvery;
+    ApplyPlan plan(options_, bookmark_);
+    client::Subscriber subscriber = subscribe(plan);
+    for (Time tick_at = Time::min(); !is_done();) {
+      const std::vector<Delivery> notices = read_notices(subscriber, std::min(tick_at, due_at()));
+      const bool tick = steady_clock::now() >= tick_at;
+      // The plan must be no older than the notices, for any entry can change what is state.
+      if (tick || std::ranges::any_of(notices, [&](auto& notice) { return matters(notice); })) {
+        plan = ApplyPlan(options_, bookmark_);
+      }
+      TRY(take_all(notices, plan));
+      if (tick) {
+        for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh(plan);
+        TRY(bookmark_.save());
+        tick_at = steady_clock::now() + kSaveEvery;
+      }
+      for (auto& [topic, reconciler] : reconcilers_) {
+        if (!is_done() && reconciler.due_at() <= steady_clock::now()) {
+          handed_ += reconciler.hand_over_next();
+        }
+      }
+      const auto is_known = [&](Source source) { return !plan.has_mode(source, kUnknown); };
+      if (std::ranges::any_of(held_back_, is_known)) break;
     }
     return {};
   }
 
-  Result<> take(const Delivery& notice) {
-    if (notice.gap > 0) {
+  // Where nothing is handed over in order, there is no need to read the log's history.
+  client::Subscriber subscribe(const ApplyPlan& plan) {
+    for (const auto& [source, delivered] : plan.delivered()) {
+      if (plan.has_mode(source, kOrdered) || plan.has_mode(source, kUnknown)) continue;
+      bookmark_.advance(source.value, delivered.value);
+    }
+    for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over();
+    held_back_.clear();
+    connected_ = true;
+    return {options_.socket, {.from_start = true, .after = bookmark_.after(), .with_data = false}};
+  }
+
+  Time due_at() const {
+    Time first = Time::max();
+    for (const auto& [topic, reconciler] : reconcilers_)
+      first = std::min(first, reconciler.due_at());
+    return first;
+  }
+
+  bool matters(const Delivery& notice) const {
+    return notice.gap > 0 || reconcilers_.contains(notice.message.topic);
+  }
+
+  Result<> take_all(const std::vector<Delivery>& notices, const ApplyPlan& plan) {
+    std::set<std::pair<std::string, Source>> changed;
+    for (const Delivery& notice : notices) {
+      const Source source(notice.source);
+      if (plan.mode(source, notice.message.topic) == kState) {
+        changed.emplace(notice.message.topic, source);
+      }
+      if (plan.has_mode(source, kUnknown) && held_back_.insert(source).second) {
+        warn(fmt::format("waiting until this node has caught up with source {}", source));
+      }
+      if (!is_done() && !held_back_.contains(source)) TRY(take(notice, plan));
+    }
+    for (const auto& [topic, source] : changed) reconcilers_.at(topic).refresh(plan, source);
+    return {};
+  }
+
+  Result<> take(const Delivery& notice, const ApplyPlan& plan) {
+    const Source source(notice.source);
+    if (notice.gap > 0 && plan.has_mode(source, kOrdered)) {
       const std::string loss = fmt::format("this node lacks {} messages of source {} before seq {}",
                                            notice.gap, notice.source, notice.seq);
       if (!options_.accept_gaps) return fail("{}; --accept-gaps goes on without them", loss);
       warn(loss);
     }
-    if (std::ranges::count(options_.topics, notice.message.topic) > 0) {
-      if (!has_expired(notice.message)) return hand_over(with_data(notice));
-      warn(fmt::format("{}:{} has expired, and is passed over", notice.source, notice.seq));
+    if (plan.mode(source, notice.message.topic) == kOrdered && !pass_over_if_expired(notice)) {
+      return hand_over(with_data(notice));
     }
     bookmark_.advance(notice.source, notice.seq);
     return {};
@@ -111,6 +168,9 @@ class Applier {
 
   const ApplyOptions& options_;
   Bookmark bookmark_;
+  std::map<std::string, Reconciler> reconcilers_;  // by topic; idle unless a source keeps it
+  // Sources whose notices this subscription drops, because their mode was unknown when one came.
+  std::set<Source> held_back_;
   uint64_t handed_ = 0;
   bool connected_ = true;
 };

@@ -54,6 +54,7 @@ Result<> Bookmark::load() try {
 }
 
 void Bookmark::advance(uint32_t source, uint64_t seq) {
+  if (seq <= after_[source]) return;
   after_[source] = seq;
   saved_ = false;
 }

@@ -18,6 +18,7 @@ class Bookmark {
 
   bool is_new() const { return is_new_; }
   const std::map<uint32_t, uint64_t>& after() const { return after_; }
+  // The cursor never moves back.
   void advance(uint32_t source, uint64_t seq);
   // Power loss leaves the old file or the new.
   Result<> save();

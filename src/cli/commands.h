@@ -43,6 +43,7 @@ struct ApplyOptions {
   std::vector<std::string> command;
   bool from_now = false;
   bool accept_gaps = false;
+  std::optional<uint32_t> source;  // of state topics
   uint64_t count = UINT64_MAX;
 };
 Result<> apply(const ApplyOptions& options);

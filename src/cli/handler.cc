@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/fd.h"
+#include "base/time.h"
 #include "cli/json.h"
 #include "cli/output.h"
 
@@ -45,6 +46,14 @@ void describe_in_environment(const client::Delivery& delivery) {
 }
 
 }  // namespace
+
+bool pass_over_if_expired(const client::Delivery& delivery) {
+  const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const uint64_t expires_ms = delivery.message.expires_unix_ms;
+  if (expires_ms == 0 || expires_ms > now_ms) return false;
+  warn(fmt::format("{}:{} has expired, and is passed over", delivery.source, delivery.seq));
+  return true;
+}
 
 Result<> run_handler(std::vector<std::string> command, const client::Delivery& delivery) {
   // A file and not a pipe, so that a crash here cannot pass half a message off as a whole one.

@@ -86,7 +86,8 @@ void define_subscribe(CLI::App& app, Commands& commands) {
 }
 
 void define_apply(CLI::App& app, Commands& commands) {
-  auto* command = app.add_subcommand("apply", "Hand each message to a program, at least once");
+  auto* command =
+      app.add_subcommand("apply", "Hand each message, or each key's newest, to a program");
   auto& options = commands.bind(command, apply);
   add_socket(command, options.socket);
   command->add_option("--topic", options.topics, "May be repeated")
@@ -95,6 +96,7 @@ void define_apply(CLI::App& app, Commands& commands) {
   command->add_option("--cursor", options.cursor, "The file that keeps its place")->required();
   command->add_flag("--from-now", options.from_now, "A new cursor starts at the end of the log");
   command->add_flag("--accept-gaps", options.accept_gaps, "Go on past messages that the log lacks");
+  command->add_option("--source", options.source, "On state topics, only this controller's keys");
   command->add_option("--count", options.count, "Exit after this many messages");
   command
       ->add_option("command", options.command, "After --. It reads the message on standard input")

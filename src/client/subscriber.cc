@@ -1,10 +1,12 @@
 #include "client/connection.h"
+#include "client/state_keys.h"
 #include "toruscast/client.h"
 
 namespace toruscast::client {
 namespace {
 
 constexpr auto kSubscribeTimeout = 30s;
+constexpr auto kStateTimeout = 30s;
 
 Delivery to_delivery(const reply::Delivery& frame) {
   return {.source = frame.source.value,
@@ -16,6 +18,14 @@ Delivery to_delivery(const reply::Delivery& frame) {
                       .data = std::string(as_text(frame.message.data)),
                       .id = std::string(frame.message.publish_id),
                       .expires_unix_ms = frame.message.expires_unix_ms}};
+}
+
+std::optional<Delivery> ask_for_value(const std::string& socket, const Request& request,
+                                      std::chrono::milliseconds timeout) {
+  Connection connection(socket);
+  const Reply reply = connection.ask(request, timeout);
+  if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
+  return to_delivery(expect<reply::Delivery>(connection, reply));
 }
 
 }  // namespace
@@ -49,11 +59,26 @@ int Subscriber::fd() const { return parts_->connection.fd(); }
 std::optional<Delivery> get(const std::string& socket, const std::string& topic,
                             const std::string& key, std::optional<uint32_t> source,
                             std::chrono::milliseconds timeout) {
+  return ask_for_value(
+      socket, request::Get{topic, key, source.has_value(), Source(source.value_or(0))}, timeout);
+}
+
+std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
+                                 const Digest& slot) {
+  return ask_for_value(socket, request::GetSlot{topic, source, slot}, kStateTimeout);
+}
+
+std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const std::string& topic,
+                                              Source source, Seq after) {
   Connection connection(socket);
-  const Reply reply = connection.ask(
-      request::Get{topic, key, source.has_value(), Source(source.value_or(0))}, timeout);
-  if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
-  return to_delivery(expect<reply::Delivery>(connection, reply));
+  std::vector<std::pair<Seq, Digest>> keys;
+  while (true) {
+    const Reply reply = connection.ask(request::ListKeys{topic, source, after}, kStateTimeout);
+    const auto page = expect<reply::Keys>(connection, reply).keys;
+    keys.insert(keys.end(), page.begin(), page.end());
+    if (page.size() < kKeysInReply) return keys;
+    after = page.back().first;
+  }
 }
 
 }  // namespace toruscast::client

@@ -1,11 +1,14 @@
-"""toruscast apply: in order, at least once, and never skipping in silence."""
+"""toruscast apply: in order, at least once, and never skipping in silence.
+
+test_routes.py has most of the cases for state topics.
+"""
 
 import json
 import signal
 import time
 import unittest
 
-from faults import configure
+from faults import configure, read_config, start, stop
 from harness import PATIENCE_S, ClusterTest, is_running, json_lines, message_line, wait_until
 
 # Notes each message in the file $1, and then does what the message says.
@@ -137,6 +140,62 @@ class Apply(ClusterTest):
         self.assert_fails(self.apply(topic="routes"), "use another file")
         self.cursor.write_text("")
         self.assert_fails(self.apply(), "is not a cursor")
+
+    def test_a_state_topic_converges_under_load_beside_an_ordered_one(self):
+        self.nodes[0].publish_lines(message_line(b":", "policy", f"quiet-{n}") for n in range(600))
+        self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "policy"))
+        newest = {f"quiet-{n}": f"0:{n + 1}" for n in range(600)}  # more than one reply lists
+        orders = []
+        for burst in range(20):
+            keys = [f"busy-{n % 3}" for n in range(200)] + [f"order-{burst}"]
+            answers = self.nodes[4].publish_lines(
+                message_line(b":", "launch" if key.startswith("order") else "policy", key) for key in keys)
+            newest |= {key: f"4:{answer['seq']}" for key, answer in zip(keys, answers, strict=True)}
+            orders.append(f"{newest[keys[-1]]} {keys[-1]}")
+            if burst == 10:
+                self.node.stop()
+                self.node.start()
+        wait_until(lambda: dict(line.split()[::-1] for line in self.handed()) == newest, "it has converged")
+        self.assertEqual([line for line in self.handed() if "order" in line], orders)
+        last = {}
+        for source, seq, key in (line.replace(":", " ").split() for line in self.handed()):
+            self.assertGreater(int(seq), last.get(key, 0), f"{key} was repeated, or went back")
+            last[key] = int(seq)
+
+    def test_a_node_that_is_behind_does_not_replay_a_topic_that_has_since_become_state(self):
+        def keep(*topics):
+            stop([self.nodes[0]])
+            controllers = read_config(self.nodes[0])["controller"]
+            controllers[0]["state_topics"] = list(topics)
+            configure(self.nodes[0], controller=controllers)
+            self.nodes[0].start()
+
+        keep("policy")
+        self.nodes[0].publish(b":", topic="routes", key="stale")
+        self.node.wait_delivered(0, 1)
+        self.node.stop()
+        keep("policy", "routes")
+        self.nodes[0].publish(b":", topic="routes", key="fresh")
+
+        # With its neighbours down, all that the node has is the start of the stream.
+        neighbours = [self.nodes[node] for node in (2, 5, 6, 7)]
+        stop(neighbours)
+        self.node.start()
+        said = self.dir / "said"
+        with open(said, "wb") as log:
+            self.spawn("apply", "--socket", self.node.socket, *self.arguments(topic="routes"), stderr=log)
+        wait_until(lambda: "caught up with source 0" in said.read_text() or self.handed(), "it has seen 0:1")
+        start(neighbours)
+        self.wait_handed(1)
+        self.assertEqual(self.handed(), ["0:2 fresh"])
+
+    def test_a_cluster_from_up_takes_a_new_state_key_for_each_message(self):
+        answers = self.nodes[0].publish_lines(message_line(b"%d" % n, "routes", str(n)) for n in range(20000))
+        self.assertEqual(answers[-1], {"source": 0, "seq": 20000})
+        self.node.wait_delivered(0, 20000)
+        self.node.wait_ready()
+        self.assertEqual(self.node.command("get", "routes", "19999"), b"19999")
+        self.assertEqual(list(self.node.data.glob("state-*")), [], "its log is never trimmed")
 
     def test_publish_gives_up_at_its_timeout(self):
         self.nodes[0].send_signal(signal.SIGSTOP)

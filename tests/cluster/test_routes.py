@@ -1,14 +1,17 @@
 """examples/routes, with a network namespace for each node's routing table."""
 
+import contextlib
 import json
 import os
 import subprocess
 import sys
+import tempfile
 import unittest
 from pathlib import Path
 
-from faults import FaultTest, configure, links_up, read_config, start_rogue, stop, wait_status
-from harness import BIN, wait_until
+from faults import (FaultTest, configure, links_up, read_config, start, start_rogue, stop,
+                    wait_status, wipe)
+from harness import BIN, PATIENCE_S, ClusterTest, is_running, message_line, wait_until
 
 INSTALL_ROUTES = Path(__file__).parents[2] / "examples/routes/install-routes"
 NEW_NAMESPACE = ["unshare", "--map-root-user", "--net"]
@@ -65,6 +68,204 @@ class Routes(FaultTest):
                 self.assertEqual(self.routes(installer), table)
         outvoted = sum(link["bad_copies"] for node in healthy for link in node.status()["links"])
         self.assertGreater(outvoted, 0, "the liars sent no forgery")
+
+
+def via(host):
+    """A table of two routes. No gateway can be reached unless `host` starts with "1."."""
+    return {"10.8.0.0/16": f"10.{host}", f"10.9.{host[2:]}": f"10.{host}"}
+
+
+class Machine:
+    """One boot of a node's machine: a network namespace that starts with no routes."""
+
+    def __init__(self, test, node, cursor="cursor"):
+        self.test, self.node, self.cursor = test, node, test.dir / cursor
+        self.log = Path(tempfile.mkdtemp(dir=test.dir)) / "log"
+        holder = test.enterContext(subprocess.Popen(
+            [*NEW_NAMESPACE, "sh", "-c", CABLE_UP + " && echo && exec cat"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        holder.stdout.readline()
+        self.enter = ["nsenter", "--target", str(holder.pid), "--user", "--net", "--preserve-credentials"]
+
+    def start_apply(self, *options, program=(INSTALL_ROUTES,)):
+        with open(self.log, "ab") as log:
+            self.apply = subprocess.Popen(
+                [*self.enter, BIN / "toruscast", "apply", "--socket", self.node.socket, "--topic", "routes",
+                 "--cursor", self.cursor, *options, "--", *program], stdout=log, stderr=log)
+        self.test.addCleanup(self.apply.wait)
+        self.test.addCleanup(self.apply.kill)
+        return self
+
+    def kill_apply(self):
+        self.apply.kill()
+        self.apply.wait()
+
+    def ip(self, *arguments):
+        return subprocess.check_output([*self.enter, "ip", *arguments])
+
+    def routes(self, table="main"):
+        return {route["dst"]: route["gateway"]
+                for route in json.loads(self.ip("-4", "-json", "route", "show", "table", "all"))
+                if "gateway" in route and route.get("table", "main") == table}
+
+    def wait_said(self, words):
+        with contextlib.suppress(AssertionError):  # the one below shows what it said instead
+            wait_until(lambda: words in self.log.read_text() or self.apply.poll() is not None, words)
+        self.test.assertIn(words, self.log.read_text())
+
+    def assert_installs(self, *messages):
+        """It comes to have installed these in this boot, in this order, and nothing else."""
+        self.wait_said(f"installed table {messages[-1]}\n")
+        lines = self.log.read_text().splitlines()
+        self.test.assertEqual([line.split()[-1] for line in lines if line.startswith("installed")], list(messages))
+
+
+class ConvergingTest(ClusterTest):
+    def setUp(self):
+        super().setUp()
+        self.node = self.nodes[8]
+
+    def put(self, table, key="table", source=0, **more):
+        """Returns "SOURCE:SEQ"."""
+        text = "".join(f"{destination} via {gateway}\n" for destination, gateway in table.items())
+        answer, = self.nodes[source].publish_lines([message_line(text.encode(), "routes", key, **more)])
+        if is_running(self.node.pid()):
+            self.node.wait_delivered(source, answer["seq"])
+        return f"{source}:{answer['seq']}"
+
+
+class RetentionTest(ConvergingTest):
+    def setUp(self):
+        super().setUp()
+        stop(self.nodes)
+        for node in self.nodes:
+            configure(node, log={"retain_bytes": 512 * 1024})
+        start(self.nodes)
+        for node in self.nodes:
+            node.wait_ready()
+
+    def outlast_retention(self, nodes):
+        """Until none of their logs has a message that source 0 has published so far."""
+        last = self.nodes[0].publish(b"")["seq"]
+
+        def trimmed():
+            seq = self.nodes[0].publish_lines([message_line(bytes(16000))] * 4)[-1]["seq"]
+            for node in nodes:
+                node.wait_delivered(0, seq)
+            return all(line["seq"] > last for node in nodes for line in node.dump() if line["source"] == 0)
+
+        wait_until(trimmed, "retention has taken them")
+
+    def test_a_first_start_and_a_reboot_install_a_table_that_the_log_has_lost(self):
+        self.put(via("1.0.1"))
+        newest = self.put(via("1.0.2"))
+        self.outlast_retention([self.node])
+        for _ in range(2):  # the second boot finds the cursor of the first
+            machine = Machine(self, self.node).start_apply()
+            machine.assert_installs(newest)
+            self.assertEqual(machine.routes(), via("1.0.2"))
+            machine.kill_apply()
+            self.node.stop()
+            self.node.start()
+
+    def test_after_a_gap_it_installs_the_newest_table_and_never_the_one_in_its_log(self):
+        first = self.put(via("1.0.1"))
+        running = Machine(self, self.node).start_apply()
+        running.assert_installs(first)
+        self.node.stop()
+        self.put(via("1.0.2"))
+        newest = self.put(via("1.0.3"))
+        self.outlast_retention(self.nodes[:8])
+        self.node.start()
+        rebooted = Machine(self, self.node, "another cursor").start_apply()
+        rebooted.wait_said("behind-retention on source 0")
+        self.assertEqual(rebooted.routes(), {})
+
+        self.node.command("skip-gap")
+        running.assert_installs(first, newest)
+        rebooted.assert_installs(newest)
+        self.assertEqual([running.routes(), rebooted.routes()], [via("1.0.3")] * 2)
+
+    def test_a_table_that_the_node_still_lacks_holds_up_no_other(self):
+        lacking, present = self.put(via("1.0.1")), self.put(via("1.0.2"), key="7")
+        self.outlast_retention(self.nodes)
+        self.node.stop()
+        wipe(self.node)
+        configure(self.node, skip_gaps=True)
+        files = [file for node in self.nodes[:8] for file in node.data.glob("state-*")
+                 if b"via 10.1.0.1" in file.read_bytes()]
+        kept = files[-1].read_bytes()
+        for file in files:  # they all still know of the key, and none can supply its table
+            file.unlink()
+        self.node.start()
+
+        machine = Machine(self, self.node).start_apply()
+        machine.wait_said("lacks that key's message")
+        machine.assert_installs(present)
+        self.nodes[7].stop()
+        files[-1].write_bytes(kept)
+        self.nodes[7].start()
+        machine.assert_installs(present, lacking)
+        self.assertEqual([machine.routes(), machine.routes("7")], [via("1.0.1"), via("1.0.2")])
+
+
+class ProgramTest(ConvergingTest):
+    def test_a_rejected_table_blocks_neither_other_keys_nor_its_correction(self):
+        rejected = self.put(via("2.0.1"))
+        other = self.put(via("1.0.7"), key="7")
+        machine = Machine(self, self.node).start_apply()
+        machine.wait_said(f"exited with 1 on {rejected}")
+        machine.assert_installs(other)
+        corrected = self.put(via("1.0.1"))
+        machine.assert_installs(other, corrected)
+        self.assertEqual([machine.routes(), machine.routes("7")], [via("1.0.1"), via("1.0.7")])
+
+        early = self.put(via("2.0.2"))
+        machine.wait_said(f"exited with 1 on {early}")
+        machine.ip("address", "add", "10.2.0.100/16", "dev", "eth0")
+        machine.assert_installs(other, corrected, early)
+        self.assertEqual(machine.routes(), via("2.0.2"))
+
+    def test_a_kill_in_mid_table_is_mended_and_a_restart_of_the_daemon_repeats_nothing(self):
+        first = self.put(via("1.0.1"))
+        halfway = 'head -n 1 | "$0" >/dev/null; echo half-way; exec sleep 1000'
+        machine = Machine(self, self.node).start_apply(program=["sh", "-c", halfway, INSTALL_ROUTES])
+        machine.wait_said("half-way")
+        machine.kill_apply()
+        self.assertEqual(len(machine.routes()), 1)
+        machine.start_apply().assert_installs(first)
+        self.assertEqual(machine.routes(), via("1.0.1"))
+
+        self.node.stop()
+        wipe(self.node)
+        self.node.start()
+        other = self.put(via("1.0.7"), key="7")
+        machine.assert_installs(first, other)
+
+    def test_an_expired_table_is_not_installed_and_nor_is_the_one_that_it_replaced(self):
+        self.put(via("1.0.1"))
+        expired = self.put(via("1.0.2"), expires_unix_ms=1)
+        other = self.put(via("1.0.7"), key="7", expires_unix_ms=2**50)
+        machine = Machine(self, self.node).start_apply()
+        machine.wait_said(f"{expired} has expired")
+        machine.assert_installs(other)
+        self.assertEqual(machine.routes(), {})
+
+    def test_a_key_of_two_controllers_waits_until_one_is_chosen_or_withdraws(self):
+        self.put(via("1.0.1"))
+        standby = self.put(via("1.0.4"), source=4)
+        other = self.put(via("1.0.7"), key="7")
+        machine = Machine(self, self.node).start_apply()
+        machine.wait_said("sources 0, 4 have each published routes table")
+        machine.assert_installs(other)
+
+        choosing = Machine(self, self.node, "another cursor").start_apply("--source", "4", "--count", "1")
+        self.assertEqual(choosing.apply.wait(PATIENCE_S), 0)
+        choosing.assert_installs(standby)
+
+        self.put({}, expires_unix_ms=1)
+        machine.assert_installs(other, standby)
+        self.assertEqual([machine.routes(), choosing.routes()], [via("1.0.4")] * 2)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,38 @@
+// What `toruscast apply` does with each source's messages on each topic, as of one status.
+#pragma once
+
+#include "cli/bookmark.h"
+#include "cli/commands.h"
+#include "cli/node_status.h"
+
+namespace toruscast::cli {
+
+enum class ApplyMode {
+  kOrdered,  // every message is handed over, in order
+  kState,    // the source keeps the topic as state, so only the newest messages count
+  kIgnored,  // the topic is state, and this source may not publish it or --source names another
+  kUnknown,  // the node has too little of the stream to tell
+};
+
+class ApplyPlan {
+ public:
+  // Asks the node, and throws if it does not answer.
+  ApplyPlan(const ApplyOptions& options, const Bookmark& cursor);
+
+  // The last seq in the node's log, for each configured source.
+  const std::map<Source, Seq>& delivered() const { return delivered_; }
+  ApplyMode mode(Source source, const std::string& topic) const;
+  // Whether any of the topics has this mode for the source.
+  bool has_mode(Source source, ApplyMode mode) const;
+
+ private:
+  struct Topic {
+    std::map<Source, ApplyMode> publishers;
+    ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
+  };
+
+  std::map<Source, Seq> delivered_;
+  std::map<std::string, Topic> topics_;
+};
+
+}  // namespace toruscast::cli

@@ -1,0 +1,144 @@
+#include "cli/reconciler.h"
+
+#include <fmt/ranges.h>
+
+#include "cli/handler.h"
+#include "cli/output.h"
+#include "client/state_keys.h"
+
+namespace toruscast::cli {
+namespace {
+
+using client::Delivery;
+using std::chrono::steady_clock;
+
+constexpr Duration kFirstRetry = 1s;
+constexpr Duration kSlowestRetry = 60s;
+
+}  // namespace
+
+void Reconciler::start_over() {
+  for (auto& [source, seq] : listed_) seq.reset();
+  knows_every_source_ = false;
+}
+
+void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
+  for (const auto& [source, seq] : std::map(listed_)) {
+    const ApplyMode mode = plan.mode(source, topic_);
+    if (mode != ApplyMode::kState && mode != ApplyMode::kUnknown) forget(source);
+  }
+  bool all_listed = true;
+  for (const auto& [source, delivered] : plan.delivered()) {
+    const ApplyMode mode = plan.mode(source, topic_);
+    if (mode == ApplyMode::kState) {
+      if (only.value_or(source) == source) list_changes(source);
+      all_listed &= listed_[source].has_value();
+    } else if (mode == ApplyMode::kUnknown) {
+      all_listed = false;
+    }
+  }
+  knows_every_source_ |= all_listed;
+}
+
+void Reconciler::list_changes(Source source) try {
+  std::optional<Seq>& listed = listed_[source];
+  const auto changes = client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()));
+  listed = changes.empty() ? listed.value_or(Seq()) : changes.back().first;
+  for (const auto& [seq, slot] : changes) {
+    Seq& newest = keys_[slot].newest[source];
+    if (seq <= newest) continue;
+    newest = seq;
+    note_change(slot);
+  }
+} catch (const client::Error& error) {
+  report_waiting(error.what());
+}
+
+void Reconciler::forget(Source source) {
+  listed_.erase(source);
+  for (auto& [slot, key] : keys_) {
+    if (key.newest.erase(source) > 0) note_change(slot);
+  }
+}
+
+// A key that is already due keeps its place, so that one that changes all the time gets its turn.
+void Reconciler::note_change(const Digest& slot) {
+  Key& key = keys_.at(slot);
+  key.backoff = {};
+  const Time now = steady_clock::now();
+  if (!key.queued || (*key.queued)->first > now) enqueue(slot, now);
+}
+
+void Reconciler::enqueue(const Digest& slot, Time at) {
+  Key& key = keys_.at(slot);
+  if (key.queued) queue_.erase(*key.queued);
+  key.queued = queue_.emplace(at, slot);
+}
+
+Time Reconciler::due_at() const {
+  return knows_every_source_ && !queue_.empty() ? queue_.begin()->first : Time::max();
+}
+
+bool Reconciler::hand_over_next() {
+  const Digest slot = queue_.extract(queue_.begin()).mapped();
+  keys_.at(slot).queued.reset();
+  std::vector<Delivery> values;
+  try {
+    values = fetch_unexpired(slot);
+  } catch (const client::Error& error) {
+    report_waiting(error.what());
+    enqueue(slot, steady_clock::now() + kFirstRetry);
+    return false;
+  }
+  if (values.empty()) return false;
+
+  const std::string name = fmt::format("{} {}", topic_, printable(values[0].message.key));
+  if (values.size() > 1) {
+    std::vector<uint32_t> sources;
+    for (const Delivery& value : values) sources.push_back(value.source);
+    back_off(slot, fmt::format("sources {} have each published {}, and there is no order between "
+                               "them; withdraw all but one, or choose with --source",
+                               fmt::join(sources, ", "), name));
+    return false;
+  }
+  const StopsHeld stops_held;
+  const Result<> done = run_handler(options_.command, values[0]);
+  if (!done) {
+    back_off(slot,
+             fmt::format("{} on {}:{}, {}", done.error(), values[0].source, values[0].seq, name));
+  }
+  return done.has_value();
+}
+
+// The value is fetched only now, so that the program never gets one that was replaced in the queue.
+std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot) {
+  std::vector<Delivery> values;
+  std::map<Source, Seq>& newest = keys_.at(slot).newest;
+  for (const auto& [source, seq] : std::map(newest)) {
+    std::optional<Delivery> value = client::get_slot(options_.socket, topic_, source, slot);
+    if (!value) {
+      newest.erase(source);  // the source has dropped its state since it was listed
+      continue;
+    }
+    if (value->seq < seq.value) throw client::Error("this node has gone back to an older state");
+    newest[source] = Seq(value->seq);
+    if (!pass_over_if_expired(*value)) values.push_back(std::move(*value));
+  }
+  return values;
+}
+
+// The cause may pass by itself: a device that is not up yet, or a rival value that expires.
+void Reconciler::back_off(const Digest& slot, std::string_view reason) {
+  Duration& backoff = keys_.at(slot).backoff;
+  backoff = std::clamp(2 * backoff, kFirstRetry, kSlowestRetry);
+  warn(fmt::format("{}; trying again in {} s, or when the key changes", reason, backoff / 1s));
+  enqueue(slot, steady_clock::now() + backoff);
+}
+
+void Reconciler::report_waiting(const std::string& reason) {
+  const Time now = steady_clock::now();
+  std::erase_if(quiet_until_, [&](const auto& each) { return each.second <= now; });
+  if (quiet_until_.emplace(reason, now + kSlowestRetry).second) warn(topic_ + " waits: " + reason);
+}
+
+}  // namespace toruscast::cli

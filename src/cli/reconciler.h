@@ -1,0 +1,57 @@
+// Hands the newest value of each key of one state topic to the operator's program.
+#pragma once
+
+#include "cli/apply_plan.h"
+#include "toruscast/client.h"
+#include "wire/hash.h"
+
+namespace toruscast::cli {
+
+// It compares the node's state with what this process has handed over, and never reads the log.
+// A gap or a restart of the daemon therefore needs no special case. It saves nothing: the program's
+// effects may not have survived since the last process, so each start hands over every key again.
+class Reconciler {
+ public:
+  Reconciler(const ApplyOptions& options, std::string topic)
+      : options_(options), topic_(std::move(topic)) {}
+
+  // After a new connection, since the daemon may have come back with another disk.
+  void start_over();
+  // Asks the node which keys have changed: for the source `only`, or for all.
+  void refresh(const ApplyPlan& plan, std::optional<Source> only = std::nullopt);
+
+  // When the next key is due, or Time::max().
+  Time due_at() const;
+  // Deals with the key that has been due for longest. True if the program ran and succeeded.
+  bool hand_over_next();
+
+ private:
+  using Queue = std::multimap<Time, Digest>;
+  struct Key {
+    std::map<Source, Seq> newest;  // of each source that has published it
+    std::optional<Queue::iterator> queued;
+    Duration backoff{};  // after the last failure, or zero if the key has changed since
+  };
+
+  void list_changes(Source source);
+  void forget(Source source);
+  void note_change(const Digest& slot);
+  void enqueue(const Digest& slot, Time at);
+  void back_off(const Digest& slot, std::string_view reason);
+  void report_waiting(const std::string& reason);
+  std::vector<client::Delivery> fetch_unexpired(const Digest& slot);
+
+  const ApplyOptions& options_;
+  const std::string topic_;
+  std::map<Digest, Key> keys_;  // by slot
+  Queue queue_;
+  // For each source that keeps the topic, the seq up to which its keys are in `keys_`. It is empty
+  // until the node has answered for that source on this connection.
+  std::map<Source, std::optional<Seq>> listed_;
+  // Nothing is handed over until every source has been listed once, because any of them may have
+  // published the same key.
+  bool knows_every_source_ = false;
+  std::map<std::string, Time> quiet_until_;  // for each reason to wait that has been reported
+};
+
+}  // namespace toruscast::cli

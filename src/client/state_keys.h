@@ -1,0 +1,18 @@
+// Following a state topic, for `toruscast apply`. See docs/client-protocol.md.
+#pragma once
+
+#include "toruscast/client.h"
+#include "wire/client_frames.h"
+
+namespace toruscast::client {
+
+// Both throw Error if the node cannot be reached, or cannot be sure of the answer.
+
+// The seq and slot of every key whose newest message has a seq above `after`, by rising seq. A key
+// that changes during the call may be listed twice.
+std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const std::string& topic,
+                                              Source source, Seq after);
+std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
+                                 const Digest& slot);
+
+}  // namespace toruscast::client
