@@ -10,6 +10,7 @@ the ones to quote.
 - [publish-ids.md](publish-ids.md): how a retry is recognised after retention has taken the first try
 - [log.md](log.md): telling a torn write from damage
 - [vanished-log.md](vanished-log.md): a sync that succeeds on a file that is gone
+- [holes-and-gaps.md](holes-and-gaps.md): repairing old history beside the live stream, and skipping no more than is gone
 - [simulator.md](simulator.md): the bugs that seeds found
 - [faults-on-real-daemons.md](faults-on-real-daemons.md): the bugs that they did not
 - [stalled-controllers.md](stalled-controllers.md): four seeds in 300,000, and the two deadlocks behind them

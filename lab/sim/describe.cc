@@ -33,9 +33,10 @@ std::string describe(const Entry& entry) {
 
 std::string describe_frame(ByteSpan bytes) {
   static constexpr const char* kNames[] = {
-      "Copy",       "Window",   "RangeAdvert", "Prepare",   "Fetch",      "Lead",   "Accept",
-      "Promise",    "Fetched",  "Accepted",    "RollCall",  "RollAnswer", "Bid",    "Noted",
-      "RowsWanted", "RowsSent", "ValueWanted", "ValueSent", "IdsWanted",  "IdsSent"};
+      "Copy",      "Window",  "RangeAdvert",     "Prepare",      "Fetch",       "Lead",
+      "Accept",    "Promise", "Fetched",         "Accepted",     "RollCall",    "RollAnswer",
+      "Bid",       "Noted",   "RowsWanted",      "RowsSent",     "ValueWanted", "ValueSent",
+      "IdsWanted", "IdsSent", "BackfillRequest", "BackfillReply"};
   std::optional<Frame> frame = decode_frame(bytes);
   if (!frame) return "garbage";
   std::string text = frame->index() < std::size(kNames) ? kNames[frame->index()] : "Frame";

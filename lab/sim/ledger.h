@@ -6,6 +6,7 @@
 #include <set>
 
 #include "lab/sim/clock.h"
+#include "lab/sim/supply_tracker.h"
 #include "wire/entry.h"
 
 namespace toruscast::lab {
@@ -36,6 +37,12 @@ class SimLedger {
 
   void turned_rogue(NodeId node) { rogues_.insert(node); }
   bool was_ever_rogue(NodeId node) const { return rogues_.contains(node); }
+  const std::set<NodeId>& rogues() const { return rogues_; }
+
+  // The node has leapt over entries, so that its log may have a hole without any damage.
+  void left_a_hole(NodeId node) { leapers_.insert(node); }
+  bool ever_left_a_hole(NodeId node) const { return leapers_.contains(node); }
+  SupplyTracker& supply() { return supply_; }
 
   // From now on this controller may sign what no client sent. Nodes must still agree on it.
   void compromise(Source source) { streams_[source].compromised = true; }
@@ -80,6 +87,8 @@ class SimLedger {
   std::vector<Offer> offers_;
   std::map<Source, Stream> streams_;
   std::set<NodeId> rogues_;
+  std::set<NodeId> leapers_;
+  SupplyTracker supply_;
   uint64_t acknowledgements_ = 0;
   std::string violation_;
 };

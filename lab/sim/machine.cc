@@ -88,6 +88,7 @@ void Machine::start() {
       Incarnation(newly_blank || random_.one_in(2) ? 1 : random_.between(1, life_));
   settings_.nonce = random_.next();
   process_ = std::make_unique<Process>(*this, std::move(*log));
+  ledger_.supply().started(id(), *process_->log);
   for (const Controller& controller : settings_.controllers) {
     process_->subscriber.push_back({controller.source});
   }
@@ -100,7 +101,9 @@ void Machine::start() {
 
 void Machine::check_recovery(const Log& log) {
   for (const std::string& finding : log.findings()) clock_.trace("n{} finds: {}", id(), finding);
-  if (log.has_holes() && !ever_damaged_) ledger_.violate("n{} has holes on a sound disk", id());
+  if (log.has_holes() && !ever_damaged_ && !ledger_.ever_left_a_hole(id())) {
+    ledger_.violate("n{} has holes on a sound disk", id());
+  }
   if (std::exchange(newly_damaged_, false)) delivered_.clear();
   for (const auto& [source, seq] : delivered_) {
     if (log.delivered(source) >= seq) continue;
@@ -135,6 +138,7 @@ void Machine::kill() {
     (void)process_->chore->run();
     disk_.revive();
   }
+  ledger_.supply().stopped(settings_);
   process_.reset();
   network_.attach(id(), nullptr);
   if (publisher_) publisher_->lose_connection();

@@ -64,6 +64,7 @@ class Storm {
     }
     // A storm must leave no hidden fault behind that would eat into the budget.
     calm(leave_some_faults());
+    if (trims()) outrun_a_node();
     return conclude(world_, outcome_);
   }
 
@@ -101,6 +102,27 @@ class Storm {
       if (random_.one_in(64)) weather_.strike();
       world_.run_for(world_.options().machine.sync_time + world_.options().network.delay);
     }
+  }
+
+  // A node is away until retention has passed it, and then has to skip. Meanwhile some of its
+  // parents may lie about what they keep, and others are away for longer than it waits.
+  void outrun_a_node() {
+    clear_up();
+    const NodeId victim = random_.pick(world_.nodes());
+    if (outcome_.stranded || budget_.is_controller(victim)) return;
+    world_.machine(victim).lose_power();
+    const Source source = random_.pick(world_.sources());
+    for (size_t left = random_.between(16, 64); left > 0; --left) {
+      world_.publish(source, 2 * KiB, /*with_publish_id=*/false);
+      world_.run_for(8 * (world_.options().machine.sync_time + world_.options().network.delay));
+    }
+    weather_.mislead(victim);
+    world_.machine(victim).start();
+    for (int rounds = 0; rounds < 3; ++rounds) {
+      world_.run_for(1200ms);
+      consent_to_gaps({victim});
+    }
+    clear_up();
   }
 
   // Ends the storm, but at once gives as many lasting faults as the budget covers.
@@ -195,7 +217,10 @@ class Storm {
     const Machine& controller = world_.controller(source);
     if (!controller.running() || controller.status().state < State::kRecovering) return false;
     const Index needed = controller.store().next(source);
-    bool trimmed = needed > Index(1) && needed == controller.store().floor(source);  // has skipped
+    // It may have skipped or leapt to that entry, which it does only where a neighbour has trimmed.
+    const std::vector<Hole>& holes = controller.store().holes(source);
+    bool trimmed = (needed > Index(1) && needed == controller.store().floor(source)) ||
+                   (!holes.empty() && needed == holes.back().to);
     bool lagging = false;
     size_t holding = 0;
     for (NodeId node : world_.neighbours(controller.id())) {

@@ -63,6 +63,28 @@ bool Weather::cripple(NodeId node) {
   return true;
 }
 
+void Weather::mislead(NodeId node) {
+  size_t liars = random_.between(0, world_.shape().max_fault_budget());
+  for (NodeId parent : random_.sample(world_.neighbours(node), random_.between(1, 4))) {
+    if (budget_.is_controller(parent)) continue;
+    Machine& machine = world_.machine(parent);
+    if (liars > 0 && budget_.arm(parent)) {
+      --liars;
+      world_.clock().trace("n{} says that it keeps only its newest entry", parent);
+      machine.intercept({.on_send = [&machine](Port port, const Frame& frame) {
+        const auto* range = std::get_if<RangeAdvert>(&frame);
+        if (range) machine.inject(port, RangeAdvert{range->source, range->head, range->head});
+        return !range && !std::holds_alternative<Copy>(frame);
+      }});
+    } else if (random_.one_in(2)) {
+      take_down(parent, 3s);
+    } else {
+      machine.set_paused(true);
+      later(3s, [&machine] { machine.set_paused(false); });
+    }
+  }
+}
+
 // Faults beside a controller are the ones that matter most.
 NodeId Weather::victim() {
   const NodeId controller = random_.pick(world_.options().controllers);

@@ -24,6 +24,8 @@ class Weather {
   void clear();
   // Makes a node faulty until the next clear(), if the budget allows.
   bool cripple(NodeId node);
+  // Some of the node's parents begin to lie about what they keep, and some stall for seconds.
+  void mislead(NodeId node);
 
  private:
   using Fault = void (Weather::*)();

@@ -29,14 +29,6 @@ void Witness::received(Port port, ByteSpan bytes) {
   if (copy && copy->index >= store_.next(copy->source)) {
     votes_[{copy->source, copy->index, copy->digest}].set(port.value);
   }
-  // An entry in a hole cannot be staged, but it has come from that tree's parent all the same.
-  if (const Accept* stage = frame ? std::get_if<Accept>(&*frame) : nullptr) {
-    const EntryPtr entry = Entry::decode(Bytes(stage->entry.begin(), stage->entry.end()));
-    const Controller* root = entry ? controller(entry->source()) : nullptr;
-    if (!root || settings_.port_to(root->node) != port) return;
-    const EntryPtr newest = store_.newest(root->source);
-    if (newest && entry->index() < newest->index()) note_staged(*entry);
-  }
 }
 
 // What a controller's neighbour stages is the copy of the tree that comes straight from it.
@@ -59,6 +51,12 @@ std::bitset<kMaxLinks> Witness::carriers(Source source, Index index, const Diges
 void Witness::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame)) check_relay(port, *copy);
   if (const Accept* stage = std::get_if<Accept>(&frame)) ledger_.proposed(stage->entry);
+  if (const auto* range = std::get_if<RangeAdvert>(&frame)) {
+    ledger_.supply().disclaimed(settings_.self, range->source, range->floor);
+  }
+  if (const auto* reply = std::get_if<BackfillReply>(&frame); reply && reply->entries.empty()) {
+    ledger_.supply().disclaimed(settings_.self, reply->source, reply->last + 1);
+  }
   size_t& overflow = sent_without_room_[port.value];
   overflow = has_room(port) ? 0 : overflow + 1;
   if (overflow > 2) ledger_.violate("memory: n{} goes on sending to a full link", settings_.self);
@@ -112,7 +110,51 @@ void Witness::skip_to(Source source, Index index) {
   if (!ledger_.entry(source, index - 1)) {
     ledger_.violate("n{} skipped to {}/{}, past the stream's end", settings_.self, source, index);
   }
+  // A hole that no entry follows goes with the skip.
+  const std::vector<Hole>& holes = store_.holes(source);
+  const Index next = store_.next(source);
+  check_gap(source, !holes.empty() && holes.back().to == next ? holes.back().from : next, index);
   store_.skip_to(source, index);
+}
+
+void Witness::leap_to(Source source, Index index) {
+  clock_.trace("n{} leaps to {}/{}", settings_.self, source, index);
+  if (!may_skip_ && controller(source)->node != settings_.self &&
+      index > store_.high_water_mark(source)) {
+    ledger_.violate("n{} leapt to {}/{} unasked", settings_.self, source, index);
+  }
+  ledger_.left_a_hole(settings_.self);
+  store_.leap_to(source, index);
+}
+
+void Witness::restore(std::vector<EntryPtr> entries) {
+  for (const EntryPtr& entry : entries) {
+    if (clock_.tracing()) clock_.trace("n{} restores {}", settings_.self, describe(*entry));
+    const EntryPtr truth = ledger_.entry(entry->source(), entry->index());
+    if (!truth || !same_bytes(truth->bytes(), entry->bytes())) {
+      ledger_.violate("wrong: n{} restored {}, which no node decided", settings_.self,
+                      describe(*entry));
+    }
+  }
+  store_.restore(std::move(entries));
+}
+
+void Witness::give_up(Source source, Index from) {
+  clock_.trace("n{} gives up the hole at {}/{}", settings_.self, source, from);
+  check_gap(source, from, std::ranges::find(store_.holes(source), from, &Hole::from)->to);
+  store_.give_up(source, from);
+}
+
+// A rogue may have misled its parents with a false window, and is promised nothing.
+void Witness::check_gap(Source source, Index from, Index to) {
+  if (ledger_.was_ever_rogue(settings_.self)) return;
+  for (Index index = from; index < to && ledger_.violation().empty(); ++index) {
+    const size_t trees = ledger_.supply().trees_that_can_supply(settings_, *controller(source),
+                                                                index, ledger_.rogues());
+    if (trees < settings_.shape.majority()) continue;
+    ledger_.violate("gap too wide: n{} gave up {}/{}, which {} honest trees could supply",
+                    settings_.self, source, index, trees);
+  }
 }
 
 }  // namespace toruscast::lab

@@ -28,8 +28,13 @@ class Witness final : public Store, public Links {
   void append(EntryPtr entry) override;
   void stage(StagedEntry staged) override;
   void skip_to(Source source, Index index) override;
+  void leap_to(Source source, Index index) override;
+  void restore(std::vector<EntryPtr> entries) override;
+  void give_up(Source source, Index from) override;
 
   Index next(Source source) const override { return store_.next(source); }
+  Index high_water_mark(Source source) const override { return store_.high_water_mark(source); }
+  const std::vector<Hole>& holes(Source source) const override { return store_.holes(source); }
   Index floor(Source source) const override { return store_.floor(source); }
   // The simulated disk reads at once, so this pretends that it sometimes does not.
   bool is_at_hand(Source source, Index index) override {
@@ -61,6 +66,7 @@ class Witness final : public Store, public Links {
   std::bitset<kMaxLinks> carriers(Source source, Index index, const Digest& digest) const;
   void note_staged(const Entry& entry);
   void check_relay(Port port, const Copy& copy);
+  void check_gap(Source source, Index from, Index to);
 
   const Settings& settings_;
   Store& store_;

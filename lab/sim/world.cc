@@ -129,6 +129,10 @@ std::string World::unfinished(const std::vector<NodeId>& nodes,
     if (status.state == State::kRecovering && std::ranges::count(sources, Source(node.value))) {
       return fmt::format("n{} is recovering: {}", node, status.reason);
     }
+    for (Source source : sources) {
+      if (std::ranges::none_of(machine(node).store().holes(source), &Hole::is_open)) continue;
+      return fmt::format("n{} has an open hole in source {}", node, source);
+    }
     for (const SourceStatus& stream : status.sources) {
       if (stream.state == State::kReady || !std::ranges::count(sources, stream.source)) continue;
       return fmt::format("n{} is {} for source {}: {}", node, to_string(stream.state),

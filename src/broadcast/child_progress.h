@@ -16,6 +16,8 @@ class ChildProgress {
   // A window never moves back while its link stays up. Closed and opened, it is sent again.
   void move_window(const Window& window);
 
+  // The start of the window.
+  Index next() const { return next_; }
   // The first index that has not been sent.
   Index cursor() const { return next_ + sent_.size(); }
   // Whether the copy at cursor() fits, as far as its size is known.

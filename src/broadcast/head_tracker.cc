@@ -29,10 +29,14 @@ void HeadTracker::forget(Tree tree) {
   heard_[tree.value] = {.head = heard_[tree.value].head, .hearsay = kUnknown};
 }
 
-RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index next) const {
+RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) const {
   const RangeAdvert& parent = heard_[tree.value];
+  // The parent's floor matters only to a child that has had all that this node holds.
+  if (child_next > own.head) {
+    if (parent.floor > own.head + 1) own.floor = parent.floor;
+    own.hole_end = parent.hole_end;
+  }
   own.head = std::max(own.head, has_heard(tree) ? parent.head : head());
-  if (parent.floor > next) own.floor = parent.floor;
   own.hearsay = std::min<uint8_t>(parent.hearsay, hearsay() + 1);
   return own;
 }
@@ -58,20 +62,28 @@ Index HeadTracker::ceiling() const {
   return heads.reached_by(trees_ - majority_ + 1);
 }
 
-bool HeadTracker::out_of_reach(Index next) const {
-  const size_t lacking =
-      std::ranges::count_if(heard_, [&](const RangeAdvert& extent) { return extent.floor > next; });
-  return trees_ - lacking < majority_;
+// Silence is no evidence: a tree that is quiet may be an honest one that restarts, beside liars
+// that claim to keep nothing. So only trees that say so count as lacking an entry.
+Index HeadTracker::first_within_reach() const {
+  Claims<Index> floors;
+  for (size_t tree = 0; tree < trees_; ++tree) floors.add(heard_[tree].floor);
+  // A liar's floor may be past the end.
+  return std::min(floors.reached_by(trees_ - majority_ + 1), head());
 }
 
-Index HeadTracker::next_foothold(Index next) const {
-  Claims<Index> floors;
-  for (const RangeAdvert& extent : heard_) {
-    if (extent.floor > next) floors.add(extent.floor);
+Index HeadTracker::first_on_offer() const {
+  Claims<Index> starts;
+  for (Tree tree; tree.value < trees_; ++tree) starts.add(start(tree));
+  return std::min(starts.reached_by(trees_ - majority_ + 1), head());
+}
+
+Index HeadTracker::nearest_start_after(Index next) const {
+  Claims<Index> starts;
+  for (Tree tree; tree.value < trees_; ++tree) {
+    if (start(tree) > next) starts.add(start(tree));
   }
-  if (floors.size() == 0) return next;
-  const Index foothold = floors.reached_by(std::min(floors.size(), trees_ - majority_ + 1));
-  return std::max(next, std::min(foothold, head()));  // a liar's floor may be past the end
+  if (starts.size() == 0) return next;
+  return std::max(next, std::min(starts.reached_by(starts.size()), head()));
 }
 
 Time HeadTracker::update(Index next, Time now) {

@@ -1,6 +1,7 @@
 // Where the trees say that a stream begins and ends, and so whether this node has caught up.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "base/time.h"
@@ -23,19 +24,24 @@ class HeadTracker {
   void hear(Tree tree, const RangeAdvert& extent);
   void forget(Tree tree);
   bool has_heard(Tree tree) const { return heard_[tree.value].hearsay < kUnknown; }
-  Index floor(Tree tree) const { return heard_[tree.value].floor; }
-  // What to tell the children in `tree`, given what this node holds itself.
-  RangeAdvert pass_on(Tree tree, RangeAdvert own, Index next) const;
+  // The tree says that it can supply nothing before this for now.
+  Index start(Tree tree) const {
+    return std::max(heard_[tree.value].floor, heard_[tree.value].hole_end);
+  }
+  // What to tell a child in `tree` that waits for `child_next`, given what this node holds itself.
+  RangeAdvert pass_on(Tree tree, RangeAdvert own, Index child_next) const;
 
   // Whether a majority of the trees are heard from.
   bool in_touch() const { return hearsay() < kUnknown; }
   // The source has sent at least this much.
   Index head() const;
 
-  // Too few trees still have `next` to make a majority.
-  bool out_of_reach(Index next) const;
-  // The nearest index past `next` at which more trees can take part; else `next`.
-  Index next_foothold(Index next) const;
+  // So many trees no longer keep each entry before this one that the rest are no majority.
+  Index first_within_reach() const;
+  // The same, if the holes in the trees' logs are never filled.
+  Index first_on_offer() const;
+  // The nearest index past `next` at which one more tree says that it can take part; else `next`.
+  Index nearest_start_after(Index next) const;
 
   // Returns when to call it again, if nothing else happens.
   Time update(Index next, Time now);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "wire/entry.h"
 
@@ -29,15 +30,29 @@ struct StagedEntry {
   bool vouched = false;
 };
 
-// Every write shows at once in every query but delivered() and durable().
+// The entries from `from` up to `to`, which lie before next() and which the log should hold but
+// does not. Subscribers wait at an open hole, and see a lost one as a gap.
+struct Hole {
+  Index from;
+  Index to;
+  bool lost = false;
+
+  bool is_open() const { return !lost; }
+  bool operator==(const Hole&) const = default;
+};
+
+// Every write but restore() shows at once in every query but delivered() and durable().
 class Store {
  public:
   virtual ~Store() = default;
 
-  // The lowest index that is neither held, nor trimmed, nor skipped. Entries beyond it are held
-  // only when damage has left a hole.
+  // Where the stream goes on: past every entry that is held, trimmed or skipped, and past every
+  // hole. So damage moves it back only by taking the newest entries.
   virtual Index next(Source) const = 0;
-  // Everything from floor() up to next() is held. It is 1 until something is trimmed or skipped.
+  // The highest that next() has been, as far as the log knows.
+  virtual Index high_water_mark(Source) const = 0;
+  // Everything from floor() up to next() is held, or is in an open hole. It is 1 until something is
+  // trimmed, skipped or lost.
   virtual Index floor(Source) const = 0;
   // Null if it is not held, or turns out damaged.
   virtual EntryPtr read(Source, Index) = 0;
@@ -51,8 +66,16 @@ class Store {
   // Adds the decided entry at next(). Drops the staged entry at that index, and all staged entries
   // if that one was a different entry.
   virtual void append(EntryPtr) = 0;
-  // Gives up the entries from next() until `index`, or until the first that is held.
+  // Gives up the entries from next() until `index`.
   virtual void skip_to(Source, Index) = 0;
+
+  virtual const std::vector<Hole>& holes(Source) const = 0;  // in order
+  // Moves next() on to `index`, and leaves an open hole.
+  virtual void leap_to(Source, Index) = 0;
+  // Writes the last entries of an open hole, which come in order. They count once they are on disk.
+  virtual void restore(std::vector<EntryPtr>) = 0;
+  // Marks the hole that begins at `from` as lost. The next start tries it again.
+  virtual void give_up(Source, Index from) = 0;
 
   virtual AcceptorState acceptor_state(Source) const = 0;
   virtual void set_acceptor_state(Source, AcceptorState) = 0;

@@ -15,6 +15,7 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
       heads_(context.settings),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
+      backfill_(context, source()),
       source_port_(context.settings.port_to(controller.node)),
       told_(context.ports.size()),
       started_(now) {
@@ -24,6 +25,7 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
 void Stream::link_down(Port port) {
   relay_.child(port) = {};
   told_[port.value] = {};
+  backfill_.link_down(port);
   // The tree's copies stay: they were its votes. A dead source's last word stays true.
   if (port != source_port_) heads_.forget(routes_.in[port.value]);
   stir();
@@ -47,6 +49,16 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
   stir();
 }
 
+void Stream::receive(Port port, const BackfillRequest& request) {
+  backfill_.receive(port, request);
+  stir();
+}
+
+void Stream::receive(Port port, const BackfillReply& reply) {
+  backfill_.receive(port, reply);
+  stir();
+}
+
 void Stream::vote(Port port, const Entry& entry) {
   const Tree tree = routes_.in[port.value];
   count(tree, copy_of(entry, tree, context_));
@@ -62,8 +74,6 @@ Tally::Verdict Stream::count(Tree tree, const Copy& copy) {
 }
 
 EntryPtr Stream::decide() {
-  // Retention may overtake a hole before it has been filled.
-  if (context_.store.next(source()) != next()) follow_store();
   if (context_.store.congested(source())) return nullptr;
   const EntryPtr entry = tally_.majority_entry(context_.carrier);
   if (!entry) return nullptr;
@@ -132,13 +142,8 @@ bool Stream::within_rate() {
   return false;
 }
 
-// The store may move on by more than one entry: over a gap, or past what lay beyond a hole.
+// The store moves on by more than one entry only over a gap.
 void Stream::follow_store() {
-  // What lay beyond a hole is decided without being judged, and may have been passed on false.
-  const Index end = std::min(context_.store.next(source()), next() + kWindowEntries);
-  for (Index index = std::max(next() + 1, context_.store.floor(source())); index < end; ++index) {
-    for (Port port : context_.ports) relay_.child(port).outdate(index);
-  }
   tally_.advance(context_.store.next(source()));
   const bool has_previous = next() > context_.store.floor(source());
   previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;

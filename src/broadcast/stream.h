@@ -1,6 +1,7 @@
 // One source's stream at one node: copies in, a majority, the log, copies out.
 #pragma once
 
+#include "broadcast/backfill.h"
 #include "broadcast/head_tracker.h"
 #include "broadcast/relay.h"
 #include "broadcast/source_limiter.h"
@@ -24,6 +25,8 @@ class Stream {
   void receive(Port port, const Copy& copy);
   void receive(Port port, const Window& window);
   void receive(Port port, const RangeAdvert& extent);
+  void receive(Port port, const BackfillRequest& request);
+  void receive(Port port, const BackfillReply& reply);
   // This node has staged `entry` for the controller on `port`, and now speaks for that tree.
   void vote(Port port, const Entry& entry);
 
@@ -76,6 +79,8 @@ class Stream {
   // In stream_report.cc.
   void track_head(Time now);
   void mind_retention(Time now);
+  bool may_leap_to(Index index) const;
+  void resume_after_gap(Time now);
   void report_window(Port port, bool tick);
   void report_range(Port port, bool tick);
 
@@ -92,6 +97,7 @@ class Stream {
   Relay relay_;
   HeadTracker heads_;
   SourceLimiter limiter_;
+  Backfill backfill_;
   EntryPtr previous_;
   std::optional<Port> source_port_;  // if the source is a neighbour
 

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSourceGrace = 1s;
 // Before it is called behind retention, a stream has waited this long for one entry.
 constexpr Duration kPatience = 1s;
+// If it has only just passed a gap, it waits this long before it leaps further.
+constexpr Duration kPatienceAfterGap = 250ms;
 
 }  // namespace
 
@@ -19,6 +21,8 @@ void Stream::report(Time now, bool tick) {
   stats_.date(now, next(), is_owed());
   news_for_tick_ = false;
   stirred_ = context_.store.congested(source());  // then decide() has not looked
+  wake_at_ = std::min(wake_at_, backfill_.step(now));
+  stirred_ = stirred_ || backfill_.is_busy();
   for (Port port : context_.ports) {
     if (context_.can_send(port)) {
       report_window(port, tick);
@@ -41,8 +45,8 @@ void Stream::report_window(Port port, bool tick) {
   }
   if (told.window && told.window->lane_bytes == window.lane_bytes) {
     if (!window_open_ || told.window->next == next()) return;
-    const Index floor = heads_.floor(routes_.in[port.value]);
-    const bool can_help_again = told.window->next < floor && floor <= next();
+    const Index start = heads_.start(routes_.in[port.value]);
+    const bool can_help_again = told.window->next < start && start <= next();
     if (!tick && !can_help_again && next() - told.window->next < kWindowEntries / 4 &&
         decided_bytes_ - told.decided_bytes < window.lane_bytes / 4) {
       news_for_tick_ = true;
@@ -60,7 +64,11 @@ void Stream::report_range(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
   if (!relay_.child(port).is_open() || (is_own() && window_open_)) return;
   RangeAdvert extent{source(), context_.store.floor(source()), next() - 1};
-  if (!is_own()) extent = heads_.pass_on(routes_.out[port.value], extent, next());
+  const Index child_next = relay_.child(port).next();
+  for (const Hole& hole : context_.store.holes(source())) {
+    if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
+  }
+  if (!is_own()) extent = heads_.pass_on(routes_.out[port.value], extent, child_next);
 
   RangeAdvert& told = told_[port.value].extent;
   if (extent.hearsay == told.hearsay &&
@@ -99,27 +107,58 @@ void Stream::track_head(Time now) {
   if (heads_.caught_up() && next() > heads_.head()) may_skip_ = false;
 }
 
+// There are two ways past entries that some trees no longer keep. A skip gives them up, so it takes
+// consent, and the word of so many trees that the others are no majority. A leap leaves a hole for
+// the backfill, and so gives up nothing by itself.
 void Stream::mind_retention(Time now) {
   behind_retention_ = false;
-  const Index foothold = heads_.next_foothold(next());
-  if (!window_open_ || !waiting_since_ || foothold == next()) return;
+  const Index nearest = heads_.nearest_start_after(next());
+  if (!window_open_ || !waiting_since_ || nearest == next()) return;
 
-  const bool stuck = now >= *waiting_since_ + kPatience;
-  const bool out_of_reach = heads_.out_of_reach(next());
-  if (!stuck) wake_at_ = std::min(wake_at_, *waiting_since_ + kPatience);
-  behind_retention_ = stuck && out_of_reach;
-  // A controller needs no consent for its own stream, which nobody else could continue.
+  const bool after_gap = may_skip_ && !previous_;
+  const Time stuck_at = *waiting_since_ + (after_gap ? kPatienceAfterGap : kPatience);
+  const bool stuck = now >= stuck_at;
+  if (!stuck) wake_at_ = std::min(wake_at_, stuck_at);
+  const Index reachable = heads_.first_within_reach();
+  const Index on_offer = heads_.first_on_offer();
+  const Index high_water_mark = context_.store.high_water_mark(source());
+  behind_retention_ = stuck && on_offer > high_water_mark;
+  // Consent lasts until it has caught up, since the floors may move on. A controller needs none for
+  // its own stream, which nobody else could continue.
   may_skip_ = may_skip_ || (behind_retention_ && (context_.settings.skip_gaps || is_own()));
 
-  // Consent lasts until it has caught up: the floors may move on, or a liar withhold its vote.
-  if (may_skip_ && (stuck || out_of_reach)) {
-    context_.store.skip_to(source(), foothold);
-    follow_store();
-    for (Told& told : told_) told.window.reset();  // the parents wait for it
-    // What the source sent to be staged follows nothing now. Decided, it can come again as copies.
-    if (source_port_) told_[source_port_->value].must_start_over = true;
-    wake_at_ = now;
+  if (may_skip_ && reachable > high_water_mark) {
+    context_.store.skip_to(source(), reachable);
+    resume_after_gap(now);
+  } else if (const Index target = std::max(nearest, on_offer); stuck && may_leap_to(target)) {
+    // What it has passed on of these entries may be false, and will not be judged.
+    for (Index index = next(); index < std::min(target, next() + kWindowEntries); ++index) {
+      for (Port port : context_.ports) relay_.child(port).outdate(index);
+    }
+    context_.store.leap_to(source(), target);
+    resume_after_gap(now);
   }
+}
+
+// A node may leap over entries that it had delivered before damage took them. While it skips, it
+// may also leap to where one more tree can take part, because a dead parent and two that have
+// trimmed a little further would stop it for good. That floor may be a liar's, and the neighbours
+// go on trimming during the backfill, so such a leap must be short.
+bool Stream::may_leap_to(Index index) const {
+  // Leaps in a row count as one, or a liar could lead it on step by step.
+  const std::vector<Hole>& holes = context_.store.holes(source());
+  const Index from = !holes.empty() && holes.back().to == next() ? holes.back().from : next();
+  const uint64_t longest = std::max<uint64_t>(kWindowEntries, (heads_.head() - from) / 4);
+  return index <= context_.store.high_water_mark(source()) ||
+         (may_skip_ && index - from <= longest);
+}
+
+void Stream::resume_after_gap(Time now) {
+  follow_store();
+  for (Told& told : told_) told.window.reset();  // the parents wait for it
+  // What the source sent to be staged follows nothing now. Decided, it can come again as copies.
+  if (source_port_) told_[source_port_->value].must_start_over = true;
+  wake_at_ = now;
 }
 
 bool Stream::consent_to_skip() {

@@ -64,6 +64,9 @@ Judgement judge_node(const NodeStatus& node) {
   if (status.at("log").at("has_holes") == true) {
     judgement.worsen(kWarning, "the log is damaged, and not yet repaired");
   }
+  if (const std::string lost = node.lost_messages(); !lost.empty()) {
+    judgement.worsen(kWarning, lost);
+  }
   return judgement;
 }
 

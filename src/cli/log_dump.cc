@@ -24,12 +24,13 @@ std::string describe(Source source, Seq seq, const MessageView& message, bool js
 void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
   for (const Source source : log.sources()) {
     if (std::ranges::count(cursors, source, &Cursor::source) == 0) cursors.push_back({source});
+    log.give_up_holes(source);
   }
   while (const EntryPtr entry = log.read_next(cursors)) {
     Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);
     const Seq first = entry->header().first_seq;
     if (first > cursor.next) {
-      warn(fmt::format("source {}: seq {} to {} were trimmed or skipped", cursor.source,
+      warn(fmt::format("source {}: seq {} to {} were trimmed, skipped or damaged", cursor.source,
                        cursor.next, first - 1));
     }
     cursor.next = first;
@@ -50,16 +51,18 @@ Result<> log_dump(const LogDumpOptions& options) {
   // damage, and the dump goes on where it was.
   Result<std::unique_ptr<Log>> log;
   std::vector<Cursor> cursors;
+  bool damaged = false;
   for (int scan = 0; scan == 0 || (scan < kMostScans && (*log)->needs_reopening()); ++scan) {
     log = Log::inspect(**disk);
     if (!log) return fail("{}: {}", options.data, log.error());
     for (const std::string& finding : (*log)->findings()) warn(finding);
+    damaged = (*log)->has_holes() || !(*log)->losses().empty();
     dump(**log, cursors, options.jsonl);
   }
-  if ((*log)->has_holes() || (*log)->needs_reopening()) {
+  if (damaged || (*log)->needs_reopening()) {
     return fail(
-        "the log is damaged, and each source is listed only up to its first hole; a running node "
-        "fetches the rest from its neighbours");
+        "the log is damaged, and only its intact entries are listed; a running node fetches the "
+        "others from its neighbours, if they still keep them");
   }
   return {};
 }

@@ -1,5 +1,7 @@
 #include "cli/node_status.h"
 
+#include <fmt/ranges.h>
+
 #include "cli/output.h"
 #include "toruscast/client.h"
 
@@ -13,6 +15,17 @@ NodeStatus::NodeStatus(const std::string& socket)
 
 std::string NodeStatus::name(const Json& object, const char* field) const {
   return hosts.name(NodeId(object.at(field).get<uint32_t>()));
+}
+
+std::string NodeStatus::lost_messages() const {
+  std::vector<std::string> ranges;
+  for (const Json& loss : json.at("log").at("lost")) {
+    ranges.push_back(fmt::format("source {} seq {} to {}", text(loss, "source"),
+                                 text(loss, "first_seq"), text(loss, "last_seq")));
+  }
+  if (ranges.empty()) return {};
+  return fmt::format("the log has lost old messages that the neighbours no longer keep: {}",
+                     fmt::join(ranges, ", "));
 }
 
 std::string text(const Json& object, const char* field) {

@@ -16,6 +16,8 @@ struct NodeStatus {
 
   // Of the node whose id is `object[field]`.
   std::string name(const Json& object, const char* field) const;
+  // A sentence on the old messages that the log has lost for good. It is empty if there are none.
+  std::string lost_messages() const;
 
   Json json;
   Shape shape;

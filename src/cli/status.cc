@@ -35,6 +35,7 @@ void print_summary(const NodeStatus& node) {
              mebibytes(status, "tally_bytes"));
   fmt::print("  keeps at least {} of history, whatever the controllers send\n",
              roughly(log.at("least_retention_ms")));
+  if (const std::string lost = node.lost_messages(); !lost.empty()) fmt::print("  {}\n", lost);
   for (const Json& finding : log.at("findings")) {
     fmt::print("  at start: {}\n", printable(finding.get<std::string>()));
   }

@@ -61,6 +61,12 @@ Result<> Core::open_log() {
   if (!log) return fail("{}: {}", config_.data_dir.string(), log.error());
   log_ = std::move(*log);
   for (const std::string& finding : log_->findings()) spdlog::warn("log: {}", finding);
+  for (const Source source : log_->sources()) {
+    // No neighbour is asked for the stream of a controller that has been retired.
+    if (std::ranges::count(settings_.controllers, source, &Controller::source) == 0) {
+      log_->give_up_holes(source);
+    }
+  }
   note_deliveries(std::chrono::system_clock::now());
   return keeper_->open(*log_);
 }

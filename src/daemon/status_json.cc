@@ -112,6 +112,12 @@ std::string status_json(const Core& core, Time now) {
     links.push_back(describe(port, link, status.ports[port.value], config));
   }
 
+  Json lost = Json::array();
+  for (const auto& [source, first, last] : core.log().losses()) {
+    lost.push_back(
+        {{"source", source.value}, {"first_seq", first.value}, {"last_seq", last.value}});
+  }
+
   const Json report = {{"state", to_string(status.state)},
                        {"reason", status.reason},
                        {"cluster", config.cluster},
@@ -134,6 +140,7 @@ std::string status_json(const Core& core, Time now) {
                         {{"disk_bytes", core.log().disk_bytes()},
                          {"least_retention_ms", config.least_retention().count()},
                          {"has_holes", core.log().has_holes()},
+                         {"lost", lost},
                          {"findings", core.log().findings()}}}};
   // A link's problem may quote a stranger's bytes.
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -147,6 +147,7 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   for (const auto& [stream, frontier] : finished.frontiers) stream->delivered = frontier;
   durable_ = finished.written;
   cache_.evict(durable_);
+  finish_restorations();
   if (finished.begins) {
     carried_.clear();
   } else if (unproven_ && !unopened_) {

@@ -86,6 +86,12 @@ Seq EntryIndex::last_seq_before(Index index) const {
   return run == runs_.begin() ? Seq() : std::prev(run)->end_seq() - 1;
 }
 
+Seq EntryIndex::first_seq_from(Index index) const {
+  const auto run = run_for(index);
+  if (run == runs_.end()) return {};
+  return run->first < index ? last_seq_before(index) + 1 : run->first_seq;
+}
+
 std::deque<EntryIndex::Run>::const_iterator EntryIndex::run_for(Index index) const {
   // Nearly every question is about the newest entries.
   if (!runs_.empty() && index >= runs_.back().first) {

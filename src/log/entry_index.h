@@ -27,10 +27,11 @@ class EntryIndex {
   // The lowest index from this one on that is held; that is not held.
   std::optional<Index> first_held(Index from) const;
   Index first_missing(Index from) const;
-  // These three give 0 if there is no such entry.
+  // These four give 0 if there is no such entry.
   Index highest() const { return runs_.empty() ? Index() : runs_.back().end() - 1; }
   Index highest_in_segments_before(SegmentNumber segment) const;
   Seq last_seq_before(Index index) const;
+  Seq first_seq_from(Index index) const;
 
  private:
   struct Slot {

@@ -59,6 +59,10 @@ Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime 
   return log;
 }
 
+void Log::give_up_holes(Source source) {
+  for (const Hole& hole : holes(source)) give_up(source, hole.from);
+}
+
 Result<std::unique_ptr<Log>> Log::inspect(Disk& disk) {
   // A running writer may rename or trim a segment under the scan, which looks like damage.
   for (int attempt = 1;; ++attempt) {

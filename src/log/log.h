@@ -28,7 +28,7 @@ struct LogOptions {
   uint64_t salt = 0;  // random
   // Shown each intact decided entry while the log is opened, in the order they were logged.
   std::function<void(const Entry&)> on_entry;
-  // Shown each entry that is appended after that.
+  // Shown each entry that is appended or restored after that.
   std::function<void(const Entry&)> on_append;
   // Asked before each trim. Retention leaves this entry of the source, and all after it.
   std::function<Index(Source)> keep_from;
@@ -48,6 +48,13 @@ class Commit {
 struct Cursor {
   Source source;
   Seq next{1};
+};
+
+// Messages that are in a hole which was given up.
+struct Loss {
+  Source source;
+  Seq first;
+  Seq last;
 };
 
 class Log : public Store {
@@ -79,12 +86,16 @@ class Log : public Store {
   virtual std::vector<Source> sources() const = 0;
   // Of the delivered entries that these cursors come to next, the one that was logged first; null
   // when all are at the end. It may begin before its cursor, or after it where there is a gap.
+  // A cursor that comes to an open hole waits there.
   virtual EntryPtr read_next(std::span<const Cursor> cursors) = 0;
 
   // What opening found: damage, a torn tail, an empty disk. A sentence each.
   virtual const std::vector<std::string>& findings() const = 0;
-  // Whether damage has taken entries that have not been fetched again.
+  // Whether entries are missing that have been neither fetched again nor given up.
   virtual bool has_holes() const = 0;
+  virtual std::vector<Loss> losses() const = 0;
+  // For a source whose holes nobody will fill. Readers then go past them.
+  void give_up_holes(Source source);
   // A read has met damage since the log was opened. Open it again to have that repaired.
   virtual bool needs_reopening() const = 0;
   virtual uint64_t disk_bytes() const = 0;

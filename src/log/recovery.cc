@@ -244,6 +244,7 @@ class Recovery {
         }
       }
       stream.set_newest(std::move(newest));
+      stream.find_holes();
       stream.delivered = stream.frontier();
     }
     return {};

@@ -55,7 +55,8 @@ EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
       const LoggedStream& from = stream(source);
       if (seq > from.delivered.last_seq) continue;
       const auto index = from.held().find(seq);
-      if (!index || *index >= from.delivered.next) continue;
+      if (!index || *index >= from.delivered.next || from.has_open_hole_between(seq, *index))
+        continue;
       const Location location = *from.held().find(*index);
       if (location <= damaged || (first && first->location < location)) continue;
       first = {location, source, *index};
@@ -71,7 +72,7 @@ void SegmentedLog::append(EntryPtr entry) {
   INVARIANT(entry->index() == to.next());
   note_ids(*entry);
   to.hold(EntryLabel::of(*entry), write_decided(entry));
-  if (entry->index() == to.held().highest()) to.set_newest(entry);
+  to.set_newest(entry);
   ++segments_.back().entries;
   if (options_.on_append) options_.on_append(*entry);
   cache_.add(std::move(entry), written_);
@@ -89,10 +90,39 @@ void SegmentedLog::note_ids(const Entry& entry) {
 
 void SegmentedLog::skip_to(Source source, Index index) {
   LoggedStream& to = streams_[source];
-  const Skip skip{to.next(), std::min(index, to.held().first_held(to.next()).value_or(index))};
+  const Skip skip{to.next(), index};
   if (skip.to <= skip.from) return;
   write(source, skip_record(source, skip));
   to.skip(skip);
+}
+
+void SegmentedLog::restore(std::vector<EntryPtr> entries) {
+  Restoration& restoration = restorations_.emplace_back(Restoration{std::move(entries)});
+  for (const EntryPtr& entry : restoration.entries) {
+    restoration.locations.push_back(write(entry->source(), decided_record(entry)));
+    ++segments_.back().entries;
+  }
+  restoration.written = written_;
+}
+
+void SegmentedLog::finish_restorations() {
+  while (!restorations_.empty() && restorations_.front().written <= durable_) {
+    const auto& [entries, locations, written] = restorations_.front();
+    LoggedStream& to = streams_[entries.front()->source()];
+    for (size_t i = 0; i < entries.size() && entries[i]->index() >= to.facts().first; ++i) {
+      to.hold(EntryLabel::of(*entries[i]), locations[i]);
+      ids_.add(*entries[i], locations[i].segment);
+      if (options_.on_append) options_.on_append(*entries[i]);
+    }
+    to.shorten_hole(entries.front()->index(), entries.back()->index() + 1);
+    restorations_.pop_front();
+  }
+}
+
+// The empty record brings about a commit, after which waiting readers look again.
+void SegmentedLog::give_up(Source source, Index from) {
+  streams_[source].give_up(from);
+  if (writer_) write(source, {RecordType::kSeal});
 }
 
 void SegmentedLog::set_acceptor_state(Source source, AcceptorState acceptor) {
@@ -109,13 +139,30 @@ void SegmentedLog::stage(StagedEntry staged) {
 std::vector<Source> SegmentedLog::sources() const {
   std::vector<Source> sources;
   for (const auto& [source, stream] : streams_) {
-    if (stream.next() > Index(1) || stream.has_holes()) sources.push_back(source);
+    if (stream.high_water_mark() > Index(1)) sources.push_back(source);
   }
   return sources;
 }
 
 bool SegmentedLog::has_holes() const {
-  return std::ranges::any_of(streams_, [](const auto& each) { return each.second.has_holes(); });
+  return std::ranges::any_of(streams_, [](const auto& each) {
+    const LoggedStream& stream = each.second;
+    return stream.next() < stream.high_water_mark() ||
+           std::ranges::any_of(stream.holes(), &Hole::is_open);
+  });
+}
+
+std::vector<Loss> SegmentedLog::losses() const {
+  std::vector<Loss> losses;
+  for (const auto& [source, stream] : streams_) {
+    for (const Hole& hole : stream.holes()) {
+      const Seq before =
+          std::max(stream.facts().trimmed_seq, stream.held().last_seq_before(hole.from));
+      const Seq after = stream.held().first_seq_from(hole.to);
+      if (hole.lost && before + 1 < after) losses.push_back({source, before + 1, after - 1});
+    }
+  }
+  return losses;
 }
 
 uint64_t SegmentedLog::disk_bytes() const {

@@ -22,6 +22,7 @@ class SegmentedLog final : public Log {
   Result<> start(const Listing& listing, WallTime now);
 
   Index next(Source source) const override { return stream(source).next(); }
+  Index high_water_mark(Source source) const override { return stream(source).high_water_mark(); }
   Index floor(Source source) const override { return stream(source).floor(); }
   EntryPtr read(Source source, Index index) override;
   bool is_at_hand(Source source, Index index) override;
@@ -29,6 +30,11 @@ class SegmentedLog final : public Log {
   Seq delivered(Source source) const override { return stream(source).delivered.last_seq; }
   void append(EntryPtr entry) override;
   void skip_to(Source source, Index index) override;
+
+  const std::vector<Hole>& holes(Source source) const override { return stream(source).holes(); }
+  void leap_to(Source source, Index index) override { streams_[source].leap_to(index); }
+  void restore(std::vector<EntryPtr> entries) override;
+  void give_up(Source source, Index from) override;
 
   AcceptorState acceptor_state(Source source) const override {
     return stream(source).facts().acceptor;
@@ -58,6 +64,7 @@ class SegmentedLog final : public Log {
   EntryPtr read_next(std::span<const Cursor> cursors) override;
   const std::vector<std::string>& findings() const override { return findings_; }
   bool has_holes() const override;
+  std::vector<Loss> losses() const override;
   bool needs_reopening() const override { return needs_reopening_; }
   uint64_t disk_bytes() const override;
 
@@ -67,6 +74,14 @@ class SegmentedLog final : public Log {
     std::optional<Location> on_disk;
   };
   Place find(Source source, Index index) const;
+
+  // Entries for a hole, on their way to the disk.
+  struct Restoration {
+    std::vector<EntryPtr> entries;
+    std::vector<Location> locations;
+    Lsn written;
+  };
+  void finish_restorations();
 
   struct PlannedCommit;
   struct PlannedChore;
@@ -103,6 +118,7 @@ class SegmentedLog final : public Log {
   IdSnapshots ids_;
   StagedPlaces staged_places_;  // in the last segment
   EntryCache cache_;
+  std::deque<Restoration> restorations_;
   SegmentReader reader_;
   bool needs_reopening_ = false;
 

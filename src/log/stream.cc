@@ -33,7 +33,49 @@ void LoggedStream::stage(StagedEntry staged) {
 // The staged chain stays until a later entry is decided: a recovering controller may yet need it.
 void LoggedStream::skip(Skip skip) {
   facts_.skips.insert(std::ranges::upper_bound(facts_.skips, skip.from, {}, &Skip::from), skip);
+  // No entry will ever name the hash of the one before a skip.
+  if (!holes_.empty() && holes_.back().to == skip.from) holes_.back().lost = true;
   advance();
+}
+
+void LoggedStream::find_holes() {
+  auto skip = facts_.skips.begin();
+  for (Index from = held_.first_missing(facts_.first); from < next_;) {
+    while (skip != facts_.skips.end() && skip->to <= from) ++skip;
+    const Index skipped = skip == facts_.skips.end() ? next_ : skip->from;
+    if (skipped <= from) {
+      from = held_.first_missing(skip->to);
+      continue;
+    }
+    const Index to = std::min(skipped, held_.first_held(from).value_or(next_));
+    holes_.push_back({.from = from, .to = to, .lost = !held_.find(to)});
+    from = held_.first_missing(to);
+  }
+}
+
+void LoggedStream::leap_to(Index index) {
+  if (holes_.empty() || holes_.back().to != next_) holes_.push_back({.from = next_});
+  holes_.back().to = next_ = index;
+}
+
+void LoggedStream::shorten_hole(Index first, Index end) {
+  const auto hole = std::ranges::find(holes_, end, &Hole::to);
+  if (hole == holes_.end()) return;  // it has been trimmed meanwhile
+  hole->to = first;
+  if (hole->to == hole->from) holes_.erase(hole);
+}
+
+void LoggedStream::give_up(Index from) {
+  const auto hole = std::ranges::find(holes_, from, &Hole::from);
+  INVARIANT(hole != holes_.end());
+  hole->lost = true;
+  floor_ = std::max(floor_, hole->to);
+}
+
+bool LoggedStream::has_open_hole_between(Seq seq, Index index) const {
+  return std::ranges::any_of(holes_, [&](const Hole& hole) {
+    return hole.is_open() && hole.to <= index && seq < held_.first_seq_from(hole.to);
+  });
 }
 
 bool LoggedStream::trim(SegmentNumber first_kept) {
@@ -44,6 +86,7 @@ bool LoggedStream::trim(SegmentNumber first_kept) {
   facts_.trimmed_seq =
       takes_newest ? newest_->header().first_seq - 1 : held_.last_seq_before(last + 1);
   std::erase_if(facts_.skips, [&](Skip skip) { return skip.to <= facts_.first; });
+  std::erase_if(holes_, [&](const Hole& hole) { return hole.to <= facts_.first; });
   held_.drop_before(last + 1);
   advance();
   return takes_newest;
@@ -57,14 +100,9 @@ void LoggedStream::restore(StreamFacts facts) {
 }
 
 void LoggedStream::advance() {
-  floor_ = std::max(floor_, facts_.first);
-  next_ = held_.first_missing(std::max(next_, facts_.first));
-  for (const Skip& skip : facts_.skips) {
-    if (skip.from <= next_ && next_ < skip.to) {
-      floor_ = skip.to;
-      next_ = held_.first_missing(skip.to);
-    }
-  }
+  floor_ =
+      std::max({floor_, facts_.first, facts_.skips.empty() ? Index() : facts_.skips.back().to});
+  next_ = std::max({next_, floor_, held_.highest() + 1});
 }
 
 }  // namespace toruscast

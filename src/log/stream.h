@@ -12,7 +12,10 @@ class LoggedStream {
   Index next() const { return next_; }
   Index floor() const { return floor_; }
   Seq last_seq() const { return std::max(facts_.trimmed_seq, held_.last_seq_before(next_)); }
-  bool has_holes() const { return next_ <= facts_.highest; }
+  Index high_water_mark() const { return std::max(next_, facts_.highest + 1); }
+  const std::vector<Hole>& holes() const { return holes_; }
+  // Whether an open hole may have a message from `seq` on that comes before entry `index`.
+  bool has_open_hole_between(Seq seq, Index index) const;
   const StreamFacts& facts() const { return facts_; }
   const EntryIndex& held() const { return held_; }
   const EntryPtr& newest() const { return newest_; }
@@ -26,6 +29,13 @@ class LoggedStream {
   void drop_staged() { staged_.clear(); }
   void set_acceptor_state(AcceptorState acceptor) { facts_.acceptor = acceptor; }
   void skip(Skip skip);
+
+  // Called once, when recovery has told it of all records. The other three keep the list true.
+  void find_holes();
+  void leap_to(Index index);
+  // The entries from `first` up to `end`, which were the last of a hole, are now held.
+  void shorten_hole(Index first, Index end);
+  void give_up(Index from);
 
   // Gives up all up to the last entry in the segments before `first_kept`. True if that is the
   // newest entry, which is not given up: the caller must write it again, and hold() it there.
@@ -48,6 +58,7 @@ class LoggedStream {
   Index floor_{1};
   StreamFacts facts_;
   EntryIndex held_;
+  std::vector<Hole> holes_;
   EntryPtr newest_;
   std::deque<StagedEntry> staged_;
 };

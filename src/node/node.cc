@@ -85,7 +85,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
     // While a controller is being added, a neighbour may ask for a source before this node has it.
-    return stream || std::is_same_v<Kind, Window>;
+    return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest>;
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     if (acceptors[port.value]) acceptors[port.value]->receive(frame);
     return acceptors[port.value] != nullptr;
@@ -229,6 +229,12 @@ Status Node::status(Time now) const {
     const SourceStatus& source = status.sources.emplace_back(stream->status(now));
     status.tally_bytes += stream->tally_bytes();
     if (source.state != State::kReady) status.worsen(source.state, source.obstacle());
+    // The source's own state stays as it is, since its newest messages are all here.
+    if (std::ranges::any_of(parts.context.store.holes(source.source), &Hole::is_open)) {
+      status.worsen(
+          State::kCatchingUp,
+          fmt::format("fetching old entries of source {} that the log lacks", source.source));
+    }
   }
   if (auto obstacle = parts.proposer ? parts.proposer->obstacle() : std::nullopt) {
     status.worsen(State::kRecovering, std::move(*obstacle));

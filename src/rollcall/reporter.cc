@@ -13,7 +13,8 @@ Report NodeReporter::operator()(const Controller& caller, Time now) {
 }
 
 std::optional<Seq> NodeReporter::oldest_held(Source source) {
-  const Index floor = store_.floor(source);
+  const std::vector<Hole>& holes = store_.holes(source);
+  const Index floor = std::max(store_.floor(source), holes.empty() ? Index() : holes.back().to);
   auto& [known_floor, first_seq] = floors_[source];
   if (floor == Index(1)) return Seq(1);
   if (floor != known_floor) {

@@ -39,7 +39,26 @@ struct RangeAdvert {
   Index head;
   // 0 if this came down the tree from the source, else how many times it was patched on the way.
   uint8_t hearsay = 0;
-  auto fields() { return std::tie(source, floor, head, hearsay); }
+  // If not 0, the child's window begins in a hole that ends here, and which may yet be filled.
+  Index hole_end;
+  auto fields() { return std::tie(source, floor, head, hearsay, hole_end); }
+};
+
+// To any neighbour: my log has a hole. Send me these entries, from `last` down.
+struct BackfillRequest {
+  Source source;
+  Index first;
+  Index last;
+  auto fields() { return std::tie(source, first, last); }
+};
+
+// The entries from `last` down, as many as fit, each after its length. None means that I no longer
+// keep `last`.
+struct BackfillReply {
+  Source source;
+  Index last;
+  ByteSpan entries;
+  auto fields() { return std::tie(source, last, entries); }
 };
 
 // From a controller to its neighbours. The link tells the source.
@@ -171,9 +190,10 @@ struct IdsSent {
 };
 
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
-using Frame = std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise,
-                           Fetched, Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted,
-                           RowsSent, ValueWanted, ValueSent, IdsWanted, IdsSent>;
+using Frame =
+    std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise, Fetched,
+                 Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted,
+                 ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply>;
 
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);

@@ -40,10 +40,9 @@ TEST_F(HorizonTest, TwoLiarsCanNeitherRaiseNorLowerTheHead) {
 TEST_F(HorizonTest, TwoLiarsCannotPutAnEntryOutOfReach) {
   say({0, 1, 2, 3}, 1, 50);
   say({4, 5}, 40, 50);
-  EXPECT_FALSE(horizon.out_of_reach(Index{10}));
+  EXPECT_EQ(horizon.first_within_reach(), Index{1});
   say({3}, 20, 50);
-  EXPECT_TRUE(horizon.out_of_reach(Index{10}));
-  EXPECT_EQ(horizon.next_foothold(Index{10}), Index{20});
+  EXPECT_EQ(horizon.first_within_reach(), Index{20});
 }
 
 TEST_F(HorizonTest, APatchedTreeIsHearsayAndHearsayRunsOut) {

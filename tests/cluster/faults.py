@@ -146,7 +146,8 @@ class FaultTest(ClusterTest):
             self.assertEqual(sorted(logged, key=lambda line: line[0]), wanted, node.folder)
 
     def has_everything(self, status):
-        return all(each["delivered"] >= len(self.sent[each["source"]]) for each in status["sources"])
+        return not status["log"]["has_holes"] and all(
+            each["delivered"] >= len(self.sent[each["source"]]) for each in status["sources"])
 
     def assert_catching_up_until_caught_up(self, nodes):
         waiting = list(nodes)

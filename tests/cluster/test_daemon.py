@@ -7,7 +7,7 @@ import stat
 import unittest
 
 from faults import configure, flip_a_bit_in, read_config
-from harness import PATIENCE_S, ClusterTest, message_line, run, wait_until
+from harness import PATIENCE_S, ClusterTest, json_lines, message_line, run, wait_until
 from raw_client import RawClient
 
 
@@ -78,7 +78,7 @@ class Daemon(ClusterTest):
         self.assertEqual(node.pid(), node.by_hand.pid)
         self.assertTrue(node.status()["log"]["findings"])
 
-    def test_log_dump_stops_at_a_hole_and_fails(self):
+    def test_log_dump_lists_what_is_around_a_hole_and_fails(self):
         node = self.nodes[0]
         payloads = [os.urandom(2000) for _ in range(5)]
         for payload in payloads:
@@ -87,7 +87,7 @@ class Daemon(ClusterTest):
         flip_a_bit_in(node, payloads[2])
         done = run("toruscast", "log", "dump", "--data", node.data, "--jsonl")
         self.assert_fails(done, "damaged")
-        self.assertEqual(len(done.stdout.splitlines()), 2)
+        self.assertEqual([line["seq"] for line in json_lines(done.stdout)], [1, 2, 4, 5])
 
     def test_behind_retention_it_waits_for_the_operator_and_then_shows_the_gap(self):
         late, others = self.nodes[8], self.nodes[:8]

@@ -23,14 +23,14 @@ class Disks(FaultTest):
 
 
 class Relay(Disks):
-    def test_on_an_old_an_empty_and_a_rotten_disk_it_is_catching_up_until_it_has(self):
+    def test_on_an_old_and_an_empty_disk_it_is_catching_up_until_it_has(self):
         node = self.nodes[13]
         self.publish(20)
         roll_back = self.snapshot(node)
         self.publish(600)
         self.assert_delivered([node])
         half = self.at(14, 16, 22)
-        for damage in (roll_back, lambda: wipe(node), lambda: flip_a_bit_in(node, self.sent[0][9])):
+        for damage in (roll_back, lambda: wipe(node)):
             stop([node], signal.SIGTERM)
             damage()
             # Three parents have it all and agree, and that is no majority.
@@ -43,6 +43,23 @@ class Relay(Disks):
             send_signal(half, signal.SIGCONT)
             self.assert_catching_up_until_caught_up([node])
             self.assert_delivered([node])
+
+    def test_on_a_rotten_disk_it_is_catching_up_until_a_neighbour_has_filled_the_hole(self):
+        node = self.nodes[13]
+        self.publish(20)
+        self.publish(600)
+        self.assert_delivered([node])
+        neighbours = self.neighbours(node)
+        stop([node], signal.SIGTERM)
+        flip_a_bit_in(node, self.sent[0][9])
+        send_signal(neighbours, signal.SIGSTOP)
+        start([node])
+        status = node.status()
+        self.assertEqual((status["state"], status["log"]["has_holes"]), ("catching-up", True))
+        send_signal(neighbours[:1], signal.SIGCONT)
+        self.assert_delivered([node])
+        send_signal(neighbours[1:], signal.SIGCONT)
+        self.assert_catching_up_until_caught_up([node])
 
     def test_rot_in_the_last_write_before_a_clean_stop_is_not_taken_for_a_torn_one(self):
         node = self.nodes[13]

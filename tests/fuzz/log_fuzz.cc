@@ -145,6 +145,10 @@ void read_all(Log& log, const Sample* truth) {
 // As a node would after the start: fetch what is missing.
 void refill(Log& log, const Sample& sample) {
   for (const auto& [source, stream] : sample.streams) {
+    for (const Hole& hole : log.holes(source)) {
+      if (hole.lost || hole.to.value > stream.size()) continue;
+      log.restore({stream.begin() + (hole.from.value - 1), stream.begin() + (hole.to.value - 1)});
+    }
     for (const EntryPtr& entry : stream) {
       if (entry->index() == log.next(source)) log.append(entry);
     }

@@ -203,7 +203,7 @@ class Siege final : public Links {
         return Window{choose_.near(kSource), index, choose_.near(uint32_t{128 * KiB})};
       case 2:
         return RangeAdvert{choose_.near(kSource), choose_.flag() ? index : choose_.near(Index{1}),
-                           index, choose_.near(uint8_t{0})};
+                           index, choose_.near(uint8_t{0}), choose_.rarely() ? index : Index()};
       case 3:
         if (choose_.rarely()) return Bid{choose_.near(incarnation)};
         return Prepare{choose_.near(incarnation), choose_.below(2)};

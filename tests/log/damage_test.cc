@@ -50,15 +50,17 @@ TEST_F(DamageTest, RotFurtherInLeavesHolesThatCanBeFilled) {
   rot(entry(kFar, 4));
   reopen();
   EXPECT_TRUE(log->has_holes());
-  EXPECT_EQ(log->next(kFar), Index(2));
-  EXPECT_EQ(log->delivered(kFar), Seq(1));
+  EXPECT_THAT(log->holes(kFar), ElementsAre(Hole{Index(2), Index(3)}, Hole{Index(4), Index(5)}));
+  EXPECT_EQ(log->next(kFar), Index(7));
   EXPECT_TRUE(same(log->newest(kFar), entry(kFar, 6)));
   EXPECT_THAT(subscribe(kFar), ElementsAre(1));
+  EXPECT_THAT(subscribe(kFar, Seq(5)), ElementsAre(5, 6));
 
-  log->append(entry(kFar, 2));
-  EXPECT_EQ(log->next(kFar), Index(4));
-  log->append(entry(kFar, 4));
-  EXPECT_EQ(log->next(kFar), Index(7));
+  log->restore({entry(kFar, 2)});
+  EXPECT_THAT(subscribe(kFar), ElementsAre(1));
+  commit();
+  EXPECT_THAT(subscribe(kFar), ElementsAre(1, 2, 3));
+  log->restore({entry(kFar, 4)});
   commit();
   for (int restarts = 0; restarts < 2; ++restarts, reopen()) {
     EXPECT_FALSE(log->has_holes());
@@ -66,14 +68,40 @@ TEST_F(DamageTest, RotFurtherInLeavesHolesThatCanBeFilled) {
   }
 }
 
-TEST_F(DamageTest, SkippingAHoleStopsAtTheFirstEntryHeld) {
+TEST_F(DamageTest, AHoleThatIsGivenUpIsAGapUntilTheNextStart) {
   fill(kFar, 5);
   rot(entry(kFar, 2));
   reopen();
-  log->skip_to(kFar, Index(5));
+  log->give_up(kFar, Index(2));
   commit();
   EXPECT_EQ(log->floor(kFar), Index(3));
   EXPECT_THAT(subscribe(kFar), ElementsAre(1, 3, 4, 5));
+  EXPECT_FALSE(log->has_holes());
+  EXPECT_THAT(log->losses(), ElementsAre(testing::FieldsAre(kFar, Seq(2), Seq(2))));
+  reopen();
+  EXPECT_THAT(log->holes(kFar), ElementsAre(Hole{Index(2), Index(3)}));
+}
+
+TEST_F(DamageTest, AHoleBeforeASkipIsLostSinceNoEntryNamesItsHash) {
+  fill(kFar, 3);
+  log->skip_to(kFar, Index(10));
+  fill(kFar, 11);
+  rot(entry(kFar, 3));
+  reopen();
+  EXPECT_THAT(log->holes(kFar), ElementsAre(Hole{Index(3), Index(4), true}));
+  EXPECT_THAT(subscribe(kFar), ElementsAre(1, 2, 10, 11));
+}
+
+TEST_F(DamageTest, ALeapLeavesAHoleThatOutlastsARestart) {
+  fill(kFar, 1);
+  log->leap_to(kFar, Index(3));
+  log->leap_to(kFar, Index(4));
+  log->append(entry(kFar, 4));
+  commit();
+  for (int restarts = 0; restarts < 2; ++restarts, reopen()) {
+    EXPECT_THAT(log->holes(kFar), ElementsAre(Hole{Index(2), Index(4)}));
+    EXPECT_THAT(subscribe(kFar), ElementsAre(1));
+  }
 }
 
 TEST_F(DamageTest, RotAfterOpeningIsNeverServedAndHoldsUpNoOtherSource) {
@@ -202,7 +230,7 @@ TEST_F(DamageTest, LosingBothHeadersLosesThatSegmentOnly) {
   zero_block(segments()[1], 1);
   reopen();
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("Both headers")));
-  EXPECT_EQ(log->next(kFar), Index(1));
+  EXPECT_EQ(log->holes(kFar).at(0).from, Index(1));
   EXPECT_TRUE(holds(kFar, 20));
 }
 
@@ -215,7 +243,7 @@ TEST_F(DamageTest, AMisdirectedWriteIsNotTakenForARecord) {
   ASSERT_TRUE(file->write(round_up_to_block(offset), block));
   reopen();
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("damaged")));
-  EXPECT_EQ(log->next(kFar), Index(2));
+  EXPECT_THAT(log->holes(kFar), ElementsAre(Hole{Index(2), Index(3)}));
 }
 
 // A kill leaves the last start's renames unsynced, and the power fails during the next start.

@@ -86,8 +86,15 @@ class LogTest : public testing::Test {
     }
     return stream[index - 1];
   }
-  // Appends what the log lacks up to `last`, one commit each.
+  // Writes what the log lacks up to `last`, one commit each.
   void fill(Source source, uint64_t last) {
+    for (const Hole& hole : std::vector(log->holes(source))) {
+      for (uint64_t index = hole.to.value - 1; hole.is_open() && index >= hole.from.value;
+           --index) {
+        log->restore({entry(source, index)});
+        commit();
+      }
+    }
     while (log->next(source).value <= last) {
       log->append(entry(source, log->next(source).value));
       commit();
@@ -96,10 +103,10 @@ class LogTest : public testing::Test {
   bool holds(Source source, uint64_t index) {
     return same(log->read(source, Index(index)), entry(source, index));
   }
-  // The first seq of each entry that a subscriber from the start would get.
-  std::vector<uint64_t> subscribe(Source source) {
+  // The first seq of each entry that a subscriber from `first` on would get.
+  std::vector<uint64_t> subscribe(Source source, Seq first = Seq(1)) {
     std::vector<uint64_t> seqs;
-    for (Cursor cursor{source}; const EntryPtr next = log->read_next({&cursor, 1});) {
+    for (Cursor cursor{source, first}; const EntryPtr next = log->read_next({&cursor, 1});) {
       seqs.push_back(next->header().first_seq.value);
       cursor.next = next->header().next_seq();
     }

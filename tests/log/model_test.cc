@@ -79,6 +79,12 @@ class Story {
     check_reads();
     log_ = std::move(*Log::open(disk_, options_, now_));
     EXPECT_TRUE(agrees(*log_, model_));
+    for (auto& [source, stream] : model_) {
+      for (const Hole& hole : log_->holes(source)) {
+        EXPECT_EQ(stream.decided.lower_bound(hole.from), stream.decided.lower_bound(hole.to));
+      }
+      log_->give_up_holes(source);
+    }
     check_reads();
   }
 
@@ -174,12 +180,31 @@ class Story {
     }
   }
 
+  // A hole is filled from its end, as far as the hash chain leads. That ends at a skip.
+  void fill_holes(Source source, StreamModel& stream) {
+    for (const Hole& hole : std::vector(log_->holes(source))) {
+      std::vector<EntryPtr> entries;
+      Index first = hole.to;
+      for (; hole.is_open() && first > hole.from && stream.decided.contains(first - 1);
+           first = first - 1) {
+        entries.insert(entries.begin(), stream.decided[first - 1]);
+      }
+      if (!entries.empty()) log_->restore(std::move(entries));
+      if (first == hole.from) continue;
+      EXPECT_TRUE(!stream.decided.contains(first) || !stream.decided.contains(first - 1));
+      log_->give_up(source, hole.from);
+      stream.decided.erase(stream.decided.lower_bound(hole.from),
+                           stream.decided.lower_bound(first));
+    }
+  }
+
   void repair(Source source, StreamModel& stream) {
     const EntryPtr newest = stream.newest();
     const bool remembers = log_->acceptor_state(source) == stream.pledge &&
                            log_->staged(source).size() == stream.staged.size() &&
                            (!newest || same(log_->newest(source), newest));
     EXPECT_TRUE(remembers || log_->acceptor_state(source).forgot);
+    fill_holes(source, stream);
     while (log_->next(source) < stream.next) {
       const auto held = stream.decided.lower_bound(log_->next(source));
       if (held != stream.decided.end() && held->first == log_->next(source)) {

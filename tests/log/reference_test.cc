@@ -26,7 +26,7 @@ class ReferenceTest : public LogTest {
     reopen();
     EXPECT_THAT(log->findings(), Contains(HasSubstr("damaged")));
     EXPECT_TRUE(log->has_holes() && log->acceptor_state(kNear).forgot);
-    EXPECT_EQ(log->next(kNear), Index(2));
+    EXPECT_THAT(subscribe(kNear), ElementsAre(1));
     EXPECT_FALSE(log->read(kNear, Index(2)));
     fill(kNear, 3);
     reopen();

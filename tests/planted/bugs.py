@@ -44,6 +44,19 @@ BUGS = {
         ("broadcast/source_limiter.cc", "now + burst_ + time_for(largest_cost)",
          "now + 1h + time_for(largest_cost)"),
     ],
+    "a-liar-widens-a-gap": [
+        ("broadcast/head_tracker.cc", "floors.reached_by(trees_ - majority_ + 1)",
+         "floors.reached_by(std::max<size_t>(1, trees_ - majority_))"),
+    ],
+    "false-floor-passed-on-by-a-holder": [
+        ("broadcast/head_tracker.cc", "if (child_next > own.head)", "if (child_next > Index())"),
+    ],
+    "damage-moves-the-window-back": [
+        ("log/stream.cc", "held_.highest() + 1});", "held_.first_missing(std::max(next_, floor_))});"),
+    ],
+    "backfill-takes-any-entry": [
+        ("broadcast/backfill.cc", "!anchor_->follows(entry.get())", "entry->index() != wanted()"),
+    ],
     "delivery-before-the-sync": [
         ("log/segmented_log.cc", "++segments_.back().entries;",
          "++segments_.back().entries; to.delivered = to.frontier();"),
@@ -88,9 +101,12 @@ BUGS = {
 SCRIPTED = {
     "commit-to-a-vanished-segment": ("log_test", "PosixDiskTest.NothingBecomesDurable*"),
     "retention-takes-publish-ids": ("sim_test", "Retry.*"),
+    "damage-moves-the-window-back": ("sim_test", "*OldDamageTest*"),
+    "backfill-takes-any-entry": ("sim_test", "BackfillTest.*"),
     "one-disk-backlog-for-all-sources": ("sim_test", "Flood.TwoFlooders*"),
     "neighbours-enforce-no-rate": ("sim_test", "Flood.NeighboursHold*"),
     "neighbours-pay-only-for-what-they-stage": ("sim_test", "Flood.LeavingOut*"),
     "no-cap-on-a-neighbours-debt": ("sim_test", "Flood.ANeighbourThat*"),
+    "false-floor-passed-on-by-a-holder": ("sim_test", "Gap.*"),
     "silent-trees-claim-nothing": ("sim_test", "Regression.SilentTreesDoNotSideWithLiars"),
 }

@@ -39,7 +39,7 @@ void start_with_a_hole(Solo& solo, const EntryPtr& first, const EntryPtr& second
   solo.start();
   for (Port port; port.value < 6; ++port) solo.reconnect(port);
   solo.turn();
-  ASSERT_EQ(solo.log->next(kSource), Index(1));
+  ASSERT_TRUE(solo.log->has_holes());
 }
 
 void expect_all_to_reach(World& world, Seq last) {
@@ -99,44 +99,6 @@ TEST(Regression, AControllerNotesThePublishIdsThatFollowAFilledHole) {
             Seq(3));
 }
 
-TEST(Regression, AnEntryStagedIntoAHoleIsTheVoteOfItsTree) {
-  Solo neighbour(Solo::settings_of(NodeId(1)));
-  const EntryPtr first = neighbour.seal(nullptr, 8);
-  start_with_a_hole(neighbour, first, neighbour.seal(first, 8));
-
-  const Port controller = *neighbour.settings.port_to(kController);
-  neighbour.hear(controller, Lead{Incarnation(1), Index(2)});
-  neighbour.hear(controller, Accept{first->bytes()});
-  for (Port port : {Port(2), Port(3), Port(4)}) neighbour.hear_copy(port, *first);
-  neighbour.turn();
-  neighbour.turn();
-  EXPECT_EQ(neighbour.log->next(kSource), Index(3));
-}
-
-TEST(Regression, WhatLayBeyondAHoleReplacesTheLiesThatWerePassedOn) {
-  Solo relay(Solo::settings_of(NodeId(1)));
-  const EntryPtr first = relay.seal(nullptr, 8);
-  const EntryPtr second = relay.seal(first, 8);
-  start_with_a_hole(relay, first, second);
-  for (Port port; port.value < 6; ++port) {
-    relay.hear(port, Window{kSource, Index(2), kMaxLaneBytes});
-    relay.hear_copy(port, *relay.seal(first, 9));
-  }
-  relay.turn();
-  relay.outbox = {};
-
-  for (Port port; port.value < 6; ++port) relay.hear_copy(port, *first);
-  relay.turn();
-  const auto is_true = [&](const Bytes& bytes) {
-    const Frame frame = *decode_frame(bytes);
-    const Copy* copy = std::get_if<Copy>(&frame);
-    return copy && copy->digest == second->digest();
-  };
-  for (Port port; port.value < 6; ++port) {
-    EXPECT_TRUE(std::ranges::any_of(relay.outbox[port.value], is_true));
-  }
-}
-
 TEST(Regression, AfterASkipAllParentsHearAtOnceAndTheControllerStartsOver) {
   Settings settings = Solo::settings_of(NodeId(1));
   settings.skip_gaps = true;
@@ -173,14 +135,16 @@ TEST(Regression, RetentionOvertakesAHole) {
   machine.kill();
   rot(world, victim, Index(1));
 
-  // It cannot decide, but it stages, and that fills its segments.
-  for (Port port : {Port(2), Port(3), Port(4)}) world.network().set_cut(victim, port, true);
+  // Nobody hears it ask for the entry, and meanwhile the stream fills its segments.
+  machine.intercept({.on_send = [](Port, const Frame& frame) {
+    return !std::holds_alternative<BackfillRequest>(frame);
+  }});
   machine.set_log_limits({.segment_bytes = 4 * kBlockBytes, .retain_bytes = 32 * kBlockBytes});
   machine.start();
   world.run_for(10ms);
-  ASSERT_EQ(machine.store().next(kSource), Index(1));
+  ASSERT_FALSE(machine.store().holes(kSource).empty());
   publish(world, 40);
-  ASSERT_EQ(machine.store().next(kSource), Index(4));
+  ASSERT_TRUE(machine.store().holes(kSource).empty());
   expect_all_to_reach(world, Seq(43));
 }
 

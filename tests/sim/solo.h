@@ -122,6 +122,11 @@ class Solo final : private Store, private Links {
     return log->staged(source);
   }
   Index next(Source source) const override { return log->next(source); }
+  Index high_water_mark(Source source) const override { return log->high_water_mark(source); }
+  const std::vector<Hole>& holes(Source source) const override { return log->holes(source); }
+  void leap_to(Source source, Index index) override { log->leap_to(source, index); }
+  void restore(std::vector<EntryPtr> entries) override { log->restore(std::move(entries)); }
+  void give_up(Source source, Index from) override { log->give_up(source, from); }
   Index floor(Source source) const override { return log->floor(source); }
   EntryPtr newest(Source source) const override { return log->newest(source); }
   Seq delivered(Source source) const override { return log->delivered(source); }

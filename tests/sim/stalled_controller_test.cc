@@ -51,7 +51,7 @@ TEST(StalledController, RecoversWhenTheBestChainHasAHoleThatOtherNeighboursCanFi
   rot_entry(foremost.damage_disk(), world.ledger().entry(kSource, hole)->bytes());
   world.machine(neighbours[5]).damage_disk().wipe();
   world.repair();
-  ASSERT_EQ(foremost.store().next(kSource), hole);
+  ASSERT_EQ(foremost.store().holes(kSource).at(0).from, hole);
 
   EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
   EXPECT_EQ(world.ledger().acknowledgements(), 4u);

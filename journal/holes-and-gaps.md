@@ -1,0 +1,49 @@
+# Holes and gaps
+
+**Two problems.** A stream had one window, at the lowest entry that the log lacked. One flipped bit in
+old history moved it back there, and if the neighbours had trimmed that entry, live delivery stopped.
+And a node that had consent to skip went on to the next advertised floor whenever it had waited a
+second. With two parents restarting, that floor could be a single liar's. The simulator checked only
+that a node did not skip unasked, so no seed had seen either.
+
+## Repairing old history
+
+| option | why not |
+|---|---|
+| Give a hole up at once | One bad sector would cost history that six neighbours still have. |
+| Keep the one window, and give up after a while | Live delivery still waits for every repair. |
+| A second window, filled by majority | A second tally, relay and cursor for every source on every node, and a child's live window would have to be fed from its parent's repair window. |
+
+The entry after a hole already has a majority, and it names the hash of its predecessor. So the hole
+is fetched backwards from whoever has it, and needs no vote. That took one class and two frames, and
+the window now never moves back. It costs two things. Every neighbour is asked, so up to six times
+the hole's bytes cross the links. And a node no longer passes on its parent's copy of an entry in
+its hole, so until the repair it is one fault to a child that needs that entry.
+
+A loss is not written down. The next start asks again, which helps if a neighbour was only away.
+
+The first version let a controller take publishes at once, with no memory of the publish ids in its
+hole. Seed 10,872 sent a message twice. Ids are now kept apart from the entries.
+
+## Skipping
+
+A node now skips to the third highest floor and no further. A parent also used to pass its own
+parent's floor on to a child that it could still serve from its log, and no longer does.
+
+The wrong guess was that this was all. Floors differ from node to node, because segments end at
+different entries. At the third highest floor two trees still lack the entry, so with one dead parent
+the node would wait, skip again at the next trim, and never catch up. It cannot tell that case from two
+liars and a restart, so no rule for skipping is both safe and live. A longer wait only moves the
+problem. But the node need not give those entries up: it leaps over them, decides the next one by
+majority, and has the backfill fetch the rest. The leap is bounded, because the neighbours go on
+trimming during a long backfill, and a liar would have widened the gap that way.
+
+Seed 32,366 then left nodes that were behind together waiting at different entries. We first blamed
+the second that each leap waited, and shortening it did not help. A skip raises a node's floor, which
+draws its children after it, and a leap told them nothing. Now the advert names the hole's end, and
+they meet. The controller in that seed still stays `recovering`, at the very entry at which the old
+code left it *stranded*: only three of its neighbours have it. The simulator recognised that limit by
+a skip, and now recognises it by a leap too.
+
+The check that no gap is wider than it must be found nothing in 2,000 seeds of the old code, because a
+skip seldom met a stall. With an episode that arranges this, it failed at seed 92.

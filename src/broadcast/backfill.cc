@@ -1,0 +1,149 @@
+#include "broadcast/backfill.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace toruscast {
+namespace {
+
+// A neighbour that does not have the entry yet stays silent, and is asked again this often.
+constexpr Duration kAskAgain = 250ms;
+// Once no majority can supply an entry, the neighbours that have not answered get this long.
+constexpr Duration kPatience = 2s;
+// A reply has room for the largest entry and its length.
+constexpr size_t kMaxReplyEntriesBytes = kMaxEntryBytes + sizeof(uint32_t);
+
+}  // namespace
+
+Backfill::Backfill(Context& context, Source source)
+    : context_(context), source_(source), neighbours_(context.ports.size()) {}
+
+void Backfill::receive(Port port, const BackfillRequest& request) {
+  if (request.first <= request.last) neighbours_[port.value].wants = request;
+}
+
+// Only one reply to each request is looked at, which bounds the hashing that a liar can cause.
+void Backfill::receive(Port port, const BackfillReply& reply) {
+  Neighbour& neighbour = neighbours_[port.value];
+  if (!anchor_ || reply.last != neighbour.asked_for || !std::exchange(neighbour.owes_reply, false))
+    return;
+  if (reply.entries.empty() && reply.last == wanted()) neighbour.lacks_wanted = true;
+
+  std::vector<EntryPtr> found;
+  Reader in(reply.entries);
+  for (Index index = reply.last; !in.rest().empty() && wanted() >= hole_from_; index = index - 1) {
+    ByteSpan bytes;
+    in(bytes);
+    if (index > wanted()) continue;  // a quicker neighbour has supplied it
+    EntryPtr entry = Entry::decode_copy(bytes);
+    if (!entry || !anchor_->follows(entry.get()) || !entry->body_matches()) break;
+    found.push_back(entry);
+    move_anchor(std::move(entry));
+  }
+  std::ranges::reverse(found);
+  if (!found.empty()) context_.store.restore(std::move(found));
+}
+
+bool Backfill::is_busy() const {
+  return std::ranges::any_of(context_.store.holes(source_), &Hole::is_open) ||
+         std::ranges::any_of(neighbours_, [](const Neighbour& n) { return n.wants.has_value(); });
+}
+
+Time Backfill::step(Time now) {
+  for (Port port : context_.ports) answer(port);
+
+  choose_hole();
+  // With all of the hole fetched, it waits for the disk.
+  if (!anchor_ || wanted() < hole_from_) return Time::max();
+  Time wake = consider_giving_up(now);
+  if (!anchor_ || context_.store.congested(source_)) return wake;
+  for (Port port : context_.ports) wake = std::min(wake, ask(port, now));
+  return wake;
+}
+
+// The oldest hole comes first, since it is the next that the neighbours will trim.
+void Backfill::choose_hole() {
+  const std::vector<Hole>& holes = context_.store.holes(source_);
+  const auto hole = std::ranges::find_if(holes, &Hole::is_open);
+  if (hole == holes.end()) {
+    anchor_ = nullptr;
+  } else if (!anchor_ || hole->from != hole_from_) {
+    hole_from_ = hole->from;
+    move_anchor(context_.store.read(source_, hole->to));  // null until that entry is decided
+  }
+}
+
+void Backfill::move_anchor(EntryPtr anchor) {
+  anchor_ = std::move(anchor);
+  out_of_reach_since_.reset();
+  for (Neighbour& neighbour : neighbours_) neighbour.lacks_wanted = false;
+}
+
+Time Backfill::ask(Port port, Time now) {
+  Neighbour& neighbour = neighbours_[port.value];
+  if (neighbour.lacks_wanted || !context_.can_send(port)) return Time::max();
+  const bool has_new_question = !neighbour.owes_reply && neighbour.asked_for != wanted();
+  if (has_new_question || now >= neighbour.asked_at + kAskAgain) {
+    context_.links.send(port, BackfillRequest{source_, hole_from_, wanted()});
+    neighbour.asked_for = wanted();
+    neighbour.asked_at = now;
+    neighbour.owes_reply = true;
+  }
+  return neighbour.asked_at + kAskAgain;
+}
+
+// As for a skip, silence is no evidence: it takes more neighbours' word than the fault budget.
+// Returns when to look again.
+Time Backfill::consider_giving_up(Time now) {
+  const size_t may_have = std::ranges::count(neighbours_, false, &Neighbour::lacks_wanted);
+  if (may_have >= context_.settings.shape.majority()) {
+    out_of_reach_since_.reset();
+    return Time::max();
+  }
+  if (!out_of_reach_since_) out_of_reach_since_ = now;
+  if (may_have > 0 && now < *out_of_reach_since_ + kPatience) {
+    return *out_of_reach_since_ + kPatience;
+  }
+  // What has been fetched leaves the hole only once it is on disk.
+  const std::vector<Hole>& holes = context_.store.holes(source_);
+  if (std::ranges::find_if(holes, &Hole::is_open)->to != anchor_->index()) return Time::max();
+  context_.store.give_up(source_, hole_from_);
+  anchor_ = nullptr;
+  return now;
+}
+
+void Backfill::answer(Port port) {
+  std::optional<BackfillRequest>& wants = neighbours_[port.value].wants;
+  if (!wants || !context_.can_send(port) || !context_.can_afford(context_.replay[port.value])) {
+    return;
+  }
+  Bytes entries;
+  for (Index index = wants->last; index >= wants->first; index = index - 1) {
+    if (!context_.store.is_at_hand(source_, index)) {
+      if (!entries.empty()) break;
+      context_.waiting_for_read = true;
+      return;
+    }
+    const EntryPtr entry = find_for(port, index);
+    if (!entry) break;
+    if (entries.size() + sizeof(uint32_t) + entry->bytes().size() > kMaxReplyEntriesBytes) break;
+    Writer{entries}(entry->bytes());
+  }
+  if (!entries.empty() || wants->last < context_.store.floor(source_)) {
+    context_.links.send(port, BackfillReply{source_, wants->last, entries});
+  }
+  wants.reset();
+}
+
+// A staged entry will do as well as a decided one, since the asker checks its hash.
+EntryPtr Backfill::find_for(Port port, Index index) {
+  if (index < context_.store.next(source_)) return context_.read_for(port, source_, index);
+  const auto& staged = context_.store.staged(source_);
+  const uint64_t place = staged.empty() ? 0 : index - staged.front().entry->index();
+  if (place >= staged.size()) return nullptr;
+  context_.replay[port.value].spend(staged[place].entry->bytes().size() + kCostPerEntryBytes);
+  return staged[place].entry;
+}
+
+}  // namespace toruscast

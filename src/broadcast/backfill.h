@@ -1,0 +1,54 @@
+// Fills the holes in one source's history, beside the live stream and without holding it up.
+#pragma once
+
+#include "broadcast/context.h"
+
+namespace toruscast {
+
+// The entry after a hole was decided by a majority, and it names the hash of the entry before it.
+// So a hole is filled from its end backwards, and any one neighbour can supply it and none can
+// forge it. All neighbours are asked at once, so a slow or lying one costs no time.
+//
+// The same class answers the neighbours' requests.
+class Backfill {
+ public:
+  Backfill(Context& context, Source source);
+
+  void link_down(Port port) { neighbours_[port.value] = {}; }
+  void receive(Port port, const BackfillRequest& request);
+  void receive(Port port, const BackfillReply& reply);
+
+  // Returns when to call it again. While it is busy, also call it at every step of the node.
+  Time step(Time now);
+  bool is_busy() const;
+
+ private:
+  struct Neighbour {
+    std::optional<BackfillRequest> wants;  // its latest request, until that is answered
+    Index asked_for;                       // the last entry of our latest request
+    Time asked_at;
+    bool owes_reply = false;
+    bool lacks_wanted = false;  // it has said that it no longer keeps wanted()
+  };
+
+  // The entry that is needed next. Call it only while there is an anchor.
+  Index wanted() const { return anchor_->index() - 1; }
+  void choose_hole();
+  void move_anchor(EntryPtr anchor);
+  Time ask(Port port, Time now);
+  Time consider_giving_up(Time now);
+  void answer(Port port);
+  EntryPtr find_for(Port port, Index index);
+
+  Context& context_;
+  const Source source_;
+  std::vector<Neighbour> neighbours_;  // by port
+
+  // The lowest entry known so far above the hole that is being filled, or null if none is.
+  EntryPtr anchor_;
+  Index hole_from_;
+  // Since when so many neighbours have lacked wanted() that the others are no majority.
+  std::optional<Time> out_of_reach_since_;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,82 @@
+"""Damage to old history, which the neighbours have trimmed, costs only the damaged messages."""
+
+import concurrent.futures
+import contextlib
+import signal
+import threading
+import unittest
+
+from faults import configure, flip_a_bit_in, start, stop, wait_status
+from harness import wait_until
+from raw_client import RawClient
+from test_state import StateCluster
+
+
+class OldDamageTest(StateCluster):
+    def test_on_a_controller_on_its_neighbour_and_further_away(self):
+        victims = self.at(0, 1, 13)
+        stop(victims, signal.SIGTERM)
+        for node in victims:
+            configure(node, skip_gaps=False, log={"retain_bytes": 0})
+        start(victims)
+        for node in victims:
+            node.wait_ready()
+
+        self.put(["table"])
+        self.put(["table"])
+        lost, data = self.newest["routes", "table"]
+        self.put(["other"])
+        self.outlast_retention(self.others(victims))
+        self.settle(victims)
+        stop(victims, signal.SIGTERM)
+        for node in victims:
+            flip_a_bit_in(node, data)
+            for value in node.data.glob("state-*"):
+                value.unlink()
+
+        start(self.at(0))
+        wait_until(lambda: self.nodes[0].try_command(
+            "publish", "--topic", "launch", "--key", "k", input=b"x").returncode == 0,
+            "the controller takes a message")
+        self.seq += 1
+        with self.traffic():
+            start(self.at(1, 13))
+            for node in victims:
+                status = wait_status(node, lambda status: status["state"] == "ready", "it is ready")
+                self.assertEqual(status["log"]["lost"],
+                                 [{"source": 0, "first_seq": lost, "last_seq": lost}])
+
+        self.assert_has_state(victims)
+        for node in victims:
+            with RawClient(node) as subscriber:
+                subscriber.subscribe(with_data=False)
+                wanted = [(seq, int(seq == lost + 1)) for seq in range(1, self.seq + 1)
+                          if seq != lost]
+                got = [subscriber.delivery() for _ in wanted]
+            self.assertEqual([(each.seq, each.gap) for each in got], wanted)
+            for command in ("status", "check"):
+                self.assertIn(f"source 0 seq {lost} to {lost}",
+                              node.try_command(command).stdout.decode())
+
+    @contextlib.contextmanager
+    def traffic(self):
+        """Publishes small messages, slowly enough that retention outlasts a restart."""
+        done = threading.Event()
+
+        def publish():
+            for _ in range(20):
+                self.put(["job"] * 5, "launch", size=50)
+                if done.wait(0.1):
+                    return
+
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            publishing = pool.submit(publish)
+            try:
+                yield
+            finally:
+                done.set()
+            publishing.result()
+
+
+if __name__ == "__main__":
+    unittest.main()

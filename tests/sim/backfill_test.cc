@@ -1,0 +1,162 @@
+// Damage to old history never stops live delivery, and is repaired beside it if anybody can help.
+#include <gmock/gmock.h>
+
+#include "lab/sim/campaigns.h"
+#include "tests/sim/rot.h"
+#include "tests/sim/solo.h"
+#include "wire/codec.h"
+
+namespace toruscast::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Source kSource{0};
+constexpr LogLimits kShortRetention{.segment_bytes = 8 * kBlockBytes,
+                                    .retain_bytes = 64 * kBlockBytes};
+
+// The parameter is the victim: the controller, a neighbour of it, or neither. It keeps everything.
+class OldDamageTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  void begin(LogLimits others, size_t bytes = 64) {
+    for (NodeId node : world.nodes()) {
+      if (node == victim.id()) continue;
+      world.machine(node).kill();
+      world.machine(node).set_log_limits(others);
+      world.machine(node).start();
+    }
+    ASSERT_TRUE(world.settle(kCatchUpBound));
+    for (int i = 0; i < 80; ++i) ASSERT_TRUE(delivers_a_new_message(kSource, bytes));
+    world.run_for(1s);
+  }
+
+  void restart_without(Index first, Index last) {
+    victim.kill();
+    for (Index index = first; index <= last; ++index) {
+      rot_entry(victim.damage_disk(), world.ledger().entry(kSource, index)->bytes());
+    }
+    victim.start();
+  }
+
+  bool delivers_a_new_message(Source source, size_t bytes = 64) {
+    const Seq seq = world.ledger().last_seq(source) + 1;
+    world.publish(source, bytes, /*with_publish_id=*/false);
+    return world.run_until([&] { return victim.store().delivered(source) == seq; }, 500ms);
+  }
+
+  void expect_all_to_settle() {
+    EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
+    EXPECT_EQ(victim.status().state, State::kReady);
+    EXPECT_EQ(world.violation(), "");
+  }
+
+  const std::vector<Hole>& holes() { return victim.store().holes(kSource); }
+
+  World world{{.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0), NodeId(26)}}};
+  Machine& victim = world.machine(NodeId(GetParam()));
+};
+
+TEST_P(OldDamageTest, WhatTheNeighboursHaveTrimmedBecomesAGapAndTheStreamGoesOn) {
+  begin(kShortRetention);
+  restart_without(Index(5), Index(6));
+  EXPECT_TRUE(delivers_a_new_message(kSource));
+  expect_all_to_settle();
+  EXPECT_THAT(holes(), ElementsAre(Hole{Index(5), Index(7), true}));
+}
+
+TEST_P(OldDamageTest, TheStreamDoesNotWaitForTheRepair) {
+  begin({.retain_bytes = 0}, 8 * KiB);  // so that it takes many replies
+  victim.intercept({.on_receive = [](Port, const Frame& frame) {
+    return !std::holds_alternative<BackfillReply>(frame);
+  }});
+  restart_without(Index(5), Index(40));
+  EXPECT_TRUE(delivers_a_new_message(kSource));
+  world.run_for(5s);
+  EXPECT_THAT(holes(), ElementsAre(Hole{Index(5), Index(41)}));
+  EXPECT_EQ(victim.status().state, State::kCatchingUp);
+  victim.repair();
+  expect_all_to_settle();
+  EXPECT_THAT(holes(), IsEmpty());
+}
+
+// The source is quiet, so its newest entries are old history too.
+TEST_P(OldDamageTest, LosingTheNewestEntriesOfAQuietSourceNeedsNoOperator) {
+  begin(kShortRetention);
+  const Index last = victim.store().next(kSource) - 1;
+  victim.kill();
+  victim.start();  // so that a checkpoint follows them
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const Index newest = victim.store().next(kSource) - 1;
+  for (int i = 0; i < 80; ++i) ASSERT_TRUE(delivers_a_new_message(Source(26)));
+  restart_without(last - 9, newest);
+  expect_all_to_settle();
+  EXPECT_THAT(holes(), ElementsAre(Hole{last - 9, newest, true}));
+  EXPECT_TRUE(delivers_a_new_message(kSource));
+}
+
+INSTANTIATE_TEST_SUITE_P(, OldDamageTest, testing::Values(0, 1, 13));
+
+// One node that has lost the first of two entries, and has asked all its neighbours for it.
+struct BackfillTest : testing::Test {
+  BackfillTest() {
+    for (const EntryPtr& entry : {first, node.seal(first, 8)}) {
+      for (Port port; port.value < 6; ++port) node.hear_copy(port, *entry);
+      node.turn();
+    }
+    rot_entry(node.disk, first->bytes());
+    node.start();
+    for (Port port; port.value < 6; ++port) node.reconnect(port);
+    node.turn();
+  }
+
+  void reply(uint8_t port, ByteSpan entry) {
+    Bytes entries;
+    if (!entry.empty()) Writer{entries}(entry);
+    node.hear(Port(port), BackfillReply{kSource, Index(1), entries});
+    node.turn();
+  }
+
+  const std::vector<Hole>& holes() const { return node.log->holes(kSource); }
+
+  Solo node{Solo::settings_of(NodeId(13))};
+  const EntryPtr first = node.seal(nullptr, 8);
+  const Hole open{Index(1), Index(2)};
+};
+
+TEST_F(BackfillTest, TakesOnlyTheBytesThatTheNextEntryNames) {
+  reply(0, node.seal(nullptr, 9)->bytes());  // with the controller's own signature
+  Bytes altered(first->bytes().begin(), first->bytes().end());
+  altered[first->messages()[0].data.data() - first->bytes().data()] ^= 1;
+  reply(1, altered);
+  EXPECT_THAT(holes(), ElementsAre(open));
+  reply(2, first->bytes());
+  EXPECT_THAT(holes(), IsEmpty());
+  EXPECT_TRUE(same_bytes(node.log->read(kSource, Index(1))->bytes(), first->bytes()));
+}
+
+TEST_F(BackfillTest, TwoLiarsAndSilenceCannotMakeItGiveUp) {
+  reply(0, {});
+  reply(1, {});
+  for (int i = 0; i < 100; ++i) node.turn(400ms);
+  EXPECT_THAT(holes(), ElementsAre(open));
+}
+
+TEST_F(BackfillTest, AfterThreeRefusalsTheOthersHaveTwoSeconds) {
+  for (uint8_t port : {0, 1, 2}) reply(port, {});
+  node.turn(1900ms);
+  EXPECT_THAT(holes(), ElementsAre(open));
+  node.turn(200ms);
+  EXPECT_THAT(holes(), ElementsAre(Hole{Index(1), Index(2), true}));
+}
+
+TEST_F(BackfillTest, AChildThatWaitsForTheEntryGetsItOnceItIsBack) {
+  node.hear(Port(3), Window{kSource, Index(1), kMaxLaneBytes});
+  node.turn();
+  reply(0, first->bytes());
+  EXPECT_EQ(std::ranges::count_if(node.outbox[3], [](const Bytes& b) { return is_frame<Copy>(b); }),
+            2);
+}
+
+}  // namespace
+}  // namespace toruscast::lab
