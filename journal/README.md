@@ -8,6 +8,7 @@ the ones to quote.
 
 - [source-recovery.md](source-recovery.md): how a controller avoids contradicting itself, and why Raft's way and not Paxos's
 - [publish-ids.md](publish-ids.md): how a retry is recognised after retention has taken the first try
+- [model-checking.md](model-checking.md): six acceptors in Spin, and the deadlocks that a lock can cause
 - [log.md](log.md): telling a torn write from damage
 - [vanished-log.md](vanished-log.md): a sync that succeeds on a file that is gone
 - [holes-and-gaps.md](holes-and-gaps.md): repairing old history beside the live stream, and skipping no more than is gone

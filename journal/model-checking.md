@@ -1,0 +1,60 @@
+# Checking the consensus protocol exhaustively
+
+**The problem.** The errors in this protocol need an exact order of events. A promise that yields passed
+30,000 seeds and [was wrong](source-recovery.md). Locks and Releases added a second argument for safety,
+and new ways to wait for ever. So the protocol was modelled for Spin while it was being built.
+[The tests' page](../docs/testing.md#the-model) has what is checked, and the numbers.
+
+## Six acceptors, or fewer?
+
+Four acceptors with one fault would be the usual small size. But a lying controller's accomplices, "two
+other trees" and the forced recovery all depend on the numbers six, four and five. So the model keeps
+those, and saves elsewhere.
+
+- **No queues.** A statement is a bit that stays set, which is also just what a replayable certificate is.
+- **No liars.** They are a number that is added to every count.
+- **No names.** Spin has no symmetry reduction, so every step ends by sorting the acceptors.
+- **No nodes.** What the trees can deliver is computed from what the acceptors may vote for.
+- **No decided entries.** The first version kept what each acceptor had decided, and had not finished a
+  lying controller's three entries after 2.3 million states. For safety, having decided only makes an
+  acceptor refuse more. Without it the same search ends after 0.7 million.
+- **Bids apart.** They multiplied the states of the check of progress by about 35. So one check shows
+  what they are for, that no acceptor is left with a higher promise, and the others assume it.
+
+Lost disks cost far more than liars, because they have state: with two restarts, 3.5 million states for
+one of each, against 24 thousand for two liars. A liar can do all that a lost disk does, so the deepest
+searches use liars.
+
+Progress needs no temporal logic. After the last fault every step moves forward, so it is enough to look
+at the states in which nothing can move.
+
+## What it showed
+
+No fork within the fault budget. But there were ways to wait for ever. Most turned up while reading the
+protocol closely enough to model it, and Spin confirmed them. It found the one with a backup by itself.
+
+- **A deadlock in the first design.** Four acceptors say "committed", the controller logs the entry, and
+  a power cut takes their certificates. One of them stays down. The restarted controller sent what it had
+  logged only as plain copies, which no tree could confirm, so two acceptors could never stage its closing
+  entry. It now proposes logged entries too. The error is `logged-only-as-copies`.
+- **Three and three.** Locks can stall a restart beside a dead acceptor in a few narrow cases, which the
+  tests' page lists. They were left, since what the locked acceptors are shown is also what a lying
+  controller could show them about a committed entry.
+
+It also showed that **a Release is rarely needed.** The four that disown an entry could
+commit the closing entry themselves, unless one of them is locked too. With one liar, taking Releases out
+changes nothing until the third restart. So random tests will seldom depend on one.
+
+## Wrong guesses
+
+All three false alarms were the model's own.
+
+- "A committed entry is in the chain of every later incarnation" is false. An entry of incarnation 1 may be
+  committed under incarnation 3's closing entry, while incarnation 2 lacks it. What counts is the incarnation
+  of the entry that has the certificate.
+- The same alarm came back when four acceptors that had decided such an entry said `Accepted` of it.
+- Leaving out decided entries is sound for safety only. An acceptor that has decided the closing entry
+  must still say `Accepted` of it, or a power cut stalls the restart.
+
+Spin exits with 0 whatever it finds, and prints `errors: 0` for a search that ran out of depth or memory.
+The runner reads the report, and one of its checks is cut short on purpose.

@@ -1,0 +1,84 @@
+"""The configurations of consensus.pml that are checked, and what each must show."""
+
+from typing import NamedTuple
+
+
+class Check(NamedTuple):
+    name: str
+    switches: str
+    # "holds", "incomplete", or the name of the assertion that must fail.
+    outcome: str = "holds"
+    max_depth: int = 1_000_000
+
+
+LYING = "LYING_CONTROLLER"
+REVOKED = f"{LYING} REVOCATION RESTARTS=1 OVERLAP=0"
+CALM = "PROGRESS OVERLAP=0 DURABILITY=0"
+FORCED = "ANSWERS=4"
+# A lost acknowledgement would be found first, so this makes the search go on to two deliveries.
+TO_A_FORK = "DURABILITY=0"
+
+PROMISES = [
+    Check("two-liars", "LIARS=2 ENTRIES=2 RESTARTS=2"),
+    Check("liar-and-lost-disk", "LIARS=1 FORGETFUL=1 ENTRIES=1 RESTARTS=1"),
+    Check("two-lost-disks", "FORGETFUL=2 ENTRIES=1 RESTARTS=1"),
+    Check("lying-controller-and-liar", f"{LYING} LIARS=1 ENTRIES=3"),
+    Check("lying-controller-and-lost-disk", f"{LYING} FORGETFUL=1 ENTRIES=2"),
+    # With `fault_budget = 1` the quorums are smaller. Its restart is the same as a forced one.
+    Check("lying-controller-in-a-budget-of-one", f"{LYING} CONFIRMATIONS=1 RELEASE_BY_THREE ENTRIES=2"),
+    Check("revocation", f"{REVOKED} PROGRESS LIARS=1 ENTRIES=2"),
+    Check("forced-with-liar", f"{FORCED} LIARS=1 ENTRIES=1 RESTARTS=2"),
+    Check("forced-with-lost-disk", f"{FORCED} FORGETFUL=1 ENTRIES=1 RESTARTS=1"),
+    Check("bids", "BIDS OVERLAP=0 LIARS=2 ENTRIES=1 RESTARTS=2"),
+    Check("progress-with-liar", f"{CALM} LIARS=1 ENTRIES=1 RESTARTS=2"),
+    Check("progress-with-dead-and-wiped", f"{CALM} DEAD=1 FORGETFUL=1 ROLLBACKS=0 ENTRIES=1 RESTARTS=1"),
+]
+
+ERRORS = [
+    # Without a Release, so that the counterexample does not lean on a rule that came later.
+    Check("tail-signed-again", "SIGN_TAIL_AGAIN NO_RELEASE LIARS=2 ENTRIES=2 RESTARTS=2", "durability"),
+    Check("four-answers", f"ANSWERS=4 {TO_A_FORK} LIARS=2 ENTRIES=1 RESTARTS=1", "agreement"),
+    Check("longest-chain-wins", f"LONGEST_CHAIN_WINS {TO_A_FORK} LIARS=2 ENTRIES=2 RESTARTS=2", "agreement"),
+    Check("old-entries-vouched", f"VOUCH_FOR_OLD_ENTRIES {TO_A_FORK} LIARS=2 ENTRIES=1 RESTARTS=3", "agreement"),
+    Check("promise-yields", f"PROMISE_YIELDS {TO_A_FORK} ENTRIES=1 RESTARTS=1", "agreement"),
+    Check("vote-before-certificate", f"VOTE_BEFORE_CERTIFICATE {LYING} LIARS=1", "agreement"),
+    Check("copies-unconfirmed", f"CONFIRMATIONS=0 {LYING}", "agreement"),
+    Check("copies-confirmed-by-one", f"CONFIRMATIONS=1 {LYING} LIARS=1", "agreement"),
+    Check("lock-needs-no-release", f"LOCK_NEEDS_NO_RELEASE {LYING}", "agreement"),
+    Check("release-by-three", f"RELEASE_BY_THREE {LYING} LIARS=1", "agreement"),
+    Check("release-in-same-incarnation", f"RELEASE_IN_SAME_INCARNATION {LYING} LIARS=1", "agreement"),
+    Check("adopted-past-the-fence", f"ADOPT_PAST_FENCE {REVOKED} LIARS=1", "fencing"),
+    Check("prepare-without-bid", "PREPARE_WITHOUT_BID BIDS OVERLAP=0 LIARS=1 ENTRIES=1 RESTARTS=2", "inclusion"),
+    Check("logged-only-as-copies", f"LOGGED_ONLY_AS_COPIES {CALM} LIARS=1 ENTRIES=1 RESTARTS=1", "progress"),
+]
+
+# What the protocol does not promise. These also show that each kind of fault has its effect.
+LIMITS = [
+    Check("forced-with-two-lost-disks", f"{FORCED} {TO_A_FORK} FORGETFUL=2 ENTRIES=1 RESTARTS=1", "agreement"),
+    Check("lying-controller-and-two-faults", f"{LYING} LIARS=1 FORGETFUL=1", "agreement"),
+    Check("locked-with-two-dead", f"{CALM} DEAD=2 ENTRIES=1 RESTARTS=1", "progress"),
+    Check("locked-with-dead-and-rolled-back", f"{CALM} DEAD=1 FORGETFUL=1 ENTRIES=1 RESTARTS=1", "progress"),
+    Check("locked-after-forced-recovery", f"{CALM} {FORCED} DEAD=1 ENTRIES=1 RESTARTS=1", "progress"),
+]
+
+# The runner must not take a search that was cut short for a proof.
+RUNNER = [Check("cut-short", "LIARS=2 ENTRIES=1 RESTARTS=1", "incomplete", max_depth=60)]
+
+QUICK = PROMISES + ERRORS + LIMITS + RUNNER
+
+LARGE = [
+    Check("large-two-liars", "LIARS=2 ENTRIES=2 RESTARTS=3"),
+    Check("large-two-liars-publishing", "LIARS=2 ENTRIES=2 RESTARTS=2 PUBLISHES=1"),
+    Check("large-liar-and-lost-disk", "LIARS=1 FORGETFUL=1 ENTRIES=1 RESTARTS=2"),
+    Check("large-two-lost-disks", "FORGETFUL=2 ENTRIES=2 RESTARTS=1"),
+    Check("large-lying-controller-and-liar", f"{LYING} LIARS=1 ENTRIES=3 INCARNATIONS=3"),
+    Check("large-lying-controller-four-entries", f"{LYING} LIARS=1 ENTRIES=4"),
+    Check("large-lying-controller-and-lost-disk", f"{LYING} FORGETFUL=1 ENTRIES=2 INCARNATIONS=3"),
+    Check("large-revocation", f"{REVOKED} PROGRESS LIARS=1 ENTRIES=3"),
+    Check("large-revocation-and-lost-disk", f"{REVOKED} PROGRESS FORGETFUL=1 ENTRIES=2"),
+    Check("large-forced-with-liar", f"{FORCED} LIARS=1 ENTRIES=2 RESTARTS=2"),
+    Check("large-progress-with-liar", f"{CALM} LIARS=1 ENTRIES=1 RESTARTS=3"),
+    Check("large-progress-with-dead-and-wiped", f"{CALM} DEAD=1 FORGETFUL=1 ROLLBACKS=0 ENTRIES=1 RESTARTS=2"),
+    # It takes three restarts to lock two acceptors, and only then does progress need a Release.
+    Check("large-no-release", f"NO_RELEASE {CALM} LIARS=1 ENTRIES=1 RESTARTS=3", "progress"),
+]

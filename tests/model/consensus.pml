@@ -1,0 +1,75 @@
+/* A model of docs/consensus.md, for the model checker Spin. checks.py lists the configurations, and
+ * docs/testing.md says what is checked and what is left out.
+ *
+ * There are no message queues. Whatever has been said stays available for ever, and anybody may act
+ * on it at any later time or never. That covers loss, delay, reordering, replay and any number of
+ * unreachable acceptors.
+ *
+ * Each `#ifdef` in the other files, except BIDS, puts a known error back in.
+ */
+
+/* ---- The faults ---- */
+
+#ifndef LYING_CONTROLLER
+#define LYING_CONTROLLER 0
+#endif
+#ifndef LIARS         /* Acceptors that say anything, to anybody. They need no state. */
+#define LIARS 0
+#endif
+#ifndef FORGETFUL     /* Acceptors that follow the rules, but lose their disks any number of times. */
+#define FORGETFUL 0
+#endif
+#ifndef ROLLBACKS     /* Whether such a disk may also come back old, and not only empty. */
+#define ROLLBACKS 1
+#endif
+#ifndef OVERLAP       /* Whether earlier runs of an honest controller go on beside later ones. */
+#define OVERLAP 1
+#endif
+#ifndef REVOCATION    /* Whether a lying controller is replaced by an honest one. */
+#define REVOCATION 0
+#endif
+
+/* ---- What is checked, besides agreement ---- */
+
+#ifndef PROGRESS      /* Whether the faults end in a calm, in which the last start must succeed. */
+#define PROGRESS 0
+#endif
+#ifndef DEAD          /* Acceptors that are down in the calm, besides the liars, which are silent. */
+#define DEAD 0
+#endif
+#ifndef DURABILITY    /* Turned off to follow a planted error all the way to two deliveries. */
+#define DURABILITY 1
+#endif
+
+/* ---- The size ---- */
+
+#ifndef ENTRIES       /* How many are sealed before the first restart, or by a lying controller. */
+#define ENTRIES 2
+#endif
+#ifndef RESTARTS      /* How often an honest controller starts, with any disk. */
+#define RESTARTS 0
+#endif
+#ifndef PUBLISHES     /* How many entries each restart may seal after its closing entry. */
+#define PUBLISHES 0
+#endif
+#ifndef INCARNATIONS  /* The highest that a lying controller may use. */
+#define INCARNATIONS 2
+#endif
+
+/* ---- The quorums ---- */
+
+#define ACCEPTORS 6
+#define MAJORITY 4
+#ifndef ANSWERS       /* A forced recovery makes do with four. */
+#define ANSWERS 5
+#endif
+
+#if 1 + ENTRIES + RESTARTS * (1 + PUBLISHES) > 8 || INCARNATIONS + RESTARTS > 7
+#error "Sets are bytes, so there is room for eight entries and seven incarnations."
+#endif
+
+#include "state.pml"
+#include "derived.pml"
+#include "acceptor.pml"
+#include "controller.pml"
+#include "environment.pml"
