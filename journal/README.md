@@ -16,6 +16,7 @@ the ones to quote.
 - [faults-on-real-daemons.md](faults-on-real-daemons.md): the bugs that they did not
 - [stalled-controllers.md](stalled-controllers.md): four seeds in 300,000, and the two deadlocks behind them
 - [attacks.md](attacks.md): what two hostile nodes can cost the others
+- [floods.md](floods.md): shares and rates against controllers that flood
 - [fuzzers.md](fuzzers.md): fuzzers that found nothing, and how far to believe them
 - [lab.md](lab.md): how the lab measures
 

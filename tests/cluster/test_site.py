@@ -134,6 +134,15 @@ class Init(SiteTest):
             self.push(self.nodes[number])
             self.assertEqual(read_config(self.nodes[number])["grant"], grants)
 
+    def test_init_and_status_show_the_least_retention_time_that_the_rates_give(self):
+        self.edit("topics =", "max_bytes_per_s = 1000000\nmax_entries_per_s = 100\ntopics =")
+        self.assertIn(b"at least 76 min of history", run("toruscast", "init", self.inventory).stderr)
+        node = self.nodes[1]
+        self.push(node)
+        node.start()
+        wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 4608, "it says so")
+        self.assertIn(b"at least 76 min", succeed("toruscast", "status", "--socket", node.socket))
+
     def test_a_new_cluster_takes_no_publish_without_its_first_boot_records(self):
         for node in self.nodes:
             self.push(node)

@@ -1,0 +1,51 @@
+# Controllers that flood
+
+**The problem.** All sources shared one disk backlog, and in each step a node decides before it
+stages. A node that was behind on a flood filled the backlog with it, and staged nothing for the
+honest controller beside it. In the simulator, with commits of 100 to 200 ms, one honest message
+waited 1.0 s, which was as long as the flood lasted. Nothing bounded a source's rate either, so one
+controller could push every source's history out of the logs.
+
+## Sharing the backlog
+
+- **Equal fixed shares** give each of 40 sources one entry for each commit, which throttles a source
+  that is alone.
+- **A common pool and a reserve for each source** need room for 40 of the largest entries more.
+- **Dynamic thresholds** (Choudhury and Hahne, 1998) are one comparison: a source may have twice
+  what is free. We took this, and raised the backlog from 3 to 4.5 MiB so that a source alone keeps
+  the 3 MiB that it had. The cache did not grow.
+
+## The rate
+
+Only the neighbours enforce it. Further out an entry is already decided, and holding it back would
+only make a healthy node lag.
+
+- If a neighbour pays only for what it stages, a controller that leaves out two neighbours in turn
+  got 462 entries through where 320 were allowed. So it also pays for what it decides.
+- It then pays for history too. Without a cap on debt, a neighbour that had been away for 6 s staged
+  nothing for 4.8 s. The cap includes one whole entry, or at a low rate part of every large entry
+  would be forgiven.
+
+## What the others feel
+
+`bench/flood.toml` against `bench/flood-calm.toml` at 7f3fe1d, with `--from-s 2`: 27 nodes on a
+32-vCPU AMD EPYC VM, five alternating runs. The table has the others' p99 in ms, as the median and
+the range. The flooders reached their limit in bytes, and about 700 of their 1,500 entries a second,
+because signing slowed them and they then packed two messages into an entry.
+
+| logs on | calm | flood | ratio |
+|---|---|---|---|
+| tmpfs | 16.5 (16.0 to 17.0) | 20.8 (19.9 to 21.3) | 1.26 |
+| one shared disk | 42 (26 to 70) | 62 (52 to 101) | 1.46 |
+
+The target is 2. It holds on tmpfs. **On the disk it is not settled**: two earlier sets of three
+shorter runs gave 2.4 (58 against 24) and 2.7 (75 against 28). There the p99 is made by stalls of a
+few tenths of a second, which calm runs have too, and whose cause we did not find. We guessed that
+they were the flooders' first burst. But they come at any time, and with a burst of 50 ms the ratio
+was still 1.9. The floor, which writes as many bytes, does not show them.
+
+**With a tenth of the honest load the target is missed**: 16.1 against 6.0 ms on tmpfs, and 27.5
+against 12.3 on the disk (three short runs each). The flood makes every node as busy as at the peak,
+so it [rests 2 ms between turns](pacing.md), and the others get the peak's latency. With
+`pace_us = 500` it was 7.5 against 5.9 ms on tmpfs, for 0.46 of a core in place of 0.29. We left the
+default alone, since it is the same trade for any traffic.
