@@ -32,6 +32,17 @@ this is the second lock, and keys can be rotated under traffic. RSA-3072 signs i
 busiest controller cannot afford. The exponent is 3 because its known attacks are on encryption and
 on lax parsers of the old padding, not on PSS; `openssl speed` gave 18 us for 65537 on the same machine.
 
+**Two corrections, from an outside review.** FIPS 186 does not allow an exponent of 3, which a site's
+auditors will ask about whatever the cryptography says. Keys now have 65537, and smaller ones are refused.
+
+The second was a real break. OpenSSL accepts an RSA signature without its leading zero bytes, and an
+entry's digest covers its signature. So about one entry in 200 had a valid twin that anybody could make,
+and one liar could show it to a restarting controller as a rival in the same incarnation. We could have
+left the signature out of the digest. Then the trees would agree on entries whose stored bytes differ, and a
+liar could vote true while it spoilt only the signature's shard, which would cost a signature check for
+each set of shards tried. We check the length instead, as RFC 8017 asks, and test the other known second forms
+(plus the modulus; plus Ed25519's group order), which both libraries already refused.
+
 **Where it is checked.** Once, after the majority, the window and the hash. A spray of ids
 therefore costs no checks at all. A controller's neighbours do not check what they stage: the link
 already tells them who sent it.

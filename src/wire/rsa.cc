@@ -13,17 +13,16 @@ namespace toruscast {
 namespace {
 
 constexpr int kBits = 2048;
-// Three, and not 65537, makes a check three times cheaper. The attacks on small exponents are on
-// encryption and on lax parsers of the older padding; PSS is open to neither.
-constexpr unsigned kExponent = 3;
+// The smallest that FIPS 186 allows.
+constexpr unsigned kExponent = 65537;
 
 using Key = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
 using Operation = std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)>;
 
-// With an exponent of 1, anybody could sign.
 bool has_sound_exponent(const EVP_PKEY* key) {
   size_t exponent = 0;
-  return EVP_PKEY_get_size_t_param(key, "e", &exponent) == 1 && exponent >= 3 && exponent % 2 == 1;
+  return EVP_PKEY_get_size_t_param(key, "e", &exponent) == 1 && exponent >= kExponent &&
+         exponent % 2 == 1;
 }
 
 // Setting an operation up costs more than checking a signature, so each key keeps its own.
@@ -68,9 +67,13 @@ class RsaSigner final : public Signer {
 
 class RsaVerifier final : public Verifier {
  public:
-  explicit RsaVerifier(Operation operation) : operation_(std::move(operation)) {}
+  explicit RsaVerifier(Operation operation)
+      : operation_(std::move(operation)),
+        signature_bytes_(EVP_PKEY_get_size(EVP_PKEY_CTX_get0_pkey(operation_.get()))) {}
 
   bool verify(ByteSpan statement, ByteSpan signature) const override {
+    // RFC 8017 asks for this check, but OpenSSL takes a signature without its leading zeros too.
+    if (signature.size() != signature_bytes_) return false;
     const Digest digest = sha256(statement);
     const std::lock_guard lock(mutex_);
     const bool valid = EVP_PKEY_verify(operation_.get(), signature.data(), signature.size(),
@@ -81,6 +84,7 @@ class RsaVerifier final : public Verifier {
 
  private:
   Operation operation_;
+  size_t signature_bytes_;
   mutable std::mutex mutex_;
 };
 

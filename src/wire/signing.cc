@@ -14,7 +14,8 @@ Result<std::shared_ptr<const Key>> parse(std::string_view text, std::string_view
     if (auto key = bytes ? (scheme->*make)(*bytes) : nullptr) return key;
   }
   return fail(
-      "not a {}: expected \"rsa:\" and 2048 to 4096 bits of PKCS #1, or \"ed25519:\" and 32 bytes, "
+      "not a {}: expected \"rsa:\" and 2048 to 4096 bits of PKCS #1 with an exponent of at least "
+      "65537, or \"ed25519:\" and 32 bytes, "
       "in base64",
       what);
 }

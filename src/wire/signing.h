@@ -15,6 +15,8 @@ class Signer {
   virtual Bytes sign(ByteSpan statement) const = 0;
 };
 
+// An entry's digest covers its signature. So a scheme must be strongly unforgeable: without the
+// key, nobody can turn a signature into other bytes that verify.
 class Verifier {
  public:
   virtual ~Verifier() = default;
