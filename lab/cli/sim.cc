@@ -26,6 +26,7 @@ struct Totals {
   uint64_t runs = 0;
   uint64_t stranded = 0;
   uint64_t excused = 0;
+  uint64_t reimaged = 0;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
   Duration slowest_catch_up{};
@@ -36,6 +37,7 @@ struct Totals {
     ++runs;
     stranded += outcome.stranded;
     excused += outcome.excused;
+    reimaged += outcome.reimaged;
     acknowledged += outcome.acknowledged;
     frames += outcome.frames;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -87,10 +89,10 @@ Result<> simulate(Options options) {
     fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
   }
   fmt::print(
-      "{} runs, {} failed, {} stranded and {} excused by retention; "
+      "{} runs, {} failed, {} stranded and {} excused by retention, {} needed a liar reimaged; "
       "{} messages acknowledged, {} frames\n",
-      totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.acknowledged,
-      totals.frames);
+      totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.reimaged,
+      totals.acknowledged, totals.frames);
   fmt::print("simulated time: slowest catch-up {} ms (bound {}), delivery {} ms (bound {})\n",
              totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
              kDeliveryBound / 1ms);

@@ -23,7 +23,7 @@ uint64_t flood_bytes(const Scenario& scenario) {
           std::min<double>(rate.entries_per_s, rate.bytes_per_s / (fault.message_bytes + 1.0));
       bytes += entries_per_s * (fault.message_bytes + kOverheadBytes) *
                    to_seconds(during.until - during.from) +
-               kMaxUnstagedBytes;
+               kMaxUnsettledBytes;
     }
   }
   return bytes;

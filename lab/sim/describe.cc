@@ -18,6 +18,11 @@ std::string field(const auto& value) {
     return brief(value);
   } else if constexpr (std::is_same_v<Type, ShortDigest>) {
     return to_hex(ByteSpan(value).first(3));
+  } else if constexpr (std::is_same_v<Type, Proofs>) {
+    std::string authors = "by";
+    for (size_t port = 0; port < value.size(); ++port)
+      authors += value[port].empty() ? "" : std::to_string(port);
+    return authors;
   } else {
     return fmt::format("{}", value);
   }
@@ -33,12 +38,17 @@ std::string describe(const Entry& entry) {
 
 std::string describe_frame(ByteSpan bytes) {
   static constexpr const char* kNames[] = {
-      "Copy",      "Window",  "RangeAdvert",     "Prepare",      "Fetch",       "Lead",
-      "Accept",    "Promise", "Fetched",         "Accepted",     "RollCall",    "RollAnswer",
-      "Bid",       "Noted",   "RowsWanted",      "RowsSent",     "ValueWanted", "ValueSent",
-      "IdsWanted", "IdsSent", "BackfillRequest", "BackfillReply"};
+      "Copy",      "Window",  "RangeAdvert",     "Prepare",       "Fetch",       "Lead",
+      "Accept",    "Promise", "Fetched",         "Accepted",      "RollCall",    "RollAnswer",
+      "Bid",       "Noted",   "RowsWanted",      "RowsSent",      "ValueWanted", "ValueSent",
+      "IdsWanted", "IdsSent", "BackfillRequest", "BackfillReply", "Certificate", "Progress",
+      "Locked",    "Query",   "Disowned",        "Release",       "Detour"};
   std::optional<Frame> frame = decode_frame(bytes);
   if (!frame) return "garbage";
+  if (const Detour* detour = std::get_if<Detour>(&*frame)) {
+    return fmt::format("Detour {} {}>{} {}", detour->source, detour->from, detour->to,
+                       describe_frame(detour->frame));
+  }
   std::string text = frame->index() < std::size(kNames) ? kNames[frame->index()] : "Frame";
   const auto add = [&](const auto&... values) { ((text += " " + field(values)), ...); };
   std::visit([&](auto& kind) { std::apply(add, kind.fields()); }, *frame);

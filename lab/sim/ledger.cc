@@ -93,10 +93,15 @@ EntryPtr SimLedger::entry(Source source, Index index) const {
   return found == stream->second.decided.end() ? nullptr : found->second;
 }
 
-Seq SimLedger::last_seq(Source source) const {
+EntryPtr SimLedger::last_entry(Source source) const {
   const auto stream = streams_.find(source);
-  if (stream == streams_.end() || stream->second.decided.empty()) return Seq();
-  return stream->second.decided.rbegin()->second->header().last_seq();
+  if (stream == streams_.end() || stream->second.decided.empty()) return nullptr;
+  return stream->second.decided.rbegin()->second;
+}
+
+Seq SimLedger::last_seq(Source source) const {
+  const EntryPtr last = last_entry(source);
+  return last ? last->header().last_seq() : Seq();
 }
 
 }  // namespace toruscast::lab

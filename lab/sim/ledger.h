@@ -46,6 +46,7 @@ class SimLedger {
 
   // From now on this controller may sign what no client sent. Nodes must still agree on it.
   void compromise(Source source) { streams_[source].compromised = true; }
+  void clean(Source source) { streams_[source].compromised = false; }
 
   // Every node has delivered all that is decided now.
   void mark_everywhere();
@@ -54,6 +55,7 @@ class SimLedger {
   // Null if no node has decided it.
   EntryPtr entry(Source source, Index index) const;
   // The highest that any node has decided.
+  EntryPtr last_entry(Source source) const;
   Seq last_seq(Source source) const;
   const std::vector<EntryPtr>& proposals(Source source) { return streams_[source].proposals; }
   uint64_t acknowledgements() const { return acknowledgements_; }

@@ -65,6 +65,11 @@ void Machine::skip_gaps() {
   wake();
 }
 
+bool Machine::force_recovery() {
+  wake();
+  return process_->node.force_recovery();
+}
+
 void Machine::start() {
   if (process_) return;
   ++life_;

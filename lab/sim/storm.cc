@@ -183,6 +183,7 @@ class Storm {
       slowest = std::max(slowest, world_.clock().now() - start);
       return;
     }
+    if (reimage_locked_liars(sources, nodes)) return await(what, nodes, sources, bound, slowest);
     const size_t faulty = world_.shape().nodes() - nodes.size();
     const size_t stranded = std::erase_if(sources, [&](Source s) { return is_stranded(s, nodes); });
     outcome_.stranded = stranded > 0 && faulty == 0;
@@ -194,6 +195,28 @@ class Storm {
       world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
                               bound / 1ms, faulty, left);
     }
+  }
+
+  // A neighbour that hid an entry from a restarting controller, by lying or by being rolled back
+  // and forth, is still locked on it afterwards, and so still a fault. As the controller's status
+  // asks, the operator reimages it. A node that has been neither is never touched.
+  bool reimage_locked_liars(const std::vector<Source>& sources,
+                            const std::vector<NodeId>& healthy) {
+    for (Source source : sources) {
+      const Machine& controller = world_.controller(source);
+      if (!controller.running() || controller.status().state != State::kRecovering) continue;
+      for (NodeId node : controller.status().locked_neighbours) {
+        if (!(budget_.is_armed(node) || budget_.has_forgotten(node)) ||
+            !std::ranges::count(healthy, node) || !budget_.forget(node))
+          continue;
+        world_.clock().trace("the operator reimages n{}", node);
+        world_.machine(node).lose_power();
+        world_.machine(node).damage_disk().wipe();
+        world_.machine(node).start();
+        return outcome_.reimaged = true;
+      }
+    }
+    return false;
   }
 
   // To a node that is behind, a neighbour that has trimmed what it needs is one more fault. That

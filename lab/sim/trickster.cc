@@ -1,5 +1,6 @@
 #include "lab/sim/trickster.h"
 
+#include "consensus/attestor.h"
 #include "wire/carrier.h"
 
 namespace toruscast::lab {
@@ -47,7 +48,7 @@ void Trickster::received(Port port, ByteSpan bytes) {
   }
   if (const auto* stage = std::get_if<Accept>(&*frame)) {
     const EntryPtr entry = Entry::decode(Bytes(stage->entry.begin(), stage->entry.end()));
-    if (entry && plays(kFalseStaged)) put(port, Accepted{entry->index(), entry->digest()});
+    if (entry && plays(kFalseStaged)) accept_falsely(port, *entry);
     for (Port out; plays(kEarlyCopies) && out.value < settings_.shape.links(); ++out) {
       if (entry) vote_for(out, *entry);
     }
@@ -63,6 +64,15 @@ void Trickster::send(Port port, const Frame& frame) {
   std::visit([&](const auto& kind) { twist(port, kind); }, frame);
   if (plays(kEarlyCopies) && random_.one_in(4)) vote_early(port);
   if (plays(kPoseAsController) && random_.one_in(8)) pose_as_controller(port);
+}
+
+void Trickster::accept_falsely(Port port, const Entry& entry) {
+  const auto controller =
+      std::ranges::find(settings_.controllers, source_behind(port), &Controller::source);
+  if (controller == settings_.controllers.end()) return;
+  put(port, Accepted{entry.index(), entry.digest(),
+                     Attestor(settings_, *controller).attest({entry.id()})});
+  put(port, Progress{entry.index(), entry.digest(), entry.index() - 1, entry.index()});
 }
 
 void Trickster::garble(Port port, const Frame& frame) {

@@ -51,6 +51,7 @@ class Trickster final : public Links {
 
   bool plays(Trick trick) const { return tricks_ >> trick & 1; }
   void put(Port port, const Frame& frame) { network_.send(settings_.self, port, frame); }
+  void accept_falsely(Port port, const Entry& entry);
   void garble(Port port, const Frame& frame);
   void vote_for(Port port, const Entry& entry);
   void flood(Port port, Copy copy);

@@ -29,6 +29,14 @@ void Witness::received(Port port, ByteSpan bytes) {
   if (copy && copy->index >= store_.next(copy->source)) {
     votes_[{copy->source, copy->index, copy->digest}].set(port.value);
   }
+  // What another acceptor sends it may become its vote too.
+  if (const Detour* detour = frame ? std::get_if<Detour>(&*frame) : nullptr) {
+    const std::optional<Frame> inner = decode_frame(detour->frame);
+    const Fetched* fetched = inner ? std::get_if<Fetched>(&*inner) : nullptr;
+    const EntryPtr entry = fetched ? Entry::decode_copy(fetched->entry) : nullptr;
+    const Controller* root = entry ? controller(entry->source()) : nullptr;
+    if (root && settings_.port_to(root->node)) note_staged(*entry);
+  }
 }
 
 // What a controller's neighbour stages is the copy of the tree that comes straight from it.
@@ -91,7 +99,7 @@ void Witness::append(EntryPtr entry) {
   if (clock_.tracing()) clock_.trace("n{} decides {}", settings_.self, describe(*entry));
   ledger_.decided(settings_.self, entry);
 
-  // A controller also decides on its neighbours' word that they have staged an entry.
+  // A controller also decides on its neighbours' word that an entry is committed.
   const Controller& root = *controller(source);
   const size_t trees = carriers(source, entry->index(), entry->digest()).count();
   if (root.node != settings_.self && 2 * trees <= settings_.shape.links()) {

@@ -42,6 +42,7 @@ class Witness final : public Store, public Links {
   }
   EntryPtr read(Source source, Index index) override { return store_.read(source, index); }
   EntryPtr newest(Source source) const override { return store_.newest(source); }
+  Index durable_next(Source source) const override { return store_.durable_next(source); }
   Seq delivered(Source source) const override { return store_.delivered(source); }
   AcceptorState acceptor_state(Source source) const override {
     return store_.acceptor_state(source);

@@ -1,15 +1,19 @@
 #include "lab/sim/world.h"
 
+#include "lab/sim/keys.h"
 #include "wire/codec.h"
 
 namespace toruscast::lab {
 namespace {
 
+constexpr std::string_view kCluster = "simulated";
+
 // A keyed checksum in place of Ed25519, which would take most of a run's time. Simulated liars
 // sign only with keys that they are given.
 class ToyKey final : public Signer, public Verifier {
  public:
-  explicit ToyKey(NodeId owner) : secret_(owner.value + 1) {}
+  explicit ToyKey(NodeId owner, Generation generation = {})
+      : secret_(owner.value + 1 + uint64_t{kMaxNodes} * generation.value) {}
 
   Bytes sign(ByteSpan statement) const override {
     Bytes signature;
@@ -33,7 +37,7 @@ World::World(WorldOptions options)
       network_(shape(), options_.network, clock_, ~options_.seed),
       ledger_(clock_) {
   Settings settings{.shape = shape(),
-                    .cluster = cluster_id("simulated"),
+                    .cluster = cluster_id(kCluster),
                     .fault_budget = shape().max_fault_budget(),
                     .tally_bytes = options_.tally_bytes,
                     .skip_gaps = options_.skip_gaps};
@@ -47,6 +51,7 @@ World::World(WorldOptions options)
     const auto key = signing_keys_.find(Source(node.value));
     settings.self = node;
     settings.signer = key == signing_keys_.end() ? nullptr : key->second;
+    add_authenticators(settings);
     machines_.push_back(std::make_unique<Machine>(settings, options_.machine, clock_, network_,
                                                   ledger_, random.next()));
     machines_.back()->start();
@@ -81,6 +86,15 @@ void World::publish(Source source, size_t bytes, bool with_publish_id) {
   controller(source).publish(ledger_.offer(source, bytes, with_publish_id));
 }
 
+EntryPtr World::sign(Source source, const EntryPtr& previous, Incarnation incarnation,
+                     std::string_view data) const {
+  Header header = header_after(source, previous.get(), incarnation);
+  header.count = 1;
+  Bytes body;
+  append_message(body, {.topic = "routes", .key = "forged", .data = as_bytes(data)});
+  return Entry::seal(header, body, cluster_id(kCluster), *signing_keys_.at(source));
+}
+
 void World::run_for(Duration duration) {
   const Time end = clock_.now() + duration;
   while (violation().empty() && clock_.advance(end)) {
@@ -101,6 +115,26 @@ bool World::run_until(const std::function<bool()>& done, Duration limit) {
 void World::repair() {
   network_.repair();
   for (auto& machine : machines_) machine->repair();
+}
+
+void World::replace_controller(Source source) {
+  Machine& replaced = controller(source);
+  replaced.lose_power();
+  const EntryPtr last = ledger_.last_entry(source);
+  const auto own = [&](Machine& machine) -> Controller& {
+    return *std::ranges::find(machine.settings().controllers, source, &Controller::source);
+  };
+  const auto key = std::make_shared<ToyKey>(replaced.id(), own(replaced).generation() + 1);
+  signing_keys_[source] = key;
+  replaced.settings().signer = key;
+  replaced.damage_disk().wipe();
+  replaced.intercept({});
+  ledger_.clean(source);
+  for (auto& machine : machines_) {
+    machine->kill();
+    own(*machine).keys.push_back({.verifier = key, .starts_after = last ? last->id() : EntryId{}});
+  }
+  for (auto& machine : machines_) machine->start();
 }
 
 std::vector<NodeId> World::behind(Source source) {

@@ -46,11 +46,18 @@ class World {
   // The controller's client keeps the message until the controller takes it.
   void publish(Source source, size_t bytes = 64, bool with_publish_id = true);
 
+  // An entry with one message, as whoever holds the controller's key could make it.
+  EntryPtr sign(Source source, const EntryPtr& previous, Incarnation incarnation,
+                std::string_view data) const;
+
   void run_for(Duration duration);
   // False if `done` is still false after `limit`. It is asked ever less often.
   bool run_until(const std::function<bool()>& done, Duration limit);
   // Ends every fault.
   void repair();
+  // Revokes the controller's key at the last entry that any node has decided, reimages it, and
+  // starts every node with the new key.
+  void replace_controller(Source source);
 
   // The nodes that have not delivered all that some node has decided.
   std::vector<NodeId> behind(Source source);

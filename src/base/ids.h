@@ -31,10 +31,20 @@ using Seq = Number<struct SeqTag, uint64_t>;
 using Index = Number<struct IndexTag, uint64_t>;
 // One run of a controller. Later runs have higher numbers.
 using Incarnation = Number<struct IncarnationTag, uint64_t>;
+// Counts the times that a controller has been replaced after a compromise. It is the top 16 bits of
+// an incarnation, so that a new controller outranks whatever the old one said.
+using Generation = Number<struct GenerationTag, uint16_t>;
 // One of a source's spanning trees. Tree t leaves the source by port t.
 using Tree = Number<struct TreeTag, uint8_t>;
 // One of a node's links, in the order +x -x +y -y ...; a side of 2 has only +, a side of 1 none.
 using Port = Number<struct PortTag, uint8_t>;
+
+constexpr Generation generation_of(Incarnation incarnation) {
+  return Generation(static_cast<uint16_t>(incarnation.value >> 48));
+}
+constexpr Incarnation first_incarnation_of(Generation generation) {
+  return Incarnation(uint64_t{generation.value} << 48);
+}
 
 }  // namespace toruscast
 

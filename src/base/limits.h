@@ -26,11 +26,17 @@ constexpr size_t kMaxLaneBytes = 512 * KiB;
 // Entries that a restarted controller takes from one neighbour, on its own signature alone.
 constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
 constexpr size_t kMaxTailBytes = 4 * MiB;
-// Undecided entries that a node holds whole for one neighbouring controller: a tail, and a window.
-constexpr size_t kMaxStagedEntries = 2 * kMaxTailEntries;
-constexpr size_t kMaxStagedBytes = 2 * kMaxTailBytes + MiB;
-// Messages that a controller has admitted and its neighbours have not yet staged.
-constexpr size_t kMaxUnstagedBytes = 2 * MiB;
+// Messages that a controller has admitted, and that too few of its neighbours have delivered.
+constexpr size_t kMaxUnsettledBytes = 2 * MiB;
+// What a controller may have proposed to one neighbour, past what that neighbour has decided. There
+// is room for all that is unsettled, and for the closing entries of many restarts.
+constexpr size_t kMaxProposedEntries = 2 * kWindowEntries;
+constexpr size_t kMaxProposedBytes = kMaxUnsettledBytes + MiB;
+// Unanswered questions about the other acceptors' locks. A controller has at most one for each.
+constexpr size_t kMaxQueries = 4 * kMaxLinks;
+// One acceptor's authenticator: 16 bytes for each key of each acceptor.
+constexpr size_t kMaxKeysPerNode = 4;
+constexpr size_t kMaxProofBytes = 16 * kMaxKeysPerNode * kMaxLinks;
 // How many of a controller's latest publish ids it and its neighbours keep, at 40 bytes each.
 constexpr size_t kRememberedPublishIds = 65536;
 constexpr size_t kIdsPerFrame = 1024;
@@ -47,6 +53,9 @@ constexpr size_t kCostPerEntryBytes = 1 * KiB;
 // Bids and Prepares of one controller, each of which may cost a sync.
 constexpr size_t kRequestBurst = 64;
 constexpr size_t kRequestsPerS = 20;
+// What one neighbour may have forwarded or answered on the detour between two acceptors.
+constexpr size_t kDetourBurstBytes = 16 * MiB;
+constexpr size_t kDetourBytesPerS = 4 * MiB;
 
 // The current state that one controller keeps.
 constexpr size_t kMaxStateTopics = 12;

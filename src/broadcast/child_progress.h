@@ -27,6 +27,11 @@ class ChildProgress {
   // The copy at cursor(), or an outdated one, has been sent.
   void sent(Index index, size_t piece_bytes);
 
+  // At the source: the child holds the entries up to `index` whole, and casts its own votes for
+  // them. They take room in its lane like copies, but need not be sent.
+  void set_held(Index index) { held_ = index; }
+  bool holds(Index index) const { return index <= held_; }
+
   // What was sent for `index`, if anything, is not what would be sent now.
   void outdate(Index index);
   std::optional<Index> first_outdated() const;
@@ -44,6 +49,7 @@ class ChildProgress {
   void forget(SentList::iterator first, SentList::iterator last);
 
   Index next_{1};
+  Index held_;
   size_t lane_bytes_ = 0;
   SentList sent_;  // from next_ on
   size_t sent_bytes_ = 0;

@@ -21,6 +21,7 @@ struct Context {
         now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
     replay.assign(ports.size(), TokenBucket(settings.replay_bytes, kReplayBytesPerS, now));
+    detours.assign(ports.size(), TokenBucket(kDetourBurstBytes, kDetourBytesPerS, now));
   }
 
   bool can_send(Port port) const { return port_status[port.value].up && links.has_room(port); }
@@ -44,9 +45,10 @@ struct Context {
   const Carrier carrier;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
-  Bytes scratch;                    // for Carrier::cut
-  Time now;                         // of this step
-  std::vector<TokenBucket> replay;  // by port: for reading the log, across connections
+  Bytes scratch;                     // for Carrier::cut
+  Time now;                          // of this step
+  std::vector<TokenBucket> replay;   // by port: for reading the log, across connections
+  std::vector<TokenBucket> detours;  // by the port that a Detour came in on
   bool short_of_allowance = false;
   bool waiting_for_read = false;
   Time rate_allows_at = Time::max();  // the earliest that a source in debt may go on

@@ -53,6 +53,15 @@ Index HeadTracker::head() const {
   return heads.reached_by(fault_budget_ + 1);
 }
 
+Index HeadTracker::head_without(Tree tree, size_t count) const {
+  if (count == 0) return Index(UINT64_MAX);
+  Claims<Index> heads;
+  for (Tree other; other.value < trees_; ++other) {
+    if (other != tree) heads.add(heard_[other.value].head);
+  }
+  return heads.reached_by(count);
+}
+
 // A tree that is silent may know of more, and must not side with those that claim little.
 Index HeadTracker::ceiling() const {
   Claims<Index> heads;

@@ -8,15 +8,14 @@ Copy copy_of(const Entry& entry, Tree tree, Context& context) {
           context.carrier.cut(entry, tree, context.scratch)};
 }
 
-Relay::Relay(Context& context, Source source, const Routes& routes, bool at_source)
+Relay::Relay(Context& context, const Controller& controller, const Routes& routes)
     : context_(context),
-      source_(source),
+      source_(controller.source),
       routes_(routes),
       children_(context.ports.size()),
-      undecided_(context.ports.size(),
-                 TokenBucket(kRelayBurstBytes, kRelayBytesPerS, context.now)) {
-  if (at_source) proposed_.emplace();
-}
+      undecided_(context.ports.size(), TokenBucket(kRelayBurstBytes, kRelayBytesPerS, context.now)),
+      at_source_(controller.node == context.settings.self),
+      source_port_(context.settings.port_to(controller.node)) {}
 
 void Relay::outdate(Tree tree, Index index) {
   for (Port port : context_.ports) {
@@ -69,17 +68,24 @@ bool Relay::send_one(Port port, const Tally& tally) {
     child(port).rewind(*outdated);  // its replacement has been crowded out since
   }
   const Index cursor = child(port).cursor();
-  return (child(port).has_room() || cursor <= forced_) && send(port, cursor, tally);
+  return child(port).has_room() && send(port, cursor, tally);
+}
+
+// A recovering source is sent copies too, but no tree leads through it. A neighbour that has lost
+// its disk already counts as a fault, so it need not wait for other trees.
+bool Relay::may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const {
+  if (at_source_) return false;
+  return !source_port_ || tree != routes_.in[source_port_->value] || vote.certified ||
+         tally.trees_for(vote.index, vote.digest) > context_.settings.confirmations() ||
+         context_.store.acceptor_state(source_).forgot;
 }
 
 bool Relay::send(Port port, Index index, const Tally& tally) {
   const Tree tree = routes_.out[port.value];
-  const auto send_if_it_fits = [&](size_t entry_bytes, bool forced, auto make_frame) {
+  const auto send_if_it_fits = [&](size_t entry_bytes, auto make_copy) {
     const size_t piece_bytes = context_.carrier.piece_bytes(entry_bytes);
-    if (index == child(port).cursor() && !forced && !child(port).has_room_for(piece_bytes)) {
-      return false;
-    }
-    context_.links.send(port, make_frame());
+    if (index == child(port).cursor() && !child(port).has_room_for(piece_bytes)) return false;
+    if (!child(port).holds(index)) context_.links.send(port, make_copy());
     child(port).sent(index, piece_bytes);
     if (index >= tally.next()) undecided_[port.value].spend(piece_bytes + kCostPerEntryBytes);
     return true;
@@ -87,18 +93,14 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
 
   if (index < tally.next()) {
     const EntryPtr entry = context_.read_for(port, source_, index);
-    return entry && send_if_it_fits(entry->bytes().size(), false,
-                                    [&] { return copy_of(*entry, tree, context_); });
-  }
-  if (proposed_) {
-    if (index - tally.next() >= proposed_->size()) return false;
-    const ByteSpan entry = (*proposed_)[index - tally.next()]->bytes();
-    return send_if_it_fits(entry.size(), index <= forced_, [&] { return Accept{entry}; });
+    return entry &&
+           send_if_it_fits(entry->bytes().size(), [&] { return copy_of(*entry, tree, context_); });
   }
   const Tally::Vote* vote = tally.find(tree, index);
-  return vote && send_if_it_fits(vote->entry_bytes, false, [&] {
-           return Copy{source_, index, vote->digest, vote->entry_bytes, vote->piece};
-         });
+  if (!vote || !may_pass_on(tree, *vote, tally)) return false;
+  return send_if_it_fits(vote->entry_bytes, [&] {
+    return Copy{source_, index, vote->digest, vote->entry_bytes, vote->piece};
+  });
 }
 
 }  // namespace toruscast

@@ -1,8 +1,6 @@
 // Passing one source's stream on to the children.
 #pragma once
 
-#include <deque>
-
 #include "broadcast/child_progress.h"
 #include "broadcast/context.h"
 #include "broadcast/tally.h"
@@ -16,10 +14,12 @@ namespace toruscast {
 //                tree below a fault, and is also how a child catches up.
 //   undecided    its parent's copy, as it came. That is no vote of this node's, and without it
 //                the nodes would all wait for each other.
-//   proposed     at the source, the whole entry, for the neighbour to stage.
+//
+// The source may lie too. So where the parent is the source, an undecided copy goes on only if it
+// is this node's own certified vote, or once other trees confirm it. See docs/consensus.md.
 class Relay {
  public:
-  Relay(Context& context, Source source, const Routes& routes, bool at_source);
+  Relay(Context& context, const Controller& controller, const Routes& routes);
 
   ChildProgress& child(Port port) { return children_[port.value]; }
   // This node now has something else for `index` than it may have sent down `tree`.
@@ -34,14 +34,10 @@ class Relay {
   // Whether the last round left something that waits only for room on a link, or an allowance.
   bool is_blocked() const { return blocked_; }
 
-  // At the source: the undecided entries, from the tally's next() on.
-  std::deque<EntryPtr>& proposed() { return *proposed_; }
-  // At the source: proposals up to `index` are sent even past a child's window.
-  void force_through(Index index) { forced_ = index; }
-
  private:
   TokenBucket& allowance(Port port, const Tally& tally);
   bool is_at_hand(Port port, const Tally& tally);
+  bool may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const;
   bool send_one(Port port, const Tally& tally);
   bool send(Port port, Index index, const Tally& tally);
 
@@ -49,10 +45,11 @@ class Relay {
   Source source_;
   const Routes& routes_;
   std::vector<ChildProgress> children_;  // by port
-  std::vector<TokenBucket>
-      undecided_;  // by port: or a liar above could have copies replaced for ever
-  std::optional<std::deque<EntryPtr>> proposed_;  // only at the source
-  Index forced_;
+  // Limits the undecided copies forwarded on each port. Without it, a Byzantine ancestor could make
+  // this node forward replacements without end.
+  std::vector<TokenBucket> undecided_;
+  bool at_source_;
+  std::optional<Port> source_port_;  // if the source is a neighbour
   bool blocked_ = false;
 };
 

@@ -18,10 +18,38 @@ bool Controller::could_publish(std::string_view topic, Seq seq) const {
          });
 }
 
+Generation Controller::generation() const {
+  return Generation(std::ranges::count_if(
+      keys, [](const ControllerKey& key) { return key.starts_after.has_value(); }));
+}
+
+Index Controller::fence() const {
+  Index last;
+  for (const ControllerKey& key : keys) last = key.starts_after ? key.starts_after->index : last;
+  return last;
+}
+
+bool Controller::is_void(const Entry& entry) const {
+  Generation owner;
+  for (const ControllerKey& key : keys) {
+    if (!key.starts_after) continue;
+    if (entry.index() == key.starts_after->index && entry.id() != *key.starts_after) return true;
+    if (entry.index() > key.starts_after->index) ++owner;
+  }
+  return generation_of(entry.header().incarnation) != owner;
+}
+
 bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const {
-  return std::ranges::any_of(keys, [&](const ControllerKey& key) {
-    return entry.header().last_seq() <= key.last_seq && entry.signed_by(cluster, *key.verifier);
-  });
+  if (is_void(entry)) return false;
+  Generation generation;
+  for (const ControllerKey& key : keys) {
+    if (key.starts_after) ++generation;
+    if (generation == generation_of(entry.header().incarnation) &&
+        entry.header().last_seq() <= key.last_seq && entry.signed_by(cluster, *key.verifier)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 namespace {
@@ -52,6 +80,15 @@ Result<> check_controllers(const Settings& settings) {
       return fail("controller {} is listed twice; remove one", controller.node);
     }
     if (controller.keys.empty()) return fail("give controller {} a public key", controller.node);
+    for (const ControllerKey& key : controller.keys) {
+      if (!key.starts_after || key.starts_after->index <= controller.fence()) continue;
+      return fail("list the keys of controller {} in the order of their `starts_after`",
+                  controller.node);
+    }
+    if (settings.port_to(controller.node) && !controller.authenticator) {
+      return fail("give this node the keys of the other neighbours of controller {}",
+                  controller.node);
+    }
   }
   if (nodes.contains(settings.self) && !settings.signer) {
     return fail("node {} is a controller; give it its signing key", settings.self);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "torus/shape.h"
+#include "wire/authenticator.h"
 #include "wire/entry.h"
 
 namespace toruscast {
@@ -14,6 +15,9 @@ struct ControllerKey {
   std::shared_ptr<const Verifier> verifier;
   // A revoked key still vouches for what it signed before, and for nothing after.
   Seq last_seq{std::numeric_limits<uint64_t>::max()};
+  // If set, this key and those listed after it are the next generation. They sign all that follows
+  // this entry, the fence, and whatever the earlier keys signed past it is void.
+  std::optional<EntryId> starts_after;
 };
 
 // Takes no new message. The old ones stay valid, for a node that catches up on them.
@@ -44,9 +48,14 @@ struct Controller {
   Seq resume_after;
   std::vector<RetiredTopic> retired_topics;
   SourceRate rate;
+  std::shared_ptr<const Authenticator> authenticator;  // only on the controller's neighbours
 
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;
+  Generation generation() const;
+  Index fence() const;  // the last entry of the earlier generations, or 0
+  // Whether the entry is of another generation than its index, or a rival of a fence.
+  bool is_void(const Entry& entry) const;
   bool has_signed(const Entry& entry, const ClusterId& cluster) const;
 };
 
@@ -71,6 +80,16 @@ struct Settings {
 
   // What one tree of one source may always hold.
   size_t least_lane_bytes() const;
+  // How many other trees must agree before a controller's neighbour passes on the controller's own
+  // word. That is one more than the accomplices that a lying controller may have.
+  size_t confirmations() const {
+    return std::min(fault_budget, 2 * shape.majority() - shape.links());
+  }
+  // This many acceptors include an honest one of every majority, whichever accomplices a lying
+  // controller has.
+  size_t release_quorum() const {
+    return shape.links() - shape.majority() + std::max<size_t>(confirmations(), 1);
+  }
   std::optional<Port> port_to(NodeId neighbour) const { return shape.port_to(self, neighbour); }
 };
 

@@ -5,11 +5,18 @@
 namespace toruscast {
 
 std::string_view to_string(State state) {
-  constexpr std::array kNames{"ready", "catching-up", "recovering", "behind-retention"};
+  constexpr std::array kNames{"ready", "catching-up", "recovering", "behind-retention", "forked"};
   return kNames[static_cast<size_t>(state)];
 }
 
 std::string SourceStatus::obstacle() const {
+  if (state == State::kForked) {
+    return fmt::format(
+        "this node has delivered source {} up to entry {}, which is past the point at which that "
+        "controller's key was revoked. Empty its data folder, or revoke the key at that entry "
+        "instead",
+        source, to_string(last_entry));
+  }
   if (state == State::kBehindRetention) {
     return fmt::format(
         "the neighbours no longer keep what follows seq {} of source {}; `toruscast skip-gap` goes "

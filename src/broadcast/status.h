@@ -9,7 +9,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "base/time.h"
-#include "wire/hash.h"
+#include "wire/entry.h"
 
 namespace toruscast {
 
@@ -22,6 +22,7 @@ enum class State {
   kCatchingUp,       // behind the trees, or has not heard from enough of them to know
   kRecovering,       // a controller that its neighbours have not yet cleared to publish
   kBehindRetention,  // needs entries that its neighbours no longer keep
+  kForked,           // its history of a stream is not the cluster's, so it has stopped that stream
 };
 
 std::string_view to_string(State state);  // "ready", "catching-up", ...
@@ -42,6 +43,7 @@ struct SourceStatus {
   Source source;
   NodeId node;  // its controller
   Seq delivered;
+  EntryId last_entry;    // the newest that is decided
   size_t undecided = 0;  // open tallies
   uint64_t lag_entries = 0;
   State state = State::kReady;
@@ -72,6 +74,7 @@ struct Status {
   std::vector<SourceStatus> sources;
   std::vector<PortStatus> ports;
   size_t tally_bytes = 0;
+  std::vector<NodeId> locked_neighbours;  // of a controller: they cannot yet stage its chain
 
   // Of equally bad states, the first reason stays.
   void worsen(State to, std::string why);

@@ -26,7 +26,7 @@ struct AcceptorState {
 
 struct StagedEntry {
   EntryPtr entry;
-  // It came from the incarnation that sealed it. Only then may it be passed on as a vote.
+  // It came from the incarnation that sealed it, so this node says Accepted and is locked on it.
   bool vouched = false;
 };
 
@@ -60,6 +60,8 @@ class Store {
   virtual bool is_at_hand(Source, Index) = 0;
   // The held entry with the highest index, or null. Retention never takes it.
   virtual EntryPtr newest(Source) const = 0;
+  // What next() was when the last write that is now on disk was made.
+  virtual Index durable_next(Source) const = 0;
   // The last seq before next() that is on disk: what subscribers may see.
   virtual Seq delivered(Source) const = 0;
 

@@ -9,14 +9,14 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
       controller_(controller),
       source_(controller.source),
       routes_(routes_at(context.settings.shape, controller.node, context.settings.self)),
+      source_port_(context.settings.port_to(controller.node)),
       tally_(context.ports.size(), context.settings.least_lane_bytes(),
              context.store.next(source())),
-      relay_(context, source(), routes_, is_own()),
+      relay_(context, controller, routes_),
       heads_(context.settings),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
       backfill_(context, source()),
-      source_port_(context.settings.port_to(controller.node)),
       told_(context.ports.size()),
       started_(now) {
   follow_store();
@@ -45,7 +45,12 @@ void Stream::receive(Port port, const Window& window) {
 }
 
 void Stream::receive(Port port, const RangeAdvert& extent) {
-  heads_.hear(routes_.in[port.value], extent);
+  if (port == source_port_) {
+    source_range_ = extent;
+    source_range_->hearsay = 0;  // or it could have all six trees count as silent
+  } else {
+    heads_.hear(routes_.in[port.value], extent);
+  }
   stir();
 }
 
@@ -59,13 +64,18 @@ void Stream::receive(Port port, const BackfillReply& reply) {
   stir();
 }
 
-void Stream::vote(Port port, const Entry& entry) {
-  const Tree tree = routes_.in[port.value];
-  count(tree, copy_of(entry, tree, context_));
+bool Stream::vote(const Entry& entry) {
+  count(source_tree(), copy_of(entry, source_tree(), context_), /*certified=*/true);
+  return has_voted(entry.index());
 }
 
-Tally::Verdict Stream::count(Tree tree, const Copy& copy) {
-  const Tally::Verdict verdict = tally_.add(tree, copy, context_.carrier);
+bool Stream::has_voted(Index index) const {
+  const Tally::Vote* vote = tally_.find(source_tree(), index);
+  return index < next() || (vote && vote->certified);
+}
+
+Tally::Verdict Stream::count(Tree tree, const Copy& copy, bool certified) {
+  const Tally::Verdict verdict = tally_.add(tree, copy, context_.carrier, certified);
   if (verdict == Tally::Verdict::kCounted) {
     relay_.outdate(tree, copy.index);
     stir();
@@ -86,7 +96,8 @@ EntryPtr Stream::decide() {
   return entry;
 }
 
-// The second lock. Within the fault budget, and with an honest controller, it never has to hold.
+// Checks the hash chain, the topics and the signature. Within the fault budget, and with an honest
+// controller, a majority already implies all three.
 Result<> Stream::check(const Entry& entry) const {
   const bool after_gap = !previous_ && next() > Index{1};
   if (entry.source() != source() || entry.index() != next() ||
@@ -100,6 +111,7 @@ Result<> Stream::check(const Entry& entry) const {
     }
     ++seq;
   }
+  if (controller_.is_void(entry)) return fail("the key that signed it has been revoked");
   if (!controller_.has_signed(entry, context_.settings.cluster)) {
     return fail("it lacks the controller's signature");
   }

@@ -27,12 +27,14 @@ class Stream {
   void receive(Port port, const RangeAdvert& extent);
   void receive(Port port, const BackfillRequest& request);
   void receive(Port port, const BackfillReply& reply);
-  // This node has staged `entry` for the controller on `port`, and now speaks for that tree.
-  void vote(Port port, const Entry& entry);
+  // At the controller's neighbour: `entry` is committed, and is this node's vote in the tree that
+  // begins here. False if the lane has no room for it yet.
+  bool vote(const Entry& entry);
+  bool has_voted(Index index) const;
 
   // Logs and returns the next entry, if it has a majority and the controller's signature.
   EntryPtr decide();
-  // Logs the next entry. The source calls this itself, once a majority has staged it.
+  // Logs the next entry. The source calls this itself, once it is committed.
   void accept(const EntryPtr& entry);
   uint64_t decided_bytes() const { return decided_bytes_; }  // of one tree's pieces
   void set_lane_bytes(size_t bytes);
@@ -58,6 +60,9 @@ class Stream {
   Time wake_at() const { return wake_at_; }
   bool has_news_for_tick() const { return news_for_tick_; }
 
+  // It has decided an entry that a revocation has since made void, so nothing valid follows its
+  // log.
+  bool is_past_fence() const;
   SourceStatus status(Time now) const;
   size_t tally_bytes() const { return tally_.bytes(); }
 
@@ -71,12 +76,14 @@ class Stream {
   };
 
   bool is_own() const { return controller_.node == context_.settings.self; }
-  Tally::Verdict count(Tree tree, const Copy& copy);
+  Tree source_tree() const { return routes_.in[source_port_->value]; }
+  Tally::Verdict count(Tree tree, const Copy& copy, bool certified = false);
   Result<> check(const Entry& entry) const;
   bool is_staged(const Entry& entry) const;
   void follow_store();
 
   // In stream_report.cc.
+  void weigh_source_range(Time now);
   void track_head(Time now);
   void mind_retention(Time now);
   bool may_leap_to(Index index) const;
@@ -93,13 +100,14 @@ class Stream {
   const Controller& controller_;
   const Source source_;
   const Routes routes_;
+  const std::optional<Port> source_port_;  // if the source is a neighbour
   Tally tally_;
   Relay relay_;
   HeadTracker heads_;
   SourceLimiter limiter_;
   Backfill backfill_;
   EntryPtr previous_;
-  std::optional<Port> source_port_;  // if the source is a neighbour
+  std::optional<RangeAdvert> source_range_;  // as the source claims it
 
   std::vector<Told> told_;  // by port
   uint64_t decided_bytes_ = 0;

@@ -85,16 +85,29 @@ void Stream::report_range(Port port, bool tick) {
   told = extent;
 }
 
+// The source is the parent in all six trees, so one false claim of its own would be believed
+// everywhere. Its neighbour takes only as much of the claim as its own log or other trees bear out.
+void Stream::weigh_source_range(Time now) {
+  const bool forgot = context_.store.acceptor_state(source()).forgot;
+  if (source_range_) {
+    RangeAdvert range = *source_range_;
+    if (!forgot) {
+      const Index confirmed = heads_.head_without(source_tree(), context_.settings.confirmations());
+      range.head = std::min(range.head, std::max(next() - 1, confirmed));
+      range.floor = std::min(range.floor, range.head + 1);
+      range.hole_end = std::min(range.hole_end, range.head + 1);
+    }
+    heads_.hear(source_tree(), range);
+  } else if (!forgot && now >= started_ + kSourceGrace) {
+    heads_.hear(source_tree(), RangeAdvert{source()});
+  } else if (!forgot) {
+    wake_at_ = started_ + kSourceGrace;
+  }
+}
+
 void Stream::track_head(Time now) {
   wake_at_ = Time::max();
-  if (source_port_ && !heads_.has_heard(routes_.in[source_port_->value]) &&
-      !context_.store.acceptor_state(source()).forgot) {
-    if (now < started_ + kSourceGrace) {
-      wake_at_ = started_ + kSourceGrace;
-    } else {
-      heads_.hear(routes_.in[source_port_->value], RangeAdvert{source()});
-    }
-  }
+  if (source_port_) weigh_source_range(now);
 
   if (!waiting_since_ && window_open_ && (heads_.head() >= next() || tally_.bytes() > 0)) {
     waiting_since_ = now;
@@ -156,8 +169,6 @@ bool Stream::may_leap_to(Index index) const {
 void Stream::resume_after_gap(Time now) {
   follow_store();
   for (Told& told : told_) told.window.reset();  // the parents wait for it
-  // What the source sent to be staged follows nothing now. Decided, it can come again as copies.
-  if (source_port_) told_[source_port_->value].must_start_over = true;
   wake_at_ = now;
 }
 

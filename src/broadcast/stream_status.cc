@@ -8,13 +8,16 @@ namespace toruscast {
 SourceStatus Stream::status(Time now) const {
   const bool caught_up = heads_.caught_up() && context_.store.durable() >= caught_up_at_;
   const Index head = heads_.head();
+  const EntryPtr newest = context_.store.newest(source());
   SourceStatus status{
       .source = source(),
       .node = controller_.node,
       .delivered = context_.store.delivered(source()),
+      .last_entry = newest ? newest->id() : EntryId{},
       .undecided = tally_.open_tallies(),
       .lag_entries = window_open_ && head >= next() ? head - next() + 1 : 0,
-      .state = behind_retention_            ? State::kBehindRetention
+      .state = is_past_fence()              ? State::kForked
+               : behind_retention_          ? State::kBehindRetention
                : caught_up || !window_open_ ? State::kReady
                                             : State::kCatchingUp,
       .waiting_for = undecided(now),
@@ -22,6 +25,11 @@ SourceStatus Stream::status(Time now) const {
   };
   stats_.fill_in(status, now);
   return status;
+}
+
+bool Stream::is_past_fence() const {
+  const EntryPtr newest = context_.store.newest(source());
+  return newest && controller_.is_void(*newest);
 }
 
 bool Stream::is_owed() const { return window_open_ && waiting_since_ && next_is_credible(); }

@@ -28,7 +28,7 @@ void Tally::advance(Index next) {
 
 void Tally::clear() { std::ranges::fill(lanes_, Lane{}); }
 
-Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier) {
+Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier, bool certified) {
   if (copy.index < next_) return Verdict::kLate;
   if (copy.index - next_ >= kWindowEntries || copy.entry_bytes == 0 ||
       copy.entry_bytes > kMaxEntryBytes ||
@@ -42,15 +42,16 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier) {
   auto place = place_of(lane.votes, copy.index);
   const bool replaces = place != lane.votes.end() && place->index == copy.index;
   if (replaces) {
-    if (place->digest == copy.digest && place->entry_bytes == copy.entry_bytes &&
-        same_bytes(place->piece, copy.piece)) {
-      return Verdict::kRepeated;
-    }
+    const bool same = place->digest == copy.digest && place->entry_bytes == copy.entry_bytes &&
+                      same_bytes(place->piece, copy.piece);
+    // A certified vote is final, so no copy replaces it.
+    if (place->certified || (same && !certified)) return Verdict::kRepeated;
     lane.bytes -= place->piece.size();
   } else {
     place = lane.votes.emplace(place);
   }
-  *place = {copy.index, copy.digest, copy.entry_bytes, {copy.piece.begin(), copy.piece.end()}};
+  *place = {
+      copy.index, copy.digest, copy.entry_bytes, {copy.piece.begin(), copy.piece.end()}, certified};
   lane.bytes += copy.piece.size();
   news_ = news_ || copy.index == next_;
 
@@ -78,6 +79,15 @@ const Tally::Vote* Tally::find(Tree tree, Index index) const {
   const auto& votes = lanes_[tree.value].votes;
   const auto place = place_of(votes, index);
   return place != votes.end() && place->index == index ? &*place : nullptr;
+}
+
+size_t Tally::trees_for(Index index, const Digest& digest) const {
+  size_t count = 0;
+  for (Tree tree; tree.value < lanes_.size(); ++tree) {
+    const Vote* vote = find(tree, index);
+    count += vote && vote->digest == digest;
+  }
+  return count;
 }
 
 EntryPtr Tally::majority_entry(const Carrier& carrier) {

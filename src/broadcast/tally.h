@@ -18,6 +18,7 @@ class Tally {
     Digest digest;
     uint32_t entry_bytes;
     Bytes piece;
+    bool certified = false;  // this node's own vote as an acceptor, and not a parent's copy
   };
 
   enum class Verdict {
@@ -38,8 +39,10 @@ class Tally {
   size_t lane_bytes() const { return lane_bytes_; }
   void set_lane_bytes(size_t bytes);
 
-  Verdict add(Tree tree, const Copy& copy, const Carrier& carrier);
+  Verdict add(Tree tree, const Copy& copy, const Carrier& carrier, bool certified = false);
   const Vote* find(Tree tree, Index index) const;
+  // How many trees have voted for this entry.
+  size_t trees_for(Index index, const Digest& digest) const;
 
   // The entry at next(), if a strict majority of the trees agree on it. Asked again, it answers
   // null until a tree says something new about that index.

@@ -44,7 +44,7 @@ Judgement judge_node(const NodeStatus& node) {
   const Json& status = node.json;
   Judgement judgement{kOk, fmt::format("ready, with all {} links up", status.at("links").size())};
   const std::string state = text(status, "state") + ": " + text(status, "reason");
-  if (status.at("state") == "behind-retention" || status.at("state") == "recovering") {
+  if (status.at("state") != "ready" && status.at("state") != "catching-up") {
     judgement.worsen(kCritical, state);
   }
   for (const Json& link : status.at("links")) {

@@ -80,7 +80,7 @@ class Scrape {
   }
 
   void add_status(const Json& status, bool per_source) {
-    for (const char* state : {"ready", "catching-up", "recovering", "behind-retention"}) {
+    for (const char* state : {"ready", "catching-up", "recovering", "behind-retention", "forked"}) {
       add("state", "1 for the state that the node is in.", status.at("state") == state,
           {{"state", state}});
     }

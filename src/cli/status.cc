@@ -66,6 +66,7 @@ void print_links(const NodeStatus& node) {
 std::string activity(const Json& source) {
   const std::string word = text(source, "activity");
   if (source.at("state") == "behind-retention") return "STUCK behind the neighbours' retention";
+  if (source.at("state") == "forked") return "FORKED: it has delivered past a revocation";
   if (word == "stuck") return "STUCK for " + roughly(source.at("stuck_ms"));
   if (word == "unheard") return "too few of its trees are heard from";
   if (word != "idle") return word;

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
+#include <set>
 
 #include "broadcast/settings.h"
 #include "log/log.h"
@@ -17,7 +19,8 @@ constexpr uint64_t kMinMemoryBytes = kFixedMemoryBytes + 1 * MiB;
 struct ControllerConfig {
   struct Key {
     std::string public_key;
-    std::optional<Seq> last_seq;  // set when the key is revoked
+    std::optional<Seq> last_seq;          // set when the key is revoked
+    std::optional<EntryId> starts_after;  // set on the key that replaces a compromised one
   };
   NodeId node;
   Source source;  // the node's id, unless the cluster has been renumbered
@@ -50,7 +53,8 @@ struct Config {
   std::vector<ControllerConfig> controllers;
 
   std::string listen;
-  std::vector<Neighbour> neighbours;  // by port
+  std::vector<Neighbour> neighbours;                     // by port
+  std::map<NodeId, std::vector<std::string>> peer_keys;  // the public keys of each of peers()
   std::filesystem::path node_key_file;
   std::filesystem::path signing_key_file;  // controllers only
 
@@ -68,6 +72,8 @@ struct Config {
   std::optional<std::chrono::microseconds> pace;
 
   const ControllerConfig* own_controller() const;  // null unless this node is one
+  // The other neighbours of the controllers that this node is a neighbour of.
+  std::set<NodeId> peers() const;
   // How much history the log keeps even if every controller always sends at its full rate.
   std::chrono::milliseconds least_retention() const;
 };

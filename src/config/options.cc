@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/files.h"
+#include "net/node_key.h"
 
 namespace toruscast {
 namespace {
@@ -20,13 +21,42 @@ Result<Controller> make_controller(const ControllerConfig& config) {
   controller.resume_after = config.resume_after.value_or(Seq());
   controller.retired_topics = config.retired_topics;
   controller.rate = config.rate;
-  for (const auto& [public_key, last_seq] : config.keys) {
+  for (const auto& [public_key, last_seq, starts_after] : config.keys) {
     const auto verifier = parse_verifier(public_key);
     if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());
-    controller.keys.push_back({.verifier = *verifier});
+    controller.keys.push_back({.verifier = *verifier, .starts_after = starts_after});
     if (last_seq) controller.keys.back().last_seq = *last_seq;
   }
   return controller;
+}
+
+// For a neighbour of the controller at `center`.
+Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& config,
+                                                                NodeId center) {
+  const Result<NodeKeyBytes> secret =
+      read_secret_key(config.node_key_file).and_then(parse_node_key);
+  if (!secret) return fail("{}: {}", config.node_key_file.string(), secret.error());
+  auto public_keys = config.peer_keys;
+  public_keys[config.node] = {node_key_text(node_public_key(*secret))};
+
+  std::vector<std::vector<Digest>> shared(config.shape.links());
+  for (Port port; port.value < shared.size(); ++port) {
+    const NodeId peer = config.shape.neighbour(center, port);
+    if (public_keys[peer].empty()) {
+      return fail(
+          "add a [[peer]] with the public_keys of node {}, which is another neighbour of "
+          "controller {}",
+          peer, center);
+    }
+    for (const std::string& text : public_keys[peer]) {
+      const Result<Digest> key = parse_node_key(text).and_then([&](const NodeKeyBytes& theirs) {
+        return shared_key(*secret, theirs, "toruscast acceptors");
+      });
+      if (!key) return fail("a public key of peer {}: {}", peer, key.error());
+      shared[port.value].push_back(*key);
+    }
+  }
+  return make_authenticator(shared);
 }
 
 // With any other key the controller would look well, and every node would drop what it sent.
@@ -43,7 +73,10 @@ Result<std::shared_ptr<const Signer>> load_signer(const std::filesystem::path& f
     return candidate.verifier->verify(probe, signature);
   });
   if (listed != own.keys.end()) {
-    if (listed->last_seq == ControllerKey().last_seq) return signer;
+    const bool fenced = std::any_of(listed + 1, own.keys.end(), [](const ControllerKey& later) {
+      return later.starts_after.has_value();
+    });
+    if (!fenced && listed->last_seq == ControllerKey().last_seq) return signer;
     return fail("the signing key {} is revoked; put its successor there", file.string());
   }
   return fail(
@@ -71,6 +104,11 @@ Result<Settings> make_settings(const Config& config) {
     const Result<Controller> controller = make_controller(listed);
     TRY(controller);
     settings.controllers.push_back(*controller);
+    if (settings.port_to(listed.node)) {
+      const auto authenticator = load_authenticator(config, listed.node);
+      TRY(authenticator);
+      settings.controllers.back().authenticator = *authenticator;
+    }
     if (listed.node != config.node) continue;
     if (config.epoch > 1 && !listed.resume_after) {
       return fail(

@@ -71,6 +71,16 @@ void read_neighbours(Section& top, Config& config) {
   }
 }
 
+void read_peers(Section& top, Config& config) {
+  for (Section& section : top.has("peer") ? top.tables("peer") : std::vector<Section>()) {
+    const NodeId node = read_node(section, config.shape);
+    config.peer_keys[node] = section.texts("public_keys");
+    if (config.peer_keys[node].size() > kMaxKeysPerNode) {
+      section.reject("public_keys", fmt::format("must be at most {}", kMaxKeysPerNode));
+    }
+  }
+}
+
 void read_paths(Section& top, const fs::path& folder, Config& config) {
   const auto path = [&](std::string_view key) { return folder / top.text(key); };
   config.node_key_file = path("node_key_file");
@@ -103,6 +113,17 @@ std::chrono::milliseconds Config::least_retention() const {
   return Retention(log).least_time(total);
 }
 
+std::set<NodeId> Config::peers() const {
+  std::set<NodeId> found;
+  for (const ControllerConfig& controller : controllers) {
+    if (!shape.port_to(node, controller.node)) continue;
+    for (Port port; port.value < shape.links(); ++port)
+      found.insert(shape.neighbour(controller.node, port));
+  }
+  found.erase(node);
+  return found;
+}
+
 Result<Config> parse_config(std::string_view toml, const fs::path& folder) {
   Result<Section> top = Section::parse(toml);
   TRY(top);
@@ -112,6 +133,7 @@ Result<Config> parse_config(std::string_view toml, const fs::path& folder) {
   config.listen = read_address(*top, "listen");
   read_neighbours(*top, config);
   read_controllers(*top, config);
+  read_peers(*top, config);
   read_paths(*top, folder, config);
   read_tuning(*top, config);
   read_grants(*top, config);

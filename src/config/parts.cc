@@ -110,6 +110,10 @@ std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::stri
   std::vector<ControllerConfig::Key> keys;
   for (Section& key : section.tables(name)) {
     keys.push_back({key.text("public_key"), read_seq(key, "last_seq")});
+    if (key.has("starts_after") &&
+        !(keys.back().starts_after = parse_entry_id(key.text("starts_after")))) {
+      key.reject("starts_after", "must be a `last_entry` from `toruscast status --json`");
+    }
   }
   return keys;
 }

@@ -76,6 +76,8 @@ Config config_for(NodeId node, Config config, const ClusterPlan& plan, const Clu
     config.neighbours.push_back(
         {plan.address(neighbour), {keys.nodes[neighbour.value].public_key}});
   }
+  for (const NodeId peer : config.peers())
+    config.peer_keys[peer] = {keys.nodes[peer.value].public_key};
   if (plan.adjust) plan.adjust(config);
   return config;
 }

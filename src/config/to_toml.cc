@@ -15,12 +15,23 @@ std::string quote(std::string_view text) {
   return quoted + '"';
 }
 
-std::string list_with_last_seqs(std::string_view name, const auto& items) {
+std::string last_seq_field(std::optional<Seq> last_seq) {
+  return last_seq ? fmt::format(", last_seq = {}", *last_seq) : "";
+}
+
+std::string inline_table(const RetiredTopic& retired) {
+  return fmt::format("{{ topic = {}{} }}", quote(retired.topic), last_seq_field(retired.last_seq));
+}
+
+std::string inline_table(const ControllerConfig::Key& key) {
+  return fmt::format(
+      "{{ public_key = {}{}{} }}", quote(key.public_key), last_seq_field(key.last_seq),
+      key.starts_after ? ", starts_after = " + quote(to_string(*key.starts_after)) : "");
+}
+
+std::string inline_tables(const auto& items) {
   std::vector<std::string> tables;
-  for (const auto& [text, last_seq] : items) {
-    tables.push_back(fmt::format("{{ {} = {}{} }}", name, quote(text),
-                                 last_seq ? fmt::format(", last_seq = {}", *last_seq) : ""));
-  }
+  for (const auto& item : items) tables.push_back(inline_table(item));
   return fmt::format("[{}]", fmt::join(tables, ", "));
 }
 
@@ -80,7 +91,7 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
     line(out, "state_topics = {}", toml_list(controller.state_topics));
   }
   if (!controller.retired_topics.empty()) {
-    line(out, "retired_topics = {}", list_with_last_seqs("topic", controller.retired_topics));
+    line(out, "retired_topics = {}", inline_tables(controller.retired_topics));
   }
   line(out, "max_bytes_per_s = {}", controller.rate.bytes_per_s);
   line(out, "max_entries_per_s = {}", controller.rate.entries_per_s);
@@ -96,7 +107,7 @@ std::string toml_list(const std::vector<std::string>& texts) {
 }
 
 std::string toml_list(const std::vector<ControllerConfig::Key>& keys) {
-  return list_with_last_seqs("public_key", keys);
+  return inline_tables(keys);
 }
 
 std::string to_toml(const Config& config) {
@@ -109,6 +120,9 @@ std::string to_toml(const Config& config) {
     line(out, "port = {}", quote(config.shape.port_name(port)));
     line(out, "address = {}", quote(config.neighbours[port.value].address));
     line(out, "public_keys = {}", toml_list(config.neighbours[port.value].public_keys));
+  }
+  for (const auto& [node, keys] : config.peer_keys) {
+    line(out, "\n[[peer]]\nnode = {}\npublic_keys = {}", node, toml_list(keys));
   }
   for (const ControllerConfig& controller : config.controllers) write_controller(out, controller);
   return out;

@@ -1,83 +1,107 @@
-// What a controller's neighbour does for it: it is the controller's memory.
+// What a controller's neighbour does for it. See docs/consensus.md.
 #pragma once
 
 #include <deque>
 
-#include "broadcast/stream.h"
+#include "consensus/termination.h"
 
 namespace toruscast {
 
-// An entry enters a tree only after the tree's first node has it on disk. So whatever is delivered
-// anywhere is on the disks of enough neighbours for the controller to find it again, whatever has
-// happened to its own. See docs/protocol.md for the argument.
+// It stages the controller's proposals on disk, and puts an entry into its tree only once a
+// majority of the acceptors have done so. That keeps a controller from contradicting itself,
+// whether it has lost its disk or lies.
 class Acceptor {
  public:
   Acceptor(Context& context, Stream& stream, Port port);
 
-  void link_up();
   void link_down();
   void receive(const Bid& bid);
   void receive(const Prepare& prepare);
   void receive(const Fetch& fetch);
   void receive(const Lead& lead);
-  void receive(const Accept& stage);
+  void receive(const Accept& accept);
+  void receive(const Certificate& certificate);
+  void receive(const Query& query);
+  void receive(const Release& release);
+  Termination& termination() { return termination_; }
 
-  // Before the stream decides: turns what has reached the disk into votes.
-  void cast_votes();
-  // After it has: stages what now follows its chain, and answers the controller.
-  void step();
-  // Whether cast_votes() has something to do right now.
-  bool has_votes() const { return !unsynced_.empty() && unsynced_.front().lsn <= store_.durable(); }
+  // Call it before the stream decides, and after. Returns when to call it again.
+  Time step();
 
  private:
-  struct Unsynced {
-    Lsn lsn;
-    EntryPtr entry;
-    bool is_vote;
-  };
   struct Answer {
     Lsn lsn;
     uint64_t nonce;
     bool granted;
   };
-
-  struct Held {
-    size_t entries = 0;
-    size_t bytes = 0;
+  struct Unsynced {
+    Lsn lsn;
+    EntryId entry;
   };
 
-  EntryPtr tip() const;
+  // A controller that recovers. It lasts as long as the link.
+  struct Candidate {
+    std::optional<Bid> bid;
+    std::optional<Prepare> prepare;
+    std::optional<Lsn> noted;  // of a bid that is yet to be answered
+    std::optional<Answer> answer;
+    std::optional<Fetch> fetch;
+    bool refused_lead = false;  // and it has not been told yet
+  };
+
+  // A controller that leads. It lasts as long as the link.
+  struct Leader {
+    Lead lead;
+    Lsn promised_at;
+
+    std::deque<EntryPtr> proposals;  // undecided, and without gaps
+    size_t proposal_bytes = 0;
+    size_t staged = 0;  // how many of them have been dealt with
+    Index last_proposed;
+
+    std::deque<Unsynced> unsynced;  // vouched for, and not yet answered
+    Index answered;                 // the highest that it has said Accepted of
+
+    std::optional<EntryId> lock;  // in the way of the next proposal
+    Time lock_due;                // when to say Locked
+    std::vector<EntryId> released;
+    std::deque<EntryId> queries;
+
+    std::optional<Progress> told;
+    Time told_at;
+  };
+
   Incarnation promised() const;
+  bool is_current(Incarnation incarnation);
+
+  // For a candidate, in acceptor_recovery.cc.
+  void serve_candidate();
   bool take_request();
   void note(const Bid& bid);
   void promise(const Prepare& prepare);
-  bool make_room_for(const Entry& entry);
-  bool try_to_stage(const EntryPtr& entry);
-  void await_disk(const EntryPtr& entry, bool is_vote);
   void send_noted();
   void send_promise();
   void send_fetched();
+
+  // For a leader.
+  void follow_leader();
+  bool try_to_stage(EntryPtr& entry);
+  bool is_locked_against(const Entry& entry);
+  void send_accepted();
+  void send_progress();
+  void answer_queries();
 
   Context& context_;
   Store& store_;
   Stream& stream_;
   const Source source_;
-  const Port port_;
+  const Port port_;  // to the controller
 
-  std::deque<Unsynced> unsynced_;
-  std::optional<Held> held_;  // until the next step
+  AcceptorLog log_;
+  Termination termination_;
   TokenBucket requests_;
-
-  // These last as long as the link.
-  std::optional<Lead> leader_;
-  std::deque<EntryPtr> waiting_;  // for the entries before them to be decided
-  std::optional<Bid> bid_;
-  std::optional<Prepare> prepare_;
-  std::optional<Lsn> noted_;  // of a bid that is yet to be answered
-  std::optional<Answer> answer_;
-  std::optional<Fetch> fetch_;
-  EntryPtr awaited_tip_;
-  std::optional<Accepted> staged_;  // to be sent
+  Candidate candidate_;
+  std::optional<Leader> leader_;
 };
 
 }  // namespace toruscast

@@ -2,43 +2,16 @@
 
 #include <fmt/ranges.h>
 
-#include "broadcast/claims.h"
-
 namespace toruscast {
 
 Proposer::Proposer(Context& context, Stream& stream, Time now)
     : context_(context),
       stream_(stream),
-      proposed_(stream.relay().proposed()),
       recovery_(std::in_place, context, stream, now),
-      neighbours_(context.ports.size()),
       ids_(context.store.id_history(stream.source())) {}
 
 void Proposer::link_down(Port port) {
-  if (recovery_) recovery_->link_down(port);
-  neighbours_[port.value] = {};
-}
-
-void Proposer::receive(Port port, const Noted& noted) {
-  if (recovery_) recovery_->receive(port, noted);
-}
-
-void Proposer::receive(Port port, const Promise& promise) {
-  if (recovery_) recovery_->receive(port, promise);
-}
-
-void Proposer::receive(Port port, const Fetched& fetched) {
-  if (recovery_) recovery_->receive(port, fetched);
-}
-
-// Only entries of this incarnation are counted. Older ones are decided along with them.
-void Proposer::receive(Port port, const Accepted& staged) {
-  const uint64_t place = staged.index - stream_.next();
-  if (place < proposed_.size() && proposed_[place]->digest() == staged.digest &&
-      proposed_[place]->header().incarnation == incarnation_) {
-    Index& known = neighbours_[port.value].staged;
-    known = std::max(known, staged.index);
-  }
+  recovery_ ? recovery_->link_down(port) : replicator_->link_down(port);
 }
 
 tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
@@ -57,9 +30,9 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   const auto first_try = ids_.find(message.publish_id, next_header().first_seq + batch_count_);
   if (!first_try) return tl::unexpected(first_try.error());
   if (*first_try) return **first_try;
-  if (proposed_.size() + 1 >= kWindowEntries || context_.store.congested(source()) ||
-      proposed_bytes_ + batch_.size() + encoded_size(message) > kMaxUnstagedBytes) {
-    return refuse(Refusal::kBusy, "the neighbours have not yet staged the earlier messages");
+  if (context_.store.congested(source()) ||
+      !replicator_->has_room_for(batch_.size() + encoded_size(message))) {
+    return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
   }
 
   if (batch_.size() + encoded_size(message) > Entry::kMaxBodyBytes) {
@@ -78,7 +51,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
 }
 
 bool Proposer::forget_ids() {
-  if (obstacle() || !obstacle_to_ids() || proposed_.size() + 2 >= kWindowEntries) return false;
+  if (obstacle() || !obstacle_to_ids() || !replicator_->has_room_for(0)) return false;
   seal(/*forget_ids=*/true);
   return true;
 }
@@ -93,11 +66,7 @@ Time Proposer::step(Time now) {
   }
   commit();
   if (resume_stamper() || (batch_count_ > 0 && stream_.within_rate())) seal();
-  for (Port port : context_.ports) {
-    if (context_.can_send(port) && !std::exchange(neighbours_[port.value].told, true)) {
-      context_.links.send(port, Lead{incarnation_, next_header().index - 1});
-    }
-  }
+  replicator_->step();
   return Time::max();
 }
 
@@ -109,19 +78,16 @@ EntryPtr Proposer::regain_entry() {
   return filling;
 }
 
-// An adopted tail is closed with an empty entry of the new incarnation. Once a majority has staged
-// that, no later recovery can prefer another chain.
+// It closes the adopted chain with an empty entry of the new incarnation. Once that is committed,
+// no later recovery can prefer another chain.
 void Proposer::lead(Recovery::Outcome outcome) {
   incarnation_ = outcome.incarnation;
-  recovered_at_ = context_.store.written();
+  replicator_.emplace(context_, stream_, incarnation_);
   stream_.close_window();
-  if (outcome.tail.empty()) return;
   for (EntryPtr& entry : outcome.tail) propose(std::move(entry));
   resume_stamper();
   seal();
-  closing_ = true;
-  // No window moves until the tail is decided, and the tail may fill one.
-  stream_.relay().force_through(proposed_.back()->index());
+  closing_ = proposed_.back()->index();
 }
 
 // True if it has news that should not wait for a message.
@@ -130,14 +96,8 @@ bool Proposer::resume_stamper() {
 }
 
 Header Proposer::next_header() const {
-  Header header{stream_.source(), Index{1}, incarnation_, Seq{1}};
-  if (const EntryPtr& last = proposed_.empty() ? stream_.previous() : proposed_.back()) {
-    header.index = last->index() + 1;
-    header.first_seq = last->header().next_seq();
-    header.previous = last->digest();
-    header.ids = last->ids_after();
-  }
-  return header;
+  const EntryPtr& last = proposed_.empty() ? stream_.previous() : proposed_.back();
+  return header_after(source(), last.get(), incarnation_);
 }
 
 void Proposer::seal(bool forget_ids) {
@@ -151,31 +111,38 @@ void Proposer::seal(bool forget_ids) {
 
 void Proposer::propose(EntryPtr entry) {
   stream_.charge(*entry);
-  proposed_bytes_ += entry->bytes().size();
-  proposed_.push_back(std::move(entry));
-  stream_.stir();
+  proposed_.push_back(entry);
+  replicator_->propose(std::move(entry));
 }
 
+// Up to the closing entry it waits for the trees as well. If the whole rack has come back from a
+// backup, they alone know better, and this controller must not have logged or acknowledged a rival.
 void Proposer::commit() {
-  Claims<Index> staged;
-  for (const Neighbour& neighbour : neighbours_) staged.add(neighbour.staged);
-  const Index chosen = staged.reached_by(context_.settings.shape.majority());
-  if (chosen < stream_.next()) return;
-
-  // The neighbours held the tail back. Now that it is decided, they get it as ordinary copies.
-  if (closing_) {
-    for (Port port : context_.ports) stream_.relay().child(port).rewind(stream_.next());
-  }
-  for (; stream_.next() <= chosen; proposed_.pop_front()) {
-    proposed_bytes_ -= proposed_.front()->bytes().size();
-    stream_.accept(proposed_.front());
-  }
-  if (std::exchange(closing_, false)) recovered_at_ = context_.store.written();
+  const bool closing = stream_.next() <= closing_;
+  const Index last = closing ? replicator_->settled() : replicator_->committed();
+  for (; stream_.next() <= last; proposed_.pop_front()) stream_.accept(proposed_.front());
+  if (closing) recovered_at_ = context_.store.written();
 }
 
 std::optional<std::string> Proposer::obstacle() const {
   if (recovery_) return recovery_->obstacle();
-  if (closing_) return "this controller waits for its neighbours to stage its unfinished messages";
+  if (is_forked()) {
+    return "this controller's neighbours have another history of its stream than it has, so it has "
+           "stopped. If it runs twice, stop this one. Otherwise too many disks were rolled back: "
+           "restart it, and if it says this again, restart it on an empty data folder";
+  }
+  if (const auto locked = replicator_->locked(); stream_.next() <= closing_ && !locked.empty()) {
+    return fmt::format(
+        "too few neighbours can show that the entries on which nodes {} are locked were never "
+        "committed. Bring up the others. If all are up, one of these has lied to an earlier start "
+        "or "
+        "was restored from a backup: leave this controller running, and empty that node's data "
+        "folder",
+        fmt::join(locked, ", "));
+  }
+  if (stream_.next() <= closing_) {
+    return "this controller waits for its neighbours to deliver the entry that ends its recovery";
+  }
   if (context_.store.durable() < recovered_at_) return "this controller waits for its disk";
   return std::nullopt;
 }

@@ -3,21 +3,21 @@
 
 #include "consensus/dedup_cache.h"
 #include "consensus/recovery.h"
+#include "consensus/replicator.h"
 #include "consensus/stamper.h"
 
 namespace toruscast {
 
 // It recovers, and then leads: it seals the messages of each step into an entry, proposes that to
-// its neighbours, and logs it once a majority of them have staged it.
+// its neighbours, and logs it once a majority of them know it to be committed.
 class Proposer {
  public:
   Proposer(Context& context, Stream& stream, Time now);
 
   void link_down(Port port);
-  void receive(Port port, const Noted& noted);
-  void receive(Port port, const Promise& promise);
-  void receive(Port port, const Fetched& fetched);
-  void receive(Port port, const Accepted& staged);
+  // Each is null outside its own phase.
+  Recovery* recovery() { return recovery_ ? &*recovery_ : nullptr; }
+  Replicator* replicator() { return replicator_ ? &*replicator_ : nullptr; }
 
   tl::expected<Seq, Refusal> publish(const MessageView& message);
   // Begins a new chain of publish ids. Returns false unless missing ids are all that it waits for.
@@ -28,17 +28,13 @@ class Proposer {
   Time step(Time now);
 
   Source source() const { return stream_.source(); }
+  bool is_forked() const { return replicator_ && replicator_->is_forked(); }
   // Why it takes no publishes, if it does not.
   std::optional<std::string> obstacle() const;
   // Why it takes no publishes with an id, if it does not.
   std::optional<std::string> obstacle_to_ids() const { return ids_.obstacle(); }
 
  private:
-  struct Neighbour {
-    bool told = false;  // of this incarnation
-    Index staged;
-  };
-
   EntryPtr regain_entry();
   void lead(Recovery::Outcome outcome);
   bool resume_stamper();
@@ -49,15 +45,14 @@ class Proposer {
 
   Context& context_;
   Stream& stream_;
-  std::deque<EntryPtr>& proposed_;
-  size_t proposed_bytes_ = 0;
-  Bytes batch_;  // the messages admitted since the last seal
+  std::deque<EntryPtr> proposed_;  // not yet in the log
+  Bytes batch_;                    // the messages admitted since the last seal
   uint32_t batch_count_ = 0;
   std::optional<Recovery> recovery_;
+  std::optional<Replicator> replicator_;
   Incarnation incarnation_;
-  bool closing_ = false;               // an adopted tail is not yet decided
-  Lsn recovered_at_;                   // all that it had said before this start is in its log
-  std::vector<Neighbour> neighbours_;  // by port
+  Index closing_;     // the entry with which this incarnation began
+  Lsn recovered_at_;  // all that it had said before this start is in its log
   DedupCache ids_;
   Stamper* stamper_ = nullptr;
 };

@@ -13,6 +13,11 @@ constexpr Duration kFetchAgain = 5s;
 // Slack: with a quorum in hand, it still waits a little for the rest.
 constexpr Duration kWaitForAll = 300ms;
 
+constexpr uint64_t kIncarnationsPerGeneration = first_incarnation_of(Generation(1)).value;
+// One neighbour's word raises the bid by at most this in a round, or a liar could use up the
+// numbers.
+constexpr uint64_t kMaxRaise = 1 << 24;
+
 std::pair<Incarnation, Index> rank(const EntryPtr& tip) {
   return tip ? std::pair(tip->header().incarnation, tip->index()) : std::pair<Incarnation, Index>();
 }
@@ -32,7 +37,9 @@ Recovery::Recovery(Context& context, const Stream& stream, Time now)
     : context_(context), stream_(stream), nonce_(context.settings.nonce), progress_at_(now) {
   const Incarnation last = std::max(context.store.acceptor_state(stream.source()).promised,
                                     rank(context.store.newest(stream.source())).first);
-  begin_round(std::max(context.settings.first_incarnation, last + 1), now);
+  const Incarnation guess = first_incarnation_of(stream.controller().generation()) +
+                            context.settings.first_incarnation.value % kIncarnationsPerGeneration;
+  begin_round(std::max(guess, last + 1), now);
 }
 
 void Recovery::begin_round(Incarnation incarnation, Time now) {
@@ -64,7 +71,9 @@ void Recovery::receive(Port port, const Promise& promise) {
       ++context_.port_status[port.value].bad_frames;
       return;
     }
-    neighbour.chain = {std::move(tip)};
+    // Before the fence it may be the attacker's rival. A chain through the fence brings the true
+    // one.
+    if (tip->index() >= stream_.controller().fence()) neighbour.chain = {std::move(tip)};
   }
   neighbour.granted = promise.granted;
   neighbour.forgot = promise.forgot;
@@ -113,8 +122,10 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
 
   const auto counts = [&](const Neighbour& n) { return n.granted && is_accounted_for(n); };
   const Index newest = rank(context_.store.newest(stream_.source())).second;
-  const bool own_log_is_whole = stream_.next() == newest + 1 && is_anchored();
-  if (!own_log_is_whole || lacks_earlier_epoch() || !is_quorum(counts)) return std::nullopt;
+  const bool own_log_is_whole =
+      stream_.next() == newest + 1 && is_anchored() && !stream_.is_past_fence();
+  if (!own_log_is_whole || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
+    return std::nullopt;
   if (!quorum_since_) quorum_since_ = now;
   if (!std::ranges::all_of(neighbours_, counts) && !waited(*quorum_since_, kWaitForAll, now)) {
     return std::nullopt;
@@ -151,13 +162,14 @@ bool Recovery::is_outbid(Time now) {
   return waited(round_began_, kFirstRound * (1 << std::min(rounds_ - 1, 5u)), now);
 }
 
-// One neighbour's word raises the bid only so far, or a liar could use up all the numbers.
 Incarnation Recovery::higher_bid() const {
   Claims<Incarnation> promised;
   for (const Neighbour& neighbour : neighbours_) promised.add(neighbour.promised);
-  const Incarnation trusted = std::min(promised.reached_by(context_.settings.fault_budget + 1),
-                                       Incarnation{uint64_t{1} << 63});
-  const Incarnation claimed = std::min(promised.reached_by(1), incarnation_ + (uint64_t{1} << 32));
+  const Incarnation last =
+      first_incarnation_of(generation_of(incarnation_)) + (kIncarnationsPerGeneration - 1);
+  Incarnation trusted = promised.reached_by(context_.settings.fault_budget + 1);
+  if (trusted >= last) trusted = {};  // only liars say so, and there are too many of them for now
+  const Incarnation claimed = std::min(promised.reached_by(1), incarnation_ + kMaxRaise);
   return std::max({incarnation_, trusted, claimed}) + 1;
 }
 
@@ -208,6 +220,10 @@ bool Recovery::lacks_earlier_epoch() const {
   return (last ? last->header().next_seq() - 1 : Seq()) < stream_.controller().resume_after;
 }
 
+bool Recovery::lacks_fence() const {
+  return stream_.next() <= stream_.controller().fence() && !best();
+}
+
 bool Recovery::is_complete(const Neighbour& neighbour) const {
   return !neighbour.chain.empty() && neighbour.chain.front()->follows(stream_.previous().get());
 }
@@ -230,13 +246,28 @@ bool Recovery::is_accounted_for(const Neighbour& neighbour) const {
          rank(neighbour.chain.back()) <= rank(best() ? best()->chain.back() : stream_.previous());
 }
 
-// A neighbour that forgot is one of the budget's faults, and then all the others must answer.
+// A neighbour that forgot is one of the budget's faults. One that has not answered need not be, but
+// is counted as one for slack: it may have lost its disk too.
 bool Recovery::is_quorum(auto counts) const {
   const size_t all = std::ranges::count_if(neighbours_, counts);
   const size_t remembering = std::ranges::count_if(
       neighbours_, [&](const Neighbour& n) { return counts(n) && !n.forgot; });
-  return remembering >= quorum_size(context_.settings) ||
-         (all == neighbours_.size() && all - remembering <= context_.settings.fault_budget);
+  if (forced_) return remembering >= context_.settings.shape.majority();
+  const size_t quorum = quorum_size(context_.settings);
+  return remembering >= quorum ||
+         (all >= quorum && neighbours_.size() - remembering <= context_.settings.fault_budget);
+}
+
+bool Recovery::could_be_forced() const {
+  const size_t remembering =
+      std::ranges::count_if(neighbours_, [](const Neighbour& n) { return n.granted && !n.forgot; });
+  return remembering >= context_.settings.shape.majority() &&
+         !is_quorum([](const Neighbour& n) { return n.granted; });
+}
+
+bool Recovery::force() {
+  if (!could_be_forced()) return false;
+  return forced_ = true;
 }
 
 bool Recovery::waited(Time since, Duration wait, Time now) {
@@ -256,17 +287,24 @@ std::string Recovery::obstacle() const {
       return fmt::format("this controller waits to get its stream back as far as resume_after = {}",
                          stream_.controller().resume_after);
     }
+    if (lacks_fence()) {
+      return fmt::format(
+          "this controller waits to get its stream back as far as entry {}, where its old key was "
+          "revoked",
+          stream_.controller().fence());
+    }
     return "this controller is fetching its own stream from its neighbours";
   }
   const size_t budget = context_.settings.fault_budget;
   return fmt::format(
-      "this controller needs to hear from {} neighbours that kept their disks, or from all {} with "
-      "at most {} that lost theirs; {} have answered, of which {} lost theirs. {}",
+      "this controller needs to hear from {} of its {} neighbours, and those that are silent or "
+      "lost their disks may be {} in all; {} have answered, of which {} lost theirs. {}",
       quorum_size(context_.settings), neighbours_.size(), budget, promised, forgot,
       forgot > budget ? fmt::format("Seed {} of those, and no more, with a copy of an up-to-date "
                                     "node's data folder",
                                     forgot - budget)
-                      : "Bring up the others");
+      : could_be_forced() ? "Bring up the others, or see `toruscast force-recovery --help`"
+                          : "Bring up the others");
 }
 
 }  // namespace toruscast

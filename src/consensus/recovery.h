@@ -28,6 +28,9 @@ class Recovery {
   EntryPtr filling_for_hole();
   // An outcome once it is safe to go on.
   std::optional<Outcome> step(Time now);
+  // The operator's consent to go on with the answers of a bare majority. False unless it has those,
+  // and lacks a quorum.
+  bool force();
   Time wake_at() const { return wake_at_; }
   std::string obstacle() const;
 
@@ -55,6 +58,8 @@ class Recovery {
   void prune(Neighbour& neighbour) const;
   bool is_anchored() const;
   bool lacks_earlier_epoch() const;
+  bool lacks_fence() const;
+  bool could_be_forced() const;
   bool is_complete(const Neighbour& neighbour) const;
   const Neighbour* best() const;
   bool is_accounted_for(const Neighbour& neighbour) const;
@@ -69,6 +74,7 @@ class Recovery {
   uint64_t nonce_;
   Lsn recorded_;  // of the incarnation, on this node's own disk
   unsigned rounds_ = 0;
+  bool forced_ = false;
   Time round_began_;
   std::optional<Time> quorum_since_;
   Index next_seen_;

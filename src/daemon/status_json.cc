@@ -21,7 +21,7 @@ Json describe(const Undecided& undecided, const Shape& shape) {
 }
 
 std::string_view activity(const SourceStatus& source) {
-  if (source.stuck_for > 0s || source.state == State::kBehindRetention) return "stuck";
+  if (source.stuck_for > 0s || source.state >= State::kBehindRetention) return "stuck";
   if (source.state != State::kReady) return source.lag_entries > 0 ? "lagging" : "unheard";
   return source.lag_entries > 0 || (source.idle_for && *source.idle_for < 2s) ? "flowing" : "idle";
 }
@@ -47,6 +47,7 @@ Json describe(const SourceStatus& source, const Shape& shape) {
   return {{"source", source.source.value},
           {"node", source.node.value},
           {"delivered", source.delivered.value},
+          {"last_entry", to_string(source.last_entry)},
           {"undecided", source.undecided},
           {"lag_entries", source.lag_entries},
           {"state", to_string(source.state)},

@@ -27,6 +27,7 @@ class SegmentedLog final : public Log {
   EntryPtr read(Source source, Index index) override;
   bool is_at_hand(Source source, Index index) override;
   EntryPtr newest(Source source) const override { return stream(source).newest(); }
+  Index durable_next(Source source) const override { return stream(source).delivered.next; }
   Seq delivered(Source source) const override { return stream(source).delivered.last_seq; }
   void append(EntryPtr entry) override;
   void skip_to(Source source, Index index) override;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "wire/codec.h"
-#include "wire/hash.h"
 #include "wire/key_text.h"
 
 namespace toruscast {
@@ -45,7 +44,8 @@ std::string node_key_text(const NodeKeyBytes& key) { return key_to_text(kAlgorit
 
 NodeKeyBytes node_public_key(const NodeKeyBytes& secret) { return ExpandedKey(secret).public_key; }
 
-Result<std::string> knock_between(const NodeKeyBytes& my_secret, const NodeKeyBytes& their_public) {
+Result<Digest> shared_key(const NodeKeyBytes& my_secret, const NodeKeyBytes& their_public,
+                          std::string_view purpose) {
   NodeKeyBytes mine, theirs, shared;
   crypto_sign_ed25519_sk_to_curve25519(mine.data(), ExpandedKey(my_secret).secret.data());
   if (crypto_sign_ed25519_pk_to_curve25519(theirs.data(), their_public.data()) != 0 ||
@@ -53,8 +53,14 @@ Result<std::string> knock_between(const NodeKeyBytes& my_secret, const NodeKeyBy
     return fail("it is not an Ed25519 public key");
   }
   Bytes labelled;
-  Writer{labelled}(std::string_view("toruscast knock"), shared);
-  return to_hex(sha256(labelled)).substr(0, 32);
+  Writer{labelled}(purpose, shared);
+  return sha256(labelled);
+}
+
+Result<std::string> knock_between(const NodeKeyBytes& my_secret, const NodeKeyBytes& their_public) {
+  return shared_key(my_secret, their_public, "toruscast knock").map([](const Digest& key) {
+    return to_hex(key).substr(0, 32);
+  });
 }
 
 }  // namespace toruscast

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "wire/hash.h"
 
 namespace toruscast {
 
@@ -23,8 +24,13 @@ Result<NodeKeyBytes> parse_node_key(std::string_view text);
 std::string node_key_text(const NodeKeyBytes& key);
 NodeKeyBytes node_public_key(const NodeKeyBytes& secret);
 
-// A word that only the holders of these two keys can work out, the same from either end. It earns
-// a caller its own place in the queue for handshakes, and nothing more.
+// A secret that only the holders of these two keys can work out, the same from either end. Those
+// for different purposes are unrelated.
+Result<Digest> shared_key(const NodeKeyBytes& my_secret, const NodeKeyBytes& their_public,
+                          std::string_view purpose);
+
+// Such a secret, as text. It earns a caller its own place in the queue for handshakes, and nothing
+// more.
 Result<std::string> knock_between(const NodeKeyBytes& my_secret, const NodeKeyBytes& their_public);
 
 }  // namespace toruscast

@@ -29,6 +29,8 @@ struct Node::Parts {
   // False if this neighbour has no business sending such a frame.
   template <class Kind>
   bool route(Port port, const Kind& frame);
+  bool route_detour(Port port, const Detour& detour);
+  Time step_acceptors();
   Time step_streams(Time now);
   void share_lanes(size_t place, Time now);
   void date_bad_frames(Time now);
@@ -81,7 +83,9 @@ Stream* Node::Parts::find(Source source) {
 
 template <class Kind>
 bool Node::Parts::route(Port port, const Kind& frame) {
-  if constexpr (requires(Stream stream) { stream.receive(port, frame); }) {
+  if constexpr (std::is_same_v<Kind, Detour>) {
+    return route_detour(port, frame);
+  } else if constexpr (requires(Stream stream) { stream.receive(port, frame); }) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
     // While a controller is being added, a neighbour may ask for a source before this node has it.
@@ -89,8 +93,11 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     if (acceptors[port.value]) acceptors[port.value]->receive(frame);
     return acceptors[port.value] != nullptr;
-  } else if constexpr (requires(Proposer proposer) { proposer.receive(port, frame); }) {
-    if (proposer) proposer->receive(port, frame);
+  } else if constexpr (requires(Recovery recovery) { recovery.receive(port, frame); }) {
+    if (proposer && proposer->recovery()) proposer->recovery()->receive(port, frame);
+    return proposer != nullptr;
+  } else if constexpr (requires(Replicator replicator) { replicator.receive(port, frame); }) {
+    if (proposer && proposer->replicator()) proposer->replicator()->receive(port, frame);
     return proposer != nullptr;
   } else if constexpr (requires(IdSync sync) { sync.receive(port, frame); }) {
     const auto sync = std::ranges::find(id_syncs, frame.source, &IdSync::source);
@@ -99,6 +106,27 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else {
     return false;  // of the roll call or the state, whose sound frames never get here
   }
+}
+
+bool Node::Parts::route_detour(Port port, const Detour& detour) {
+  const Settings& settings = context.settings;
+  if (std::max(detour.from, detour.to).value >= context.ports.size()) return false;
+  const Stream* stream = find(detour.source);
+  if (!stream) return true;  // the controller is being added
+  const Controller& controller = stream->controller();
+  if (settings.shape.neighbour(controller.node, detour.to) != settings.self) {
+    return forward(context, controller, port, detour);
+  }
+  acceptors[settings.port_to(controller.node)->value]->termination().receive(port, detour);
+  return true;
+}
+
+Time Node::Parts::step_acceptors() {
+  Time wake = Time::max();
+  for (auto& acceptor : acceptors) {
+    if (acceptor) wake = std::min(wake, acceptor->step());
+  }
+  return wake;
 }
 
 void Node::Parts::share_lanes(size_t place, Time now) {
@@ -127,7 +155,8 @@ Time Node::Parts::step_streams(Time now) {
   ++turn;
 
   // Round by round, so that one source's burst or backlog takes only its share of a link.
-  while (!active.empty()) {
+  for (Replicator* own = proposer ? proposer->replicator() : nullptr; own || !active.empty();) {
+    if (own && !own->send_round()) own = nullptr;
     std::erase_if(active, [](Stream* stream) { return !stream->send_round(); });
   }
 
@@ -154,7 +183,6 @@ Node::~Node() = default;
 void Node::link_up(Port port) {
   parts_->context.port_status[port.value].up = true;
   for (auto& stream : parts_->streams) stream->stir();
-  if (auto& acceptor = parts_->acceptors[port.value]) acceptor->link_up();
 }
 
 void Node::link_down(Port port) {
@@ -193,6 +221,10 @@ bool Node::skip_gaps() {
 
 bool Node::forget_ids() { return parts_->proposer && parts_->proposer->forget_ids(); }
 
+bool Node::force_recovery() {
+  return parts_->proposer && parts_->proposer->recovery() && parts_->proposer->recovery()->force();
+}
+
 Time Node::step(Time now) {
   Parts& parts = *parts_;
   parts.context.now = now;
@@ -201,17 +233,11 @@ Time Node::step(Time now) {
   }
   parts.date_bad_frames(now);
 
-  for (auto& acceptor : parts.acceptors) {
-    if (acceptor) acceptor->cast_votes();
-  }
+  parts.step_acceptors();
   Time wake = now + kLongestRest;
   if (parts.proposer) wake = std::min(wake, parts.proposer->step(now));
   wake = std::min(wake, parts.step_streams(now));
-  for (auto& acceptor : parts.acceptors) {
-    if (!acceptor) continue;
-    acceptor->step();
-    if (acceptor->has_votes()) wake = now;
-  }
+  wake = std::min(wake, parts.step_acceptors());
   for (IdSync& sync : parts.id_syncs) sync.step();
   if (std::exchange(parts.context.short_of_allowance, false))
     wake = std::min(wake, now + kRefillWait);
@@ -237,9 +263,13 @@ Status Node::status(Time now) const {
     }
   }
   if (auto obstacle = parts.proposer ? parts.proposer->obstacle() : std::nullopt) {
-    status.worsen(State::kRecovering, std::move(*obstacle));
+    status.worsen(parts.proposer->is_forked() ? State::kForked : State::kRecovering,
+                  std::move(*obstacle));
   } else if (auto missing = parts.proposer ? parts.proposer->obstacle_to_ids() : std::nullopt) {
     status.worsen(State::kRecovering, std::move(*missing));
+  }
+  if (const Replicator* replicator = parts.proposer ? parts.proposer->replicator() : nullptr) {
+    status.locked_neighbours = replicator->locked();
   }
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);

@@ -5,7 +5,7 @@ namespace {
 
 Condition by_its_own_word(const Report& report) {
   const auto state = static_cast<State>(report.state);
-  if (report.stuck_s > 0 || state == State::kBehindRetention) return Condition::kStuck;
+  if (report.stuck_s > 0 || state >= State::kBehindRetention) return Condition::kStuck;
   return state == State::kReady ? Condition::kHealthy : Condition::kLagging;
 }
 

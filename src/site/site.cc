@@ -74,14 +74,17 @@ Config Site::config_for(NodeId node) const {
   config.listen = inventory_.addresses[node.value];
   if (config.own_controller()) config.signing_key_file = "signing.key";
   drop_grants_for_other_hosts(config);
+  const auto public_keys = [this](NodeId other) {
+    std::vector<std::string> texts;
+    for (const auto& key : keyrings_[other.value].keys(KeyUse::kNode))
+      texts.push_back(key.public_key);
+    return texts;
+  };
   for (Port port; port.value < config.shape.links(); ++port) {
     const NodeId other = config.shape.neighbour(node, port);
-    Neighbour& neighbour = config.neighbours.emplace_back();
-    neighbour.address = inventory_.addresses[other.value];
-    for (const auto& key : keyrings_[other.value].keys(KeyUse::kNode)) {
-      neighbour.public_keys.push_back(key.public_key);
-    }
+    config.neighbours.push_back({inventory_.addresses[other.value], public_keys(other)});
   }
+  for (const NodeId peer : config.peers()) config.peer_keys[peer] = public_keys(peer);
   return config;
 }
 

@@ -38,6 +38,10 @@ class Writer {
   void put(const std::array<uint8_t, N>& fixed) {
     raw(fixed);
   }
+  template <size_t N>
+  void put(const std::array<ByteSpan, N>& list) {
+    for (ByteSpan bytes : list) put(bytes);
+  }
   // Byte strings follow their length, a u32.
   void put(ByteSpan bytes) {
     put(static_cast<uint32_t>(bytes.size()));
@@ -94,6 +98,10 @@ class Reader {
   void get(std::array<uint8_t, N>& fixed) {
     fixed = {};
     copy_bytes(raw(N), fixed.data());
+  }
+  template <size_t N>
+  void get(std::array<ByteSpan, N>& list) {
+    for (ByteSpan& bytes : list) get(bytes);
   }
   void get(ByteSpan& bytes) {
     uint32_t size;

@@ -1,6 +1,9 @@
 #include "wire/entry.h"
 
+#include <sodium.h>
+
 #include "base/limits.h"
+#include "base/parse_number.h"
 #include "wire/codec.h"
 
 namespace toruscast {
@@ -65,6 +68,31 @@ void append_message(Bytes& body, const MessageView& message) {
 
 void append_stamp(Bytes& body, ByteSpan stamp) {
   if (!stamp.empty()) Writer{body}(stamp);
+}
+
+std::string to_string(const EntryId& id) {
+  return fmt::format("{}:{}", id.index, to_hex(id.digest));
+}
+
+std::optional<EntryId> parse_entry_id(std::string_view text) {
+  EntryId id;
+  const size_t colon = text.find(':');
+  if (colon == text.npos || !parse_number(text.substr(0, colon), id.index.value)) return {};
+  const std::string_view hex = text.substr(colon + 1);
+  size_t bytes = 0;
+  const int failed = sodium_hex2bin(id.digest.data(), id.digest.size(), hex.data(), hex.size(),
+                                    nullptr, &bytes, nullptr);
+  return !failed && bytes == id.digest.size() ? std::optional(id) : std::nullopt;
+}
+
+Header header_after(Source source, const Entry* previous, Incarnation incarnation) {
+  if (previous == nullptr) return {source, Index(1), incarnation, Seq(1)};
+  return {.source = source,
+          .index = previous->index() + 1,
+          .incarnation = incarnation,
+          .first_seq = previous->header().next_seq(),
+          .previous = previous->digest(),
+          .ids = previous->ids_after()};
 }
 
 const size_t Entry::kMaxBodyBytes =

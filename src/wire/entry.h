@@ -53,8 +53,22 @@ struct Header {
   Seq last_seq() const { return next_seq() - 1; }
 };
 
+// Names one entry of a source and, through the hash chain, all before it.
+struct EntryId {
+  Index index;
+  Digest digest{};
+  bool operator==(const EntryId&) const = default;
+};
+
+// For operators: the index, a colon, and the digest in hex.
+std::string to_string(const EntryId& id);
+std::optional<EntryId> parse_entry_id(std::string_view text);
+
 class Entry;
 using EntryPtr = std::shared_ptr<const Entry>;
+
+// For an entry without messages that follows `previous`, or is the first if that is null.
+Header header_after(Source source, const Entry* previous, Incarnation incarnation);
 
 // Immutable and well formed, but not by that authentic: see body_matches() and signed_by().
 class Entry {
@@ -73,6 +87,7 @@ class Entry {
   Index index() const { return header_.index; }
   // Of the header and the signature, and through them of the body and the whole stream before.
   const Digest& digest() const { return digest_; }
+  EntryId id() const { return {index(), digest_}; }
   ByteSpan bytes() const { return bytes_; }
   std::vector<MessageView> messages() const;
   ByteSpan stamp() const { return stamp_; }

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "wire/hash.h"
 #include "wire/id_chain.h"
 
@@ -90,10 +91,38 @@ struct Lead {
   auto fields() { return std::tie(incarnation, head); }
 };
 
-// Put this on your disk, and only then pass it on.
+// Put this on your disk.
 struct Accept {
   ByteSpan entry;
   auto fields() { return std::tie(entry); }
+};
+
+// The authenticators of one statement, by the controller's port to their author. Empty where an
+// acceptor has not made the statement.
+using Proofs = std::array<ByteSpan, kMaxLinks>;
+
+// These acceptors have said Accepted of this entry. If they are a majority, it is committed.
+struct Certificate {
+  Index index;
+  Digest digest{};
+  Proofs proofs;
+  auto fields() { return std::tie(index, digest, proofs); }
+};
+
+// Another acceptor is locked on this entry. Say Disowned if you can.
+struct Query {
+  Index index;
+  Digest digest{};
+  auto fields() { return std::tie(index, digest); }
+};
+
+// These acceptors have said Disowned. If they are enough, the entry will never be committed.
+struct Release {
+  Incarnation promised;
+  Index index;
+  Digest digest{};
+  Proofs proofs;
+  auto fields() { return std::tie(promised, index, digest, proofs); }
 };
 
 // From a controller's neighbours to it.
@@ -120,11 +149,48 @@ struct Fetched {
   auto fields() { return std::tie(entry); }
 };
 
-// Your chain is on my disk up to this entry.
+// I vouch for this entry, and it is on my disk; or I have decided it.
 struct Accepted {
   Index index;
   Digest digest{};
+  ByteSpan proof;
+  auto fields() { return std::tie(index, digest, proof); }
+};
+
+// How far I have come with your stream. The first one answers Lead.
+struct Progress {
+  Index committed;  // I can vote for every entry up to this one
+  Digest digest{};  // of that entry
+  Index decided;
+  Index delivered;        // decided, and on my disk
+  bool diverged = false;  // I cannot follow you: my history is another, or I have a later leader
+  auto fields() { return std::tie(committed, digest, decided, delivered, diverged); }
+};
+
+// I cannot stage your chain, because I have vouched for this entry and your chain lacks it.
+struct Locked {
+  Index index;
+  Digest digest{};
   auto fields() { return std::tie(index, digest); }
+};
+
+// The answer to Query: I have promised this incarnation, and neither vouch for the entry nor have
+// decided it.
+struct Disowned {
+  Incarnation promised;
+  Index index;
+  Digest digest{};
+  ByteSpan proof;
+  auto fields() { return std::tie(promised, index, digest, proof); }
+};
+
+// Between two acceptors of one source, by way of their common neighbour that is not the controller.
+struct Detour {
+  Source source;
+  Port from;  // the controller's ports to the two
+  Port to;
+  ByteSpan frame;  // a Certificate, a Fetch or a Fetched
+  auto fields() { return std::tie(source, from, to, frame); }
 };
 
 // The roll call, between a parent and a child in one of the caller's trees.
@@ -193,7 +259,8 @@ struct IdsSent {
 using Frame =
     std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise, Fetched,
                  Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted,
-                 ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply>;
+                 ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply, Certificate,
+                 Progress, Locked, Query, Disowned, Release, Detour>;
 
 void encode_frame(Frame frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);

@@ -160,8 +160,10 @@ class Fleet(unittest.TestCase):
     def test_a_controller_that_loses_its_disk_with_four_neighbours_stalls_and_is_never_wrong(self):
         report = self.lose_and_rejoin(1, 'expect = "safe-only"' + SCENARIO, keep_disk=False)
         self.assertEqual((report["ok"], report["wrong"], report["logs_checked"]), (True, 0, 27))
-        self.assertGreater(report["evidence"]["undecided"], 0)
-        self.assertGreater(report["missing"], 0, "what it acknowledged before is still owed")
+        self.assertLess(report["acknowledged"], report["published"])
+        self.assertIsNone(next(each["ms"] for each in report["catch_up"] if each["node"] == 13))
+        # Its two remaining neighbours pass on what it had acknowledged.
+        self.assertEqual((report["missing"], report["distinct_logs"]), (0, 1))
 
 
 if __name__ == "__main__":

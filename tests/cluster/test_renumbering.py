@@ -27,6 +27,8 @@ class Renumbering(FaultTest):
             config.update(epoch=2, node=new_id[old])
             config["neighbour"] = [cables[neighbour(new_id[old], port)] | {"port": port}
                                    for port in ("+x", "-x", "+y", "-y", "+z", "-z")]
+            config["peer"] = [{"node": node, "public_keys": cable["public_keys"]}
+                              for node, cable in cables.items()]
             for listed in config["controller"]:
                 source = listed["node"]
                 listed.update(node=new_id[source], source=source, resume_after=len(self.sent[source]))

@@ -219,8 +219,9 @@ class UnderTraffic(SiteTest):
     def test_replacing_nodes_and_rotating_a_node_key(self):
         node = self.nodes[1]
         old_key = (node.folder / "node.key").read_text()
-        neighbours = [self.nodes[n] for n in (0, 2, 4, 7)]
-        for step, affected in [("add", neighbours), ("switch", [node]), ("revoke", neighbours)]:
+        # Its own neighbours, and 3 and 6, which are the controller's other neighbours.
+        readers = [self.nodes[n] for n in (0, 2, 3, 4, 6, 7)]
+        for step, affected in [("add", readers), ("switch", [node]), ("revoke", readers)]:
             self.assertEqual(self.key(step, "cn1"), affected)
             self.roll(affected)
 
@@ -251,11 +252,11 @@ class UnderTraffic(SiteTest):
         config = read_config(self.controller)
         del config["controller"][0]["keys"][0]["last_seq"]
         write_config(self.controller, config)
+        before = stream(self.nodes[8].status())["last_entry"]
         self.controller.start()
-        self.controller.wait_ready()
-        seq = self.controller.publish(b"with the revoked key")["seq"]
         status = wait_status(self.nodes[8], lambda status: "signature" in stream(status)["alarm"], "it objects")
-        self.assertLess(stream(status)["delivered"], seq)
+        self.assertEqual(stream(status)["last_entry"], before)
+        self.assertEqual(self.controller.status()["state"], "recovering")
 
     def test_adding_a_controller(self):
         new = self.nodes[4]

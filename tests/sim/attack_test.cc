@@ -8,6 +8,21 @@ namespace {
 
 constexpr Source kSource = Solo::kSource;
 
+// Over ten seconds, with a turn after each move.
+void keep_up(Solo& victim, const std::function<void(uint64_t)>& move) {
+  for (uint64_t round = 1; round <= 2000; ++round) {
+    move(round);
+    victim.turn(5ms);
+  }
+}
+
+template <class Kind>
+size_t take(Solo& victim, Port port) {
+  return std::ranges::count_if(
+      std::exchange(victim.outbox[port.value], {}),
+      [](const Bytes& frame) { return std::holds_alternative<Kind>(*decode_frame(frame)); });
+}
+
 // Node 1, which is beside the controller.
 class Attack : public testing::Test {
  protected:
@@ -30,24 +45,7 @@ class Attack : public testing::Test {
     ASSERT_EQ(victim.log->next(kSource), last->index() + 1);
   }
 
-  // Over ten seconds, with a turn after each move.
-  void keep_up(const std::function<void(uint64_t)>& move) {
-    for (uint64_t round = 1; round <= 2000; ++round) {
-      move(round);
-      victim.turn(5ms);
-    }
-  }
-
-  template <class Kind>
-  size_t take(Port port) {
-    return std::ranges::count_if(
-        std::exchange(victim.outbox[port.value], {}),
-        [](const Bytes& frame) { return std::holds_alternative<Kind>(*decode_frame(frame)); });
-  }
-
   Solo victim{settings()};
-  const Carrier carrier{6};
-  const Routes routes = routes_at(victim.settings.shape, NodeId(0), NodeId(1));
   const Port controller = *victim.settings.port_to(NodeId(0));
   const Port attacker = *victim.settings.port_to(NodeId(4));
   EntryPtr last;
@@ -59,7 +57,7 @@ class Attack : public testing::Test {
 TEST_F(Attack, AskingForTheWholeLogAgainAndAgain) {
   deliver(32, 60 * KiB);
   victim.bytes_read = 0;
-  keep_up([&](uint64_t round) {
+  keep_up(victim, [&](uint64_t round) {
     if (round % 20 != 0) return;  // as often as the links allow a handshake
     victim.reconnect(attacker);
     victim.hear(attacker, Window{kSource, Index(1), ~0u});
@@ -70,52 +68,55 @@ TEST_F(Attack, AskingForTheWholeLogAgainAndAgain) {
   const Port other = *victim.settings.port_to(NodeId(7));
   victim.hear(other, Window{kSource, Index(1), ~0u});
   victim.turn();
-  EXPECT_EQ(take<Copy>(other), 32u);
+  EXPECT_EQ(take<Copy>(victim, other), 32u);
   victim.turn(1s);
-  EXPECT_EQ(take<Copy>(attacker), 32u);
+  EXPECT_EQ(take<Copy>(victim, attacker), 32u);
 }
 
 TEST_F(Attack, AWindowThatNothingFits) {
   deliver(2, 60 * KiB);
-  keep_up([&](uint64_t) { victim.hear(attacker, Window{kSource, Index(1), 1}); });
+  keep_up(victim, [&](uint64_t) { victim.hear(attacker, Window{kSource, Index(1), 1}); });
   EXPECT_LT(victim.bytes_read, kMostRead);
 }
 
 TEST_F(Attack, AControllerFetchesWithoutEnd) {
   deliver(4, 60 * KiB);
-  keep_up([&](uint64_t) {
+  keep_up(victim, [&](uint64_t) {
     victim.hear(controller, Fetch{Index(1), Index(4)});
-    take<Fetched>(controller);
+    take<Fetched>(victim, controller);
   });
   EXPECT_LT(victim.bytes_read, kMostRead);
 }
 
 // Every healthy node below the liar would otherwise pass on all of it.
-TEST_F(Attack, ReplacingCopiesWithoutEnd) {
+TEST(AttackOnARelay, ReplacingCopiesWithoutEnd) {
+  Solo victim(Solo::settings_of(NodeId(4)));
+  for (Port port; port.value < 6; ++port) victim.reconnect(port);
+  const Routes routes = routes_at(victim.settings.shape, NodeId(0), NodeId(4));
   Port parent;
   Port child;
   for (Port in; in.value < 6; ++in) {
     for (Port out; out.value < 6; ++out) {
-      if (in != out && out != controller && routes.in[in.value] == routes.out[out.value]) {
+      if (in != out && routes.in[in.value] == routes.out[out.value]) {
         std::tie(parent, child) = std::pair(in, out);
       }
     }
   }
   victim.hear(child, Window{kSource, Index(1), kMaxLaneBytes});
-  const Bytes piece(carrier.piece_bytes(200));
+  const Bytes piece(Carrier(6).piece_bytes(200));
   size_t passed_on = 0;
-  keep_up([&](uint64_t round) {
+  keep_up(victim, [&](uint64_t round) {
     for (Index index(1); index <= Index(kWindowEntries); ++index) {
       victim.hear(parent, Copy{kSource, index, Digest{uint8_t(round)}, 200, piece});
     }
-    passed_on += take<Copy>(child);
+    passed_on += take<Copy>(victim, child);
   });
   EXPECT_GE(passed_on, kWindowEntries);
   EXPECT_LT(passed_on, 5000u);
 
   // Once the liar has been repaired, the truth does not wait behind its lies.
   const EntryPtr truth = victim.seal(nullptr, 8);
-  take<Copy>(child);
+  take<Copy>(victim, child);
   victim.hear_copy(parent, *truth);
   victim.turn(20ms);
   ASSERT_FALSE(victim.outbox[child.value].empty());
@@ -123,12 +124,12 @@ TEST_F(Attack, ReplacingCopiesWithoutEnd) {
 }
 
 TEST_F(Attack, AControllerAsksForPromisesWithoutEnd) {
-  keep_up([&](uint64_t round) {
+  keep_up(victim, [&](uint64_t round) {
     victim.hear(controller, Bid{Incarnation(round)});
     victim.hear(controller, Prepare{Incarnation(round), round});
   });
   EXPECT_LT(victim.log->written().value, 300u);
-  EXPECT_LT(take<Promise>(controller), 300u);
+  EXPECT_LT(take<Promise>(victim, controller), 300u);
   victim.turn(1s);
   EXPECT_EQ(victim.log->acceptor_state(kSource).promised, Incarnation(2000));
 }
@@ -152,13 +153,13 @@ TEST_F(Attack, AControllerMakesItAddUpItsStagedEntriesForEachFrame) {
 
 TEST_F(Attack, ChatterAboutExtentsGoesNoFurther) {
   for (Port port; port.value < 6; ++port) victim.hear(port, Window{kSource, Index(1), 1});
-  keep_up([&](uint64_t round) {
+  keep_up(victim, [&](uint64_t round) {
     for (Port liar : {controller, attacker}) {
       victim.hear(liar, RangeAdvert{kSource, Index(1), Index(round), uint8_t(4 - round % 5)});
     }
   });
   // At most five for each tick of 200 ms.
-  for (Port port; port.value < 6; ++port) EXPECT_LE(take<RangeAdvert>(port), 5 * 51u);
+  for (Port port; port.value < 6; ++port) EXPECT_LE(take<RangeAdvert>(victim, port), 5 * 51u);
 }
 
 TEST(AttackOnAController, PromisesWithFalseSignatures) {
@@ -185,17 +186,19 @@ TEST(AttackOnAController, ClosingAndOpeningAWindow) {
     for (Port port; port.value < 6; ++port) controller.hear(port, answer);
   }
   controller.turn();
+  const Progress level{Index(1), controller.deliver_proposals().digest, Index(1), Index(1)};
   ASSERT_TRUE(controller.node->publish({.topic = "routes", .data = Bytes(kMaxDataBytes)}));
 
-  size_t sent = 0;
+  size_t proposals = 0;
+  controller.outbox = {};
   for (int round = 0; round < 2000; ++round) {
-    controller.hear(Port(0), Window{kSource, Index(1), 0});
-    controller.hear(Port(0), Window{kSource, Index(1), kMaxLaneBytes});
+    controller.hear(Port(0), Window{kSource, Index(2), 0});
+    controller.hear(Port(0), Window{kSource, Index(2), kMaxLaneBytes});
+    controller.hear(Port(0), round % 2 ? level : Progress{});
     controller.turn(5ms);
-    sent += std::exchange(controller.outbox[0], {}).size();
+    proposals += std::ranges::count_if(std::exchange(controller.outbox[0], {}), is_frame<Accept>);
   }
-  EXPECT_GT(sent, 1u);
-  EXPECT_LT(sent, 400u);
+  EXPECT_EQ(proposals, 1u);
 }
 
 }  // namespace

@@ -67,7 +67,7 @@ TEST_F(Forgery, ThreeLiarsWithTheKeyStallTheirVictimWhichSaysWhy) {
   ASSERT_TRUE(waiting);
   EXPECT_EQ(waiting->first_seq, Seq(1));
   EXPECT_GT(waiting->age, 100ms);
-  const Digest truth = world.ledger().entry(kSource, Index(1))->digest();
+  const Digest truth = world.ledger().entry(kSource, waiting->index)->digest();
   EXPECT_EQ(std::ranges::count(waiting->votes, truth), 3);
   EXPECT_EQ(std::ranges::count(waiting->votes, std::optional<Digest>()), 0);
   expect_recovery(Seq(8));

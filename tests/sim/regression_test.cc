@@ -95,11 +95,12 @@ TEST(Regression, AControllerNotesThePublishIdsThatFollowAFilledHole) {
   ASSERT_EQ(controller.log->next(kSource), Index(4));
   for (Port port(1); port.value < 6; ++port) controller.hear(port, promise);
   controller.turn();
+  controller.deliver_proposals();
   EXPECT_EQ(controller.node->publish({.topic = "routes", .publish_id = "once"}).value_or(Seq()),
             Seq(3));
 }
 
-TEST(Regression, AfterASkipAllParentsHearAtOnceAndTheControllerStartsOver) {
+TEST(Regression, AfterASkipAllParentsHearAtOnce) {
   Settings settings = Solo::settings_of(NodeId(1));
   settings.skip_gaps = true;
   Solo neighbour(settings);
@@ -122,7 +123,8 @@ TEST(Regression, AfterASkipAllParentsHearAtOnceAndTheControllerStartsOver) {
       child.move_window(std::get<Window>(*decode_frame(frame)));
     }
     EXPECT_TRUE(child.is_open());
-    EXPECT_EQ(child.cursor(), Index(port == settings.port_to(kController) ? 5 : 7));
+    EXPECT_EQ(child.cursor(), Index(7));
+    EXPECT_EQ(child.next(), Index(5));
   }
 }
 

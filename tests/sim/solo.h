@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "lab/disk/sim_disk.h"
+#include "lab/sim/keys.h"
 #include "log/log.h"
 #include "node/node.h"
 #include "torus/trees.h"
@@ -38,6 +39,7 @@ class Solo final : private Store, private Links {
 
   explicit Solo(Settings chosen) : settings(std::move(chosen)) {
     settings.controllers = {{kSource, NodeId(0), {"routes"}, {{key}}}};
+    add_authenticators(settings);
     if (settings.self == NodeId(0)) settings.signer = key;
     INVARIANT(Log::found(disk, settings.cluster, settings.self, {}));
     start();
@@ -79,6 +81,20 @@ class Solo final : private Store, private Links {
       log->finish_commit(std::move(commit));
       node->step(now);
     }
+  }
+
+  // For a controller that leads: all its neighbours say that they have delivered what it proposes.
+  EntryId deliver_proposals() {
+    const auto report = [this](const EntryId& last) {
+      for (Port port; port.value < 6; ++port)
+        hear(port, Progress{last.index, last.digest, last.index, last.index});
+      turn();
+      return last;
+    };
+    const EntryPtr newest = log->newest(kSource);
+    report(newest ? newest->id() : EntryId{});
+    return report(
+        Entry::decode_copy(std::get<Accept>(*decode_frame(outbox[0].back())).entry)->id());
   }
 
   // The controller's next entry after `previous`, with one message.
@@ -129,6 +145,7 @@ class Solo final : private Store, private Links {
   void give_up(Source source, Index from) override { log->give_up(source, from); }
   Index floor(Source source) const override { return log->floor(source); }
   EntryPtr newest(Source source) const override { return log->newest(source); }
+  Index durable_next(Source source) const override { return log->durable_next(source); }
   Seq delivered(Source source) const override { return log->delivered(source); }
   void append(EntryPtr entry) override { log->append(std::move(entry)); }
   void skip_to(Source source, Index index) override { log->skip_to(source, index); }

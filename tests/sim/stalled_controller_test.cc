@@ -75,7 +75,7 @@ TEST(StalledController, GoesOnWhenItNeedsANeighbourThatHasSkippedPastItsLog) {
   // The trees decide and trim, while the controller hears from only two neighbours.
   const Port to_controller = *faulty.settings().port_to(kController);
   faulty.intercept({.on_send = [=](Port port, const Frame& frame) {
-    return port != to_controller || std::holds_alternative<Window>(frame);
+    return port != to_controller || !std::holds_alternative<Progress>(frame);
   }});
   publish(world, 40);
   ASSERT_EQ(world.ledger().acknowledgements(), 1u);

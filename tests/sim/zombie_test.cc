@@ -10,9 +10,10 @@ namespace {
 class Zombie : public testing::Test {
  protected:
   Zombie() {
-    for (Port port; port.value < 6; ++port) {
-      neighbours.push_back(
-          std::make_unique<Solo>(Solo::settings_of(shape.neighbour(NodeId(0), port))));
+    for (NodeId node; node.value < shape.nodes(); ++node) {
+      nodes.push_back(node == kController ? nullptr
+                                          : std::make_unique<Solo>(Solo::settings_of(node)));
+      for (Port port; nodes.back() && port.value < 6; ++port) nodes.back()->reconnect(port);
     }
   }
 
@@ -23,67 +24,80 @@ class Zombie : public testing::Test {
     return settings;
   }
 
+  Solo& at(NodeId node) { return node == kController ? *plugged_in : *nodes[node.value]; }
+
   void plug_in(Solo& controller) {
+    plugged_in = &controller;
     for (Port port; port.value < 6; ++port) {
       controller.reconnect(port);
-      neighbours[port.value]->reconnect(shape.opposite(port));
+      at(shape.neighbour(kController, port)).reconnect(shape.opposite(port));
     }
-  }
-
-  static void carry(Solo& from, Port out, Solo& to, Port in) {
-    for (const Bytes& frame : std::exchange(from.outbox[out.value], {}))
-      to.node->receive(in, frame);
-    to.turn();
   }
 
   // What the controller says to the last answers is still in its outbox afterwards.
-  void round_trip(Solo& controller) {
-    for (Port port; port.value < 6; ++port) {
-      carry(controller, port, *neighbours[port.value], shape.opposite(port));
-    }
-    for (Port port; port.value < 6; ++port) {
-      carry(*neighbours[port.value], shape.opposite(port), controller, port);
+  void round_trip() {
+    for (NodeId node; node.value < shape.nodes(); ++node) {
+      for (Port port; port.value < 6; ++port) {
+        Solo& to = at(shape.neighbour(node, port));
+        for (const Bytes& frame : std::exchange(at(node).outbox[port.value], {})) {
+          to.node->receive(shape.opposite(port), frame);
+        }
+        to.turn();
+      }
     }
   }
 
   // Ends before any neighbour has heard its Lead.
-  void recover(Solo& controller) {
+  void gather_promises(Solo& controller) {
     plug_in(controller);
-    for (int trips = 0; controller.node->status(controller.now).state != State::kReady; ++trips) {
+    for (int trips = 0; std::ranges::none_of(controller.outbox[0], is_frame<Lead>); ++trips) {
       ASSERT_LT(trips, 10);
-      round_trip(controller);
+      round_trip();
     }
+  }
+
+  void settle() {
+    for (int trips = 0; trips < 20; ++trips) round_trip();
   }
 
   // The seq that its client is told, or 0.
   Seq publish(Solo& controller, std::string_view data) {
     plug_in(controller);
-    const auto seq = controller.node->publish({.topic = "routes", .data = as_bytes(data)});
-    for (int trips = 0; trips < 10; ++trips) round_trip(controller);
+    const auto offer = [&] {
+      return controller.node->publish({.topic = "routes", .data = as_bytes(data)});
+    };
+    auto seq = offer();
+    settle();
+    if (!seq) seq = offer();  // it may have had to finish its recovery first
+    settle();
     return seq && controller.log->delivered(Solo::kSource) >= *seq ? *seq : Seq();
   }
 
   const Shape shape = *Shape::parse("3x3x3");
-  std::vector<std::unique_ptr<Solo>> neighbours;  // by the controller's port
+  static constexpr NodeId kController{0};
+  std::vector<std::unique_ptr<Solo>> nodes;  // all but the controller
+  Solo* plugged_in = nullptr;
   Solo old_run{run_as(Incarnation(1))};
   Solo new_run{run_as(Incarnation(2))};
 };
 
 TEST_F(Zombie, IsFencedOffByItsReplacementsPromisesAlone) {
-  recover(old_run);
-  round_trip(old_run);
-  recover(new_run);
+  gather_promises(old_run);
+  settle();
+  ASSERT_EQ(old_run.node->status(old_run.now).state, State::kReady);
+  gather_promises(new_run);
 
   EXPECT_EQ(publish(old_run, "old"), Seq());
+  EXPECT_EQ(old_run.node->status(old_run.now).state, State::kForked);
   EXPECT_EQ(publish(new_run, "new"), Seq(1));
-  const Solo& neighbour = *neighbours[0];
+  const Solo& neighbour = at(NodeId(1));
   EXPECT_THAT(neighbour.node->status(neighbour.now).sources[0].alarm,
               testing::HasSubstr("running twice"));
 }
 
 TEST_F(Zombie, IsFencedOffEvenIfItNeverLed) {
-  recover(old_run);
-  recover(new_run);
+  gather_promises(old_run);
+  gather_promises(new_run);
 
   EXPECT_EQ(publish(old_run, "old"), Seq());
   EXPECT_EQ(publish(new_run, "new"), Seq(1));

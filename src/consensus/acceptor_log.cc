@@ -1,0 +1,123 @@
+#include "consensus/acceptor_log.h"
+
+#include <ranges>
+
+namespace toruscast {
+
+AcceptorLog::AcceptorLog(Context& context, Stream& stream)
+    : store_(context.store),
+      stream_(stream),
+      source_(stream.source()),
+      attestor_(context.settings, stream.controller()) {}
+
+EntryPtr AcceptorLog::tip() const {
+  for (const StagedEntry& staged : store_.staged(source_) | std::views::reverse) {
+    if (!stream_.controller().is_void(*staged.entry)) return staged.entry;
+  }
+  return store_.newest(source_);
+}
+
+const StagedEntry* AcceptorLog::find_staged(Index index) const {
+  const auto& staged = store_.staged(source_);
+  if (staged.empty()) return nullptr;
+  const uint64_t place = index - staged.front().entry->index();
+  return place < staged.size() ? &staged[place] : nullptr;
+}
+
+bool AcceptorLog::is_staged(const EntryId& entry) const {
+  const StagedEntry* staged = find_staged(entry.index);
+  return staged && staged->entry->digest() == entry.digest;
+}
+
+EntryPtr AcceptorLog::read(Index index) {
+  const StagedEntry* staged = find_staged(index);
+  const EntryPtr entry = staged ? staged->entry : store_.read(source_, index);
+  return entry && !stream_.controller().is_void(*entry) ? entry : nullptr;
+}
+
+AcceptorLog::Stance AcceptorLog::stance(const EntryId& entry) {
+  if (entry.index < stream_.next()) {
+    const EntryPtr decided = store_.read(source_, entry.index);
+    if (!decided || stream_.controller().is_void(*decided)) return Stance::kUnknown;
+    return decided->digest() == entry.digest ? Stance::kAccepted : Stance::kDisowned;
+  }
+  const auto locks = locks_from(entry.index);
+  if (locks.empty() || locks.front()->id() != entry) return Stance::kDisowned;
+  return staged_at_ <= store_.durable() ? Stance::kAccepted : Stance::kUnknown;
+}
+
+// The first entry after a skip follows nothing that this node holds. It cannot wait to be decided,
+// since that may take this node's own vote.
+bool AcceptorLog::connects(const Entry& entry) const {
+  const EntryPtr newest = store_.newest(source_);
+  if (entry.index() == stream_.next()) {
+    const bool ends_gap = entry.index() > (newest ? newest->index() + 1 : Index(1));
+    return ends_gap || entry.follows(newest.get());
+  }
+  const StagedEntry* before = find_staged(entry.index() - 1);
+  return before && entry.follows(before->entry.get());
+}
+
+std::vector<EntryPtr> AcceptorLog::locks_from(Index index) const {
+  std::vector<EntryPtr> locks;
+  for (const StagedEntry* staged; (staged = find_staged(index)); ++index) {
+    const Incarnation incarnation = staged->entry->header().incarnation;
+    if (staged->vouched && generation_of(incarnation) == stream_.controller().generation() &&
+        (locks.empty() || locks.back()->header().incarnation != incarnation)) {
+      locks.push_back(staged->entry);
+    }
+  }
+  return locks;
+}
+
+std::vector<EntryPtr> AcceptorLog::last_accepted() const {
+  std::vector<EntryPtr> last;
+  if (EntryPtr newest = store_.newest(source_)) last.push_back(std::move(newest));
+  for (const auto& [entry, vouched] : store_.staged(source_)) {
+    if (!vouched) continue;
+    if (!last.empty() && last.back()->header().incarnation == entry->header().incarnation)
+      last.pop_back();
+    last.push_back(entry);
+  }
+  return last;
+}
+
+void AcceptorLog::stage(StagedEntry staged) {
+  store_.stage(std::move(staged));
+  staged_at_ = store_.written();
+  if (highest_) note_committed(highest_->entry);
+}
+
+OwnedProofs AcceptorLog::learn(const Certificate& certificate) {
+  const EntryId entry{certificate.index, certificate.digest};
+  OwnedProofs proofs = attestor_.valid({entry}, certificate.proofs);
+  if (attestor_.is_certificate(proofs)) {
+    note_committed(entry);
+    if (!highest_ || highest_->entry.index < entry.index) highest_ = {entry, proofs};
+  }
+  return proofs;
+}
+
+void AcceptorLog::note_committed(const EntryId& entry) {
+  if (is_staged(entry) && (entry.index > certified_.index || !is_staged(certified_)))
+    certified_ = entry;
+}
+
+// A certificate speaks for one chain, so it counts only while its own entry is still staged.
+EntryId AcceptorLog::committed() const {
+  if (certified_.index >= stream_.next() && is_staged(certified_) && find_staged(stream_.next()))
+    return certified_;
+  return stream_.previous() ? stream_.previous()->id() : EntryId{};
+}
+
+bool AcceptorLog::cast_votes() {
+  bool any = false;
+  for (Index index = stream_.next(), last = committed().index; index <= last; ++index) {
+    if (stream_.has_voted(index)) continue;
+    if (!stream_.vote(*find_staged(index)->entry)) break;
+    any = true;
+  }
+  return any;
+}
+
+}  // namespace toruscast

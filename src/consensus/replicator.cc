@@ -1,0 +1,207 @@
+#include "consensus/replicator.h"
+
+#include "broadcast/claims.h"
+
+namespace toruscast {
+
+// It cannot check a proof. It takes one for each connection, so a liar cannot have it send them all
+// again and again.
+void Replicator::Collection::add(Port author, ByteSpan proof) {
+  if (!proofs[author.value].empty() || proof.empty() || proof.size() > kMaxProofBytes) return;
+  proofs[author.value].assign(proof.begin(), proof.end());
+  unsent.set();
+}
+
+Replicator::Replicator(Context& context, Stream& stream, Incarnation incarnation)
+    : context_(context),
+      stream_(stream),
+      incarnation_(incarnation),
+      followers_(context.ports.size()) {}
+
+void Replicator::propose(EntryPtr entry) {
+  proposal_bytes_ += entry->bytes().size();
+  proposals_.push_back({std::move(entry)});
+}
+
+Replicator::Proposal* Replicator::find(Index index) {
+  const uint64_t place = index - proposals_.front().entry->index();
+  return place < proposals_.size() ? &proposals_[place] : nullptr;
+}
+
+// The acceptor will say everything again, and may have forgotten all that it was told.
+void Replicator::link_down(Port port) {
+  followers_[port.value] = {};
+  for (Proposal& proposal : proposals_) {
+    proposal.accepted.proofs[port.value].clear();
+    proposal.accepted.unsent.set(port.value);
+  }
+  for (Follower& follower : followers_) {
+    if (!follower.lock) continue;
+    follower.lock->disowned.proofs[port.value].clear();
+    follower.lock->unasked.set(port.value);
+  }
+}
+
+void Replicator::receive(Port port, const Accepted& accepted) {
+  Proposal* proposal = find(accepted.index);
+  if (!proposal || proposal->entry->digest() != accepted.digest) return;
+  proposal->accepted.add(port, accepted.proof);
+  std::optional<Lock>& lock = followers_[port.value].lock;
+  if (lock && proposal->entry->header().incarnation == incarnation_) lock.reset();
+}
+
+void Replicator::receive(Port port, const Progress& progress) {
+  Follower& follower = followers_[port.value];
+  follower.progress = progress;
+  const Proposal* proposal = find(progress.committed);
+  follower.progress->diverged |=
+      progress.committed > head() || (proposal && proposal->entry->digest() != progress.digest);
+  if (follower.progress->diverged) return;
+
+  // The digest vouches for nothing past `committed`.
+  follower.progress->delivered = std::min(progress.delivered, progress.committed);
+  stream_.relay().child(port).set_held(progress.committed);
+  const Index next = std::min(progress.decided, head()) + 1;
+  for (auto& sizes = follower.unanswered; !sizes.empty() && follower.cursor - sizes.size() < next;
+       sizes.pop_front()) {
+    follower.unanswered_bytes -= sizes.front();
+  }
+  follower.cursor = std::max(follower.cursor, next);
+}
+
+void Replicator::receive(Port port, const Locked& locked) {
+  followers_[port.value].lock = Lock{{locked.index, locked.digest}, std::bitset<kMaxLinks>().set()};
+}
+
+void Replicator::receive(Port port, const Disowned& disowned) {
+  for (Follower& follower : followers_) {
+    if (follower.lock && follower.lock->entry == EntryId{disowned.index, disowned.digest} &&
+        disowned.promised == incarnation_) {
+      follower.lock->disowned.add(port, disowned.proof);
+    }
+  }
+}
+
+Index Replicator::reached_by_majority(Index Progress::*field) const {
+  Claims<Index> claims;
+  for (const Follower& follower : followers_) {
+    if (follower.progress && !follower.progress->diverged) claims.add(*follower.progress.*field);
+  }
+  return claims.reached_by(context_.settings.shape.majority());
+}
+
+bool Replicator::has_room_for(size_t bytes) const {
+  return proposals_.size() + 1 < kWindowEntries && proposal_bytes_ + bytes <= kMaxUnsettledBytes;
+}
+
+bool Replicator::is_forked() const {
+  const auto diverged = [](const Follower& follower) {
+    return follower.progress && follower.progress->diverged;
+  };
+  return size_t(std::ranges::count_if(followers_, diverged)) > context_.settings.fault_budget;
+}
+
+std::vector<NodeId> Replicator::locked() const {
+  std::vector<NodeId> nodes;
+  for (Port port : context_.ports) {
+    if (followers_[port.value].lock)
+      nodes.push_back(context_.settings.shape.neighbour(context_.settings.self, port));
+  }
+  return nodes;
+}
+
+void Replicator::step() {
+  const Index done = std::min(settled(), stream_.next() - 1);
+  for (; proposals_.size() > 1 && proposals_.front().entry->index() <= done;
+       proposals_.pop_front()) {
+    proposal_bytes_ -= proposals_.front().entry->bytes().size();
+  }
+  for (Port port : context_.ports) {
+    if (context_.can_send(port) && !std::exchange(followers_[port.value].told, true)) {
+      context_.links.send(port, Lead{incarnation_, head()});
+    }
+  }
+  for (Port port : context_.ports) {
+    send_certificates(port);
+    resolve_lock(port);
+  }
+}
+
+// Some of the proofs may be false, so an acceptor gets them again whenever there are more.
+bool Replicator::is_ready_for(Collection& collection, size_t quorum, Port port) {
+  if (!collection.unsent[port.value] || count(collection.proofs) < quorum ||
+      !context_.can_send(port))
+    return false;
+  collection.unsent.reset(port.value);
+  return true;
+}
+
+// An acceptor that has decided the last entry gets its certificate all the same. It may have to
+// pass it on, if this controller dies.
+void Replicator::send_certificates(Port port) {
+  const Follower& follower = followers_[port.value];
+  if (!follower.progress) return;
+  const Index first = std::clamp(std::min(follower.progress->committed, head()) + 1,
+                                 proposals_.front().entry->index(), head());
+  for (Index index = first; index < follower.cursor; ++index) {
+    auto& [entry, accepted] = *find(index);
+    if (is_ready_for(accepted, context_.settings.shape.majority(), port)) {
+      context_.links.send(port, Certificate{index, entry->digest(), views(accepted.proofs)});
+    }
+  }
+}
+
+void Replicator::resolve_lock(Port port) {
+  std::optional<Lock>& lock = followers_[port.value].lock;
+  if (!lock) return;
+  const auto& [index, digest] = lock->entry;
+  for (Port other : context_.ports) {
+    if (!lock->unasked[other.value] || !followers_[other.value].told || !context_.can_send(other) ||
+        !context_.can_afford(context_.replay[port.value])) {
+      continue;
+    }
+    // The one that asks pays, as much as it may cost the one that answers.
+    context_.replay[port.value].spend(kMaxEntryBytes);
+    context_.links.send(other, Query{index, digest});
+    lock->unasked.reset(other.value);
+  }
+  if (is_ready_for(lock->disowned, context_.settings.release_quorum(), port)) {
+    context_.links.send(port, Release{incarnation_, index, digest, views(lock->disowned.proofs)});
+  }
+}
+
+bool Replicator::send_round() {
+  bool sent = false;
+  for (Port port : context_.ports) sent |= send_proposal(port);
+  return sent;
+}
+
+// An acceptor that is far behind catches up by ordinary copies, like any node. One that is near
+// gets even the entries that are already in the log whole, since its word may be needed for what
+// follows them.
+bool Replicator::send_proposal(Port port) {
+  Follower& follower = followers_[port.value];
+  if (!follower.progress || follower.progress->diverged || follower.cursor > head()) return false;
+  const Index window_end = follower.cursor - follower.unanswered.size() + kMaxProposedEntries;
+  if (window_end <= std::max(follower.cursor, stream_.next()) ||
+      follower.unanswered_bytes + kMaxEntryBytes > kMaxProposedBytes || !context_.can_send(port) ||
+      !context_.can_afford(context_.replay[port.value])) {
+    return false;
+  }
+
+  const Proposal* proposal = find(follower.cursor);
+  if (!proposal && !context_.store.is_at_hand(stream_.source(), follower.cursor)) {
+    context_.waiting_for_read = true;
+    return false;
+  }
+  const EntryPtr entry =
+      proposal ? proposal->entry : context_.store.read(stream_.source(), follower.cursor);
+  if (!entry) return false;
+  context_.replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
+  context_.links.send(port, Accept{entry->bytes()});
+  follower.unanswered_bytes += follower.unanswered.emplace_back(entry->bytes().size());
+  ++follower.cursor;
+  return true;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,90 @@
+// The leading controller's side of its links: proposals out, and the acceptors' statements carried
+// from each to the others. See docs/consensus.md.
+#pragma once
+
+#include <deque>
+
+#include "broadcast/stream.h"
+#include "consensus/attestor.h"
+
+namespace toruscast {
+
+class Replicator {
+ public:
+  Replicator(Context& context, Stream& stream, Incarnation incarnation);
+
+  // The next entry of the chain. At least one comes before the first step().
+  void propose(EntryPtr entry);
+
+  void link_down(Port port);
+  void receive(Port port, const Accepted& accepted);
+  void receive(Port port, const Progress& progress);
+  void receive(Port port, const Locked& locked);
+  void receive(Port port, const Disowned& disowned);
+
+  // Sends all but the proposals.
+  void step();
+  // Sends at most one proposal to each acceptor, so that the other sources get their turns on the
+  // links. False if it sent nothing.
+  bool send_round();
+
+  // A majority of the acceptors know that the chain is committed up to here.
+  Index committed() const { return reached_by_majority(&Progress::committed); }
+  // A majority have delivered it up to here, so their trees carry it whatever they forget in a
+  // crash.
+  Index settled() const { return reached_by_majority(&Progress::delivered); }
+  // Whether another `bytes` would keep what is unsettled within reach of every acceptor's window.
+  bool has_room_for(size_t bytes) const;
+  // More acceptors than may lie have another history, or another leader.
+  bool is_forked() const;
+  // The acceptors that say they wait for a Release.
+  std::vector<NodeId> locked() const;
+
+ private:
+  // One statement, as the acceptors' proofs of it come in.
+  struct Collection {
+    OwnedProofs proofs;
+    std::bitset<kMaxLinks> unsent;  // the acceptors that have not had all of these
+    void add(Port author, ByteSpan proof);
+  };
+
+  struct Proposal {
+    EntryPtr entry;
+    Collection accepted;
+  };
+
+  struct Lock {
+    EntryId entry;
+    std::bitset<kMaxLinks> unasked;
+    Collection disowned;
+  };
+
+  // One acceptor, for as long as its link lasts.
+  struct Follower {
+    bool told = false;  // of this incarnation
+    std::optional<Progress> progress;
+    Index cursor;                   // the next entry to propose
+    std::deque<size_t> unanswered;  // the sizes of the undecided entries before the cursor
+    size_t unanswered_bytes = 0;
+    std::optional<Lock> lock;
+  };
+
+  Index head() const { return proposals_.back().entry->index(); }
+  Proposal* find(Index index);
+  Index reached_by_majority(Index Progress::*field) const;
+  bool is_ready_for(Collection& collection, size_t quorum, Port port);
+  void send_certificates(Port port);
+  void resolve_lock(Port port);
+  bool send_proposal(Port port);
+
+  Context& context_;
+  Stream& stream_;
+  const Incarnation incarnation_;
+
+  // Those that are unsettled or not yet in the log, and always the last.
+  std::deque<Proposal> proposals_;
+  size_t proposal_bytes_ = 0;
+  std::vector<Follower> followers_;  // by port
+};
+
+}  // namespace toruscast

@@ -1,0 +1,143 @@
+#include "consensus/termination.h"
+
+namespace toruscast {
+namespace {
+
+constexpr Duration kGossipInterval = 1s;
+// The trees get this long to bring an entry by themselves, and a peer this long to answer a Fetch.
+constexpr Duration kFetchInterval = 100ms;
+// A longer trail is followed in parts, each from the certificate again.
+constexpr size_t kMaxTrailDigests = 16384;
+// One certificate can set off several more, so it costs its sender more than its size.
+constexpr size_t kCostPerCertificateBytes = 16 * KiB;
+
+bool pay_for(Context& context, Port via, const Detour& detour) {
+  TokenBucket& bucket = context.detours[via.value];
+  if (!bucket.has_some(context.now)) return false;
+  bucket.spend(detour.frame.size() + (is_frame<Certificate>(detour.frame) ? kCostPerCertificateBytes
+                                                                          : kCostPerEntryBytes));
+  return true;
+}
+
+}  // namespace
+
+bool forward(Context& context, const Controller& controller, Port via, const Detour& detour) {
+  const Settings& settings = context.settings;
+  const auto port_to_acceptor = [&](Port acceptor) {
+    return settings.port_to(settings.shape.neighbour(controller.node, acceptor));
+  };
+  const std::optional<Port> out = port_to_acceptor(detour.to);
+  if (!out || port_to_acceptor(detour.from) != via) return false;
+  if (context.can_send(*out) && pay_for(context, via, detour)) context.links.send(*out, detour);
+  return true;
+}
+
+Termination::Termination(Context& context, Stream& stream, AcceptorLog& log)
+    : context_(context), stream_(stream), log_(log), gossip_at_(context.now + kGossipInterval) {
+  const Shape& shape = context.settings.shape;
+  for (Port port : context.ports) {
+    if (shape.direction(port).axis != shape.direction(log.attestor().self()).axis)
+      peers_.push_back(port);
+  }
+}
+
+// The way to the acceptor on the controller's port p begins at this node's own port p.
+void Termination::send(Port peer, const Frame& frame) {
+  if (!context_.can_send(peer)) return;
+  Bytes bytes;
+  encode_frame(frame, bytes);
+  context_.links.send(peer, Detour{stream_.source(), log_.attestor().self(), peer, bytes});
+}
+
+// The neighbour that forwarded it has not looked inside, so nothing here counts as its bad frame.
+void Termination::receive(Port via, const Detour& detour) {
+  if (via != detour.from || std::ranges::count(peers_, via) == 0 || !pay_for(context_, via, detour))
+    return;
+  const std::optional<Frame> frame = decode_frame(detour.frame);
+  if (!frame) return;
+  if (const auto* certificate = std::get_if<Certificate>(&*frame)) receive(*certificate);
+  if (const auto* fetch = std::get_if<Fetch>(&*frame)) serve(via, *fetch);
+  if (const auto* fetched = std::get_if<Fetched>(&*frame)) receive(*fetched);
+}
+
+void Termination::receive(const Certificate& certificate) {
+  OwnedProofs proofs = log_.learn(certificate);
+  const bool wants_more = count(proofs) > 0 && !log_.attestor().is_certificate(proofs);
+  if (wants_more && proofs[log_.attestor().self().value].empty()) {
+    endorse({certificate.index, certificate.digest}, std::move(proofs));
+  }
+}
+
+// Adds its own statement, if it can, and sends the result to those who can use it.
+void Termination::endorse(const EntryId& entry, OwnedProofs proofs) {
+  if (log_.stance(entry) != AcceptorLog::Stance::kAccepted) return;
+  proofs[log_.attestor().self().value] = log_.attestor().attest({entry});
+  const Certificate certificate{entry.index, entry.digest, views(proofs)};
+  const bool complete = log_.attestor().is_certificate(log_.learn(certificate));
+  for (Port peer : peers_) {
+    if (complete || proofs[peer.value].empty()) send(peer, certificate);
+  }
+}
+
+void Termination::serve(Port peer, const Fetch& fetch) {
+  const EntryPtr entry = log_.read(fetch.last);
+  if (!entry) return;
+  context_.detours[peer.value].spend(entry->bytes().size());
+  send(peer, Fetched{entry->bytes()});
+}
+
+void Termination::receive(const Fetched& fetched) {
+  if (trail_.empty()) return;
+  const EntryPtr entry = Entry::decode_copy(fetched.entry);
+  if (!entry || entry->id() != EntryId{wanted_, trail_.front()} || !entry->body_matches()) return;
+  if (wanted_ <= stream_.next()) {
+    stream_.vote(*entry);
+  } else {
+    trail_.push_front(entry->header().previous);
+    wanted_ = wanted_ - 1;
+    if (trail_.size() > kMaxTrailDigests) trail_.pop_back();
+  }
+  fetch_at_ = context_.now;
+}
+
+Time Termination::step(bool has_leader) {
+  if (std::exchange(next_, stream_.next()) != stream_.next()) moved_at_ = context_.now;
+  if (context_.now >= gossip_at_) gossip(has_leader);
+  return std::min(has_leader ? Time::max() : gossip_at_, fetch_missing());
+}
+
+// A leader normally supplies all the acceptors. But it may hang, or have trimmed what one of them
+// lacks, so an acceptor that is stuck on a staged entry does not rely on it.
+void Termination::gossip(bool has_leader) {
+  gossip_at_ = context_.now + kGossipInterval;
+  const bool stuck = log_.find_staged(next_) && context_.now >= moved_at_ + kGossipInterval;
+  if (has_leader && !stuck) return;
+
+  const auto& highest = log_.highest();
+  if (highest) {
+    for (Port peer : peers_) send(peer, highest->frame());
+  }
+  for (const EntryPtr& entry : log_.last_accepted()) {
+    if (!highest || highest->entry.index < entry->index()) endorse(entry->id(), {});
+  }
+}
+
+Time Termination::fetch_missing() {
+  for (; !trail_.empty() && wanted_ < next_; ++wanted_) trail_.pop_front();
+  const auto& highest = log_.highest();
+  if (!highest || highest->entry.index < next_ || stream_.has_voted(next_)) return Time::max();
+
+  if (trail_.empty()) {
+    if (context_.now < moved_at_ + kFetchInterval) return moved_at_ + kFetchInterval;
+    trail_ = {highest->entry.digest};
+    wanted_ = highest->entry.index;
+    fetch_at_ = context_.now;
+  }
+  if (context_.now >= fetch_at_) {
+    for (Port peer : peers_) send(peer, Fetch{wanted_, wanted_});
+    fetch_at_ = context_.now + kFetchInterval;
+  }
+  return fetch_at_;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,47 @@
+// Cooperative termination: the acceptors finish what their controller began, without it.
+#pragma once
+
+#include "consensus/acceptor_log.h"
+
+namespace toruscast {
+
+// They talk by Detour frames, which may be dropped on the way, so everything is repeated until it
+// has had its effect. See docs/consensus.md.
+class Termination {
+ public:
+  Termination(Context& context, Stream& stream, AcceptorLog& log);
+
+  void receive(Port via, const Detour& detour);
+  // Returns when to call it again.
+  Time step(bool has_leader);
+
+ private:
+  void receive(const Certificate& certificate);
+  void serve(Port peer, const Fetch& fetch);
+  void receive(const Fetched& fetched);
+
+  void gossip(bool has_leader);
+  void endorse(const EntryId& entry, OwnedProofs proofs);
+  Time fetch_missing();
+  void send(Port peer, const Frame& frame);
+
+  Context& context_;
+  Stream& stream_;
+  AcceptorLog& log_;
+  std::vector<Port> peers_;  // the acceptors on the other axes, by the controller's port to them
+
+  Time gossip_at_;
+  Index next_;     // the stream's, at the last step
+  Time moved_at_;  // when that last changed
+
+  // The digests of committed entries that it lacks, from `wanted_` up. The list grows downwards
+  // from a certificate, by the hash chain, until it meets the stream.
+  std::deque<Digest> trail_;
+  Index wanted_;
+  Time fetch_at_;
+};
+
+// For the common neighbour of two acceptors. False if the sender had no business with this frame.
+bool forward(Context& context, const Controller& controller, Port via, const Detour& detour);
+
+}  // namespace toruscast

@@ -1,0 +1,231 @@
+// A controller that an attacker owns. The test speaks for it, with its keys.
+#include "consensus/attestor.h"
+#include "tests/sim/scripted_world.h"
+
+namespace toruscast::lab {
+namespace {
+
+using testing::IsEmpty;
+
+class CompromisedController : public ScriptedWorld {
+ protected:
+  CompromisedController() : ScriptedWorld("5x5x5") {}
+
+  void SetUp() override {
+    ScriptedWorld::SetUp();
+    last = controller().store().newest(kSource);
+    incarnation = last->header().incarnation;
+    world.ledger().compromise(kSource);
+    controller().intercept({.on_send = [](Port, const Frame&) { return false; },
+                            .on_receive =
+                                [this](Port port, const Frame& frame) {
+                                  overhear(port, frame);
+                                  return false;
+                                }});
+    reconnect();
+  }
+
+  void reconnect() {
+    for (Port port : world.ports()) world.network().reset(kController, port);
+    world.run_for(50ms);
+  }
+
+  void tell(std::vector<uint8_t> ports, const Frame& frame) {
+    for (uint8_t port : ports) controller().inject(Port(port), frame);
+    world.run_for(10ms);
+  }
+
+  void copy(std::vector<uint8_t> ports, const EntryPtr& entry) {
+    for (uint8_t port : ports) controller().inject_copy(Port(port), *entry);
+    world.run_for(100ms);
+  }
+
+  EntryPtr sign(std::string_view data) { return world.sign(kSource, last, incarnation, data); }
+
+  std::vector<uint32_t> holders(const EntryPtr& entry) {
+    return nodes_where([&](Machine& machine) {
+      return machine.store().newest(kSource)->digest() == entry->digest();
+    });
+  }
+
+  void overhear(Port port, const Frame& frame) {
+    if (const auto* said = std::get_if<Accepted>(&frame)) {
+      accepted[said->digest][port.value].assign(said->proof.begin(), said->proof.end());
+    } else if (const auto* denied = std::get_if<Disowned>(&frame)) {
+      disowned[denied->digest][port.value].assign(denied->proof.begin(), denied->proof.end());
+    }
+  }
+
+  // With every statement that it has overheard.
+  Certificate commit(const EntryPtr& entry) {
+    return {entry->index(), entry->digest(), views(accepted[entry->digest()])};
+  }
+
+  // The acceptor on `port` says all that the attacker wants of it, and votes for nothing by itself.
+  void recruit(uint8_t port, std::vector<EntryPtr> entries) {
+    acceptor(port).intercept({.on_send = [](Port, const Frame&) { return false; }});
+    const Attestor attestor(acceptor(port).settings(), acceptor(port).settings().controllers[0]);
+    for (const EntryPtr& entry : entries) {
+      accepted[entry->digest()][port] = attestor.attest({entry->id()});
+      disowned[entry->digest()][port] = attestor.attest({entry->id(), incarnation + 1});
+    }
+  }
+
+  void expect_a_clean_start(Seq delivered) {
+    world.replace_controller(kSource);
+    publish(1);
+    EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
+    EXPECT_THAT(nodes_not_at(delivered + 1), IsEmpty());
+  }
+
+  std::map<Digest, OwnedProofs> accepted;
+  std::map<Digest, OwnedProofs> disowned;
+
+  const std::vector<uint8_t> everybody{0, 1, 2, 3, 4, 5};
+  EntryPtr last;
+  Incarnation incarnation;
+};
+
+TEST_F(CompromisedController, CannotSplitTheNodesByReplacingItsCopies) {
+  const EntryPtr a = sign("A"), b = sign("B");
+  copy({0, 2, 4}, a);
+  copy({3, 5}, b);
+  controller().inject_copy(Port(1), *a);
+  copy({0, 2, 4}, b);
+  world.run_for(2s);
+  EXPECT_TRUE(holders(a).empty() || holders(b).empty());
+}
+
+TEST_F(CompromisedController, CannotKeepNodesFromBeingReadyByClaimingAnEndlessStream) {
+  tell(everybody, RangeAdvert{kSource, Index(1), Index(1ull << 40)});
+  const auto unready = [](Machine& machine) { return machine.status().state != State::kReady; };
+  world.run_for(3s);
+  EXPECT_THAT(nodes_where(unready), IsEmpty());
+  controller().lose_power();
+  world.run_for(3s);
+  EXPECT_THAT(nodes_where(unready), IsEmpty());
+}
+
+TEST_F(CompromisedController, CannotSplitTheNodesWithTheHelpOfALiarInTheTrees) {
+  const EntryPtr a = sign("A"), b = sign("B");
+  tell(everybody, Lead{incarnation, last->index()});
+  tell({0, 2, 4}, Accept{a->bytes()});
+  tell({1, 3, 5}, Accept{b->bytes()});
+  tell(everybody, commit(a));
+  tell(everybody, commit(b));
+  copy({0, 2, 4}, a);
+  copy({1, 3, 5}, b);
+
+  // It lies beside the acceptors on +x and -y, and tips each of them its own way.
+  Machine& liar = world.machine(world.shape().neighbour(acceptor(0).id(), Port(3)));
+  liar.intercept({});
+  for (Port port : world.ports()) liar.inject_copy(port, port.value % 2 ? *b : *a);
+  world.run_for(3s);
+  EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
+  expect_a_clean_start(Seq(1));
+}
+
+TEST_F(CompromisedController, CannotTakeBackWhatItCommittedWithTheHelpOfAnAcceptor) {
+  const EntryPtr a = sign("A");
+  const EntryPtr b = world.sign(kSource, last, incarnation + 1, "B");
+  recruit(5, {a, b});
+  tell(everybody, Lead{incarnation, last->index()});
+  tell({0, 1, 2}, Accept{a->bytes()});
+
+  // It keeps the certificate for A to itself, and tries to get one for B in a later incarnation.
+  reconnect();
+  tell(everybody, Lead{incarnation + 1, last->index()});
+  tell(everybody, Accept{b->bytes()});
+  tell(everybody, Query{a->index(), a->digest()});
+  tell(everybody, Release{incarnation + 1, a->index(), a->digest(), views(disowned[a->digest()])});
+  EXPECT_EQ(count(accepted[a->digest()]), 4u);
+  EXPECT_EQ(count(disowned[a->digest()]), 3u);
+  EXPECT_EQ(count(accepted[b->digest()]), 3u);
+
+  tell({3, 4}, commit(b));
+  copy(everybody, b);
+  tell({0, 1, 2}, commit(a));
+  controller().lose_power();
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(holders(b), IsEmpty());
+  EXPECT_EQ(holders(a).size(), 124u);
+}
+
+TEST_F(CompromisedController, CannotReleaseALockWithStatementsFromBeforeIt) {
+  const EntryPtr a = sign("A"), b = sign("B");
+  tell(everybody, Lead{incarnation, last->index()});
+  tell(everybody, Query{a->index(), a->digest()});
+  ASSERT_EQ(count(disowned[a->digest()]), 6u);
+  tell({0, 1, 2, 3}, Accept{a->bytes()});
+  ASSERT_EQ(count(accepted[a->digest()]), 4u);
+
+  reconnect();
+  tell(everybody, Lead{incarnation, last->index()});
+  tell(everybody, Accept{b->bytes()});
+  tell(everybody, Release{incarnation, a->index(), a->digest(), views(disowned[a->digest()])});
+  EXPECT_EQ(count(accepted[b->digest()]), 2u);
+  EXPECT_THAT(acceptor(0).status().sources[0].alarm, testing::HasSubstr("two values for seq 2"));
+}
+
+TEST_F(CompromisedController, LeavesNoEntryForItsSuccessorToAdopt) {
+  const EntryPtr bomb = sign("FORGED TABLE");
+  tell(everybody, Lead{incarnation + 1, last->index()});  // so that they stage it and say nothing
+  tell(everybody, Accept{bomb->bytes()});
+  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
+  expect_a_clean_start(Seq(1));
+}
+
+TEST_F(CompromisedController, LeavesNoCertificateForAnAccompliceToUse) {
+  const EntryPtr bomb = sign("FORGED TABLE");
+  tell(everybody, Lead{incarnation, last->index()});
+  tell(everybody, Accept{bomb->bytes()});
+  ASSERT_EQ(count(accepted[bomb->digest()]), 6u);
+
+  world.replace_controller(kSource);
+  controller().lose_power();
+  acceptor(0).intercept({});
+  world.run_for(50ms);
+  Bytes frame;
+  encode_frame(commit(bomb), frame);
+  for (Port to : {Port(2), Port(3), Port(4), Port(5)}) {
+    acceptor(0).inject(to, Detour{kSource, Port(0), to, frame});
+  }
+  world.run_for(3s);
+  EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
+  world.repair();
+  publish(1);
+  EXPECT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+TEST_F(CompromisedController, LeavesNoNumberThatItsSuccessorCannotBeat) {
+  const Incarnation highest = first_incarnation_of(Generation(1)) - 1;
+  tell(everybody, Lead{highest, last->index()});
+  const EntryPtr entry = world.sign(kSource, last, highest, "within its topics");
+  tell(everybody, Accept{entry->bytes()});
+  tell(everybody, commit(entry));
+  for (Incarnation number : {highest, highest + 5, Incarnation(UINT64_MAX)}) {
+    reconnect();
+    tell(everybody, Bid{number});
+    tell(everybody, Prepare{number, 1});
+    tell(everybody, Lead{number, Index(UINT64_MAX)});
+  }
+  expect_a_clean_start(Seq(2));
+}
+
+TEST_F(CompromisedController, ANodeThatDeliveredPastTheFenceSaysSo) {
+  const EntryPtr late = sign("after the operator looked");
+  tell(everybody, Lead{incarnation, last->index()});
+  tell(everybody, Accept{late->bytes()});
+  tell(everybody, commit(late));
+  ASSERT_EQ(holders(late).size(), 124u);
+
+  Machine& node = world.machine(NodeId(62));
+  node.kill();
+  node.settings().controllers[0].keys.push_back({.starts_after = last->id()});
+  node.start();
+  EXPECT_EQ(node.status().state, State::kForked);
+}
+
+}  // namespace
+}  // namespace toruscast::lab

@@ -1,0 +1,183 @@
+// An honest controller that dies, and comes back beside fewer neighbours or not at all.
+#include "tests/sim/scripted_world.h"
+
+namespace toruscast::lab {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// On 5x5x5 the acceptors on +x, +y and +z are the only way into a corner of six nodes.
+class DeadController : public ScriptedWorld {
+ protected:
+  DeadController() : ScriptedWorld("5x5x5") {}
+
+  // What the controller sends next does not reach +y and +z, and does not get from +x to the
+  // corner.
+  void delay_the_corner() {
+    for (Port port : {Port(2), Port(4)}) {
+      world.network().set_extra_delay(kController, port, 1h);
+      world.network().set_extra_delay(acceptor(0).id(), port, 1h);
+    }
+  }
+};
+
+TEST_F(DeadController, AnAcknowledgedMessageReachesEveryNodeThoughAnAcceptorDiesToo) {
+  delay_the_corner();
+  publish(1);
+  ASSERT_EQ(world.ledger().acknowledgements(), 2u);
+  controller().lose_power();
+  acceptor(0).lose_power();
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+TEST_F(DeadController, SoDoesABacklogOfSeveralWindows) {
+  delay_the_corner();
+  publish(3 * kWindowEntries);
+  ASSERT_EQ(world.ledger().acknowledgements(), 3 * kWindowEntries + 1);
+  controller().lose_power();
+  acceptor(0).lose_power();
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(3 * kWindowEntries + 1)), IsEmpty());
+}
+
+TEST_F(DeadController, AnAcknowledgedMessageOutlastsAPowerCutOfEveryNode) {
+  for (Port port : {Port(2), Port(4)}) world.network().set_cut(kController, port, true);
+  for (NodeId node : world.nodes()) {
+    if (node != kController && !world.shape().port_to(kController, node)) {
+      world.machine(node).lose_power();
+    }
+  }
+  publish(3);
+  ASSERT_EQ(world.ledger().acknowledgements(), 4u);
+  for (NodeId node : world.nodes()) world.machine(node).lose_power();
+  for (NodeId node : world.nodes()) {
+    if (node != kController) world.machine(node).start();
+  }
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
+}
+
+// To an acceptor this looks just like the first test: its controller is gone, and three trees
+// agree.
+TEST_F(DeadController, ThreeLiarsWithItsKeyStillGetNoForgeryDelivered) {
+  const EntryPtr last = controller().store().newest(kSource);
+  controller().lose_power();
+  const EntryPtr forgery = world.sign(kSource, last, last->header().incarnation, "forged");
+  for (uint8_t liar : {0, 1, 3}) {
+    acceptor(liar).intercept({});
+    for (Port port : world.ports()) acceptor(liar).inject_copy(port, *forgery);
+  }
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
+}
+
+class RestartedController : public ScriptedWorld {
+ protected:
+  RestartedController() : ScriptedWorld("3x3x3") {}
+
+  void restart() {
+    controller().lose_power();
+    controller().start();
+    world.run_for(kCatchUpBound);
+  }
+};
+
+TEST_F(RestartedController, GoesOnBesideOneDeadAndOneReimagedNeighbour) {
+  controller().lose_power();
+  acceptor(0).lose_power();
+  acceptor(0).damage_disk().wipe();
+  acceptor(0).start();
+  acceptor(1).lose_power();
+  world.run_for(2s);
+  restart();
+  publish(2);
+  EXPECT_THAT(nodes_not_at(Seq(3)), IsEmpty());
+}
+
+TEST_F(RestartedController, WaitsBesideOneDeadAndTwoReimagedNeighbours) {
+  controller().lose_power();
+  for (uint8_t port : {0, 1, 2}) acceptor(port).lose_power();
+  for (uint8_t port : {0, 1}) {
+    acceptor(port).damage_disk().wipe();
+    acceptor(port).start();
+  }
+  restart();
+  EXPECT_EQ(controller().status().state, State::kRecovering);
+  EXPECT_FALSE(controller().force_recovery());
+}
+
+TEST_F(RestartedController, GoesOnBesideTwoDeadNeighboursOnlyWhenItIsToldTo) {
+  for (uint8_t port : {0, 1}) acceptor(port).lose_power();
+  publish(1);
+  EXPECT_FALSE(controller().force_recovery());
+  restart();
+  EXPECT_EQ(controller().status().state, State::kRecovering);
+  EXPECT_THAT(controller().status().reason, HasSubstr("force-recovery"));
+
+  ASSERT_TRUE(controller().force_recovery());
+  world.run_for(1s);
+  publish(2);
+  EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
+
+  restart();  // the consent was for one start
+  EXPECT_EQ(controller().status().state, State::kRecovering);
+}
+
+TEST_F(RestartedController, ReleasesAcceptorsThatAreLockedOnEntriesOfDeadStarts) {
+  // Each start reaches one acceptor with an entry, and the next start does not hear from that one.
+  for (uint8_t holder : {0, 1}) {
+    for (Port port : world.ports()) {
+      world.network().ration_stages(kController, port, port.value == holder ? 1 : 0);
+    }
+    holder == 0 ? world.publish(kSource, 64, false) : controller().start();
+    world.run_for(1s);
+    controller().lose_power();
+    for (Port port : world.ports()) world.network().ration_stages(kController, port, std::nullopt);
+    if (holder == 0) acceptor(0).lose_power();
+  }
+  ASSERT_EQ(acceptor(1).store().staged(kSource).size(), 1u);
+  acceptor(0).start();
+  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
+
+  // The third start adopts the second's chain. It needs the first holder, since one acceptor is
+  // dead and another answers and then says nothing more.
+  acceptor(5).lose_power();
+  acceptor(4).intercept({.on_send = [](Port, const Frame& frame) {
+    return !std::holds_alternative<Accepted>(frame);
+  }});
+  restart();
+  publish(1);
+  EXPECT_EQ(world.ledger().acknowledgements(), 2u);
+}
+
+// This is past the budget. The acceptors' trees are slow, so they answer before they have caught
+// up.
+TEST_F(RestartedController, StopsIfItAndAllItsNeighboursComeBackFromABackup) {
+  std::vector<NodeId> rack = world.neighbours(kController);
+  rack.push_back(kController);
+  std::map<NodeId, SimDisk::Snapshot> backups;
+  for (NodeId node : rack) backups[node] = world.machine(node).disk().snapshot();
+  publish(3);
+
+  for (NodeId node : rack) world.machine(node).lose_power();
+  for (NodeId node : world.nodes()) {
+    const bool restored = backups.contains(node);
+    if (restored) world.machine(node).damage_disk().restore(backups[node]);
+    restored ? world.machine(node).start() : world.machine(node).set_paused(true);
+  }
+  world.run_for(1s);
+  publish(1);
+  world.repair();
+  world.run_for(1s);
+  EXPECT_EQ(world.ledger().acknowledgements(), 4u);
+  EXPECT_EQ(controller().status().state, State::kForked);
+
+  restart();
+  EXPECT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_THAT(nodes_not_at(Seq(5)), IsEmpty());
+}
+
+}  // namespace
+}  // namespace toruscast::lab
