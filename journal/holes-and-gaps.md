@@ -18,7 +18,9 @@ The entry after a hole already has a majority, and it names the hash of its pred
 is fetched backwards from whoever has it, and needs no vote. That took one class and two frames, and
 the window now never moves back. It costs two things. Every neighbour is asked, so up to six times
 the hole's bytes cross the links. And a node no longer passes on its parent's copy of an entry in
-its hole, so until the repair it is one fault to a child that needs that entry.
+its hole, so until the repair it is one fault to a child that needs that entry. We judged that harmless,
+and seed 67,445 showed that it was not: on a ring, a node with a hole stood between two reimaged ones,
+and each waited for the other. So a node that is behind now passes a request up the asker's tree.
 
 A loss is not written down. The next start asks again, which helps if a neighbour was only away.
 

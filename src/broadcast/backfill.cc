@@ -11,13 +11,24 @@ namespace {
 constexpr Duration kAskAgain = 250ms;
 // Once no majority can supply an entry, the neighbours that have not answered get this long.
 constexpr Duration kPatience = 2s;
+// One neighbour's requests go up the tree at most this often, since the replies use up this node's
+// allowance at its parent.
+constexpr Duration kForwardEvery = 50ms;
 // A reply has room for the largest entry and its length.
 constexpr size_t kMaxReplyEntriesBytes = kMaxEntryBytes + sizeof(uint32_t);
 
 }  // namespace
 
-Backfill::Backfill(Context& context, Source source)
-    : context_(context), source_(source), neighbours_(context.ports.size()) {}
+Backfill::Backfill(Context& context, Source source, const Routes& routes, bool at_source)
+    : context_(context),
+      source_(source),
+      routes_(routes),
+      at_source_(at_source),
+      neighbours_(context.ports.size()) {}
+
+void Backfill::link_down(Port port) {
+  neighbours_[port.value] = {.may_forward_at = neighbours_[port.value].may_forward_at};
+}
 
 void Backfill::receive(Port port, const BackfillRequest& request) {
   if (request.first <= request.last) neighbours_[port.value].wants = request;
@@ -25,6 +36,13 @@ void Backfill::receive(Port port, const BackfillRequest& request) {
 
 // Only one reply to each request is looked at, which bounds the hashing that a liar can cause.
 void Backfill::receive(Port port, const BackfillReply& reply) {
+  for (Port child : context_.ports) {
+    Neighbour& asker = neighbours_[child.value];
+    if (asker.forwarded == reply.last && routes_.out[child.value] == routes_.in[port.value]) {
+      asker.to_pass_back.assign(reply.entries.begin(), reply.entries.end());
+    }
+  }
+
   Neighbour& neighbour = neighbours_[port.value];
   if (!anchor_ || reply.last != neighbour.asked_for || !std::exchange(neighbour.owes_reply, false))
     return;
@@ -51,12 +69,16 @@ bool Backfill::is_busy() const {
 }
 
 Time Backfill::step(Time now) {
-  for (Port port : context_.ports) answer(port);
+  Time wake = Time::max();
+  for (Port port : context_.ports) {
+    pass_back(port);
+    wake = std::min(wake, answer(port, now));
+  }
 
   choose_hole();
   // With all of the hole fetched, it waits for the disk.
-  if (!anchor_ || wanted() < hole_from_) return Time::max();
-  Time wake = consider_giving_up(now);
+  if (!anchor_ || wanted() < hole_from_) return wake;
+  wake = std::min(wake, consider_giving_up(now));
   if (!anchor_ || context_.store.congested(source_)) return wake;
   for (Port port : context_.ports) wake = std::min(wake, ask(port, now));
   return wake;
@@ -113,17 +135,17 @@ Time Backfill::consider_giving_up(Time now) {
   return now;
 }
 
-void Backfill::answer(Port port) {
+Time Backfill::answer(Port port, Time now) {
   std::optional<BackfillRequest>& wants = neighbours_[port.value].wants;
   if (!wants || !context_.can_send(port) || !context_.can_afford(context_.replay[port.value])) {
-    return;
+    return Time::max();
   }
   Bytes entries;
   for (Index index = wants->last; index >= wants->first; index = index - 1) {
     if (!context_.store.is_at_hand(source_, index)) {
       if (!entries.empty()) break;
       context_.waiting_for_read = true;
-      return;
+      return Time::max();
     }
     const EntryPtr entry = find_for(port, index);
     if (!entry) break;
@@ -132,8 +154,34 @@ void Backfill::answer(Port port) {
   }
   if (!entries.empty() || wants->last < context_.store.floor(source_)) {
     context_.links.send(port, BackfillReply{source_, wants->last, entries});
+  } else if (wants->last >= context_.store.next(source_) && !at_source_) {
+    return forward(port, now);
   }
   wants.reset();
+  return Time::max();
+}
+
+Time Backfill::forward(Port port, Time now) {
+  Neighbour& asker = neighbours_[port.value];
+  if (now < asker.may_forward_at) return asker.may_forward_at;
+  asker.may_forward_at = now + kForwardEvery;
+  const BackfillRequest request = *std::exchange(asker.wants, {});
+  asker.forwarded = request.last;
+  for (Port parent : context_.ports) {
+    if (routes_.in[parent.value] == routes_.out[port.value] && context_.can_send(parent)) {
+      context_.links.send(parent, request);
+    }
+  }
+  return Time::max();
+}
+
+// Nothing is kept for a link that has no room: the neighbour will ask again.
+void Backfill::pass_back(Port port) {
+  Neighbour& asker = neighbours_[port.value];
+  if (asker.to_pass_back.empty()) return;
+  const Bytes entries = std::exchange(asker.to_pass_back, {});
+  const Index last = *std::exchange(asker.forwarded, {});
+  if (context_.can_send(port)) context_.links.send(port, BackfillReply{source_, last, entries});
 }
 
 // A staged entry will do as well as a decided one, since the asker checks its hash.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "broadcast/context.h"
+#include "torus/trees.h"
 
 namespace toruscast {
 
@@ -9,12 +10,13 @@ namespace toruscast {
 // So a hole is filled from its end backwards, and any one neighbour can supply it and none can
 // forge it. All neighbours are asked at once, so a slow or lying one costs no time.
 //
-// The same class answers the neighbours' requests.
+// The same class answers the neighbours' requests. A node that has not come that far passes a
+// request up the asker's tree and the reply back, since it may be waiting for the asker itself.
 class Backfill {
  public:
-  Backfill(Context& context, Source source);
+  Backfill(Context& context, Source source, const Routes& routes, bool at_source);
 
-  void link_down(Port port) { neighbours_[port.value] = {}; }
+  void link_down(Port port);
   void receive(Port port, const BackfillRequest& request);
   void receive(Port port, const BackfillReply& reply);
 
@@ -25,7 +27,11 @@ class Backfill {
  private:
   struct Neighbour {
     std::optional<BackfillRequest> wants;  // its latest request, until that is answered
-    Index asked_for;                       // the last entry of our latest request
+    std::optional<Index> forwarded;        // the last entry of its request that went up the tree
+    Time may_forward_at;
+    Bytes to_pass_back;  // the entries that came for that request, until the next step
+
+    Index asked_for;  // the last entry of our latest request
     Time asked_at;
     bool owes_reply = false;
     bool lacks_wanted = false;  // it has said that it no longer keeps wanted()
@@ -37,11 +43,15 @@ class Backfill {
   void move_anchor(EntryPtr anchor);
   Time ask(Port port, Time now);
   Time consider_giving_up(Time now);
-  void answer(Port port);
+  Time answer(Port port, Time now);
+  Time forward(Port port, Time now);
+  void pass_back(Port port);
   EntryPtr find_for(Port port, Index index);
 
   Context& context_;
   const Source source_;
+  const Routes& routes_;
+  const bool at_source_;
   std::vector<Neighbour> neighbours_;  // by port
 
   // The lowest entry known so far above the hole that is being filled, or null if none is.

@@ -16,7 +16,7 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
       heads_(context.settings),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
-      backfill_(context, source()),
+      backfill_(context, source(), routes_, is_own()),
       told_(context.ports.size()),
       started_(now) {
   follow_store();

@@ -54,12 +54,15 @@ BUGS = {
     "damage-moves-the-window-back": [
         ("log/stream.cc", "held_.highest() + 1});", "held_.first_missing(std::max(next_, floor_))});"),
     ],
+    "backfill-is-not-forwarded": [
+        ("broadcast/backfill.cc", "&& !at_source_", "&& false"),
+    ],
     "backfill-takes-any-entry": [
         ("broadcast/backfill.cc", "!anchor_->follows(entry.get())", "entry->index() != wanted()"),
     ],
     "delivery-before-the-sync": [
-        ("log/segmented_log.cc", "++segments_.back().entries;",
-         "++segments_.back().entries; to.delivered = to.frontier();"),
+        ("log/segmented_log.cc", "to.set_newest(entry);",
+         "to.set_newest(entry); to.delivered = to.frontier();"),
     ],
     "relay-before-staging": [
         ("consensus/acceptor.cc", "store_.stage({entry, vouched});",
@@ -102,11 +105,12 @@ SCRIPTED = {
     "commit-to-a-vanished-segment": ("log_test", "PosixDiskTest.NothingBecomesDurable*"),
     "retention-takes-publish-ids": ("sim_test", "Retry.*"),
     "damage-moves-the-window-back": ("sim_test", "*OldDamageTest*"),
+    "backfill-is-not-forwarded": ("sim_test", "BackfillOnARing.*"),
     "backfill-takes-any-entry": ("sim_test", "BackfillTest.*"),
     "one-disk-backlog-for-all-sources": ("sim_test", "Flood.TwoFlooders*"),
     "neighbours-enforce-no-rate": ("sim_test", "Flood.NeighboursHold*"),
     "neighbours-pay-only-for-what-they-stage": ("sim_test", "Flood.LeavingOut*"),
     "no-cap-on-a-neighbours-debt": ("sim_test", "Flood.ANeighbourThat*"),
-    "false-floor-passed-on-by-a-holder": ("sim_test", "Gap.*"),
+    "false-floor-passed-on-by-a-holder": ("sim_test", "Gap.AParentThatHolds*"),
     "silent-trees-claim-nothing": ("sim_test", "Regression.SilentTreesDoNotSideWithLiars"),
 }

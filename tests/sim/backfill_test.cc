@@ -97,6 +97,24 @@ TEST_P(OldDamageTest, LosingTheNewestEntriesOfAQuietSourceNeedsNoOperator) {
 
 INSTANTIATE_TEST_SUITE_P(, OldDamageTest, testing::Values(0, 1, 13));
 
+// On a ring a majority is both trees, so the two that were reimaged need the node between them.
+TEST(BackfillOnARing, NeighboursThatAreBehindPassTheRequestUpTheirTrees) {
+  World world({.shape = *Shape::parse("7"), .controllers = {NodeId(0)}});
+  for (int i = 0; i < 10; ++i) {
+    world.publish(kSource, 32 * KiB);
+    ASSERT_TRUE(world.settle(kCatchUpBound));
+  }
+  for (uint32_t node : {2, 3, 4}) world.machine(NodeId(node)).kill();
+  for (uint32_t node : {2, 4}) world.machine(NodeId(node)).damage_disk().wipe();
+  for (Index index(2); index <= Index(8); ++index) {
+    rot_entry(world.machine(NodeId(3)).damage_disk(),
+              world.ledger().entry(kSource, index)->bytes());
+  }
+  world.repair();
+  EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
+  EXPECT_EQ(world.violation(), "");
+}
+
 // One node that has lost the first of two entries, and has asked all its neighbours for it.
 struct BackfillTest : testing::Test {
   BackfillTest() {
