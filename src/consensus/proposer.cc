@@ -58,7 +58,7 @@ bool Proposer::forget_ids() {
 
 Time Proposer::step(Time now) {
   if (recovery_) {
-    while (regain_entry()) continue;
+    while (stream_.decide()) continue;
     auto outcome = recovery_->step(now);
     if (!outcome) return recovery_->wake_at();
     recovery_.reset();
@@ -68,14 +68,6 @@ Time Proposer::step(Time now) {
   if (resume_stamper() || (batch_count_ > 0 && stream_.within_rate())) seal();
   replicator_->step();
   return Time::max();
-}
-
-// Logs the next entry of its own history, if that has come back.
-EntryPtr Proposer::regain_entry() {
-  if (EntryPtr decided = stream_.decide()) return decided;
-  EntryPtr filling = recovery_->filling_for_hole();
-  if (filling) stream_.accept(filling);
-  return filling;
 }
 
 // It closes the adopted chain with an empty entry of the new incarnation. Once that is committed,

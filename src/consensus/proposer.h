@@ -35,7 +35,6 @@ class Proposer {
   std::optional<std::string> obstacle_to_ids() const { return ids_.obstacle(); }
 
  private:
-  EntryPtr regain_entry();
   void lead(Recovery::Outcome outcome);
   bool resume_stamper();
   void seal(bool forget_ids = false);

@@ -139,21 +139,6 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   return std::nullopt;
 }
 
-// Too few neighbours may hold it to make a majority. But what leads up to a decided entry, hash by
-// hash, is decided too.
-EntryPtr Recovery::filling_for_hole() {
-  const EntryPtr newest = context_.store.newest(stream_.source());
-  if (!newest || newest->index() < stream_.next() || context_.store.congested(stream_.source()))
-    return nullptr;
-  const size_t place = newest->index() - stream_.next();
-  for (Neighbour& neighbour : neighbours_) {
-    prune(neighbour);
-    const auto& chain = neighbour.chain;
-    if (place < chain.size() && chain[place]->digest() == newest->digest()) return chain.front();
-  }
-  return nullptr;
-}
-
 // In the first rounds any refusal is worth another try, to have all neighbours on board.
 bool Recovery::is_outbid(Time now) {
   const auto refused = [](const Neighbour& n) { return n.answered && !n.granted; };

@@ -24,8 +24,6 @@ class Recovery {
   void receive(Port port, const Promise& promise);
   void receive(Port port, const Fetched& fetched);
 
-  // The entry at the stream's next(), if damage took it and a fetched chain has brought it back.
-  EntryPtr filling_for_hole();
   // An outcome once it is safe to go on.
   std::optional<Outcome> step(Time now);
   // The operator's consent to go on with the answers of a bare majority. False unless it has those,
