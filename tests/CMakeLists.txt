@@ -21,6 +21,8 @@ add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
 add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
 set_tests_properties(sim_seeds sim_pairs sim_full_size PROPERTIES LABELS sim RUN_SERIAL ON)
+add_test(NAME planted_bugs_fit COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --fit)
+set_tests_properties(planted_bugs_fit PROPERTIES LABELS unit)
 
 toruscast_unit_tests(stalls toruscast_lab_stalls)
 add_test(NAME stalls_scattered COMMAND toruscast-lab stalls --shape 8x8x8 --trials 200 --jobs 2)

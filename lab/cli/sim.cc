@@ -27,6 +27,8 @@ struct Totals {
   uint64_t stranded = 0;
   uint64_t excused = 0;
   uint64_t reimaged = 0;
+  uint64_t controllers_lost = 0;
+  uint64_t controllers_compromised = 0;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
   Duration slowest_catch_up{};
@@ -38,6 +40,8 @@ struct Totals {
     stranded += outcome.stranded;
     excused += outcome.excused;
     reimaged += outcome.reimaged;
+    controllers_lost += outcome.controllers_lost;
+    controllers_compromised += outcome.controllers_compromised;
     acknowledged += outcome.acknowledged;
     frames += outcome.frames;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -93,6 +97,8 @@ Result<> simulate(Options options) {
       "{} messages acknowledged, {} frames\n",
       totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.reimaged,
       totals.acknowledged, totals.frames);
+  fmt::print("{} controllers died for good, and {} were compromised and replaced\n",
+             totals.controllers_lost, totals.controllers_compromised);
   fmt::print("simulated time: slowest catch-up {} ms (bound {}), delivery {} ms (bound {})\n",
              totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
              kDeliveryBound / 1ms);

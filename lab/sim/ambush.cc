@@ -95,9 +95,4 @@ void Weather::black_out(NodeId controller, const std::vector<Port>& holders) {
   world_.run_for(random_.spread(round_trip() / 4, 4 * round_trip()));
 }
 
-Duration Weather::round_trip() const {
-  const WorldOptions& options = world_.options();
-  return 2 * (options.network.delay + options.network.jitter + options.machine.sync_time);
-}
-
 }  // namespace toruscast::lab

@@ -30,6 +30,20 @@ class Budget {
   // A liar that has signed entries to tell: replayed ones, or its own under a stolen key.
   bool arm(NodeId node) { return !is_controller(node) && take(armed_, node); }
 
+  // From a renewed budget. To the other sources, a compromised controller is one more liar.
+  void compromise(NodeId controller) {
+    compromised_ = controller;
+    armed_.insert(controller);
+  }
+  // Whether the compromised controller has had the help of a liar, or of a neighbour that forgot.
+  bool has_accomplice() const { return faults_against(*compromised_) > 1; }
+  // The compromised controller is reimaged.
+  void replace(NodeId controller) {
+    compromised_.reset();
+    armed_.erase(controller);
+    forgetful_.insert(controller);
+  }
+
   // Every node has everything again, so the past no longer counts.
   void renew() {
     forgetful_.clear();
@@ -47,19 +61,26 @@ class Budget {
     const Shape& shape = world_.shape();
     // While its controller runs, a stream is safe from anything short of a majority.
     const size_t limit = keys_stolen_ ? shape.majority() - 1 : shape.max_fault_budget();
+    const size_t limit_with_controller = std::min(limit, 2 * shape.majority() - shape.links());
     return std::ranges::all_of(world_.options().controllers, [&](NodeId controller) {
-      std::set<NodeId> faulty = armed_;
-      for (NodeId neighbour : world_.neighbours(controller)) {
-        if (has_forgotten(neighbour)) faulty.insert(neighbour);
-      }
-      return faulty.size() <= limit;
+      return faults_against(controller) <=
+             (controller == compromised_ ? limit_with_controller : limit);
     });
+  }
+
+  size_t faults_against(NodeId controller) const {
+    std::set<NodeId> faulty = armed_;
+    for (NodeId neighbour : world_.neighbours(controller)) {
+      if (has_forgotten(neighbour)) faulty.insert(neighbour);
+    }
+    return faulty.size();
   }
 
   const World& world_;
   const bool keys_stolen_;
   std::set<NodeId> forgetful_;
   std::set<NodeId> armed_;
+  std::optional<NodeId> compromised_;
 };
 
 }  // namespace toruscast::lab

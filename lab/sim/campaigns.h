@@ -19,6 +19,8 @@ struct Outcome {
   bool stranded = false;  // it ended at the known limit of retention: see docs/testing.md
   bool excused = false;   // a stream met a limit of retention while faults lasted
   bool reimaged = false;  // a restart waited until a neighbour that had lied was reimaged
+  uint64_t controllers_lost = 0;
+  uint64_t controllers_compromised = 0;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
   uint64_t fingerprint = 0;

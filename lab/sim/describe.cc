@@ -30,6 +30,8 @@ std::string field(const auto& value) {
 
 }  // namespace
 
+std::string describe(const Digest& digest) { return brief(digest); }
+
 std::string describe(const Entry& entry) {
   const Header& header = entry.header();
   return fmt::format("[{}/{} @{} seq {}+{} {}]", header.source, header.index, header.incarnation,

@@ -7,6 +7,7 @@
 
 namespace toruscast::lab {
 
+std::string describe(const Digest& digest);
 std::string describe(const Entry& entry);
 std::string describe_frame(ByteSpan frame);
 

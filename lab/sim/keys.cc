@@ -1,6 +1,43 @@
 #include "lab/sim/keys.h"
 
+#include "lab/sim/test_keys.h"
+#include "wire/codec.h"
+
 namespace toruscast::lab {
+namespace {
+
+// A keyed checksum in place of a signature, which would take most of a run's time. Simulated liars
+// sign only with keys that they are given.
+class ToyKey final : public Signer, public Verifier {
+ public:
+  ToyKey(NodeId owner, Generation generation)
+      : secret_(owner.value + 1 + uint64_t{kMaxNodes} * generation.value) {}
+
+  Bytes sign(ByteSpan statement) const override {
+    Bytes signature;
+    Writer out(signature);
+    out(secret_ * 0x9e3779b97f4a7c15 ^ std::hash<std::string_view>()(as_text(statement)));
+    return signature;
+  }
+  bool verify(ByteSpan statement, ByteSpan signature) const override {
+    return std::ranges::equal(sign(statement), signature);
+  }
+
+ private:
+  uint64_t secret_;
+};
+
+}  // namespace
+
+KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation generation) {
+  if (!algorithm) {
+    const auto key = std::make_shared<ToyKey>(owner, generation);
+    return {key, key};
+  }
+  const auto& keys = algorithm == Algorithm::kRsa ? kRsaTestKeys : kEd25519TestKeys;
+  const TestKey& key = keys[generation.value % std::size(keys)];
+  return {parse_signer(key.secret_key).value(), parse_verifier(key.public_key).value()};
+}
 
 void add_authenticators(Settings& settings) {
   for (Controller& controller : settings.controllers) {

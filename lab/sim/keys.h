@@ -5,6 +5,15 @@
 
 namespace toruscast::lab {
 
+struct KeyPair {
+  std::shared_ptr<const Signer> signer;
+  std::shared_ptr<const Verifier> verifier;
+};
+
+// Always the same key for the same arguments. Real keys are few, so controllers share them, but two
+// generations in a row never do.
+KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation generation);
+
 // Gives the node an authenticator for each controller beside it. The MACs are real, under keys that
 // follow from the two nodes' ids. A simulated liar uses only its own.
 void add_authenticators(Settings& settings);

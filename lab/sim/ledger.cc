@@ -30,11 +30,32 @@ void SimLedger::decided(NodeId node, const EntryPtr& entry) {
     return violate("two contents: n{} decided {} after some node had decided {}", node,
                    describe(*entry), describe(*first->second));
   }
+  if (generation_of(entry->header().incarnation) != streams_[entry->source()].generation) {
+    violate("revoked: n{} decided {}, which is of another generation", node, describe(*entry));
+  }
   check_messages(node, *entry);
+  voted(node, entry->source(), entry->id());
   // The first to decide an entry has decided the one before, or has skipped what others had.
   if (!entry->follows(this->entry(entry->source(), entry->index() - 1).get())) {
     violate("order: n{} decided {}, which does not continue the stream", node, describe(*entry));
   }
+}
+
+// A forgery that the controller never proposed is left to the signature check.
+void SimLedger::voted(NodeId node, Source source, const EntryId& entry) {
+  Stream& stream = streams_[source];
+  if (rival_votes_allowed_ || !stream.unrevoked.contains(entry.digest)) return;
+  if (stream.votes.emplace(entry.index, entry.digest).first->second == entry.digest) return;
+  violate("two votes: n{} backs {} as {}/{}, where an honest node has backed {}", node,
+          describe(entry.digest), source, entry.index, describe(stream.votes[entry.index]));
+}
+
+void SimLedger::clean(Source source, Generation generation) {
+  Stream& stream = streams_[source];
+  stream.compromised = false;
+  stream.generation = generation;
+  stream.unrevoked.clear();
+  stream.votes.clear();
 }
 
 void SimLedger::check_messages(NodeId node, const Entry& entry) {
@@ -75,6 +96,7 @@ void SimLedger::acknowledged(Source source, MessageId id, Seq seq) {
 void SimLedger::proposed(ByteSpan bytes) {
   EntryPtr entry = Entry::decode(Bytes(bytes.begin(), bytes.end()));
   if (!entry) return violate("a controller sent a malformed entry");
+  streams_[entry->source()].unrevoked.insert(entry->digest());
   std::vector<EntryPtr>& known = streams_[entry->source()].proposals;
   const auto same = [&](const EntryPtr& other) { return other->digest() == entry->digest(); };
   if (std::none_of(known.rbegin(), known.rend(), same)) known.push_back(std::move(entry));

@@ -34,6 +34,9 @@ class SimLedger {
   void acknowledged(Source source, MessageId id, Seq seq);
   // A controller has sent this entry to a neighbour. It may never be decided.
   void proposed(ByteSpan entry);
+  // An acceptor that has kept its disk has put this entry into its own tree. That is final: no
+  // other entry may ever be voted for in that place, or decided.
+  void voted(NodeId node, Source source, const EntryId& entry);
 
   void turned_rogue(NodeId node) { rogues_.insert(node); }
   bool was_ever_rogue(NodeId node) const { return rogues_.contains(node); }
@@ -46,7 +49,11 @@ class SimLedger {
 
   // From now on this controller may sign what no client sent. Nodes must still agree on it.
   void compromise(Source source) { streams_[source].compromised = true; }
-  void clean(Source source) { streams_[source].compromised = false; }
+  // The controller is honest again, and every entry that is not yet decided must be of this
+  // generation.
+  void clean(Source source, Generation generation);
+  // For a test that goes past the budget, where acceptors may vote for rival entries.
+  void allow_rival_votes() { rival_votes_allowed_ = true; }
 
   // Every node has delivered all that is decided now.
   void mark_everywhere();
@@ -79,6 +86,9 @@ class SimLedger {
   struct Stream {
     std::map<Index, EntryPtr> decided;
     std::vector<EntryPtr> proposals;
+    std::set<Digest> unrevoked;  // of the proposals since the last revocation
+    std::map<Index, Digest> votes;
+    Generation generation;
     Index everywhere;
     bool compromised = false;
   };
@@ -92,6 +102,7 @@ class SimLedger {
   std::set<NodeId> leapers_;
   SupplyTracker supply_;
   uint64_t acknowledgements_ = 0;
+  bool rival_votes_allowed_ = false;
   std::string violation_;
 };
 

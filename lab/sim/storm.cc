@@ -1,6 +1,5 @@
-// One seed: a few storms, each followed by a calm in which the cluster must catch up.
-#include "lab/sim/campaigns.h"
-#include "lab/sim/weather.h"
+#include "lab/sim/storm.h"
+
 #include "wire/carrier.h"
 
 namespace toruscast::lab {
@@ -34,6 +33,8 @@ WorldOptions pick_world(Random& random) {
     options.tally_bytes = options.controllers.size() * options.shape.links() *
                           (Carrier(options.shape.links()).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1);
   }
+  if (random.one_in(8))
+    options.algorithm = random.one_in(3) ? Algorithm::kEd25519 : Algorithm::kRsa;
   return options;
 }
 
@@ -42,239 +43,239 @@ Traffic pick_traffic(Random& random) {
           .largest_burst = random.spread(1, 6)};
 }
 
-class Storm {
- public:
-  Storm(Random& random, WorldOptions options)
-      : random_(random),
-        world_(std::move(options)),
-        budget_(world_, /*keys_stolen=*/random.one_in(6)),
-        weather_(world_, budget_, pick_traffic(random), random.next()) {}
-
-  Outcome run() {
-    outcome_.setting = fmt::format("{}, controllers {}{}{}", world_.shape().to_string(),
-                                   fmt::join(world_.options().controllers, ","),
-                                   budget_.keys_stolen() ? ", keys stolen" : "",
-                                   trims() ? ", short retention" : "");
-    world_.clock().trace("{}", outcome_.setting);
-    if (budget_.keys_stolen() || random_.one_in(2)) calm({});
-    for (size_t left = random_.between(1, 2); left > 0 && !outcome_.stranded; --left) {
-      rage();
-      if (random_.one_in(2)) calm(leave_some_faults());
-      clear_up();
-    }
-    // A storm must leave no hidden fault behind that would eat into the budget.
-    calm(leave_some_faults());
-    if (trims()) outrun_a_node();
-    return conclude(world_, outcome_);
-  }
-
- private:
-  bool trims() const { return world_.options().machine.log.retain_bytes != 0; }
-
-  void clear_up() {
-    weather_.clear();
-    calm({});
-    if (outcome_.stranded) return;
-    world_.ledger().mark_everywhere();
-    budget_.renew();
-  }
-
-  void rage() {
-    const Duration pace = random_.one_in(6) ? 2s : random_.spread(500us, 30ms);
-    const bool ambushes = random_.one_in(2);
-    for (size_t left = random_.spread(4, 32); left > 0; --left) {
-      if (random_.one_in(2)) weather_.publish(random_.pick(world_.sources()));
-      if (random_.one_in(ambushes ? 6 : 2)) weather_.strike();
-      if (random_.one_in(8) && ambushes) weather_.ambush(random_.pick(world_.sources()));
-      if (random_.one_in(300)) stream(random_.pick(world_.sources()));
-      world_.run_for(random_.spread(20us, pace));
-      world_.machine(random_.pick(world_.nodes())).audit();
-    }
-    for (NodeId node : world_.nodes()) world_.machine(node).audit();
-  }
-
-  // More entries than a window holds, for those who miss them; now and then, more bytes than a
-  // disk's backlog holds.
-  void stream(Source source) {
-    const size_t bytes = random_.one_in(world_.shape().nodes()) ? 24 * KiB : 8;
-    for (size_t left = kWindowEntries + 64; left > 0; --left) {
-      world_.publish(source, bytes);
-      if (random_.one_in(64)) weather_.strike();
-      world_.run_for(world_.options().machine.sync_time + world_.options().network.delay);
-    }
-  }
-
-  // A node is away until retention has passed it, and then has to skip. Meanwhile some of its
-  // parents may lie about what they keep, and others are away for longer than it waits.
-  void outrun_a_node() {
-    clear_up();
-    const NodeId victim = random_.pick(world_.nodes());
-    if (outcome_.stranded || budget_.is_controller(victim)) return;
-    world_.machine(victim).lose_power();
-    const Source source = random_.pick(world_.sources());
-    for (size_t left = random_.between(16, 64); left > 0; --left) {
-      world_.publish(source, 2 * KiB, /*with_publish_id=*/false);
-      world_.run_for(8 * (world_.options().machine.sync_time + world_.options().network.delay));
-    }
-    weather_.mislead(victim);
-    world_.machine(victim).start();
-    for (int rounds = 0; rounds < 3; ++rounds) {
-      world_.run_for(1200ms);
-      consent_to_gaps({victim});
-    }
-    clear_up();
-  }
-
-  // Ends the storm, but at once gives as many lasting faults as the budget covers.
-  std::vector<NodeId> leave_some_faults() {
-    weather_.clear();
-    std::vector<NodeId> faulty;
-    const auto near = random_.one_in(2)
-                          ? world_.nodes()
-                          : world_.neighbours(random_.pick(world_.options().controllers));
-    for (NodeId node : random_.sample(near, world_.shape().max_fault_budget())) {
-      if (weather_.cripple(node)) faulty.push_back(node);
-    }
-    return faulty;
-  }
-
-  // Whether a stream must move despite these faults. A controller that leads needs only a majority
-  // of its neighbours, but one that has restarted needs more.
-  bool must_move(Source source, const std::vector<NodeId>& faulty) {
-    if (faulty.empty()) return true;
-    const NodeId controller(source.value);
-    size_t absent = 0;
-    size_t forgetful = 0;
-    for (NodeId node : world_.neighbours(controller)) {
-      absent += std::ranges::count(faulty, node);
-      forgetful += budget_.has_forgotten(node);
-    }
-    // A controller without its history has to be sent it, like anybody else.
-    if (budget_.has_forgotten(controller) && forgetful > 0) return false;
-    const Shape& shape = world_.shape();
-    const size_t spare = shape.majority() - 1 - shape.max_fault_budget();
-    if (absent == 0 || absent + forgetful <= spare) return true;
-    Machine& machine = world_.machine(controller);
-    return machine.running() && machine.status().state == State::kReady;
-  }
-
-  void calm(const std::vector<NodeId>& faulty) {
-    std::vector<NodeId> healthy = world_.nodes();
-    std::erase_if(healthy, [&](NodeId node) { return std::ranges::count(faulty, node); });
-    std::vector<Source> sources = world_.sources();
-    std::erase_if(sources, [&](Source source) { return !must_move(source, faulty); });
-
-    world_.run_for(10ms);  // for news of the last broken links to get round
-    await("catching up", healthy, sources, kCatchUpBound, outcome_.slowest_catch_up);
-    for (Source source : sources) world_.publish(source, 64);
-    await("a new message", healthy, sources, kDeliveryBound, outcome_.slowest_delivery);
-  }
-
-  // Takes out of `sources` those that have met a limit of retention, which excuses no other.
-  void await(std::string_view what, const std::vector<NodeId>& nodes, std::vector<Source>& sources,
-             Duration bound, Duration& slowest) {
-    if (outcome_.stranded) return;
-    const Time start = world_.clock().now();
-    const auto done = [&] {
-      if (trims()) consent_to_gaps(nodes);
-      return world_.unfinished(nodes, sources).empty();
-    };
-    if (world_.run_until(done, bound)) {
-      slowest = std::max(slowest, world_.clock().now() - start);
-      return;
-    }
-    if (reimage_locked_liars(sources, nodes)) return await(what, nodes, sources, bound, slowest);
-    const size_t faulty = world_.shape().nodes() - nodes.size();
-    const size_t stranded = std::erase_if(sources, [&](Source s) { return is_stranded(s, nodes); });
-    outcome_.stranded = stranded > 0 && faulty == 0;
-    if (faulty > 0) {
-      const size_t outrun = std::erase_if(sources, [&](Source s) { return is_outrun(s, nodes); });
-      outcome_.excused = outcome_.excused || stranded + outrun > 0;
-    }
-    if (const std::string left = world_.unfinished(nodes, sources); !left.empty()) {
-      world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
-                              bound / 1ms, faulty, left);
-    }
-  }
-
-  // A neighbour that hid an entry from a restarting controller, by lying or by being rolled back
-  // and forth, is still locked on it afterwards, and so still a fault. As the controller's status
-  // asks, the operator reimages it. A node that has been neither is never touched.
-  bool reimage_locked_liars(const std::vector<Source>& sources,
-                            const std::vector<NodeId>& healthy) {
-    for (Source source : sources) {
-      const Machine& controller = world_.controller(source);
-      if (!controller.running() || controller.status().state != State::kRecovering) continue;
-      for (NodeId node : controller.status().locked_neighbours) {
-        if (!(budget_.is_armed(node) || budget_.has_forgotten(node)) ||
-            !std::ranges::count(healthy, node) || !budget_.forget(node))
-          continue;
-        world_.clock().trace("the operator reimages n{}", node);
-        world_.machine(node).lose_power();
-        world_.machine(node).damage_disk().wipe();
-        world_.machine(node).start();
-        return outcome_.reimaged = true;
-      }
-    }
-    return false;
-  }
-
-  // To a node that is behind, a neighbour that has trimmed what it needs is one more fault. That
-  // excuses a stall only if it takes the faults past the budget.
-  bool is_outrun(Source source, const std::vector<NodeId>& healthy) {
-    const size_t faulty = world_.shape().nodes() - healthy.size();
-    return std::ranges::any_of(healthy, [&](NodeId node) {
-      const Machine& machine = world_.machine(node);
-      const size_t trimmed = std::ranges::count_if(world_.neighbours(node), [&](NodeId other) {
-        const Machine& neighbour = world_.machine(other);
-        return std::ranges::count(healthy, other) && machine.running() && neighbour.running() &&
-               neighbour.store().floor(source) > machine.store().next(source);
-      });
-      return faulty + trimmed > world_.shape().max_fault_budget();
-    });
-  }
-
-  // A restarted controller needs an entry that a neighbour has decided and trimmed, and that too
-  // few of the others ever had. It must then refuse to go on.
-  bool is_stranded(Source source, const std::vector<NodeId>& healthy) {
-    const Machine& controller = world_.controller(source);
-    if (!controller.running() || controller.status().state < State::kRecovering) return false;
-    const Index needed = controller.store().next(source);
-    // It may have skipped or leapt to that entry, which it does only where a neighbour has trimmed.
-    const std::vector<Hole>& holes = controller.store().holes(source);
-    bool trimmed = (needed > Index(1) && needed == controller.store().floor(source)) ||
-                   (!holes.empty() && needed == holes.back().to);
-    bool lagging = false;
-    size_t holding = 0;
-    for (NodeId node : world_.neighbours(controller.id())) {
-      if (!std::ranges::count(healthy, node)) continue;
-      const Machine& neighbour = world_.machine(node);
-      if (!neighbour.running()) return false;
-      const Store& log = neighbour.store();
-      trimmed = trimmed || log.floor(source) > needed;
-      lagging = lagging || neighbour.delivered(source) < world_.ledger().last_seq(source);
-      holding += log.floor(source) <= needed && needed < log.next(source);
-    }
-    return trimmed && lagging && holding < world_.shape().majority();
-  }
-
-  // As an operator would, and only where the node asks for it.
-  void consent_to_gaps(const std::vector<NodeId>& nodes) {
-    for (NodeId node : nodes) {
-      Machine& machine = world_.machine(node);
-      if (machine.running() && machine.status().state == State::kBehindRetention)
-        machine.skip_gaps();
-    }
-  }
-
-  Random& random_;
-  World world_;
-  Budget budget_;
-  Weather weather_;
-  Outcome outcome_;
-};
-
 }  // namespace
+
+Storm::Storm(Random& random, WorldOptions options)
+    : random_(random),
+      world_(std::move(options)),
+      budget_(world_, /*keys_stolen=*/random.one_in(6)),
+      weather_(world_, budget_, pick_traffic(random), random.next()) {}
+
+Outcome Storm::run() {
+  const std::optional<Algorithm>& algorithm = world_.options().algorithm;
+  outcome_.setting =
+      fmt::format("{}, controllers {}{}{}{}", world_.shape().to_string(),
+                  fmt::join(world_.options().controllers, ","),
+                  budget_.keys_stolen() ? ", keys stolen" : "", trims() ? ", short retention" : "",
+                  !algorithm                     ? ""
+                  : algorithm == Algorithm::kRsa ? ", RSA"
+                                                 : ", Ed25519");
+  world_.clock().trace("{}", outcome_.setting);
+  if (budget_.keys_stolen() || random_.one_in(2)) calm({});
+  for (size_t left = random_.between(1, 2); left > 0 && !outcome_.stranded; --left) {
+    rage();
+    if (random_.one_in(2)) calm(leave_some_faults());
+    clear_up();
+    if (trims() || budget_.keys_stolen() || world_.shape().max_fault_budget() == 0) continue;
+    if (random_.one_in(3) && world_.violation().empty()) lose_a_controller();
+    if (random_.one_in(2) && world_.violation().empty()) compromise_a_controller();
+  }
+  // A storm must leave no hidden fault behind that would eat into the budget.
+  calm(leave_some_faults());
+  if (trims()) outrun_a_node();
+  return conclude(world_, outcome_);
+}
+
+std::vector<NodeId> Storm::all_but(const std::vector<NodeId>& faulty) const {
+  std::vector<NodeId> rest = world_.nodes();
+  std::erase_if(rest, [&](NodeId node) { return std::ranges::count(faulty, node); });
+  return rest;
+}
+
+void Storm::clear_up() {
+  weather_.clear();
+  calm({});
+  if (outcome_.stranded) return;
+  world_.ledger().mark_everywhere();
+  budget_.renew();
+}
+
+void Storm::rage() {
+  const Duration pace = random_.one_in(6) ? 2s : random_.spread(500us, 30ms);
+  const bool ambushes = random_.one_in(2);
+  for (size_t left = random_.spread(4, 32); left > 0; --left) {
+    if (random_.one_in(2)) weather_.publish(random_.pick(world_.sources()));
+    if (random_.one_in(ambushes ? 6 : 2)) weather_.strike();
+    if (random_.one_in(8) && ambushes) weather_.ambush(random_.pick(world_.sources()));
+    if (random_.one_in(300)) stream(random_.pick(world_.sources()));
+    world_.run_for(random_.spread(20us, pace));
+    world_.machine(random_.pick(world_.nodes())).audit();
+  }
+  for (NodeId node : world_.nodes()) world_.machine(node).audit();
+}
+
+// More entries than a window holds, for those who miss them; now and then, more bytes than a
+// disk's backlog holds.
+void Storm::stream(Source source) {
+  const size_t bytes = random_.one_in(world_.shape().nodes()) ? 24 * KiB : 8;
+  for (size_t left = kWindowEntries + 64; left > 0; --left) {
+    world_.publish(source, bytes);
+    if (random_.one_in(64)) weather_.strike();
+    world_.run_for(world_.options().machine.sync_time + world_.options().network.delay);
+  }
+}
+
+// A node is away until retention has passed it, and then has to skip. Meanwhile some of its
+// parents may lie about what they keep, and others are away for longer than it waits.
+void Storm::outrun_a_node() {
+  clear_up();
+  const NodeId victim = random_.pick(world_.nodes());
+  if (outcome_.stranded || budget_.is_controller(victim)) return;
+  world_.machine(victim).lose_power();
+  const Source source = random_.pick(world_.sources());
+  for (size_t left = random_.between(16, 64); left > 0; --left) {
+    world_.publish(source, 2 * KiB, /*with_publish_id=*/false);
+    world_.run_for(8 * (world_.options().machine.sync_time + world_.options().network.delay));
+  }
+  weather_.mislead(victim);
+  world_.machine(victim).start();
+  for (int rounds = 0; rounds < 3; ++rounds) {
+    world_.run_for(1200ms);
+    consent_to_gaps({victim});
+  }
+  clear_up();
+}
+
+// Ends the storm, but at once gives as many lasting faults as the budget covers.
+std::vector<NodeId> Storm::leave_some_faults() {
+  weather_.clear();
+  std::vector<NodeId> faulty;
+  const auto near = random_.one_in(2)
+                        ? world_.nodes()
+                        : world_.neighbours(random_.pick(world_.options().controllers));
+  for (NodeId node : random_.sample(near, world_.shape().max_fault_budget())) {
+    if (weather_.cripple(node)) faulty.push_back(node);
+  }
+  return faulty;
+}
+
+// Whether a stream must move despite these faults. A controller that leads needs only a majority
+// of its neighbours, but one that has restarted needs more.
+bool Storm::must_move(Source source, const std::vector<NodeId>& faulty) {
+  if (faulty.empty()) return true;
+  const NodeId controller(source.value);
+  if (std::ranges::count(faulty, controller)) return false;
+  size_t absent = 0;
+  size_t forgetful = 0;
+  for (NodeId node : world_.neighbours(controller)) {
+    absent += std::ranges::count(faulty, node);
+    forgetful += budget_.has_forgotten(node);
+  }
+  // A controller without its history has to be sent it, like anybody else.
+  if (budget_.has_forgotten(controller) && forgetful > 0) return false;
+  const Shape& shape = world_.shape();
+  const size_t spare = shape.majority() - 1 - shape.max_fault_budget();
+  if (absent == 0 || absent + forgetful <= spare) return true;
+  Machine& machine = world_.machine(controller);
+  return machine.running() && machine.status().state == State::kReady;
+}
+
+void Storm::calm(const std::vector<NodeId>& faulty) {
+  const std::vector<NodeId> healthy = all_but(faulty);
+  std::vector<Source> sources = world_.sources();
+  std::erase_if(sources, [&](Source source) { return !must_move(source, faulty); });
+
+  world_.run_for(10ms);  // for news of the last broken links to get round
+  await("catching up", healthy, sources, kCatchUpBound, outcome_.slowest_catch_up);
+  for (Source source : sources) world_.publish(source, 64);
+  await("a new message", healthy, sources, kDeliveryBound, outcome_.slowest_delivery);
+}
+
+// Takes out of `sources` those that have met a limit of retention, which excuses no other.
+void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
+                  std::vector<Source>& sources, Duration bound, Duration& slowest) {
+  if (outcome_.stranded) return;
+  const Time start = world_.clock().now();
+  const auto done = [&] {
+    if (trims()) consent_to_gaps(nodes);
+    return world_.unfinished(nodes, sources).empty();
+  };
+  if (world_.run_until(done, bound)) {
+    slowest = std::max(slowest, world_.clock().now() - start);
+    return;
+  }
+  if (reimage_locked_liars(sources, nodes)) return await(what, nodes, sources, bound, slowest);
+  const size_t faulty = world_.shape().nodes() - nodes.size();
+  const size_t stranded = std::erase_if(sources, [&](Source s) { return is_stranded(s, nodes); });
+  outcome_.stranded = stranded > 0 && faulty == 0;
+  if (faulty > 0) {
+    const size_t outrun = std::erase_if(sources, [&](Source s) { return is_outrun(s, nodes); });
+    outcome_.excused = outcome_.excused || stranded + outrun > 0;
+  }
+  if (const std::string left = world_.unfinished(nodes, sources); !left.empty()) {
+    world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
+                            bound / 1ms, faulty, left);
+  }
+}
+
+// A neighbour that hid an entry from a restarting controller, by lying or by being rolled back
+// and forth, is still locked on it afterwards, and so still a fault. As the controller's status
+// asks, the operator reimages it. A node that has been neither is never touched.
+bool Storm::reimage_locked_liars(const std::vector<Source>& sources,
+                                 const std::vector<NodeId>& healthy) {
+  for (Source source : sources) {
+    const Machine& controller = world_.controller(source);
+    if (!controller.running() || controller.status().state != State::kRecovering) continue;
+    for (NodeId node : controller.status().locked_neighbours) {
+      if (!(budget_.is_armed(node) || budget_.has_forgotten(node)) ||
+          !std::ranges::count(healthy, node) || !budget_.forget(node))
+        continue;
+      world_.clock().trace("the operator reimages n{}", node);
+      world_.machine(node).lose_power();
+      world_.machine(node).damage_disk().wipe();
+      world_.machine(node).start();
+      return outcome_.reimaged = true;
+    }
+  }
+  return false;
+}
+
+// To a node that is behind, a neighbour that has trimmed what it needs is one more fault. That
+// excuses a stall only if it takes the faults past the budget.
+bool Storm::is_outrun(Source source, const std::vector<NodeId>& healthy) {
+  const size_t faulty = world_.shape().nodes() - healthy.size();
+  return std::ranges::any_of(healthy, [&](NodeId node) {
+    const Machine& machine = world_.machine(node);
+    const size_t trimmed = std::ranges::count_if(world_.neighbours(node), [&](NodeId other) {
+      const Machine& neighbour = world_.machine(other);
+      return std::ranges::count(healthy, other) && machine.running() && neighbour.running() &&
+             neighbour.store().floor(source) > machine.store().next(source);
+    });
+    return faulty + trimmed > world_.shape().max_fault_budget();
+  });
+}
+
+// A restarted controller needs an entry that a neighbour has decided and trimmed, and that too
+// few of the others ever had. It must then refuse to go on.
+bool Storm::is_stranded(Source source, const std::vector<NodeId>& healthy) {
+  const Machine& controller = world_.controller(source);
+  if (!controller.running() || controller.status().state < State::kRecovering) return false;
+  const Index needed = controller.store().next(source);
+  // It may have skipped or leapt to that entry, which it does only where a neighbour has trimmed.
+  const std::vector<Hole>& holes = controller.store().holes(source);
+  bool trimmed = (needed > Index(1) && needed == controller.store().floor(source)) ||
+                 (!holes.empty() && needed == holes.back().to);
+  bool lagging = false;
+  size_t holding = 0;
+  for (NodeId node : world_.neighbours(controller.id())) {
+    if (!std::ranges::count(healthy, node)) continue;
+    const Machine& neighbour = world_.machine(node);
+    if (!neighbour.running()) return false;
+    const Store& log = neighbour.store();
+    trimmed = trimmed || log.floor(source) > needed;
+    lagging = lagging || neighbour.delivered(source) < world_.ledger().last_seq(source);
+    holding += log.floor(source) <= needed && needed < log.next(source);
+  }
+  return trimmed && lagging && holding < world_.shape().majority();
+}
+
+// As an operator would, and only where the node asks for it.
+void Storm::consent_to_gaps(const std::vector<NodeId>& nodes) {
+  for (NodeId node : nodes) {
+    Machine& machine = world_.machine(node);
+    if (machine.running() && machine.status().state == State::kBehindRetention) machine.skip_gaps();
+  }
+}
 
 Outcome run_storm(uint64_t seed, bool trace) {
   Random random(seed);

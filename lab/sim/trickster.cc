@@ -1,12 +1,13 @@
 #include "lab/sim/trickster.h"
 
-#include "consensus/attestor.h"
+#include "lab/sim/mutator.h"
 #include "wire/carrier.h"
 
 namespace toruscast::lab {
 
 Copy false_copy(const Settings& settings, Port port, const Entry& entry, Bytes& scratch) {
   const auto root = std::ranges::find(settings.controllers, entry.source(), &Controller::source);
+  INVARIANT(root != settings.controllers.end());
   const Tree tree = routes_at(settings.shape, root->node, settings.self).out[port.value];
   return {.source = entry.source(),
           .index = entry.index(),
@@ -28,6 +29,7 @@ void Trickster::set_seed(uint64_t seed) {
   tricks_ = seed == 0 ? 0 : random_.next() % (1 << kTricks);
   // These get in the way of the subtler tricks, so they are rarer.
   if (!random_.one_in(3)) tricks_ &= ~(1 << kWithhold | 1 << kShun | 1 << kGarble | 1 << kFlood);
+  if (random_.one_in(3)) tricks_ &= 1 << kMutate | 1 << kTwinTips | 1 << kPartialProofs;
   two_faced_ = seed == kTwoFaced;
   if (two_faced_) {
     tricks_ = 1 << kFalsePromise | 1 << kFalseStaged | 1 << kFalseFetched | 1 << kEarlyCopies;
@@ -40,6 +42,10 @@ void Trickster::received(Port port, ByteSpan bytes) {
   const std::optional<Frame> frame = tricks_ ? decode_frame(bytes) : std::nullopt;
   if (!frame) return;
   if (const auto* prepare = std::get_if<Prepare>(&*frame)) asked_to_promise_ = prepare->incarnation;
+  if (const auto* lead = std::get_if<Lead>(&*frame)) leader_ = lead->incarnation;
+  if (const auto* query = std::get_if<Query>(&*frame); query && plays(kFalseLocks)) {
+    disown_falsely(port, *query);
+  }
   if (const auto* bid = std::get_if<Bid>(&*frame); bid && plays(kFalsePromise)) {
     put(port, Noted{bid->incarnation});
   }
@@ -48,9 +54,10 @@ void Trickster::received(Port port, ByteSpan bytes) {
   }
   if (const auto* stage = std::get_if<Accept>(&*frame)) {
     const EntryPtr entry = Entry::decode(Bytes(stage->entry.begin(), stage->entry.end()));
-    if (entry && plays(kFalseStaged)) accept_falsely(port, *entry);
+    if (!entry || !attestor_for(entry->source())) return;
+    if (plays(kFalseStaged)) accept_falsely(port, *entry);
     for (Port out; plays(kEarlyCopies) && out.value < settings_.shape.links(); ++out) {
-      if (entry) vote_for(out, *entry);
+      vote_for(out, *entry);
     }
   }
 }
@@ -61,18 +68,74 @@ void Trickster::send(Port port, const Frame& frame) {
   if (plays(kShun) && (shunned_ports_ >> port.value & 1)) return;
   if (plays(kWithhold) && random_.one_in(4)) return;
   if (plays(kGarble) && random_.one_in(4)) return garble(port, frame);
+  if (plays(kMutate) && random_.one_in(4)) {
+    network_.send_bytes(settings_.self, port, mutate_frame(frame, random_));
+    if (random_.one_in(2)) return;
+  }
   std::visit([&](const auto& kind) { twist(port, kind); }, frame);
+  if (plays(kFalseGossip) && random_.one_in(8)) gossip_falsely(port);
   if (plays(kEarlyCopies) && random_.one_in(4)) vote_early(port);
   if (plays(kPoseAsController) && random_.one_in(8)) pose_as_controller(port);
 }
 
+// Nothing unless this node is one of the source's acceptors.
+std::optional<Attestor> Trickster::attestor_for(Source source) const {
+  const auto controller = std::ranges::find(settings_.controllers, source, &Controller::source);
+  if (controller == settings_.controllers.end() || !controller->authenticator) return std::nullopt;
+  return Attestor(settings_, *controller);
+}
+
 void Trickster::accept_falsely(Port port, const Entry& entry) {
-  const auto controller =
-      std::ranges::find(settings_.controllers, source_behind(port), &Controller::source);
-  if (controller == settings_.controllers.end()) return;
-  put(port, Accepted{entry.index(), entry.digest(),
-                     Attestor(settings_, *controller).attest({entry.id()})});
+  const std::optional<Attestor> attestor = attestor_for(source_behind(port));
+  if (!attestor) return;
+  twist(port, Accepted{entry.index(), entry.digest(), attestor->attest({entry.id()})});
   put(port, Progress{entry.index(), entry.digest(), entry.index() - 1, entry.index()});
+}
+
+void Trickster::disown_falsely(Port port, const Query& query) {
+  const std::optional<Attestor> attestor = attestor_for(source_behind(port));
+  if (!attestor) return;
+  twist(port, Disowned{leader_, query.index, query.digest,
+                       attestor->attest({{query.index, query.digest}, leader_})});
+}
+
+// Its own statement stands in for every acceptor's, or only for its own.
+void Trickster::gossip_falsely(Port port) {
+  const Source source = random_.pick(settings_.controllers).source;
+  const std::optional<Attestor> attestor = attestor_for(source);
+  const EntryPtr entry = random_.one_in(2) ? refuted(source) : any_proposal(source);
+  if (!attestor || !entry) return;
+  OwnedProofs proofs;
+  proofs[attestor->self().value] = attestor->attest({entry->id()});
+  if (random_.one_in(4)) proofs.fill(Bytes(proofs[attestor->self().value]));
+  Bytes inner;
+  encode_frame(random_.pick(std::array<Frame, 3>{
+                   Certificate{entry->index(), entry->digest(), views(proofs)},
+                   Fetch{entry->index(), entry->index()}, Fetched{entry->bytes()}}),
+               inner);
+  put(port, Detour{source, attestor->self(), port, inner});
+}
+
+void Trickster::twist(Port port, Accepted accepted) {
+  const Bytes spoilt = spoil_some_macs(accepted.proof, random_);
+  if (plays(kPartialProofs)) accepted.proof = spoilt;
+  put(port, accepted);
+}
+
+void Trickster::twist(Port port, Disowned disowned) {
+  const Bytes spoilt = spoil_some_macs(disowned.proof, random_);
+  if (plays(kPartialProofs)) disowned.proof = spoilt;
+  put(port, disowned);
+}
+
+void Trickster::twist(Port port, Progress progress) {
+  const EntryPtr entry = any_proposal(source_behind(port));
+  if (entry && plays(kFalseProgress)) {
+    progress = {entry->index(), entry->digest(), false_index(progress.decided),
+                false_index(entry->index()), random_.one_in(8)};
+  }
+  put(port, progress);
+  if (entry && plays(kFalseLocks)) put(port, Locked{entry->index(), entry->digest()});
 }
 
 void Trickster::garble(Port port, const Frame& frame) {
@@ -138,6 +201,10 @@ void Trickster::twist(Port port, Promise promise) {
     shown_tip_ = random_.one_in(2) ? any_proposal(source_behind(port)) : nullptr;
     if (two_faced_ && !random_.one_in(4)) shown_tip_ = refuted(source_behind(port));
     promise.tip = shown_tip_ ? shown_tip_->bytes() : ByteSpan();
+  }
+  Bytes twin;
+  if (const EntryPtr last = plays(kTwinTips) ? any_proposal(source_behind(port)) : nullptr) {
+    promise.tip = twin = respell_signature(*last);
   }
   put(port, promise);
 }

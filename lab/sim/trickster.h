@@ -6,6 +6,7 @@
 #include "broadcast/links.h"
 #include "broadcast/settings.h"
 #include "broadcast/store.h"
+#include "consensus/attestor.h"
 #include "lab/sim/interceptor.h"
 #include "lab/sim/ledger.h"
 #include "lab/sim/network.h"
@@ -46,12 +47,21 @@ class Trickster final : public Links {
     kEarlyCopies,   // votes for proposals that its tree has not carried
     kFlood,         // fills its lane with large inventions
     kPoseAsController,
+    kMutate,         // changes any one field of any frame
+    kTwinTips,       // shows a tip whose signature is spelt in another way
+    kPartialProofs,  // makes statements that convince only some of the acceptors
+    kFalseProgress,
+    kFalseLocks,   // claims locks that it does not hold, and disowns whatever it is asked about
+    kFalseGossip,  // sends the other acceptors any entry, and its own word for it
     kTricks,
   };
 
   bool plays(Trick trick) const { return tricks_ >> trick & 1; }
   void put(Port port, const Frame& frame) { network_.send(settings_.self, port, frame); }
   void accept_falsely(Port port, const Entry& entry);
+  std::optional<Attestor> attestor_for(Source source) const;
+  void disown_falsely(Port port, const Query& query);
+  void gossip_falsely(Port port);
   void garble(Port port, const Frame& frame);
   void vote_for(Port port, const Entry& entry);
   void flood(Port port, Copy copy);
@@ -70,6 +80,9 @@ class Trickster final : public Links {
   void twist(Port port, RangeAdvert extent);
   void twist(Port port, Promise promise);
   void twist(Port port, Fetched fetched);
+  void twist(Port port, Accepted accepted);
+  void twist(Port port, Disowned disowned);
+  void twist(Port port, Progress progress);
   void twist(Port port, const auto& other) { put(port, other); }
 
   const Settings& settings_;
@@ -82,6 +95,7 @@ class Trickster final : public Links {
   bool two_faced_ = false;
   uint64_t shunned_ports_ = 0;
   Incarnation asked_to_promise_;
+  Incarnation leader_;
   EntryPtr shown_tip_;
 };
 

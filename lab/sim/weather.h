@@ -60,7 +60,7 @@ class Weather {
   void turn_rogue(NodeId node, Act act);
   std::vector<Port> strand_entries(NodeId controller, std::vector<Port> holders);
   void black_out(NodeId controller, const std::vector<Port>& holders);
-  Duration round_trip() const;
+  Duration round_trip() const { return world_.round_trip(); }
 
   World& world_;
   Budget& budget_;

@@ -15,6 +15,13 @@ Witness::Witness(const Settings& settings, Store& store, Links& links, SimLedger
       may_skip_(settings.skip_gaps) {
   for (const Controller& controller : settings.controllers) {
     for (const StagedEntry& staged : store.staged(controller.source)) note_staged(*staged.entry);
+    const auto in = settings.port_to(controller.node);
+    if (!in) continue;
+    const Routes routes = routes_at(settings.shape, controller.node, settings.self);
+    for (Port out; out.value < settings.shape.links(); ++out) {
+      if (out != in && routes.out[out.value] == routes.in[in->value])
+        own_trees_.emplace(controller.source, out);
+    }
   }
 }
 
@@ -57,7 +64,12 @@ std::bitset<kMaxLinks> Witness::carriers(Source source, Index index, const Diges
 }
 
 void Witness::send(Port port, const Frame& frame) {
-  if (const Copy* copy = std::get_if<Copy>(&frame)) check_relay(port, *copy);
+  if (const Copy* copy = std::get_if<Copy>(&frame)) {
+    check_relay(port, *copy);
+    if (own_trees_.contains({copy->source, port}) && !store_.acceptor_state(copy->source).forgot) {
+      ledger_.voted(settings_.self, copy->source, {copy->index, copy->digest});
+    }
+  }
   if (const Accept* stage = std::get_if<Accept>(&frame)) ledger_.proposed(stage->entry);
   if (const auto* range = std::get_if<RangeAdvert>(&frame)) {
     ledger_.supply().disclaimed(settings_.self, range->source, range->floor);

@@ -76,6 +76,8 @@ class Witness final : public Store, public Links {
   const Clock& clock_;
   bool may_skip_;
   Votes votes_;
+  // The ports to its children in each tree that begins at this node.
+  std::set<std::pair<Source, Port>> own_trees_;
   std::array<size_t, kMaxLinks> sent_without_room_{};
 };
 

@@ -1,33 +1,11 @@
 #include "lab/sim/world.h"
 
 #include "lab/sim/keys.h"
-#include "wire/codec.h"
 
 namespace toruscast::lab {
 namespace {
 
 constexpr std::string_view kCluster = "simulated";
-
-// A keyed checksum in place of Ed25519, which would take most of a run's time. Simulated liars
-// sign only with keys that they are given.
-class ToyKey final : public Signer, public Verifier {
- public:
-  explicit ToyKey(NodeId owner, Generation generation = {})
-      : secret_(owner.value + 1 + uint64_t{kMaxNodes} * generation.value) {}
-
-  Bytes sign(ByteSpan statement) const override {
-    Bytes signature;
-    Writer out(signature);
-    out(secret_ * 0x9e3779b97f4a7c15 ^ std::hash<std::string_view>()(as_text(statement)));
-    return signature;
-  }
-  bool verify(ByteSpan statement, ByteSpan signature) const override {
-    return std::ranges::equal(sign(statement), signature);
-  }
-
- private:
-  uint64_t secret_;
-};
 
 }  // namespace
 
@@ -42,9 +20,9 @@ World::World(WorldOptions options)
                     .tally_bytes = options_.tally_bytes,
                     .skip_gaps = options_.skip_gaps};
   for (NodeId node : options_.controllers) {
-    const auto key = std::make_shared<ToyKey>(node);
-    signing_keys_[Source(node.value)] = key;
-    settings.controllers.push_back({Source(node.value), node, {"routes"}, {{key}}});
+    const KeyPair key = make_key(options_.algorithm, node, Generation());
+    signing_keys_[Source(node.value)] = key.signer;
+    settings.controllers.push_back({Source(node.value), node, {"routes"}, {{key.verifier}}});
   }
   Random random(options_.seed);
   for (NodeId node : nodes()) {
@@ -82,6 +60,10 @@ std::vector<Source> World::sources() const {
   return all;
 }
 
+Duration World::round_trip() const {
+  return 2 * (options_.network.delay + options_.network.jitter + options_.machine.sync_time);
+}
+
 void World::publish(Source source, size_t bytes, bool with_publish_id) {
   controller(source).publish(ledger_.offer(source, bytes, with_publish_id));
 }
@@ -117,23 +99,34 @@ void World::repair() {
   for (auto& machine : machines_) machine->repair();
 }
 
-void World::replace_controller(Source source) {
+Controller& World::config_of(Source source, NodeId node) {
+  return *std::ranges::find(machine(node).settings().controllers, source, &Controller::source);
+}
+
+void World::revoke_key(Source source) {
   Machine& replaced = controller(source);
   replaced.lose_power();
   const EntryPtr last = ledger_.last_entry(source);
-  const auto own = [&](Machine& machine) -> Controller& {
-    return *std::ranges::find(machine.settings().controllers, source, &Controller::source);
-  };
-  const auto key = std::make_shared<ToyKey>(replaced.id(), own(replaced).generation() + 1);
-  signing_keys_[source] = key;
-  replaced.settings().signer = key;
+  const Generation generation = config_of(source, replaced.id()).generation() + 1;
+  const KeyPair key = make_key(options_.algorithm, replaced.id(), generation);
+  clock_.trace("the key of source {} is revoked after entry {}", source,
+               last ? last->index() : Index());
+  signing_keys_[source] = replaced.settings().signer = key.signer;
+  new_keys_[source] = {.verifier = key.verifier, .starts_after = last ? last->id() : EntryId{}};
   replaced.damage_disk().wipe();
   replaced.intercept({});
-  ledger_.clean(source);
-  for (auto& machine : machines_) {
-    machine->kill();
-    own(*machine).keys.push_back({.verifier = key, .starts_after = last ? last->id() : EntryId{}});
-  }
+  replaced.set_tricks(0);
+  ledger_.clean(source, generation);
+}
+
+void World::give_new_key(NodeId node, Source source) {
+  machine(node).kill();
+  config_of(source, node).keys.push_back(new_keys_.at(source));
+}
+
+void World::replace_controller(Source source) {
+  revoke_key(source);
+  for (NodeId node : nodes()) give_new_key(node, source);
   for (auto& machine : machines_) machine->start();
 }
 
@@ -150,6 +143,12 @@ std::string World::unfinished(const std::vector<NodeId>& nodes,
     if (!controller(source).publisher()->idle()) {
       return fmt::format("source {} has not answered its client", source);
     }
+  }
+  return lagging(nodes, sources);
+}
+
+std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<Source>& sources) {
+  for (Source source : sources) {
     const Seq last = ledger_.last_seq(source);
     for (NodeId node : nodes) {
       if (const Seq has = machine(node).delivered(source); has != last) {

@@ -21,7 +21,8 @@ struct WorldOptions {
   MachineOptions machine;
   size_t tally_bytes = Settings().tally_bytes;
   bool skip_gaps = false;
-  bool trace = false;  // every event, to standard output
+  std::optional<Algorithm> algorithm;  // of the signatures; by default, a keyed checksum
+  bool trace = false;                  // every event, to standard output
 };
 
 class World {
@@ -36,6 +37,8 @@ class World {
   std::vector<NodeId> neighbours(NodeId node) const;  // by port
   std::vector<Source> sources() const;
   const StolenKeys& signing_keys() const { return signing_keys_; }
+  // To a neighbour, to its disk and back, on a good day.
+  Duration round_trip() const;
 
   Clock& clock() { return clock_; }
   Network& network() { return network_; }
@@ -55,8 +58,12 @@ class World {
   bool run_until(const std::function<bool()>& done, Duration limit);
   // Ends every fault.
   void repair();
-  // Revokes the controller's key at the last entry that any node has decided, reimages it, and
-  // starts every node with the new key.
+  // Stops and reimages the controller, and makes it a key that starts after the last entry that any
+  // node has decided.
+  void revoke_key(Source source);
+  // Stops the node, and adds that key to its config.
+  void give_new_key(NodeId node, Source source);
+  // Both of these, for every node at once, and then starts them all.
   void replace_controller(Source source);
 
   // The nodes that have not delivered all that some node has decided.
@@ -64,16 +71,21 @@ class World {
   // What keeps these nodes from being ready, with everything that was published on these sources
   // delivered. Empty if nothing does.
   std::string unfinished(const std::vector<NodeId>& nodes, const std::vector<Source>& sources);
+  // The same, but for what some node has decided: the clients may still be waiting.
+  std::string lagging(const std::vector<NodeId>& nodes, const std::vector<Source>& sources);
   bool settle(Duration limit);
 
   const std::string& violation() const { return ledger_.violation(); }
 
  private:
+  Controller& config_of(Source source, NodeId node);
+
   const WorldOptions options_;
   Clock clock_;
   Network network_;
   SimLedger ledger_;
   StolenKeys signing_keys_;
+  std::map<Source, ControllerKey> new_keys_;
   std::vector<std::unique_ptr<Machine>> machines_;
 };
 

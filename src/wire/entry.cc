@@ -11,12 +11,6 @@ namespace {
 
 constexpr size_t kHeaderBytes = 128;
 
-// Lists the fields once, for a Reader and for a Writer.
-void header_fields(auto& io, auto& header) {
-  io(header.source, header.index, header.incarnation, header.first_seq, header.count,
-     header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after);
-}
-
 // What a controller signs. The cluster is in it, so that a signature is worthless in another.
 Bytes statement(const ClusterId& cluster, const Header& header) {
   Bytes bytes;

@@ -53,6 +53,12 @@ struct Header {
   Seq last_seq() const { return next_seq() - 1; }
 };
 
+// Lists the fields once, for a Reader and for a Writer.
+void header_fields(auto& io, auto& header) {
+  io(header.source, header.index, header.incarnation, header.first_seq, header.count,
+     header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after);
+}
+
 // Names one entry of a source and, through the hash chain, all before it.
 struct EntryId {
   Index index;

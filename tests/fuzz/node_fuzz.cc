@@ -1,12 +1,14 @@
-// A real node on a real log, either a controller or a controller's neighbour. The fuzzer is all of
-// its neighbours and has the signing key, which is far past any budget. So nothing is promised of
-// what the node delivers, but it may not crash, outgrow its memory, or write a log it cannot open.
+// A real node on a real log, a controller, one of its neighbours, or a node between two of those.
+// The fuzzer is all of its neighbours and has every key, which is far past any budget. So nothing
+// is promised of what the node delivers, but it may not crash, outgrow its memory, or write a log
+// it cannot open.
 #include "lab/disk/sim_disk.h"
 #include "log/log.h"
 #include "node/node.h"
 #include "tests/fuzz/choices.h"
 #include "torus/trees.h"
 #include "wire/carrier.h"
+#include "wire/codec.h"
 
 namespace toruscast::fuzz {
 namespace {
@@ -15,17 +17,30 @@ constexpr Source kSource{0};
 constexpr NodeId kController{0};
 constexpr WallTime kWall{1000h};
 
+template <class Kind>
+constexpr size_t kKind = Frame(Kind()).index();
+
 EntryPtr copy_of(ByteSpan entry) { return Entry::decode({entry.begin(), entry.end()}); }
+
+// Any proof that begins with a 1 holds.
+struct AnybodysAuthenticator final : Authenticator {
+  Bytes prove(ByteSpan) const override { return {1}; }
+  bool check(Port, ByteSpan, ByteSpan proof) const override { return proof.front() == 1; }
+};
 
 Settings choose_settings(Choices& choose) {
   const auto key = std::make_shared<HashKey>();
   const Shape shape = *Shape::parse(std::array{"3x3x3", "3x3", "3", "2x2x2"}[choose.below(4)]);
-  const NodeId self(choose.flag());
+  NodeId self(choose.flag());
+  if (choose.rarely() && shape.axes() > 1) self = NodeId(shape.side(0) + 1);
+  Controller controller{kSource, kController, {"routes"}, {{key}}};
+  controller.authenticator = std::make_shared<AnybodysAuthenticator>();
+  if (choose.rarely()) controller.keys.push_back({.verifier = key, .starts_after = EntryId{}});
   return {.shape = shape,
           .self = self,
           .cluster = kCluster,
           .fault_budget = shape.max_fault_budget(),
-          .controllers = {{kSource, kController, {"routes"}, {{key}}}},
+          .controllers = {controller},
           .tally_bytes = MiB,
           .skip_gaps = choose.flag(),
           .signer = self == kController ? key : nullptr};
@@ -45,6 +60,8 @@ class Siege final : public Links {
     INVARIANT(bytes.size() <= kMaxFrameBytes);
     if (const auto* bid = std::get_if<Bid>(&frame)) prepared_.incarnation = bid->incarnation;
     if (const auto* prepare = std::get_if<Prepare>(&frame)) prepared_ = *prepare;
+    if (const auto* lead = std::get_if<Lead>(&frame)) prepared_.incarnation = lead->incarnation;
+    if (const auto* wanted = std::get_if<IdsWanted>(&frame)) ids_wanted_ = wanted->number;
     if (const auto* stage = std::get_if<Accept>(&frame); stage && port == Port{0}) {
       entries_.push_back(copy_of(stage->entry));
     }
@@ -72,6 +89,9 @@ class Siege final : public Links {
       case 6:
         offer_tail();
         break;
+      case 7:
+        choose_.flag() ? commit_entry() : break_lock();
+        break;
       default:
         attack(choose_.below(std::variant_size_v<Frame>));
     }
@@ -87,7 +107,7 @@ class Siege final : public Links {
     log_.reset();
     LogOptions options{kCluster, settings_.self, {.segment_bytes = 16 * KiB}, {}, ++salt_};
     if (choose_.flag()) options.limits.retain_bytes = 32 * KiB;
-    if (settings_.self != kController) options.staging_for = {kSource};
+    if (settings_.port_to(kController)) options.staging_for = {kSource};
     if (settings_.self == kController) options.own_source = kSource;
     auto opened = Log::open(disk_, options, kWall);
     INVARIANT(opened);
@@ -126,7 +146,9 @@ class Siege final : public Links {
         full_[port.value] ^= true;
         return;
       case 2:
-        node_->skip_gaps();
+        choose_.flag()   ? node_->skip_gaps()
+        : choose_.flag() ? node_->force_recovery()
+                         : node_->forget_ids();
         return;
       case 3:
         disk_.flip_random_bit();
@@ -164,11 +186,45 @@ class Siege final : public Links {
   void offer_tail() {
     const EntryPtr first = mint();
     const EntryPtr second = mint();
-    attack(Frame(Promise()).index(), mint());
+    attack(kKind<Promise>, mint());
     node_->step(now_ += 200ms);
-    attack(Frame(Fetched()).index(), second);
+    attack(kKind<Fetched>, second);
     if (choose_.flag()) attack(choose_.below(std::variant_size_v<Frame>), first);
-    attack(Frame(Fetched()).index(), first);
+    attack(kKind<Fetched>, first);
+  }
+
+  void play(std::initializer_list<size_t> kinds, const EntryPtr& entry) {
+    for (size_t kind : kinds) {
+      attack(kind, entry);
+      node_->step(now_);
+      commit();
+      node_->step(now_);
+    }
+  }
+
+  // What it takes to commit an entry, from both ends. Chance would seldom get the order right.
+  void commit_entry() {
+    if (settings_.self != kController) {
+      return play({kKind<Lead>, kKind<Accept>, kKind<Certificate>}, mint());
+    }
+    play({kKind<Noted>, kKind<Promise>, kKind<Accepted>, kKind<Progress>}, recent_entry());
+  }
+
+  // The same for a lock and its release.
+  void break_lock() {
+    if (settings_.self == kController)
+      return play({kKind<Locked>, kKind<Disowned>}, recent_entry());
+    const auto& staged = log_->staged(kSource);
+    if (staged.empty()) return;
+    const EntryPtr locked = staged.back().entry;
+    Header rival = locked->header();
+    prepared_.incarnation = ++rival.incarnation;
+    for (Port port; port.value < links(); ++port) {
+      node_->link_down(port);
+      if (up_[port.value]) node_->link_up(port);
+    }
+    play({kKind<Lead>, kKind<Accept>}, entries_.emplace_back(sealed(rival, 1, 8)));
+    play({kKind<Query>, kKind<Release>}, locked);
   }
 
   // The same frame on any set of links, so that majorities and quorums come easily.
@@ -186,42 +242,96 @@ class Siege final : public Links {
       if (auto* copy = std::get_if<Copy>(&its_own)) {
         copy->piece = Carrier(links()).cut(*entry, routes.in[port.value], scratch);
       }
+      if (auto* detour = std::get_if<Detour>(&its_own); detour && choose_.flag())
+        detour->from = port;
       Bytes encoded;
       encode_frame(its_own, encoded);
       node_->receive(port, spared == 0 ? encoded : choose_.near(encoded));
     }
   }
 
-  Frame frame_about(const Entry& entry, size_t kind, ByteSpan bytes) {
-    const Index index = choose_.near(entry.index());
-    const Incarnation incarnation = entry.header().incarnation;
-    switch (kind) {
-      case 0:
-        return Copy{choose_.near(kSource), index, choose_.near(entry.digest()),
-                    choose_.near(uint32_t(bytes.size()))};
-      case 1:
-        return Window{choose_.near(kSource), index, choose_.near(uint32_t{128 * KiB})};
-      case 2:
-        return RangeAdvert{choose_.near(kSource), choose_.flag() ? index : choose_.near(Index{1}),
-                           index, choose_.near(uint8_t{0}), choose_.rarely() ? index : Index()};
-      case 3:
-        if (choose_.rarely()) return Bid{choose_.near(incarnation)};
-        return Prepare{choose_.near(incarnation), choose_.below(2)};
-      case 4:
-        return Fetch{choose_.near(Index{1}), index};
-      case 5:
-        return Lead{choose_.near(incarnation), index};
-      case 6:
-        return Accept{bytes};
-      case 7:
-        if (choose_.flag()) return Noted{choose_.near(prepared_.incarnation)};
-        return Promise{choose_.near(prepared_.nonce), choose_.near(prepared_.incarnation),
-                       !choose_.rarely(), choose_.rarely(), choose_.flag() ? ByteSpan() : bytes};
-      case 8:
-        return Fetched{bytes};
-      default:
-        return Accepted{index, choose_.near(entry.digest())};
+  ByteSpan proof() {
+    static constexpr uint8_t kProofs[] = {1, 0};
+    return ByteSpan(kProofs).subspan(choose_.rarely(), !choose_.rarely());
+  }
+
+  Proofs proofs() {
+    Proofs all;
+    const size_t missing = choose_.flag() ? choose_.below(1 << kMaxLinks) : 0;
+    for (size_t port = 0; port < all.size(); ++port) {
+      if (!(missing >> port & 1)) all[port] = proof();
     }
+    return all;
+  }
+
+  // The frame may point into `bytes`, or into `nested_`.
+  Frame frame_about(const Entry& entry, size_t kind, ByteSpan bytes) {
+    const Source source = choose_.near(kSource);
+    const Index index = choose_.near(entry.index());
+    const Digest digest = choose_.near(entry.digest());
+    const Incarnation incarnation = choose_.near(entry.header().incarnation);
+    const Incarnation asked = choose_.near(prepared_.incarnation);
+    switch (kind) {
+      case kKind<Copy>:
+        return Copy{source, index, digest, choose_.near(uint32_t(bytes.size()))};
+      case kKind<Window>:
+        return Window{source, index, choose_.near(uint32_t{128 * KiB})};
+      case kKind<RangeAdvert>:
+        return RangeAdvert{source, choose_.flag() ? index : choose_.near(Index{1}), index,
+                           choose_.near(uint8_t{0}), choose_.rarely() ? index : Index()};
+      case kKind<Bid>:
+        return Bid{incarnation};
+      case kKind<Noted>:
+        return Noted{asked};
+      case kKind<Prepare>:
+        return Prepare{incarnation, choose_.below(2)};
+      case kKind<Promise>:
+        return Promise{choose_.near(prepared_.nonce), asked, !choose_.rarely(), choose_.rarely(),
+                       choose_.flag() ? bytes : ByteSpan()};
+      case kKind<Fetch>:
+        return Fetch{choose_.near(Index{1}), index};
+      case kKind<Fetched>:
+        return Fetched{bytes};
+      case kKind<Lead>:
+        return Lead{incarnation, index};
+      case kKind<Accept>:
+        return Accept{bytes};
+      case kKind<Accepted>:
+        return Accepted{index, digest, proof()};
+      case kKind<Certificate>:
+        return Certificate{index, digest, proofs()};
+      case kKind<Progress>:
+        if (choose_.flag()) return Progress{};
+        return Progress{index, digest, choose_.near(index), choose_.near(index), choose_.rarely()};
+      case kKind<Locked>:
+        return Locked{index, digest};
+      case kKind<Query>:
+        return Query{index, digest};
+      case kKind<Disowned>:
+        return Disowned{asked, index, digest, proof()};
+      case kKind<Release>:
+        return Release{asked, index, digest, proofs()};
+      case kKind<IdsWanted>:
+        return IdsWanted{source, choose_.near(entry.ids_after().count), entry.ids_after().last};
+      case kKind<IdsSent>:
+        return IdsSent{source, choose_.near(ids_wanted_), bytes};
+      case kKind<BackfillRequest>:
+        return BackfillRequest{source, choose_.near(Index{1}), index};
+      case kKind<BackfillReply>:
+        nested_.clear();
+        if (!choose_.rarely()) Writer{nested_}(bytes);
+        return BackfillReply{source, index, nested_};
+      default:  // also in place of the frames that Node leaves to the roll call and the state
+        return detour_about(entry, bytes);
+    }
+  }
+
+  Detour detour_about(const Entry& entry, ByteSpan bytes) {
+    constexpr std::array kinds{kKind<Certificate>, kKind<Fetch>, kKind<Fetched>, kKind<Accept>};
+    nested_.clear();
+    encode_frame(frame_about(entry, kinds[choose_.below(kinds.size())], bytes), nested_);
+    return {choose_.near(kSource), Port(choose_.below(kMaxLinks + 1)),
+            Port(choose_.flag() ? choose_.below(kMaxLinks + 1) : 0), nested_};
   }
 
   Choices& choose_;
@@ -234,7 +344,9 @@ class Siege final : public Links {
   std::array<bool, kMaxLinks> up_{};
   std::array<bool, kMaxLinks> full_{};
   Prepare prepared_{Incarnation{1}};  // the last that the node sent
-  std::vector<EntryPtr> entries_;     // made up, or sent by the node
+  uint64_t ids_wanted_ = 0;
+  Bytes nested_;
+  std::vector<EntryPtr> entries_;  // made up, or sent by the node
 };
 
 }  // namespace

@@ -20,7 +20,7 @@ BUGS = {
         ("broadcast/tally.cc", "lane.bytes -= place->piece.size();", "return Verdict::kRepeated;"),
     ],
     "no-relaying-of-undecided-copies": [
-        ("broadcast/relay.cc", "return vote && ", "return false && vote && "),
+        ("broadcast/relay.cc", "if (!vote || !may_pass_on(", "if (true || !may_pass_on("),
     ],
     "no-bound-on-a-lane": [
         ("broadcast/tally.cc", "while (lane.bytes > lane_bytes_)", "while (false)"),
@@ -65,31 +65,83 @@ BUGS = {
          "to.set_newest(entry); to.delivered = to.frontier();"),
     ],
     "relay-before-staging": [
-        ("consensus/acceptor.cc", "store_.stage({entry, vouched});",
-         "store_.stage({entry, vouched}); if (vouched) stream_.vote(port_, *entry);"),
+        ("consensus/acceptor.cc", "log_.stage({entry, vouched});",
+         "log_.stage({entry, vouched}); if (vouched) stream_.vote(*entry);"),
+    ],
+    "accepted-before-the-sync": [
+        ("consensus/acceptor.cc", " && unsynced.front().lsn <= store_.durable()", ""),
+    ],
+    "vote-before-the-certificate": [
+        ("consensus/acceptor.cc", "say(unsynced.front().entry);",
+         "say(unsynced.front().entry); "
+         "if (auto* own = log_.find_staged(unsynced.front().entry.index)) stream_.vote(*own->entry);"),
     ],
     "acknowledged-when-three-have-staged": [
-        ("consensus/proposer.cc", "staged.reached_by(context_.settings.shape.majority())",
-         "staged.reached_by((context_.ports.size() + 1) / 2)"),
+        ("consensus/attestor.cc", "  return kept;",
+         "  if (2 * count(kept) == settings_.shape.links()) kept[kMaxLinks - 1] = {1}; return kept;"),
+        ("consensus/replicator.cc", "is_ready_for(accepted, context_.settings.shape.majority(), port)",
+         "is_ready_for(accepted, (context_.ports.size() + 1) / 2, port)"),
     ],
     "reused-seq": [
-        ("consensus/proposer.cc", "if (outcome.tail.empty()) return;", "if (true) return;"),
+        ("consensus/proposer.cc", "for (EntryPtr& entry : outcome.tail) propose(std::move(entry));", ""),
     ],
     "recovery-quorum-of-three": [
-        ("consensus/recovery.cc", "remembering >= quorum_size(context_.settings)",
-         "remembering + context_.settings.fault_budget >= quorum_size(context_.settings)"),
+        ("consensus/recovery.cc", "quorum = quorum_size(context_.settings);",
+         "quorum = quorum_size(context_.settings) - context_.settings.fault_budget;"),
     ],
     "recovery-quorum-of-four": [
-        ("consensus/recovery.cc", "remembering >= quorum_size(context_.settings)",
-         "remembering + (neighbours_.size() == 6) >= quorum_size(context_.settings)"),
+        ("consensus/recovery.cc", "quorum = quorum_size(context_.settings);",
+         "quorum = quorum_size(context_.settings) - (neighbours_.size() == 6);"),
     ],
     "longest-chain-wins": [
         ("consensus/recovery.cc", "rank(neighbour.chain.back()) > rank(best->chain.back())",
          "neighbour.chain.size() > best->chain.size()"),
     ],
-    "old-incarnation-relayed": [
-        ("consensus/acceptor.cc", "vouched = entry->header().incarnation == leader_->incarnation;",
-         "vouched = true;"),
+    "old-incarnation-vouched-for": [
+        ("consensus/acceptor.cc",
+         "vouched = entry->header().incarnation == leader_->lead.incarnation;", "vouched = true;"),
+    ],
+    "signature-without-its-leading-zero": [
+        ("wire/rsa.cc", "if (signature.size() != signature_bytes_) return false;", ""),
+    ],
+    "controllers-copies-passed-on-unconfirmed": [
+        ("broadcast/relay.cc", "> context_.settings.confirmations()", "> 0"),
+    ],
+    "controllers-copies-confirmed-by-one-tree": [
+        ("broadcast/relay.cc", "> context_.settings.confirmations()",
+         "> std::min<size_t>(1, context_.settings.confirmations())"),
+    ],
+    "controllers-range-believed": [
+        ("broadcast/stream_report.cc",
+         "range.head = std::min(range.head, std::max(next() - 1, confirmed));", ""),
+    ],
+    "lock-dropped-without-a-release": [
+        ("consensus/acceptor.cc", "is_locked_against(*entry) || ", ""),
+    ],
+    "release-from-the-same-incarnation": [
+        ("consensus/acceptor.cc", "release.promised > locked", "release.promised >= locked"),
+    ],
+    "release-by-three": [
+        ("consensus/acceptor.cc", "context_.settings.release_quorum())",
+         "context_.settings.release_quorum() - (context_.ports.size() == 6))"),
+    ],
+    "no-termination": [
+        ("consensus/termination.cc", "if (!context_.can_send(peer)) return;", "return;"),
+    ],
+    "no-fence": [
+        ("broadcast/settings.cc", "return generation_of(entry.header().incarnation) != owner;",
+         "return false;"),
+    ],
+    "recovery-stops-short-of-the-fence": [
+        ("consensus/recovery.cc", "return stream_.next() <= stream_.controller().fence() && !best();",
+         "return false;"),
+    ],
+    "generation-not-checked": [
+        ("consensus/acceptor_recovery.cc", "if (generation_of(incarnation) == expected) return true;",
+         "return true;"),
+    ],
+    "certificates-outlast-a-revocation": [
+        ("consensus/attestor.cc", "controller_.generation(), ", ""),
     ],
     "restart-forgets-publish-ids": [
         ("consensus/dedup_cache.cc", "insert(record.id, record.seq);", "(void)record;"),
@@ -114,3 +166,15 @@ SCRIPTED = {
     "false-floor-passed-on-by-a-holder": ("sim_test", "Gap.AParentThatHolds*"),
     "silent-trees-claim-nothing": ("sim_test", "Regression.SilentTreesDoNotSideWithLiars"),
 }
+
+# These run in CI. Each has once been in the system.
+SAMPLE = [
+    "signature-without-its-leading-zero",
+    "no-fence",
+    "generation-not-checked",
+    "controllers-copies-passed-on-unconfirmed",
+    "one-disk-backlog-for-all-sources",
+    "no-termination",
+    "a-liar-widens-a-gap",
+    "controllers-range-believed",
+]

@@ -155,6 +155,7 @@ TEST_F(RestartedController, ReleasesAcceptorsThatAreLockedOnEntriesOfDeadStarts)
 // This is past the budget. The acceptors' trees are slow, so they answer before they have caught
 // up.
 TEST_F(RestartedController, StopsIfItAndAllItsNeighboursComeBackFromABackup) {
+  world.ledger().allow_rival_votes();
   std::vector<NodeId> rack = world.neighbours(kController);
   rack.push_back(kController);
   std::map<NodeId, SimDisk::Snapshot> backups;

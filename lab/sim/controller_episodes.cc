@@ -1,0 +1,137 @@
+// The parts of a seed in which one of the faults is a controller: dead for good, or compromised.
+#include "lab/sim/byzantine_controller.h"
+#include "lab/sim/storm.h"
+
+namespace toruscast::lab {
+
+// `obstacle` returns what is still wrong, or nothing.
+void Storm::expect_within(std::string_view what, const std::function<std::string()>& obstacle) {
+  const Time start = world_.clock().now();
+  if (!world_.run_until([&] { return obstacle().empty(); }, kCatchUpBound)) {
+    world_.ledger().violate("{}: after {} ms, {}", what, kCatchUpBound / 1ms, obstacle());
+  }
+  outcome_.slowest_catch_up = std::max(outcome_.slowest_catch_up, world_.clock().now() - start);
+}
+
+// The controller and one more node crash while entries are under way, some of them on slow links,
+// and stay down. What any node has decided, the controller included, must reach all the others.
+void Storm::lose_a_controller() {
+  const Source source = random_.pick(world_.sources());
+  const NodeId controller(source.value);
+  world_.clock().trace("n{} is about to die for good", controller);
+  ++outcome_.controllers_lost;
+
+  const std::vector<NodeId> acceptors = world_.neighbours(controller);
+  std::vector<NodeId> dead{controller};
+  if (world_.shape().max_fault_budget() >= 2) {
+    dead.push_back(random_.pick(random_.one_in(4) ? all_but(dead) : acceptors));
+  }
+  const size_t spare = world_.shape().links() - world_.shape().majority();
+  for (Port port : random_.sample(world_.ports(), spare + 1 - random_.spread(1, spare + 1))) {
+    random_.one_in(2) ? world_.network().ration_stages(controller, port, random_.below(3))
+                      : world_.network().set_extra_delay(controller, port, 1s);
+  }
+  for (Port port : world_.ports()) {
+    if (dead.back() == controller || world_.shape().neighbour(dead.back(), port) == controller)
+      continue;
+    if (!random_.one_in(4)) world_.network().set_extra_delay(dead.back(), port, 1s);
+  }
+
+  for (size_t left = random_.spread(1, 8); left > 0; --left) {
+    weather_.publish(source);
+    world_.run_for(random_.spread(world_.round_trip() / 8, 4 * world_.round_trip()));
+  }
+  for (NodeId node : random_.sample(dead, dead.size())) {
+    world_.machine(node).lose_power();
+    if (random_.one_in(2)) world_.run_for(random_.spread(1us, 2 * world_.round_trip()));
+  }
+  for (Port port : world_.ports()) world_.network().ration_stages(controller, port, std::nullopt);
+
+  const std::vector<NodeId> healthy = all_but(dead);
+  expect_within("lost without its controller", [&] { return world_.lagging(healthy, {source}); });
+  clear_up();
+}
+
+void Storm::compromise_a_controller() {
+  const Source source = random_.pick(world_.sources());
+  const NodeId controller(source.value);
+  budget_.compromise(controller);
+  ++outcome_.controllers_compromised;
+
+  std::vector<NodeId> faulty{controller};
+  const NodeId second =
+      random_.pick(random_.one_in(3) ? world_.nodes() : world_.neighbours(controller));
+  const bool helped = !random_.one_in(3) && budget_.arm(second);
+  if (helped) faulty.push_back(second);
+  world_.clock().trace("compromised: n{}", fmt::join(faulty, " and n"));
+
+  ByzantineController attacker(world_, source, helped ? std::optional(second) : std::nullopt,
+                               random_.next());
+  attack_beside(attacker, source, faulty);
+
+  // With an accomplice it may leave its last entries undecided at some nodes. Nothing else that it
+  // has said may keep a node from being ready.
+  attacker.rest();
+  if (random_.one_in(2)) world_.machine(controller).lose_power();
+  world_.run_for(random_.one_in(2) ? 2s : 10ms);
+  expect_within("stalled by a compromised controller", [&] {
+    std::vector<NodeId> healthy = all_but(faulty);
+    if (budget_.has_accomplice()) {
+      const Index last = world_.ledger().last_entry(source)->index();
+      std::erase_if(healthy, [&](NodeId node) {
+        const Machine& machine = world_.machine(node);
+        return machine.running() && machine.store().next(source) <= last;
+      });
+    }
+    return world_.lagging(healthy, {source});
+  });
+
+  revoke(attacker, source);
+  faulty.erase(faulty.begin());
+  calm(faulty);
+  clear_up();
+}
+
+// The attack runs through a storm, or in clear weather, and then through a calm in which the other
+// sources must move.
+void Storm::attack_beside(ByzantineController& attacker, Source source,
+                          const std::vector<NodeId>& faulty) {
+  attacker.take_over();
+  const bool stormy = random_.one_in(2);
+  for (size_t left = random_.spread(4, 32); left > 0; --left) {
+    if (const Source other = random_.pick(world_.sources()); other != source)
+      weather_.publish(other);
+    if (stormy && random_.one_in(3)) weather_.strike();
+    world_.run_for(random_.spread(world_.round_trip(), 16 * world_.round_trip() + 4ms));
+    world_.machine(random_.pick(world_.nodes())).audit();
+  }
+  weather_.clear();
+  attacker.take_over();
+  calm(faulty);
+}
+
+// Either every node restarts at once, or the new config is rolled out as the runbook says.
+void Storm::revoke(ByzantineController& attacker, Source source) {
+  const NodeId controller(source.value);
+  world_.machine(controller).lose_power();
+  // The acceptors finish what they can without it. Only then does the operator read the fence.
+  world_.run_for(kCatchUpBound);
+  world_.revoke_key(source);
+  budget_.replace(controller);
+
+  std::vector<NodeId> order = world_.neighbours(controller);
+  std::vector<NodeId> rest = all_but(order);
+  for (NodeId node : random_.sample(rest, rest.size())) order.push_back(node);
+  const bool rolling = random_.one_in(2);
+  for (NodeId node : order) {
+    world_.give_new_key(node, source);
+    if (node != controller) world_.machine(node).start();
+    if (rolling)
+      world_.run_for(random_.spread(world_.round_trip(), 4 * world_.round_trip() + 10ms));
+  }
+  attacker.carry_on_without_controller();
+  if (random_.one_in(4)) world_.run_for(1500ms);
+  world_.machine(controller).start();
+}
+
+}  // namespace toruscast::lab
