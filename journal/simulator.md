@@ -95,3 +95,26 @@ even a faulty one, and whether or not the budget was spent. And any rogue, even 
 blame its neighbours unchecked. Both were narrowed, and 30,000 seeds still passed. What is left of
 the second is needed: without it seed 483 fails, and without false windows and garbling as well,
 10,000 seeds pass.
+
+## A controller as the fault
+
+An outside review found seven holes that 100,000 seeds had passed. Every one lay outside what the seeds
+could do: their controllers were honest and always came back, their liars changed only the fields that
+somebody had thought of, and their signatures were a checksum. So these became faults like any other.
+
+- **Schemes, and not only noise.** To take back a committed entry, an attacker needs about ten frames
+  in the right order, with the right proofs. So it runs scripts whose subsets, numbers and pauses are
+  drawn at random, and mixes them with noise. The daemon's own code runs on beneath it, for the other
+  sources.
+- **Check the vote, and not only the delivery.** Two committed rivals become two deliveries only if a
+  liar then tips the trees just so. The witness now compares the acceptors' votes themselves.
+- **Mutation goes through `fields()`**, the list that the codec uses, so a new frame or field is
+  covered without a change here. What a byte string holds is told by trying to decode it.
+- **The RSA keys have 2,050 bits.** With 2,048, one signature in two hundred begins with a zero, and
+  that entry must then be the tip in a recovery beside the right liar. Two more bits make it one in
+  three. Grinding an honest controller's entries was the other way, and would have needed a hook in it.
+- **The first revocations were too quick.** In 10 seeds of 12,000 the fence was read while the acceptors
+  were still finishing the attacker's last entry, and nodes delivered past it. That is the operator's
+  mistake to avoid, so the seeds now wait, and the documents say so.
+- **The check for readiness compared seqs**, and so took a node that lacked only an empty entry for one
+  that had everything (2 seeds of 12,000). It now compares indexes.

@@ -9,7 +9,8 @@ void Weather::ambush(Source source) {
   if (!budget_.may_stop(controller)) return;
   world_.clock().trace("ambush on n{}", controller);
 
-  const uint64_t tricks = random_.one_in(3) ? random_.next() : Trickster::kTwoFaced;
+  uint64_t tricks = random_.one_in(3) ? random_.next() : Trickster::kTwoFaced;
+  if (world_.options().algorithm && random_.one_in(2)) tricks = Trickster::kRespelling;
   const size_t allies = random_.one_in(3) ? random_.below(2) : world_.shape().max_fault_budget();
   const auto near = random_.one_in(4) ? world_.nodes() : world_.neighbours(controller);
   for (NodeId node : random_.sample(near, allies)) {

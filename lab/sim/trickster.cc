@@ -30,6 +30,7 @@ void Trickster::set_seed(uint64_t seed) {
   // These get in the way of the subtler tricks, so they are rarer.
   if (!random_.one_in(3)) tricks_ &= ~(1 << kWithhold | 1 << kShun | 1 << kGarble | 1 << kFlood);
   if (random_.one_in(3)) tricks_ &= 1 << kMutate | 1 << kTwinTips | 1 << kPartialProofs;
+  if (seed == kRespelling) tricks_ = 1 << kTwinTips;
   two_faced_ = seed == kTwoFaced;
   if (two_faced_) {
     tricks_ = 1 << kFalsePromise | 1 << kFalseStaged | 1 << kFalseFetched | 1 << kEarlyCopies;

@@ -24,6 +24,8 @@ class Trickster final : public Links {
 
   // The seed of the worst for a recovery: it helps each entry on its way, and then denies it.
   static constexpr uint64_t kTwoFaced = 1;
+  // The seed of one that does nothing but respell signatures.
+  static constexpr uint64_t kRespelling = 2;
 
   // Tricksters with one seed play the same tricks. With 0 it is honest.
   void set_seed(uint64_t seed);

@@ -207,7 +207,14 @@ class Siege final : public Links {
     if (settings_.self != kController) {
       return play({kKind<Lead>, kKind<Accept>, kKind<Certificate>}, mint());
     }
-    play({kKind<Noted>, kKind<Promise>, kKind<Accepted>, kKind<Progress>}, recent_entry());
+    play({kKind<Noted>, kKind<Promise>}, recent_entry());
+    Bytes greeting;  // the answer to Lead, after which the controller proposes
+    encode_frame(Progress{}, greeting);
+    for (Port port; port.value < links(); ++port) {
+      if (up_[port.value]) node_->receive(port, greeting);
+    }
+    node_->step(now_);
+    play({kKind<Accepted>, kKind<Progress>}, recent_entry());
   }
 
   // The same for a lock and its release.
@@ -301,7 +308,6 @@ class Siege final : public Links {
       case kKind<Certificate>:
         return Certificate{index, digest, proofs()};
       case kKind<Progress>:
-        if (choose_.flag()) return Progress{};
         return Progress{index, digest, choose_.near(index), choose_.near(index), choose_.rarely()};
       case kKind<Locked>:
         return Locked{index, digest};
