@@ -76,6 +76,26 @@ TEST_F(Flood, TwoFloodersLeaveAnHonestSourceItsShareOfSlowDisks) {
   EXPECT_LT(time_one_message(kHonest, kFarNode, 2s), 420ms);
 }
 
+// An acceptor stages before it decides, which favours the honest source in the test above. A node
+// that only delivers takes the sources in turn, and has nothing but the shares.
+TEST_F(Flood, TwoFloodersLeaveItThatShareAtNodesThatOnlyDeliver) {
+  std::vector<NodeId> slow = world.nodes();
+  for (NodeId controller : world.options().controllers) {
+    std::erase(slow, controller);
+    for (NodeId acceptor : world.neighbours(controller)) std::erase(slow, acceptor);
+  }
+  ASSERT_EQ(slow.size(), 6u);
+  for (NodeId node : slow) world.machine(node).set_extra_sync_time(100ms);
+  ASSERT_TRUE(world.settle(10s));
+  for (int message = 0; message < 60; ++message) {
+    for (Source source : {kFlooder, kSecondFlooder}) world.publish(source, kMaxDataBytes, false);
+  }
+  world.run_for(50ms);
+  world.publish(kHonest);
+  world.run_for(420ms);
+  for (NodeId node : slow) EXPECT_EQ(world.machine(node).delivered(kHonest), Seq(1)) << node.value;
+}
+
 TEST_F(Flood, NeighboursHoldAFlooderToItsBytes) {
   set_rate_everywhere(kFlooder, {.bytes_per_s = 1'000'000});
   lift_own_limit(kFlooder);
