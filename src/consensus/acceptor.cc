@@ -73,6 +73,7 @@ void Acceptor::receive(const Release& release) {
 
 Time Acceptor::step() {
   leader_ ? follow_leader() : serve_candidate();
+  send_fetched();
   const bool voted = log_.cast_votes();
   const Time wake = termination_.step(leader_.has_value());
   return voted ? context_.now : wake;

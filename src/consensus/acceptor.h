@@ -81,7 +81,7 @@ class Acceptor {
   void promise(const Prepare& prepare);
   void send_noted();
   void send_promise();
-  void send_fetched();
+  void send_fetched();  // also for a leader
 
   // For a leader.
   void follow_leader();

@@ -59,7 +59,6 @@ void Acceptor::serve_candidate() {
     send_noted();
     send_promise();
   } while (take_request());
-  send_fetched();
   if (candidate_.refused_lead && context_.can_send(port_)) {
     context_.links.send(port_, Progress{.diverged = std::exchange(candidate_.refused_lead, false)});
   }

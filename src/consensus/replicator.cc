@@ -82,6 +82,15 @@ void Replicator::receive(Port port, const Disowned& disowned) {
   }
 }
 
+// The hash chain vouches for it.
+void Replicator::receive(Port, const Fetched& fetched) {
+  if (trimmed_.empty() || trimmed_bytes_ + fetched.entry.size() > kMaxTailBytes) return;
+  EntryPtr entry = Entry::decode_copy(fetched.entry);
+  if (!entry || !trimmed_.front()->follows(entry.get()) || !entry->body_matches()) return;
+  trimmed_bytes_ += fetched.entry.size();
+  trimmed_.push_front(std::move(entry));
+}
+
 Index Replicator::reached_by_majority(Index Progress::*field) const {
   Claims<Index> claims;
   for (const Follower& follower : followers_) {
@@ -116,6 +125,10 @@ void Replicator::step() {
        proposals_.pop_front()) {
     proposal_bytes_ -= proposals_.front().entry->bytes().size();
   }
+  const auto needs_trimmed = [this](const Follower& follower) {
+    return follower.progress && follower.cursor < trimmed_.back()->index();
+  };
+  if (!trimmed_.empty() && std::ranges::none_of(followers_, needs_trimmed)) trimmed_.clear();
   for (Port port : context_.ports) {
     if (context_.can_send(port) && !std::exchange(followers_[port.value].told, true)) {
       context_.links.send(port, Lead{incarnation_, head()});
@@ -170,6 +183,41 @@ void Replicator::resolve_lock(Port port) {
   }
 }
 
+// Null if the entry is not at hand yet.
+EntryPtr Replicator::read(Index index) {
+  if (const Proposal* proposal = find(index)) return proposal->entry;
+  if (index < context_.store.floor(stream_.source())) return fetch_trimmed(index);
+  if (context_.store.is_at_hand(stream_.source(), index)) {
+    return context_.store.read(stream_.source(), index);
+  }
+  context_.waiting_for_read = true;
+  return nullptr;
+}
+
+// Retention may take an entry that is acknowledged, and that no node has decided yet. After a power
+// cut and one lost disk, too few acceptors hold it to go on without this controller. So it fetches
+// the entry back from them, going down one by one from the first that it still has.
+EntryPtr Replicator::fetch_trimmed(Index index) {
+  if (trimmed_.empty() || trimmed_.back()->index() < index) {
+    const Index floor = context_.store.floor(stream_.source());
+    const EntryPtr first = read(floor);
+    if (!first) return nullptr;
+    trimmed_ = {first};
+    trimmed_bytes_ = 0;
+    for (Follower& follower : followers_) follower.asked_for = {};
+  }
+  if (const Index held = trimmed_.front()->index(); index >= held) return trimmed_[index - held];
+
+  const Index wanted = trimmed_.front()->index() - 1;
+  for (Port port : context_.ports) {
+    if (context_.can_send(port) &&
+        std::exchange(followers_[port.value].asked_for, wanted) != wanted) {
+      context_.links.send(port, Fetch{wanted, wanted});
+    }
+  }
+  return nullptr;
+}
+
 bool Replicator::send_round() {
   bool sent = false;
   for (Port port : context_.ports) sent |= send_proposal(port);
@@ -189,13 +237,7 @@ bool Replicator::send_proposal(Port port) {
     return false;
   }
 
-  const Proposal* proposal = find(follower.cursor);
-  if (!proposal && !context_.store.is_at_hand(stream_.source(), follower.cursor)) {
-    context_.waiting_for_read = true;
-    return false;
-  }
-  const EntryPtr entry =
-      proposal ? proposal->entry : context_.store.read(stream_.source(), follower.cursor);
+  const EntryPtr entry = read(follower.cursor);
   if (!entry) return false;
   context_.replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
   context_.links.send(port, Accept{entry->bytes()});

@@ -21,6 +21,7 @@ class Replicator {
   void receive(Port port, const Progress& progress);
   void receive(Port port, const Locked& locked);
   void receive(Port port, const Disowned& disowned);
+  void receive(Port port, const Fetched& fetched);
 
   // Sends all but the proposals.
   void step();
@@ -67,6 +68,7 @@ class Replicator {
     std::deque<size_t> unanswered;  // the sizes of the undecided entries before the cursor
     size_t unanswered_bytes = 0;
     std::optional<Lock> lock;
+    Index asked_for;  // the last entry that it was sent a Fetch for
   };
 
   Index head() const { return proposals_.back().entry->index(); }
@@ -75,6 +77,8 @@ class Replicator {
   bool is_ready_for(Collection& collection, size_t quorum, Port port);
   void send_certificates(Port port);
   void resolve_lock(Port port);
+  EntryPtr read(Index index);
+  EntryPtr fetch_trimmed(Index index);
   bool send_proposal(Port port);
 
   Context& context_;
@@ -84,6 +88,9 @@ class Replicator {
   // Those that are unsettled or not yet in the log, and always the last.
   std::deque<Proposal> proposals_;
   size_t proposal_bytes_ = 0;
+  // Entries that the log has trimmed and an acceptor lacks, up to one that the log still had.
+  std::deque<EntryPtr> trimmed_;
+  size_t trimmed_bytes_ = 0;
   std::vector<Follower> followers_;  // by port
 };
 

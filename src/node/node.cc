@@ -20,6 +20,11 @@ constexpr Duration kReadWait = 500us;
 // Work that waits for an allowance is tried again this often.
 constexpr Duration kRefillWait = 10ms;
 
+template <class Part, class Kind>
+concept Receives = requires(Part part, Port port, Kind frame) {
+  part.receive(port, frame);
+};
+
 }  // namespace
 
 struct Node::Parts {
@@ -85,7 +90,7 @@ template <class Kind>
 bool Node::Parts::route(Port port, const Kind& frame) {
   if constexpr (std::is_same_v<Kind, Detour>) {
     return route_detour(port, frame);
-  } else if constexpr (requires(Stream stream) { stream.receive(port, frame); }) {
+  } else if constexpr (Receives<Stream, Kind>) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
     // While a controller is being added, a neighbour may ask for a source before this node has it.
@@ -93,13 +98,16 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     if (acceptors[port.value]) acceptors[port.value]->receive(frame);
     return acceptors[port.value] != nullptr;
-  } else if constexpr (requires(Recovery recovery) { recovery.receive(port, frame); }) {
-    if (proposer && proposer->recovery()) proposer->recovery()->receive(port, frame);
-    return proposer != nullptr;
-  } else if constexpr (requires(Replicator replicator) { replicator.receive(port, frame); }) {
-    if (proposer && proposer->replicator()) proposer->replicator()->receive(port, frame);
-    return proposer != nullptr;
-  } else if constexpr (requires(IdSync sync) { sync.receive(port, frame); }) {
+  } else if constexpr (Receives<Recovery, Kind> || Receives<Replicator, Kind>) {
+    if (!proposer) return false;
+    if constexpr (Receives<Recovery, Kind>) {
+      if (proposer->recovery()) proposer->recovery()->receive(port, frame);
+    }
+    if constexpr (Receives<Replicator, Kind>) {
+      if (proposer->replicator()) proposer->replicator()->receive(port, frame);
+    }
+    return true;
+  } else if constexpr (Receives<IdSync, Kind>) {
     const auto sync = std::ranges::find(id_syncs, frame.source, &IdSync::source);
     if (sync != id_syncs.end()) sync->receive(port, frame);
     return sync != id_syncs.end();

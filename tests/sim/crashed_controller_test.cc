@@ -152,6 +152,29 @@ TEST_F(RestartedController, ReleasesAcceptorsThatAreLockedOnEntriesOfDeadStarts)
   EXPECT_EQ(world.ledger().acknowledgements(), 2u);
 }
 
+// Three acceptors can neither certify the entries again nor outvote the others, so the controller
+// has to propose them once more.
+TEST_F(RestartedController, ProposesAgainWhatItHasTrimmedAndOnlyThreeAcceptorsHold) {
+  controller().set_log_limits({.segment_bytes = 16 * KiB, .retain_bytes = 48 * KiB});
+  restart();
+  for (Port port : {Port(2), Port(4)}) world.network().set_cut(kController, port, true);
+  for (NodeId node : world.nodes()) {
+    if (node != kController && !world.shape().port_to(kController, node)) {
+      world.machine(node).lose_power();
+    }
+  }
+  const Index first = controller().store().next(kSource);
+  publish(12, 8 * KiB);
+  ASSERT_EQ(world.ledger().acknowledgements(), 13u);
+  ASSERT_GT(controller().store().floor(kSource), first + 1);
+
+  for (NodeId node : world.nodes()) world.machine(node).lose_power();
+  acceptor(0).damage_disk().wipe();
+  world.repair();
+  EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
+  EXPECT_THAT(nodes_not_at(Seq(13)), IsEmpty());
+}
+
 // This is past the budget. The acceptors' trees are slow, so they answer before they have caught
 // up.
 TEST_F(RestartedController, StopsIfItAndAllItsNeighboursComeBackFromABackup) {
