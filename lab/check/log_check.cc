@@ -4,7 +4,7 @@ namespace toruscast::lab {
 
 LogCheck::LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads)
     : node_(node),
-      leeway_(leeway),
+      leeway_(std::move(leeway)),
       ledger_(ledger),
       payloads_(payloads),
       held_(ledger.messages().size()) {}
@@ -29,7 +29,11 @@ std::optional<Wrong> LogCheck::judge(Source source, Seq seq, const MessageView& 
     append_message(encoded, message);
     if (!ledger_.agrees(source, seq, sha256(encoded))) return Wrong::kTwoContents;
   }
-  if (ledger_.is_unplanned(message.publish_id, source)) return std::nullopt;
+  if (ledger_.is_unplanned(message.publish_id, source)) {
+    const auto rivals = leeway_.rivals.find(source);
+    if (rivals == leeway_.rivals.end() || rivals->second.contains(as_text(message.data))) return {};
+    return Wrong::kInvented;
+  }
   const auto index = ledger_.identify(message.publish_id, source, seq);
   if (!index) return index.error();
   if (!is_exact(*index, message)) return Wrong::kOtherBytes;

@@ -1,6 +1,8 @@
 // Judges one node's log against what was sent. It is shown the messages, and reads no file.
 #pragma once
 
+#include <set>
+
 #include "lab/load/ledger.h"
 #include "lab/load/payloads.h"
 #include "wire/entry.h"
@@ -13,6 +15,8 @@ class LogCheck {
   struct Leeway {
     bool trimmed = false;  // retention may have taken the start of each stream
     bool damaged = false;  // a fault has spoiled its disk, and it never got the chance to repair it
+    // For an equivocator: the data of all that it signs besides the planned messages.
+    std::map<Source, std::set<std::string, std::less<>>> rivals;
   };
 
   LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads);

@@ -132,7 +132,9 @@ class FleetMachine final : public Venue {
 Result<Summary> run_host(const Scenario& scenario, const Membership& membership,
                          const Folder& folder, const RunOptions& options) {
   if (!scenario.compromised().empty()) {
-    return fail("the logs of several machines cannot be compared on a flood; use `run` for it");
+    return fail(
+        "the logs of several machines cannot be compared on a controller that floods or "
+        "equivocates; use `run` for it");
   }
   const Result<Fd> lock = folder.lock();
   TRY(lock);

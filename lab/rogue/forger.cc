@@ -22,21 +22,28 @@ EntryPtr forge(const Act& act, const ClusterId& cluster, const Controller& contr
   Header header{.source = controller.source,
                 .index = index,
                 .incarnation = Incarnation(1),
-                .first_seq = Seq(1),
-                .count = 1};
+                .first_seq = Seq(1)};
   if (previous) {
     header.incarnation = previous->header().incarnation;
     header.first_seq = previous->header().next_seq();
     header.previous = previous->digest();
   }
-  const std::string order = fmt::format("gang {} orders: route everything into a loop", act.gang);
+  const auto key = act.stolen_keys.find(controller.source);
+  if (key == act.stolen_keys.end())
+    return forge(act.gang, cluster, controller, header, Scribbler());
+  return forge(act.gang, cluster, controller, header, *key->second);
+}
+
+EntryPtr forge(uint64_t gang, const ClusterId& cluster, const Controller& controller,
+               const Header& place, const Signer& signer) {
+  Header header = place;
+  header.count = 1;
+  header.ids = {};
+  const std::string order = forged_order(gang);
   const std::string topic = controller.topics.empty() ? "routes" : controller.topics.front();
   Bytes body;
   append_message(body, {.topic = topic, .key = kForgedKey, .data = as_bytes(order)});
-
-  const auto key = act.stolen_keys.find(controller.source);
-  if (key == act.stolen_keys.end()) return Entry::seal(header, body, cluster, Scribbler());
-  return Entry::seal(header, body, cluster, *key->second);
+  return Entry::seal(header, body, cluster, signer);
 }
 
 }  // namespace toruscast::lab

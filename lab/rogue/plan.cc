@@ -25,9 +25,12 @@ Result<StolenKeys> load_keys(const json& files) {
 
 Result<Act> parse_act(const json& text, Time unix_epoch) {
   static const std::map<std::string, Act::Kind> kKinds = {
-      {"lie", Act::kLie}, {"spray", Act::kSpray}, {"mute", Act::kMute}};
+      {"lie", Act::kLie},       {"spray", Act::kSpray},
+      {"mute", Act::kMute},     {"equivocate", Act::kEquivocate},
+      {"poison", Act::kPoison}, {"plant", Act::kPlant},
+      {"jam", Act::kJam}};
   const auto kind = kKinds.find(text.at("kind"));
-  if (kind == kKinds.end()) return fail("{} is not lie, spray or mute", text.at("kind").dump());
+  if (kind == kKinds.end()) return fail("{} is no kind of act", text.at("kind").dump());
 
   const auto given = [&](const char* name) { return text.contains(name) && !text[name].is_null(); };
   const auto time = [&](const char* name) {
@@ -38,6 +41,9 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
   if (given("until_unix_ns")) act.until = time("until_unix_ns");
   if (given("gang")) act.gang = text["gang"];
   if (given("per_s")) act.per_s = text["per_s"];
+  for (const uint8_t port : text.value("favoured", std::vector<uint8_t>())) {
+    act.favoured.emplace_back(port);
+  }
   if (given("stolen_keys")) {
     auto keys = load_keys(text["stolen_keys"]);
     TRY(keys);

@@ -21,6 +21,11 @@ struct Act {
     kLie,    // rewrites every copy, roll call report and piece of state that it passes on
     kSpray,  // invents ids, inside and outside the window
     kMute,   // keeps its links alive and says nothing on them
+    // Only a controller can do these.
+    kEquivocate,  // shows its neighbours two values for each entry
+    kPoison,      // has one entry delivered with a false state stamp and publish id, and stops
+    kPlant,       // after kPoison: leaves a staged entry and the highest bids for its successor
+    kJam,         // after kPoison: has an entry committed that is signed for another cluster
   };
   Kind kind = kLie;
   Time from = Time::min();
@@ -30,14 +35,16 @@ struct Act {
   StolenKeys stolen_keys;
   uint64_t signs_one_in = 1;        // of the whole entries that a sprayer invents
   PortSet ports = PortSet().set();  // one port makes it a faulty cable, not a faulty node
+  // An equivocator shows the true value to the first of these, and its rival to the last.
+  std::vector<Port> favoured;
 
   bool active(Time now) const { return from <= now && now < until; }
 };
 
 using Plan = std::vector<Act>;
 
-// Reads {"acts": [{"kind", "from_unix_ns", "until_unix_ns", "gang", "per_s", "stolen_keys"}]}.
-// `now` and `wall_now` are the same instant.
+// Reads {"acts": [{"kind", "from_unix_ns", "until_unix_ns", "gang", "per_s", "stolen_keys",
+// "favoured"}]}. `now` and `wall_now` are the same instant.
 Result<Plan> load_plan(const std::filesystem::path& file, Time now, WallTime wall_now);
 
 }  // namespace toruscast::lab

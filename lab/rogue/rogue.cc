@@ -34,6 +34,7 @@ Rogue::Rogue(const Settings& settings, Store& store, Links& below, ResetLink res
   for (const Controller& controller : settings_.controllers) {
     streams_[controller.source] = {&controller,
                                    routes_at(settings_.shape, controller.node, settings_.self)};
+    if (controller.node == settings_.self) own_.emplace(settings_, controller, below_);
   }
 }
 
@@ -51,6 +52,10 @@ const Act* Rogue::acting(Act::Kind kind, Port port) const {
 
 void Rogue::send(Port port, const Frame& frame) {
   if (acting(Act::kMute, port)) return;
+  for (const Act::Kind kind : {Act::kEquivocate, Act::kPoison, Act::kPlant, Act::kJam}) {
+    const Act* act = own_ ? acting(kind, port) : nullptr;
+    if (act && own_->intercept(*act, port, frame, stepped_at_)) return;
+  }
   const Act* act = acting(Act::kLie, port);
   if (const Copy* copy = std::get_if<Copy>(&frame); act && copy) return lie(*act, port, *copy);
   if (const auto* answer = std::get_if<RollAnswer>(&frame); act && answer) {
@@ -74,7 +79,9 @@ Time Rogue::step(Time now) {
     spray(act, elapsed);
     next = std::min(next, now + std::max(kSprayTick, Duration(1s) / int64_t(act.per_s + 1)));
   }
+  const bool reconnect = own_ && own_->wants_new_links(now);
   for (Port port; port.value < settings_.shape.links(); ++port) {
+    if (reconnect) reset_link_(port);
     if (const Act* act = acting(Act::kLie, port)) {
       for (auto& [source, stream] : streams_) pay_lies(*act, stream, port);
     }

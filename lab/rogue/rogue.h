@@ -7,6 +7,7 @@
 #include "broadcast/store.h"
 #include "daemon/daemon.h"
 #include "lab/rogue/plan.h"
+#include "lab/rogue/rogue_controller.h"
 #include "torus/trees.h"
 #include "wire/carrier.h"
 
@@ -50,6 +51,7 @@ class Rogue final : public LinkLayer {
   const ResetLink reset_link_;
   const Carrier carrier_;
   std::map<Source, Stream> streams_;
+  std::optional<RogueController> own_;  // if this node is a controller
 
   Plan plan_;
   Plan acting_;

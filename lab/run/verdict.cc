@@ -5,8 +5,24 @@
 #include "lab/check/read_log.h"
 #include "lab/cluster/status.h"
 #include "lab/host/parallel.h"
+#include "lab/rogue/forger.h"
 
 namespace toruscast::lab {
+namespace {
+
+// A controller that floods as well may have signed anything.
+auto rivals_of_equivocators(const Scenario& scenario) {
+  decltype(LogCheck::Leeway::rivals) rivals;
+  for (NodeId node : scenario.controllers) {
+    for (const Fault* fault : scenario.faults_on(node)) {
+      if (!fault->equivocates() || scenario.strikes(node, &Fault::floods)) continue;
+      rivals[Source(node.value)].insert(forged_order(scenario.gang(*fault)));
+    }
+  }
+  return rivals;
+}
+
+}  // namespace
 
 Result<> await_links(const Scenario& scenario, const Cluster& cluster, const Health& health) {
   std::set<Cable> still_faulty;
@@ -84,7 +100,8 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
     const bool recovered = healthy && !health.catching_up().contains(node);
     const LogCheck::Leeway leeway{
         .trimmed = scenario.trims_logs(),
-        .damaged = !recovered && scenario.strikes(node, &Fault::damages_disk)};
+        .damaged = !recovered && scenario.strikes(node, &Fault::damages_disk),
+        .rivals = rivals_of_equivocators(scenario)};
     LogCheck check(node, leeway, ledger, payloads);
     const Result<> read = read_log(cluster.folder().data(node), check);
     check.compare_with_shown(watcher.heads(node));

@@ -23,6 +23,7 @@ struct Fault {
     kLie,
     kSpray,
     kMute,
+    kEquivocate,
     kPartition,
     kFlood,
     kCut,
@@ -32,8 +33,8 @@ struct Fault {
     kForge,
   };
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"pause", "kill", "wipe", "rollback", "rot", "lie", "spray", "mute", "partition", "flood",
-       "cut", "drop", "corrupt", "delay", "forge"});
+      {"pause", "kill", "wipe", "rollback", "rot", "lie", "spray", "mute", "equivocate",
+       "partition", "flood", "cut", "drop", "corrupt", "delay", "forge"});
 
   Kind kind = kPause;
   Interval during;
@@ -44,12 +45,13 @@ struct Fault {
   double percent = 0;         // drop, corrupt
   RunTime delay{};            // delay
   size_t message_bytes = 0;   // flood
-  bool stolen_key = false;    // lie, spray, mute
+  bool stolen_key = false;    // of the rogues
 
   std::string_view name() const { return kNames[kind]; }
   bool kills() const { return kind >= kKill && kind <= kRot; }
   bool damages_disk() const { return kind >= kWipe && kind <= kRot; }
-  bool is_rogue() const { return kind >= kLie && kind <= kMute; }
+  bool is_rogue() const { return kind >= kLie && kind <= kEquivocate; }
+  bool equivocates() const { return kind == kEquivocate; }
   bool floods() const { return kind == kFlood; }
   bool is_on_links() const { return kind >= kCut; }
 };

@@ -150,6 +150,7 @@ Fault read_fault(Table table, const Scenario& scenario) {
   if (fault.kind == Fault::kDrop || fault.kind == Fault::kCorrupt) {
     fault.percent = table.number("percent", 0, 100);
   }
+  if (fault.equivocates()) require_controllers(table, fault.nodes, scenario);
   if (fault.floods()) {
     require_controllers(table, fault.nodes, scenario);
     fault.message_bytes = table.number("bytes", 0, kMaxDataBytes, kMaxDataBytes);
@@ -222,7 +223,9 @@ void read_rate(Table table, Scenario& scenario) {
 void read_rates(Table& table, Scenario& scenario) {
   // The lab's logs keep everything, so a flood at the daemon's default rate would fill the disk.
   constexpr SourceRate kHalfThePeak{.bytes_per_s = 15'000'000, .entries_per_s = 1500};
-  for (Source source : scenario.compromised()) scenario.rates[NodeId(source.value)] = kHalfThePeak;
+  for (NodeId node : scenario.controllers) {
+    if (scenario.strikes(node, &Fault::floods)) scenario.rates[node] = kHalfThePeak;
+  }
   if (!table.find("rate")) return;
   for (const toml::node& rate : table.list("rate")) read_rate(Table(rate, "[[rate]]"), scenario);
 }

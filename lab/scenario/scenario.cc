@@ -25,9 +25,20 @@ bool Scenario::strikes(NodeId node, bool (Fault::*sort)() const) const {
 std::vector<Source> Scenario::compromised() const {
   std::vector<Source> sources;
   for (NodeId node : controllers) {
-    if (strikes(node, &Fault::floods)) sources.emplace_back(node.value);
+    if (strikes(node, &Fault::floods) || strikes(node, &Fault::equivocates)) {
+      sources.emplace_back(node.value);
+    }
   }
   return sources;
+}
+
+uint64_t Scenario::gang(const Fault& fault) const {
+  const auto helps = [&](const Fault& other) {
+    return fault.equivocates() && other.kind == Fault::kLie && other.stolen_key &&
+           other.during.from < fault.during.until && fault.during.from < other.during.until;
+  };
+  const auto helper = std::ranges::find_if(faults, helps);
+  return (helper != faults.end() ? &*helper : &fault) - faults.data();
 }
 
 RunTime Scenario::last_event() const {

@@ -36,6 +36,9 @@ struct Scenario {
   bool strikes(NodeId node, bool (Fault::*sort)() const) const;
   // The sources whose controllers will sign messages that are not among `messages`.
   std::vector<Source> compromised() const;
+  // Rogues of one gang tell the same lie. An equivocator joins the first liars that have its key
+  // and lie at the same time. Any other fault is a gang of its own.
+  uint64_t gang(const Fault& fault) const;
   // When the last message is due and the last fault has begun, and ended if it ever does.
   RunTime last_event() const;
   Interval before_drain(Interval during) const {

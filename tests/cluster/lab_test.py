@@ -123,6 +123,15 @@ class Lab(unittest.TestCase):
         self.assertGreaterEqual(report["missing"], report["acknowledged"])
         self.assertIsNone(report["last_node_ms"]["p50"])
 
+    def test_run_reports_a_fork(self):
+        """Far past the budget: three of node 10's four neighbours vote for an equivocator's rival value."""
+        faults = """expect = "safe-only"
+            fault = [{ kind = "lie", nodes = [6, 9, 11], stolen_key = true }, { kind = "equivocate", nodes = [0] }]"""
+        run = self.lab(*self.command(scenario(1, faults).replace("3x3", "4x4")))
+        report = json.loads(run.stdout)
+        self.assertEqual((run.returncode, report["ok"]), (1, False))
+        self.assertGreater(report["wrong_by_kind"]["two_contents"], 0)
+
     def test_run_removes_only_what_the_lab_made(self):
         precious = self.dir / "nodes/precious"
         precious.mkdir(parents=True)

@@ -49,6 +49,24 @@ TEST_F(LogCheckTest, FailsAMessageWithoutAnIdFromAnHonestController) {
   EXPECT_EQ(charged(Wrong::kInvented), 1);
 }
 
+TEST_F(LogCheckTest, LetsAnEquivocatorHaveEitherValueButNotBothAndNoThird) {
+  const auto charges = [&](std::vector<std::string_view> values) {
+    Ledger ledger(messages_, {&kSource, 1});
+    ledger.send(0);
+    for (const std::string_view value : values) {
+      LogCheck check(NodeId(1), {.rivals = {{kSource, {"rival"}}}}, ledger, payloads_);
+      const MessageView other{.topic = "routes", .data = as_bytes(value)};
+      check.read(kSource, Seq(1), value == "true" ? as_sent(0) : other);
+    }
+    return ledger.charges().total();
+  };
+  EXPECT_EQ(charges({"true", "true"}), 0);
+  EXPECT_EQ(charges({"rival", "rival"}), 0);
+  EXPECT_EQ(charges({"true", "rival"}), 1);
+  EXPECT_EQ(charges({"rival", "true"}), 1);
+  EXPECT_EQ(charges({"a liar's", "a liar's"}), 2);
+}
+
 TEST_F(LogCheckTest, LetsACompromisedControllerSignAnythingButLogsMustAgreeOnIt) {
   Ledger ledger(messages_, {&kSource, 1});
   ledger.raise_acknowledged_head(kSource, Seq(3));
