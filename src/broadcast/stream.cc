@@ -89,6 +89,10 @@ EntryPtr Stream::decide() {
   if (!entry) return nullptr;
   if (const Result<> checked = check(*entry); !checked) {
     objection_ = checked.error();
+    // What a revoked controller left in the trees is no news, and its successor replaces it.
+    const bool is_left_over = next() > controller_.fence() &&
+                              generation_of(entry->header().incarnation) < controller_.generation();
+    if (is_left_over) return nullptr;
     alarm_ = fmt::format("a majority of the trees agreed on entry {}, but {}", next(), objection_);
     return nullptr;
   }
@@ -120,6 +124,10 @@ Result<> Stream::check(const Entry& entry) const {
 
 void Stream::accept(const EntryPtr& entry) {
   INVARIANT(entry->index() == next());
+  // Honest trees may still hold votes for what a revoked controller sent past its fence.
+  const bool may_be_left_over = controller_.generation() > Generation() &&
+                                next() > controller_.fence() &&
+                                next() - controller_.fence() <= kWindowEntries;
   for (Port port : context_.ports) {
     const Tree tree = routes_.in[port.value];
     if (const Tally::Vote* vote = tally_.find(tree, next())) {
@@ -129,8 +137,10 @@ void Stream::accept(const EntryPtr& entry) {
                             same_bytes(vote->piece, truth.piece);
       tally_.suspect(tree, !was_true);
       if (was_true) continue;
-      ++context_.port_status[port.value].bad_copies;
-      stats_.note_outvoted(port);
+      if (!may_be_left_over) {
+        ++context_.port_status[port.value].bad_copies;
+        stats_.note_outvoted(port);
+      }
     }
     if (!is_own()) relay_.outdate(tree, next());
   }

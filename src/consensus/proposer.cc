@@ -78,7 +78,10 @@ void Proposer::lead(Recovery::Outcome outcome) {
   stream_.close_window();
   for (EntryPtr& entry : outcome.tail) propose(std::move(entry));
   resume_stamper();
-  seal();
+  // A revoked predecessor may have used up ids of messages that are yet to come.
+  const EntryPtr& last = proposed_.empty() ? stream_.previous() : proposed_.back();
+  seal(/*forget_ids=*/last &&
+       generation_of(last->header().incarnation) < generation_of(incarnation_));
   closing_ = proposed_.back()->index();
 }
 

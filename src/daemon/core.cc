@@ -35,7 +35,9 @@ Result<> Core::open() {
   courier_ = std::make_unique<state::Courier>(*keeper_, config_.shape.links(), links, *clerk_);
   mesh_->set_listener(*courier_);
   if (const auto* own = config_.own_controller(); own && !own->state_topics.empty()) {
-    notary_ = std::make_unique<state::Notary>(*keeper_, own->source, own->state_topics);
+    const Generation generation =
+        std::ranges::find(settings_.controllers, own->source, &Controller::source)->generation();
+    notary_ = std::make_unique<state::Notary>(*keeper_, own->source, own->state_topics, generation);
     node_->set_stamper(*notary_);
   }
 

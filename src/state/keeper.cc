@@ -102,7 +102,11 @@ bool Keeper::lacks_value(Source source, const Row& row) const {
 
 bool Keeper::offer_rows(Source source, const Rows& rows) {
   Table merged = table(source);
-  for (const auto& [slot, row] : rows) merged.put(slot, row);
+  for (const auto& [slot, row] : rows) {
+    // A compromised controller could vouch for one that outranks all later messages for its key.
+    if (!merged.has_reached(row)) return false;
+    merged.put(slot, row);
+  }
   if (!merged.is_proven()) return false;
   tables_.insert_or_assign(source, std::move(merged));
   return true;
@@ -113,7 +117,10 @@ bool Keeper::offer_value(Source source, ByteSpan bytes) {
   if (!value) return false;
   const Rows& rows = table(source).rows();
   const auto row = rows.find(slot_of(value->message.topic, value->message.key));
-  if (row == rows.end() || row->second.hash != sha256(bytes)) return false;
+  if (row == rows.end() || row->second.hash != sha256(bytes) || row->second.index != value->index ||
+      row->second.seq != value->seq) {
+    return false;
+  }
   shelf_.add({source, row->second.hash}, {bytes.begin(), bytes.end()});
   return true;
 }

@@ -6,10 +6,15 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   if (draft_) return false;
   const EntryPtr& last = proposed.empty() ? decided : proposed.back();
   if (last) last_stamp_.assign(last->stamp().begin(), last->stamp().end());
-  if (!keeper_.table(source_).is_proven()) return false;
+  if (last && generation_of(last->header().incarnation) < generation_) {
+    draft_.emplace(keeper_.max_keys());
+  } else if (keeper_.table(source_).is_proven()) {
+    draft_ = keeper_.table(source_);
+    for (const EntryPtr& entry : proposed) draft_->apply(*entry);
+  } else {
+    return false;
+  }
 
-  draft_ = keeper_.table(source_);
-  for (const EntryPtr& entry : proposed) draft_->apply(*entry);
   Topics topics;
   for (const std::string& topic : topics_) {
     const auto kept = draft_->topics().find(topic);

@@ -26,6 +26,7 @@ Slot first_slot(uint32_t depth, uint32_t prefix) {
 void Table::apply(const Entry& entry) {
   if (entry.index() > at_) {
     at_ = entry.index();
+    last_seq_ = entry.header().last_seq();
     Stamp stamp = decode_stamp(entry.stamp());
     stamp_.fingerprint = stamp.fingerprint;
     keep_only(std::move(stamp.topics));

@@ -36,6 +36,8 @@ class Table {
 
   // The newest entry applied.
   Index at() const { return at_; }
+  // Whether the row names a message up to that entry.
+  bool has_reached(const Row& row) const { return row.index <= at_ && row.seq <= last_seq_; }
   const Topics& topics() const { return stamp_.topics; }
   const Rows& rows() const { return rows_; }
   // If so, no value can be lacking, and there is no need to look through the rows for one.
@@ -53,6 +55,7 @@ class Table {
 
   size_t max_keys_;
   Index at_;
+  Seq last_seq_;
   Stamp stamp_;
   Rows rows_;
   // The same rows again, for each topic in the order of their seqs.

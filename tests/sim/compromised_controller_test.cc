@@ -213,6 +213,23 @@ TEST_F(CompromisedController, LeavesNoNumberThatItsSuccessorCannotBeat) {
   expect_a_clean_start(Seq(2));
 }
 
+// As when the fence is moved: the acceptors hold the entry at the fence only as staged.
+TEST_F(CompromisedController, ItsSuccessorSpreadsAnEntryAtTheFenceThatFewNodesHaveDelivered) {
+  const EntryPtr late = sign("held back");
+  tell(everybody, Lead{incarnation, last->index()});
+  tell({0, 1, 2}, Accept{late->bytes()});
+  const NodeId far(62);
+  for (uint8_t port : {0, 1, 2, 3}) {
+    Machine& parent = world.machine(world.shape().neighbour(far, Port(port)));
+    parent.intercept({.on_receive = [](Port, const Frame&) { return false; }});
+    parent.inject_copy(*world.shape().port_to(parent.id(), far), *late);
+  }
+  world.run_for(20ms);
+  ASSERT_EQ(holders(late), std::vector{far.value});
+  for (NodeId parent : world.neighbours(far)) world.machine(parent).intercept({});
+  expect_a_clean_start(Seq(2));
+}
+
 TEST_F(CompromisedController, ANodeThatDeliveredPastTheFenceSaysSo) {
   const EntryPtr late = sign("after the operator looked");
   tell(everybody, Lead{incarnation, last->index()});

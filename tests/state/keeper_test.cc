@@ -29,6 +29,26 @@ TEST(Table, IsTheSameInWhateverOrderItsEntriesCome) {
   } while (std::ranges::next_permutation(entries, {}, &Entry::index).found);
 }
 
+// Such a row would outrank every later message for its key, and outlast a revocation.
+TEST(Keeper, TakesNoRowFromTheFutureEvenIfTheStampVouchesForIt) {
+  const Slot slot = slot_of("routes", "table");
+  for (const auto& [index, seq] : {std::pair(1, 1), std::pair(9, 1), std::pair(1, 9)}) {
+    Table invented;
+    invented.keep_only({{"routes", Index(1)}});
+    const Bytes value = encode_value({Index(9), Seq(9), {.topic = "routes", .key = "table"}});
+    invented.put(slot, {"routes", Index(index), Seq(seq), sha256(value)});
+    Bytes body;
+    append_message(body, {.topic = "launch"});
+    append_stamp(body, encode_stamp({invented.topics(), invented.fingerprint()}));
+
+    Holder node;
+    ASSERT_TRUE(node.deliver(
+        Entry::seal({kKeeping, Index(1), Incarnation(1), Seq(1), 1}, body, {}, Unsigned())));
+    EXPECT_EQ(node.keeper->offer_rows(kKeeping, invented.rows()), index == 1 && seq == 1);
+    EXPECT_FALSE(node.keeper->offer_value(kKeeping, value));
+  }
+}
+
 TEST(Table, ListsEachKeyOfATopicOnceAtItsNewestSeq) {
   Author author({"policy", "routes"});
   for (const char* key : {"a", "b", "c", "a"}) author.publish("routes", key, "");

@@ -10,6 +10,10 @@ namespace toruscast::state {
 
 constexpr Source kKeeping{1};
 
+struct Unsigned : Signer {
+  Bytes sign(ByteSpan) const override { return {0}; }
+};
+
 struct Author {
   explicit Author(std::vector<std::string> topics = {"routes"}) { restart(std::move(topics)); }
 
@@ -19,9 +23,6 @@ struct Author {
   }
 
   EntryPtr publish(std::string_view topic, std::string_view key, std::string_view data) {
-    struct Unsigned : Signer {
-      Bytes sign(ByteSpan) const override { return {0}; }
-    };
     Header header{kKeeping, Index(1), Incarnation(1), Seq(1), 1};
     if (last) {
       header.index = last->index() + 1;
