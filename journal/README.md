@@ -39,3 +39,4 @@ the ones to quote.
 - [client-rights.md](client-rights.md): reading, publishing and operating as separate rights
 - [applying-state.md](applying-state.md): why `apply` compares with the state, and does not replay the log
 - [operating.md](operating.md): old messages under new configs
+- [revoking-a-controller.md](revoking-a-controller.md): the order of the steps, and what the clean controller must not inherit

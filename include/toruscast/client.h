@@ -108,4 +108,9 @@ void skip_gaps(const std::string& socket,
 void forget_ids(const std::string& socket,
                 std::chrono::milliseconds timeout = std::chrono::seconds(5));
 
+// Tells a restarting controller to go on with the answers of a bare majority of its neighbours.
+// `toruscast force-recovery --help` states the risk. Throws unless it lacks only the others.
+void force_recovery(const std::string& socket,
+                    std::chrono::milliseconds timeout = std::chrono::seconds(5));
+
 }  // namespace toruscast::client

@@ -23,6 +23,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} saw a compromised controller, or liars beyond the budget"
 
+      - alert: ToruscastForked
+        expr: toruscast_state{state="forked"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has another history of a stream than the cluster"
+
       - alert: ToruscastBehindRetention
         expr: toruscast_state{state="behind-retention"} == 1
         labels: {severity: critical}

@@ -13,8 +13,9 @@ std::string SourceStatus::obstacle() const {
   if (state == State::kForked) {
     return fmt::format(
         "this node has delivered source {} up to entry {}, which is past the point at which that "
-        "controller's key was revoked. Empty its data folder, or revoke the key at that entry "
-        "instead",
+        "controller's key was revoked. Move the fence to that entry with `toruscast key fence "
+        "--move` if the clean controller has never been ready, or else empty this node's data "
+        "folder",
         source, to_string(last_entry));
   }
   if (state == State::kBehindRetention) {

@@ -99,6 +99,25 @@ struct ForgetIdsOptions {
 };
 Result<> forget_ids(const ForgetIdsOptions& options);
 
+struct ForceRecoveryOptions {
+  std::string socket;
+  bool accept_risk = false;
+  bool json = false;
+};
+constexpr const char* kForceRecoveryRisk =
+    "This is safe if at most one of the controller's neighbours lies, or has lost or\n"
+    "rolled back its disk (none, on a torus with four links). Otherwise an acknowledged\n"
+    "message may be lost, and its seq used twice. A later restart may also have to wait\n"
+    "for one of the dead neighbours.";
+Result<> force_recovery(const ForceRecoveryOptions& options);
+
+struct LastEntryOptions {
+  uint32_t source = 0;
+  std::string socket;
+  std::string data;  // if given, it is read instead
+};
+Result<> last_entry(const LastEntryOptions& options);
+
 struct LogDumpOptions {
   std::string data;
   bool jsonl = false;
@@ -121,6 +140,15 @@ struct KeyOptions {
   std::optional<uint64_t> last_seq;
 };
 Result<> key(const KeyOptions& options);
+
+struct KeyFenceOptions {
+  std::string inventory;
+  std::string host;
+  std::string entry;  // "INDEX:DIGEST"
+  bool move = false;
+  bool again = false;
+};
+Result<> key_fence(const KeyFenceOptions& options);
 
 struct FirstBootOptions {
   std::string config;

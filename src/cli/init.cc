@@ -64,4 +64,34 @@ Result<> key(const KeyOptions& options) {
                                              : write_and_name_hosts(*site);
 }
 
+Result<> key_fence(const KeyFenceOptions& options) {
+  const std::optional<EntryId> entry = parse_entry_id(options.entry);
+  if (!entry) return fail("give the entry as INDEX:DIGEST, as `toruscast last-entry` prints it");
+  Result<Site> site = Site::open(options.inventory, false);
+  TRY(site);
+  const Result<NodeId> node = site->inventory().find(options.host);
+  TRY(node);
+  Keyring& keyring = site->keyring(*node);
+  if (keyring.keys(KeyUse::kSigning).empty()) return fail("{} is not a controller", options.host);
+  if (const auto last = keyring.last_fence(); last && !options.move && !options.again) {
+    return fail(
+        "{} has been revoked before, after entry {}. Add --move if its clean controller has never "
+        "been ready, or --again if that one is compromised too",
+        options.host, last->index);
+  }
+  TRY(options.move ? keyring.move_fence(*entry)
+                   : keyring.fence(*entry, site->inventory().signing_algorithm));
+  TRY(write_and_name_hosts(*site));
+
+  const Inventory& inventory = site->inventory();
+  std::vector<std::string> neighbours;
+  for (Port port; port.value < inventory.common.shape.links(); ++port) {
+    neighbours.push_back(inventory.hosts[inventory.common.shape.neighbour(*node, port).value]);
+  }
+  std::ranges::sort(neighbours);
+  warn(fmt::format("roll {} first, then the others. Start {} last, once no node is `forked`",
+                   fold_hostlist(neighbours), options.host));
+  return {};
+}
+
 }  // namespace toruscast::cli

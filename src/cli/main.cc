@@ -118,8 +118,7 @@ void define_init(CLI::App& app, Commands& commands) {
 }
 
 void define_key(CLI::App& app, Commands& commands) {
-  auto* group =
-      app.add_subcommand("key", "Replace a host's key, in three steps")->require_subcommand(1);
+  auto* group = app.add_subcommand("key", "Replace a host's keys")->require_subcommand(1);
   const auto define = [&](KeyOptions::Step step, const char* name, const char* help) {
     auto* command = group->add_subcommand(name, help);
     auto& options = commands.bind(command, key);
@@ -138,6 +137,20 @@ void define_key(CLI::App& app, Commands& commands) {
   define(KeyOptions::kAdd, "add", "Make a new key, and have it accepted beside the old");
   define(KeyOptions::kSwitch, "switch", "Have the host use the new key");
   define(KeyOptions::kRevoke, "revoke", "Stop accepting the old key");
+
+  auto* command = group->add_subcommand(
+      "fence", "Replace both keys of a compromised controller at once, and void what it left");
+  command->footer("Follow the runbook's section on revoking a compromised controller.");
+  auto& options = commands.bind(command, key_fence);
+  command->add_option("inventory", options.inventory, "As given to init")->required();
+  command->add_option("host", options.host, "The controller")->required();
+  command->add_option("entry", options.entry, "Its last entry that stands, from `last-entry`")
+      ->type_name("INDEX:DIGEST")
+      ->required();
+  auto* move = command->add_flag("--move", options.move,
+                                 "Move the last fence, before the clean controller has been ready");
+  command->add_flag("--again", options.again, "Revoke a controller that has been revoked before")
+      ->excludes(move);
 }
 
 void define_get(CLI::App& app, Commands& commands) {
@@ -201,6 +214,26 @@ void define_forget_ids(CLI::App& app, Commands& commands) {
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 
+void define_force_recovery(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand(
+      "force-recovery", "Let a restarting controller go on beside two dead neighbours");
+  command->footer(kForceRecoveryRisk);
+  auto& options = commands.bind(command, force_recovery);
+  add_socket(command, options.socket);
+  command->add_flag("--accept-risk", options.accept_risk, "Without this it only states the risk");
+  command->add_flag("--json", options.json, "Answer in JSON");
+}
+
+void define_last_entry(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand(
+      "last-entry", "Print the last entry of a source that this node has, as INDEX:DIGEST");
+  auto& options = commands.bind(command, last_entry);
+  command->add_option("--source", options.source, "The controller's source")->required();
+  command->add_option("--socket", options.socket, "A running node's client socket")
+      ->envname("TORUSCAST_SOCKET");
+  command->add_option("--data", options.data, "Read a stopped node's data folder instead");
+}
+
 void define_log(CLI::App& app, Commands& commands) {
   auto* log = app.add_subcommand("log", "Read a node's log from its disk")->require_subcommand(1);
   auto* command = log->add_subcommand("dump", "List the delivered messages; needs no running node");
@@ -222,8 +255,8 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands;
   for (auto* define : {define_publish, define_subscribe, define_get, define_apply, define_status,
-                       define_monitoring, define_skip_gap, define_forget_ids, define_init,
-                       define_key, define_log, define_trees}) {
+                       define_monitoring, define_skip_gap, define_forget_ids, define_force_recovery,
+                       define_last_entry, define_init, define_key, define_log, define_trees}) {
     define(app, commands);
   }
   try {

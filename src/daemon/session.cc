@@ -16,6 +16,10 @@ constexpr std::string_view kNotOurProtocol =
 constexpr std::string_view kNoIdsMissing =
     "nothing to forget: the node is not a controller that waits only for its publish ids";
 
+constexpr std::string_view kNothingToForce =
+    "nothing to force: the node is not a controller that waits for its neighbours while a majority "
+    "of them have answered and kept their disks; see its status";
+
 }  // namespace
 
 Session::Progress Session::take_request(Time now, bool may_publish) {
@@ -122,6 +126,9 @@ void Session::answer(const Request& request, Time now) {
     socket_.queue(reply::Status{status_json(core_, now)});
   } else if (std::holds_alternative<request::ForgetIds>(request)) {
     socket_.queue(core_.node().forget_ids() ? Reply(reply::Done{}) : reply::Refused{kNoIdsMissing});
+  } else if (std::holds_alternative<request::ForceRecovery>(request)) {
+    socket_.queue(core_.node().force_recovery() ? Reply(reply::Done{})
+                                                : reply::Refused{kNothingToForce});
   } else if (core_.node().skip_gaps()) {
     socket_.queue(reply::Done{});
   } else {

@@ -19,6 +19,17 @@ SigningKeyPair generate(KeyUse use, Algorithm signing_algorithm) {
   return {pair.secret_key, pair.public_key};
 }
 
+std::optional<EntryId> last_fence_of(std::span<const ControllerConfig::Key> keys) {
+  std::optional<EntryId> last;
+  for (const ControllerConfig::Key& key : keys) last = key.starts_after ? key.starts_after : last;
+  return last;
+}
+
+Result<> check_order(const std::optional<EntryId>& earlier, const EntryId& fence) {
+  if (!earlier || *earlier == fence || earlier->index < fence.index) return {};
+  return fail("that entry does not follow the earlier fence, {}", to_string(*earlier));
+}
+
 }  // namespace
 
 Result<Keyring> Keyring::open(const fs::path& site, const std::string& host) {
@@ -80,6 +91,33 @@ Result<> Keyring::revoke_signing_keys(Seq last_seq) {
   return save();
 }
 
+// The record is saved last, so a run that was cut short can simply be repeated.
+Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
+  TRY(check_order(last_fence(), last_good));
+  keys_[size_t(KeyUse::kNode)].clear();
+  for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {
+    const SigningKeyPair pair = generate(use, signing_algorithm);
+    fs::create_directories(secret(use).parent_path());
+    fs::remove(next_secret(use));
+    TRY(write_small_file(secret(use), pair.secret_key + "\n", 0600));
+    keys_[size_t(use)].push_back({pair.public_key});
+  }
+  keys_[size_t(KeyUse::kSigning)].back().starts_after = last_good;
+  return save();
+}
+
+Result<> Keyring::move_fence(const EntryId& last_good) {
+  auto& keys = keys_[size_t(KeyUse::kSigning)];
+  if (!keys.back().starts_after) {
+    return fail("{}'s newest signing key has no fence to move", host_);
+  }
+  TRY(check_order(last_fence_of(std::span(keys).first(keys.size() - 1)), last_good));
+  keys.back().starts_after = last_good;
+  return save();
+}
+
+std::optional<EntryId> Keyring::last_fence() const { return last_fence_of(keys(KeyUse::kSigning)); }
+
 fs::path Keyring::record() const { return site_ / "keys" / (host_ + ".toml"); }
 
 fs::path Keyring::secret(KeyUse use) const {
@@ -90,8 +128,14 @@ fs::path Keyring::next_secret(KeyUse use) const {
   return site_ / "keys" / fmt::format("{}.{}.key.next", host_, name(use));
 }
 
+// A fence ends all the keys before it.
 size_t Keyring::accepted(KeyUse use) const {
-  return std::ranges::count_if(keys(use), [](const auto& key) { return !key.last_seq; });
+  size_t count = 0;
+  for (const ControllerConfig::Key& key : keys(use)) {
+    if (key.starts_after) count = 0;
+    count += !key.last_seq;
+  }
+  return count;
 }
 
 Result<> Keyring::check_revocable(KeyUse use) const {

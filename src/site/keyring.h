@@ -1,4 +1,4 @@
-// One host's keys, and the three steps that replace one.
+// One host's keys, the three steps that replace one, and the one step that revokes a controller.
 //
 //     keys/HOST.toml            the public keys that others accept, the newest last
 //     keys/HOST.node.key.next   a new secret, from add() until switch_over(); likewise for signing
@@ -24,6 +24,12 @@ class Keyring {
   // All but the newest.
   Result<> revoke_node_keys();
   Result<> revoke_signing_keys(Seq last_seq);
+
+  // For a compromised controller: replaces both secrets at once, and stops accepting the old node
+  // keys. The new signing key begins the next generation, after `last_good`.
+  Result<> fence(const EntryId& last_good, Algorithm signing_algorithm);
+  Result<> move_fence(const EntryId& last_good);
+  std::optional<EntryId> last_fence() const;
 
  private:
   std::filesystem::path record() const;

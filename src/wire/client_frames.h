@@ -55,12 +55,13 @@ struct GetSlot {
   Digest slot{};
 };
 struct ForgetIds {};
+struct ForceRecovery {};
 
 }  // namespace request
 
 using Request = std::variant<request::Publish, request::Subscribe, request::Status,
                              request::SkipGaps, request::CallRoll, request::Get, request::ListKeys,
-                             request::GetSlot, request::ForgetIds>;
+                             request::GetSlot, request::ForgetIds, request::ForceRecovery>;
 
 namespace reply {
 

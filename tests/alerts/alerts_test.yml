@@ -40,6 +40,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'toruscast_state{instance="a", state="forked"}', values: '0 0 1x5'}
+      - {series: 'toruscast_state{instance="b", state="forked"}', values: '0x7'}
+      - {series: 'toruscast_state{instance="b", state="ready"}', values: '1x7'}
+    alert_rule_test:
+      - {alertname: ToruscastForked, eval_time: 1m}
+      - alertname: ToruscastForked
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical, state: forked}
+            exp_annotations: {summary: a has another history of a stream than the cluster}
+
+  - interval: 1m
+    input_series:
       - {series: 'toruscast_state{instance="a", state="behind-retention"}', values: '0 0 1x5'}
       - {series: 'toruscast_state{instance="b", state="behind-retention"}', values: '0x7'}
     alert_rule_test:

@@ -13,9 +13,14 @@ endforeach()
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 toruscast_cluster_test(lab-fleet fleet_test.py $<TARGET_FILE:toruscast-lab> -v)
 
-foreach(name forgery miswiring renumbering restarts old_damage retries clients daemon arrival monitoring vanished_log)
+foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
+
+foreach(group Revocation.test_what_it_planted Revocation.test_a_fence_that_is_too_low Command)
+  toruscast_cluster_test(cluster/revocation/${group} -B test_revocation.py -v -k ${group})
+  set_tests_properties(cluster/revocation/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
 foreach(group State Rejoin Hostile Controller Block)

@@ -87,6 +87,8 @@ class Rights(ClusterTest):
     def may_operate(self, user):
         error = self.ask(user, "skip-gap").stderr.decode()
         self.assertRegex(error, "nothing to skip|operate = true")
+        forced = self.ask(user, "force-recovery", "--accept-risk").stderr.decode()
+        self.assertIn("nothing to force" if "nothing to skip" in error else "operate = true", forced)
         return "nothing to skip" in error
 
     def test_by_default_the_sockets_group_can_only_read(self):

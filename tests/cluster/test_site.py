@@ -71,15 +71,18 @@ class Traffic(threading.Thread):
 class SiteTest(ClusterTest):
     """Each host has its own folder, and gets files from the site's only by `push`."""
 
+    INVENTORY = INVENTORY
+    NODES = 9
+
     def setUp(self):
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
         self.inventory = self.dir / "site/inventory.toml"
         self.inventory.parent.mkdir()
-        self.inventory.write_text(INVENTORY.format(random.randrange(64, 250), random.randrange(250)))
-        self.nodes = [Node(self.dir / f"cn{n}") for n in range(9)]
+        self.inventory.write_text(self.INVENTORY.format(random.randrange(64, 250), random.randrange(250)))
+        self.nodes = [Node(self.dir / f"cn{n}") for n in range(self.NODES)]
         for node in self.nodes:
             self.addCleanup(node.reap)
-        self.assertEqual(succeed("toruscast", "init", self.inventory), b"cn[0-8]\n")
+        self.assertEqual(succeed("toruscast", "init", self.inventory), b"cn[0-%d]\n" % (self.NODES - 1))
 
     def push(self, node):
         shutil.copytree(self.dir / "site/hosts" / node.folder.name, node.folder, dirs_exist_ok=True)

@@ -1,0 +1,18 @@
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "toruscast/client.h"
+
+namespace toruscast::cli {
+
+Result<> force_recovery(const ForceRecoveryOptions& options) {
+  if (!options.accept_risk) {
+    return fail("nothing was done. {}\nTo go ahead, add --accept-risk.", kForceRecoveryRisk);
+  }
+  client::force_recovery(options.socket);
+  print_line(options.json
+                 ? R"({"forced":true})"
+                 : "recovering with the neighbours that have answered, for this start only");
+  return {};
+}
+
+}  // namespace toruscast::cli

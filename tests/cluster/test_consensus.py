@@ -1,0 +1,158 @@
+"""What docs/consensus.md promises of a controller that dies, restarts or is rolled back."""
+
+import json
+import signal
+import subprocess
+import unittest
+
+from faults import (FaultTest, copy_folder, links_up, read_config, send_signal, start, stop, stream,
+                    wait_status, wipe, write_config)
+from harness import PATIENCE_S
+
+
+class Rack(FaultTest):
+    CONTROLLERS = (0,)
+
+    def setUp(self):
+        super().setUp()
+        self.controller = self.nodes[0]
+        self.acceptors = self.neighbours(self.controller)
+        self.rack = [self.controller, *self.acceptors]
+
+
+class Restart(Rack):
+    def force(self, *options):
+        return self.controller.try_command("force-recovery", *options)
+
+    def restart_beside(self, answers):
+        start([self.controller])
+        return wait_status(self.controller, lambda status: f"{answers} have answered" in status["reason"],
+                           "it says whom it waits for")
+
+    def test_beside_two_dead_neighbours_it_goes_on_only_when_the_risk_is_accepted(self):
+        dead = self.acceptors[:2]
+        stop(dead)
+        self.publish(50)
+        self.assert_fails(self.force("--accept-risk"), "nothing to force")
+
+        stop([self.controller, self.acceptors[2]])
+        wipe(self.controller)
+        self.restart_beside(3)
+        self.assert_fails(self.force("--accept-risk"), "nothing to force")
+        start([self.acceptors[2]])
+        wait_status(self.controller, lambda status: "force-recovery" in status["reason"], "it names the way on")
+        self.assert_fails(self.force(), "message may be lost, and its seq used twice")
+        self.assert_refuses_to_publish(self.controller)
+
+        # It may be between two rounds of its recovery, and then has no answers yet.
+        wait_status(self.controller, lambda _: self.force("--accept-risk").returncode == 0, "it is forced")
+        self.controller.wait_ready()
+        self.publish(50)
+        self.assert_delivered(self.others(dead))
+
+        stop([self.controller])  # the consent was for one start
+        self.assertEqual(self.restart_beside(4)["state"], "recovering")
+        start(dead)
+        self.controller.wait_ready()
+        self.publish(5)
+        self.assert_delivered()
+
+    def test_beside_one_dead_and_one_reimaged_neighbour_it_needs_no_command(self):
+        dead, reimaged = self.acceptors[:2]
+        self.publish(50)
+        stop([self.controller, dead, reimaged])
+        wipe(reimaged)
+        start([reimaged, self.controller])
+        self.controller.wait_ready()
+        self.publish(50)
+        self.assert_delivered(self.others([dead]))
+
+
+class RestoredRack(Rack):
+    """The controller and all its neighbours come back from one backup, which is past the budget."""
+
+    def restore_after_three_more_messages(self):
+        self.publish(1)
+        self.assert_delivered()
+        stop(self.rack)
+        for node in self.rack:
+            copy_folder(node.data, node.folder / "backup")
+        start(self.rack)
+        self.controller.wait_ready()
+        self.publish(3)
+        self.assert_delivered()
+        stop(self.rack)
+        for node in self.rack:
+            copy_folder(node.folder / "backup", node.data)
+
+    def begin_to_publish(self, data):
+        (self.dir / "data").write_bytes(data)
+        return self.spawn("publish", "--socket", self.controller.socket, "--topic", "launch", "--json",
+                          self.dir / "data", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+    def expect_it_to_say_that_it_has_forked(self):
+        wait_status(self.controller, lambda status: status["state"] == "forked", "it says so")
+        check = self.controller.try_command("check")
+        self.assertEqual(check.returncode, 2)
+        self.assertIn(b"CRITICAL: forked", check.stdout)
+        self.assertIn(b'toruscast_state{state="forked"} 1', self.controller.command("metrics"))
+        start([self.controller])
+        self.controller.wait_ready()
+
+    def test_if_it_adopts_the_old_chain_it_acknowledges_nothing_and_says_so(self):
+        self.restore_after_three_more_messages()
+        send_signal(self.others(self.rack), signal.SIGSTOP)
+        start(self.rack)
+        wait_status(self.controller, lambda status: "ends its recovery" in status["reason"],
+                    "it has adopted the backup's chain")
+        self.assert_refuses_to_publish(self.controller)
+        send_signal(self.others(self.rack), signal.SIGCONT)
+        self.expect_it_to_say_that_it_has_forked()
+        self.publish(1)
+        self.assert_delivered()
+
+    def test_in_a_race_with_the_trees_a_waiting_publish_never_gets_a_used_seq(self):
+        self.restore_after_three_more_messages()
+        start([self.controller])
+        client = self.begin_to_publish(b"new")
+        start(self.acceptors)
+        answer, _ = client.communicate(timeout=PATIENCE_S)
+        if client.returncode == 0:
+            self.assertEqual(json.loads(answer), {"source": 0, "seq": 5})
+            self.sent[0].append(b"new")
+        elif wait_status(self.controller, lambda status: status["state"] in ("ready", "forked"),
+                         "its recovery has ended")["state"] == "forked":
+            self.expect_it_to_say_that_it_has_forked()
+        self.publish(1)
+        self.assert_delivered()
+
+
+class DeadController(Rack):
+    """The acceptors on +x, +y and +z are the only way into a corner of the torus."""
+
+    SHAPE = "5x5x5"
+
+    def cut(self, node, port):
+        """The node comes to expect another key of that neighbour."""
+        config = read_config(node)
+        wrong = read_config(self.nodes[62])["neighbour"][0]["public_keys"]
+        next(each for each in config["neighbour"] if each["port"] == port)["public_keys"] = wrong
+        stop([node])
+        write_config(node, config)
+        start([node])
+        wait_status(node, lambda status: links_up(status) == 5 and status["state"] == "ready", "it is back")
+
+    def test_an_acknowledged_message_reaches_every_node_though_it_and_an_acceptor_stay_down(self):
+        self.publish(1)
+        # What the two send towards +y and +z is lost, as if they had died before it left them.
+        for node, port in [(5, "-y"), (25, "-z"), (6, "-y"), (26, "-z")]:
+            self.cut(self.nodes[node], port)
+        self.publish(20)
+        dead = self.at(0, 1)
+        stop(dead)
+        self.assert_delivered(self.others(dead))
+        self.assertEqual({stream(node.status())["alarm"] for node in self.others(dead)}, {""})
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,204 @@
+"""The runbook's procedure for a compromised controller, while another controller's traffic flows."""
+
+import collections
+import hashlib
+import json
+import shutil
+import signal
+import unittest
+
+from faults import links_up, read_config, start_rogue, stream, wait_status, wipe
+from harness import run, succeed, wait_until
+from test_site import SiteTest, Traffic
+
+NOTHING = "0:" + "00" * 32
+
+
+class Command(SiteTest):
+    def keys(self):
+        """The controller's signing keys and node keys, as its neighbour on +x is told them."""
+        self.push(self.nodes[1])
+        config = read_config(self.nodes[1])
+        return config["controller"][0]["keys"], config["neighbour"][1]["public_keys"]
+
+    def fence(self, *arguments):
+        return run("toruscast", "key", "fence", self.inventory, *arguments)
+
+    def test_it_replaces_both_keys_at_once_and_must_be_told_what_a_second_run_means(self):
+        early, late, later = (f"{index}:" + "ab" * 32 for index in (5, 7, 9))
+        self.assert_fails(self.fence("cn0", "7"), "INDEX:DIGEST")
+        self.assert_fails(self.fence("cn1", early), "not a controller")
+        self.assert_fails(self.fence("cn0", early, "--move"), "no fence to move")
+
+        self.key("add", "cn0")  # a rotation that was under way is given up
+        _, old_node_keys = self.keys()
+        self.assertEqual(self.key("fence", "cn0", early), self.nodes)
+        signing, node_keys = self.keys()
+        self.assertEqual([key.get("starts_after") for key in signing], [None, early])
+        self.assertEqual([key in old_node_keys for key in node_keys], [False])
+        self.assert_fails(run("toruscast", "key", "switch", self.inventory, "cn0"), "`add` one first")
+
+        self.assert_fails(self.fence("cn0", late), "--move")
+        self.assertIn(b"roll cn[1-3,6] first", self.fence("cn0", late, "--move").stderr)
+        self.assertEqual(self.keys(), ([signing[0], signing[1] | {"starts_after": late}], node_keys))
+
+        self.assert_fails(self.fence("cn0", early, "--again"), "earlier fence")
+        self.key("fence", "cn0", later, "--again")
+        self.assert_fails(self.fence("cn0", early, "--move"), "earlier fence")
+        self.key("add", "cn0", "--signing")  # ordinary rotations still work
+        self.assertEqual([key.get("starts_after") for key in self.keys()[0]], [None, late, later, None])
+
+
+class Revocation(SiteTest):
+    NODES = 27
+    INVENTORY = """
+cluster = "halvard"
+shape = "3x3x3"
+hosts = "cn[0-26]"
+addresses = "127.{}.{}.[1-27]"
+data_dir = "data"
+socket = "client.sock"
+pid_file = "pid"
+
+[[controller]]
+host = "cn0"
+topics = ["routes", "policy"]
+state_topics = ["routes", "policy"]
+
+[[controller]]
+host = "cn13"
+topics = ["launch"]
+"""
+
+    def setUp(self):
+        super().setUp()
+        self.controller, *self.rest = self.nodes
+        self.acceptors = [self.nodes[n] for n in (1, 2, 3, 6, 9, 18)]
+        for node in self.nodes:
+            self.push(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+            start_rogue(node) if node is self.controller else node.start()
+        self.traffic = Traffic(self.nodes[13])
+        self.addCleanup(self.traffic.finish)
+        self.controller.wait_ready()
+        self.controller.publish(b"honest", topic="routes", key="table")
+        self.wait_all_have(1)
+
+    def wait_all_have(self, seq):
+        for node in self.rest:
+            node.wait_delivered(0, seq)
+
+    def attack(self, kind):
+        (self.controller.folder / "plan.json").write_text(json.dumps({"acts": [{"kind": kind}]}))
+        self.controller.send_signal(signal.SIGUSR1)
+
+    def poison(self):
+        """Every node delivers a message with a false state stamp, and an id that is yet to be used."""
+        self.attack("poison")
+        seq = 1
+        while self.controller.try_command("publish", "--topic", "routes", "--timeout", "1").returncode == 0:
+            seq += 1  # the rogue has not yet read its plan
+        self.wait_all_have(seq + 1)
+        self.assert_fails(self.nodes[26].try_command("get", "routes", "table"), "lacks part")
+
+    def highest_entry(self):
+        """The highest that more than two nodes name, so that no liar chooses it."""
+        counts = collections.Counter(node.command("last-entry", "--source", 0).decode().strip()
+                                     for node in self.rest)
+        return max((entry for entry, count in counts.items() if count > 2),
+                   key=lambda entry: int(entry.split(":")[0]))
+
+    def roll(self, nodes):
+        for node in nodes:
+            self.push(node)
+            node.stop(signal.SIGTERM)
+            node.start()
+            links = 5 if node in self.acceptors else 6
+            wait_status(node, lambda status: links_up(status) == links, "it is linked")
+            node.wait_delivered(*self.traffic.flows())
+
+    def finish_and_expect_a_clean_controller(self):
+        self.roll(node for node in self.rest if node not in self.acceptors)
+        self.assertEqual([node for node in self.rest if node.status()["state"] == "forked"], [])
+        before = [line for line in self.nodes[26].dump() if line["source"] == 0]
+        self.controller.reap()
+        shutil.rmtree(self.controller.folder)
+        self.push(self.controller)
+        self.controller.start()
+        self.controller.wait_ready()
+
+        seq = len(before)
+        self.assertEqual(self.controller.publish(b"clean", "--id", "next-job", topic="routes", key="table"),
+                         {"source": 0, "seq": seq + 1})
+        self.assertEqual(self.controller.publish(b"deny", topic="policy")["seq"], seq + 2)
+        self.assert_fails(self.controller.try_command("publish", "--topic", "routes", "--id", "after:1:job"),
+                          "cannot tell whether this is a retry")
+
+        # The new generation's state and ids outlast a restart, and a new disk takes both generations.
+        for node in (self.controller, self.nodes[26]):
+            node.stop()
+            wipe(node)
+            node.start()
+            node.wait_ready()
+        self.assertEqual(self.controller.publish(b"clean", "--id", "next-job", topic="routes", key="table"),
+                         {"source": 0, "seq": seq + 1})
+        self.assertEqual(self.controller.publish(b"more", topic="routes", key="other")["seq"], seq + 3)
+
+        self.traffic.finish()
+        wanted = [(0, line["seq"], line["sha256"]) for line in before]
+        sent = {(0, seq + 1): b"clean", (0, seq + 2): b"deny", (0, seq + 3): b"more"} | self.traffic.acknowledged
+        wanted += sorted((*place, hashlib.sha256(data).hexdigest()) for place, data in sent.items())
+        for node in self.nodes:
+            node.wait_delivered(0, seq + 3)
+            node.wait_delivered(*max(sent))
+            self.assertEqual(sorted((line["source"], line["seq"], line["sha256"]) for line in node.dump()), wanted)
+            wait_status(node, lambda status: status["state"] == "ready" and links_up(status) == 6, "it is well")
+            self.assertEqual(node.command("get", "routes", "table"), b"clean")
+            self.assertEqual(node.command("get", "policy", "k"), b"deny")
+            self.assertEqual(node.try_command("get", "routes", "forged", "--json").stdout, b'{"found":false}\n')
+            self.assertEqual(node.try_command("check").stdout, b"TORUSCAST OK: ready, with all 6 links up\n")
+        wait_until(lambda: self.controller.try_command("check", "--torus").returncode == 0, "the torus is well")
+
+    def test_what_it_planted_is_not_delivered_and_blocks_nothing(self):
+        self.poison()
+        self.attack("plant")
+        for node in self.acceptors:
+            wait_until(lambda: any(b"into a loop" in file.read_bytes() for file in node.data.glob("segment*")),
+                       "the planted entry is on its disk")
+            self.assertIn(b"generation 65535", node.try_command("check").stdout)
+
+        # The attacker's machine stays on, and loses each link as that neighbour is rolled.
+        self.assertEqual(self.key("fence", "cn0", self.highest_entry()), self.nodes)
+        self.roll(self.acceptors)
+        wait_status(self.controller, lambda status: links_up(status) == 0, "the attacker is locked out")
+        self.finish_and_expect_a_clean_controller()
+
+    def test_a_fence_that_is_too_low_is_reported_and_can_be_moved(self):
+        too_low = self.highest_entry()
+        self.poison()
+        self.attack("jam")
+        for node in self.rest:
+            wait_status(node, lambda status: "signature" in stream(status)["alarm"], "it objects")
+        self.controller.stop()
+
+        self.key("fence", "cn0", too_low)
+        witness = self.acceptors[0]
+        self.roll([witness])
+        check = witness.try_command("check")
+        self.assertEqual((check.returncode, b"forked" in check.stdout), (2, True), check)
+
+        highest = self.highest_entry()
+        witness.stop()
+        for source, entry in [(0, highest), (5, NOTHING)]:
+            self.assertEqual(succeed("toruscast", "last-entry", "--source", source, "--data", witness.data),
+                             entry.encode() + b"\n")
+        witness.start()
+        self.assert_fails(witness.try_command("last-entry", "--source", 5), "no source 5")
+
+        self.key("fence", "cn0", highest, "--move")
+        self.roll(self.acceptors)
+        self.finish_and_expect_a_clean_controller()
+
+
+if __name__ == "__main__":
+    unittest.main()
