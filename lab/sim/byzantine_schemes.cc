@@ -155,7 +155,9 @@ void ByzantineController::replay() {
 // The accomplice votes for an entry that is left over. If it is an acceptor, it also sends the
 // others that entry and its certificate.
 void ByzantineController::use_leftovers() {
-  const EntryPtr entry = entries_[entries_.size() - random_.spread(1, entries_.size())];
+  std::vector<EntryPtr> left = entries_;
+  std::erase_if(left, [&](const EntryPtr& entry) { return !entry->follows(decided_tip().get()); });
+  const EntryPtr entry = random_.pick(left.empty() || random_.one_in(4) ? entries_ : left);
   tip_the_trees(entry, entry);
   script_.push_back(
       {random_.spread(round_trip_, 200ms), [=, this] {

@@ -87,6 +87,7 @@ void Storm::compromise_a_controller() {
   });
 
   revoke(attacker, source);
+  budget_.replace(controller);
   faulty.erase(faulty.begin());
   calm(faulty);
   clear_up();
@@ -110,26 +111,31 @@ void Storm::attack_beside(ByzantineController& attacker, Source source,
   calm(faulty);
 }
 
-// Either every node restarts at once, or the new config is rolled out as the runbook says.
+// Either every node restarts at once, or the operator follows the runbook. Then the acceptors and
+// the accomplice may have more of the attacker's entries delivered during the roll, and the fence
+// moves.
 void Storm::revoke(ByzantineController& attacker, Source source) {
   const NodeId controller(source.value);
-  world_.machine(controller).lose_power();
-  // The acceptors finish what they can without it. Only then does the operator read the fence.
-  world_.run_for(kCatchUpBound);
-  world_.revoke_key(source);
-  budget_.replace(controller);
-
-  std::vector<NodeId> order = world_.neighbours(controller);
-  std::vector<NodeId> rest = all_but(order);
-  for (NodeId node : random_.sample(rest, rest.size())) order.push_back(node);
-  const bool rolling = random_.one_in(2);
-  for (NodeId node : order) {
-    world_.give_new_key(node, source);
-    if (node != controller) world_.machine(node).start();
-    if (rolling)
-      world_.run_for(random_.spread(world_.round_trip(), 4 * world_.round_trip() + 10ms));
-  }
   attacker.carry_on_without_controller();
+  if (random_.one_in(3)) return world_.replace_controller(source);
+
+  const std::vector<NodeId> acceptors = world_.neighbours(controller);
+  const auto roll = [&](const std::vector<NodeId>& nodes) {
+    for (NodeId node : random_.sample(nodes, nodes.size())) {
+      world_.give_new_key(node, source);
+      if (node != controller) world_.machine(node).start();
+      world_.run_for(random_.spread(world_.round_trip(), 4 * world_.round_trip() + 10ms));
+    }
+  };
+  world_.reimage_controller(source);
+  world_.move_fence(source);
+  if (random_.one_in(2)) world_.run_for(random_.spread(1ms, 3s));
+  roll(acceptors);
+  if (world_.move_fence(source)) roll(acceptors);
+  roll(all_but(acceptors));
+  const bool moved = world_.move_fence(source);
+  world_.ledger().clean(source);
+  if (moved) roll(world_.nodes());
   if (random_.one_in(4)) world_.run_for(1500ms);
   world_.machine(controller).start();
 }

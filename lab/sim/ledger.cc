@@ -50,10 +50,10 @@ void SimLedger::voted(NodeId node, Source source, const EntryId& entry) {
           describe(entry.digest), source, entry.index, describe(stream.votes[entry.index]));
 }
 
-void SimLedger::clean(Source source, Generation generation) {
+void SimLedger::clean(Source source) {
   Stream& stream = streams_[source];
   stream.compromised = false;
-  stream.generation = generation;
+  ++stream.generation;
   stream.unrevoked.clear();
   stream.votes.clear();
 }

@@ -49,9 +49,9 @@ class SimLedger {
 
   // From now on this controller may sign what no client sent. Nodes must still agree on it.
   void compromise(Source source) { streams_[source].compromised = true; }
-  // The controller is honest again, and every entry that is not yet decided must be of this
+  // The controller is honest again, and every entry that is not yet decided must be of the next
   // generation.
-  void clean(Source source, Generation generation);
+  void clean(Source source);
   // For a test that goes past the budget, where acceptors may vote for rival entries.
   void allow_rival_votes() { rival_votes_allowed_ = true; }
 

@@ -103,29 +103,37 @@ Controller& World::config_of(Source source, NodeId node) {
   return *std::ranges::find(machine(node).settings().controllers, source, &Controller::source);
 }
 
-void World::revoke_key(Source source) {
+void World::reimage_controller(Source source) {
   Machine& replaced = controller(source);
   replaced.lose_power();
-  const EntryPtr last = ledger_.last_entry(source);
-  const Generation generation = config_of(source, replaced.id()).generation() + 1;
-  const KeyPair key = make_key(options_.algorithm, replaced.id(), generation);
-  clock_.trace("the key of source {} is revoked after entry {}", source,
-               last ? last->index() : Index());
-  signing_keys_[source] = replaced.settings().signer = key.signer;
-  new_keys_[source] = {.verifier = key.verifier, .starts_after = last ? last->id() : EntryId{}};
   replaced.damage_disk().wipe();
   replaced.intercept({});
   replaced.set_tricks(0);
-  ledger_.clean(source, generation);
+  const Generation generation = config_of(source, replaced.id()).generation() + 1;
+  const KeyPair key = make_key(options_.algorithm, replaced.id(), generation);
+  signing_keys_[source] = replaced.settings().signer = key.signer;
+  new_keys_[source] = {.verifier = key.verifier};
+}
+
+bool World::move_fence(Source source) {
+  const EntryPtr last = ledger_.last_entry(source);
+  const EntryId fence = last ? last->id() : EntryId{};
+  if (std::exchange(new_keys_.at(source).starts_after, fence) == fence) return false;
+  clock_.trace("the fence of source {} is at entry {}", source, fence.index);
+  return true;
 }
 
 void World::give_new_key(NodeId node, Source source) {
   machine(node).kill();
-  config_of(source, node).keys.push_back(new_keys_.at(source));
+  std::vector<ControllerKey>& keys = config_of(source, node).keys;
+  if (keys.back().verifier == new_keys_.at(source).verifier) keys.pop_back();
+  keys.push_back(new_keys_.at(source));
 }
 
 void World::replace_controller(Source source) {
-  revoke_key(source);
+  reimage_controller(source);
+  move_fence(source);
+  ledger_.clean(source);
   for (NodeId node : nodes()) give_new_key(node, source);
   for (auto& machine : machines_) machine->start();
 }

@@ -58,12 +58,14 @@ class World {
   bool run_until(const std::function<bool()>& done, Duration limit);
   // Ends every fault.
   void repair();
-  // Stops and reimages the controller, and makes it a key that starts after the last entry that any
-  // node has decided.
-  void revoke_key(Source source);
-  // Stops the node, and adds that key to its config.
+
+  // The steps of a revocation. The first stops the controller, and makes it a new key.
+  void reimage_controller(Source source);
+  // The new key starts after the last entry that any node has decided. False if it did already.
+  bool move_fence(Source source);
+  // Stops the node, and puts that key into its config.
   void give_new_key(NodeId node, Source source);
-  // Both of these, for every node at once, and then starts them all.
+  // All of them, for every node at once, and then starts every node.
   void replace_controller(Source source);
 
   // The nodes that have not delivered all that some node has decided.

@@ -132,9 +132,8 @@ BUGS = {
         ("broadcast/settings.cc", "return generation_of(entry.header().incarnation) != owner;",
          "return false;"),
     ],
-    "recovery-stops-short-of-the-fence": [
-        ("consensus/recovery.cc", "return stream_.next() <= stream_.controller().fence() && !best();",
-         "return false;"),
+    "trimmed-entries-never-proposed": [
+        ("consensus/replicator.cc", "return fetch_trimmed(index);", "return nullptr;"),
     ],
     "generation-not-checked": [
         ("consensus/acceptor_recovery.cc", "if (generation_of(incarnation) == expected) return true;",
@@ -154,6 +153,7 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "trimmed-entries-never-proposed": ("sim_test", "RestartedController.ProposesAgain*"),
     "commit-to-a-vanished-segment": ("log_test", "PosixDiskTest.NothingBecomesDurable*"),
     "retention-takes-publish-ids": ("sim_test", "Retry.*"),
     "damage-moves-the-window-back": ("sim_test", "*OldDamageTest*"),
