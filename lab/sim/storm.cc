@@ -194,7 +194,12 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
     slowest = std::max(slowest, world_.clock().now() - start);
     return;
   }
-  if (reimage_locked_liars(sources, nodes)) return await(what, nodes, sources, bound, slowest);
+  // A stream that waits for the operator gives the others no more time.
+  std::map<Source, NodeId> locked;
+  for (Source source : sources) {
+    if (const auto liar = locked_liar(source, nodes)) locked[source] = *liar;
+  }
+  std::erase_if(sources, [&](Source source) { return locked.contains(source); });
   const size_t faulty = world_.shape().nodes() - nodes.size();
   const size_t stranded = std::erase_if(sources, [&](Source s) { return is_stranded(s, nodes); });
   outcome_.stranded = stranded > 0 && faulty == 0;
@@ -206,28 +211,57 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
     world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
                             bound / 1ms, faulty, left);
   }
+  for (const auto& [source, liar] : locked) {
+    reimage(liar);
+    sources.push_back(source);
+  }
+  if (!locked.empty() && world_.violation().empty()) await(what, nodes, sources, bound, slowest);
 }
 
 // A neighbour that hid an entry from a restarting controller, by lying or by being rolled back
-// and forth, is still locked on it afterwards, and so still a fault. As the controller's status
-// asks, the operator reimages it. A node that has been neither is never touched.
-bool Storm::reimage_locked_liars(const std::vector<Source>& sources,
-                                 const std::vector<NodeId>& healthy) {
-  for (Source source : sources) {
-    const Machine& controller = world_.controller(source);
-    if (!controller.running() || controller.status().state != State::kRecovering) continue;
-    for (NodeId node : controller.status().locked_neighbours) {
-      if (!(budget_.is_armed(node) || budget_.has_forgotten(node)) ||
-          !std::ranges::count(healthy, node) || !budget_.forget(node))
-        continue;
-      world_.clock().trace("the operator reimages n{}", node);
-      world_.machine(node).lose_power();
-      world_.machine(node).damage_disk().wipe();
-      world_.machine(node).start();
-      return outcome_.reimaged = true;
-    }
+// and forth, is still locked on it afterwards, and so still a fault. A node that has been neither
+// is never named, and nor is one that the protocol could have released or done without.
+std::optional<NodeId> Storm::locked_liar(Source source, const std::vector<NodeId>& healthy) {
+  Machine& controller = world_.controller(source);
+  if (!controller.running() || controller.status().state != State::kRecovering) return {};
+  std::vector<NodeId> live = world_.neighbours(controller.id());
+  std::erase_if(live, [&](NodeId node) { return !std::ranges::count(healthy, node); });
+  std::vector<NodeId> stuck = controller.status().locked_neighbours;
+  std::erase_if(stuck, [&](NodeId node) {
+    return !std::ranges::count(live, node) || can_be_released(source, node, live);
+  });
+  if (live.size() - stuck.size() >= world_.shape().majority()) return {};
+  for (NodeId node : stuck) {
+    if ((budget_.is_armed(node) || budget_.has_forgotten(node)) && budget_.forget(node))
+      return node;
   }
-  return false;
+  return {};
+}
+
+// Whether enough of `live` can disown each entry that the node has vouched for.
+bool Storm::can_be_released(Source source, NodeId node, const std::vector<NodeId>& live) {
+  const auto vouchers = [&](const EntryPtr& entry) {
+    return std::ranges::count_if(live, [&](NodeId other) {
+      return std::ranges::any_of(world_.machine(other).store().staged(source),
+                                 [&](const StagedEntry& staged) {
+                                   return staged.vouched && staged.entry->id() == entry->id();
+                                 });
+    });
+  };
+  Machine& machine = world_.machine(node);
+  return std::ranges::all_of(machine.store().staged(source), [&](const StagedEntry& staged) {
+    return !staged.vouched ||
+           live.size() - vouchers(staged.entry) >= machine.settings().release_quorum();
+  });
+}
+
+// As the controller's status asks.
+void Storm::reimage(NodeId node) {
+  world_.clock().trace("the operator reimages n{}", node);
+  world_.machine(node).lose_power();
+  world_.machine(node).damage_disk().wipe();
+  world_.machine(node).start();
+  outcome_.reimaged = true;
 }
 
 // To a node that is behind, a neighbour that has trimmed what it needs is one more fault. That

@@ -37,7 +37,9 @@ class Storm {
   bool must_move(Source source, const std::vector<NodeId>& faulty);
   void await(std::string_view what, const std::vector<NodeId>& nodes, std::vector<Source>& sources,
              Duration bound, Duration& slowest);
-  bool reimage_locked_liars(const std::vector<Source>& sources, const std::vector<NodeId>& healthy);
+  std::optional<NodeId> locked_liar(Source source, const std::vector<NodeId>& healthy);
+  bool can_be_released(Source source, NodeId node, const std::vector<NodeId>& live);
+  void reimage(NodeId node);
   bool is_outrun(Source source, const std::vector<NodeId>& healthy);
   bool is_stranded(Source source, const std::vector<NodeId>& healthy);
   void consent_to_gaps(const std::vector<NodeId>& nodes);

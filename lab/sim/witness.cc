@@ -36,13 +36,12 @@ void Witness::received(Port port, ByteSpan bytes) {
   if (copy && copy->index >= store_.next(copy->source)) {
     votes_[{copy->source, copy->index, copy->digest}].set(port.value);
   }
-  // What another acceptor sends it may become its vote too.
+  // What it has asked another acceptor for may become its vote too.
   if (const Detour* detour = frame ? std::get_if<Detour>(&*frame) : nullptr) {
     const std::optional<Frame> inner = decode_frame(detour->frame);
     const Fetched* fetched = inner ? std::get_if<Fetched>(&*inner) : nullptr;
     const EntryPtr entry = fetched ? Entry::decode_copy(fetched->entry) : nullptr;
-    const Controller* root = entry ? controller(entry->source()) : nullptr;
-    if (root && settings_.port_to(root->node)) note_staged(*entry);
+    if (entry && asked_.contains({entry->source(), entry->index()})) note_staged(*entry);
   }
 }
 
@@ -71,6 +70,12 @@ void Witness::send(Port port, const Frame& frame) {
     }
   }
   if (const Accept* stage = std::get_if<Accept>(&frame)) ledger_.proposed(stage->entry);
+  if (const auto* detour = std::get_if<Detour>(&frame); detour && is_frame<Fetch>(detour->frame)) {
+    const NodeId root = controller(detour->source)->node;
+    if (settings_.shape.neighbour(root, detour->from) == settings_.self) {
+      asked_.emplace(detour->source, std::get<Fetch>(*decode_frame(detour->frame)).last);
+    }
+  }
   if (const auto* range = std::get_if<RangeAdvert>(&frame)) {
     ledger_.supply().disclaimed(settings_.self, range->source, range->floor);
   }

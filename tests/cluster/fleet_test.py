@@ -165,6 +165,12 @@ class Fleet(unittest.TestCase):
         # Its two remaining neighbours pass on what it had acknowledged.
         self.assertEqual((report["missing"], report["distinct_logs"]), (0, 1))
 
+        def lose_its_stream(summary):
+            for head in summary["report"]["endings"][0]["heads"]:
+                head[1] *= head[0] != 13
+        self.assertGreater(self.merge_altered(2, lose_its_stream)["missing"], 0,
+                           "what it acknowledged before is still owed")
+
 
 if __name__ == "__main__":
     LAB = sys.argv.pop(1)
