@@ -53,6 +53,10 @@ constexpr size_t kCostPerEntryBytes = 1 * KiB;
 // Bids and Prepares of one controller, each of which may cost a sync.
 constexpr size_t kRequestBurst = 64;
 constexpr size_t kRequestsPerS = 20;
+// Queries that a controller sends on one acceptor's behalf. An acceptor answers as many as all the
+// others together may cause, so a liar cannot use up the answers.
+constexpr size_t kQueryBurst = 64;
+constexpr size_t kQueriesPerS = 20;
 // What one neighbour may have forwarded or answered on the detour between two acceptors.
 constexpr size_t kDetourBurstBytes = 16 * MiB;
 constexpr size_t kDetourBytesPerS = 4 * MiB;

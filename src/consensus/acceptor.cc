@@ -23,7 +23,8 @@ Acceptor::Acceptor(Context& context, Stream& stream, Port port)
       port_(port),
       log_(context, stream),
       termination_(context, stream, log_),
-      requests_(kRequestBurst, kRequestsPerS, context.now) {}
+      requests_(kRequestBurst, kRequestsPerS, context.now),
+      queries_(kMaxLinks * kQueryBurst, kMaxLinks * kQueriesPerS, context.now) {}
 
 void Acceptor::link_down() {
   candidate_ = {};
@@ -123,6 +124,8 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
     log_.stage({entry, vouched});
   }
   if (vouched) leader_->unsynced.push_back({store_.written(), entry->id()});
+  // A controller that reads no answers must not fill the memory. The oldest are long decided.
+  if (leader_->unsynced.size() > kMaxProposedEntries) leader_->unsynced.pop_front();
   return true;
 }
 
@@ -187,10 +190,9 @@ void Acceptor::send_progress() {
 
 void Acceptor::answer_queries() {
   auto& queries = leader_->queries;
-  TokenBucket& allowance = context_.replay[port_.value];
   for (; !queries.empty() && leader_->promised_at <= store_.durable(); queries.pop_front()) {
-    if (!context_.can_send(port_) || !context_.can_afford(allowance)) return;
-    allowance.spend(kMaxEntryBytes);  // it may have to read the entry
+    if (!context_.can_send(port_) || !context_.can_afford(queries_)) return;
+    queries_.spend(1);
     const EntryId& entry = queries.front();
     if (log_.stance(entry) != AcceptorLog::Stance::kDisowned) continue;
     const Incarnation promised = leader_->lead.incarnation;

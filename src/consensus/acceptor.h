@@ -100,6 +100,7 @@ class Acceptor {
   AcceptorLog log_;
   Termination termination_;
   TokenBucket requests_;
+  TokenBucket queries_;
   Candidate candidate_;
   std::optional<Leader> leader_;
 };

@@ -34,14 +34,16 @@ std::optional<std::string> DedupCache::obstacle() const {
          "the ids are lost: see `toruscast forget-ids --help`";
 }
 
-tl::expected<std::optional<Seq>, Refusal> DedupCache::find(std::string_view id, Seq next_seq) {
+tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& message,
+                                                           Seq next_seq) {
   const auto refuse = [](Refusal::Kind kind, std::string reason) {
     return tl::unexpected(Refusal{kind, std::move(reason)});
   };
+  const std::string_view id = message.publish_id;
   if (id.empty()) return std::nullopt;
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
   if (!std::exchange(loaded_, true)) load();
-  if (const auto found = seqs_.find(hash_publish_id(id)); found != seqs_.end()) {
+  if (const auto found = seqs_.find(hash_publish_id(message.topic, id)); found != seqs_.end()) {
     return found->second;
   }
 
@@ -59,8 +61,8 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(std::string_view id, 
   return std::nullopt;
 }
 
-void DedupCache::remember(std::string_view id, Seq seq) {
-  if (!id.empty()) insert(hash_publish_id(id), seq);
+void DedupCache::remember(const MessageView& message, Seq seq) {
+  if (!message.publish_id.empty()) insert(hash_publish_id(message.topic, message.publish_id), seq);
 }
 
 void DedupCache::load() {

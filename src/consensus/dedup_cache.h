@@ -21,8 +21,8 @@ class DedupCache {
   std::optional<std::string> obstacle() const;
   // The seq of the first try, or nothing if there was none. All entries of the controller's earlier
   // runs must be in its log by now, and `next_seq` is the seq that a new message would get.
-  tl::expected<std::optional<Seq>, Refusal> find(std::string_view id, Seq next_seq);
-  void remember(std::string_view id, Seq seq);
+  tl::expected<std::optional<Seq>, Refusal> find(const MessageView& message, Seq next_seq);
+  void remember(const MessageView& message, Seq seq);
 
  private:
   struct KeyHash {

@@ -27,7 +27,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
                               fmt::join(stream_.controller().topics, ", ")));
   }
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
-  const auto first_try = ids_.find(message.publish_id, next_header().first_seq + batch_count_);
+  const auto first_try = ids_.find(message, next_header().first_seq + batch_count_);
   if (!first_try) return tl::unexpected(first_try.error());
   if (*first_try) return **first_try;
   if (context_.store.congested(source()) ||
@@ -46,7 +46,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   }
   ++batch_count_;
   append_message(batch_, message);
-  ids_.remember(message.publish_id, seq);
+  ids_.remember(message, seq);
   return seq;
 }
 

@@ -16,7 +16,8 @@ Replicator::Replicator(Context& context, Stream& stream, Incarnation incarnation
     : context_(context),
       stream_(stream),
       incarnation_(incarnation),
-      followers_(context.ports.size()) {}
+      followers_(context.ports.size()),
+      queries_(context.ports.size(), TokenBucket(kQueryBurst, kQueriesPerS, context.now)) {}
 
 void Replicator::propose(EntryPtr entry) {
   proposal_bytes_ += entry->bytes().size();
@@ -170,11 +171,10 @@ void Replicator::resolve_lock(Port port) {
   const auto& [index, digest] = lock->entry;
   for (Port other : context_.ports) {
     if (!lock->unasked[other.value] || !followers_[other.value].told || !context_.can_send(other) ||
-        !context_.can_afford(context_.replay[port.value])) {
+        !context_.can_afford(queries_[port.value])) {
       continue;
     }
-    // The one that asks pays, as much as it may cost the one that answers.
-    context_.replay[port.value].spend(kMaxEntryBytes);
+    queries_[port.value].spend(1);
     context_.links.send(other, Query{index, digest});
     lock->unasked.reset(other.value);
   }

@@ -91,7 +91,8 @@ class Replicator {
   // Entries that the log has trimmed and an acceptor lacks, up to one that the log still had.
   std::deque<EntryPtr> trimmed_;
   size_t trimmed_bytes_ = 0;
-  std::vector<Follower> followers_;  // by port
+  std::vector<Follower> followers_;   // by port
+  std::vector<TokenBucket> queries_;  // by the port that asks, across connections
 };
 
 }  // namespace toruscast

@@ -63,7 +63,7 @@ void Termination::receive(Port via, const Detour& detour) {
 void Termination::receive(const Certificate& certificate) {
   OwnedProofs proofs = log_.learn(certificate);
   const bool wants_more = count(proofs) > 0 && !log_.attestor().is_certificate(proofs);
-  if (wants_more && proofs[log_.attestor().self().value].empty()) {
+  if (wants_more && proofs[log_.attestor().self().value].empty() && is_at_hand(certificate.index)) {
     endorse({certificate.index, certificate.digest}, std::move(proofs));
   }
 }
@@ -79,8 +79,13 @@ void Termination::endorse(const EntryId& entry, OwnedProofs proofs) {
   }
 }
 
+// A peer asks again, so it is never worth making all the sources wait for the disk.
+bool Termination::is_at_hand(Index index) {
+  return context_.store.is_at_hand(stream_.source(), index);
+}
+
 void Termination::serve(Port peer, const Fetch& fetch) {
-  const EntryPtr entry = log_.read(fetch.last);
+  const EntryPtr entry = is_at_hand(fetch.last) ? log_.read(fetch.last) : nullptr;
   if (!entry) return;
   context_.detours[peer.value].spend(entry->bytes().size());
   send(peer, Fetched{entry->bytes()});

@@ -17,6 +17,7 @@ class Termination {
 
  private:
   void receive(const Certificate& certificate);
+  bool is_at_hand(Index index);
   void serve(Port peer, const Fetch& fetch);
   void receive(const Fetched& fetched);
 

@@ -71,14 +71,14 @@ void IdSnapshots::add(const Entry& entry, SegmentNumber segment) {
   if (!tracks(entry.source())) return;
   Tracked& tracked = tracked_.at(entry.source());
   tracked.history.add(entry);
-  if (!tracked.unsaved_from && !entry.id_records().empty()) tracked.unsaved_from = segment;
+  if (!tracked.unsaved_from && entry.has_ids()) tracked.unsaved_from = segment;
 }
 
 void IdSnapshots::salvage(const Entry& entry) {
   if (!tracks(entry.source())) return;
   Tracked& tracked = tracked_.at(entry.source());
   tracked.history.offer(entry);
-  tracked.only_in_memory |= !entry.id_records().empty();
+  tracked.only_in_memory |= entry.has_ids();
 }
 
 std::vector<std::string> IdSnapshots::load(Disk& disk) {

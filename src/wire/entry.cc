@@ -137,15 +137,23 @@ std::vector<MessageView> Entry::messages() const {
   return messages;
 }
 
-const Entry::Ids& Entry::ids() const {
-  if (ids_) return *ids_;
-  Ids& ids = ids_.emplace(Ids{.end = header_.ids});
+std::vector<IdRecord> Entry::id_records() const {
+  std::vector<IdRecord> records;
+  IdChain chain = header_.ids;
   Seq seq = header_.first_seq;
   for (const MessageView& message : messages()) {
-    if (!message.publish_id.empty()) ids.records.push_back(ids.end.extend(seq, message.publish_id));
+    if (!message.publish_id.empty()) {
+      records.push_back(chain.extend(seq, hash_publish_id(message.topic, message.publish_id)));
+    }
     ++seq;
   }
-  return ids;
+  ids_after_ = chain;
+  return records;
+}
+
+const IdChain& Entry::ids_after() const {
+  if (!ids_after_) id_records();
+  return *ids_after_;
 }
 
 bool Entry::body_matches() const { return sha256(body_) == header_.body; }

@@ -98,8 +98,10 @@ class Entry {
   std::vector<MessageView> messages() const;
   ByteSpan stamp() const { return stamp_; }
   // What its messages add to header().ids, and where that chain then ends.
-  const std::vector<IdRecord>& id_records() const { return ids().records; }
-  const IdChain& ids_after() const { return ids().end; }
+  // The records can be larger than the entry, so they are hashed anew at each call.
+  std::vector<IdRecord> id_records() const;
+  const IdChain& ids_after() const;
+  bool has_ids() const { return ids_after() != header_.ids; }
 
   bool body_matches() const;
   bool signed_by(const ClusterId&, const Verifier&) const;
@@ -107,13 +109,7 @@ class Entry {
   bool follows(const Entry* previous) const;
 
  private:
-  struct Ids {
-    std::vector<IdRecord> records;
-    IdChain end;
-  };
-
   Entry() = default;
-  const Ids& ids() const;
 
   Bytes bytes_;
   Header header_;
@@ -121,7 +117,8 @@ class Entry {
   ByteSpan signature_;
   ByteSpan body_;
   ByteSpan stamp_;
-  mutable std::optional<Ids> ids_;  // hashed on first use, so that decoding a forgery is cheap
+  mutable std::optional<IdChain>
+      ids_after_;  // hashed on first use, so that decoding a forgery is cheap
 };
 
 }  // namespace toruscast

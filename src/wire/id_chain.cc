@@ -15,7 +15,12 @@ ShortDigest short_digest(ByteSpan bytes) {
 
 }  // namespace
 
-ShortDigest hash_publish_id(std::string_view id) { return short_digest(as_bytes(id)); }
+ShortDigest hash_publish_id(std::string_view topic, std::string_view id) {
+  Bytes bytes;
+  bytes.reserve(2 * sizeof(uint32_t) + topic.size() + id.size());
+  Writer{bytes}(topic, id);
+  return short_digest(bytes);
+}
 
 ShortDigest IdRecord::digest() const {
   Bytes bytes;
@@ -25,8 +30,8 @@ ShortDigest IdRecord::digest() const {
   return short_digest(bytes);
 }
 
-IdRecord IdChain::extend(Seq seq, std::string_view publish_id) {
-  const IdRecord record{seq, hash_publish_id(publish_id), last};
+IdRecord IdChain::extend(Seq seq, const ShortDigest& id) {
+  const IdRecord record{seq, id, last};
   ++count;
   last = record.digest();
   return record;

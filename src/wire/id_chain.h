@@ -12,7 +12,8 @@ namespace toruscast {
 // The first half of a SHA-256.
 using ShortDigest = std::array<uint8_t, 16>;
 
-ShortDigest hash_publish_id(std::string_view id);
+// Each topic has ids of its own, since the right to publish is granted by topic.
+ShortDigest hash_publish_id(std::string_view topic, std::string_view id);
 
 // One link of the chain: a message that had a publish id.
 struct IdRecord {
@@ -34,7 +35,7 @@ struct IdChain {
   Seq begins_after;
 
   // Moves the end past a new record, and returns that.
-  IdRecord extend(Seq seq, std::string_view publish_id);
+  IdRecord extend(Seq seq, const ShortDigest& id);
   bool operator==(const IdChain&) const = default;
 };
 

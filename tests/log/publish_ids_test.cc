@@ -9,6 +9,8 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
+MessageView with_id(std::string_view id) { return {.topic = "t", .publish_id = id}; }
+
 // In the stream of kNear, the message with seq N has the id "N".
 class PublishIdsTest : public LogTest {
  protected:
@@ -37,7 +39,7 @@ class PublishIdsTest : public LogTest {
 
   // What a controller that starts with this log makes of a publish.
   tl::expected<std::optional<Seq>, Refusal> find(std::string_view id) {
-    return DedupCache(log->id_history(kNear)).find(id, last->header().next_seq());
+    return DedupCache(log->id_history(kNear)).find(with_id(id), last->header().next_seq());
   }
 
   EntryPtr last;
@@ -92,7 +94,7 @@ TEST_F(PublishIdsTest, AGapTakesOnlyTheTrueRecordAndKeepsItAcrossARestart) {
   append(1);
 
   IdHistory& history = log->id_history(kNear);
-  EXPECT_FALSE(history.fill({truth.seq, hash_publish_id("another"), truth.previous}));
+  EXPECT_FALSE(history.fill({truth.seq, hash_publish_id("routes", "another"), truth.previous}));
   EXPECT_FALSE(history.fill({truth.seq + 1, truth.id, truth.previous}));
   EXPECT_FALSE(history.fill({truth.seq, truth.id, {}}));
   EXPECT_EQ(find("3").error().kind, Refusal::kNotReady);
@@ -117,15 +119,15 @@ TEST_F(PublishIdsTest, OnlyTheLatestAreKeptAndAnIdWithABoundKnowsIt) {
 TEST_F(PublishIdsTest, ARetryWithABoundIsNotFreshOnceLaterIdsHavePushedItOut) {
   DedupCache cache(log->id_history(kNear));
   Seq seq{1};
-  ASSERT_EQ(cache.find("after:0:job", seq).value(), std::nullopt);
-  cache.remember("after:0:job", seq);
+  ASSERT_EQ(cache.find(with_id("after:0:job"), seq).value(), std::nullopt);
+  cache.remember(with_id("after:0:job"), seq);
   while (seq.value < kRememberedPublishIds) {
     ++seq;
-    cache.remember(std::to_string(seq.value), seq);
+    cache.remember(with_id(std::to_string(seq.value)), seq);
   }
-  EXPECT_EQ(cache.find("after:0:job", seq + 1).value(), Seq(1));
-  cache.remember("one more", seq + 1);
-  EXPECT_EQ(cache.find("after:0:job", seq + 2).error().kind, Refusal::kForgotten);
+  EXPECT_EQ(cache.find(with_id("after:0:job"), seq + 1).value(), Seq(1));
+  cache.remember(with_id("one more"), seq + 1);
+  EXPECT_EQ(cache.find(with_id("after:0:job"), seq + 2).error().kind, Refusal::kForgotten);
 }
 
 TEST_F(PublishIdsTest, AnEntryCannotNameIdsThatWereNeverSent) {

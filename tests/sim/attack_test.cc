@@ -1,6 +1,7 @@
 // What a hostile neighbour can make a node do. Each test counts work, and times nothing.
 #include <gtest/gtest.h>
 
+#include "consensus/attestor.h"
 #include "tests/sim/solo.h"
 
 namespace toruscast::lab {
@@ -151,6 +152,55 @@ TEST_F(Attack, AControllerMakesItAddUpItsStagedEntriesForEachFrame) {
   EXPECT_LE(victim.looks_at_staged, 1u);
 }
 
+// What the node sends once the link has room shows how many answers it had kept in memory.
+TEST_F(Attack, AControllerProposesWithoutEndAndReadsNoAnswer) {
+  victim.hear(controller, Lead{Incarnation(1), Index()});
+  victim.full.set(controller.value);
+  keep_up(victim, [&](uint64_t) {
+    last = victim.seal(last, 8);
+    victim.hear(controller, Accept{last->bytes()});
+    victim.turn();
+    for (Port port; port.value < 6; ++port) victim.hear_copy(port, *last);
+  });
+  ASSERT_EQ(victim.log->next(kSource), last->index() + 1);
+  victim.full.reset();
+  victim.turn();
+  EXPECT_LE(take<Accepted>(victim, controller), kMaxProposedEntries);
+}
+
+TEST_F(Attack, AControllerAsksAboutLocksWithoutEnd) {
+  deliver(2, 8);
+  victim.hear(controller, Lead{Incarnation(2), Index(2)});
+  keep_up(victim, [&](uint64_t) {
+    for (size_t i = 0; i < kMaxQueries; ++i) victim.hear(controller, Query{Index(1)});
+  });
+  const size_t answers = take<Disowned>(victim, controller);
+  EXPECT_GT(answers, 0u);
+  EXPECT_LT(answers, 2500u);
+}
+
+// While the node waited for its disk, every source would wait too.
+TEST_F(Attack, AnotherAcceptorAsksAboutOldEntries) {
+  deliver(2, 8);
+  const Port peer(2);
+  const Solo liar(Solo::settings_of(victim.settings.shape.neighbour(NodeId(0), peer)));
+  const EntryId first = victim.log->read(kSource, Index(1))->id();
+  OwnedProofs proofs;
+  proofs[peer.value] = Attestor(liar.settings, liar.settings.controllers[0]).attest({first});
+
+  for (const Frame& question : {Frame(Fetch{first.index, first.index}),
+                                Frame(Certificate{first.index, first.digest, views(proofs)})}) {
+    Bytes frame;
+    encode_frame(question, frame);
+    for (bool slow : {true, false}) {
+      victim.disk_is_slow = slow;
+      victim.bytes_read = 0;
+      victim.hear(peer, Detour{kSource, peer, Port(0), frame});
+      EXPECT_EQ(victim.bytes_read > 0, !slow);
+    }
+  }
+}
+
 TEST_F(Attack, ChatterAboutExtentsGoesNoFurther) {
   for (Port port; port.value < 6; ++port) victim.hear(port, Window{kSource, Index(1), 1});
   keep_up(victim, [&](uint64_t round) {
@@ -177,8 +227,8 @@ TEST(AttackOnAController, PromisesWithFalseSignatures) {
   EXPECT_EQ(controller.key->checks, 1u);
 }
 
-TEST(AttackOnAController, ClosingAndOpeningAWindow) {
-  Solo controller(Solo::settings_of(NodeId(0)));
+// It has recovered, and every neighbour has granted it the first incarnation.
+void lead(Solo& controller) {
   for (Port port; port.value < 6; ++port) controller.reconnect(port);
   for (const Frame& answer :
        {Frame(Noted{Incarnation(1)}), Frame(Promise{1, Incarnation(1), true})}) {
@@ -186,19 +236,42 @@ TEST(AttackOnAController, ClosingAndOpeningAWindow) {
     for (Port port; port.value < 6; ++port) controller.hear(port, answer);
   }
   controller.turn();
+}
+
+// A client may have the right to publish one topic and not the other.
+TEST(AttackOnAController, UsingThePublishIdOfAComingMessageOnAnotherTopic) {
+  Solo controller(Solo::settings_of(NodeId(0)));
+  controller.settings.controllers[0].topics = {"routes", "launch"};
+  controller.start();
+  lead(controller);
+  controller.deliver_proposals();
+  const auto publish = [&](std::string_view topic) {
+    return controller.node->publish({.topic = topic, .publish_id = "table-7"}).value_or(Seq());
+  };
+  EXPECT_EQ(publish("launch"), Seq(1));
+  EXPECT_EQ(publish("routes"), Seq(2));
+  EXPECT_EQ(publish("launch"), Seq(1));
+}
+
+TEST(AttackOnAController, ClosingAndOpeningAWindow) {
+  Solo controller(Solo::settings_of(NodeId(0)));
+  lead(controller);
   const Progress level{Index(1), controller.deliver_proposals().digest, Index(1), Index(1)};
   ASSERT_TRUE(controller.node->publish({.topic = "routes", .data = Bytes(kMaxDataBytes)}));
 
   size_t proposals = 0;
+  size_t sent = 0;
   controller.outbox = {};
   for (int round = 0; round < 2000; ++round) {
     controller.hear(Port(0), Window{kSource, Index(2), 0});
     controller.hear(Port(0), Window{kSource, Index(2), kMaxLaneBytes});
     controller.hear(Port(0), round % 2 ? level : Progress{});
     controller.turn(5ms);
+    sent += controller.outbox[0].size();
     proposals += std::ranges::count_if(std::exchange(controller.outbox[0], {}), is_frame<Accept>);
   }
   EXPECT_EQ(proposals, 1u);
+  EXPECT_LT(sent, 400u);
 }
 
 }  // namespace

@@ -151,6 +151,27 @@ TEST_F(CompromisedController, CannotTakeBackWhatItCommittedWithTheHelpOfAnAccept
   EXPECT_EQ(holders(a).size(), 124u);
 }
 
+// A MAC cannot be passed on as a signature could, so the other acceptors never learn of the entry.
+TEST_F(CompromisedController, RevocationCompletesAnEntryThatOnlySomeNodesDelivered) {
+  const EntryPtr a = sign("A");
+  recruit(5, {a});
+  tell(everybody, Lead{incarnation, last->index()});
+  tell({0, 1, 2}, Accept{a->bytes()});
+  for (uint8_t port : {0, 1, 2}) {
+    constexpr size_t kTagBytes = 16;
+    Certificate certificate = commit(a);
+    certificate.proofs[5] = certificate.proofs[5].subspan(port * kTagBytes, kTagBytes);
+    tell({port}, certificate);
+  }
+  for (Port port : {Port(0), Port(1)}) acceptor(5).inject_copy(port, *a);
+  world.run_for(5s);
+  ASSERT_THAT(holders(a), testing::Not(IsEmpty()));
+  ASSERT_LT(holders(a).size(), 100u);
+
+  acceptor(5).repair();
+  expect_a_clean_start(Seq(2));
+}
+
 TEST_F(CompromisedController, CannotReleaseALockWithStatementsFromBeforeIt) {
   const EntryPtr a = sign("A"), b = sign("B");
   tell(everybody, Lead{incarnation, last->index()});

@@ -2,6 +2,7 @@
 // frame by frame, and counts the work that they make it do.
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "lab/disk/sim_disk.h"
@@ -114,6 +115,8 @@ class Solo final : private Store, private Links {
   Settings settings;
   Time now;
   std::array<std::deque<Bytes>, kMaxLinks> outbox;  // by port
+  std::bitset<kMaxLinks> full;                      // the links that have no room
+  bool disk_is_slow = false;                        // every read would have to wait
   size_t bytes_read = 0;
   mutable size_t looks_at_staged = 0;
 
@@ -125,9 +128,9 @@ class Solo final : private Store, private Links {
   void send(Port port, const Frame& frame) override {
     encode_frame(frame, outbox[port.value].emplace_back());
   }
-  bool has_room(Port) const override { return true; }
+  bool has_room(Port port) const override { return !full[port.value]; }
 
-  bool is_at_hand(Source, Index) override { return true; }
+  bool is_at_hand(Source, Index) override { return !disk_is_slow; }
   EntryPtr read(Source source, Index index) override {
     EntryPtr entry = log->read(source, index);
     if (entry) bytes_read += entry->bytes().size();

@@ -1,6 +1,7 @@
 #include "wire/entry.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "base/limits.h"
 #include "tests/wire/sample_entries.h"
@@ -20,6 +21,21 @@ TEST(Entry, NoFlippedBitGoesUnnoticed) {
     EXPECT_NE(flipped->digest(), entry->digest()) << bit;
     EXPECT_FALSE(flipped->signed_by(stream.cluster, *stream.verifier)) << bit;
   }
+}
+
+// Every cache and queue accounts for an entry by its bytes alone.
+TEST(Entry, KeepsNoMemoryForEachPublishId) {
+  SampleStream stream;
+  Header header = header_after(Source(0), nullptr, Incarnation(1));
+  Bytes body;
+  for (; header.count < 2000; ++header.count)
+    append_message(body, {.topic = "t", .publish_id = "i"});
+  const EntryPtr entry = Entry::seal(header, body, stream.cluster, *stream.signer);
+
+  const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t before = heap_bytes();
+  EXPECT_EQ(entry->ids_after().count, 2000u);
+  EXPECT_LT(heap_bytes(), before + 8 * KiB);
 }
 
 TEST(Entry, NoPrefixOfOneDecodes) {
