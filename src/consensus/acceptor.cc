@@ -143,6 +143,7 @@ bool Acceptor::is_locked_against(const Entry& entry) {
 // The trees may decide an entry before this node has staged it, and the others may still need its
 // word.
 void Acceptor::send_accepted() {
+  if (!leader_) return;
   const auto say = [this](const EntryId& entry) {
     if (entry.index <= leader_->answered) return;
     leader_->answered = entry.index;

@@ -27,6 +27,8 @@ class Acceptor {
 
   // Call it before the stream decides, and after. Returns when to call it again.
   Time step();
+  // The part of a step that says Accepted of what has reached the disk.
+  void send_accepted();
 
  private:
   struct Answer {
@@ -87,7 +89,6 @@ class Acceptor {
   void follow_leader();
   bool try_to_stage(EntryPtr& entry);
   bool is_locked_against(const Entry& entry);
-  void send_accepted();
   void send_progress();
   void answer_queries();
 

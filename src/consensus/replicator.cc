@@ -121,10 +121,12 @@ void Replicator::step() {
       context_.links.send(port, Lead{incarnation_, head()});
     }
   }
-  for (Port port : context_.ports) {
-    send_certificates(port);
-    resolve_lock(port);
-  }
+  send_certificates();
+  for (Port port : context_.ports) resolve_lock(port);
+}
+
+void Replicator::send_certificates() {
+  for (Port port : context_.ports) send_certificates(port);
 }
 
 // Some of the proofs may be false, so an acceptor gets them again whenever there are more.

@@ -24,6 +24,7 @@ class Replicator {
 
   // Sends all but the proposals.
   void step();
+  void send_certificates();  // a part of that
   // Sends at most one proposal to each acceptor, so that the other sources get their turns on the
   // links. False if it sent nothing.
   bool send_round();

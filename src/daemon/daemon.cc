@@ -43,6 +43,7 @@ class Daemon {
       if (housekeeper_ && housekeeper_->done()) TRY(finish_chore());
       TRY(check_files(steady_clock::now()));
       if (core_.log().needs_reopening()) TRY(reopen());
+      send_statements();
       wake = turn(steady_clock::now());
     }
     return stop();
@@ -52,12 +53,19 @@ class Daemon {
   // Until its next turn a busy node minds only its disk, and frames wait in the sockets. The end of
   // a commit is the best moment for a turn, since what the turn decides can go to the disk at once.
   Result<> rest() {
-    while (committer_.wait(pacer_.next()) && steady_clock::now() < pacer_.earliest()) {
+    while (committer_.wait(pacer_.next())) {
       TRY(finish_commit());
-      begin_commit();
       disk_has_news_ = true;
+      send_statements();
+      if (steady_clock::now() >= pacer_.earliest()) break;
+      begin_commit();
     }
     return {};
+  }
+
+  void send_statements() {
+    core_.node().send_statements();
+    core_.mesh().step(steady_clock::now());
   }
 
   // Returns when the next turn is due, if nothing happens before.

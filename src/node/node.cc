@@ -26,6 +26,7 @@ struct Node::Parts {
   Parts(Settings settings, Store& store, Links& links, Time now);
 
   Stream* find(Source source);
+  Replicator* replicator() const { return proposer ? proposer->replicator() : nullptr; }
   // False if this neighbour has no business sending such a frame.
   template <class Kind>
   bool route(Port port, const Kind& frame);
@@ -97,7 +98,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     if (proposer && proposer->recovery()) proposer->recovery()->receive(port, frame);
     return proposer != nullptr;
   } else if constexpr (requires(Replicator replicator) { replicator.receive(port, frame); }) {
-    if (proposer && proposer->replicator()) proposer->replicator()->receive(port, frame);
+    if (replicator()) replicator()->receive(port, frame);
     return proposer != nullptr;
   } else if constexpr (requires(IdSync sync) { sync.receive(port, frame); }) {
     const auto sync = std::ranges::find(id_syncs, frame.source, &IdSync::source);
@@ -155,7 +156,7 @@ Time Node::Parts::step_streams(Time now) {
   ++turn;
 
   // Round by round, so that one source's burst or backlog takes only its share of a link.
-  for (Replicator* own = proposer ? proposer->replicator() : nullptr; own || !active.empty();) {
+  for (Replicator* own = replicator(); own || !active.empty();) {
     if (own && !own->send_round()) own = nullptr;
     std::erase_if(active, [](Stream* stream) { return !stream->send_round(); });
   }
@@ -246,6 +247,13 @@ Time Node::step(Time now) {
   return parts.wake_at = std::max(wake, now);
 }
 
+void Node::send_statements() {
+  if (Replicator* own = parts_->replicator()) own->send_certificates();
+  for (auto& acceptor : parts_->acceptors) {
+    if (acceptor) acceptor->send_accepted();
+  }
+}
+
 Status Node::status(Time now) const {
   const Parts& parts = *parts_;
   Status status{.state = State::kReady};
@@ -268,7 +276,7 @@ Status Node::status(Time now) const {
   } else if (auto missing = parts.proposer ? parts.proposer->obstacle_to_ids() : std::nullopt) {
     status.worsen(State::kRecovering, std::move(*missing));
   }
-  if (const Replicator* replicator = parts.proposer ? parts.proposer->replicator() : nullptr) {
+  if (const Replicator* replicator = parts.replicator()) {
     status.locked_neighbours = replicator->locked();
   }
   for (Port port : parts.context.ports) {

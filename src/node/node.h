@@ -43,6 +43,11 @@ class Node final : public LinkListener {
   // has drained, and at the time returned.
   Time step(Time now);
 
+  // The small part of step() that carries statements between a controller and its neighbours. No
+  // tree gets an entry before that round trip, so it pays to call this, and to write the links,
+  // before a step.
+  void send_statements();
+
   Status status(Time now) const;
 
  private:
