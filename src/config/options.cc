@@ -30,18 +30,6 @@ Result<Controller> make_controller(const ControllerConfig& config) {
   return controller;
 }
 
-class SignatureAuthenticator final : public Authenticator {
- public:
-  Bytes prove(ByteSpan statement) const override { return signer->sign(statement); }
-  bool check(Port author, ByteSpan statement, ByteSpan proof) const override {
-    return std::ranges::any_of(verifiers[author.value],
-                               [&](const auto& key) { return key->verify(statement, proof); });
-  }
-
-  std::shared_ptr<const Signer> signer;
-  std::array<std::vector<std::shared_ptr<const Verifier>>, kMaxLinks> verifiers;
-};
-
 // For a neighbour of the controller at `center`.
 Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& config,
                                                                 NodeId center) {
@@ -51,9 +39,8 @@ Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& co
   auto public_keys = config.peer_keys;
   public_keys[config.node] = {node_key_text(node_public_key(*secret))};
 
-  auto signatures = std::make_shared<SignatureAuthenticator>();
-  signatures->signer = *parse_signer(node_key_text(*secret));
-  for (Port port; port.value < config.shape.links(); ++port) {
+  std::vector<std::vector<Digest>> shared(config.shape.links());
+  for (Port port; port.value < shared.size(); ++port) {
     const NodeId peer = config.shape.neighbour(center, port);
     if (public_keys[peer].empty()) {
       return fail(
@@ -62,12 +49,14 @@ Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& co
           peer, center);
     }
     for (const std::string& text : public_keys[peer]) {
-      const auto key = parse_verifier(text);
+      const Result<Digest> key = parse_node_key(text).and_then([&](const NodeKeyBytes& theirs) {
+        return shared_key(*secret, theirs, "toruscast acceptors");
+      });
       if (!key) return fail("a public key of peer {}: {}", peer, key.error());
-      signatures->verifiers[port.value].push_back(*key);
+      shared[port.value].push_back(*key);
     }
   }
-  return signatures;
+  return make_authenticator(shared);
 }
 
 // With any other key the controller would look well, and every node would drop what it sent.
