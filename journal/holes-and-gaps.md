@@ -22,6 +22,11 @@ its hole, so until the repair it is one fault to a child that needs that entry. 
 and seed 67,445 showed that it was not: on a ring, a node with a hole stood between two reimaged ones,
 and each waited for the other. So a node that is behind now passes a request up the asker's tree.
 
+Neighbours with the same hole at first said nothing to each other, so they gave it up one after
+another, 2 s apart, and a whole plane of them never did. Answering "I lack it" at once would lose entries that
+are on their way in from the edge. So such a node passes the request up the asker's tree too, and
+passes a refusal back. The paths are independent, so a liar still speaks for one tree only.
+
 A loss is not written down. The next start asks again, which helps if a neighbour was only away.
 
 The first version let a controller take publishes at once, with no memory of the publish ids in its

@@ -15,7 +15,13 @@ void SupplyTracker::disclaimed(NodeId node, Source source, Index floor) {
   if (floor <= Index(1)) return;
   const Range now = held(node, source);
   auto& [trimmed_before, not_reached] = disclaimers_[{node, source}];
-  trimmed_before = std::max(trimmed_before, std::min(floor, now.from));
+  // If the entry is in its own hole, it says what it would say once it had given that hole up.
+  const auto store = running_.find(node);
+  const bool in_hole = store != running_.end() &&
+                       std::ranges::any_of(store->second->holes(source), [&](const Hole& hole) {
+                         return hole.is_open() && hole.from < floor && floor <= hole.to;
+                       });
+  trimmed_before = std::max(trimmed_before, in_hole ? floor : std::min(floor, now.from));
   if (floor > now.to) {
     not_reached = {std::min(not_reached.from, now.to), std::max(not_reached.to, floor)};
   }

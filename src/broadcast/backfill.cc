@@ -39,7 +39,9 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
   for (Port child : context_.ports) {
     Neighbour& asker = neighbours_[child.value];
     if (asker.forwarded == reply.last && routes_.out[child.value] == routes_.in[port.value]) {
-      asker.to_pass_back.assign(reply.entries.begin(), reply.entries.end());
+      // A node that is only behind may yet decide the entry, so it passes no refusal on.
+      if (!reply.entries.empty() || is_in_open_hole(reply.last))
+        asker.to_pass_back.emplace(reply.entries.begin(), reply.entries.end());
     }
   }
 
@@ -154,11 +156,18 @@ Time Backfill::answer(Port port, Time now) {
   }
   if (!entries.empty() || wants->last < context_.store.floor(source_)) {
     context_.links.send(port, BackfillReply{source_, wants->last, entries});
-  } else if (wants->last >= context_.store.next(source_) && !at_source_) {
+  } else if ((wants->last >= context_.store.next(source_) || is_in_open_hole(wants->last)) &&
+             !at_source_) {
     return forward(port, now);
   }
   wants.reset();
   return Time::max();
+}
+
+bool Backfill::is_in_open_hole(Index index) const {
+  return std::ranges::any_of(context_.store.holes(source_), [&](const Hole& hole) {
+    return hole.is_open() && hole.from <= index && index < hole.to;
+  });
 }
 
 Time Backfill::forward(Port port, Time now) {
@@ -178,8 +187,8 @@ Time Backfill::forward(Port port, Time now) {
 // Nothing is kept for a link that has no room: the neighbour will ask again.
 void Backfill::pass_back(Port port) {
   Neighbour& asker = neighbours_[port.value];
-  if (asker.to_pass_back.empty()) return;
-  const Bytes entries = std::exchange(asker.to_pass_back, {});
+  if (!asker.to_pass_back) return;
+  const Bytes entries = *std::exchange(asker.to_pass_back, {});
   const Index last = *std::exchange(asker.forwarded, {});
   if (context_.can_send(port)) context_.links.send(port, BackfillReply{source_, last, entries});
 }

@@ -10,8 +10,9 @@ namespace toruscast {
 // So a hole is filled from its end backwards, and any one neighbour can supply it and none can
 // forge it. All neighbours are asked at once, so a slow or lying one costs no time.
 //
-// The same class answers the neighbours' requests. A node that has not come that far passes a
-// request up the asker's tree and the reply back, since it may be waiting for the asker itself.
+// The same class answers the neighbours' requests. A node that has not come that far, or has the
+// same hole, passes a request up the asker's tree and the reply back, since it may be waiting for
+// the asker itself.
 class Backfill {
  public:
   Backfill(Context& context, Source source, const Routes& routes, bool at_source);
@@ -29,7 +30,7 @@ class Backfill {
     std::optional<BackfillRequest> wants;  // its latest request, until that is answered
     std::optional<Index> forwarded;        // the last entry of its request that went up the tree
     Time may_forward_at;
-    Bytes to_pass_back;  // the entries that came for that request, until the next step
+    std::optional<Bytes> to_pass_back;  // the reply to that request, until the next step
 
     Index asked_for;  // the last entry of our latest request
     Time asked_at;
@@ -44,6 +45,7 @@ class Backfill {
   Time ask(Port port, Time now);
   Time consider_giving_up(Time now);
   Time answer(Port port, Time now);
+  bool is_in_open_hole(Index index) const;
   Time forward(Port port, Time now);
   void pass_back(Port port);
   EntryPtr find_for(Port port, Index index);

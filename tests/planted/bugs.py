@@ -55,7 +55,7 @@ BUGS = {
         ("log/stream.cc", "held_.highest() + 1});", "held_.first_missing(std::max(next_, floor_))});"),
     ],
     "backfill-is-not-forwarded": [
-        ("broadcast/backfill.cc", "&& !at_source_", "&& false"),
+        ("broadcast/backfill.cc", "!at_source_) {", "false) {"),
     ],
     "backfill-takes-any-entry": [
         ("broadcast/backfill.cc", "!anchor_->follows(entry.get())", "entry->index() != wanted()"),

@@ -115,6 +115,62 @@ TEST(BackfillOnARing, NeighboursThatAreBehindPassTheRequestUpTheirTrees) {
   EXPECT_EQ(world.violation(), "");
 }
 
+// Each node of the plane has only two neighbours outside it, and two refusals are no evidence.
+class BackfillInAPlane : public testing::Test {
+ protected:
+  void lose_an_entry(LogLimits outside) {
+    for (NodeId node : world.nodes()) {
+      world.machine(node).kill();
+      world.machine(node).set_log_limits(node.value / 9 == 1 ? LogLimits{.retain_bytes = 0}
+                                                             : outside);
+    }
+    world.repair();
+    for (int i = 0; i < 80; ++i) {
+      world.publish(kSource);
+      world.run_for(20ms);
+    }
+    world.run_for(1s);
+    for (NodeId node(9); node < NodeId(18); ++node) {
+      world.machine(node).kill();
+      rot_entry(world.machine(node).damage_disk(),
+                world.ledger().entry(kSource, Index(5))->bytes());
+    }
+  }
+
+  void expect_holes(const std::vector<Hole>& holes) {
+    world.repair();
+    EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
+    for (NodeId node(9); node < NodeId(18); ++node)
+      EXPECT_EQ(world.machine(node).store().holes(kSource), holes) << node.value;
+    EXPECT_EQ(world.violation(), "");
+  }
+
+  World world{{.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}}};
+};
+
+TEST_F(BackfillInAPlane, AHoleThatNobodyCanFillIsGivenUp) {
+  lose_an_entry(kShortRetention);
+  expect_holes({{Index(5), Index(6), true}});
+}
+
+TEST_F(BackfillInAPlane, TwoLiarsCannotHaveItGivenUpWhileTheOthersAreAway) {
+  lose_an_entry({.retain_bytes = 0});
+  for (NodeId node : world.nodes()) {
+    Machine& machine = world.machine(node);
+    if (node == NodeId(4) || node == NodeId(22)) {
+      machine.intercept({.on_receive = [&machine](Port port, const Frame& frame) {
+        const auto* request = std::get_if<BackfillRequest>(&frame);
+        if (request) machine.inject(port, BackfillReply{kSource, request->last});
+        return !request;
+      }});
+    } else {
+      node.value / 9 == 1 ? machine.start() : machine.kill();
+    }
+  }
+  world.run_for(10s);
+  expect_holes({});
+}
+
 // One node that has lost the first of two entries, and has asked all its neighbours for it.
 struct BackfillTest : testing::Test {
   BackfillTest() {
