@@ -36,12 +36,12 @@ void Witness::received(Port port, ByteSpan bytes) {
   if (copy && copy->index >= store_.next(copy->source)) {
     votes_[{copy->source, copy->index, copy->digest}].set(port.value);
   }
-  // What it has asked another acceptor for may become its vote too.
+  // What it has asked other acceptors for, or what leads up to that, may become its vote too.
   if (const Detour* detour = frame ? std::get_if<Detour>(&*frame) : nullptr) {
     const std::optional<Frame> inner = decode_frame(detour->frame);
     const Fetched* fetched = inner ? std::get_if<Fetched>(&*inner) : nullptr;
     const EntryPtr entry = fetched ? Entry::decode_copy(fetched->entry) : nullptr;
-    if (entry && asked_.contains({entry->source(), entry->index()})) note_staged(*entry);
+    if (entry && entry->index() <= asked_[entry->source()]) note_staged(*entry);
   }
 }
 
@@ -73,7 +73,8 @@ void Witness::send(Port port, const Frame& frame) {
   if (const auto* detour = std::get_if<Detour>(&frame); detour && is_frame<Fetch>(detour->frame)) {
     const NodeId root = controller(detour->source)->node;
     if (settings_.shape.neighbour(root, detour->from) == settings_.self) {
-      asked_.emplace(detour->source, std::get<Fetch>(*decode_frame(detour->frame)).last);
+      Index& asked = asked_[detour->source];
+      asked = std::max(asked, std::get<Fetch>(*decode_frame(detour->frame)).last);
     }
   }
   if (const auto* range = std::get_if<RangeAdvert>(&frame)) {

@@ -78,7 +78,7 @@ class Witness final : public Store, public Links {
   Votes votes_;
   // The ports to its children in each tree that begins at this node.
   std::set<std::pair<Source, Port>> own_trees_;
-  std::set<std::pair<Source, Index>> asked_;  // of the other acceptors, by Detour
+  std::map<Source, Index> asked_;  // the highest entry that it has asked other acceptors for
   std::array<size_t, kMaxLinks> sent_without_room_{};
 };
 

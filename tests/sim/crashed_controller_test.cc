@@ -145,7 +145,7 @@ TEST_F(RestartedController, ReleasesAcceptorsThatAreLockedOnEntriesOfDeadStarts)
   // dead and another answers and then says nothing more.
   acceptor(5).lose_power();
   acceptor(4).intercept({.on_send = [](Port, const Frame& frame) {
-    return !std::holds_alternative<Accepted>(frame);
+    return !std::holds_alternative<Accepted>(frame) && !std::holds_alternative<Detour>(frame);
   }});
   restart();
   publish(1);

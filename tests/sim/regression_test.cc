@@ -7,6 +7,7 @@
 #include "lab/sim/campaigns.h"
 #include "tests/sim/rot.h"
 #include "tests/sim/solo.h"
+#include "wire/codec.h"
 
 namespace toruscast::lab {
 namespace {
@@ -98,6 +99,62 @@ TEST(Regression, AControllerNotesThePublishIdsThatFollowAFilledHole) {
   controller.deliver_proposals();
   EXPECT_EQ(controller.node->publish({.topic = "routes", .publish_id = "once"}).value_or(Seq()),
             Seq(3));
+}
+
+TEST(Regression, WhatItLeaptOverReplacesTheLiesThatWerePassedOn) {
+  Solo relay(Solo::settings_of(NodeId(13)));
+  const EntryPtr first = relay.seal(nullptr, 8);
+  const EntryPtr second = relay.seal(first, 8);
+  for (const EntryPtr& entry : {first, second}) {
+    for (Port port; port.value < 6; ++port) relay.hear_copy(port, *entry);
+    relay.turn();
+  }
+  relay.start();  // so that a checkpoint follows them
+  for (const EntryPtr& entry : {first, second}) rot_entry(relay.disk, entry->bytes());
+  relay.start();
+  for (Port port; port.value < 6; ++port) {
+    relay.reconnect(port);
+    relay.hear(port, Window{kSource, Index(1), kMaxLaneBytes});
+    relay.hear_copy(port, *relay.seal(nullptr, 9 + port.value));
+    relay.hear(port, RangeAdvert{kSource, Index(2), Index(2)});
+  }
+  for (int turns = 0; turns < 5; ++turns) relay.turn(300ms);
+  ASSERT_EQ(relay.log->next(kSource), Index(2));
+  for (Port port; port.value < 6; ++port) relay.hear_copy(port, *second);
+  relay.turn();
+  relay.outbox = {};
+
+  Bytes entries;
+  Writer{entries}(first->bytes());
+  relay.hear(Port(0), BackfillReply{kSource, Index(1), entries});
+  relay.turn();
+  const auto is_true = [&](const Bytes& bytes) {
+    const Frame frame = *decode_frame(bytes);
+    const Copy* copy = std::get_if<Copy>(&frame);
+    return copy && copy->digest == first->digest();
+  };
+  for (Port port; port.value < 6; ++port) {
+    EXPECT_TRUE(std::ranges::any_of(relay.outbox[port.value], is_true));
+  }
+}
+
+// No certificate may exist for that entry, until this neighbour has vouched for it.
+TEST(Regression, ANeighbourVouchesForTheFirstEntryAfterASkip) {
+  Settings settings = Solo::settings_of(NodeId(1));
+  settings.skip_gaps = true;
+  Solo neighbour(settings);
+  for (Port port; port.value < 6; ++port) {
+    neighbour.reconnect(port);
+    neighbour.hear(port, RangeAdvert{kSource, Index(2), Index(2)});
+  }
+  for (int turns = 0; turns < 5; ++turns) neighbour.turn(300ms);
+  ASSERT_EQ(neighbour.log->next(kSource), Index(2));
+
+  const Port controller = *settings.port_to(kController);
+  neighbour.hear(controller, Lead{Incarnation(1), Index(2)});
+  neighbour.hear(controller, Accept{neighbour.seal(neighbour.seal(nullptr, 8), 8)->bytes()});
+  neighbour.turn();
+  EXPECT_TRUE(std::ranges::any_of(neighbour.outbox[controller.value], is_frame<Accepted>));
 }
 
 TEST(Regression, AfterASkipAllParentsHearAtOnce) {

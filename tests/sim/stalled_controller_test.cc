@@ -43,7 +43,7 @@ TEST(StalledController, RecoversWhenTheBestChainHasAHoleThatOtherNeighboursCanFi
   for (Port port : world.ports()) world.network().set_cut(kController, port, port != Port(0));
   publish(world, 1);
 
-  // It loses the second entry. Another loses its disk, so the controller needs all six answers.
+  // It loses the second entry. Another loses its disk and stays down, so this one's answer counts.
   for (NodeId node : world.nodes()) {
     world.machine(node).lose_power();
     world.machine(node).intercept({});
@@ -51,8 +51,19 @@ TEST(StalledController, RecoversWhenTheBestChainHasAHoleThatOtherNeighboursCanFi
   rot_entry(foremost.damage_disk(), world.ledger().entry(kSource, hole)->bytes());
   world.machine(neighbours[5]).damage_disk().wipe();
   world.repair();
+  world.machine(neighbours[5]).lose_power();
   ASSERT_EQ(foremost.store().holes(kSource).at(0).from, hole);
 
+  // The recovery must not depend on that hole being filled, or on the acceptors finishing alone.
+  for (NodeId node : neighbours) {
+    world.machine(node).intercept({.on_receive = [](Port, const Frame& frame) {
+      return !std::holds_alternative<BackfillReply>(frame) &&
+             !std::holds_alternative<Detour>(frame);
+    }});
+  }
+  EXPECT_TRUE(
+      world.run_until([&] { return world.ledger().acknowledgements() == 4; }, kCatchUpBound));
+  world.repair();
   EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
   EXPECT_EQ(world.ledger().acknowledgements(), 4u);
   EXPECT_EQ(world.violation(), "");
