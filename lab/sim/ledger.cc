@@ -4,6 +4,7 @@
 
 #include "lab/sim/describe.h"
 #include "lab/sim/random.h"
+#include "wire/codec.h"
 
 namespace toruscast::lab {
 
@@ -96,10 +97,24 @@ void SimLedger::acknowledged(Source source, MessageId id, Seq seq) {
 void SimLedger::proposed(ByteSpan bytes) {
   EntryPtr entry = Entry::decode(Bytes(bytes.begin(), bytes.end()));
   if (!entry) return violate("a controller sent a malformed entry");
-  streams_[entry->source()].unrevoked.insert(entry->digest());
-  std::vector<EntryPtr>& known = streams_[entry->source()].proposals;
+  Stream& stream = streams_[entry->source()];
+  stream.unrevoked.insert(entry->digest());
+  std::vector<EntryPtr>& known = stream.proposals;
   const auto same = [&](const EntryPtr& other) { return other->digest() == entry->digest(); };
-  if (std::none_of(known.rbegin(), known.rend(), same)) known.push_back(std::move(entry));
+  if (std::any_of(known.rbegin(), known.rend(), same)) return;
+
+  // Signing is deterministic, so an honest controller has made only one entry of each header.
+  Bytes header;
+  Writer out(header);
+  header_fields(out, entry->header());
+  const auto twin = [&](const EntryPtr& other) {
+    return same_bytes(other->bytes().first(header.size()), header);
+  };
+  if (!stream.compromised && std::ranges::any_of(known, twin)) {
+    violate("two signatures: a controller proposes {}, which it has signed in another way",
+            describe(*entry));
+  }
+  known.push_back(std::move(entry));
 }
 
 void SimLedger::mark_everywhere() {
