@@ -113,8 +113,21 @@ somebody had thought of, and their signatures were a checksum. So these became f
 - **The RSA keys have 2,050 bits.** With 2,048, one signature in two hundred begins with a zero, and
   that entry must then be the tip in a recovery beside the right liar. Two more bits make it one in
   three. Grinding an honest controller's entries was the other way, and would have needed a hook in it.
-- **The first revocations were too quick.** In 10 seeds of 12,000 the fence was read while the acceptors
-  were still finishing the attacker's last entry, and nodes delivered past it. That is the operator's
-  mistake to avoid, so the seeds now wait, and the documents say so.
+- **Even so, the second signature was caught by luck**, in one seed of 2,000 and then in none. It does
+  harm only if three acceptors are locked on the true entry. The witness now objects as soon as a
+  controller proposes one header under two signatures.
+- **The first revocations read the fence once.** In 10 seeds of 12,000 the acceptors were still finishing
+  the attacker's last entry, and nodes delivered past it. Waiting five seconds hid that, but no wait helps
+  against an accomplice. The seeds now move the fence as the runbook does, in about one revocation of 25.
 - **The check for readiness compared seqs**, and so took a node that lacked only an empty entry for one
   that had everything (2 seeds of 12,000). It now compares indexes.
+
+The new seeds found one bug in the system (1 of 20,000). **A controller trimmed entries that it had
+acknowledged and that no node had decided.** After a power cut only three honest acceptors held them,
+which is too few to certify them again, and the restarted controller could not propose what it no longer
+had. The messages were never delivered, and the stream stopped. Holding retention back until the entries
+are settled would let a long recovery fill the disk with the other sources' entries. So the controller
+fetches them back from its acceptors, by the hash chain.
+
+The planted bug of one disk backlog for all sources had stopped failing its test, since an acceptor now
+stages before it decides. A second test looks at nodes that only deliver.
