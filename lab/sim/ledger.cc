@@ -103,12 +103,13 @@ void SimLedger::proposed(ByteSpan bytes) {
   const auto same = [&](const EntryPtr& other) { return other->digest() == entry->digest(); };
   if (std::any_of(known.rbegin(), known.rend(), same)) return;
 
-  // Signing is deterministic, so an honest controller has made only one entry of each header.
+  // Signing is deterministic, so under one key an honest controller makes one entry of a header.
   Bytes header;
   Writer out(header);
   header_fields(out, entry->header());
   const auto twin = [&](const EntryPtr& other) {
-    return same_bytes(other->bytes().first(header.size()), header);
+    return same_bytes(other->bytes().first(header.size()), header) &&
+           stream.unrevoked.contains(other->digest());
   };
   if (!stream.compromised && std::ranges::any_of(known, twin)) {
     violate("two signatures: a controller proposes {}, which it has signed in another way",
