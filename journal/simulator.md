@@ -122,7 +122,11 @@ somebody had thought of, and their signatures were a checksum. So these became f
 - **The check for readiness compared seqs**, and so took a node that lacked only an empty entry for one
   that had everything (2 seeds of 12,000). It now compares indexes.
 
-The new seeds found one bug in the system (1 of 20,000). **A controller trimmed entries that it had
+The new seeds found two bugs in the system. **With three links, termination could not finish** (1 seed
+of 100,000). Two acceptors that face each other are a majority there, but they have no detour between
+them, and the third passed on only statements to which it could add its own. It now passes on all.
+
+The second showed in 1 seed of 20,000. **A controller trimmed entries that it had
 acknowledged and that no node had decided.** After a power cut only three honest acceptors held them,
 which is too few to certify them again, and the restarted controller could not propose what it no longer
 had. The messages were never delivered, and the stream stopped. Holding retention back until the entries

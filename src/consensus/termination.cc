@@ -55,7 +55,13 @@ void Termination::receive(Port via, const Detour& detour) {
     return;
   const std::optional<Frame> frame = decode_frame(detour.frame);
   if (!frame) return;
-  if (const auto* certificate = std::get_if<Certificate>(&*frame)) receive(*certificate);
+  if (const auto* certificate = std::get_if<Certificate>(&*frame)) {
+    receive(*certificate);
+    // With three links, two acceptors that face each other are a majority, and have no other way to
+    // talk.
+    const Shape& shape = context_.settings.shape;
+    if (shape.links() == 3 && shape.opposite(via) != via) send(shape.opposite(via), *certificate);
+  }
   if (const auto* fetch = std::get_if<Fetch>(&*frame)) serve(via, *fetch);
   if (const auto* fetched = std::get_if<Fetched>(&*frame)) receive(*fetched);
 }

@@ -73,6 +73,29 @@ TEST_F(DeadController, ThreeLiarsWithItsKeyStillGetNoForgeryDelivered) {
   EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
 }
 
+class DeadControllerWithThreeLinks : public ScriptedWorld {
+ protected:
+  DeadControllerWithThreeLinks() : ScriptedWorld("6x2") {}
+};
+
+// The two acceptors that have the entry face each other, and have no detour between them.
+TEST_F(DeadControllerWithThreeLinks, AnAcknowledgedMessageOutlastsAPowerCutOfEveryNode) {
+  world.network().set_cut(kController, Port(2), true);
+  for (NodeId node : world.nodes()) {
+    if (node != kController && !world.shape().port_to(kController, node)) {
+      world.machine(node).lose_power();
+    }
+  }
+  publish(1);
+  ASSERT_EQ(world.ledger().acknowledgements(), 2u);
+  for (NodeId node : world.nodes()) world.machine(node).lose_power();
+  for (NodeId node : world.nodes()) {
+    if (node != kController) world.machine(node).start();
+  }
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
 class RestartedController : public ScriptedWorld {
  protected:
   RestartedController() : ScriptedWorld("3x3x3") {}
