@@ -144,18 +144,30 @@ void Stream::accept(const EntryPtr& entry) {
     }
     if (!is_own()) relay_.outdate(tree, next());
   }
-  // A neighbour also pays for what only the others staged. Otherwise a controller could multiply
-  // its rate by leaving out each neighbour in turn.
-  if (source_port_ && !is_staged(*entry)) charge(*entry);
+  if (source_port_) compare_with_staged(*entry);
   context_.store.append(entry);
   relay_.earn(*entry);
   decided_bytes_ += context_.carrier.piece_bytes(entry->bytes().size());
   follow_store();
 }
 
-bool Stream::is_staged(const Entry& entry) const {
+// At the controller's neighbour, for an entry that the trees have decided.
+void Stream::compare_with_staged(const Entry& decided) {
   const auto& staged = context_.store.staged(source());
-  return !staged.empty() && staged.front().entry->digest() == entry.digest();
+  const Entry* own = staged.empty() ? nullptr : staged.front().entry.get();
+  if (own && own->digest() == decided.digest()) return;
+  // It also pays for what only the others staged. Otherwise a controller could multiply its rate by
+  // leaving out each neighbour in turn.
+  charge(decided);
+  if (own && own->index() == decided.index() &&
+      own->header().incarnation == decided.header().incarnation) {
+    report_equivocation(decided);
+  }
+}
+
+void Stream::report_equivocation(const Entry& entry) {
+  alarm_ = fmt::format("the controller sent two values for seq {} in incarnation {}",
+                       entry.header().first_seq, entry.header().incarnation);
 }
 
 bool Stream::within_rate() {

@@ -49,6 +49,7 @@ class Stream {
   // False if it is not behind retention.
   bool consent_to_skip();
   void raise_alarm(std::string alarm) { alarm_ = std::move(alarm); }
+  void report_equivocation(const Entry& entry);
   void doubt(Time now);
 
   // A step is: decide() while it can, report(), then send_round() while it can.
@@ -79,7 +80,7 @@ class Stream {
   Tree source_tree() const { return routes_.in[source_port_->value]; }
   Tally::Verdict count(Tree tree, const Copy& copy, bool certified = false);
   Result<> check(const Entry& entry) const;
-  bool is_staged(const Entry& entry) const;
+  void compare_with_staged(const Entry& decided);
   void follow_store();
 
   // In stream_report.cc.

@@ -136,8 +136,7 @@ bool Acceptor::is_locked_against(const Entry& entry) {
     leader_->lock = lock->id();
     leader_->lock_due = context_.now;
     if (lock->header().incarnation == leader_->lead.incarnation) {
-      stream_.raise_alarm(fmt::format("the controller sent two values for seq {} in incarnation {}",
-                                      entry.header().first_seq, lock->header().incarnation));
+      stream_.report_equivocation(*lock);
     }
     return true;
   }

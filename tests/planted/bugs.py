@@ -38,7 +38,7 @@ BUGS = {
         ("consensus/acceptor.cc", " || !stream_.within_rate()", ""),
     ],
     "neighbours-pay-only-for-what-they-stage": [
-        ("broadcast/stream.cc", "if (source_port_ && !is_staged(*entry)) charge(*entry);", ""),
+        ("broadcast/stream.cc", "charge(decided);", ""),
     ],
     "no-cap-on-a-neighbours-debt": [
         ("broadcast/source_limiter.cc", "now + burst_ + time_for(largest_cost)",

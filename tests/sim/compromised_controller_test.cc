@@ -125,6 +125,20 @@ TEST_F(CompromisedController, CannotSplitTheNodesWithTheHelpOfALiarInTheTrees) {
   expect_a_clean_start(Seq(1));
 }
 
+TEST_F(CompromisedController, IsReportedByTheAcceptorsThatGotTheLosingValue) {
+  const EntryPtr a = sign("A"), b = sign("B");
+  tell(everybody, Lead{incarnation, last->index()});
+  tell({0, 1, 2, 3}, Accept{a->bytes()});
+  tell({4, 5}, Accept{b->bytes()});
+  tell(everybody, commit(a));
+  EXPECT_EQ(holders(a).size(), 124u);
+  const auto reports_it = [](Machine& machine) {
+    return machine.status().sources[0].alarm.find("two values for seq 2") != std::string::npos;
+  };
+  EXPECT_THAT(nodes_where(reports_it),
+              testing::UnorderedElementsAre(acceptor(4).id().value, acceptor(5).id().value));
+}
+
 TEST_F(CompromisedController, CannotTakeBackWhatItCommittedWithTheHelpOfAnAcceptor) {
   const EntryPtr a = sign("A");
   const EntryPtr b = world.sign(kSource, last, incarnation + 1, "B");
