@@ -7,6 +7,7 @@ the ones to quote.
 **Being right**
 
 - [source-recovery.md](source-recovery.md): how a controller avoids contradicting itself, and why Raft's way and not Paxos's
+- [lying-controllers.md](lying-controllers.md): a round of agreement among a controller's neighbours, what it costs, and why we pay it
 - [publish-ids.md](publish-ids.md): how a retry is recognised after retention has taken the first try
 - [model-checking.md](model-checking.md): six acceptors in Spin, and the deadlocks that a lock can cause
 - [log.md](log.md): telling a torn write from damage

@@ -49,3 +49,18 @@ against 12.3 on the disk (three short runs each). The flood makes every node as 
 so it [rests 2 ms between turns](pacing.md), and the others get the peak's latency. With
 `pace_us = 500` it was 7.5 against 5.9 ms on tmpfs, for 0.46 of a core in place of 0.29. We left the
 default alone, since it is the same trade for any traffic.
+
+## Measured again, with the neighbours' round of agreement
+
+The same files at df76198, four runs of 8 s each. The last row is from another VM, at f067e97 with 6 s runs,
+three each.
+
+| logs on | honest load | calm | flood | ratio |
+|---|---|---|---|---|
+| tmpfs | peak | 21.5 (21.4 to 23.0) | 26.6 (25.9 to 31.9) | 1.24 |
+| one shared disk | peak | 45 (26 to 60) | 948 (296 to 5,143) | **21** |
+| one shared disk | a third | 20.4 (20.0 to 22.4) | 49 (39 to 54) | **2.4** |
+
+So the target holds on tmpfs, and is missed when 27 logs share one disk. The second row writes 1.6 GB/s to it.
+On the other VM the same flood gave 61 ms (60 to 75), and 55 (43 to 79) before the round of agreement, so we
+take those seconds for that VM's disk. Shares divide a disk's backlog, and cannot make the disk faster.
