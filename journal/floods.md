@@ -52,7 +52,7 @@ default alone, since it is the same trade for any traffic.
 
 ## Measured again, with the neighbours' round of agreement
 
-The same files at df76198, four runs of 8 s each. The last row is from another VM, at f067e97 with 6 s runs,
+The same files at df76198, four runs of 8 s each. The last row is from another VM, shortly before 3820d3f, with 6 s runs,
 three each.
 
 | logs on | honest load | calm | flood | ratio |
