@@ -83,11 +83,11 @@ void Replicator::receive(Port port, const Disowned& disowned) {
   }
 }
 
-// The hash chain vouches for it.
+// The hash chain vouches for it. The body is checked first, since follows() hashes every id in it.
 void Replicator::receive(Port, const Fetched& fetched) {
   if (trimmed_.empty() || trimmed_bytes_ + fetched.entry.size() > kMaxTailBytes) return;
   EntryPtr entry = Entry::decode_copy(fetched.entry);
-  if (!entry || !trimmed_.front()->follows(entry.get()) || !entry->body_matches()) return;
+  if (!entry || !entry->body_matches() || !trimmed_.front()->follows(entry.get())) return;
   trimmed_bytes_ += fetched.entry.size();
   trimmed_.push_front(std::move(entry));
 }
@@ -126,10 +126,6 @@ void Replicator::step() {
        proposals_.pop_front()) {
     proposal_bytes_ -= proposals_.front().entry->bytes().size();
   }
-  const auto needs_trimmed = [this](const Follower& follower) {
-    return follower.progress && follower.cursor < trimmed_.back()->index();
-  };
-  if (!trimmed_.empty() && std::ranges::none_of(followers_, needs_trimmed)) trimmed_.clear();
   for (Port port : context_.ports) {
     if (context_.can_send(port) && !std::exchange(followers_[port.value].told, true)) {
       context_.links.send(port, Lead{incarnation_, head()});

@@ -89,6 +89,7 @@ class Replicator {
   std::deque<Proposal> proposals_;
   size_t proposal_bytes_ = 0;
   // Entries that the log has trimmed and an acceptor lacks, up to one that the log still had.
+  // They stay once it has them, or a liar could have the others send them again and again.
   std::deque<EntryPtr> trimmed_;
   size_t trimmed_bytes_ = 0;
   std::vector<Follower> followers_;   // by port

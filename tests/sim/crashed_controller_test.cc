@@ -198,6 +198,32 @@ TEST_F(RestartedController, ProposesAgainWhatItHasTrimmedAndOnlyThreeAcceptorsHo
   EXPECT_THAT(nodes_not_at(Seq(13)), IsEmpty());
 }
 
+// The others answer from the allowance that also feeds the controller with the other sources.
+TEST_F(RestartedController, FetchesWhatItHasTrimmedOnlyOnceHoweverOftenALiarAsks) {
+  controller().set_log_limits({.segment_bytes = 16 * KiB, .retain_bytes = 48 * KiB});
+  restart();
+  publish(12, 8 * KiB);
+  world.run_for(1s);
+
+  size_t fetched = 0;
+  acceptor(2).intercept({.on_send = [&](Port, const Frame& frame) {
+    fetched += std::holds_alternative<Fetched>(frame);
+    return true;
+  }});
+  acceptor(0).intercept({.on_send = [](Port, const Frame&) { return false; }});
+  for (int round = 0; round < 10; ++round) {
+    for (bool cut : {true, false}) {
+      world.network().set_cut(kController, Port(0), cut);
+      world.run_for(1s);
+    }
+    acceptor(0).inject(world.shape().opposite(Port(0)), Progress{});
+    world.run_for(1s);
+  }
+  EXPECT_GT(fetched, 0u);
+  EXPECT_LT(fetched, controller().store().floor(kSource).value);
+  acceptor(2).intercept({});
+}
+
 // This is past the budget. The acceptors' trees are slow, so they answer before they have caught
 // up.
 TEST_F(RestartedController, StopsIfItAndAllItsNeighboursComeBackFromABackup) {
