@@ -35,8 +35,11 @@ class Budget {
     compromised_ = controller;
     armed_.insert(controller);
   }
-  // Whether the compromised controller has had the help of a liar, or of a neighbour that forgot.
-  bool has_accomplice() const { return faults_against(*compromised_) > 1; }
+  // Whether the compromised controller has had the help of a neighbour that lied or forgot.
+  bool has_accomplice() const {
+    return std::ranges::any_of(world_.neighbours(*compromised_),
+                               [&](NodeId node) { return is_armed(node) || has_forgotten(node); });
+  }
   // The compromised controller is reimaged.
   void replace(NodeId controller) {
     compromised_.reset();

@@ -11,13 +11,13 @@ void SupplyTracker::stopped(const Settings& settings) {
   running_.erase(settings.self);
 }
 
-void SupplyTracker::disclaimed(NodeId node, Source source, Index floor) {
+void SupplyTracker::disclaimed(NodeId node, Source source, Index floor, bool passes_on) {
   if (floor <= Index(1)) return;
   const Range now = held(node, source);
   auto& [trimmed_before, not_reached] = disclaimers_[{node, source}];
   // If the entry is in its own hole, it says what it would say once it had given that hole up.
   const auto store = running_.find(node);
-  const bool in_hole = store != running_.end() &&
+  const bool in_hole = passes_on && store != running_.end() &&
                        std::ranges::any_of(store->second->holes(source), [&](const Hole& hole) {
                          return hole.is_open() && hole.from < floor && floor <= hole.to;
                        });

@@ -18,8 +18,9 @@ class SupplyTracker {
   void stopped(const Settings& settings);
 
   // The node has told a neighbour that it can supply nothing before `floor`. Where that was true,
-  // the neighbour may act on it even after the node has come by those entries.
-  void disclaimed(NodeId node, Source source, Index floor);
+  // the neighbour may act on it even after the node has come by those entries. A node whose
+  // open hole holds the entry is believed only if it `passes_on` the refusal of its own parent.
+  void disclaimed(NodeId node, Source source, Index floor, bool passes_on = false);
 
   // How many of the node's trees lead, through honest nodes only, to a log that holds the entry.
   size_t trees_that_can_supply(const Settings& settings, const Controller& root, Index index,

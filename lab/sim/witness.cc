@@ -36,6 +36,8 @@ void Witness::received(Port port, ByteSpan bytes) {
   if (copy && copy->index >= store_.next(copy->source)) {
     votes_[{copy->source, copy->index, copy->digest}].set(port.value);
   }
+  const auto* reply = frame ? std::get_if<BackfillReply>(&*frame) : nullptr;
+  if (reply && reply->entries.empty()) refusals_[{reply->source, reply->last}].set(port.value);
   // What it has asked other acceptors for, or what leads up to that, may become its vote too.
   if (const Detour* detour = frame ? std::get_if<Detour>(&*frame) : nullptr) {
     const std::optional<Frame> inner = decode_frame(detour->frame);
@@ -81,12 +83,24 @@ void Witness::send(Port port, const Frame& frame) {
     ledger_.supply().disclaimed(settings_.self, range->source, range->floor);
   }
   if (const auto* reply = std::get_if<BackfillReply>(&frame); reply && reply->entries.empty()) {
-    ledger_.supply().disclaimed(settings_.self, reply->source, reply->last + 1);
+    ledger_.supply().disclaimed(settings_.self, reply->source, reply->last + 1,
+                                parent_has_refused(port, *reply));
   }
   size_t& overflow = sent_without_room_[port.value];
   overflow = has_room(port) ? 0 : overflow + 1;
   if (overflow > 2) ledger_.violate("memory: n{} goes on sending to a full link", settings_.self);
   links_->send(port, frame);
+}
+
+// Whether this node's own parent in the asker's tree has refused the same entry.
+bool Witness::parent_has_refused(Port asker, const BackfillReply& reply) const {
+  const auto found = refusals_.find({reply.source, reply.last});
+  if (found == refusals_.end()) return false;
+  const Routes routes = routes_at(settings_.shape, controller(reply.source)->node, settings_.self);
+  for (Port port; port.value < settings_.shape.links(); ++port) {
+    if (found->second[port.value] && routes.in[port.value] == routes.out[asker.value]) return true;
+  }
+  return false;
 }
 
 // A node may send what it has decided, or what its own parent in that tree gave it.
@@ -117,8 +131,15 @@ void Witness::append(EntryPtr entry) {
   if (clock_.tracing()) clock_.trace("n{} decides {}", settings_.self, describe(*entry));
   ledger_.decided(settings_.self, entry);
 
-  // A controller also decides on its neighbours' word that an entry is committed.
+  // The operator may yet move the fence past this entry, and the ledger would then not object.
   const Controller& root = *controller(source);
+  if (entry->index() > root.fence() &&
+      generation_of(entry->header().incarnation) != root.generation()) {
+    ledger_.violate("revoked: n{} decided {}, which is past its own fence", settings_.self,
+                    describe(*entry));
+  }
+
+  // A controller also decides on its neighbours' word that an entry is committed.
   const size_t trees = carriers(source, entry->index(), entry->digest()).count();
   if (root.node != settings_.self && 2 * trees <= settings_.shape.links()) {
     ledger_.violate("no majority: n{} decided {} when {} of {} trees had carried it",

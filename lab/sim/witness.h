@@ -66,6 +66,7 @@ class Witness final : public Store, public Links {
   const Controller* controller(Source source) const;
   std::bitset<kMaxLinks> carriers(Source source, Index index, const Digest& digest) const;
   void note_staged(const Entry& entry);
+  bool parent_has_refused(Port asker, const BackfillReply& reply) const;
   void check_relay(Port port, const Copy& copy);
   void check_gap(Source source, Index from, Index to);
 
@@ -79,6 +80,8 @@ class Witness final : public Store, public Links {
   // The ports to its children in each tree that begins at this node.
   std::set<std::pair<Source, Port>> own_trees_;
   std::map<Source, Index> asked_;  // the highest entry that it has asked other acceptors for
+  // The ports on which a request for that old entry has been refused.
+  std::map<std::pair<Source, Index>, std::bitset<kMaxLinks>> refusals_;
   std::array<size_t, kMaxLinks> sent_without_room_{};
 };
 
