@@ -103,6 +103,12 @@ class Fleet(unittest.TestCase):
         self.summary(place).write_text(true)
         return report
 
+    def delivered(self, node, source):
+        socket = next((self.root / str(node // 9)).glob(f"nodes/{node}/*.sock"))
+        status = subprocess.run([pathlib.Path(LAB).with_name("toruscast"), "status", "--json", "--socket", socket],
+                                capture_output=True, timeout=60)
+        return next(each["delivered"] for each in json.loads(status.stdout)["sources"] if each["source"] == source)
+
     def assert_whole(self, report):
         facts = [report[name] for name in ("ok", "wrong", "missing", "logs_checked", "distinct_logs")]
         self.assertEqual(facts, [True, 0, 0, 27, 1], report)
@@ -132,6 +138,9 @@ class Fleet(unittest.TestCase):
     def lose_and_rejoin(self, place, scenario, keep_disk):
         self.begin(scenario.format(seconds=8))
         self.await_acknowledgements(place, 100)
+        return self.switch_off_and_on(place, keep_disk)
+
+    def switch_off_and_on(self, place, keep_disk):
         self.switch_off(place)
         if not keep_disk:
             shutil.rmtree(self.root / str(place))
@@ -158,11 +167,26 @@ class Fleet(unittest.TestCase):
         self.assertEqual(report["evidence"]["log_findings"], 9)
 
     def test_a_controller_that_loses_its_disk_with_four_neighbours_stalls_and_is_never_wrong(self):
-        report = self.lose_and_rejoin(1, 'expect = "safe-only"' + SCENARIO, keep_disk=False)
+        self.begin('expect = "safe-only"' + SCENARIO.format(seconds=8))
+        self.await_acknowledgements(1, 100)
+        safe = self.delivered(13, source=13)
+        while min(self.delivered(node, source=13) for node in (4, 22)) < safe:
+            pass
+        report = self.switch_off_and_on(1, keep_disk=False)
         self.assertEqual((report["ok"], report["wrong"], report["logs_checked"]), (True, 0, 27))
         self.assertLess(report["acknowledged"], report["published"])
         self.assertIsNone(next(each["ms"] for each in report["catch_up"] if each["node"] == 13))
-        # Its two remaining neighbours pass on what it had acknowledged.
+
+        # The four that are lost can have had the last messages acknowledged by themselves. What had
+        # reached the other two must reach every node, and so must all of the other sources.
+        for place in range(HOSTS):
+            summary = json.loads(self.summary(place).read_text())
+            for ending in summary["report"]["endings"]:
+                heads = dict(ending["heads"])
+                self.assertGreaterEqual(heads.get(13, 0), safe)
+                ending["heads"] = list({**heads, 13: 10**6}.items())
+            self.summary(place).write_text(json.dumps(summary))
+        report = self.merge()
         self.assertEqual((report["missing"], report["distinct_logs"]), (0, 1))
 
         def lose_its_stream(summary):
