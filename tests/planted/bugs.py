@@ -132,6 +132,10 @@ BUGS = {
         ("broadcast/settings.cc", "return generation_of(entry.header().incarnation) != owner;",
          "return false;"),
     ],
+    "recovery-stops-short-of-the-fence": [
+        ("consensus/recovery.cc", "return stream_.next() <= stream_.controller().fence() && !best();",
+         "return false;"),
+    ],
     "trimmed-entries-never-proposed": [
         ("consensus/replicator.cc", "return fetch_trimmed(index);", "return nullptr;"),
     ],
@@ -153,6 +157,7 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "recovery-stops-short-of-the-fence": ("sim_test", "CompromisedController.ItsSuccessorWaits*"),
     "trimmed-entries-never-proposed": ("sim_test", "RestartedController.ProposesAgain*"),
     "commit-to-a-vanished-segment": ("log_test", "PosixDiskTest.NothingBecomesDurable*"),
     "retention-takes-publish-ids": ("sim_test", "Retry.*"),

@@ -265,6 +265,20 @@ TEST_F(CompromisedController, ItsSuccessorSpreadsAnEntryAtTheFenceThatFewNodesHa
   expect_a_clean_start(Seq(2));
 }
 
+// Whatever it sealed at or before the fence would be void.
+TEST_F(CompromisedController, ItsSuccessorWaitsIfNoNeighbourHasTheEntryAtTheFence) {
+  const EntryId fence = sign("named by mistake")->id();
+  world.reimage_controller(kSource);
+  world.move_fence(kSource);
+  for (NodeId node : world.nodes()) {
+    world.give_new_key(node, kSource);
+    world.machine(node).settings().controllers[0].keys.back().starts_after = fence;
+    world.machine(node).start();
+  }
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(controller().status().reason, testing::HasSubstr("where its old key was revoked"));
+}
+
 TEST_F(CompromisedController, ANodeThatDeliveredPastTheFenceSaysSo) {
   const EntryPtr late = sign("after the operator looked");
   tell(everybody, Lead{incarnation, last->index()});
