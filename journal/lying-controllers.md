@@ -88,6 +88,20 @@ that. The same benchmark, four alternating runs:
 Every node of that benchmark is a neighbour of five controllers, so it is the worst case. We kept MACs. If one
 signature comes to cover a stretch of entries, this is worth measuring again.
 
+## All the defences together
+
+The same benchmark at 51d7501 against 5244d55, four alternating runs. Besides the round trip, this has the RSA
+exponent of 65537, the chain of publish ids, the shares and rates, and the check for a vanished log.
+
+| | p50 ms | p99 ms | cores a node | `wire_ratio` |
+|---|--:|--:|--:|--:|
+| 5244d55 | 17.9 | 23.8 (24.2) | 0.44 | 1.56 |
+| 51d7501 | 25.3 | 35.7 (37.2) | 0.50 | 1.58 |
+
+In three profiles of six nodes, two thirds of the added CPU was in libcrypto. We take most of that for the larger
+exponent, but did not separate it from the MACs and the hashes of ids. The 48 nodes then use 24 of the 32 cores, so
+CPU turns into waiting at every hop.
+
 ## Smaller choices
 
 - **The fence names a digest, not a seq.** An attacker can leave empty entries, and rivals of committed ones at two
