@@ -19,6 +19,7 @@ the ones to quote.
 - [attacks.md](attacks.md): what two hostile nodes can cost the others
 - [floods.md](floods.md): shares and rates against controllers that flood
 - [fuzzers.md](fuzzers.md): fuzzers that found nothing, and how far to believe them
+- [independent-check.md](independent-check.md): episodes that passed a commit known to be wrong, and how they were sharpened
 - [lab.md](lab.md): how the lab measures
 
 **Being fast**

@@ -8,13 +8,11 @@ import statistics
 import sys
 
 import promises  # noqa: F401 (it adds to PROMISES)
-import promises_features
+import promises_features  # noqa: F401
+import promises_controllers  # noqa: F401
+import promises_history  # noqa: F401
 import record as records
-from evidence import PROMISES
-
-# These need logs that are trimmed, or an order of episodes that not every seed gives.
-OFTEN_UNTRIED = (promises_features.stops_behind_retention, promises_features.gaps_are_real,
-                 promises_features.no_healthy_liar)
+from evidence import PROMISES, drop_hostile_claims
 
 
 def judge(promise, record):
@@ -48,10 +46,10 @@ def load(record):
             f"in {len(rates)} s: {statistics.mean(rates):.0f} a second, and {statistics.median(rates):.0f} in the median second")
 
 
-def report(folders, need_evidence=False):
-    """Prints a line for each promise, and returns whether all held."""
+def report(folders, needed=()):
+    """Prints a line for each promise, and returns whether all held and those named in `needed` had evidence."""
     gc.disable()  # Millions of events, and none of them garbage.
-    record = records.read(folders)
+    record = drop_hostile_claims(records.read(folders))
     if not record["cluster"] or not record["ack"]:
         print("FAILED: the record has no cluster, or no acknowledged publish")
         return False
@@ -63,7 +61,7 @@ def report(folders, need_evidence=False):
         print(f"{verdict:8}{count:>9}  {promise.__name__}: {promise.__doc__}")
         if wrong:
             print(f"{wrong:>17}  wrong, first:", *examples, sep="\n" + " " * 21)
-        held &= not wrong and (count > 0 or not need_evidence or promise in OFTEN_UNTRIED)
+        held &= not wrong and (count > 0 or promise.__name__ not in needed)
     return held
 
 

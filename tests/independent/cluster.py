@@ -84,7 +84,7 @@ class Clients:
 
 class Cluster:
     def __init__(self, folder, record_folder, numbers=None):
-        self._record_folder = record_folder
+        self.folder, self.record_folder = folder, record_folder
         self.recorder = record.Recorder(record_folder, "nodes")
         config = Node(folder, numbers[0] if numbers else 0, self.recorder).config
         self.shape = config["shape"]
@@ -106,16 +106,19 @@ class Cluster:
             self.recorder.note("trees", source=source, parents=json.loads(answer.splitlines()[-1])["parents"],
                                neighbours=[self.neighbours(n) for n in range(size_of(self.shape))])
 
-    def start_clients(self, rate, seed, watched, peak_mix):
+    def start_clients(self, rate, seed, watched, peak_mix, with_jobs=True):
         self.watched = sorted(watched)
         self.publishers = Clients(publisher.run, [
-            (self._record_folder, n, self.nodes[n].socket, rate / len(self.controllers), seed,
-             peak_mix, n in self.keepers, self.trims)
+            (self.record_folder, n, self.nodes[n].socket, rate / len(self.controllers), seed,
+             peak_mix, n in self.keepers)
             for n in self.controllers if n in self.nodes])
         self.subscribers = Clients(subscriber.run, [
-            (self._record_folder, n, self.nodes[n].socket) for n in watched])
+            (self.record_folder, n, self.nodes[n].socket) for n in watched])
         self.appliers = Clients(applier.run, [
-            (self._record_folder, n, self.nodes[n].socket, seed) for n in self.watched[:1] if not self.trims])
+            (self.record_folder, n, self.nodes[n].socket, seed) for n in self.watched[:1] if with_jobs and not self.trims])
+        relays = [n for n in watched if n not in self.controllers]
+        self.convergers = Clients(applier.follow_state, [
+            (self.record_folder, n, self.nodes[n].socket, seed, n != relays[0]) for n in relays[:2] if self.keepers])
         threading.Thread(target=self._sample, daemon=True).start()
         self._askers = [threading.Thread(target=self._ask, args=(query, random.Random(seed)), daemon=True)
                         for query in (self._wait_for_all, self._get_any)]
@@ -203,6 +206,7 @@ class Cluster:
     def finish(self):
         self.subscribers.finish()
         self.appliers.finish()
+        self.convergers.finish()
         self._ending.set()
         in_parallel(lambda node: node.end(signal.SIGTERM), self.nodes.values())
         in_parallel(lambda node: node.dump("final"), self.nodes.values())

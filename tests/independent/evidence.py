@@ -77,3 +77,26 @@ def kept_from(record, log):
         if (source, seq - 1) not in log:
             first[source] = seq
     return first
+
+
+def is_forgeable(record, source, seq):
+    """Whether the controller was compromised when it sent this, so that it may be anything."""
+    return any(attack["node"] == source and attack["first_seq"] <= seq <= attack["last_seq"]
+               for attack in record["compromised"])
+
+
+def fence_before(record, source, seq):
+    """The last seq that stood at this source's latest revocation before `seq`, or 0."""
+    return max((attack["last_seq"] for attack in record["compromised"]
+                if attack["revoked"] and attack["node"] == source and attack["last_seq"] < seq), default=0)
+
+
+def drop_hostile_claims(record):
+    """Nothing is promised of what a compromised controller tells its own clients."""
+    for attack in record["compromised"]:
+        for kind in ("ack", "refused", "status", "get", "arrival", "torus"):
+            record[kind] = [event for event in record[kind] if not (
+                event.get("node", event.get("source")) == attack["node"]
+                and attack["since"] < event["t"] and event.get("since", event["t"]) < attack["clean_at"]
+                and not (kind == "ack" and event["seq"] > attack["last_seq"] and event["t"] > attack["clean_at"]))]
+    return record

@@ -31,9 +31,12 @@ class Faults:
         self.relays = [n for n in cluster.nodes if n not in cluster.controllers]
         self._starvable = [n for n in self.relays if len(set(cluster.neighbours(n)) & set(self.relays)) >= 3]
         # All six cables of a controller and of a relay can be made faulty.
-        self._hubs = [rng.choice(cluster.controllers), rng.choice(self.relays)]
+        self._hubs = self._choose_hubs()
         links = {frozenset((hub, n)) for hub in self._hubs for n in cluster.neighbours(hub)}
         self._cables = {link: Cable(*(cluster.nodes[n] for n in link)) for link in links}
+
+    def _choose_hubs(self):
+        return [self.rng.choice(self.cluster.controllers), self.rng.choice(self.relays)]
 
     def deck(self):
         """Every episode once, and every kind of fault at least once within the budget."""

@@ -9,6 +9,7 @@ import time
 import tomllib
 
 import cluster as clusters
+import record
 from evidence import BOUND_S
 
 
@@ -41,15 +42,23 @@ def serve(arguments):
             if node.id in arguments.wipe:
                 node.wipe()
             node.start()
-        cluster.start_clients(arguments.rate, arguments.seed, numbers[::arguments.watch_every], arguments.peak_mix)
+        watched = [n for n in numbers if n % arguments.watch_every == 0]
+        cluster.start_clients(arguments.rate, arguments.seed, watched, arguments.peak_mix)
         time.sleep(max(0, arguments.until - time.time()))
         cluster.stop_load()
         # Hosts do not talk to each other, so each stays for as long as another might need it.
         time.sleep(max(0, arguments.until + BOUND_S - time.time()))
         cluster.fetch_state(numbers)
+        time.sleep(max(0, arguments.until + 2 * BOUND_S - time.time()))  # A node without links refuses `get`.
         cluster.finish()
     finally:
         cluster.kill()
+
+
+def outage(arguments):
+    """Records that a controller and one more node have been without power. Run it before they return."""
+    record.Recorder(arguments.record, "outage").note("orphaned", since=arguments.since, source=arguments.down[0],
+                                                     down=arguments.down, owed_at=time.time() - 5)
 
 
 def main():
@@ -72,6 +81,11 @@ def main():
     command.add_argument("--watch-every", type=int, default=1, help="one node in this many has a subscriber")
     command.add_argument("--seed", type=int, default=1)
     command.add_argument("--wipe", type=int, nargs="*", default=[], help="nodes that return with no disk")
+    command = commands.add_parser("outage", help=outage.__doc__)
+    command.set_defaults(run=outage)
+    command.add_argument("--record", required=True)
+    command.add_argument("--since", type=float, required=True, help="a Unix time just after the cut")
+    command.add_argument("--down", type=int, nargs=2, required=True, help="the controller, and the other")
     arguments = parser.parse_args()
     arguments.run(arguments)
 

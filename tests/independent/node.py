@@ -13,6 +13,8 @@ import threading
 import time
 import tomllib
 
+import sites
+from evidence import BOUND_S
 from record import fingerprint
 
 
@@ -57,6 +59,8 @@ class Node:
         self.socket = str(self.folder / "client.sock")
         self.data = self.folder / "data"
         self.process = None
+        self.dumped_heads = {}
+        self._edits = []
         self._recorder = recorder
 
     def _note(self, kind, **fields):
@@ -68,6 +72,14 @@ class Node:
             raise RuntimeError(f"{self.config_file} lacks {old}")
         self.config_file.write_text(text.replace(old, new))
         self.config = tomllib.loads(self.config_file.read_text())
+        self._edits.append((old, new))
+
+    def push(self):
+        """Takes its files from the site's folder, and keeps the edits that were made here."""
+        sites.push(self.folder.parents[1], self.id)
+        edits, self._edits = self._edits, []
+        for edit in edits:
+            self.edit_config(*edit)
 
     def _spawn(self, *command):
         with open(self.folder / "stderr.log", "ab") as log:
@@ -87,10 +99,15 @@ class Node:
             time.sleep(wait_s)
             wait_s *= 1.5
 
-    def start_rogue(self, act):
+    def start_rogue(self, *acts):
         plan = self.folder / "plan.json"
-        plan.write_text(json.dumps({"acts": [act]}))
+        plan.write_text(json.dumps({"acts": acts}))
         self._spawn("toruscast-lab", "rogue", "--config", self.config_file, "--plan", plan)
+
+    def act(self, *acts):
+        """Gives a running rogue another plan."""
+        (self.folder / "plan.json").write_text(json.dumps({"acts": acts}))
+        self.process.send_signal(signal.SIGUSR1)
 
     def pause(self):
         self.process.send_signal(signal.SIGSTOP)
@@ -125,6 +142,7 @@ class Node:
                        bad_frames_from=[k["neighbour"] for k in status["links"] if k["bad_frames"]],
                        links_down=[k["neighbour"] for k in status["links"] if not k["up"]],
                        bad_copies=sum(link["bad_copies"] for link in status["links"]),
+                       lost=[[s["source"], s["first_seq"], s["last_seq"]] for s in status["log"].get("lost", [])],
                        peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"])
         return status
 
@@ -136,11 +154,33 @@ class Node:
             return 0
 
     def dump(self, when):
-        """Records the log on disk. `when` is "crashed", "rotten" or "final"."""
+        """Records the log on disk. `when` is "crashed", "running", "rotten" or "final"."""
         if not self.data.exists():
             return self._note("dump", when=when, error="no data folder", messages=[])
         messages, error = readers().submit(read_log, self.data).result()
         self._note("dump", when=when, error=error, messages=messages)
+        self.dumped_heads = {source: seq for source, seq, _ in messages}
+        return self.dumped_heads
+
+    def lose_log(self, move):
+        """Takes the data folder from under the daemon, and records how that ends."""
+        self._note("damage", how="vanish")
+        if move:
+            self.data.rename(self.folder / "moved")
+        else:
+            subprocess.run(["rm", "-rf", self.data], capture_output=True)
+        since, process = time.time(), self.process
+        while process.poll() is None and time.time() < since + BOUND_S:
+            self.status()
+        process.kill()
+        self.process = None
+        self._note("vanished", since=since, code=process.wait(),
+                   said=(self.folder / "stderr.log").read_text().splitlines()[-1])
+        shutil.rmtree(self.folder / "moved", ignore_errors=True)
+        self.wipe()
+
+    def full_segments(self):
+        return sorted(path for path in self.data.glob("segment-*") if not path.suffix and path.stat().st_size > 2**20)[:-1]
 
     def skip_gap(self):
         self._note("skip")
@@ -159,10 +199,10 @@ class Node:
         (self.folder / "snapshot").rename(self.data)
         self._note("damage", how="rollback")
 
-    def rot(self, rng):
-        files = sorted(path for path in self.data.rglob("*") if path.is_file() and path.stat().st_size)
+    def rot(self, rng, files=None, count=None):
+        files = files or sorted(path for path in self.data.rglob("*") if path.is_file() and path.stat().st_size)
         flips = []
-        for _ in range(rng.randint(1, 4)):
+        for _ in range(count or rng.randint(1, 4)):
             path = files[int(rng.random() * len(files))]
             content = bytearray(path.read_bytes())
             offset = int(rng.random() * len(content.rstrip(b"\0")))

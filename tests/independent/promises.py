@@ -7,8 +7,8 @@ An event's `t` is after the thing happened, and its `since` is before it can hav
 import bisect
 import collections
 
-from evidence import (BOUND_S, attacks_between, by_node, deliveries, during, final_logs, first_acks, kept_from,
-                      last_before, promise, reaches, rogues_of, trims)
+from evidence import (BOUND_S, attacks_between, by_node, deliveries, during, fence_before, final_logs, first_acks,
+                      is_forgeable, kept_from, last_before, promise, reaches, rogues_of, trims)
 
 
 @promise
@@ -16,7 +16,8 @@ def exact_bytes(record):
     """A node delivers only the topic, key and bytes that the source sent."""
     sent = {(send["source"], send["fingerprint"]) for send in record["send"]}
     for node, source, seq, mark in deliveries(record):
-        yield None if (source, mark) in sent else f"node {node} has {source}:{seq} as {mark}, never sent"
+        real = (source, mark) in sent or is_forgeable(record, source, seq)
+        yield None if real else f"node {node} has {source}:{seq} as {mark}, never sent"
 
 
 @promise
@@ -44,11 +45,13 @@ def in_order(record):
             yield None if seq == before + 1 + event["gap"] else (
                 f"the subscriber of node {event['node']} has {source}:{seq} after {before}, with a gap of {event['gap']}")
     skips, trimming = by_node(record["skip"]), trims(record)
+    lost = {(status["node"], *span) for status in record["status"] for span in status.get("lost", [])}
     for dump in (dump for dump in record["dump"] if dump["when"] != "rotten"):
         last, skipped = {}, last_before(skips[dump["node"]], dump["t"]) >= 0
         for source, seq, _ in dump["messages"]:
             before, last[source] = last.get(source, seq - 1 if trimming else 0), seq
-            yield None if seq == before + 1 or (skipped and seq > before) else (
+            named = (dump["node"], source, before + 1, seq - 1) in lost
+            yield None if seq == before + 1 or (skipped and seq > before) or named else (
                 f"the {dump['when']} log of node {dump['node']} has {source}:{seq} after {before}")
 
 
@@ -59,7 +62,7 @@ def durable(record):
     damage = by_node(record["damage"])
     for dump in record["dump"]:
         node = dump["node"]
-        if dump["when"] == "rotten":
+        if dump["when"] in ("rotten", "running"):
             continue
         intact_since = last_before(damage[node], dump["t"])
         on_disk = {str(source): seq for source, seq, _ in dump["messages"]}
@@ -103,11 +106,11 @@ def all_or_none(record):
 def sent_once(record):
     """No message gets two seqs, however often it is retried with its id."""
     seqs = collections.defaultdict(set)
-    for _, _, seq, mark in deliveries(record):
-        seqs[mark].add(seq)
-    for ack in record["ack"]:
-        seqs[ack["fingerprint"]].add(ack["seq"])
-    for mark, found in seqs.items():
+    sightings = {sighting[1:] for sighting in deliveries(record)}
+    for source, seq, mark in sightings | {(ack["source"], ack["seq"], ack["fingerprint"]) for ack in record["ack"]}:
+        if not is_forgeable(record, source, seq):  # A revoked controller's successor forgets the ids.
+            seqs[mark, fence_before(record, source, seq)].add(seq)
+    for (mark, _), found in seqs.items():
         yield None if len(found) == 1 else f"{mark} has the seqs {sorted(found)}"
 
 
@@ -216,7 +219,13 @@ def stays_up(record):
         wrong = event["early"] or (event["signal"] == "SIGTERM" and event["code"] != 0)
         yield f"node {event['node']} ended with {event['code']} before {event['t']}" if wrong else None
     for dump in (dump for dump in record["dump"] if dump["when"] == "final"):
-        yield f"the log of node {dump['node']}: {dump['error']}" if dump["error"] else None
+        # Rot in history that no neighbour keeps cannot be mended, so that damage stays, but no other.
+        beyond_repair = any(rot["node"] == dump["node"] for rot in record["rotted"])
+        known = {line for rotten in record["dump"] if beyond_repair and rotten["when"] == "rotten"
+                 and rotten["node"] == dump["node"] for line in rotten["error"].splitlines()}
+        news = [line for line in dump["error"].splitlines()
+                if line not in known and not (beyond_repair and "were trimmed, skipped" in line)]
+        yield f"the log of node {dump['node']}: {news[0]}" if news else None
 
 
 @promise

@@ -5,6 +5,7 @@ They are written as those in promises.py are.
 
 import bisect
 import collections
+import itertools
 
 from evidence import attacks_between, by_node, deliveries, during, last_before, promise, rogues_of, trims
 from record import fingerprint
@@ -73,10 +74,19 @@ def no_healthy_liar(record):
 def get_is_newest(record):
     """`get` gives a key's newest message of those that the node has delivered, or refuses."""
     history, starts = collections.defaultdict(dict), by_node(record["start"] + record["exit"])
-    for mark, (source, seq, message) in places(record, "state").items():
-        history[source, message["slot"]][seq] = mark
+    slots = {send["fingerprint"]: send["message"]["slot"] for send in record["send"] if send["message"]["topic"] == "state"}
+    acks = [(ack["node"], ack["source"], ack["seq"], ack["fingerprint"]) for ack in record["ack"]]
+    for _, source, seq, mark in itertools.chain(acks, deliveries(record)):
+        if mark in slots:
+            history[source, slots[mark]][seq] = mark
     for get in (get for get in record["get"] if get["answered"]):
         known, name = history[get["source"], get["key"]], f"node {get['node']} gave {get['key']} as seq {get['seq']}"
+        attacks = [attack for attack in record["compromised"] if attack["node"] == get["source"]]
+        if any(attack["since"] < get["t"] and get["since"] < attack["t"] for attack in attacks):
+            continue
+        # A revoked controller's successor begins with no state.
+        fence = max((attack["last_seq"] for attack in attacks if attack["revoked"] and attack["t"] < get["t"]), default=0)
+        known = {seq: mark for seq, mark in known.items() if seq > fence}
         newest = max((seq for seq in known if seq <= get["before"]), default=0)
         if known.get(get["seq"]) != get["fingerprint"]:
             yield f"{name}, with bytes that are not that message's, at {get['t']}"

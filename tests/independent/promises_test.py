@@ -6,8 +6,9 @@ import tempfile
 import unittest
 
 import check
+import doctored
 import record
-from evidence import PROMISES
+from evidence import PROMISES, drop_hostile_claims
 
 
 MARKS = {"a": "a", "b": "b", "c": record.fingerprint("jobs", "job", "hash")}
@@ -158,19 +159,22 @@ DOCTORINGS_WHEN_TRIMMED = [
 
 
 def judge(name, events):
-    return check.judge(next(p for p in PROMISES if p.__name__ == name), record.by_kind(events.values()))
+    promise = next(p for p in PROMISES if p.__name__ == name)
+    return check.judge(promise, drop_hostile_claims(record.by_kind(events.values())))
 
 
 class PromisesTest(unittest.TestCase):
     def test_a_sound_record_gives_every_check_evidence_and_passes(self):
         for promise in PROMISES:
             with self.subTest(promise.__name__):
-                verdicts = [judge(promise.__name__, make()) for make in (sound_record, trimmed_record)]
+                verdicts = [judge(promise.__name__, make())
+                            for make in (sound_record, trimmed_record, doctored.sound_record)]
                 self.assertTrue(any(count for count, _, _ in verdicts))
-                self.assertEqual([examples for _, _, examples in verdicts], [[], []])
+                self.assertEqual([examples for _, _, examples in verdicts], [[], [], []])
 
     def test_each_doctored_record_fails(self):
         cases = [(sound_record, *case) for case in DOCTORINGS]
+        cases += [(doctored.sound_record, *case) for case in doctored.DOCTORINGS]
         for make, name, event, change in cases + [(trimmed_record, *case) for case in DOCTORINGS_WHEN_TRIMMED]:
             with self.subTest(name, event=event, change=change):
                 events = make()
@@ -181,7 +185,7 @@ class PromisesTest(unittest.TestCase):
                 self.assertTrue(judge(name, events)[2])
 
     def test_every_check_has_a_doctored_record(self):
-        self.assertEqual({name for name, _, _ in DOCTORINGS}, {p.__name__ for p in PROMISES})
+        self.assertEqual({name for name, _, _ in DOCTORINGS + doctored.DOCTORINGS}, {p.__name__ for p in PROMISES})
 
     def test_damage_excuses_only_what_came_before_it(self):
         for after, excused in (("starved", True), ("send a", False)):

@@ -65,7 +65,7 @@ class Connection:
         if "expired" in message:
             line["expires_unix_ms"] = int(time.time() + (-600 if message["expired"] else 86400)) * 1000
         if message["retry_id"]:
-            line["id"] = message["key"]
+            line["id"] = message.get("id", message["key"])
         mark = record.fingerprint(message["topic"], key, hashlib.sha256(data).hexdigest())
         self._recorder.note("send", source=self._source, fingerprint=mark, message=message)
         self.waiting.append((message, mark, time.time()))
@@ -95,9 +95,9 @@ class Connection:
 class Publisher:
     """Steady load on one controller. It retries what has an id, and repeats some that succeeded."""
 
-    def __init__(self, folder, source, socket, rate, seed, peak_mix, keeps_state, trims):
+    def __init__(self, folder, source, socket, rate, seed, peak_mix, keeps_state):
         self._source, self._socket, self._rate = source, socket, rate
-        self._peak_mix, self._keeps_state, self._trims = peak_mix, keeps_state, trims
+        self._peak_mix, self._keeps_state = peak_mix, keeps_state
         self._cold_is_set = False
         self._rng = random.Random(f"{seed}/{source}")
         self._unsettled = collections.deque()
@@ -123,7 +123,6 @@ class Publisher:
             return self._rng.choice(self._settled)
         self._count += 1
         message = draw_message(self._rng, f"{self._key_prefix}-{self._count}")
-        message["retry_id"] &= not self._trims  # An id is remembered only within retention.
         if not message["valid"] or message["bytes"] < 2048:
             return message
         if self._peak_mix:
@@ -164,3 +163,12 @@ class Publisher:
 
 def run(stop, *arguments):
     Publisher(*arguments).run(stop)
+
+
+def flood(stop, folder, source, socket, size):
+    """Sends as fast as the daemon reads."""
+    connection = Connection(record.Recorder(folder, f"flooder-{source}"), source, socket, lambda *_: None)
+    while connection.usable() and not stop.is_set():
+        connection.send({"topic": "launch", "key": f"flood-{source}-{time.time_ns():x}", "bytes": size,
+                         "retry_id": False, "valid": True})
+    connection.close(wait_s=60)

@@ -3,10 +3,12 @@
 import base64
 import hashlib
 import json
+import os
 import subprocess
 import time
 
 import record
+import sites
 from node import heads_of
 
 
@@ -21,7 +23,7 @@ def ask(node, *command, data=b"", wait_s=5):
 
 
 def numbers_in(hostlist):
-    ranges = [part.split("-") for part in hostlist.strip("[]").split(",") if part]
+    ranges = [part.split("-") for part in hostlist.strip("cn[]").split(",") if part]
     return {n for ends in ranges for n in range(int(ends[0]), int(ends[-1]) + 1)}
 
 
@@ -63,3 +65,30 @@ def torus(recorder, node):
     _, answer = ask(node, "torus", "--timeout", "1", wait_s=10)
     if answer:
         recorder.note("torus", node=node.id, lying=answer["lying"])
+
+
+def last_entry(node, source):
+    return subprocess.run(["toruscast", "last-entry", "--source", str(source), "--socket", node.socket],
+                          capture_output=True, text=True).stdout.strip()
+
+
+def command(recorder, node, user, *words, **expected):
+    """Runs a command as one of sites.USERS, in the daemon's group. Only root can become them."""
+    identity = {}
+    if os.getuid() == 0:
+        number, groups = sites.USERS[user]
+        identity = {"user": number, "group": number, "extra_groups": [os.getgid(), *groups]}
+    elif expected.get("allowed") is False:
+        return
+    answer = subprocess.run(["toruscast", *words, "--socket", node.socket], input="", capture_output=True,
+                            text=True, cwd="/", timeout=60, **identity)
+    recorder.note("command", node=node.id, user=user if identity else None, words=words, code=answer.returncode,
+                  said=answer.stderr.strip(), **expected)
+
+
+def publish_as(recorder, node, user, topic, allowed):
+    """One that is not allowed is recorded as invalid, so that it must not be delivered either."""
+    key = f"{user}-{time.time_ns():x}"
+    recorder.note("send", source=node.id, fingerprint=record.fingerprint(topic, key, hashlib.sha256().hexdigest()),
+                  message={"topic": topic, "key": key, "valid": allowed})
+    command(recorder, node, user, "publish", "--topic", topic, "--key", key, allowed=allowed)

@@ -13,13 +13,32 @@ import time
 
 import check
 import cluster as clusters
+import sites
 from faults import Faults
+from faults_controllers import ControllerFaults, Revocations
+from faults_history import HistoryFaults
+
+SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revocations, "history": HistoryFaults}
+
+# The checks for which a suite, played once through, must give evidence.
+NEEDED = {
+    "nodes": """exact_bytes one_value in_order durable never_lost all_or_none sent_once refusals
+        two_faults_stall_nothing catches_up no_majority_no_delivery no_majority_no_ack ready_is_true
+        ready_takes_publishes stays_up bounded_memory no_false_blame independent_trees wait_is_true
+        wait_hides_nobody get_is_newest state_returns apply_skips_nothing""",
+    "controllers": """agreement outlives_its_controller controller_returns force_needs_consent
+        fork_is_told floods_keep_nobody_from_ready rate_is_enforced vanished_log_stops apply_converges""",
+    "revocations": "agreement revocation_is_clean controller_returns apply_converges",
+    "history": "retries_outlive_retention gaps_are_narrow old_rot_stops_nothing apply_converges",
+}
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", help="the folder of the programs, unless they are on PATH")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept only on failure")
+    parser.add_argument("--keep-record", metavar="FOLDER", help="copy the record there, whatever the verdict")
+    parser.add_argument("--suite", choices=SUITES, default="nodes", help="which episodes to play")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, help="of faults; by default, each episode once")
     parser.add_argument("--rate", type=float, default=60, help="messages a second, in all")
@@ -29,8 +48,11 @@ def parse_arguments():
     parser.add_argument("--retain-mib", type=int, default=0, help="trim the logs, and play the episodes for that")
     parser.add_argument("--only", metavar="EPISODE", nargs="+", help="repeat these, for --seconds")
     arguments = parser.parse_args()
-    if arguments.only and not (arguments.seconds and all(hasattr(Faults, name) for name in arguments.only)):
-        parser.error("--only needs --seconds, and names of episodes in faults.py")
+    suite = SUITES[arguments.suite]
+    if arguments.only and not (arguments.seconds and all(hasattr(suite, name) for name in arguments.only)):
+        parser.error("--only needs --seconds, and names of the suite's episodes")
+    if arguments.suite != "nodes" and bool(arguments.retain_mib) != (arguments.suite == "history"):
+        parser.error("the suite history needs --retain-mib, and controllers and revocations cannot have it")
     return arguments
 
 
@@ -50,13 +72,17 @@ def episodes(faults, seconds, only):
 def play(cluster, rng, arguments):
     """Returns whether the cluster settled after every episode."""
     cluster.note_trees()
-    faults = Faults(cluster, rng)
+    faults = SUITES[arguments.suite](cluster, rng)
     for node in cluster.nodes.values():
         node.start()
     first = cluster.controllers[0]
     watched = {first, cluster.neighbours(first)[0], rng.choice(faults.relays), rng.choice(list(cluster.nodes))}
+    if arguments.suite in ("controllers", "revocations"):  # The last controller is the one that will be compromised.
+        watched -= {cluster.controllers[-1]}
+    if arguments.suite == "history":
+        watched = [faults.archive.id, *watched - {faults.archive.id}]
     settled = cluster.settle()
-    cluster.start_clients(arguments.rate, arguments.seed, watched, arguments.peak_mix)
+    cluster.start_clients(arguments.rate, arguments.seed, watched, arguments.peak_mix, arguments.suite == "nodes")
     for episode, *details in episodes(faults, arguments.seconds, arguments.only):
         if not settled:
             break
@@ -81,13 +107,21 @@ def main():
     print(f"Seed {arguments.seed}, in {folder}", flush=True)
     rng = random.Random(arguments.seed)
     controllers = rng.sample(range(clusters.size_of(arguments.shape)), arguments.controllers)
-    clusters.create(folder / "cluster", arguments.shape, controllers, arguments.retain_mib << 20)
+    if arguments.suite == "nodes":
+        clusters.create(folder / "cluster", arguments.shape, controllers, arguments.retain_mib << 20)
+    else:
+        folder.chmod(0o755)  # Other users must reach the sockets.
+        sites.create(folder / "cluster", arguments.shape, clusters.size_of(arguments.shape), controllers,
+                     arguments.retain_mib << 20, arguments.rate)
     cluster = clusters.Cluster(folder / "cluster", folder / "record")
     try:
         settled = play(cluster, rng, arguments)
     finally:
         cluster.kill()
-    held = check.report([folder / "record"], need_evidence=arguments.seconds is None and not arguments.retain_mib)
+    if arguments.keep_record:
+        shutil.copytree(folder / "record", arguments.keep_record)
+    once_through = arguments.seconds is None and not (arguments.suite == "nodes" and arguments.retain_mib)
+    held = check.report([folder / "record"], NEEDED[arguments.suite].split() if once_through else ())
     if not settled:
         print("FAILED: the cluster did not settle, so the run ended early")
     if not (held and settled):

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""Plays every suite once, side by side. Its arguments, such as --bin, --dir and --seed, go to run.py."""
+
+import pathlib
+import subprocess
+import sys
+
+from cluster import in_parallel
+
+RUNS = [
+    "--suite nodes --rate 400",
+    "--suite nodes --rate 400 --retain-mib 16",
+    "--suite controllers --rate 300",
+    "--suite revocations --rate 300",
+    "--suite history --rate 600 --retain-mib 24",
+]
+
+
+def play(arguments):
+    command = [sys.executable, "-B", pathlib.Path(__file__).with_name("run.py"), *arguments.split(), *sys.argv[1:]]
+    run = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    print(f"== {arguments}\n{run.stdout}", flush=True)
+    return run.returncode == 0
+
+
+if __name__ == "__main__":
+    verdicts = in_parallel(play, RUNS)
+    for arguments, held in zip(RUNS, verdicts):
+        print("held  " if held else "FAILED", arguments)
+    sys.exit(0 if all(verdicts) else 1)
