@@ -32,6 +32,8 @@ constexpr size_t kMaxUnsettledBytes = 2 * MiB;
 // is room for all that is unsettled, and for the closing entries of many restarts.
 constexpr size_t kMaxProposedEntries = 2 * kWindowEntries;
 constexpr size_t kMaxProposedBytes = kMaxUnsettledBytes + MiB;
+// Of that, what a majority of the neighbours have already delivered.
+constexpr size_t kMaxSettledProposalBytes = 256 * KiB;
 // Unanswered questions about the other acceptors' locks. A controller has at most one for each.
 constexpr size_t kMaxQueries = 4 * kMaxLinks;
 // One acceptor's authenticator: 16 bytes for each key of each acceptor.

@@ -226,9 +226,13 @@ bool Replicator::send_round() {
 bool Replicator::send_proposal(Port port) {
   Follower& follower = followers_[port.value];
   if (!follower.progress || follower.progress->diverged || follower.cursor > head()) return false;
-  const Index window_end = follower.cursor - follower.unanswered.size() + kMaxProposedEntries;
-  if (window_end <= std::max(follower.cursor, stream_.next()) ||
-      follower.unanswered_bytes + kMaxEntryBytes > kMaxProposedBytes || !context_.can_send(port) ||
+  const Index next = follower.cursor - follower.unanswered.size();
+  // Behind what is settled, the others' trees bring it on. So it need not hold much of that whole.
+  const size_t window_bytes =
+      next > settled() ? kMaxProposedBytes
+                       : std::min(kMaxProposedBytes, proposal_bytes_ + kMaxSettledProposalBytes);
+  if (next + kMaxProposedEntries <= std::max(follower.cursor, stream_.next()) ||
+      follower.unanswered_bytes + kMaxEntryBytes > window_bytes || !context_.can_send(port) ||
       !context_.can_afford(context_.replay[port.value])) {
     return false;
   }

@@ -198,6 +198,19 @@ TEST_F(RestartedController, ProposesAgainWhatItHasTrimmedAndOnlyThreeAcceptorsHo
   EXPECT_THAT(nodes_not_at(Seq(13)), IsEmpty());
 }
 
+// It holds them whole, for each controller beside it, while its lanes are full too.
+TEST_F(RestartedController, ProposesLittleToAnAcceptorThatHasFallenBehind) {
+  size_t proposed_bytes = 0;
+  acceptor(0).intercept({.on_receive = [&](Port, const Frame& frame) {
+    if (const auto* accept = std::get_if<Accept>(&frame)) proposed_bytes += accept->entry.size();
+    return false;
+  }});
+  publish(100, 32 * KiB);
+  EXPECT_GT(proposed_bytes, 0u);
+  EXPECT_LT(proposed_bytes, MiB);
+  acceptor(0).intercept({});
+}
+
 // The others answer from the allowance that also feeds the controller with the other sources.
 TEST_F(RestartedController, FetchesWhatItHasTrimmedOnlyOnceHoweverOftenALiarAsks) {
   controller().set_log_limits({.segment_bytes = 16 * KiB, .retain_bytes = 48 * KiB});
