@@ -112,5 +112,7 @@ CPU turns into waiting at every hop.
   that came back from a backup from acknowledging a second message under a used seq.
 - **A neighbour that lost its disk passes on the controller's copies unconfirmed.** Otherwise a reimaged rack around
   a running controller would have no second tree to confirm them.
+- **A neighbour that is behind gets a narrow window of proposals.** At first it got the full 3 MiB, and the independent
+  check took a node beside four controllers to 70.3 MiB. It reached 52.7 afterwards.
 - **Five answers with one lost disk are enough.** The old rule asked for five that remember. That was slack beyond
   the documented budget, and it kept a controller down beside one dead and one reimaged neighbour.
