@@ -56,7 +56,7 @@ def sound_record():
     add("skipped", "skipped", since=after("handed new"), node=1, sound=[2])
     add("rotten", "dump", node=1, when="rotten", error="Bytes 1 to 2 are damaged.", messages=LOG)
     status("rotten but moving", 1, 4)
-    add("rotted", "rotted", since=after("rotten"), node=1, heads={"0": 4})
+    add("rotted", "rotted", since=after("rotten"), node=1, heads={"0": 4}, retain_bytes=0)
     for node in range(3):
         add(f"final {node}", "dump", node=node, when="final", error="Bytes 1 to 2 are damaged." * (node == 1), messages=LOG)
     return events

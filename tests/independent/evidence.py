@@ -1,6 +1,8 @@
 """Views of the record that several promises share, and the list of the promises."""
 
 import collections
+import math
+import statistics
 
 # The documents say "soon". This is what that is taken to mean, with room for a busy two-core machine.
 BOUND_S = 30
@@ -70,13 +72,57 @@ def rogues_of(attacks):
     return {node for attack in attacks for node in attack["rogues"]}
 
 
-def kept_from(record, log):
-    """{source: the first seq that a log must hold}. Retention may take any but an unbroken end."""
+def rotted_at(record, node):
+    """When bits first flipped on this node's disk, or infinity."""
+    return min((damage["t"] for damage in record["damage"] if damage["node"] == node and damage["how"] == "rot"),
+               default=math.inf)
+
+
+def lost_to_rot(record, node):
+    """(source, first seq, last seq) of all that this node's status called lost after its disk had rotted."""
+    since = rotted_at(record, node)
+    return {tuple(span) for status in record["status"] if status["node"] == node and status["t"] > since
+            for span in status.get("lost", [])}
+
+
+def skippable(record, node):
+    """(source, first seq, last seq) for each skip: from the node's head before it to its head when next ready."""
+    statuses = by_node(record["status"])[node]
+    for skip in by_node(record["skip"])[node]:
+        before = next((status["heads"] for status in reversed(statuses) if status["t"] < skip["t"]), {})
+        after = next((status["heads"] for status in statuses
+                      if status["since"] > skip["t"] and status["state"] == "ready"), {})
+        for source, head in before.items():
+            yield int(source), head + 1, after.get(source, math.inf)
+
+
+def covers(spans, source, first, last):
+    """Whether these (source, first seq, last seq) together hold every seq from `first` to `last`."""
+    for origin, start, end in sorted(spans):
+        if origin == source and start <= first <= end:
+            first = end + 1
+    return first > last
+
+
+def may_have_holes(record, node):
+    return bool(by_node(record["skip"])[node] or lost_to_rot(record, node))
+
+
+def kept_from(record, log, with_holes):
+    """{source: the first seq that a log must hold}. Retention may take its start, or all up to its last hole."""
     first = collections.defaultdict(lambda: 1)
     for source, seq in sorted(log) if trims(record) else []:
-        if (source, seq - 1) not in log:
+        if (source, seq - 1) not in log and (with_holes or source not in first):
             first[source] = seq
     return first
+
+
+def seq_of_fence(fence, streams):
+    """A fence names an entry and not a seq, so this asks the nodes whose status of the stream ends at that entry."""
+    seqs = [stream["delivered"] for stream in streams if stream["last_entry"] == fence]
+    if len(seqs) <= 2:
+        raise RuntimeError(f"only {len(seqs)} nodes stopped at the fence {fence}")
+    return statistics.mode(seqs)
 
 
 def is_forgeable(record, source, seq):

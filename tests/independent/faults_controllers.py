@@ -9,6 +9,7 @@ import publisher
 import queries
 import sites
 from cluster import Clients, in_parallel, wait_until
+from evidence import seq_of_fence
 from faults import Faults
 from node import heads_of
 
@@ -206,7 +207,8 @@ class ControllerFaults(Faults):
                     sites.fence(self.cluster.folder, villain.id, entry, "--move")
                     self._roll(again, accomplices)
             statuses = in_parallel(lambda n: self.cluster.nodes[n].status(), rest)
-            self._last_seq = max(heads_of(status)[str(villain.id)] for status in statuses)
+            self._last_seq = seq_of_fence(entry, [stream for status in statuses for stream in status["sources"]
+                                                  if stream["source"] == villain.id])
             for number in (villain.id, *accomplices):
                 self.cluster.nodes[number].push()
             villain.end()

@@ -87,7 +87,8 @@ class HistoryFaults(ControllerFaults):
         heads = {source: seq for probe in in_parallel(self.cluster.probe, self.cluster.controllers)
                  for source, seq in probe.items()}
         self.cluster.wait_for([archive.id], heads)
-        self.cluster.recorder.note("rotted", since=since, node=archive.id, heads=heads)
+        self.cluster.recorder.note("rotted", since=since, node=archive.id, heads=heads,
+                                   retain_bytes=archive.config["log"]["retain_bytes"])
 
     def _publish(self, source, messages):
         """Returns the highest seq that was acknowledged."""

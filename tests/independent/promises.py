@@ -6,9 +6,11 @@ An event's `t` is after the thing happened, and its `since` is before it can hav
 
 import bisect
 import collections
+import re
 
-from evidence import (BOUND_S, attacks_between, by_node, deliveries, during, fence_before, final_logs, first_acks,
-                      is_forgeable, kept_from, last_before, promise, reaches, rogues_of, trims)
+from evidence import (BOUND_S, attacks_between, by_node, covers, deliveries, during, fence_before, final_logs,
+                      first_acks, is_forgeable, kept_from, last_before, lost_to_rot, may_have_holes, promise, reaches,
+                      rogues_of, rotted_at, skippable, trims)
 
 
 @promise
@@ -45,12 +47,12 @@ def in_order(record):
             yield None if seq == before + 1 + event["gap"] else (
                 f"the subscriber of node {event['node']} has {source}:{seq} after {before}, with a gap of {event['gap']}")
     skips, trimming = by_node(record["skip"]), trims(record)
-    lost = {(status["node"], *span) for status in record["status"] for span in status.get("lost", [])}
     for dump in (dump for dump in record["dump"] if dump["when"] != "rotten"):
         last, skipped = {}, last_before(skips[dump["node"]], dump["t"]) >= 0
+        lost = lost_to_rot(record, dump["node"]) if rotted_at(record, dump["node"]) < dump["t"] else set()
         for source, seq, _ in dump["messages"]:
             before, last[source] = last.get(source, seq - 1 if trimming else 0), seq
-            named = (dump["node"], source, before + 1, seq - 1) in lost
+            named = (source, before + 1, seq - 1) in lost
             yield None if seq == before + 1 or (skipped and seq > before) or named else (
                 f"the {dump['when']} log of node {dump['node']} has {source}:{seq} after {before}")
 
@@ -82,7 +84,7 @@ def durable(record):
 def never_lost(record):
     """An acknowledged publish ends up in every node's log."""
     for node, log in final_logs(record).items():
-        first = kept_from(record, log)
+        first = kept_from(record, log, may_have_holes(record, node))
         for ack in (ack for ack in record["ack"] if ack["seq"] >= first[ack["source"]]):
             kept = log.get((ack["source"], ack["seq"])) == ack["fingerprint"]
             yield None if kept else f"node {node} lacks {ack['source']}:{ack['seq']}"
@@ -92,12 +94,12 @@ def never_lost(record):
 def all_or_none(record):
     """What any node delivered, acknowledged or not, ends up in every log and every subscription."""
     anywhere = {(source, seq) for _, source, seq, _ in deliveries(record)}
-    holders = {f"node {node}": log.keys() for node, log in final_logs(record).items()}
+    holders = {f"node {node}": (log.keys(), may_have_holes(record, node)) for node, log in final_logs(record).items()}
     seen = by_node(record["deliver"])
     for node in by_node(record["subscribe"]):
-        holders[f"the subscriber of node {node}"] = {(e["source"], e["seq"]) for e in seen[node]}
-    for name, held in holders.items():
-        first = kept_from(record, held)
+        holders[f"the subscriber of node {node}"] = {(e["source"], e["seq"]) for e in seen[node]}, True
+    for name, (held, with_holes) in holders.items():
+        first = kept_from(record, held, with_holes)
         missing = {(source, seq) for source, seq in anywhere - held if seq >= first[source]}
         yield f"{name} lacks {len(missing)}, from {min(missing)}" if missing else None
 
@@ -220,12 +222,23 @@ def stays_up(record):
         yield f"node {event['node']} ended with {event['code']} before {event['t']}" if wrong else None
     for dump in (dump for dump in record["dump"] if dump["when"] == "final"):
         # Rot in history that no neighbour keeps cannot be mended, so that damage stays, but no other.
-        beyond_repair = any(rot["node"] == dump["node"] for rot in record["rotted"])
-        known = {line for rotten in record["dump"] if beyond_repair and rotten["when"] == "rotten"
-                 and rotten["node"] == dump["node"] for line in rotten["error"].splitlines()}
-        news = [line for line in dump["error"].splitlines()
-                if line not in known and not (beyond_repair and "were trimmed, skipped" in line)]
-        yield f"the log of node {dump['node']}: {news[0]}" if news else None
+        node, news = dump["node"], dump["error"].splitlines()
+        if rots := by_node(record["rotted"])[node]:
+            known = {line for rotten in by_node(record["dump"])[node] if rotten["when"] == "rotten"
+                     for line in rotten["error"].splitlines()}
+            spans = {*filter(None, map(missing_span, known)), *lost_to_rot(record, node), *skippable(record, node)}
+            if rots[-1]["retain_bytes"]:  # Retention takes only the start of a log.
+                starts = {source: seq for source, seq, _ in reversed(dump["messages"])}
+                spans |= {(source, 1, seq - 1) for source, seq in starts.items()}
+            news = [line for line in news
+                    if line not in known and not ((span := missing_span(line)) and covers(spans, *span))]
+        yield f"the log of node {node}: {news[0]}" if news else None
+
+
+def missing_span(line):
+    """(source, first seq, last seq) if this line of `log dump` names missing messages, or else None."""
+    found = re.search(r"source (\d+): seq (\d+) to (\d+) were trimmed, skipped or damaged", line)
+    return found and tuple(map(int, found.groups()))
 
 
 @promise

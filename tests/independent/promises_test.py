@@ -8,7 +8,8 @@ import unittest
 import check
 import doctored
 import record
-from evidence import PROMISES, drop_hostile_claims
+from evidence import PROMISES, drop_hostile_claims, seq_of_fence
+from promises import missing_span
 
 
 MARKS = {"a": "a", "b": "b", "c": record.fingerprint("jobs", "job", "hash")}
@@ -200,6 +201,53 @@ class PromisesTest(unittest.TestCase):
             events["send x"]["message"] = {"valid": True, "topic": "state"}
             events["damage"] = {"kind": "damage", "node": 0, "t": events[after]["t"]}
             self.assertEqual(not judge("ready_takes_publishes", events)[2], excused)
+
+    def test_a_hole_that_status_calls_lost_needs_earlier_rot_or_a_skip(self):
+        rot = {"kind": "damage", "how": "rot", "node": 2, "t": 1}
+        causes = [(rot, True), ({"kind": "skip", "node": 2, "t": 1}, True), (rot | {"kind": "start"}, False),
+                  (rot | {"node": 1}, False), (rot | {"how": "wipe"}, False), (rot | {"t": 1000}, False)]
+        for (cause, excused), name in itertools.product(causes, ("in_order", "never_lost", "all_or_none")):
+            with self.subTest(name, cause=cause):
+                events = trimmed_record() | {"cause": cause}
+                events["final 2"]["messages"] = [A, C]
+                events["last status 2"]["lost"] = [[0, 2, 2]]
+                self.assertEqual(not judge(name, events)[2], excused)
+
+    def test_a_rotted_log_may_lack_only_what_the_record_explains(self):
+        def lacks(first, last, source=0):
+            return f"toruscast: source {source}: seq {first} to {last} were trimmed, skipped or damaged"
+
+        rot = {"rotten": {"error": lacks(2, 2)}}
+        lost = {"rotten but moving": {"lost": [[0, 3, 3]]}}
+        # At the time of this skip the node's head was 1, and it was next ready at 2.
+        skip = {"skip": {"kind": "skip", "node": 1, "t": doctored.sound_record()["retried"]["t"]}}
+        retention = {"rotted": {"retain_bytes": 1}}
+        cases = [({}, lacks(2, 2), False), ({}, lacks(1, 2), False),
+                 (rot, lacks(2, 2), True), (rot, lacks(2, 3), False), (rot, lacks(2, 2, source=1), False),
+                 (lost, lacks(3, 3), True), (lost, lacks(2, 3), False), (rot | lost, lacks(2, 3), True),
+                 (skip, lacks(2, 2), True), (skip, lacks(1, 2), False), (skip, lacks(2, 3), False),
+                 (retention, lacks(1, 2), True), (retention, lacks(2, 2), False)]
+        for changes, line, excused in cases:
+            with self.subTest(line, changes=changes):
+                events = doctored.sound_record()
+                events["damage"] = {"kind": "damage", "how": "rot", "node": 1, "t": events["rotten"]["since"]}
+                _, first, last = missing_span(line)
+                events["final 1"] |= {"error": line, "messages": [m for m in doctored.LOG if not first <= m[1] <= last]}
+                for event, change in changes.items():
+                    events[event] = events.get(event, {}) | change
+                self.assertEqual(not judge("stays_up", events)[2], excused)
+
+    def test_a_delivery_past_the_fence_does_not_excuse_itself(self):
+        streams = [{"last_entry": "7:fence", "delivered": 2}] * 3 + [{"last_entry": "8:past", "delivered": 3}]
+        for name, mark in (("exact_bytes", "planted"), ("sent_once", doctored.NEW), ("revocation_is_clean", "planted")):
+            with self.subTest(name):
+                events = doctored.sound_record()
+                events["compromised"]["last_seq"] = seq_of_fence("7:fence", streams)
+                self.assertFalse(judge(name, events)[2])
+                events["final 2"]["messages"] = [*doctored.LOG[:2], [0, 3, mark], doctored.LOG[3]]
+                self.assertTrue(judge(name, events)[2])
+        with self.assertRaises(RuntimeError):
+            seq_of_fence("7:fence", streams[1:])
 
     def test_a_rogue_may_be_blamed_only_by_a_process_that_met_it(self):
         for started, excused in ((1, True), (4, False)):
