@@ -114,5 +114,7 @@ CPU turns into waiting at every hop.
   a running controller would have no second tree to confirm them.
 - **A neighbour that is behind gets a narrow window of proposals.** At first it got the full 3 MiB, and the independent
   check took a node beside four controllers to 70.3 MiB. It reached 52.7 afterwards.
+- **Only first-hand claims confirm where a stream ends.** In two of 40,000 seeds a repaired liar's last claim confirmed
+  the controller's, and from then on the neighbours confirmed it to each other. A borrowed claim is now marked as hearsay.
 - **Five answers with one lost disk are enough.** The old rule asked for five that remember. That was slack beyond
   the documented budget, and it kept a controller down beside one dead and one reimaged neighbour.

@@ -57,7 +57,7 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
   if (count == 0) return Index(UINT64_MAX);
   Claims<Index> heads;
   for (Tree other; other.value < trees_; ++other) {
-    if (other != tree) heads.add(heard_[other.value].head);
+    if (other != tree && heard_[other.value].hearsay == 0) heads.add(heard_[other.value].head);
   }
   return heads.reached_by(count);
 }

@@ -35,7 +35,7 @@ class HeadTracker {
   bool in_touch() const { return hearsay() < kUnknown; }
   // The source has sent at least this much.
   Index head() const;
-  // The highest head that `count` trees other than `tree` claim.
+  // The highest head that `count` trees other than `tree` claim at first hand.
   Index head_without(Tree tree, size_t count) const;
 
   // So many trees no longer keep each entry before this one that the rest are no majority.

@@ -94,6 +94,8 @@ void Stream::weigh_source_range(Time now) {
     if (!forgot) {
       const Index confirmed = heads_.head_without(source_tree(), context_.settings.confirmations());
       range.head = std::min(range.head, std::max(next() - 1, confirmed));
+      // What rests on other trees must not confirm them in turn, or it would outlast its origin.
+      range.hearsay = range.head >= next();
       range.floor = std::min(range.floor, range.head + 1);
       range.hole_end = std::min(range.hole_end, range.head + 1);
     }

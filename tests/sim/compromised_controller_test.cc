@@ -106,6 +106,26 @@ TEST_F(CompromisedController, CannotKeepNodesFromBeingReadyByClaimingAnEndlessSt
   EXPECT_THAT(nodes_where(unready), IsEmpty());
 }
 
+// Three faults get the claim believed. Afterwards the acceptors must not confirm it to each other.
+TEST_F(CompromisedController, LosesAFalseClaimOnceItsHelpersAreRepaired) {
+  const auto unready = [](Machine& machine) { return machine.status().state != State::kReady; };
+  const RangeAdvert claim{kSource, Index(1), Index(1000)};
+  tell(everybody, claim);
+  for (uint8_t liar : {0, 1}) {
+    acceptor(liar).intercept({.on_send = [](Port, const Frame&) { return false; }});
+    for (Port port : world.ports()) acceptor(liar).inject(port, claim);
+  }
+  world.run_for(3s);
+  ASSERT_THAT(nodes_where(unready), testing::Not(IsEmpty()));
+
+  for (uint8_t liar : {0, 1}) {
+    acceptor(liar).kill();
+    acceptor(liar).repair();
+  }
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_where(unready), IsEmpty());
+}
+
 TEST_F(CompromisedController, CannotSplitTheNodesWithTheHelpOfALiarInTheTrees) {
   const EntryPtr a = sign("A"), b = sign("B");
   tell(everybody, Lead{incarnation, last->index()});
