@@ -119,10 +119,19 @@ void SegmentedLog::finish_restorations() {
   }
 }
 
-// The empty record brings about a commit, after which waiting readers look again.
+// Either record brings about a commit, after which waiting readers look again. A hole that only
+// lengthens a skip is recorded as one, or every later start would take it for damage.
 void SegmentedLog::give_up(Source source, Index from) {
-  streams_[source].give_up(from);
-  if (writer_) write(source, {RecordType::kSeal});
+  LoggedStream& stream = streams_[source];
+  stream.give_up(from);
+  if (!writer_) return;
+  if (std::ranges::count(stream.facts().skips, from, &Skip::to) == 0) {
+    write(source, {RecordType::kSeal});
+    return;
+  }
+  const Skip skip{from, std::ranges::find(stream.holes(), from, &Hole::from)->to};
+  write(source, skip_record(source, skip));
+  stream.skip(skip);
 }
 
 void SegmentedLog::set_acceptor_state(Source source, AcceptorState acceptor) {

@@ -92,6 +92,18 @@ TEST_F(DamageTest, AHoleBeforeASkipIsLostSinceNoEntryNamesItsHash) {
   EXPECT_THAT(subscribe(kFar), ElementsAre(1, 2, 10, 11));
 }
 
+TEST_F(DamageTest, ALeapThatIsGivenUpRightAfterASkipIsPartOfTheSkipAndNoDamage) {
+  log->skip_to(kFar, Index(5));
+  log->leap_to(kFar, Index(8));
+  for (uint64_t index : {8, 9}) log->append(entry(kFar, index));
+  log->give_up(kFar, Index(5));
+  commit();
+  reopen();
+  EXPECT_FALSE(log->has_holes());
+  EXPECT_TRUE(log->losses().empty());
+  EXPECT_THAT(subscribe(kFar), ElementsAre(8, 9));
+}
+
 TEST_F(DamageTest, ALeapLeavesAHoleThatOutlastsARestart) {
   fill(kFar, 1);
   log->leap_to(kFar, Index(3));
