@@ -97,8 +97,14 @@ class Seeing(FaultTest):
             self.publish(20, source=26)
 
         wait_for_view(self, self.nodes[0], [13, 14], traffic, lying=[13, 14])
-        witness = next(node for node in self.others(self.at(13, 14))
-                       if stream(node.status())["outvoted_lately"])
+
+        # A forgery that comes after the decision is not judged, so source 26 alone may have shown them.
+        def find_witness():
+            traffic()
+            return next((node for node in self.others(self.at(13, 14))
+                         if stream(node.status())["outvoted_lately"]), None)
+
+        witness = wait_until(find_witness, "a forgery of source 0 is outvoted")
         wait_for_check(witness, WARNING, "forged copies")
         self.assertLess(witness.status()["budget_left_after_lies"], 2)
         self.assertIn(b"forgeries from somewhere upstream", witness.command("status"))
