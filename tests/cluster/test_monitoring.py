@@ -97,17 +97,19 @@ class Seeing(FaultTest):
             self.publish(20, source=26)
 
         wait_for_view(self, self.nodes[0], [13, 14], traffic, lying=[13, 14])
-
-        # A forgery that comes after the decision is not judged, so source 26 alone may have shown them.
-        def find_witness():
-            traffic()
-            return next((node for node in self.others(self.at(13, 14))
-                         if stream(node.status())["outvoted_lately"]), None)
-
-        witness = wait_until(find_witness, "a forgery of source 0 is outvoted")
+        honest = self.others(self.at(13, 14))
+        witness = next(node for node in honest
+                       if any(source["outvoted_lately"] for source in node.status()["sources"]))
         wait_for_check(witness, WARNING, "forged copies")
         self.assertLess(witness.status()["budget_left_after_lies"], 2)
         self.assertIn(b"forgeries from somewhere upstream", witness.command("status"))
+
+        # A forgery that comes after the decision is not judged, so source 26 alone may have shown them.
+        def source_0_shows_them():
+            traffic()
+            return any(stream(node.status())["outvoted_lately"] for node in honest)
+
+        wait_until(source_0_shows_them, "a forgery of source 0 is outvoted")
 
     def test_a_paused_and_a_mute_node_are_silent_not_dead(self):
         stop(self.at(5))
