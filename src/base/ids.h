@@ -36,6 +36,9 @@ using Incarnation = Number<struct IncarnationTag, uint64_t>;
 using Generation = Number<struct GenerationTag, uint16_t>;
 // One of a source's spanning trees. Tree t leaves the source by port t.
 using Tree = Number<struct TreeTag, uint8_t>;
+// One set of independent trees with a common root: 0 is a source's own, and the others its spares.
+using Family = Number<struct FamilyTag, uint8_t>;
+constexpr Family kOwnFamily{0};
 // One of a node's links, in the order +x -x +y -y ...; a side of 2 has only +, a side of 1 none.
 using Port = Number<struct PortTag, uint8_t>;
 

@@ -7,6 +7,7 @@ namespace toruscast {
 
 constexpr size_t kMaxAxes = 4;
 constexpr size_t kMaxLinks = 2 * kMaxAxes;
+constexpr size_t kMaxFamilies = 4;
 
 constexpr size_t kMaxDataBytes = 64 * KiB;
 constexpr size_t kMaxTopicBytes = 64;

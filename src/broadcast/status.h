@@ -50,6 +50,8 @@ struct SourceStatus {
   std::optional<Undecided> waiting_for;
   std::string alarm;  // evidence that the controller, or more than the budget, is compromised
 
+  bool on_spares = false;  // its own trees did not decide its latest entries, and a spare did
+
   std::optional<Duration> idle_for;  // since the last entry, if this run has seen one
   Duration stuck_for{};              // on an entry that is known to exist; 0 unless that is long
   std::bitset<kMaxLinks> outvoted_lately;  // by port

@@ -99,4 +99,17 @@ Routes routes_at(const Shape& shape, NodeId root, NodeId node) {
   return routes;
 }
 
+std::vector<NodeId> family_roots(const Shape& shape, NodeId source) {
+  std::vector<NodeId> roots;
+  for (uint32_t family = 0; family < kMaxFamilies; ++family) {
+    Coordinates at = shape.coordinates(source);
+    for (size_t axis = 0; axis < shape.axes(); ++axis) {
+      at[axis] = (at[axis] + shape.side(axis) * family / kMaxFamilies) % shape.side(axis);
+    }
+    const NodeId root = shape.node_at(at);
+    if (std::ranges::find(roots, root) == roots.end()) roots.push_back(root);
+  }
+  return roots;
+}
+
 }  // namespace toruscast

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "torus/shape.h"
 
@@ -23,5 +24,10 @@ struct Routes {
 };
 
 Routes routes_at(const Shape& shape, NodeId root, NodeId node);
+
+// The root of each family of a source's trees. The first is the source. The spares lie a quarter, a
+// half and three quarters of the way round on every axis; a small torus has fewer, where those
+// coincide.
+std::vector<NodeId> family_roots(const Shape& shape, NodeId source);
 
 }  // namespace toruscast

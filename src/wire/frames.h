@@ -12,7 +12,7 @@
 
 namespace toruscast {
 
-// Between any two neighbours. The link tells the tree, so no frame names one.
+// Between any two neighbours. Within a family the link tells the tree, so no frame names one.
 
 // Parent to child: this tree's vote for an entry, and its piece of the payload.
 struct Copy {
@@ -21,7 +21,8 @@ struct Copy {
   Digest digest{};
   uint32_t entry_bytes = 0;
   ByteSpan piece;
-  auto fields() { return std::tie(source, index, digest, entry_bytes, piece); }
+  Family family = kOwnFamily;
+  auto fields() { return std::tie(source, family, index, digest, entry_bytes, piece); }
 };
 
 // Child to parent: send me entries from `next` on, up to `lane_bytes` of pieces. 0 closes it.
@@ -29,7 +30,10 @@ struct Window {
   Source source;
   Index next;
   uint32_t lane_bytes = 0;
-  auto fields() { return std::tie(source, next, lane_bytes); }
+  Family family = kOwnFamily;
+  // In a spare: this entry is overdue at my node or below it. If you lack it too, ask your parent.
+  Index overdue;
+  auto fields() { return std::tie(source, family, next, lane_bytes, overdue); }
 };
 
 // Parent to child: as far as this tree knows the stream ends at `head`, and it has nothing before
