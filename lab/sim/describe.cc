@@ -18,6 +18,8 @@ std::string field(const auto& value) {
     return brief(value);
   } else if constexpr (std::is_same_v<Type, ShortDigest>) {
     return to_hex(ByteSpan(value).first(3));
+  } else if constexpr (std::is_same_v<Type, Family>) {
+    return value == kOwnFamily ? "own" : fmt::format("spare{}", value);
   } else if constexpr (std::is_same_v<Type, Proofs>) {
     std::string authors = "by";
     for (size_t port = 0; port < value.size(); ++port)
@@ -50,6 +52,10 @@ std::string describe_frame(ByteSpan bytes) {
   if (const Detour* detour = std::get_if<Detour>(&*frame)) {
     return fmt::format("Detour {} {}>{} {}", detour->source, detour->from, detour->to,
                        describe_frame(detour->frame));
+  }
+  if (const Window* window = std::get_if<Window>(&*frame)) {
+    return fmt::format("Window {} {} {} {} overdue {}", window->source, field(window->family),
+                       window->next, window->lane_bytes, window->overdue);
   }
   std::string text = frame->index() < std::size(kNames) ? kNames[frame->index()] : "Frame";
   const auto add = [&](const auto&... values) { ((text += " " + field(values)), ...); };

@@ -231,9 +231,9 @@ void Machine::audit() {
     if (seen.ports[port.value].bad_frames == 0 || ledger_.was_ever_rogue(neighbour)) continue;
     ledger_.violate("false blame: n{} counts bad frames from n{}", id(), neighbour);
   }
-  if (const size_t held = seen.tally_bytes; held > settings_.tally_bytes) {
-    ledger_.violate("memory: n{} holds {} bytes of copies, and may hold {}", id(), held,
-                    settings_.tally_bytes);
+  if (const size_t bound = settings_.tally_bytes + kSpareReserveBytes; seen.tally_bytes > bound) {
+    ledger_.violate("memory: n{} holds {} bytes of copies, and may hold {}", id(), seen.tally_bytes,
+                    bound);
   }
 }
 

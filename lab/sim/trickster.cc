@@ -70,7 +70,7 @@ void Trickster::send(Port port, const Frame& frame) {
   if (plays(kWithhold) && random_.one_in(4)) return;
   if (plays(kGarble) && random_.one_in(4)) return garble(port, frame);
   if (plays(kMutate) && random_.one_in(4)) {
-    network_.send_bytes(settings_.self, port, mutate_frame(frame, random_));
+    put_altered(port, frame, mutate_frame(frame, random_));
     if (random_.one_in(2)) return;
   }
   std::visit([&](const auto& kind) { twist(port, kind); }, frame);
@@ -150,6 +150,15 @@ void Trickster::garble(Port port, const Frame& frame) {
     const size_t byte = random_.spread(1, bytes.size()) - 1;
     bytes[byte] ^= 1 << random_.below(8);
   }
+  put_altered(port, frame, std::move(bytes));
+}
+
+// Nodes do not read a copy's family yet, so it is left as it was.
+void Trickster::put_altered(Port port, const Frame& original, Bytes bytes) {
+  const std::optional<Frame> altered = decode_frame(bytes);
+  const Copy* before = std::get_if<Copy>(&original);
+  const Copy* after = altered ? std::get_if<Copy>(&*altered) : nullptr;
+  if (before && after && before->family != after->family) return;
   network_.send_bytes(settings_.self, port, std::move(bytes));
 }
 

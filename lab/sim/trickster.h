@@ -65,6 +65,7 @@ class Trickster final : public Links {
   void disown_falsely(Port port, const Query& query);
   void gossip_falsely(Port port);
   void garble(Port port, const Frame& frame);
+  void put_altered(Port port, const Frame& original, Bytes bytes);
   void vote_for(Port port, const Entry& entry);
   void flood(Port port, Copy copy);
   void vote_early(Port port);

@@ -14,6 +14,7 @@ Witness::Witness(const Settings& settings, Store& store, Links& links, SimLedger
       clock_(clock),
       may_skip_(settings.skip_gaps) {
   for (const Controller& controller : settings.controllers) {
+    roots_[controller.source] = family_roots(settings.shape, controller.node);
     for (const StagedEntry& staged : store.staged(controller.source)) note_staged(*staged.entry);
     const auto in = settings.port_to(controller.node);
     if (!in) continue;
@@ -30,11 +31,25 @@ const Controller* Witness::controller(Source source) const {
   return found == settings_.controllers.end() ? nullptr : &*found;
 }
 
+// Empty if there is no such source, or it has no such family.
+std::optional<NodeId> Witness::root_of(const Copy& copy) const {
+  const auto found = roots_.find(copy.source);
+  if (found == roots_.end() || copy.family.value >= found->second.size()) return std::nullopt;
+  return found->second[copy.family.value];
+}
+
+// A spare's root lies on all the paths of its family, so what it says there counts for nothing.
+bool Witness::is_vote(Port port, const Copy& copy) const {
+  const std::optional<NodeId> root = root_of(copy);
+  if (!root) return false;
+  return copy.family == kOwnFamily || settings_.shape.neighbour(settings_.self, port) != *root;
+}
+
 void Witness::received(Port port, ByteSpan bytes) {
   const std::optional<Frame> frame = decode_frame(bytes);
   const Copy* copy = frame ? std::get_if<Copy>(&*frame) : nullptr;
-  if (copy && copy->index >= store_.next(copy->source)) {
-    votes_[{copy->source, copy->index, copy->digest}].set(port.value);
+  if (copy && is_vote(port, *copy) && copy->index >= store_.next(copy->source)) {
+    votes_[{copy->source, copy->index, copy->digest}][copy->family.value].set(port.value);
   }
   const auto* reply = frame ? std::get_if<BackfillReply>(&*frame) : nullptr;
   if (reply && reply->entries.empty()) refusals_[{reply->source, reply->last}].set(port.value);
@@ -50,7 +65,7 @@ void Witness::received(Port port, ByteSpan bytes) {
 // What a controller's neighbour stages is the copy of the tree that comes straight from it.
 void Witness::note_staged(const Entry& entry) {
   const Port port = *settings_.port_to(controller(entry.source())->node);
-  votes_[{entry.source(), entry.index(), entry.digest()}].set(port.value);
+  votes_[{entry.source(), entry.index(), entry.digest()}][kOwnFamily.value].set(port.value);
 }
 
 void Witness::stage(StagedEntry staged) {
@@ -58,16 +73,17 @@ void Witness::stage(StagedEntry staged) {
   store_.stage(std::move(staged));
 }
 
-// A node has one parent on each port, so ports stand for trees.
-std::bitset<kMaxLinks> Witness::carriers(Source source, Index index, const Digest& digest) const {
+// In one family a node has one parent on each port, so ports stand for trees.
+Witness::Carriers Witness::carriers(Source source, Index index, const Digest& digest) const {
   const auto found = votes_.find({source, index, digest});
-  return found == votes_.end() ? std::bitset<kMaxLinks>() : found->second;
+  return found == votes_.end() ? Carriers() : found->second;
 }
 
 void Witness::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame)) {
     check_relay(port, *copy);
-    if (own_trees_.contains({copy->source, port}) && !store_.acceptor_state(copy->source).forgot) {
+    if (copy->family == kOwnFamily && own_trees_.contains({copy->source, port}) &&
+        !store_.acceptor_state(copy->source).forgot) {
       ledger_.voted(settings_.self, copy->source, {copy->index, copy->digest});
     }
   }
@@ -103,27 +119,35 @@ bool Witness::parent_has_refused(Port asker, const BackfillReply& reply) const {
   return false;
 }
 
-// A node may send what it has decided, or what its own parent in that tree gave it.
+// A node may send what it has decided, or what its own parent in that family and tree gave it.
 void Witness::check_relay(Port port, const Copy& copy) {
+  const std::optional<NodeId> root = root_of(copy);
+  if (!root) {
+    return ledger_.violate("no such family: n{} sent a copy of {}/{} in family {}", settings_.self,
+                           copy.source, copy.index, copy.family);
+  }
   const EntryPtr newest = store_.newest(copy.source);
   if (newest && copy.index <= newest->index()) {
     const EntryPtr truth = ledger_.entry(copy.source, copy.index);
     if (truth && truth->digest() == copy.digest) return;
   }
   const Shape& shape = settings_.shape;
-  const Controller& root = *controller(copy.source);
   const NodeId child = shape.neighbour(settings_.self, port);
-  const auto ports = carriers(copy.source, copy.index, copy.digest);
-  if (child == root.node && ports.any()) return;  // no tree leads there
-  for (Tree tree; root.node != settings_.self && tree.value < shape.links(); ++tree) {
-    if (child != root.node && parent_port(shape, root.node, child, tree) == shape.opposite(port) &&
-        ports[parent_port(shape, root.node, settings_.self, tree).value]) {
-      return;
+  const auto ports = carriers(copy.source, copy.index, copy.digest)[copy.family.value];
+  // No tree leads into a root. A source is still sent its own undecided entries.
+  if (child == *root && copy.family == kOwnFamily && ports.any()) return;
+  if (child != *root && settings_.self != *root) {
+    for (Tree tree; tree.value < shape.links(); ++tree) {
+      if (parent_port(shape, *root, child, tree) == shape.opposite(port) &&
+          ports[parent_port(shape, *root, settings_.self, tree).value]) {
+        return;
+      }
     }
   }
   ledger_.violate(
-      "non-parent: n{} gave n{} a copy of {}/{} that its parent in that tree never sent",
-      settings_.self, child, copy.source, copy.index);
+      "non-parent: n{} gave n{} a copy of {}/{} in family {} that its parent in that tree never "
+      "sent",
+      settings_.self, child, copy.source, copy.index, copy.family);
 }
 
 void Witness::append(EntryPtr entry) {
@@ -139,11 +163,16 @@ void Witness::append(EntryPtr entry) {
                     describe(*entry));
   }
 
+  // The votes of two families never add up.
+  size_t trees = 0;
+  for (const auto& ports : carriers(source, entry->index(), entry->digest())) {
+    trees = std::max(trees, ports.count());
+  }
   // A controller also decides on its neighbours' word that an entry is committed.
-  const size_t trees = carriers(source, entry->index(), entry->digest()).count();
   if (root.node != settings_.self && 2 * trees <= settings_.shape.links()) {
-    ledger_.violate("no majority: n{} decided {} when {} of {} trees had carried it",
-                    settings_.self, describe(*entry), trees, settings_.shape.links());
+    ledger_.violate(
+        "no majority: n{} decided {} when at most {} of one family's {} trees carried it",
+        settings_.self, describe(*entry), trees, settings_.shape.links());
   }
   votes_.erase(votes_.lower_bound({source, Index(), {}}),
                votes_.lower_bound({source, entry->index() + 1, {}}));

@@ -60,11 +60,15 @@ class Witness final : public Store, public Links {
 
  private:
   uint64_t looks_ = 0;
-  // Every value that has come for an undecided entry since the node started, and on which ports.
-  using Votes = std::map<std::tuple<Source, Index, Digest>, std::bitset<kMaxLinks>>;
+  // For each family, the ports on which a value has come.
+  using Carriers = std::array<std::bitset<kMaxLinks>, kMaxFamilies>;
+  // Every value that has come for an undecided entry since the node started.
+  using Votes = std::map<std::tuple<Source, Index, Digest>, Carriers>;
 
   const Controller* controller(Source source) const;
-  std::bitset<kMaxLinks> carriers(Source source, Index index, const Digest& digest) const;
+  std::optional<NodeId> root_of(const Copy& copy) const;
+  bool is_vote(Port port, const Copy& copy) const;
+  Carriers carriers(Source source, Index index, const Digest& digest) const;
   void note_staged(const Entry& entry);
   bool parent_has_refused(Port asker, const BackfillReply& reply) const;
   void check_relay(Port port, const Copy& copy);
@@ -76,8 +80,9 @@ class Witness final : public Store, public Links {
   SimLedger& ledger_;
   const Clock& clock_;
   bool may_skip_;
+  std::map<Source, std::vector<NodeId>> roots_;  // by family
   Votes votes_;
-  // The ports to its children in each tree that begins at this node.
+  // The ports to its children in each of a source's own trees that begins at this node.
   std::set<std::pair<Source, Port>> own_trees_;
   std::map<Source, Index> asked_;  // the highest entry that it has asked other acceptors for
   // The ports on which a request for that old entry has been refused.

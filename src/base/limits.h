@@ -24,6 +24,9 @@ constexpr size_t kMaxFrameBytes = kMaxEntryBytes + 64;
 constexpr size_t kWindowEntries = 256;
 // Bytes of copies that a node keeps for one tree of one source, however much memory it is given.
 constexpr size_t kMaxLaneBytes = 512 * KiB;
+// Beyond Settings::tally_bytes, so that the spare trees of one source always have room at their
+// narrowest.
+constexpr size_t kSpareReserveBytes = 512 * KiB;
 // Entries that a restarted controller takes from one neighbour, on its own signature alone.
 constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
 constexpr size_t kMaxTailBytes = 4 * MiB;

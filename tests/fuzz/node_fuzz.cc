@@ -96,7 +96,7 @@ class Siege final : public Links {
         attack(choose_.below(std::variant_size_v<Frame>));
     }
     if (!choose_.rarely()) node_->step(now_);
-    INVARIANT(node_->status(now_).tally_bytes <= settings_.tally_bytes);
+    INVARIANT(node_->status(now_).tally_bytes <= settings_.tally_bytes + kSpareReserveBytes);
   }
 
  private:
