@@ -14,10 +14,12 @@ struct NodeStatus {
   std::string reason;
   uint64_t payload_bytes_delivered = 0;
   uint64_t undecided = 0;
+  bool on_spares = false;          // for any source
   uint64_t log_findings = 0;       // damage, or an empty disk, that it met when it started
   std::vector<NodeId> links_down;  // by the neighbour at the other end
   // Summed over its links.
   uint64_t bytes_received = 0;
+  uint64_t spare_copies = 0;
   uint64_t bad_copies = 0;
   uint64_t bad_frames = 0;
   uint64_t reconnects = 0;

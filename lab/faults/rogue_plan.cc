@@ -52,6 +52,8 @@ std::string rogue_plan(const Scenario& scenario, NodeId node, const Folder& fold
          {"gang", scenario.gang(*fault)},
          {"favoured", favoured_ports(scenario, node)},
          {"per_s", uint64_t(fault->per_s)},
+         {"ahead", fault->ahead},
+         {"into_spares", fault->into_spares},
          {"stolen_keys", keys}});
   }
   return json{{"acts", acts}}.dump(2);

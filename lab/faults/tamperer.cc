@@ -22,7 +22,7 @@ RunTime Tamperer::pass(Bytes& chunk, RunTime now) {
   RunTime arrival = now;
   for (const Fault* fault : faults_) {
     if (chunk.empty() || !fault->during.contains(now)) continue;
-    if (fault->kind == Fault::kDelay) {
+    if (fault->delays()) {
       arrival += fault->delay;
       ++bites_.chunks_delayed;
     } else if (fault->kind == Fault::kDrop && chance(fault->percent)) {

@@ -28,7 +28,7 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
       {"lie", Act::kLie},       {"spray", Act::kSpray},
       {"mute", Act::kMute},     {"equivocate", Act::kEquivocate},
       {"poison", Act::kPoison}, {"plant", Act::kPlant},
-      {"jam", Act::kJam}};
+      {"jam", Act::kJam},       {"ask-spares", Act::kAskSpares}};
   const auto kind = kKinds.find(text.at("kind"));
   if (kind == kKinds.end()) return fail("{} is no kind of act", text.at("kind").dump());
 
@@ -41,6 +41,8 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
   if (given("until_unix_ns")) act.until = time("until_unix_ns");
   if (given("gang")) act.gang = text["gang"];
   if (given("per_s")) act.per_s = text["per_s"];
+  if (given("ahead")) act.ahead = text["ahead"];
+  if (given("into_spares")) act.into_spares = text["into_spares"];
   for (const uint8_t port : text.value("favoured", std::vector<uint8_t>())) {
     act.favoured.emplace_back(port);
   }

@@ -18,9 +18,10 @@ using PortSet = std::bitset<kMaxLinks>;
 
 struct Act {
   enum Kind {
-    kLie,    // rewrites every copy, roll call report and piece of state that it passes on
-    kSpray,  // invents ids, inside and outside the window
-    kMute,   // keeps its links alive and says nothing on them
+    kLie,        // rewrites every copy, roll call report and piece of state that it passes on
+    kSpray,      // invents ids, inside and outside the window
+    kMute,       // keeps its links alive and says nothing on them
+    kAskSpares,  // keeps every spare of every source open at all its neighbours
     // Only a controller can do these.
     kEquivocate,  // shows its neighbours two values for each entry
     kPoison,      // has one entry delivered with a false state stamp and publish id, and stops
@@ -30,8 +31,10 @@ struct Act {
   Kind kind = kLie;
   Time from = Time::min();
   Time until = Time::max();
-  uint64_t gang = 0;  // liars of one gang tell the same lie
-  uint64_t per_s = 0;
+  uint64_t gang = 0;         // liars of one gang tell the same lie
+  uint64_t per_s = 0;        // ids that it invents, or times that it closes and reopens the spares
+  uint64_t ahead = 0;        // it calls overdue the entry that lies this far past its next one
+  bool into_spares = false;  // it sprays into every family, whether the lanes are open or not
   StolenKeys stolen_keys;
   uint64_t signs_one_in = 1;        // of the whole entries that a sprayer invents
   PortSet ports = PortSet().set();  // one port makes it a faulty cable, not a faulty node
@@ -43,8 +46,8 @@ struct Act {
 
 using Plan = std::vector<Act>;
 
-// Reads {"acts": [{"kind", "from_unix_ns", "until_unix_ns", "gang", "per_s", "stolen_keys",
-// "favoured"}]}. `now` and `wall_now` are the same instant.
+// Reads {"acts": [{"kind", "from_unix_ns", "until_unix_ns", "gang", "per_s", "ahead",
+// "into_spares", "stolen_keys", "favoured"}]}. `now` and `wall_now` are the same instant.
 Result<Plan> load_plan(const std::filesystem::path& file, Time now, WallTime wall_now);
 
 }  // namespace toruscast::lab

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kSprayTick = 1ms;
 // Ids that could not be sent, because the sprayer was paused, are not made up for beyond this.
 constexpr Duration kLongestSprayBurst = 50ms;
+// Spares are asked for again this often, which is sooner than a node closes one that does not help.
+constexpr Duration kAskAgain = 40ms;
 
 // Whether the gang keeps this entry's true digest and spoils its piece instead.
 bool spoils_piece(const Act& act, Index index) { return (index.value + act.gang) % 4 == 3; }
@@ -32,8 +34,11 @@ Rogue::Rogue(const Settings& settings, Store& store, Links& below, ResetLink res
       carrier_(settings.shape.links()),
       random_(settings.self.value) {
   for (const Controller& controller : settings_.controllers) {
-    streams_[controller.source] = {&controller,
-                                   routes_at(settings_.shape, controller.node, settings_.self)};
+    Stream& stream = streams_[controller.source] = {&controller};
+    for (Family family; NodeId root : family_roots(settings_.shape, controller.node)) {
+      stream.families.push_back({family, routes_at(settings_.shape, root, settings_.self)});
+      ++family;
+    }
     if (controller.node == settings_.self) own_.emplace(settings_, controller, below_);
   }
 }
@@ -52,6 +57,9 @@ const Act* Rogue::acting(Act::Kind kind, Port port) const {
 
 void Rogue::send(Port port, const Frame& frame) {
   if (acting(Act::kMute, port)) return;
+  // The node inside would close or narrow what the rogue has opened.
+  const auto* window = std::get_if<Window>(&frame);
+  if (window && window->family != kOwnFamily && acting(Act::kAskSpares, port)) return;
   for (const Act::Kind kind : {Act::kEquivocate, Act::kPoison, Act::kPlant, Act::kJam}) {
     const Act* act = own_ ? acting(kind, port) : nullptr;
     if (act && own_->intercept(*act, port, frame, stepped_at_)) return;
@@ -75,6 +83,7 @@ Time Rogue::step(Time now) {
   const Duration elapsed = std::min(now - std::exchange(stepped_at_, now), kLongestSprayBurst);
   Time next = change_at_;
   for (const Act& act : acting_) {
+    if (act.kind == Act::kAskSpares) next = std::min(next, ask_spares(act, now));
     if (act.kind != Act::kSpray) continue;
     spray(act, elapsed);
     next = std::min(next, now + std::max(kSprayTick, Duration(1s) / int64_t(act.per_s + 1)));
@@ -106,7 +115,7 @@ void Rogue::change_acts(Time now) {
   for (Port port; port.value < settings_.shape.links(); ++port) {
     if (!repaired[port.value]) continue;
     for (auto& [source, stream] : streams_) {
-      stream.owed[port.value].clear();
+      for (Trees& trees : stream.families) trees.owed[port.value].clear();
       stream.forgeries.clear();
     }
     reset_link_(port);
@@ -122,7 +131,7 @@ void Rogue::lie(const Act& act, Port port, const Copy& copy) {
     return below_.send(port, spoiled);
   }
   Stream& stream = streams_.at(copy.source);
-  std::deque<Index>& owed = stream.owed[port.value];
+  std::deque<Index>& owed = stream.families.at(copy.family.value).owed[port.value];
   const auto place = std::ranges::lower_bound(owed, copy.index);
   if (place == owed.end() || *place != copy.index) owed.insert(place, copy.index);
   if (owed.size() > 2 * kWindowEntries) owed.pop_front();
@@ -130,11 +139,13 @@ void Rogue::lie(const Act& act, Port port, const Copy& copy) {
 }
 
 void Rogue::pay_lies(const Act& act, Stream& stream, Port port) {
-  std::deque<Index>& owed = stream.owed[port.value];
-  while (!owed.empty() && owed.front() <= store_.next(stream.controller->source) &&
-         below_.has_room(port)) {
-    send_entry(stream, port, *forgery(act, stream, owed.front()));
-    owed.pop_front();
+  for (Trees& trees : stream.families) {
+    std::deque<Index>& owed = trees.owed[port.value];
+    while (!owed.empty() && owed.front() <= store_.next(stream.controller->source) &&
+           below_.has_room(port)) {
+      send_entry(trees, port, *forgery(act, stream, owed.front()));
+      owed.pop_front();
+    }
   }
 }
 
@@ -157,6 +168,8 @@ void Rogue::spray(const Act& act, Duration elapsed) {
 
 void Rogue::invent(const Act& act, Port port) {
   const Controller& controller = settings_.controllers[random_() % settings_.controllers.size()];
+  const std::vector<Trees>& families = streams_.at(controller.source).families;
+  const Trees& trees = families[act.into_spares ? random_() % families.size() : 0];
   const bool inside = random_() % 2 == 0;
   const Index index =
       store_.next(controller.source) + (inside ? random_() % kWindowEntries : random_() >> 8);
@@ -166,13 +179,14 @@ void Rogue::invent(const Act& act, Port port) {
     const EntryPtr previous = store_.newest(controller.source);
     const Act keyless{.gang = act.gang};
     const Act& sealer = ++invented_entries_ % act.signs_one_in == 0 ? act : keyless;
-    return send_entry(streams_.at(controller.source), port,
+    return send_entry(trees, port,
                       *forge(sealer, settings_.cluster, controller, previous.get(), index));
   }
   const bool large = random_() % 256 == 0;
   Copy copy{.source = controller.source,
             .index = index,
-            .entry_bytes = static_cast<uint32_t>(256 + random_() % (large ? kMaxDataBytes : 1024))};
+            .entry_bytes = static_cast<uint32_t>(256 + random_() % (large ? kMaxDataBytes : 1024)),
+            .family = trees.family};
   if (!inside && random_() % 4 == 0) copy.source = Source(static_cast<uint32_t>(random_()));
   const uint64_t invented = random_();
   std::memcpy(copy.digest.data(), &invented, sizeof invented);
@@ -181,12 +195,42 @@ void Rogue::invent(const Act& act, Port port) {
   below_.send(port, copy);
 }
 
-void Rogue::send_entry(const Stream& stream, Port port, const Entry& entry) {
+Time Rogue::ask_spares(const Act& act, Time now) {
+  const bool reopen = act.per_s > 0 && now >= reopen_at_;
+  if (reopen) reopen_at_ = now + Duration(1s) / int64_t(act.per_s);
+  const bool again = reopen || now >= ask_again_at_;
+  if (again) ask_again_at_ = now + kAskAgain;
+  for (auto& [source, stream] : streams_) {
+    const Index next = store_.next(source);
+    if (std::exchange(stream.spares_asked_at, next) != next || again) {
+      send_windows(act, stream, reopen);
+    }
+  }
+  return act.per_s > 0 ? std::min(ask_again_at_, reopen_at_) : ask_again_at_;
+}
+
+// Its neighbours mostly lack the entry that it calls overdue, so they pass the request up the tree.
+void Rogue::send_windows(const Act& act, const Stream& stream, bool reopen) {
+  const Index next = stream.spares_asked_at;
+  // A window never moves back. So one that will be reopened trails, and half of it is sent again.
+  const uint64_t trail = act.per_s > 0 ? std::min<uint64_t>(kWindowEntries / 2, next.value - 1) : 0;
+  const Source source = stream.controller->source;
+  for (Port port; port.value < settings_.shape.links(); ++port) {
+    if (!act.ports[port.value] || !below_.has_room(port)) continue;
+    for (Family spare(1); spare.value < stream.families.size(); ++spare) {
+      if (reopen) below_.send(port, Window{source, next - trail, 0, spare});
+      below_.send(port, Window{source, next - trail, UINT32_MAX, spare, next + act.ahead});
+    }
+  }
+}
+
+void Rogue::send_entry(const Trees& trees, Port port, const Entry& entry) {
   below_.send(port, Copy{.source = entry.source(),
                          .index = entry.index(),
                          .digest = entry.digest(),
                          .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
-                         .piece = carrier_.cut(entry, stream.routes.out[port.value], scratch_)});
+                         .piece = carrier_.cut(entry, trees.routes.out[port.value], scratch_),
+                         .family = trees.family});
 }
 
 }  // namespace toruscast::lab

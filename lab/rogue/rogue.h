@@ -28,12 +28,17 @@ class Rogue final : public LinkLayer {
   Time step(Time now) override;
 
  private:
-  struct Stream {
-    const Controller* controller;
+  struct Trees {
+    Family family;
     Routes routes;
-    std::map<Index, EntryPtr> forgeries;  // made once, and sent on every link
     // By port: lies that wait until the entry before is known, so that they can be chained to it.
     std::array<std::deque<Index>, kMaxLinks> owed;
+  };
+  struct Stream {
+    const Controller* controller;
+    std::vector<Trees> families;
+    std::map<Index, EntryPtr> forgeries;  // made once, and sent on every link and in every family
+    Index spares_asked_at;                // this node's next entry when it last asked for them
   };
 
   const Act* acting(Act::Kind kind, Port port) const;
@@ -43,7 +48,9 @@ class Rogue final : public LinkLayer {
   EntryPtr forgery(const Act& act, Stream& stream, Index index);
   void spray(const Act& act, Duration elapsed);
   void invent(const Act& act, Port port);
-  void send_entry(const Stream& stream, Port port, const Entry& entry);
+  Time ask_spares(const Act& act, Time now);
+  void send_windows(const Act& act, const Stream& stream, bool reopen);
+  void send_entry(const Trees& trees, Port port, const Entry& entry);
 
   const Settings settings_;
   Store& store_;
@@ -57,6 +64,8 @@ class Rogue final : public LinkLayer {
   Plan acting_;
   Time change_at_ = Time::min();
   Time stepped_at_{};
+  Time ask_again_at_{};
+  Time reopen_at_{};
   double spray_owed_ = 0;
   uint64_t invented_entries_ = 0;
   std::mt19937_64 random_;

@@ -12,6 +12,15 @@ using Wait = Waits::Wait;
 double rounded(double value) { return std::round(value * 1e4) / 1e4; }
 Json milliseconds(RunTime time) { return time == kNever ? Json() : Json(time.count() / 1e3); }
 
+Json figures_of(std::vector<RunTime> times) {
+  const size_t count = times.size();
+  const auto [p50, p99, max] = percentiles(std::move(times));
+  return {{"p50", milliseconds(p50)},
+          {"p99", milliseconds(p99)},
+          {"max", milliseconds(max)},
+          {"messages", count}};
+}
+
 Json latency(const Report& report, const Scenario& scenario, RunTime from, RunTime Wait::*figure,
              std::optional<Source> except = {}) {
   std::vector<RunTime> times;
@@ -19,12 +28,36 @@ Json latency(const Report& report, const Scenario& scenario, RunTime from, RunTi
     const Planned& message = scenario.messages[wait.message];
     if (message.due >= from && message.source != except) times.push_back(wait.*figure);
   }
-  const size_t count = times.size();
-  const auto [p50, p99, max] = percentiles(std::move(times));
-  return {{"p50", milliseconds(p50)},
-          {"p99", milliseconds(p99)},
-          {"max", milliseconds(max)},
-          {"messages", count}};
+  return figures_of(std::move(times));
+}
+
+// The phase in which the message was due, unless a fault began while it was on its way. Otherwise
+// the first victims of a fault would count as calm.
+size_t phase_of(const std::vector<Phase>& phases, RunTime due, RunTime wait) {
+  size_t found = 0;
+  for (size_t i = 0; i < phases.size() && phases[i].during.from - due <= wait; ++i) {
+    if (phases[i].during.from <= due) found = i;
+    if (phases[i].during.from > due && phases[i].fault_begins) return i;
+  }
+  return found;
+}
+
+Json latency_by_phase(const Report& report, const Scenario& scenario, RunTime from) {
+  const std::vector<Phase> phases = scenario.phases();
+  std::map<size_t, std::vector<RunTime>> times;
+  for (const Wait& wait : report.waits) {
+    const RunTime due = scenario.messages[wait.message].due;
+    if (due >= from) times[phase_of(phases, due, wait.last_node)].push_back(wait.last_node);
+  }
+  Json list = Json::array();
+  for (size_t i = 0; i < phases.size(); ++i) {
+    if (phases[i].during.until <= from) continue;
+    list.push_back({{"what", phases[i].what},
+                    {"from_s", to_seconds(std::max(phases[i].during.from, from))},
+                    {"until_s", to_seconds(phases[i].during.until)}});
+    list.back().update(figures_of(std::move(times[i])));
+  }
+  return list;
 }
 
 Json cpu(const std::vector<double>& cores) {
@@ -88,6 +121,7 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"rss_mib", {{"max", rounded(double(report.max_rss_bytes) / MiB)}}},
                {"wire_ratio", rounded(double(report.link_bytes) / report.payload_bytes)},
                {"most_nodes_ms", latency(report, scenario, from, &Wait::most_nodes)},
+               {"phases", latency_by_phase(report, scenario, from)},
                {"pss_mib",
                 {{"max", rounded(double(report.max_pss_bytes) / MiB)},
                  {"idle", rounded(double(report.idle_pss_bytes) / MiB)}}},
@@ -145,6 +179,12 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
                            report.wrong.total(), report.missing));
   line("last node", show_latency(json["last_node_ms"]));
   if (scenario.bursting) line("  of others", show_latency(json["others_last_node_ms"]));
+  for (const Json& phase : scenario.faults.empty() ? Json::array() : json["phases"]) {
+    line(
+        fmt::format("  {:g}-{:g} s", phase["from_s"].get<double>(), phase["until_s"].get<double>()),
+        fmt::format("{}: {} ({} messages)", phase["what"].get<std::string>(), show_latency(phase),
+                    show(phase["messages"])));
+  }
   line("stalled nodes", std::to_string(report.stalled_nodes));
   line("a node",
        fmt::format("{} cores (at most {}), at most {} MiB", show(json["cpu_cores"]["mean"]),

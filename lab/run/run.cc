@@ -95,6 +95,9 @@ class Run {
                    [&](NodeId node) { return cpu_time(cluster_.pid(node)); });
     HostMeter host_meter({from, scenario_.duration}, clock_, folder_.root(),
                          [&] { return sample_memory(scenario_, cluster_, rss_bytes); });
+    const std::jthread spares_counter([this](std::stop_token stop) {
+      nodes_on_spares_ = count_nodes_on_spares(scenario_, cluster_, health_, clock_, stop);
+    });
 
     const RunTime last_event = scenario_.last_event();
     while (clock_.now() < last_event || !injector_.finished()) {
@@ -167,6 +170,7 @@ class Run {
     report_.outages = health_.outages();
     const Result<> links = await_links(scenario_, cluster_, health_);
     survey_nodes(scenario_, cluster_, bites_, report_);
+    report_.evidence["nodes_on_spares"] = nodes_on_spares_;
     report_.problems = cluster_.crashes();
     if (!links) report_.problems.push_back(links.error());
     meet(Milestone::kSurveyed);
@@ -196,6 +200,7 @@ class Run {
   Health& health_ = books_.health;
   RunTime joined_{};
   RunTime ended_{};
+  size_t nodes_on_spares_ = 0;
   Bites bites_;
   Narrator narrator_{scenario_, options_.say};
   Cabling cabling_{scenario_.shape, venue_.addresses()};

@@ -62,6 +62,20 @@ uint64_t sample_memory(const Scenario& scenario, const Cluster& cluster,
   return most;
 }
 
+size_t count_nodes_on_spares(const Scenario& scenario, const Cluster& cluster, const Health& health,
+                             const RunClock& clock, std::stop_token stop) {
+  std::set<NodeId> seen;
+  for (const auto& [what, during, has_faults, fault_begins] : scenario.phases()) {
+    if (!fault_begins || !clock.sleep_until((during.from + during.until) / 2, stop)) continue;
+    for (NodeId node : cluster.nodes()) {
+      if (stop.stop_requested() || health.under_fault(node)) continue;
+      const Result<NodeStatus> status = ask_status(cluster.folder().socket(node), 200ms);
+      if (status && status->on_spares) seen.insert(node);
+    }
+  }
+  return seen.size();
+}
+
 void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites& bites,
                   Report& report) {
   report.evidence = {
@@ -81,6 +95,7 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
     report.max_pss_bytes = std::max(report.max_pss_bytes, pss);
     report.link_bytes += status.bytes_received;
     report.payload_bytes += status.payload_bytes_delivered;
+    report.evidence["spare_copies"] += status.spare_copies;
     report.evidence["bad_copies"] += status.bad_copies;
     report.evidence["bad_frames"] += status.bad_frames;
     report.evidence["reconnects"] += status.reconnects;

@@ -14,6 +14,11 @@ Result<> await_links(const Scenario&, const Cluster&, const Health&);
 // The most that one of up to 64 honest nodes, spread over the cluster, has by this measure.
 uint64_t sample_memory(const Scenario&, const Cluster&, uint64_t (*measure)(pid_t));
 
+// Runs beside the load. Asking disturbs the nodes, so it asks each only once for each fault,
+// halfway through the phase that the fault begins.
+size_t count_nodes_on_spares(const Scenario&, const Cluster&, const Health&, const RunClock&,
+                             std::stop_token);
+
 // While the nodes still run: their memory, their traffic, and what they noticed of the faults.
 void survey_nodes(const Scenario&, const Cluster&, const Bites&, Report&);
 

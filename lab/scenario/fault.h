@@ -23,8 +23,10 @@ struct Fault {
     kLie,
     kSpray,
     kMute,
+    kAskSpares,
     kEquivocate,
     kPartition,
+    kSlow,
     kFlood,
     kCut,
     kDrop,
@@ -33,18 +35,20 @@ struct Fault {
     kForge,
   };
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"pause", "kill", "wipe", "rollback", "rot", "lie", "spray", "mute", "equivocate",
-       "partition", "flood", "cut", "drop", "corrupt", "delay", "forge"});
+      {"pause", "kill", "wipe", "rollback", "rot", "lie", "spray", "mute", "ask-spares",
+       "equivocate", "partition", "slow", "flood", "cut", "drop", "corrupt", "delay", "forge"});
 
   Kind kind = kPause;
   Interval during;
   std::vector<NodeId> nodes;
-  std::vector<Cable> cables;  // for a partition, those that leave `nodes`
+  std::vector<Cable> cables;  // for a partition, those that leave `nodes`; if slow, all of theirs
   RunTime snapshot_at{};      // rollback
-  double per_s = 0;           // spray, forge
+  double per_s = 0;           // spray, forge, ask-spares
   double percent = 0;         // drop, corrupt
-  RunTime delay{};            // delay
+  RunTime delay{};            // delay, slow
   size_t message_bytes = 0;   // flood
+  uint64_t ahead = 0;         // ask-spares
+  bool into_spares = false;   // spray
   bool stolen_key = false;    // of the rogues
 
   std::string_view name() const { return kNames[kind]; }
@@ -52,6 +56,7 @@ struct Fault {
   bool damages_disk() const { return kind >= kWipe && kind <= kRot; }
   bool is_rogue() const { return kind >= kLie && kind <= kEquivocate; }
   bool equivocates() const { return kind == kEquivocate; }
+  bool delays() const { return kind == kDelay || kind == kSlow; }
   bool floods() const { return kind == kFlood; }
   bool is_on_links() const { return kind >= kCut; }
 };

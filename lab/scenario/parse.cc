@@ -85,6 +85,23 @@ class Table {
     return ids;
   }
 
+  // One number for each axis, from `least` to that much more than the highest coordinate.
+  Coordinates along_axes(std::string_view key, const Shape& shape, uint32_t least) {
+    const toml::array& items = list(key);
+    if (items.size() != shape.axes()) reject(key, "must have a number for each axis");
+    Coordinates values;
+    values.fill(least);
+    for (size_t axis = 0; axis < shape.axes(); ++axis) {
+      const uint32_t most = least + shape.side(axis) - 1;
+      values[axis] = items[axis].value_or(UINT32_MAX);
+      if (values[axis] >= least && values[axis] <= most) continue;
+      reject(key, fmt::format("must be {} to {} on axis {}", least, most, axis + 1));
+    }
+    return values;
+  }
+
+  const std::string& name() const { return name_; }
+
  private:
   const toml::table* table_;
   std::string name_;
@@ -101,6 +118,30 @@ std::vector<Cable> cables_leaving(std::span<const NodeId> sorted_nodes, const Sh
     }
   }
   return cables;
+}
+
+std::vector<Cable> cables_touching(std::span<const NodeId> nodes, const Shape& shape) {
+  std::set<Cable> cables;
+  for (NodeId node : nodes) {
+    for (const Cable& cable : cables_leaving({&node, 1}, shape)) cables.insert(cable);
+  }
+  return {cables.begin(), cables.end()};
+}
+
+// A box wraps round the torus.
+std::vector<NodeId> read_box(Table table, const Shape& shape) {
+  const Coordinates corner = table.along_axes("at", shape, 0);
+  const Coordinates size = table.along_axes("size", shape, 1);
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value < shape.nodes(); ++node) {
+    const Coordinates at = shape.coordinates(node);
+    bool inside = true;
+    for (size_t axis = 0; axis < shape.axes(); ++axis) {
+      inside &= (at[axis] + shape.side(axis) - corner[axis]) % shape.side(axis) < size[axis];
+    }
+    if (inside) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 std::vector<Cable> read_cables(Table& table, const Shape& shape) {
@@ -137,6 +178,9 @@ Fault read_fault(Table table, const Scenario& scenario) {
   if (table.find("for_s")) fault.during.until = fault.during.from + table.seconds("for_s");
   if (fault.is_on_links()) {
     fault.cables = read_cables(table, shape);
+  } else if (const toml::node* box = table.find("box")) {
+    if (table.find("nodes")) table.reject("box", "cannot stand beside `nodes`");
+    fault.nodes = read_box(Table(*box, "the box of " + table.name()), shape);
   } else {
     fault.nodes = table.nodes("nodes", shape);
     std::ranges::sort(fault.nodes);
@@ -144,9 +188,17 @@ Fault read_fault(Table table, const Scenario& scenario) {
 
   if (fault.is_rogue()) fault.stolen_key = table.get<bool>("stolen_key", false);
   if (fault.kind == Fault::kPartition) fault.cables = cables_leaving(fault.nodes, shape);
-  if (fault.kind == Fault::kSpray) fault.per_s = table.number("per_s", 1, 1e7, 100'000);
+  if (fault.kind == Fault::kSlow) fault.cables = cables_touching(fault.nodes, shape);
+  if (fault.kind == Fault::kSpray) {
+    fault.per_s = table.number("per_s", 1, 1e7, 100'000);
+    fault.into_spares = table.get<bool>("into_spares", false);
+  }
+  if (fault.kind == Fault::kAskSpares) {
+    fault.per_s = table.number("reopen_per_s", 0, 1000, 0);
+    fault.ahead = table.number("ahead", 0, 1e15, 0);
+  }
   if (fault.kind == Fault::kForge) fault.per_s = table.number("per_s", 0.1, 1e5, 10);
-  if (fault.kind == Fault::kDelay) fault.delay = from_seconds(table.number("ms", 0, 60'000) / 1e3);
+  if (fault.delays()) fault.delay = from_seconds(table.number("ms", 0, 60'000) / 1e3);
   if (fault.kind == Fault::kDrop || fault.kind == Fault::kCorrupt) {
     fault.percent = table.number("percent", 0, 100);
   }
@@ -260,6 +312,7 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
     }
   }
   read_rates(table, scenario);
+  if (overrides.without_faults) scenario.faults.clear();
   if (scenario.last_event() > kLongestRun) throw Invalid{"a run may last an hour at most"};
   return scenario;
 }

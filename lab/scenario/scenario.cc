@@ -1,6 +1,7 @@
 #include "lab/scenario/scenario.h"
 
 #include <algorithm>
+#include <set>
 
 namespace toruscast::lab {
 
@@ -47,6 +48,29 @@ RunTime Scenario::last_event() const {
     last = std::max(last, fault.during.until == kNever ? fault.during.from : fault.during.until);
   }
   return last;
+}
+
+std::vector<Phase> Scenario::phases() const {
+  std::set<RunTime> edges = {0us, duration};
+  for (const Fault& fault : faults) {
+    edges.insert({std::min(fault.during.from, duration), std::min(fault.during.until, duration)});
+  }
+  std::vector<Phase> phases;
+  for (auto edge = edges.begin(); *edge < duration; ++edge) {
+    Phase& phase = phases.emplace_back(Phase{.during = {*edge, *std::next(edge)}});
+    std::vector<std::string> names;
+    for (const Fault& fault : faults) {
+      if (fault.during.contains(*edge)) {
+        names.emplace_back(fault.name());
+        phase.has_faults = true;
+        phase.fault_begins |= fault.during.from == *edge;
+      } else if (fault.during.until == *edge) {
+        names.push_back(fmt::format("after {}", fault.name()));
+      }
+    }
+    phase.what = names.empty() ? "calm" : fmt::format("{}", fmt::join(names, " + "));
+  }
+  return phases;
 }
 
 }  // namespace toruscast::lab

@@ -14,6 +14,14 @@ namespace toruscast::lab {
 // Times within a run are kept in 32 bits of microseconds, and the drain needs some of them.
 constexpr RunTime kLongestRun = 1h;
 
+// A stretch of the load in which no fault begins or ends.
+struct Phase {
+  std::string what;  // "calm" before the first fault, then "lie + pause" or "after pause"
+  Interval during;
+  bool has_faults = false;
+  bool fault_begins = false;  // at its start
+};
+
 struct Scenario {
   Shape shape;
   std::vector<NodeId> controllers;
@@ -41,6 +49,8 @@ struct Scenario {
   uint64_t gang(const Fault& fault) const;
   // When the last message is due and the last fault has begun, and ended if it ever does.
   RunTime last_event() const;
+  // They follow each other from the start of the load to its end.
+  std::vector<Phase> phases() const;
   Interval before_drain(Interval during) const {
     return {during.from, std::min(during.until, last_event())};
   }
@@ -53,6 +63,7 @@ struct Overrides {
   std::optional<double> duration_s;
   std::optional<uint64_t> seed;
   std::optional<uint32_t> pace_us;
+  bool without_faults = false;
 };
 
 // `folder` is where a trace is looked for.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "lab/run/report.h"
+
 namespace toruscast::lab {
 namespace {
 
@@ -18,10 +20,14 @@ double mean_kb(const Scenario& scenario) {
   return double(scenario.payload_bytes()) / scenario.messages.size() / KiB;
 }
 
-std::string complaint(std::string fault) {
-  const Result<Scenario> scenario = parse_scenario(
+Result<Scenario> with_fault(std::string fault) {
+  return parse_scenario(
       "shape = '4x4x4'\ncontrollers = [0]\ntraffic = {per_s = 1, duration_s = 1}\nfault = [{" +
       fault + "}]");
+}
+
+std::string complaint(std::string fault) {
+  const Result<Scenario> scenario = with_fault(std::move(fault));
   return scenario ? "" : scenario.error();
 }
 
@@ -64,6 +70,41 @@ TEST(Trace, NamesTheLineThatIsWrong) {
        {"5,3,launch,k,1", "20,4,launch,k,1", "20,3,mail,k,1", "20,3,launch,k,65537", "20,3"}) {
     EXPECT_THAT(parse_trace(start + row, controllers).error(), HasSubstr("line 3"));
   }
+}
+
+TEST(Scenario, ABoxWrapsRound) {
+  EXPECT_THAT(
+      with_fault("kind = 'kill', box = {at = [3, 1, 3], size = [2, 1, 2]}")->faults[0].nodes,
+      testing::ElementsAre(NodeId(4), NodeId(7), NodeId(52), NodeId(55)));
+  EXPECT_THAT(complaint("kind = 'kill', box = {at = [0, 0], size = [1, 1]}"),
+              HasSubstr("`at` in the box of fault 1 must have a number for each axis"));
+  EXPECT_THAT(complaint("kind = 'kill', box = {at = [0, 0, 0], size = [1, 5, 1]}"),
+              HasSubstr("must be 1 to 4 on axis 2"));
+  EXPECT_THAT(complaint("kind = 'kill', nodes = [1], box = {at = [0, 0, 0], size = [1, 1, 1]}"),
+              HasSubstr("cannot stand beside `nodes`"));
+}
+
+TEST(Scenario, SlowNodesHaveEachOfTheirLinksDelayedOnce) {
+  const Fault slow = with_fault("kind = 'slow', nodes = [1, 2], ms = 200")->faults[0];
+  EXPECT_EQ(slow.cables.size(), 11);
+  EXPECT_EQ(slow.delay, 200ms);
+}
+
+TEST(Scenario, CanBePlayedWithoutItsFaults) {
+  const Scenario calm = benchmark("peak", {.without_faults = true});
+  EXPECT_TRUE(calm.faults.empty());
+  EXPECT_EQ(calm.messages.size(), benchmark("peak").messages.size());
+}
+
+TEST(Report, CountsAMessageTowardsAFaultThatBeganWhileItWasOnItsWay) {
+  Scenario scenario{.messages = {{1s}, {1999ms}, {2999ms}, {3500ms}}, .duration = 4s};
+  scenario.faults = {{.kind = Fault::kPause, .during = {2s, 3s}}};
+  const Report report{.waits = {{0, 5ms}, {1, 900ms}, {2, 30ms}, {3, 7ms}}};
+  EXPECT_THAT(
+      to_text(report, scenario, 500ms),
+      HasSubstr("  0.5-2 s      calm: p50 5.0 ms, p99 5.0 ms, max 5.0 ms (1 messages)\n"
+                "  2-3 s        pause: p50 30.0 ms, p99 900.0 ms, max 900.0 ms (2 messages)\n"
+                "  3-4 s        after pause: p50 7.0 ms,"));
 }
 
 TEST(Scenario, SaysWhatToChange) {
