@@ -49,6 +49,7 @@ struct Context {
   Time now;                          // of this step
   std::vector<TokenBucket> replay;   // by port: for reading the log, across connections
   std::vector<TokenBucket> detours;  // by the port that a Detour came in on
+  size_t tally_bytes_added = 0;      // since the tallies were last added up
   bool short_of_allowance = false;
   bool waiting_for_read = false;
   Time rate_allows_at = Time::max();  // the earliest that a source in debt may go on

@@ -1,5 +1,7 @@
 #include "broadcast/head_tracker.h"
 
+#include <utility>
+
 #include "broadcast/claims.h"
 
 namespace toruscast {
@@ -16,40 +18,66 @@ HeadTracker::HeadTracker(const Settings& settings)
     : trees_(settings.shape.links()),
       majority_(settings.shape.majority()),
       fault_budget_(settings.fault_budget) {
-  heard_.fill({.hearsay = kUnknown});
+  for (FamilyClaims& family : heard_) family.fill({.hearsay = kUnknown});
 }
 
 void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
-  if (extent.hearsay >= kUnknown) return forget(tree);
-  heard_[tree.value] = extent;
+  starts_[tree.value] = extent.hearsay < kUnknown ? Start{extent.floor, extent.hole_end} : Start{};
+  hear(kOwnFamily, tree, {extent.head, extent.hearsay});
 }
 
-// The head stays. A stream does not shrink because a tree has gone quiet.
-void HeadTracker::forget(Tree tree) {
-  heard_[tree.value] = {.head = heard_[tree.value].head, .hearsay = kUnknown};
+void HeadTracker::forget(Tree tree) { hear(tree, {.hearsay = kUnknown}); }
+
+// The head of a tree that has gone quiet stays, since a stream does not shrink.
+void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) {
+  HeadClaim& heard = heard_[family.value][tree.value];
+  if (claim.hearsay >= kUnknown) claim = {heard.head, kUnknown};
+  if (std::exchange(heard, claim).hearsay == claim.hearsay) return;
+
+  best_ = kOwnFamily;
+  for (Family other; other.value < kMaxFamilies; ++other) {
+    if (hearsay(other) < hearsay(best_)) best_ = other;
+  }
+  hearsay_ = hearsay(best_);
 }
 
 RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) const {
-  const RangeAdvert& parent = heard_[tree.value];
   // The parent's floor matters only to a child that has had all that this node holds.
   if (child_next > own.head) {
-    if (parent.floor > own.head + 1) own.floor = parent.floor;
-    own.hole_end = parent.hole_end;
+    const Start& start = starts_[tree.value];
+    if (start.floor > own.head + 1) own.floor = start.floor;
+    own.hole_end = start.hole_end;
   }
-  own.head = std::max(own.head, has_heard(tree) ? parent.head : head());
-  own.hearsay = std::min<uint8_t>(parent.hearsay, hearsay() + 1);
+  const HeadClaim& parent = heard_[kOwnFamily.value][tree.value];
+  own.head = std::max(own.head, parent.hearsay < kUnknown ? parent.head : head());
+  own.hearsay = std::min<uint8_t>(parent.hearsay, hearsay_ + 1);
   return own;
 }
 
-uint8_t HeadTracker::hearsay() const {
+// No spare leads to the source. So a node patches one only with what it has logged itself: a head
+// that it had merely heard of could go round from family to family for ever.
+HeadClaim HeadTracker::pass_on(Family spare, Tree tree, Index own_head) const {
+  const HeadClaim& parent = heard_[spare.value][tree.value];
+  const uint8_t hearsay = std::min<uint8_t>(parent.hearsay, caught_up_ ? hearsay_ + 1 : kUnknown);
+  if (hearsay >= kUnknown) return {};
+  return {parent.hearsay < kUnknown ? std::max(own_head, parent.head) : own_head, hearsay};
+}
+
+uint8_t HeadTracker::hearsay(Family family) const {
   Claims<uint8_t> freshness;
-  for (size_t tree = 0; tree < trees_; ++tree) freshness.add(kUnknown - heard_[tree].hearsay);
+  for (size_t tree = 0; tree < trees_; ++tree) {
+    freshness.add(kUnknown - heard_[family.value][tree].hearsay);
+  }
   return kUnknown - freshness.reached_by(majority_);
 }
 
 Index HeadTracker::head() const {
+  return is_on_spares() ? std::max(head(kOwnFamily), head(best_)) : head(kOwnFamily);
+}
+
+Index HeadTracker::head(Family family) const {
   Claims<Index> heads;
-  for (size_t tree = 0; tree < trees_; ++tree) heads.add(heard_[tree].head);
+  for (size_t tree = 0; tree < trees_; ++tree) heads.add(heard_[family.value][tree].head);
   return heads.reached_by(fault_budget_ + 1);
 }
 
@@ -57,7 +85,8 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
   if (count == 0) return Index(UINT64_MAX);
   Claims<Index> heads;
   for (Tree other; other.value < trees_; ++other) {
-    if (other != tree && heard_[other.value].hearsay == 0) heads.add(heard_[other.value].head);
+    const HeadClaim& claim = heard_[kOwnFamily.value][other.value];
+    if (other != tree && claim.hearsay == 0) heads.add(claim.head);
   }
   return heads.reached_by(count);
 }
@@ -66,7 +95,8 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
 Index HeadTracker::ceiling() const {
   Claims<Index> heads;
   for (Tree tree; tree.value < trees_; ++tree) {
-    heads.add(has_heard(tree) ? heard_[tree.value].head : Index{UINT64_MAX});
+    const HeadClaim& claim = heard_[best_.value][tree.value];
+    heads.add(claim.hearsay < kUnknown ? claim.head : Index{UINT64_MAX});
   }
   return heads.reached_by(trees_ - majority_ + 1);
 }
@@ -75,7 +105,7 @@ Index HeadTracker::ceiling() const {
 // that claim to keep nothing. So only trees that say so count as lacking an entry.
 Index HeadTracker::first_within_reach() const {
   Claims<Index> floors;
-  for (size_t tree = 0; tree < trees_; ++tree) floors.add(heard_[tree].floor);
+  for (size_t tree = 0; tree < trees_; ++tree) floors.add(starts_[tree].floor);
   // A liar's floor may be past the end.
   return std::min(floors.reached_by(trees_ - majority_ + 1), head());
 }

@@ -15,24 +15,30 @@ namespace toruscast {
 //
 // A node in touch with a majority of the trees patches the broken ones. Each patch adds to the
 // extent's hearsay, so nodes that are cut off together cannot reassure each other for ever.
+//
+// Spare trees carry heads too, which begin at nodes that have caught up. A node goes by the family
+// with the least hearsay, which without an outage is the source's own.
 class HeadTracker {
  public:
-  static constexpr uint8_t kUnknown = 4;  // this much hearsay is worth nothing
+  static constexpr uint8_t kUnknown = 8;  // this much hearsay is worth nothing
 
   explicit HeadTracker(const Settings& settings);
 
   void hear(Tree tree, const RangeAdvert& extent);
   void forget(Tree tree);
-  bool has_heard(Tree tree) const { return heard_[tree.value].hearsay < kUnknown; }
   // The tree says that it can supply nothing before this for now.
   Index start(Tree tree) const {
-    return std::max(heard_[tree.value].floor, heard_[tree.value].hole_end);
+    return std::max(starts_[tree.value].floor, starts_[tree.value].hole_end);
   }
   // What to tell a child in `tree` that waits for `child_next`, given what this node holds itself.
   RangeAdvert pass_on(Tree tree, RangeAdvert own, Index child_next) const;
 
-  // Whether a majority of the trees are heard from.
-  bool in_touch() const { return hearsay() < kUnknown; }
+  void hear(Family family, Tree tree, HeadClaim claim);
+  HeadClaim pass_on(Family spare, Tree tree, Index own_head) const;
+
+  // Whether a majority of some family's trees are heard from.
+  bool in_touch() const { return hearsay_ < kUnknown; }
+  bool is_on_spares() const { return best_ != kOwnFamily; }
   // The source has sent at least this much.
   Index head() const;
   // The highest head that `count` trees other than `tree` claim at first hand.
@@ -52,14 +58,24 @@ class HeadTracker {
   void doubt(Time now);
 
  private:
-  uint8_t hearsay() const;
+  using FamilyClaims = std::array<HeadClaim, kMaxLinks>;  // by tree
+  struct Start {
+    Index floor;
+    Index hole_end;
+  };
+
+  uint8_t hearsay(Family family) const;
+  Index head(Family family) const;
   // A majority of the trees say that the stream ends no later than this.
   Index ceiling() const;
 
   size_t trees_;
   size_t majority_;
   size_t fault_budget_;
-  std::array<RangeAdvert, kMaxLinks> heard_;  // by tree
+  std::array<FamilyClaims, kMaxFamilies> heard_;
+  std::array<Start, kMaxLinks> starts_;  // of the source's own trees
+  Family best_ = kOwnFamily;
+  uint8_t hearsay_ = kUnknown;  // of the best family
 
   bool caught_up_ = false;
   std::optional<Time> settled_at_;  // when the stragglers have had their time to speak

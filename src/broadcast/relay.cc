@@ -2,20 +2,24 @@
 
 namespace toruscast {
 
-Copy copy_of(const Entry& entry, Tree tree, Context& context) {
-  return {entry.source(), entry.index(), entry.digest(),
+Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context) {
+  return {entry.source(),
+          entry.index(),
+          entry.digest(),
           static_cast<uint32_t>(entry.bytes().size()),
-          context.carrier.cut(entry, tree, context.scratch)};
+          context.carrier.cut(entry, tree, context.scratch),
+          family};
 }
 
-Relay::Relay(Context& context, const Controller& controller, const Routes& routes)
+Relay::Relay(Context& context, Source source, Family family, NodeId root, const Routes& routes)
     : context_(context),
-      source_(controller.source),
+      source_(source),
+      family_(family),
       routes_(routes),
       children_(context.ports.size()),
       undecided_(context.ports.size(), TokenBucket(kRelayBurstBytes, kRelayBytesPerS, context.now)),
-      at_source_(controller.node == context.settings.self),
-      source_port_(context.settings.port_to(controller.node)) {}
+      at_root_(root == context.settings.self),
+      root_port_(context.settings.port_to(root)) {}
 
 void Relay::outdate(Tree tree, Index index) {
   for (Port port : context_.ports) {
@@ -27,7 +31,9 @@ void Relay::earn(const Entry& decided) {
   const size_t entry_bytes = decided.bytes().size();
   const size_t piece_bytes = context_.carrier.piece_bytes(entry_bytes);
   for (Port port : context_.ports) {
-    context_.replay[port.value].earn(kEarnedPerCost * (entry_bytes + kCostPerEntryBytes));
+    // The families share one allowance for each link, and a spare adds only what it costs.
+    const size_t times = family_ == kOwnFamily ? kEarnedPerCost : child(port).is_open();
+    context_.replay[port.value].earn(times * (entry_bytes + kCostPerEntryBytes));
     undecided_[port.value].earn(kEarnedPerCost * (piece_bytes + kCostPerEntryBytes));
   }
 }
@@ -74,8 +80,9 @@ bool Relay::send_one(Port port, const Tally& tally) {
 // A recovering source is sent copies too, but no tree leads through it. A neighbour that has lost
 // its disk already counts as a fault, so it need not wait for other trees.
 bool Relay::may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const {
-  if (at_source_) return false;
-  return !source_port_ || tree != routes_.in[source_port_->value] || vote.certified ||
+  if (at_root_) return false;
+  return family_ != kOwnFamily || !root_port_ || tree != routes_.in[root_port_->value] ||
+         vote.certified ||
          tally.trees_for(vote.index, vote.digest) > context_.settings.confirmations() ||
          context_.store.acceptor_state(source_).forgot;
 }
@@ -87,19 +94,22 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
     if (index == child(port).cursor() && !child(port).has_room_for(piece_bytes)) return false;
     if (!child(port).holds(index)) context_.links.send(port, make_copy());
     child(port).sent(index, piece_bytes);
-    if (index >= tally.next()) undecided_[port.value].spend(piece_bytes + kCostPerEntryBytes);
+    if (index >= tally.next()) {
+      undecided_[port.value].spend(piece_bytes + kCostPerEntryBytes);
+      passed_on_.set(tree.value);
+    }
     return true;
   };
 
   if (index < tally.next()) {
     const EntryPtr entry = context_.read_for(port, source_, index);
-    return entry &&
-           send_if_it_fits(entry->bytes().size(), [&] { return copy_of(*entry, tree, context_); });
+    return entry && send_if_it_fits(entry->bytes().size(),
+                                    [&] { return copy_of(*entry, family_, tree, context_); });
   }
   const Tally::Vote* vote = tally.find(tree, index);
   if (!vote || !may_pass_on(tree, *vote, tally)) return false;
   return send_if_it_fits(vote->entry_bytes, [&] {
-    return Copy{source_, index, vote->digest, vote->entry_bytes, vote->piece};
+    return Copy{source_, index, vote->digest, vote->entry_bytes, vote->piece, family_};
   });
 }
 

@@ -1,5 +1,7 @@
-// Passing one source's stream on to the children.
+// Passing one source's stream on to the children in one family of trees.
 #pragma once
+
+#include <utility>
 
 #include "broadcast/child_progress.h"
 #include "broadcast/context.h"
@@ -19,9 +21,10 @@ namespace toruscast {
 // is this node's own certified vote, or once other trees confirm it. See docs/consensus.md.
 class Relay {
  public:
-  Relay(Context& context, const Controller& controller, const Routes& routes);
+  Relay(Context& context, Source source, Family family, NodeId root, const Routes& routes);
 
   ChildProgress& child(Port port) { return children_[port.value]; }
+  const ChildProgress& child(Port port) const { return children_[port.value]; }
   // This node now has something else for `index` than it may have sent down `tree`.
   void outdate(Tree tree, Index index);
 
@@ -33,6 +36,8 @@ class Relay {
   bool send_round(const Tally& tally);
   // Whether the last round left something that waits only for room on a link, or an allowance.
   bool is_blocked() const { return blocked_; }
+  // Those in which it has passed on an undecided copy since it was last asked.
+  TreeSet take_trees_passed_on() { return std::exchange(passed_on_, {}); }
 
  private:
   TokenBucket& allowance(Port port, const Tally& tally);
@@ -43,16 +48,18 @@ class Relay {
 
   Context& context_;
   Source source_;
+  Family family_;
   const Routes& routes_;
   std::vector<ChildProgress> children_;  // by port
   // Limits the undecided copies forwarded on each port. Without it, a Byzantine ancestor could make
   // this node forward replacements without end.
   std::vector<TokenBucket> undecided_;
-  bool at_source_;
-  std::optional<Port> source_port_;  // if the source is a neighbour
+  bool at_root_;
+  std::optional<Port> root_port_;  // if the root is a neighbour
+  TreeSet passed_on_;
   bool blocked_ = false;
 };
 
-Copy copy_of(const Entry& entry, Tree tree, Context& context);
+Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context);
 
 }  // namespace toruscast

@@ -52,19 +52,15 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const 
   return false;
 }
 
-namespace {
-
 // Three quarters of a lane must hold the largest piece: a parent may not know of the rest.
-size_t narrowest_lane(const Shape& shape) {
+size_t Settings::narrowest_lane_bytes() const {
   return Carrier(shape.links()).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1;
 }
-
-}  // namespace
 
 // Two thirds of an even share, which leaves a third for the busy sources.
 size_t Settings::least_lane_bytes() const {
   const size_t even = tally_bytes / std::max<size_t>(1, controllers.size() * shape.links());
-  return std::clamp(even * 2 / 3, narrowest_lane(shape), kMaxLaneBytes);
+  return std::clamp(even * 2 / 3, narrowest_lane_bytes(), kMaxLaneBytes);
 }
 
 namespace {
@@ -112,7 +108,8 @@ Result<> check_settings(const Settings& settings) {
   }
   TRY(check_controllers(settings));
 
-  const size_t needed = narrowest_lane(shape) * settings.controllers.size() * shape.links();
+  const size_t needed =
+      settings.narrowest_lane_bytes() * settings.controllers.size() * shape.links();
   if (settings.tally_bytes < needed) {
     return fail("too little memory for {} controllers; allow at least {} MiB more",
                 settings.controllers.size(), (needed - settings.tally_bytes) / MiB + 1);

@@ -65,7 +65,8 @@ struct Settings {
   ClusterId cluster{};
   size_t fault_budget = 0;  // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
-  // All undecided copies together. WindowAllocator divides it.
+  // All undecided copies together. WindowAllocator divides it among the sources' own trees, and the
+  // spares use what those leave empty.
   size_t tally_bytes = 16 * MiB;
   // How much of the log one neighbour may have read out at full speed: enough for all of it, twice.
   uint64_t replay_bytes = 16384 * MiB;
@@ -78,7 +79,8 @@ struct Settings {
   Incarnation first_incarnation{1};
   uint64_t nonce = 0;  // random, and new at every start
 
-  // What one tree of one source may always hold.
+  size_t narrowest_lane_bytes() const;
+  // What each of a source's own trees may always hold.
   size_t least_lane_bytes() const;
   // How many other trees must agree before a controller's neighbour passes on the controller's own
   // word. That is one more than the accomplices that a lying controller may have.

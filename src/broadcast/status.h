@@ -50,7 +50,7 @@ struct SourceStatus {
   std::optional<Undecided> waiting_for;
   std::string alarm;  // evidence that the controller, or more than the budget, is compromised
 
-  bool on_spares = false;  // its own trees did not decide its latest entries, and a spare did
+  bool on_spares = false;  // spare trees have lately decided its entries, or tell where it ends
 
   std::optional<Duration> idle_for;  // since the last entry, if this run has seen one
   Duration stuck_for{};              // on an entry that is known to exist; 0 unless that is long
@@ -62,6 +62,7 @@ struct SourceStatus {
 struct PortStatus {
   bool up = false;
   uint64_t copies = 0;
+  uint64_t spare_copies = 0;  // of those
   // Outvoted. The fault is somewhere on the tree's path, not necessarily in this neighbour.
   uint64_t bad_copies = 0;
   // Malformed, or outside the window. No healthy neighbour sends these.

@@ -3,44 +3,63 @@
 #include <algorithm>
 
 namespace toruscast {
+namespace {
+
+constexpr RangeAdvert kNothingAdvertised{.hearsay = HeadTracker::kUnknown};
+
+}  // namespace
 
 Stream::Stream(Context& context, const Controller& controller, Time now)
     : context_(context),
       controller_(controller),
       source_(controller.source),
-      routes_(routes_at(context.settings.shape, controller.node, context.settings.self)),
       source_port_(context.settings.port_to(controller.node)),
-      tally_(context.ports.size(), context.settings.least_lane_bytes(),
-             context.store.next(source())),
-      relay_(context, controller, routes_),
+      own_(context, source(), kOwnFamily, controller.node, context.settings.least_lane_bytes()),
+      spares_(context, controller, own_),
       heads_(context.settings),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
-      backfill_(context, source(), routes_, is_own()),
-      told_(context.ports.size()),
+      backfill_(context, source(), routes(), is_own()),
+      advertised_(context.ports.size(), kNothingAdvertised),
       started_(now) {
+  for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
 }
 
 void Stream::link_down(Port port) {
-  relay_.child(port) = {};
-  told_[port.value] = {};
+  own_.link_down(port);
+  advertised_[port.value] = kNothingAdvertised;
   backfill_.link_down(port);
-  // The tree's copies stay: they were its votes. A dead source's last word stays true.
-  if (port != source_port_) heads_.forget(routes_.in[port.value]);
+  // A dead source's last word stays true.
+  if (port != source_port_) heads_.forget(routes().in[port.value]);
+  for (SpareFamily& spare : spares_.families()) {
+    spare.link_down(port);
+    heads_.hear(spare.trees().id(), spare.trees().routes().in[port.value], {});
+  }
   stir();
 }
 
 void Stream::receive(Port port, const Copy& copy) {
   PortStatus& link = context_.port_status[port.value];
   ++link.copies;
-  if (!window_open_) return;
-  // The link tells the tree, so a copy can count only for the tree in which its sender is parent.
-  if (count(routes_.in[port.value], copy) == Tally::Verdict::kRefused) ++link.bad_frames;
+  if (copy.family == kOwnFamily) {
+    stirred_ |= own_.receive(port, copy);
+  } else if (SpareFamily* spare = spares_.find(copy.family)) {
+    ++link.spare_copies;
+    stirred_ |= spare->trees().receive(port, copy);
+  } else {
+    ++link.bad_frames;
+  }
 }
 
 void Stream::receive(Port port, const Window& window) {
-  relay_.child(port).move_window(window);
+  if (window.family == kOwnFamily) {
+    own_.relay().child(port).move_window(window);
+  } else if (SpareFamily* spare = spares_.find(window.family)) {
+    spare->receive(port, window);
+  } else {
+    ++context_.port_status[port.value].bad_frames;
+  }
   stir();
 }
 
@@ -49,7 +68,12 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
     source_range_ = extent;
     source_range_->hearsay = 0;  // or it could have all six trees count as silent
   } else {
-    heads_.hear(routes_.in[port.value], extent);
+    heads_.hear(routes().in[port.value], extent);
+  }
+  for (const SpareFamily& spare : spares_.families()) {
+    if (!spare.listens_to(port)) continue;
+    const TreeFamily& trees = spare.trees();
+    heads_.hear(trees.id(), trees.routes().in[port.value], extent.spares[trees.id().value - 1]);
   }
   stir();
 }
@@ -65,27 +89,30 @@ void Stream::receive(Port port, const BackfillReply& reply) {
 }
 
 bool Stream::vote(const Entry& entry) {
-  count(source_tree(), copy_of(entry, source_tree(), context_), /*certified=*/true);
+  stirred_ |= own_.add_certified_vote(entry);
   return has_voted(entry.index());
 }
 
 bool Stream::has_voted(Index index) const {
-  const Tally::Vote* vote = tally_.find(source_tree(), index);
+  const Tally::Vote* vote = own_.tally().find(source_tree(), index);
   return index < next() || (vote && vote->certified);
 }
 
-Tally::Verdict Stream::count(Tree tree, const Copy& copy, bool certified) {
-  const Tally::Verdict verdict = tally_.add(tree, copy, context_.carrier, certified);
-  if (verdict == Tally::Verdict::kCounted) {
-    relay_.outdate(tree, copy.index);
-    stir();
-  }
-  return verdict;
+bool Stream::needs_step(Time now) const {
+  return stirred_ || now >= wake_at_ || own_.relay().is_blocked() || spares_.is_blocked();
 }
 
 EntryPtr Stream::decide() {
   if (context_.store.congested(source())) return nullptr;
-  const EntryPtr entry = tally_.majority_entry(context_.carrier);
+  EntryPtr entry = decide_by(own_);
+  for (SpareFamily& spare : spares_.families()) {
+    if (!entry && spare.is_in_use()) entry = decide_by(spare.trees());
+  }
+  return entry;
+}
+
+EntryPtr Stream::decide_by(TreeFamily& family) {
+  const EntryPtr entry = family.majority_entry();
   if (!entry) return nullptr;
   if (const Result<> checked = check(*entry); !checked) {
     objection_ = checked.error();
@@ -96,7 +123,7 @@ EntryPtr Stream::decide() {
     alarm_ = fmt::format("a majority of the trees agreed on entry {}, but {}", next(), objection_);
     return nullptr;
   }
-  accept(entry);
+  accept(entry, family.id());
   return entry;
 }
 
@@ -122,32 +149,21 @@ Result<> Stream::check(const Entry& entry) const {
   return {};
 }
 
-void Stream::accept(const EntryPtr& entry) {
+void Stream::accept(const EntryPtr& entry, Family by) {
   INVARIANT(entry->index() == next());
   // Honest trees may still hold votes for what a revoked controller sent past its fence.
   const bool may_be_left_over = controller_.generation() > Generation() &&
                                 next() > controller_.fence() &&
                                 next() - controller_.fence() <= kWindowEntries;
+  const std::bitset<kMaxLinks> outvoted = own_.decided(*entry);
   for (Port port : context_.ports) {
-    const Tree tree = routes_.in[port.value];
-    if (const Tally::Vote* vote = tally_.find(tree, next())) {
-      const Copy truth = copy_of(*entry, tree, context_);
-      const bool was_true = vote->digest == truth.digest &&
-                            vote->entry_bytes == truth.entry_bytes &&
-                            same_bytes(vote->piece, truth.piece);
-      tally_.suspect(tree, !was_true);
-      if (was_true) continue;
-      if (!may_be_left_over) {
-        ++context_.port_status[port.value].bad_copies;
-        stats_.note_outvoted(port);
-      }
-    }
-    if (!is_own()) relay_.outdate(tree, next());
+    if (!outvoted[port.value] || may_be_left_over) continue;
+    ++context_.port_status[port.value].bad_copies;
+    stats_.note_outvoted(port);
   }
+  spares_.decided(*entry, by, context_.now);
   if (source_port_) compare_with_staged(*entry);
   context_.store.append(entry);
-  relay_.earn(*entry);
-  decided_bytes_ += context_.carrier.piece_bytes(entry->bytes().size());
   follow_store();
 }
 
@@ -178,7 +194,10 @@ bool Stream::within_rate() {
 
 // The store moves on by more than one entry only over a gap.
 void Stream::follow_store() {
-  tally_.advance(context_.store.next(source()));
+  if (const Index stored = context_.store.next(source()); stored != next()) {
+    own_.pass_gap(stored);
+    spares_.pass_gap(stored, context_.now);
+  }
   const bool has_previous = next() > context_.store.floor(source());
   previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;
   waiting_since_.reset();
@@ -186,18 +205,19 @@ void Stream::follow_store() {
   stir();
 }
 
-// The parents' accounts do not cover what a narrower lane drops, so they start over.
 void Stream::set_lane_bytes(size_t bytes) {
-  if (bytes < tally_.lane_bytes() && window_open_) {
-    for (Told& told : told_) told.must_start_over = true;
-    stir();
-  }
-  tally_.set_lane_bytes(bytes);
+  stirred_ |= bytes < own_.tally().lane_bytes();
+  own_.set_lane_bytes(bytes);
 }
 
 void Stream::close_window() {
   window_open_ = false;
-  tally_.clear();
+  for (Port port : context_.ports) own_.set_open(port, false);
+  close_spares();
+}
+
+void Stream::close_spares() {
+  spares_.close_all();
   stir();
 }
 

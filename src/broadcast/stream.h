@@ -3,8 +3,8 @@
 
 #include "broadcast/backfill.h"
 #include "broadcast/head_tracker.h"
-#include "broadcast/relay.h"
 #include "broadcast/source_limiter.h"
+#include "broadcast/spare_trees.h"
 #include "broadcast/stream_stats.h"
 
 namespace toruscast {
@@ -16,10 +16,10 @@ class Stream {
 
   const Controller& controller() const { return controller_; }
   Source source() const { return source_; }
-  Index next() const { return tally_.next(); }
+  Index next() const { return own_.tally().next(); }
   // The decided entry before next(). Null at the start of the stream, and after a gap.
   const EntryPtr& previous() const { return previous_; }
-  Relay& relay() { return relay_; }
+  Relay& relay() { return own_.relay(); }
 
   void link_down(Port port);
   void receive(Port port, const Copy& copy);
@@ -32,14 +32,17 @@ class Stream {
   bool vote(const Entry& entry);
   bool has_voted(Index index) const;
 
-  // Logs and returns the next entry, if it has a majority and the controller's signature.
+  // Logs and returns the next entry, if it has a majority in one family and the controller's
+  // signature.
   EntryPtr decide();
   // Logs the next entry. The source calls this itself, once it is committed.
-  void accept(const EntryPtr& entry);
-  uint64_t decided_bytes() const { return decided_bytes_; }  // of one tree's pieces
+  void accept(const EntryPtr& entry, Family by = kOwnFamily);
+  uint64_t decided_bytes() const { return own_.decided_bytes(); }  // of one tree's pieces
   void set_lane_bytes(size_t bytes);
   // At the source, which needs its own stream sent to it only while it recovers.
   void close_window();
+  // Frees what the spares hold. They open again once an entry is overdue.
+  void close_spares();
 
   // The source's rate, at its controller and at its neighbours. Ask before sealing or staging an
   // entry, and charge it afterwards. If the answer is no, a step follows when it would be yes.
@@ -53,11 +56,12 @@ class Stream {
   void doubt(Time now);
 
   // A step is: decide() while it can, report(), then send_round() while it can.
-  bool needs_step(Time now) const { return stirred_ || relay_.is_blocked() || now >= wake_at_; }
+  bool needs_step(Time now) const;
   void stir() { stirred_ = true; }
   // Tells the neighbours of its window and extent: at once if they wait for it, else on a `tick`.
   void report(Time now, bool tick);
-  bool send_round() { return relay_.send_round(tally_); }
+  // The source's own trees go first, so a spare wins only where they really fall short.
+  bool send_round() { return own_.send_round() || spares_.send_round(); }
   Time wake_at() const { return wake_at_; }
   bool has_news_for_tick() const { return news_for_tick_; }
 
@@ -65,20 +69,14 @@ class Stream {
   // log.
   bool is_past_fence() const;
   SourceStatus status(Time now) const;
-  size_t tally_bytes() const { return tally_.bytes(); }
+  size_t tally_bytes() const { return own_.tally().bytes() + spare_bytes(); }
+  size_t spare_bytes() const { return spares_.tally_bytes(); }
 
  private:
-  // What the neighbour on one port has been told.
-  struct Told {
-    std::optional<Window> window;
-    uint64_t decided_bytes = 0;  // at the time of that window
-    bool must_start_over = false;
-    RangeAdvert extent{.hearsay = HeadTracker::kUnknown};
-  };
-
   bool is_own() const { return controller_.node == context_.settings.self; }
-  Tree source_tree() const { return routes_.in[source_port_->value]; }
-  Tally::Verdict count(Tree tree, const Copy& copy, bool certified = false);
+  Tree source_tree() const { return routes().in[source_port_->value]; }
+  const Routes& routes() const { return own_.routes(); }
+  EntryPtr decide_by(TreeFamily& family);
   Result<> check(const Entry& entry) const;
   void compare_with_staged(const Entry& decided);
   void follow_store();
@@ -89,7 +87,7 @@ class Stream {
   void mind_retention(Time now);
   bool may_leap_to(Index index) const;
   void resume_after_gap(Time now);
-  void report_window(Port port, bool tick);
+  bool has_room(Port port);
   void report_range(Port port, bool tick);
 
   // In stream_status.cc.
@@ -100,18 +98,16 @@ class Stream {
   Context& context_;
   const Controller& controller_;
   const Source source_;
-  const Routes routes_;
   const std::optional<Port> source_port_;  // if the source is a neighbour
-  Tally tally_;
-  Relay relay_;
+  TreeFamily own_;
+  SpareTrees spares_;
   HeadTracker heads_;
   SourceLimiter limiter_;
   Backfill backfill_;
   EntryPtr previous_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
 
-  std::vector<Told> told_;  // by port
-  uint64_t decided_bytes_ = 0;
+  std::vector<RangeAdvert> advertised_;  // by port
   bool window_open_ = true;
   bool news_for_tick_ = false;
 

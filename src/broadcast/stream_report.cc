@@ -22,61 +22,54 @@ void Stream::report(Time now, bool tick) {
   news_for_tick_ = false;
   stirred_ = context_.store.congested(source());  // then decide() has not looked
   wake_at_ = std::min(wake_at_, backfill_.step(now));
+  if (window_open_) wake_at_ = std::min(wake_at_, spares_.open_lanes(now));
   stirred_ = stirred_ || backfill_.is_busy();
   for (Port port : context_.ports) {
-    if (context_.can_send(port)) {
-      report_window(port, tick);
-      report_range(port, tick);
-    } else if (context_.port_status[port.value].up) {
-      stirred_ = true;
+    if (!context_.port_status[port.value].up) continue;
+    // A parent that has trimmed the start of the window can send nothing, and hears as soon as it
+    // can help again.
+    const Index start = heads_.start(routes().in[port.value]);
+    const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
+    if (has_room(port)) news_for_tick_ |= !own_.report_window(port, urgent);
+    for (SpareFamily& spare : spares_.families()) {
+      if (spare.is_in_use() && has_room(port)) news_for_tick_ |= !spare.report_window(port, urgent);
     }
+    if (has_room(port)) report_range(port, tick);
   }
 }
 
-// A parent hears of the window before it has used up a quarter, so it is not kept waiting. One that
-// has trimmed the start of the window can send nothing, and hears as soon as it can help again.
-void Stream::report_window(Port port, bool tick) {
-  Told& told = told_[port.value];
-  const Window window{source(), next(),
-                      static_cast<uint32_t>(window_open_ ? tally_.lane_bytes() : 0)};
-  if (std::exchange(told.must_start_over, false)) {
-    context_.links.send(port, Window{source(), next(), 0});
-    told.window.reset();
-  }
-  if (told.window && told.window->lane_bytes == window.lane_bytes) {
-    if (!window_open_ || told.window->next == next()) return;
-    const Index start = heads_.start(routes_.in[port.value]);
-    const bool can_help_again = told.window->next < start && start <= next();
-    if (!tick && !can_help_again && next() - told.window->next < kWindowEntries / 4 &&
-        decided_bytes_ - told.decided_bytes < window.lane_bytes / 4) {
-      news_for_tick_ = true;
-      return;
-    }
-  }
-  context_.links.send(port, window);
-  told.window = window;
-  told.decided_bytes = decided_bytes_;
+// If not, it tries again at the next step.
+bool Stream::has_room(Port port) {
+  const bool has_room = context_.links.has_room(port);
+  stirred_ |= !has_room;
+  return has_room;
 }
 
 // Only a tree that is mended is urgent, or this node's own trimming, so a liar's chatter goes no
 // further than once a tick.
 void Stream::report_range(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
-  if (!relay_.child(port).is_open() || (is_own() && window_open_)) return;
+  if (!relay().child(port).is_open() || (is_own() && window_open_)) return;
   RangeAdvert extent{source(), context_.store.floor(source()), next() - 1};
-  const Index child_next = relay_.child(port).next();
+  const Index child_next = relay().child(port).next();
   for (const Hole& hole : context_.store.holes(source())) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
-  if (!is_own()) extent = heads_.pass_on(routes_.out[port.value], extent, child_next);
+  if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
+  for (const SpareFamily& spare : spares_.families()) {
+    const TreeFamily& trees = spare.trees();
+    extent.spares[trees.id().value - 1] =
+        is_own() ? HeadClaim{next() - 1, 1}
+                 : heads_.pass_on(trees.id(), trees.routes().out[port.value], next() - 1);
+  }
 
-  RangeAdvert& told = told_[port.value].extent;
-  if (extent.hearsay == told.hearsay &&
+  RangeAdvert& told = advertised_[port.value];
+  if (extent.hearsay == told.hearsay && extent.spares == told.spares &&
       (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
     return;
   }
   const bool outran_child =
-      std::max(told.floor, relay_.child(port).cursor()) < context_.store.floor(source());
+      std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
   if (!tick && !outran_child && extent.hearsay >= told.hearsay) {
     news_for_tick_ = true;
     return;
@@ -111,7 +104,7 @@ void Stream::track_head(Time now) {
   wake_at_ = Time::max();
   if (source_port_) weigh_source_range(now);
 
-  if (!waiting_since_ && window_open_ && (heads_.head() >= next() || tally_.bytes() > 0)) {
+  if (!waiting_since_ && window_open_ && (heads_.head() >= next() || own_.tally().bytes() > 0)) {
     waiting_since_ = now;
   }
   mind_retention(now);
@@ -146,10 +139,6 @@ void Stream::mind_retention(Time now) {
     context_.store.skip_to(source(), reachable);
     resume_after_gap(now);
   } else if (const Index target = std::max(nearest, on_offer); stuck && may_leap_to(target)) {
-    // What it has passed on of these entries may be false, and will not be judged.
-    for (Index index = next(); index < std::min(target, next() + kWindowEntries); ++index) {
-      for (Port port : context_.ports) relay_.child(port).outdate(index);
-    }
     context_.store.leap_to(source(), target);
     resume_after_gap(now);
   }
@@ -170,7 +159,6 @@ bool Stream::may_leap_to(Index index) const {
 
 void Stream::resume_after_gap(Time now) {
   follow_store();
-  for (Told& told : told_) told.window.reset();  // the parents wait for it
   wake_at_ = now;
 }
 

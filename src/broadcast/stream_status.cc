@@ -14,7 +14,7 @@ SourceStatus Stream::status(Time now) const {
       .node = controller_.node,
       .delivered = context_.store.delivered(source()),
       .last_entry = newest ? newest->id() : EntryId{},
-      .undecided = tally_.open_tallies(),
+      .undecided = own_.tally().open_tallies(),
       .lag_entries = window_open_ && head >= next() ? head - next() + 1 : 0,
       .state = is_past_fence()              ? State::kForked
                : behind_retention_          ? State::kBehindRetention
@@ -22,6 +22,7 @@ SourceStatus Stream::status(Time now) const {
                                             : State::kCatchingUp,
       .waiting_for = undecided(now),
       .alarm = alarm_,
+      .on_spares = window_open_ && (spares_.have_decided_lately(now) || heads_.is_on_spares()),
   };
   stats_.fill_in(status, now);
   return status;
@@ -36,8 +37,9 @@ bool Stream::is_owed() const { return window_open_ && waiting_since_ && next_is_
 
 // More trees speak of the next entry than the fault budget, so it is no liar's invention.
 bool Stream::next_is_credible() const {
-  const size_t spoken = std::ranges::count_if(
-      context_.ports, [this](Port port) { return tally_.find(routes_.in[port.value], next()); });
+  const size_t spoken = std::ranges::count_if(context_.ports, [this](Port port) {
+    return own_.tally().find(routes().in[port.value], next());
+  });
   return spoken > context_.settings.fault_budget || heads_.head() >= next();
 }
 
@@ -51,9 +53,10 @@ std::optional<Undecided> Stream::undecided(Time now) const {
       .votes = std::vector<std::optional<Digest>>(trees),
       .parents = std::vector<Port>(trees)};
   for (Port port : context_.ports) {
-    const Tree tree = routes_.in[port.value];
+    const Tree tree = routes().in[port.value];
     waiting.parents[tree.value] = port;
-    if (const auto* vote = tally_.find(tree, next())) waiting.votes[tree.value] = vote->digest;
+    if (const auto* vote = own_.tally().find(tree, next()))
+      waiting.votes[tree.value] = vote->digest;
   }
 
   size_t spoken = 0;

@@ -26,8 +26,6 @@ void Tally::advance(Index next) {
   }
 }
 
-void Tally::clear() { std::ranges::fill(lanes_, Lane{}); }
-
 Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier, bool certified) {
   if (copy.index < next_) return Verdict::kLate;
   if (copy.index - next_ >= kWindowEntries || copy.entry_bytes == 0 ||
@@ -79,6 +77,11 @@ const Tally::Vote* Tally::find(Tree tree, Index index) const {
   const auto& votes = lanes_[tree.value].votes;
   const auto place = place_of(votes, index);
   return place != votes.end() && place->index == index ? &*place : nullptr;
+}
+
+std::optional<Index> Tally::newest(Tree tree) const {
+  const auto& votes = lanes_[tree.value].votes;
+  return votes.empty() ? std::nullopt : std::optional(votes.back().index);
 }
 
 size_t Tally::trees_for(Index index, const Digest& digest) const {

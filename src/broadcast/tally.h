@@ -1,4 +1,4 @@
-// The undecided copies of one source, and the majority rule.
+// The undecided copies of one family of a source's trees, and the majority rule.
 #pragma once
 
 #include <optional>
@@ -35,12 +35,14 @@ class Tally {
   Index next() const { return next_; }
   // Forgets every copy before `next`.
   void advance(Index next);
-  void clear();
+  void clear(Tree tree) { lanes_[tree.value] = {}; }
   size_t lane_bytes() const { return lane_bytes_; }
   void set_lane_bytes(size_t bytes);
 
   Verdict add(Tree tree, const Copy& copy, const Carrier& carrier, bool certified = false);
   const Vote* find(Tree tree, Index index) const;
+  // The highest index for which the tree has voted.
+  std::optional<Index> newest(Tree tree) const;
   // How many trees have voted for this entry.
   size_t trees_for(Index index, const Digest& digest) const;
 

@@ -39,6 +39,7 @@ constexpr Field kOfLink[] = {
     {"link_connects_total", "/connects", "Times that the link came up."},
     {"link_received_bytes_total", "/bytes_received", "Bytes received."},
     {"link_sent_bytes_total", "/bytes_sent", "Bytes sent."},
+    {"link_spare_copies_total", "/spare_copies", "Copies received in spare trees."},
     {"link_bad_copies_total", "/bad_copies", "Copies that were outvoted."},
     {"link_bad_frames_total", "/bad_frames", "Frames that no healthy neighbour sends."},
 };
@@ -50,6 +51,7 @@ constexpr Field kOfSource[] = {
 constexpr Field kWorstOfSources[] = {
     {"lag_entries", "/lag_entries", "How far any source's trees are ahead."},
     {"undecided_entries", "/undecided", "The most open tallies of any source."},
+    {"on_spares", "/on_spares", "1 if any source reaches this node by spare trees."},
     {"stuck_seconds", "/stuck_ms", "How long any source has been stuck, or 0.", 0.001},
 };
 

@@ -95,6 +95,9 @@ void print_sources(const NodeStatus& node) {
   for (const Json& source : node.json.at("sources")) {
     fmt::print(kRow, text(source, "source"), node.name(source, "node"), text(source, "delivered"),
                text(source, "undecided"), text(source, "lag_entries"), activity(source));
+    if (source.at("on_spares") == true) {
+      fmt::print("  on spare trees: too many of its own paths to this node are cut or slow\n");
+    }
     if (source.at("alarm") != "") fmt::print("  ALARM: {}\n", text(source, "alarm"));
     const Json& undecided = source.at("waiting_for");
     if (undecided.is_null() || undecided.at("age_ms") < kWorthTellingMs) continue;

@@ -52,6 +52,7 @@ Json describe(const SourceStatus& source, const Shape& shape) {
           {"lag_entries", source.lag_entries},
           {"state", to_string(source.state)},
           {"activity", activity(source)},
+          {"on_spares", source.on_spares},
           {"idle_ms", source.idle_for ? Json(*source.idle_for / 1ms) : Json()},
           {"stuck_ms", source.stuck_for / 1ms},
           {"outvoted_lately", outvoted},
@@ -68,6 +69,7 @@ Json describe(Port port, const LinkStatus& link, const PortStatus& traffic, cons
           {"bytes_sent", link.bytes_sent},
           {"connects", link.connects},
           {"copies", traffic.copies},
+          {"spare_copies", traffic.spare_copies},
           {"bad_copies", traffic.bad_copies},
           {"bad_frames", traffic.bad_frames},
           {"bad_frames_lately", traffic.bad_frames_lately}};

@@ -38,6 +38,7 @@ struct Node::Parts {
   Time step_acceptors();
   Time step_streams(Time now);
   void share_lanes(size_t place, Time now);
+  void bound_tallies();
   void date_bad_frames(Time now);
   bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
@@ -48,6 +49,7 @@ struct Node::Parts {
   std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
 
   WindowAllocator shares;  // in the order of `streams`
+  size_t tally_room = 0;   // when the tallies were last added up
   std::vector<Stream*> active;
   size_t turn = 0;
   bool wake_again = false;  // a stream has news that it may have been passed over for
@@ -134,6 +136,7 @@ Time Node::Parts::step_acceptors() {
   for (auto& acceptor : acceptors) {
     if (acceptor) wake = std::min(wake, acceptor->step());
   }
+  bound_tallies();
   return wake;
 }
 
@@ -144,6 +147,23 @@ void Node::Parts::share_lanes(size_t place, Time now) {
     wake_again = true;
   }
   streams[place]->set_lane_bytes(shares.bytes(place));
+}
+
+// The sources' own lanes are sure of their shares, but are mostly empty. The spares use that room,
+// and give it back when it runs out. The stream that holds the most is usually one that is stuck.
+void Node::Parts::bound_tallies() {
+  if (context.tally_bytes_added <= tally_room) return;
+  const size_t limit = context.settings.tally_bytes + kSpareReserveBytes;
+  size_t held = 0;
+  for (const auto& stream : streams) held += stream->tally_bytes();
+  while (held > limit) {
+    Stream& fullest = **std::ranges::max_element(streams, {}, &Stream::spare_bytes);
+    if (fullest.spare_bytes() == 0) break;
+    held -= fullest.spare_bytes();
+    fullest.close_spares();
+  }
+  tally_room = limit - std::min(limit, held);
+  context.tally_bytes_added = 0;
 }
 
 Time Node::Parts::step_streams(Time now) {
@@ -206,6 +226,7 @@ void Node::receive(Port port, ByteSpan bytes) {
   if (!frame || !std::visit([&](const auto& kind) { return parts_->route(port, kind); }, *frame)) {
     ++parts_->context.port_status[port.value].bad_frames;
   }
+  parts_->bound_tallies();
 }
 
 tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {

@@ -36,6 +36,13 @@ struct Window {
   auto fields() { return std::tie(source, family, next, lane_bytes, overdue); }
 };
 
+// Where one spare tree says that a stream ends. `hearsay` is as below; by default it says nothing.
+struct HeadClaim {
+  Index head;
+  uint8_t hearsay = UINT8_MAX;
+  bool operator==(const HeadClaim&) const = default;
+};
+
 // Parent to child: as far as this tree knows the stream ends at `head`, and it has nothing before
 // `floor`.
 struct RangeAdvert {
@@ -46,7 +53,12 @@ struct RangeAdvert {
   uint8_t hearsay = 0;
   // If not 0, the child's window begins in a hole that ends here, and which may yet be filled.
   Index hole_end;
-  auto fields() { return std::tie(source, floor, head, hearsay, hole_end); }
+  std::array<HeadClaim, kMaxFamilies - 1> spares;  // the tree of each spare family on this link
+  auto fields() {
+    auto& [a, b, c] = spares;
+    return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
+                    c.head, c.hearsay);
+  }
 };
 
 // To any neighbour: my log has a hole. Send me these entries, from `last` down.

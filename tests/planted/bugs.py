@@ -9,8 +9,8 @@ BUGS = {
         ("log/commit.cc", "TRY(check_in_place(writer->segment()));", ""),
     ],
     "copy-from-a-non-parent": [
-        ("broadcast/stream.cc", "count(routes_.in[port.value], copy)",
-         "count(routes_.out[port.value], copy)"),
+        ("broadcast/tree_family.cc", "count(routes_.in[port.value], copy,",
+         "count(routes_.out[port.value], copy,"),
     ],
     "no-signature-check": [
         ("broadcast/stream.cc", "if (!controller_.has_signed(",

@@ -1,0 +1,34 @@
+#include "broadcast/overdue_timer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace toruscast {
+
+// The timeout halves in kLongestTimeout, which just undoes one doubling in that time.
+void OverdueTimer::watch(Index index, Time now) {
+  if (watched_ || has_fired_) return;
+  const double halvings = std::chrono::duration<double>(now - since_) / kLongestTimeout;
+  timeout_ = std::max(shortest_, duration_cast<Duration>(timeout_ * std::exp2(-halvings)));
+  since_ = now;
+  watched_ = index;
+}
+
+void OverdueTimer::advance(Index next, Time now) {
+  has_fired_ = false;
+  if (!watched_ || *watched_ >= next) return;
+  watched_.reset();
+  // If it is past its deadline and has not fired, this node itself was held up.
+  timeout_ = std::clamp(2 * std::min(now - since_, timeout_), timeout_, kLongestTimeout);
+}
+
+std::optional<Index> OverdueTimer::fire(Time now) {
+  if (now < deadline()) return std::nullopt;
+  has_fired_ = true;
+  timeout_ = std::min(2 * timeout_, kLongestTimeout);
+  since_ = now;
+  return std::exchange(watched_, std::nullopt);
+}
+
+}  // namespace toruscast

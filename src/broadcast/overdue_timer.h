@@ -1,0 +1,41 @@
+// Tells when an entry has taken unusually long to be decided.
+#pragma once
+
+#include <optional>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace toruscast {
+
+// Like TCP's retransmission timer, it times one entry at a time, learns its timeout from those that
+// are decided in time, and backs off when it fires. So neither a slow machine nor a liar that names
+// entries which do not exist can make it fire much more often than once in kLongestTimeout.
+class OverdueTimer {
+ public:
+  static constexpr Duration kLongestTimeout = 2s;
+
+  explicit OverdueTimer(Duration shortest_timeout) : shortest_(shortest_timeout) {}
+
+  // Starts timing this undecided entry, unless it is timing another or has fired.
+  void watch(Index index, Time now);
+  // The stream has moved on to `next`.
+  void advance(Index next, Time now);
+  // It may start again, although the stream has not moved since it fired.
+  void rearm() { has_fired_ = false; }
+  // The wait has ended, or tells nothing of the trees.
+  void stop() { watched_.reset(); }
+
+  Time deadline() const { return watched_ ? since_ + timeout_ : Time::max(); }
+  // The entry that is overdue, once.
+  std::optional<Index> fire(Time now);
+
+ private:
+  Duration shortest_;
+  Duration timeout_{};  // as of since_
+  Time since_;
+  std::optional<Index> watched_;
+  bool has_fired_ = false;
+};
+
+}  // namespace toruscast

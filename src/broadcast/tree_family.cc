@@ -1,0 +1,116 @@
+#include "broadcast/tree_family.h"
+
+namespace toruscast {
+
+TreeFamily::TreeFamily(Context& context, Source source, Family family, NodeId root,
+                       size_t lane_bytes)
+    : context_(context),
+      source_(source),
+      id_(family),
+      routes_(routes_at(context.settings.shape, root, context.settings.self)),
+      root_port_(context.settings.port_to(root)),
+      tally_(context.ports.size(), lane_bytes, context.store.next(source)),
+      relay_(context, source, family, root, routes_) {}
+
+void TreeFamily::set_open(Port port, bool open) {
+  Parent& parent = parents_[port.value];
+  if (!std::exchange(parent.open, open) || open) return;
+  tally_.clear(routes_.in[port.value]);
+  parent.must_start_over = true;  // even if the lane opens again before the parent has heard
+}
+
+// The parents' accounts do not cover what a narrower lane drops, so they start over.
+void TreeFamily::set_lane_bytes(size_t bytes) {
+  if (bytes < tally_.lane_bytes()) {
+    for (Parent& parent : parents_) parent.must_start_over = true;
+  }
+  tally_.set_lane_bytes(bytes);
+}
+
+// The tree's copies stay: they were its votes.
+void TreeFamily::link_down(Port port) {
+  relay_.child(port) = {};
+  parents_[port.value] = {.open = is_open(port)};
+}
+
+// The link tells the tree, so a copy can count only for the tree in which its sender is parent.
+bool TreeFamily::receive(Port port, const Copy& copy) {
+  if (!is_open(port)) return false;
+  const Tally::Verdict verdict = count(routes_.in[port.value], copy, /*certified=*/false);
+  if (verdict == Tally::Verdict::kRefused) ++context_.port_status[port.value].bad_frames;
+  return verdict == Tally::Verdict::kCounted;
+}
+
+bool TreeFamily::add_certified_vote(const Entry& entry) {
+  const Tree tree = routes_.in[root_port_->value];
+  return count(tree, copy_of(entry, id_, tree, context_), /*certified=*/true) ==
+         Tally::Verdict::kCounted;
+}
+
+Tally::Verdict TreeFamily::count(Tree tree, const Copy& copy, bool certified) {
+  const Tally::Verdict verdict = tally_.add(tree, copy, context_.carrier, certified);
+  if (verdict == Tally::Verdict::kCounted) {
+    relay_.outdate(tree, copy.index);
+    context_.tally_bytes_added += copy.piece.size();
+  }
+  return verdict;
+}
+
+std::bitset<kMaxLinks> TreeFamily::decided(const Entry& entry) {
+  std::bitset<kMaxLinks> outvoted;
+  for (Port port : context_.ports) {
+    const Tree tree = routes_.in[port.value];
+    if (const Tally::Vote* vote = tally_.find(tree, entry.index())) {
+      const Copy truth = copy_of(entry, id_, tree, context_);
+      const bool was_true = vote->digest == truth.digest &&
+                            vote->entry_bytes == truth.entry_bytes &&
+                            same_bytes(vote->piece, truth.piece);
+      tally_.suspect(tree, !was_true);
+      if (was_true) continue;
+      outvoted.set(port.value);
+    }
+    relay_.outdate(tree, entry.index());
+  }
+  relay_.earn(entry);
+  decided_bytes_ += context_.carrier.piece_bytes(entry.bytes().size());
+  tally_.advance(entry.index() + 1);
+  return outvoted;
+}
+
+// What it has passed on of these entries may be false, and will not be judged.
+void TreeFamily::pass_gap(Index next) {
+  for (Port port : context_.ports) {
+    for (Index index = tally_.next(); index < std::min(next, tally_.next() + kWindowEntries);
+         ++index) {
+      relay_.child(port).outdate(index);
+    }
+    parents_[port.value].is_waiting = true;
+  }
+  tally_.advance(next);
+}
+
+// A parent hears of the window before it has used up a quarter, so it is not kept waiting.
+bool TreeFamily::report_window(Port port, bool urgent, Index overdue) {
+  Parent& parent = parents_[port.value];
+  Window& told = parent.told;
+  const Index next = tally_.next();
+  if (std::exchange(parent.must_start_over, false) && told.lane_bytes > 0) {
+    context_.links.send(port, told = {source_, next, 0, id_});
+  }
+  if (!parent.open) return true;
+
+  const auto lane_bytes = static_cast<uint32_t>(tally_.lane_bytes());
+  if (told.lane_bytes == lane_bytes && told.overdue == overdue) {
+    if (told.next == next) return true;
+    if (!urgent && !parent.is_waiting && next - told.next < kWindowEntries / 4 &&
+        decided_bytes_ - parent.decided_bytes < lane_bytes / 4) {
+      return false;
+    }
+  }
+  context_.links.send(port, told = {source_, next, lane_bytes, id_, overdue});
+  parent.decided_bytes = decided_bytes_;
+  parent.is_waiting = false;
+  return true;
+}
+
+}  // namespace toruscast

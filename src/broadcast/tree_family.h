@@ -1,0 +1,71 @@
+// One family of a source's trees at one node.
+#pragma once
+
+#include "broadcast/relay.h"
+
+namespace toruscast {
+
+// It joins a tally, which the parents fill, to a relay, which serves the children, and keeps each
+// parent informed of its window. Families share nothing, so their votes cannot add up.
+class TreeFamily {
+ public:
+  // Every lane is closed at first.
+  TreeFamily(Context& context, Source source, Family family, NodeId root, size_t lane_bytes);
+  TreeFamily(const TreeFamily&) = delete;
+
+  Family id() const { return id_; }
+  const Routes& routes() const { return routes_; }
+  std::optional<Port> root_port() const { return root_port_; }  // if the root is a neighbour
+  const Tally& tally() const { return tally_; }
+  Relay& relay() { return relay_; }
+  const Relay& relay() const { return relay_; }
+
+  // Whether it takes copies from the parent on this port. Closing drops those that it holds.
+  bool is_open(Port port) const { return parents_[port.value].open; }
+  void set_open(Port port, bool open);
+  void set_lane_bytes(size_t bytes);
+  void link_down(Port port);
+
+  // These two return whether the tally has changed.
+  bool receive(Port port, const Copy& copy);
+  bool add_certified_vote(const Entry& entry);
+
+  EntryPtr majority_entry() { return tally_.majority_entry(context_.carrier); }
+  // The entry at the start of the window has been decided, by whichever family. Returns the ports
+  // on which something else had come.
+  std::bitset<kMaxLinks> decided(const Entry& entry);
+  uint64_t decided_bytes() const { return decided_bytes_; }  // of one tree's pieces
+  // The stream goes on at `next`, past entries that will not be decided here.
+  void pass_gap(Index next);
+
+  // Tells the parent of its window, at once if it is `urgent` or the parent may be waiting for it.
+  // False if there is news that it has held back.
+  bool report_window(Port port, bool urgent, Index overdue = {});
+  bool is_reported_open(Port port) const { return parents_[port.value].told.lane_bytes > 0; }
+  Index reported_next(Port port) const { return parents_[port.value].told.next; }
+
+  bool send_round() { return relay_.send_round(tally_); }
+
+ private:
+  struct Parent {
+    bool open = false;
+    Window told{};
+    uint64_t decided_bytes = 0;  // at the time of `told`
+    bool is_waiting = false;     // for any news of the window
+    bool must_start_over = false;
+  };
+
+  Tally::Verdict count(Tree tree, const Copy& copy, bool certified);
+
+  Context& context_;
+  const Source source_;
+  const Family id_;
+  const Routes routes_;
+  const std::optional<Port> root_port_;
+  Tally tally_;
+  Relay relay_;
+  std::array<Parent, kMaxLinks> parents_;  // by port
+  uint64_t decided_bytes_ = 0;
+};
+
+}  // namespace toruscast
