@@ -21,6 +21,7 @@ the ones to quote.
 - [fuzzers.md](fuzzers.md): fuzzers that found nothing, and how far to believe them
 - [independent-check.md](independent-check.md): episodes that passed a commit known to be wrong, and how they were sharpened
 - [lab.md](lab.md): how the lab measures
+- [rack-outages-in-the-lab.md](rack-outages-in-the-lab.md): outages that bite, and the most expensive way to ask for spares
 
 **Being fast**
 

@@ -14,13 +14,13 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
     status.log_findings = json.at("log").at("findings").size();
     for (const auto& source : json.at("sources")) {
       status.undecided += source.at("undecided").get<uint64_t>();
-      status.on_spares |= source.value("on_spares", false);
+      status.on_spares |= source.at("on_spares").get<bool>();
     }
     for (const auto& link : json.at("links")) {
       if (link.at("up") == false)
         status.links_down.emplace_back(link.at("neighbour").get<uint32_t>());
       status.bytes_received += link.at("bytes_received").get<uint64_t>();
-      status.spare_copies += link.value("spare_copies", uint64_t{0});
+      status.spare_copies += link.at("spare_copies").get<uint64_t>();
       status.bad_copies += link.at("bad_copies").get<uint64_t>();
       status.bad_frames += link.at("bad_frames").get<uint64_t>();
       status.reconnects += std::max<uint64_t>(link.at("connects").get<uint64_t>(), 1) - 1;

@@ -13,7 +13,7 @@ endforeach()
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 toruscast_cluster_test(lab-fleet fleet_test.py $<TARGET_FILE:toruscast-lab> -v)
 
-foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log)
+foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

@@ -1,0 +1,59 @@
+// The lab's rogues reach into the spare families. If they did not, tests with them would prove
+// less.
+#include <set>
+
+#include "tests/sim/scripted_world.h"
+
+namespace toruscast::lab {
+namespace {
+
+using testing::ElementsAre;
+
+class RogueInSpares : public ScriptedWorld {
+ protected:
+  static constexpr NodeId kRogue{6};
+  static constexpr NodeId kNeighbour{7};
+
+  RogueInSpares() : ScriptedWorld("4x4x4") {
+    world.machine(kRogue).intercept({.on_send = [this](Port, const Frame& frame) {
+      if (const Copy* copy = std::get_if<Copy>(&frame)) {
+        digests[copy->index][copy->family] = copy->digest;
+        families.insert(copy->family.value);
+      }
+      return true;
+    }});
+  }
+
+  // Of the copies that the rogue has sent.
+  std::map<Index, std::map<Family, Digest>> digests;
+  std::set<int> families;
+};
+
+TEST_F(RogueInSpares, ALiarTellsOneLieInEveryFamilyThatItIsAskedFor) {
+  world.machine(kNeighbour).set_plan({{.kind = Act::kAskSpares}});
+  world.machine(kRogue).set_plan({{.kind = Act::kLie}});
+  world.run_for(5ms);
+  const Index index = controller().store().next(kSource);
+  publish(2);
+  world.run_for(1s);
+
+  // For one entry in four it keeps the true digest, and spoils the piece.
+  const Index forged = index.value % 4 == 3 ? index + 1 : index;
+  ASSERT_EQ(digests[forged].size(), kMaxFamilies);
+  for (const auto& [family, digest] : digests[forged]) {
+    EXPECT_EQ(digest, digests[forged][kOwnFamily]);
+    EXPECT_NE(digest, world.ledger().entry(kSource, forged)->digest());
+  }
+}
+
+TEST_F(RogueInSpares, ASprayerLeavesThemAloneUnlessItIsToldOtherwise) {
+  world.machine(kRogue).set_plan({{.kind = Act::kSpray, .per_s = 10'000}});
+  world.run_for(20ms);
+  EXPECT_THAT(families, ElementsAre(0));
+  world.machine(kRogue).set_plan({{.kind = Act::kSpray, .per_s = 10'000, .into_spares = true}});
+  world.run_for(20ms);
+  EXPECT_THAT(families, ElementsAre(0, 1, 2, 3));
+}
+
+}  // namespace
+}  // namespace toruscast::lab
