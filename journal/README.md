@@ -14,6 +14,7 @@ the ones to quote.
 - [vanished-log.md](vanished-log.md): a sync that succeeds on a file that is gone
 - [holes-and-gaps.md](holes-and-gaps.md): repairing old history beside the live stream, and skipping no more than is gone
 - [simulator.md](simulator.md): the bugs that seeds found
+- [simulating-spare-trees.md](simulating-spare-trees.md): who must deliver while a box is out, and what a liar's requests cost
 - [faults-on-real-daemons.md](faults-on-real-daemons.md): the bugs that they did not
 - [stalled-controllers.md](stalled-controllers.md): four seeds in 300,000, and the two deadlocks behind them
 - [attacks.md](attacks.md): what two hostile nodes can cost the others

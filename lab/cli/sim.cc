@@ -29,6 +29,9 @@ struct Totals {
   uint64_t reimaged = 0;
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
+  uint64_t boxes_lost = 0;
+  uint64_t runs_on_spares = 0;
+  uint64_t spare_decisions = 0;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
   Duration slowest_catch_up{};
@@ -42,6 +45,9 @@ struct Totals {
     reimaged += outcome.reimaged;
     controllers_lost += outcome.controllers_lost;
     controllers_compromised += outcome.controllers_compromised;
+    boxes_lost += outcome.boxes_lost;
+    runs_on_spares += outcome.spare_decisions > 0;
+    spare_decisions += outcome.spare_decisions;
     acknowledged += outcome.acknowledged;
     frames += outcome.frames;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -99,6 +105,8 @@ Result<> simulate(Options options) {
       totals.acknowledged, totals.frames);
   fmt::print("{} controllers died for good, and {} were compromised and replaced\n",
              totals.controllers_lost, totals.controllers_compromised);
+  fmt::print("{} boxes were taken out; {} runs needed spare trees, for {} decisions\n",
+             totals.boxes_lost, totals.runs_on_spares, totals.spare_decisions);
   fmt::print("simulated time: slowest catch-up {} ms (bound {}), delivery {} ms (bound {})\n",
              totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
              kDeliveryBound / 1ms);

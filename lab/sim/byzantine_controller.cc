@@ -242,10 +242,17 @@ void ByzantineController::release_locks() {
   }
 }
 
+// Always in the source's own trees, and often in a spare too.
+void ByzantineController::vote(Machine& voter, Port port, const Entry& entry) {
+  for (Family family; family.value < kMaxFamilies; ++family) {
+    if (family == kOwnFamily || random_.one_in(2)) voter.inject_copy(port, entry, family);
+  }
+}
+
 void ByzantineController::copy(const Ports& ports, const EntryPtr& entry) {
   if (entry->source() != source_) return;
   then([=, this] {
-    for (Port port : ports) machine_.inject_copy(port, *entry);
+    for (Port port : ports) vote(machine_, port, *entry);
   });
 }
 
@@ -254,7 +261,7 @@ void ByzantineController::tip_the_trees(const EntryPtr& one, const EntryPtr& oth
   if (!accomplice_ || one->source() != source_ || other->source() != source_) return;
   then([=, this] {
     for (Port port : everybody_) {
-      world_.machine(*accomplice_).inject_copy(port, random_.one_in(2) ? *one : *other);
+      vote(world_.machine(*accomplice_), port, random_.one_in(2) ? *one : *other);
     }
   });
 }

@@ -60,6 +60,7 @@ class ByzantineController {
   void overhear(Port port, const Frame& frame);
   void tell(const Ports& ports, const Frame& frame);
   void tell_bytes(const Ports& ports, const Bytes& frame);
+  void vote(Machine& voter, Port port, const Entry& entry);
   Frame any_frame(const Entry& entry, OwnedProofs& proofs);
   OwnedProofs proofs_of(const Statement& statement);
   EntryPtr forge(const EntryPtr& previous, Incarnation incarnation, size_t bytes = 16);

@@ -82,8 +82,9 @@ void ByzantineController::replace_copies() {
 void ByzantineController::claim_false_range() {
   const Index head =
       decided_tip()->index() + random_.spread(1, random_.one_in(2) ? 4 : uint64_t{1} << 60);
-  const RangeAdvert range{source_, random_.one_in(2) ? Index(1) : head, head, 0,
-                          random_.one_in(4) ? head : Index()};
+  RangeAdvert range{source_, random_.one_in(2) ? Index(1) : head, head, 0,
+                    random_.one_in(4) ? head : Index()};
+  if (!random_.one_in(4)) range.spares.fill({random_.one_in(4) ? Index() : head, 0});
   then([=, this] {
     tell(some(), range);
     if (!accomplice_) return;
@@ -113,6 +114,8 @@ Frame ByzantineController::any_frame(const Entry& entry, OwnedProofs& proofs) {
   const Index earlier = Index(random_.between(1, index.value));
   proofs = proofs_of({entry.id()});
   const auto size = static_cast<uint32_t>(entry.bytes().size());
+  const Family family(random_.one_in(2) ? 0
+                                        : static_cast<uint8_t>(random_.below(kMaxFamilies + 1)));
   const IdChain& ids = entry.header().ids;
   return random_.pick(std::vector<Frame>{
       Bid{incarnation_ + 1}, Prepare{incarnation_ + 1, random_.below(2)}, Fetch{earlier, index},
@@ -120,8 +123,8 @@ Frame ByzantineController::any_frame(const Entry& entry, OwnedProofs& proofs) {
       Certificate{index, entry.digest(), views(proofs)}, Query{index, entry.digest()},
       Release{incarnation_, index, entry.digest(), views(proofs)},
       Copy{source_, index, entry.digest(), size,
-           entry.bytes().first((size - 1) / world_.shape().majority() + 1)},
-      Window{source_, earlier, kMaxLaneBytes}, RangeAdvert{source_, earlier, index},
+           entry.bytes().first((size - 1) / world_.shape().majority() + 1), family},
+      Window{source_, earlier, kMaxLaneBytes, family, index}, RangeAdvert{source_, earlier, index},
       IdsWanted{source_, ids.count, ids.last}, IdsSent{source_, ids.count, entry.bytes()},
       BackfillRequest{source_, earlier, index},
       BackfillReply{source_, index, random_.one_in(2) ? entry.bytes() : ByteSpan()}});

@@ -56,6 +56,7 @@ void expect_delivery(World& world, const std::vector<NodeId>& faulty, Duration b
 Outcome conclude(World& world, Outcome outcome) {
   outcome.violation = world.violation();
   outcome.acknowledged = world.ledger().acknowledgements();
+  outcome.spare_decisions = world.ledger().spare_decisions();
   outcome.frames = world.network().frames();
   outcome.fingerprint = world.network().fingerprint();
   return outcome;

@@ -21,6 +21,8 @@ struct Outcome {
   bool reimaged = false;  // a restart waited until a neighbour that had lied was reimaged
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
+  uint64_t boxes_lost = 0;
+  uint64_t spare_decisions = 0;  // by nodes whose own trees had not carried a majority
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
   uint64_t fingerprint = 0;

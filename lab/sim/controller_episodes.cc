@@ -5,10 +5,11 @@
 namespace toruscast::lab {
 
 // `obstacle` returns what is still wrong, or nothing.
-void Storm::expect_within(std::string_view what, const std::function<std::string()>& obstacle) {
+void Storm::expect_within(std::string_view what, const std::function<std::string()>& obstacle,
+                          Duration bound) {
   const Time start = world_.clock().now();
-  if (!world_.run_until([&] { return obstacle().empty(); }, kCatchUpBound)) {
-    world_.ledger().violate("{}: after {} ms, {}", what, kCatchUpBound / 1ms, obstacle());
+  if (!world_.run_until([&] { return obstacle().empty(); }, bound)) {
+    world_.ledger().violate("{}: after {} ms, {}", what, bound / 1ms, obstacle());
   }
   outcome_.slowest_catch_up = std::max(outcome_.slowest_catch_up, world_.clock().now() - start);
 }
@@ -59,8 +60,8 @@ void Storm::compromise_a_controller() {
   ++outcome_.controllers_compromised;
 
   std::vector<NodeId> faulty{controller};
-  const NodeId second =
-      random_.pick(random_.one_in(3) ? world_.nodes() : world_.neighbours(controller));
+  NodeId second = random_.pick(random_.one_in(3) ? world_.nodes() : world_.neighbours(controller));
+  if (random_.one_in(8)) second = weather_.any_spare_root();
   const bool helped = !random_.one_in(3) && budget_.arm(second);
   if (helped) faulty.push_back(second);
   world_.clock().trace("compromised: n{}", fmt::join(faulty, " and n"));

@@ -38,6 +38,12 @@ class SimLedger {
   // other entry may ever be voted for in that place, or decided.
   void voted(NodeId node, Source source, const EntryId& entry);
 
+  // A node has decided an entry that no majority of its own trees had carried.
+  void decided_on_spares() { ++spare_decisions_; }
+  uint64_t spare_decisions() const { return spare_decisions_; }
+  void sent_spare_copy() { ++spare_copies_; }
+  uint64_t spare_copies() const { return spare_copies_; }
+
   void turned_rogue(NodeId node) { rogues_.insert(node); }
   bool was_ever_rogue(NodeId node) const { return rogues_.contains(node); }
   const std::set<NodeId>& rogues() const { return rogues_; }
@@ -102,6 +108,8 @@ class SimLedger {
   std::set<NodeId> leapers_;
   SupplyTracker supply_;
   uint64_t acknowledgements_ = 0;
+  uint64_t spare_decisions_ = 0;
+  uint64_t spare_copies_ = 0;
   bool rival_votes_allowed_ = false;
   std::string violation_;
 };

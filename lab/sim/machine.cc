@@ -181,14 +181,22 @@ void Machine::intercept(Interceptor interceptor) {
   wake();
 }
 
-void Machine::inject_copy(Port port, const Entry& entry) {
+void Machine::inject_copy(Port port, const Entry& entry, Family family) {
   Bytes scratch;
-  inject(port, false_copy(settings_, port, entry, scratch));
+  inject(port, false_copy(settings_, port, entry, family, scratch));
+}
+
+void Machine::inject_copy_everywhere(const Entry& entry) {
+  const size_t families = family_roots(settings_.shape, NodeId(entry.source().value)).size();
+  for (Port port; port.value < settings_.shape.links(); ++port) {
+    for (Family family; family.value < families; ++family) inject_copy(port, entry, family);
+  }
 }
 
 void Machine::set_plan(Plan plan) {
   plan_ = std::move(plan);
   if (!plan_.empty()) ledger_.turned_rogue(id());
+  ever_tricked_ = ever_tricked_ || std::ranges::count(plan_, Act::kAskSpares, &Act::kind) > 0;
   if (!process_) return;
   if (!process_->rogue) {
     if (plan_.empty()) return;

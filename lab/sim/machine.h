@@ -62,7 +62,9 @@ class Machine final : public Host {
 
   // Sends what the node itself would not.
   void inject(Port port, const Frame& frame) { network_.send(id(), port, frame); }
-  void inject_copy(Port port, const Entry& entry);
+  void inject_copy(Port port, const Entry& entry, Family family = kOwnFamily);
+  // On every port and in every family, whether the lane is open or not.
+  void inject_copy_everywhere(const Entry& entry);
 
   // Ends every fault of this node.
   void repair();

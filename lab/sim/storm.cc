@@ -11,10 +11,16 @@ constexpr const char* kShapes[] = {
     "3x3x2", "2x3x4", "2x2x3", "2x2x2", "3x3",   "3x3",     "4x5",     "3x1x4",   "2x3",    "2x2",
     "5",     "3",     "2",     "4",     "1x6x2", "2x2x2x2", "3x2x2x3", "3x3x2x2", "3x3x3x2"};
 
+// These have all three spares, and room for a box that stalls whole slabs.
+constexpr const char* kLargeShapes[] = {"4x4x4", "4x4x4", "5x4x4", "5x5x5", "8x3x3", "6x6", "8x5"};
+
+const char* pick_shape(Random& random) {
+  if (random.one_in(200)) return "3x3x3x3";
+  return random.one_in(16) ? random.pick(kLargeShapes) : random.pick(kShapes);
+}
+
 WorldOptions pick_world(Random& random) {
-  WorldOptions options{
-      .shape = *Shape::parse(random.one_in(200) ? "3x3x3x3" : random.pick(kShapes)),
-      .seed = random.next()};
+  WorldOptions options{.shape = *Shape::parse(pick_shape(random)), .seed = random.next()};
   std::vector<NodeId> nodes;
   for (NodeId node; node.value < options.shape.nodes(); ++node) nodes.push_back(node);
   options.controllers = random.sample(nodes, random.one_in(3) ? random.between(2, 3) : 1);
@@ -70,6 +76,8 @@ Outcome Storm::run() {
     if (random_.one_in(3) && world_.violation().empty()) lose_a_controller();
     if (random_.one_in(2) && world_.violation().empty()) compromise_a_controller();
   }
+  const bool has_room_for_a_box = world_.shape().nodes() >= 36;
+  if (!outcome_.stranded && (has_room_for_a_box || random_.one_in(3))) lose_a_box();
   // A storm must leave no hidden fault behind that would eat into the budget.
   calm(leave_some_faults());
   if (trims()) outrun_a_node();

@@ -30,7 +30,13 @@ class Storm {
   void attack_beside(ByzantineController& attacker, Source source,
                      const std::vector<NodeId>& faulty);
   void revoke(ByzantineController& attacker, Source source);
-  void expect_within(std::string_view what, const std::function<std::string()>& obstacle);
+  void expect_within(std::string_view what, const std::function<std::string()>& obstacle,
+                     Duration bound = kCatchUpBound);
+
+  // In box_outages.cc.
+  void lose_a_box();
+  bool is_bystander(NodeId node) const;  // neither a controller nor an acceptor
+  void expect_delivery_despite(const std::vector<NodeId>& faulty, bool is_steady);
 
   // What must follow.
   void calm(const std::vector<NodeId>& faulty);

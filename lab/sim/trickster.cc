@@ -5,15 +5,19 @@
 
 namespace toruscast::lab {
 
-Copy false_copy(const Settings& settings, Port port, const Entry& entry, Bytes& scratch) {
-  const auto root = std::ranges::find(settings.controllers, entry.source(), &Controller::source);
-  INVARIANT(root != settings.controllers.end());
-  const Tree tree = routes_at(settings.shape, root->node, settings.self).out[port.value];
+Copy false_copy(const Settings& settings, Port port, const Entry& entry, Family family,
+                Bytes& scratch) {
+  const auto source = std::ranges::find(settings.controllers, entry.source(), &Controller::source);
+  INVARIANT(source != settings.controllers.end());
+  const std::vector<NodeId> roots = family_roots(settings.shape, source->node);
+  const NodeId root = roots[family.value % roots.size()];
+  const Tree tree = routes_at(settings.shape, root, settings.self).out[port.value];
   return {.source = entry.source(),
           .index = entry.index(),
           .digest = entry.digest(),
           .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
-          .piece = Carrier(settings.shape.links()).cut(entry, tree, scratch)};
+          .piece = Carrier(settings.shape.links()).cut(entry, tree, scratch),
+          .family = family};
 }
 
 Trickster::Trickster(const Settings& settings, Store& store, Network& network, SimLedger& ledger,
@@ -33,7 +37,8 @@ void Trickster::set_seed(uint64_t seed) {
   if (seed == kRespelling) tricks_ = 1 << kTwinTips;
   two_faced_ = seed == kTwoFaced;
   if (two_faced_) {
-    tricks_ = 1 << kFalsePromise | 1 << kFalseStaged | 1 << kFalseFetched | 1 << kEarlyCopies;
+    tricks_ = 1 << kFalsePromise | 1 << kFalseStaged | 1 << kFalseFetched | 1 << kEarlyCopies |
+              1 << kEveryFamily;
   }
   random_ = Random(seed + settings_.self.value);
   shunned_ports_ = random_.next();
@@ -70,12 +75,13 @@ void Trickster::send(Port port, const Frame& frame) {
   if (plays(kWithhold) && random_.one_in(4)) return;
   if (plays(kGarble) && random_.one_in(4)) return garble(port, frame);
   if (plays(kMutate) && random_.one_in(4)) {
-    put_altered(port, frame, mutate_frame(frame, random_));
+    network_.send_bytes(settings_.self, port, mutate_frame(frame, random_));
     if (random_.one_in(2)) return;
   }
   std::visit([&](const auto& kind) { twist(port, kind); }, frame);
   if (plays(kFalseGossip) && random_.one_in(8)) gossip_falsely(port);
   if (plays(kEarlyCopies) && random_.one_in(4)) vote_early(port);
+  if (plays(kFalseOverdue) && random_.one_in(4)) ask_falsely(port);
   if (plays(kPoseAsController) && random_.one_in(8)) pose_as_controller(port);
 }
 
@@ -150,15 +156,6 @@ void Trickster::garble(Port port, const Frame& frame) {
     const size_t byte = random_.spread(1, bytes.size()) - 1;
     bytes[byte] ^= 1 << random_.below(8);
   }
-  put_altered(port, frame, std::move(bytes));
-}
-
-// Nodes do not read a copy's family yet, so it is left as it was.
-void Trickster::put_altered(Port port, const Frame& original, Bytes bytes) {
-  const std::optional<Frame> altered = decode_frame(bytes);
-  const Copy* before = std::get_if<Copy>(&original);
-  const Copy* after = altered ? std::get_if<Copy>(&*altered) : nullptr;
-  if (before && after && before->family != after->family) return;
   network_.send_bytes(settings_.self, port, std::move(bytes));
 }
 
@@ -171,7 +168,11 @@ void Trickster::twist(Port port, Copy copy) {
   if (hides(port, copy.source, copy.digest)) return;
   const EntryPtr other =
       plays(kReplayCopies) ? rival(copy.source, copy.index, copy.digest) : nullptr;
-  other ? vote_for(port, *other) : put(port, copy);
+  other ? vote_for(port, *other, copy.family) : put(port, copy);
+  if (plays(kEveryFamily) && !two_faced_ && random_.one_in(2)) {
+    copy.family = any_family();
+    put(port, copy);
+  }
   if (plays(kFlood) && random_.one_in(64)) flood(port, copy);
 }
 
@@ -188,8 +189,20 @@ void Trickster::twist(Port port, Window window) {
   if (plays(kFalseWindow)) {
     window.next = false_index(window.next);
     window.lane_bytes = random_.pick(std::array<uint32_t, 4>{0, 1, window.lane_bytes, ~0u});
+    window.overdue = false_index(window.overdue);
   }
   put(port, window);
+}
+
+// Never of the own family, where a false window would keep the node itself from deciding.
+void Trickster::ask_falsely(Port port) {
+  const Source source = random_.pick(settings_.controllers).source;
+  const Family family = std::max(any_family(), Family(1));
+  for (size_t flaps = random_.spread(1, 4); flaps > 0; --flaps) {
+    const Index next = random_.one_in(4) ? false_index(store_.next(source)) : store_.next(source);
+    const uint32_t bytes = random_.pick(std::array<uint32_t, 4>{0, 1, kMaxLaneBytes, ~0u});
+    put(port, Window{source, next, bytes, family, false_index(next)});
+  }
 }
 
 void Trickster::twist(Port port, RangeAdvert extent) {
@@ -197,6 +210,10 @@ void Trickster::twist(Port port, RangeAdvert extent) {
     extent.floor = false_index(extent.floor);
     extent.head = false_index(extent.head);
     extent.hearsay = random_.pick(std::array<uint8_t, 4>{0, 0, extent.hearsay, 255});
+    for (HeadClaim& claim : extent.spares) {
+      claim = {false_index(claim.head),
+               random_.pick(std::array<uint8_t, 4>{0, 1, claim.hearsay, 255})};
+    }
   }
   put(port, extent);
 }
@@ -235,10 +252,13 @@ void Trickster::serve_dead_chain(Port port, const Fetch& fetch) {
   }
 }
 
-void Trickster::vote_for(Port port, const Entry& entry) {
+void Trickster::vote_for(Port port, const Entry& entry, Family family) {
   if (hides(port, entry.source(), entry.digest())) return;
   Bytes scratch;
-  put(port, false_copy(settings_, port, entry, scratch));
+  for (Family each; each.value < kMaxFamilies; ++each) {
+    if (each != family && !plays(kEveryFamily)) continue;
+    put(port, false_copy(settings_, port, entry, each, scratch));
+  }
 }
 
 void Trickster::vote_early(Port port) {
@@ -260,6 +280,11 @@ Index Trickster::false_index(Index truth) {
   return random_.pick(std::array{truth, Index(0), Index(1), truth - 1, truth + 1,
                                  truth + random_.below(2 * kWindowEntries), Index(1ull << 61),
                                  Index(~0ull)});
+}
+
+// Now and then, one that no source has.
+Family Trickster::any_family() {
+  return Family(static_cast<uint8_t>(random_.below(random_.one_in(8) ? 256 : kMaxFamilies)));
 }
 
 Source Trickster::source_behind(Port port) const {

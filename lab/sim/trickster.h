@@ -14,8 +14,9 @@
 
 namespace toruscast::lab {
 
-// The copy that a parent would send on `port` if it vouched for `entry`.
-Copy false_copy(const Settings& settings, Port port, const Entry& entry, Bytes& scratch);
+// The copy that a parent would send on `port` if it vouched for `entry`. The family need not exist.
+Copy false_copy(const Settings& settings, Port port, const Entry& entry, Family family,
+                Bytes& scratch);
 
 class Trickster final : public Links {
  public:
@@ -53,8 +54,10 @@ class Trickster final : public Links {
     kTwinTips,       // shows a tip whose signature is spelt in another way
     kPartialProofs,  // makes statements that convince only some of the acceptors
     kFalseProgress,
-    kFalseLocks,   // claims locks that it does not hold, and disowns whatever it is asked about
-    kFalseGossip,  // sends the other acceptors any entry, and its own word for it
+    kFalseLocks,    // claims locks that it does not hold, and disowns whatever it is asked about
+    kFalseGossip,   // sends the other acceptors any entry, and its own word for it
+    kEveryFamily,   // repeats its votes in closed lanes, and in families that do not exist
+    kFalseOverdue,  // opens and closes spares at random, and calls any entry overdue
     kTricks,
   };
 
@@ -65,14 +68,15 @@ class Trickster final : public Links {
   void disown_falsely(Port port, const Query& query);
   void gossip_falsely(Port port);
   void garble(Port port, const Frame& frame);
-  void put_altered(Port port, const Frame& original, Bytes bytes);
-  void vote_for(Port port, const Entry& entry);
+  void vote_for(Port port, const Entry& entry, Family family = kOwnFamily);
+  void ask_falsely(Port port);
   void flood(Port port, Copy copy);
   void vote_early(Port port);
   void pose_as_controller(Port port);
   void serve_dead_chain(Port port, const Fetch& fetch);
   bool hides(Port port, Source source, const Digest& digest) const;
   Index false_index(Index truth);
+  Family any_family();
   Source source_behind(Port port) const;
   EntryPtr any_proposal(Source source);
   EntryPtr refuted(Source source);

@@ -24,10 +24,13 @@ Weather::Weather(World& world, Budget& budget, Traffic traffic, uint64_t seed)
                             &Weather::partition,
                             &Weather::gang,
                             &Weather::gang,
-                            &Weather::tricksters};
+                            &Weather::tricksters,
+                            &Weather::box_outage};
   // A run with a few kinds of fault goes deeper than one with all, where they mask each other.
   repertoire_ = random_.sample(all, random_.between(2, all.size()));
-  if (budget.keys_stolen()) repertoire_.push_back(&Weather::gang);
+  if (budget.keys_stolen()) {
+    repertoire_.insert(repertoire_.end(), {&Weather::gang, &Weather::forge_in_every_family});
+  }
   for (NodeId node : world.nodes()) backups_[node] = world.machine(node).disk().snapshot();
 }
 
@@ -44,7 +47,7 @@ void Weather::strike() { (this->*random_.pick(repertoire_))(); }
 void Weather::clear() {
   ++spell_;
   world_.clock().trace("all faults end");
-  for (NodeId node : std::exchange(rotten_, {})) world_.machine(node).kill();
+  for (NodeId node : std::exchange(unreliable_, {})) world_.machine(node).kill();
   world_.repair();
 }
 
@@ -136,15 +139,9 @@ void Weather::block_power_cut() {
   Coordinates size;
   for (size_t axis = 0; axis < kMaxAxes; ++axis) size[axis] = random_.between(1, shape.side(axis));
   const bool reimaged = random_.one_in(3);
-  for (NodeId node : world_.nodes()) {
-    const Coordinates place = shape.coordinates(node);
-    bool inside = true;
-    for (size_t axis = 0; axis < kMaxAxes; ++axis) {
-      const uint32_t side = shape.side(axis);
-      inside = inside && (place[axis] + side - corner[axis]) % side < size[axis];
-    }
-    if (inside) take_down(node, a_while());
-    if (inside && reimaged) spoil(node);
+  for (NodeId node : nodes_in_box(shape, corner, size)) {
+    take_down(node, a_while());
+    if (reimaged) spoil(node);
   }
 }
 
@@ -213,7 +210,7 @@ void Weather::rot_while_running() {
   if (!budget_.forget(node)) return;
   world_.clock().trace("the disk of n{} rots under it", node);
   world_.machine(node).damage_disk().flip_random_bit();
-  rotten_.push_back(node);
+  unreliable_.push_back(node);
 }
 
 void Weather::cut() {
@@ -259,11 +256,14 @@ void Weather::turn_rogue(NodeId node, Act act) {
 
 // Round one node, where they have the best chance.
 void Weather::gang() {
-  Act act{.kind = random_.pick(std::array{Act::kLie, Act::kLie, Act::kSpray, Act::kMute})};
+  Act act{.kind = random_.pick(
+              std::array{Act::kLie, Act::kLie, Act::kSpray, Act::kMute, Act::kAskSpares})};
   act.until =
       world_.clock().now() + (act.kind == Act::kSpray ? random_.spread(100us, 25ms) : a_while());
   act.gang = random_.below(4);
-  act.per_s = random_.spread(1'000, 20'000);
+  act.per_s = act.kind == Act::kAskSpares ? random_.below(50) : random_.spread(1'000, 20'000);
+  act.ahead = random_.spread(1, 2 * kWindowEntries) - 1;
+  act.into_spares = random_.one_in(2);
   const std::vector<NodeId> around =
       random_.one_in(4) ? world_.nodes() : world_.neighbours(victim());
   for (NodeId node : random_.sample(around, random_.between(1, world_.shape().links()))) {
@@ -274,7 +274,7 @@ void Weather::gang() {
 void Weather::tricksters() {
   const uint64_t tricks = random_.next();
   for (size_t left = world_.shape().max_fault_budget(); left > 0; --left) {
-    const NodeId node = victim();
+    const NodeId node = random_.one_in(8) ? any_spare_root() : victim();
     if (!budget_.arm(node)) continue;
     world_.clock().trace("n{} plays tricks", node);
     world_.machine(node).set_tricks(tricks);

@@ -1,6 +1,7 @@
 // Random traffic and random faults, within a Budget. Each fault ends by itself, or at clear().
 #pragma once
 
+#include "lab/sim/box.h"
 #include "lab/sim/budget.h"
 
 namespace toruscast::lab {
@@ -26,6 +27,9 @@ class Weather {
   bool cripple(NodeId node);
   // Some of the node's parents begin to lie about what they keep, and some stall for seconds.
   void mislead(NodeId node);
+  // A box of nodes, less its controllers, goes out: by default until the next clear().
+  std::vector<NodeId> take_out_a_box(Absence absence, std::optional<Duration> outage = {});
+  NodeId any_spare_root();
 
  private:
   using Fault = void (Weather::*)();
@@ -49,8 +53,11 @@ class Weather {
   void partition();
   void gang();
   void tricksters();
+  void box_outage();
+  void forge_in_every_family();
 
   NodeId victim();
+  std::vector<NodeId> any_box();
   Port any_port() { return random_.pick(world_.ports()); }
   // Now and then, longer than any of the protocol's timers.
   Duration a_while() { return random_.spread(100us, random_.one_in(4) ? 8s : 200ms); }
@@ -68,8 +75,8 @@ class Weather {
   Random random_;
   std::vector<Fault> repertoire_;
   std::map<NodeId, SimDisk::Snapshot> backups_;
-  std::vector<NodeId> rotten_;
-  uint64_t spell_ = 0;  // counts clear()s
+  std::vector<NodeId> unreliable_;  // until they restart, which clear() makes them do
+  uint64_t spell_ = 0;              // counts clear()s
 };
 
 }  // namespace toruscast::lab

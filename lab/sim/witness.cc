@@ -82,6 +82,7 @@ Witness::Carriers Witness::carriers(Source source, Index index, const Digest& di
 void Witness::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame)) {
     check_relay(port, *copy);
+    if (copy->family != kOwnFamily) ledger_.sent_spare_copy();
     if (copy->family == kOwnFamily && own_trees_.contains({copy->source, port}) &&
         !store_.acceptor_state(copy->source).forgot) {
       ledger_.voted(settings_.self, copy->source, {copy->index, copy->digest});
@@ -164,9 +165,12 @@ void Witness::append(EntryPtr entry) {
   }
 
   // The votes of two families never add up.
+  const Carriers families = carriers(source, entry->index(), entry->digest());
   size_t trees = 0;
-  for (const auto& ports : carriers(source, entry->index(), entry->digest())) {
-    trees = std::max(trees, ports.count());
+  for (const auto& ports : families) trees = std::max(trees, ports.count());
+  if (root.node != settings_.self &&
+      2 * families[kOwnFamily.value].count() <= settings_.shape.links()) {
+    ledger_.decided_on_spares();
   }
   // A controller also decides on its neighbours' word that an entry is committed.
   if (root.node != settings_.self && 2 * trees <= settings_.shape.links()) {

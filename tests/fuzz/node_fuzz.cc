@@ -30,9 +30,11 @@ struct AnybodysAuthenticator final : Authenticator {
 
 Settings choose_settings(Choices& choose) {
   const auto key = std::make_shared<HashKey>();
-  const Shape shape = *Shape::parse(std::array{"3x3x3", "3x3", "3", "2x2x2"}[choose.below(4)]);
+  const Shape shape =
+      *Shape::parse(std::array{"3x3x3", "3x3", "3", "2x2x2", "4x4x4"}[choose.below(5)]);
   NodeId self(choose.flag());
   if (choose.rarely() && shape.axes() > 1) self = NodeId(shape.side(0) + 1);
+  if (choose.rarely()) self = family_roots(shape, kController).back();
   Controller controller{kSource, kController, {"routes"}, {{key}}};
   controller.authenticator = std::make_shared<AnybodysAuthenticator>();
   if (choose.rarely()) controller.keys.push_back({.verifier = key, .starts_after = EntryId{}});
@@ -91,6 +93,9 @@ class Siege final : public Links {
         break;
       case 7:
         choose_.flag() ? commit_entry() : break_lock();
+        break;
+      case 8:
+        decide_on_spares();
         break;
       default:
         attack(choose_.below(std::variant_size_v<Frame>));
@@ -217,6 +222,15 @@ class Siege final : public Links {
     play({kKind<Accepted>, kKind<Progress>}, recent_entry());
   }
 
+  // A spare takes copies only once an entry is overdue, here or at a child.
+  void decide_on_spares() {
+    const EntryPtr entry = mint();
+    attack(choose_.flag() ? kKind<Copy> : kKind<Window>, entry, /*mostly_spared=*/true);
+    node_->step(now_);
+    node_->step(now_ += 3s);
+    play({kKind<Copy>, kKind<Copy>}, entry);
+  }
+
   // The same for a lock and its release.
   void break_lock() {
     if (settings_.self == kController)
@@ -235,18 +249,21 @@ class Siege final : public Links {
   }
 
   // The same frame on any set of links, so that majorities and quorums come easily.
-  void attack(size_t kind, EntryPtr entry = nullptr) {
+  void attack(size_t kind, EntryPtr entry = nullptr, bool mostly_spared = false) {
     if (!entry) entry = recent_entry();
     if (!entry) entry = mint();
-    const size_t spared = choose_.flag() ? choose_.below(1 << links()) : 0;
+    size_t spared = choose_.flag() ? choose_.below(1 << links()) : 0;
+    if (mostly_spared) spared = ~(size_t{1} << choose_.below(links()));
     const Bytes bytes = choose_.near(entry->bytes());
     const Frame frame = frame_about(*entry, kind, bytes);
-    const Routes routes = routes_at(settings_.shape, kController, settings_.self);
+    const std::vector<NodeId> roots = family_roots(settings_.shape, kController);
     Bytes scratch;
     for (Port port; port.value < links(); ++port) {
       if (!up_[port.value] || (spared >> port.value & 1)) continue;
       Frame its_own = frame;
       if (auto* copy = std::get_if<Copy>(&its_own)) {
+        const NodeId root = roots[copy->family.value % roots.size()];
+        const Routes routes = routes_at(settings_.shape, root, settings_.self);
         copy->piece = Carrier(links()).cut(*entry, routes.in[port.value], scratch);
       }
       if (auto* detour = std::get_if<Detour>(&its_own); detour && choose_.flag())
@@ -255,6 +272,12 @@ class Siege final : public Links {
       encode_frame(its_own, encoded);
       node_->receive(port, spared == 0 ? encoded : choose_.near(encoded));
     }
+  }
+
+  Family family() { return choose_.near(Family(choose_.flag() ? choose_.below(kMaxFamilies) : 0)); }
+
+  HeadClaim claim(Index head) {
+    return choose_.flag() ? HeadClaim{choose_.near(head), choose_.near(uint8_t{1})} : HeadClaim();
   }
 
   ByteSpan proof() {
@@ -280,12 +303,17 @@ class Siege final : public Links {
     const Incarnation asked = choose_.near(prepared_.incarnation);
     switch (kind) {
       case kKind<Copy>:
-        return Copy{source, index, digest, choose_.near(uint32_t(bytes.size()))};
+        return Copy{source, index, digest, choose_.near(uint32_t(bytes.size())), {}, family()};
       case kKind<Window>:
-        return Window{source, index, choose_.near(uint32_t{128 * KiB})};
+        return Window{source, index, choose_.near(uint32_t{128 * KiB}), family(),
+                      choose_.flag() ? choose_.near(index) : Index()};
       case kKind<RangeAdvert>:
-        return RangeAdvert{source, choose_.flag() ? index : choose_.near(Index{1}), index,
-                           choose_.near(uint8_t{0}), choose_.rarely() ? index : Index()};
+        return RangeAdvert{source,
+                           choose_.flag() ? index : choose_.near(Index{1}),
+                           index,
+                           choose_.near(uint8_t{0}),
+                           choose_.rarely() ? index : Index(),
+                           {claim(index), claim(index), claim(index)}};
       case kKind<Bid>:
         return Bid{incarnation};
       case kKind<Noted>:

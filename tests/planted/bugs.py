@@ -12,6 +12,53 @@ BUGS = {
         ("broadcast/tree_family.cc", "count(routes_.in[port.value], copy,",
          "count(routes_.out[port.value], copy,"),
     ],
+    "a-spares-root-is-believed": [
+        ("broadcast/spare_family.h", "return port != trees_.root_port();", "return true;"),
+    ],
+    # Each spare copy also counts as the vote of the source's own tree of that number.
+    "families-share-a-tally": [
+        ("broadcast/stream.cc", "stirred_ |= spare->trees().receive(port, copy);",
+         "if (spare->trees().receive(port, copy)) { stirred_ = true; "
+         "for (Port own : context_.ports) "
+         "if (routes().in[own.value] == spare->trees().routes().in[port.value] && !own_.tally().find("
+         "routes().in[own.value], copy.index)) own_.receive(own, copy); }"),
+    ],
+    "undecided-copy-passed-on-in-another-family": [
+        ("broadcast/spare_trees.cc", "sent |= spare.trees().send_round();",
+         "sent |= spare.trees().send_round() || spare.trees().relay().send_round(own_.tally());"),
+    ],
+    "unknown-family-taken-for-a-spare": [
+        ("broadcast/spare_trees.cc", "spare.trees().id() == family)",
+         "spare.trees().id().value == (family.value - 1) % 3 + 1)"),
+    ],
+    "requests-for-spares-are-not-passed-up": [
+        ("broadcast/spare_family.cc", "open(port, *asked);", ""),
+    ],
+    "a-request-opens-every-lane": [
+        ("broadcast/spare_family.cc", "open(port, *asked);", "open_all(*asked, now);"),
+    ],
+    "spares-open-without-a-wait": [
+        ("broadcast/spare_trees.cc", "kShortestTimeout = 10ms;", "kShortestTimeout = 10us;"),
+    ],
+    "spares-close-although-they-help": [
+        ("broadcast/spare_family.cc", "if (won) wanted_until_ = ", "if (won) "),
+    ],
+    "spares-never-close": [
+        ("broadcast/spare_family.cc", "if (now >= wanted_until_ && ", "if (false && "),
+    ],
+    "spares-carry-no-heads": [
+        ("broadcast/stream.cc", "if (!spare.listens_to(port)) continue;", "continue;"),
+    ],
+    "spare-heads-gain-no-hearsay": [
+        ("broadcast/head_tracker.cc", "caught_up_ ? hearsay_ + 1 : kUnknown",
+         "caught_up_ ? hearsay_ : kUnknown"),
+    ],
+    "no-bound-on-the-spares": [
+        ("node/node.cc", "while (held > limit)", "while (false)"),
+    ],
+    "no-memory-for-the-spares": [
+        ("node/node.cc", "tally_bytes + kSpareReserveBytes;", "tally_bytes / 64;"),
+    ],
     "no-signature-check": [
         ("broadcast/stream.cc", "if (!controller_.has_signed(",
          "if (false && !controller_.has_signed("),
@@ -157,6 +204,16 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "unknown-family-taken-for-a-spare": ("sim_test", "SpareForgery.AFamilyThat*"),
+    "requests-for-spares-are-not-passed-up": ("sim_test", "Spares.ARequestClimbs*"),
+    "a-request-opens-every-lane": ("sim_test", "ScarceMemory.ALiarThatAsks*"),
+    "spares-open-without-a-wait": ("sim_test", "Spares.CostNothing*"),
+    "spares-close-although-they-help": ("sim_test", "Spares.AnOutageCosts*"),
+    "spares-never-close": ("sim_test", "Spares.CloseOnce*"),
+    "spares-carry-no-heads": ("sim_test", "Spares.ANodeThatLives*"),
+    "spare-heads-gain-no-hearsay": ("sim_test", "Spares.ABlockThat*"),
+    "no-bound-on-the-spares": ("sim_test", "ScarceMemory.IsNotExceededWhen*"),
+    "no-memory-for-the-spares": ("sim_test", "ScarceMemory.*"),
     "recovery-stops-short-of-the-fence": ("sim_test", "CompromisedController.ItsSuccessorWaits*"),
     "trimmed-entries-never-proposed": ("sim_test", "RestartedController.ProposesAgain*"),
     "commit-to-a-vanished-segment": ("log_test", "PosixDiskTest.NothingBecomesDurable*"),
@@ -172,8 +229,9 @@ SCRIPTED = {
     "silent-trees-claim-nothing": ("sim_test", "Regression.SilentTreesDoNotSideWithLiars"),
 }
 
-# These run in CI. Each has once been in the system.
+# These run in CI. Each but the first has once been in the system.
 SAMPLE = [
+    "a-spares-root-is-believed",
     "signature-without-its-leading-zero",
     "no-fence",
     "generation-not-checked",
