@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "torus/trees.h"
 #include "torus/verifier.h"
 #include "wire/carrier.h"
 
@@ -116,9 +117,10 @@ Result<> check_settings(const Settings& settings) {
   }
 
   // Every source's trees are those of node 0, moved.
-  if (const auto height = verify_trees(shape, NodeId{0}, parent_table(shape, NodeId{0})); !height) {
+  if (const auto sound = verify_families(shape, NodeId{0}, family_roots(shape, NodeId{0}));
+      !sound) {
     return fail("the trees of {} are not independent ({}); choose another shape", shape.to_string(),
-                height.error());
+                sound.error());
   }
   return {};
 }

@@ -158,6 +158,7 @@ Result<> first_boot(const FirstBootOptions& options);
 struct TreesOptions {
   std::string shape;
   uint32_t source = 0;
+  uint32_t family = 0;
   bool json = false;
 };
 Result<> trees(const TreesOptions& options);

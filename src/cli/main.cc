@@ -246,7 +246,8 @@ void define_trees(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand("trees", "Print and verify a source's independent trees");
   auto& options = commands.bind(command, trees);
   command->add_option("--shape", options.shape, "The torus, such as 16x16x16")->required();
-  command->add_option("--source", options.source, "The node at the root")->required();
+  command->add_option("--source", options.source, "The controller's node")->required();
+  command->add_option("--family", options.family, "0 for its own trees (the default), or a spare");
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 

@@ -1,3 +1,4 @@
+#include "torus/trees.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "torus/verifier.h"
@@ -11,8 +12,14 @@ Result<> trees(const TreesOptions& options) {
     return fail("shape {} has no node {}; give a --source from 0 to {}", options.shape,
                 options.source, shape->nodes() - 1);
   }
-  const ParentTable parents = parent_table(*shape, NodeId(options.source));
-  const Result<uint32_t> height = verify_trees(*shape, NodeId(options.source), parents);
+  const std::vector<NodeId> roots = family_roots(*shape, NodeId(options.source));
+  if (options.family >= roots.size()) {
+    return fail("shape {} has no family {}; give a --family from 0 to {}", options.shape,
+                options.family, roots.size() - 1);
+  }
+  const NodeId root = roots[options.family];
+  const ParentTable parents = parent_table(*shape, root);
+  const Result<uint32_t> height = verify_trees(*shape, root, parents);
   TRY(height);
 
   if (options.json) {
@@ -23,7 +30,7 @@ Result<> trees(const TreesOptions& options) {
     return {};
   }
   fmt::print("{} trees from node {} of {}, verified independent: height {}, majority {}\n",
-             shape->links(), options.source, shape->to_string(), *height, shape->majority());
+             shape->links(), root, shape->to_string(), *height, shape->majority());
   fmt::print("{:>6}: its parent in each tree\n", "node");
   for (size_t node = 0; node < parents.size(); ++node) {
     fmt::print("{:>6}: {:>6}\n", node, fmt::join(parents[node], " "));

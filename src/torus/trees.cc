@@ -100,11 +100,13 @@ Routes routes_at(const Shape& shape, NodeId root, NodeId node) {
 }
 
 std::vector<NodeId> family_roots(const Shape& shape, NodeId source) {
-  std::vector<NodeId> roots;
-  for (uint32_t family = 0; family < kMaxFamilies; ++family) {
+  constexpr uint32_t kSpares = kMaxFamilies - 1;
+  std::vector<NodeId> roots{source};
+  for (uint32_t spare = 0; spare < kSpares; ++spare) {
     Coordinates at = shape.coordinates(source);
     for (size_t axis = 0; axis < shape.axes(); ++axis) {
-      at[axis] = (at[axis] + shape.side(axis) * family / kMaxFamilies) % shape.side(axis);
+      const uint32_t quarters = 1 + (spare + axis) % kSpares;
+      at[axis] = (at[axis] + shape.side(axis) * quarters / kMaxFamilies) % shape.side(axis);
     }
     const NodeId root = shape.node_at(at);
     if (std::ranges::find(roots, root) == roots.end()) roots.push_back(root);

@@ -25,9 +25,10 @@ struct Routes {
 
 Routes routes_at(const Shape& shape, NodeId root, NodeId node);
 
-// The root of each family of a source's trees. The first is the source. The spares lie a quarter, a
-// half and three quarters of the way round on every axis; a small torus has fewer, where those
-// coincide.
+// The root of each family of a source's trees. The first is the source. On every axis the spares
+// lie a quarter, a half and three quarters of the way round, and they take these in turn: the first
+// lies at (1/4, 1/2, 3/4), and the second at (1/2, 3/4, 1/4). A small torus has fewer spares, where
+// roots coincide.
 std::vector<NodeId> family_roots(const Shape& shape, NodeId source);
 
 }  // namespace toruscast

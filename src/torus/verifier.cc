@@ -100,4 +100,22 @@ Result<uint32_t> verify_trees(const Shape& shape, NodeId root, const ParentTable
   return height;
 }
 
+Result<> verify_families(const Shape& shape, NodeId source, const std::vector<NodeId>& roots,
+                         const std::function<ParentTable(const Shape&, NodeId root)>& trees_of) {
+  if (roots.empty() || roots.front() != source) {
+    return fail("family 0 is not rooted at the source, {}", source);
+  }
+  for (size_t family = 0; family < roots.size(); ++family) {
+    const NodeId root = roots[family];
+    if (root.value >= shape.nodes()) return fail("the root, {}, is not in the torus", root);
+    if (const size_t first = std::ranges::find(roots, root) - roots.begin(); first != family) {
+      return fail("families {} and {} are both rooted at node {}", first, family, root);
+    }
+    if (const auto height = verify_trees(shape, root, trees_of(shape, root)); !height) {
+      return fail("in family {}, {}", family, height.error());
+    }
+  }
+  return {};
+}
+
 }  // namespace toruscast

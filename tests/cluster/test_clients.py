@@ -106,7 +106,8 @@ class BadInput(ClusterTest):
                 (node.try_command("subscribe", "--after", "7"), "SOURCE:SEQ"),
                 (node.try_command("skip-gap"), "nothing to skip"),
                 (run("toruscast", "log", "dump", "--data", self.dir / "no"), str(self.dir / "no")),
-                (run("toruscast", "trees", "--shape", "3x3", "--source", 9), "from 0 to 8")]:
+                (run("toruscast", "trees", "--shape", "3x3", "--source", 9), "from 0 to 8"),
+                (run("toruscast", "trees", "--shape", "3x3", "--source", 0, "--family", 4), "from 0 to 3")]:
             self.assert_fails(done, advice)
 
     def test_each_bad_line_is_answered_in_its_place(self):

@@ -71,6 +71,23 @@ class CompromisedController : public ScriptedWorld {
     }
   }
 
+  // Three acceptors put the entry into their trees, and a liar gives a fourth vote on these ports.
+  EntryPtr commit_in_part(const std::vector<Port>& ports) {
+    EntryPtr a = sign("A");
+    recruit(5, {a});
+    tell(everybody, Lead{incarnation, last->index()});
+    tell({0, 1, 2}, Accept{a->bytes()});
+    for (uint8_t port : {0, 1, 2}) {
+      constexpr size_t kTagBytes = 16;
+      Certificate certificate = commit(a);
+      certificate.proofs[5] = certificate.proofs[5].subspan(port * kTagBytes, kTagBytes);
+      tell({port}, certificate);
+    }
+    for (Port port : ports) acceptor(5).inject_copy(port, *a);
+    world.run_for(5s);
+    return a;
+  }
+
   void expect_a_clean_start(Seq delivered) {
     world.replace_controller(kSource);
     publish(1);
@@ -187,20 +204,17 @@ TEST_F(CompromisedController, CannotTakeBackWhatItCommittedWithTheHelpOfAnAccept
 
 // A MAC cannot be passed on as a signature could, so the other acceptors never learn of the entry.
 TEST_F(CompromisedController, RevocationCompletesAnEntryThatOnlySomeNodesDelivered) {
-  const EntryPtr a = sign("A");
-  recruit(5, {a});
-  tell(everybody, Lead{incarnation, last->index()});
-  tell({0, 1, 2}, Accept{a->bytes()});
-  for (uint8_t port : {0, 1, 2}) {
-    constexpr size_t kTagBytes = 16;
-    Certificate certificate = commit(a);
-    certificate.proofs[5] = certificate.proofs[5].subspan(port * kTagBytes, kTagBytes);
-    tell({port}, certificate);
-  }
-  for (Port port : {Port(0), Port(1)}) acceptor(5).inject_copy(port, *a);
-  world.run_for(5s);
+  const EntryPtr a = commit_in_part({Port(0)});
   ASSERT_THAT(holders(a), testing::Not(IsEmpty()));
   ASSERT_LT(holders(a).size(), 100u);
+
+  acceptor(5).repair();
+  expect_a_clean_start(Seq(2));
+}
+
+TEST_F(CompromisedController, RevocationKeepsAnEntryThatTheSparesSpreadFromAFewNodes) {
+  const EntryPtr a = commit_in_part({Port(0), Port(1)});
+  ASSERT_EQ(holders(a).size(), 124u);
 
   acceptor(5).repair();
   expect_a_clean_start(Seq(2));

@@ -61,6 +61,32 @@ TEST(Trees, EveryParentIsAsItWasInVersionOne) {
             "8ccbae3435034b9f5e0af05a5bb090b0b5e7a0a90b03aa114bed94943ce276e4");
 }
 
+// If this has to change, so does kTreeRuleVersion.
+TEST(Trees, SparesAreRootedAsDocumented) {
+  const auto roots_of = [](const char* text, Coordinates source) {
+    const Shape shape = *Shape::parse(text);
+    std::vector<Coordinates> roots;
+    for (const NodeId root : family_roots(shape, shape.node_at(source))) {
+      roots.push_back(shape.coordinates(root));
+    }
+    return roots;
+  };
+  using Roots = std::vector<Coordinates>;
+  EXPECT_EQ(roots_of("16x16x16", {}), (Roots{{}, {4, 8, 12}, {8, 12, 4}, {12, 4, 8}}));
+  EXPECT_EQ(roots_of("6x6x6", {5, 0, 1}), (Roots{{5, 0, 1}, {0, 3, 5}, {2, 4, 2}, {3, 1, 4}}));
+  EXPECT_EQ(roots_of("2", {}), (Roots{{}, {1}}));
+}
+
+TEST(Trees, EveryFamilyOfEverySmallShapePassesTheVerifier) {
+  for (uint32_t sides = 1; sides < 6 * 6 * 6; ++sides) {
+    const Shape shape =
+        *Shape::parse(fmt::format("{}x{}x{}", 1 + sides % 6, 1 + sides / 6 % 6, 1 + sides / 36));
+    const NodeId source(shape.nodes() / 2);
+    const Result<> sound = verify_families(shape, source, family_roots(shape, source));
+    EXPECT_TRUE(sound) << shape.to_string() << ": " << sound.error();
+  }
+}
+
 TEST(Trees, HaveTheDocumentedHeights) {
   EXPECT_EQ(verified_height("4x4x4"), 7u);
   EXPECT_EQ(verified_height("8x8x8"), 14u);

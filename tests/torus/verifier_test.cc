@@ -129,5 +129,28 @@ TEST(Verifier, RejectsATableThatIsNotOfThisTorus) {
   EXPECT_THAT(changed([](ParentTable& t) { t[1][1] = kRoot; }), HasSubstr("share the cable"));
 }
 
+TEST(Verifier, RejectsSparesWithABadRootOrAFlawInAnyFamily) {
+  const std::vector<NodeId> roots = family_roots(kShape, kRoot);
+  const auto verdict = [](const Result<>& sound) { return sound ? "sound" : sound.error(); };
+  const auto with_roots = [&](const std::vector<NodeId>& others) {
+    return verdict(verify_families(kShape, kRoot, others));
+  };
+  EXPECT_EQ(with_roots(roots), "sound");
+  EXPECT_THAT(with_roots({roots[1], kRoot}), HasSubstr("not rooted at the source"));
+  EXPECT_THAT(with_roots({kRoot, roots[1], kRoot}), HasSubstr("families 0 and 2"));
+  EXPECT_THAT(with_roots({kRoot, roots[1], roots[1]}), HasSubstr("families 1 and 2"));
+  EXPECT_THAT(with_roots({kRoot, NodeId(4096)}), HasSubstr("not in the torus"));
+
+  for (size_t family = 0; family < roots.size(); ++family) {
+    const auto with_two_parents_swapped = [&](const Shape& shape, NodeId root) {
+      ParentTable table = parent_table(shape, root);
+      if (root == roots[family]) std::swap(table[1000][0], table[1000][2]);
+      return table;
+    };
+    EXPECT_THAT(verdict(verify_families(kShape, kRoot, roots, with_two_parents_swapped)),
+                HasSubstr(fmt::format("in family {}, ", family)));
+  }
+}
+
 }  // namespace
 }  // namespace toruscast
