@@ -5,6 +5,7 @@
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "config/hostlist.h"
+#include "site/racks.h"
 #include "site/site.h"
 
 namespace toruscast::cli {
@@ -51,6 +52,7 @@ Result<> init(const InitOptions& options) {
       "with every controller at its full rate, a log keeps at least {} of history. For more, lower "
       "max_bytes_per_s and max_entries_per_s, or raise retain_bytes",
       roughly(site->inventory().common.least_retention().count())));
+  for (const std::string& warning : rack_warnings(site->inventory())) warn(warning);
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "site/inventory.h"
 
 #include <algorithm>
+#include <map>
 
 #include "config/files.h"
 #include "config/hostlist.h"
@@ -60,6 +61,54 @@ void read_controllers(Section& top, Inventory& inventory) {
   }
 }
 
+// Blocks of one shape fill the torus, from node 0 on.
+void read_rack_shape(Section& top, Inventory& inventory) {
+  const Shape& shape = inventory.common.shape;
+  const Result<Shape> block = Shape::parse(top.text("rack_shape"));
+  bool fits = block && block->axes() == shape.axes();
+  for (size_t axis = 0; fits && axis < shape.axes(); ++axis) {
+    fits = block->side(axis) <= shape.side(axis);
+  }
+  if (!fits) {
+    top.reject("rack_shape", fmt::format("must be a block with {} sides that fits into {}",
+                                         shape.axes(), shape.to_string()));
+    return;
+  }
+  std::map<NodeId, std::vector<NodeId>> by_corner;
+  for (NodeId node; node.value < std::min<size_t>(shape.nodes(), inventory.hosts.size()); ++node) {
+    Coordinates corner = shape.coordinates(node);
+    for (size_t axis = 0; axis < shape.axes(); ++axis) {
+      corner[axis] -= corner[axis] % block->side(axis);
+    }
+    by_corner[shape.node_at(corner)].push_back(node);
+  }
+  for (auto& [corner, nodes] : by_corner) {
+    inventory.racks.push_back(
+        {fmt::format("the rack that starts at {}", inventory.hosts[corner.value]),
+         std::move(nodes)});
+  }
+}
+
+void read_racks(Section& top, Inventory& inventory) {
+  if (top.has("rack_shape")) read_rack_shape(top, inventory);
+  if (!top.has("rack")) return;
+  for (Section& section : top.tables("rack")) {
+    Rack rack{.name = "rack " + section.text("name")};
+    const auto hosts = expand_hostlist(section.text("hosts"));
+    if (!hosts) section.reject("hosts", "is wrong: " + hosts.error());
+    for (const std::string& host : hosts.value_or(std::vector<std::string>())) {
+      const Result<NodeId> node = inventory.find(host);
+      if (!node) {
+        section.reject("hosts", "is wrong: " + node.error());
+        break;
+      }
+      rack.nodes.push_back(*node);
+    }
+    std::ranges::sort(rack.nodes);
+    inventory.racks.push_back(std::move(rack));
+  }
+}
+
 std::vector<std::string> all_topics(const ControllerConfig& controller) {
   std::vector<std::string> topics = controller.topics;
   for (const RetiredTopic& retired : controller.retired_topics) topics.push_back(retired.topic);
@@ -86,6 +135,7 @@ Result<Inventory> load_inventory(const std::filesystem::path& file) {
   read_paths(*top, inventory.common);
   read_tuning(*top, inventory.common);
   read_controllers(*top, inventory);
+  read_racks(*top, inventory);
   read_grants(*top, inventory.common);
   if (top->has("signing_algorithm")) {
     const Result<Algorithm> algorithm = parse_algorithm(top->text("signing_algorithm"));

@@ -5,11 +5,18 @@
 
 namespace toruscast {
 
+// Hosts that can fail together: a rack, a chassis or a power feed. Racks may overlap.
+struct Rack {
+  std::string name;           // as in a sentence: "rack r7"
+  std::vector<NodeId> nodes;  // sorted
+};
+
 struct Inventory {
   // What every node's config has in common. The controllers have no keys yet.
   Config common;
   std::vector<std::string> hosts;      // by node
   std::vector<std::string> addresses;  // by node, each "host:port"
+  std::vector<Rack> racks;
   Algorithm signing_algorithm = Algorithm::kRsa;
 
   Result<NodeId> find(std::string_view host) const;

@@ -1,6 +1,7 @@
 """The procedures of docs/install.md and docs/runbook.md, on a cluster that `init` has written."""
 
 import hashlib
+import json
 import os
 import random
 import shutil
@@ -176,6 +177,51 @@ class Init(SiteTest):
             node.stop(signal.SIGTERM)
             while systemd.recv(999) != b"STOPPING=1":
                 continue
+
+
+class Layout(ClusterTest):
+    """Commands that need no daemon, on 4x4x4. Node 21 lies at (1, 1, 1)."""
+
+    def setUp(self):
+        self.inventory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-"))) / "inventory.toml"
+
+    def init(self, racks):
+        controllers = "".join(f'[[controller]]\nhost = "{host}"\ntopics = ["launch"]\n' for host in ["cn0", "cn21"])
+        self.inventory.write_text('cluster = "halvard"\nshape = "4x4x4"\nhosts = "cn[0-63]"\n'
+                                  f'signing_algorithm = "ed25519"\n{racks}\n{controllers}')
+        return run("toruscast", "init", self.inventory)
+
+    def warnings(self, racks):
+        done = self.init(racks)
+        self.assertEqual((done.returncode, done.stdout), (0, b""), "racks change no config")
+        return [line for line in done.stderr.decode().splitlines() if "warning" in line]
+
+    def test_init_warns_of_a_rack_that_holds_three_neighbours_of_a_controller(self):
+        self.assertNotIn(b"warning", self.init("").stderr)
+        self.assertEqual(self.warnings('rack_shape = "4x1x1"\n[[rack]]\nname = "a"\nhosts = "cn[20-22]"'), [])
+
+        [outside] = self.warnings('[[rack]]\nname = "a"\nhosts = "cn[37,22,20,63]"')
+        self.assertRegex(outside, r"rack a holds 3 of the 6 neighbours of controller cn21: cn\[20,22,37\]\. "
+                                  "While the rack is off, the controller stays up, but no node delivers")
+        self.assertNotIn("acknowledged", outside)
+
+        corner, centre = self.warnings('rack_shape = "3x3x3"')
+        self.assertRegex(corner, r"starts at cn0 holds 3 .* controller cn0: cn\[1,4,16\]\. The controller is in it "
+                                 "too.* No host of this rack would do better")
+        self.assertRegex(centre, "holds 6 .* controller cn21.* acknowledged messages may be lost.* cn0 has only 3")
+
+        for racks, advice in [('rack_shape = "2x2"', "3 sides"), ('rack_shape = "5x1x1"', "fits into 4x4x4"),
+                              ('[[rack]]\nname = "a"\nhosts = "cn[63-64]"', "cn64 is not one of the hosts")]:
+            self.assert_fails(self.init(racks), advice)
+
+    def test_a_spare_family_is_the_trees_of_another_root(self):
+        def parents(*options):
+            return json.loads(succeed("toruscast", "trees", "--shape", "4x4x4", "--json", *options))["parents"]
+
+        families = [parents("--source", 21, "--family", family) for family in range(4)]
+        roots = [family.index([]) for family in families]
+        self.assertEqual(roots, [21, 14, 35, 56])
+        self.assertEqual(families, [parents("--source", root) for root in roots])
 
 
 class UnderTraffic(SiteTest):
