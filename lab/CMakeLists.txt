@@ -21,7 +21,7 @@ toruscast_lab_folder(run      toruscast_lab_check)
 toruscast_lab_folder(fleet    toruscast_lab_run)
 
 # A model of tail stalls, checked against the simulator.
-toruscast_lab_folder(stalls   toruscast_lab_host toruscast_lab_sim)
+toruscast_lab_folder(stalls   toruscast_lab_sim toruscast_rollcall)
 
 toruscast_lab_folder(cli      toruscast_lab_fleet toruscast_lab_stalls)
 add_executable(toruscast-lab cli/main.cc)

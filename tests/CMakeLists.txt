@@ -25,8 +25,9 @@ add_test(NAME planted_bugs_fit COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/pl
 set_tests_properties(planted_bugs_fit PROPERTIES LABELS unit)
 
 toruscast_unit_tests(stalls toruscast_lab_stalls)
-add_test(NAME stalls_scattered COMMAND toruscast-lab stalls --shape 8x8x8 --trials 200 --jobs 2)
-set_tests_properties(stalls stalls_scattered PROPERTIES LABELS sim PROCESSORS 2)
+add_test(NAME stalls_scattered COMMAND toruscast-lab stalls --shape 8x8x8 --tables triples,scattered --trials 200 --jobs 2)
+add_test(NAME stalls_boxes COMMAND toruscast-lab stalls --shape 6x6x6 --tables liars --confirm 1 --jobs 2)
+set_tests_properties(stalls stalls_scattered stalls_boxes PROPERTIES LABELS sim PROCESSORS 2)
 
 toruscast_unit_tests(net toruscast_net)
 toruscast_unit_tests(config toruscast_config)

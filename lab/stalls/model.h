@@ -1,40 +1,24 @@
-// A model of who can decide one message of source 0 while some nodes are faulty. It knows the trees
-// and the majority rule, and nothing of time, windows or disks. A paused node, a dead one and a
-// liar are all the same to it: a vote that does not count for the truth.
+// The lab asks the model behind `toruscast check --without`, always about source 0: a torus looks
+// the same from every node, and so do the trees.
 #pragma once
 
-#include <vector>
-
-#include "torus/shape.h"
+#include "rollcall/outage.h"
 
 namespace toruscast::lab {
 
+using rollcall::Forecast;
+using rollcall::Outage;
+using rollcall::Rule;
+using rollcall::StallModel;
+
 using NodeSet = std::vector<NodeId>;  // sorted
 
-enum class Healing { kOff, kOn };
+constexpr NodeId kModelSource{0};
 
-class StallModel {
- public:
-  // A torus looks the same from every node, and so do the trees.
-  static constexpr NodeId kRoot{0};
+Outage outage_of(const Shape& shape, const NodeSet& faulty);
 
-  explicit StallModel(const Shape& shape);
-
-  const Shape& shape() const { return shape_; }
-  NodeId parent(NodeId node, Tree tree) const { return parents_[node.value][tree.value]; }
-
-  // The healthy nodes that get no majority. The source is neither faulty nor counted.
-  NodeSet stalled(const NodeSet& faulty, Healing healing) const;
-
- private:
-  struct Child {
-    NodeId node;
-    Tree tree;
-  };
-
-  Shape shape_;
-  std::vector<std::array<NodeId, kMaxLinks>> parents_;
-  std::vector<std::vector<Child>> children_;
-};
+// The healthy nodes that stall in the long run. Without healing they are counted for the first
+// entry, which can only flatter that rule.
+NodeSet stalled_by(const StallModel& model, const NodeSet& faulty, Rule rule);
 
 }  // namespace toruscast::lab

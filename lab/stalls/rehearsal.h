@@ -9,24 +9,40 @@ namespace toruscast::lab {
 struct Faults {
   NodeSet paused;
   NodeSet dead;
-  NodeSet liars;  // they collude, and have the source's key
+  NodeSet cut_off;  // they run, but every cable from them to another node is cut
+  NodeSet liars;    // they collude, and have the source's key
 
   NodeSet all() const;
 };
 
 class Rehearsal {
  public:
-  explicit Rehearsal(const Shape& shape);
+  explicit Rehearsal(const StallModel& model);
 
-  // The healthy nodes, the source aside, that do not deliver a message published under these
-  // faults. It is an error if any node delivers a wrong one, or still lacks it once they have
-  // ended.
-  Result<NodeSet> stalled(const Faults& faults);
+  // Publishes a few entries under these faults. It is an error if:
+  // - other nodes stall than the model says, or any delivers a wrong message;
+  // - a node that needs no spare takes longer than it may within the fault budget;
+  // - a node delivers everything but does not call itself ready;
+  // - a node still lacks a message once the faults have ended.
+  Result<> confirm(const Faults& faults);
+  // The same with enough entries to fill the windows of the stalled nodes, if the model says that
+  // more stall then.
+  Result<> confirm_long_run(const Faults& faults);
+
+  // The longest that the first message of an outage has taken to reach all who could have it.
+  Duration slowest() const { return slowest_; }
 
  private:
+  Result<> play(const Faults& faults, const NodeSet& expected, size_t entries);
+  void impose(const Faults& faults);
+  Result<> publish_first(const Faults& faults);
+  // The healthy nodes, the source aside, that have not delivered this much.
+  NodeSet lacking(const Faults& faults, Seq seq);
   Result<> settle();
 
+  const StallModel& model_;
   World world_;
+  Duration slowest_{};
 };
 
 }  // namespace toruscast::lab

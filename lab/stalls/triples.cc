@@ -1,6 +1,6 @@
 #include "lab/stalls/triples.h"
 
-#include "lab/host/parallel.h"
+#include "base/parallel.h"
 
 namespace toruscast::lab {
 namespace {
@@ -15,6 +15,10 @@ void add(Census& census, size_t stalled, uint64_t count, const NodeSet& example)
   placements.count += count;
 }
 
+void merge(Census& into, const Census& from) {
+  for (const auto& [stalled, found] : from) add(into, stalled, found.count, found.first);
+}
+
 // Who lies on whose paths. The trees are independent, so a node lies on at most one of another's.
 struct Paths {
   explicit Paths(const StallModel& model)
@@ -22,7 +26,8 @@ struct Paths {
         below(model.shape().nodes()) {
     for (NodeId node(1); node.value < model.shape().nodes(); ++node) {
       for (Tree in; in.value < kTrees; ++in) {
-        for (NodeId up = model.parent(node, in); up != model.kRoot; up = model.parent(up, in)) {
+        for (NodeId up = model.parent(node, kOwnFamily, in); up != kModelSource;
+             up = model.parent(up, kOwnFamily, in)) {
           tree[up.value][node.value] = in.value;
           below[up.value].push_back(node);
         }
@@ -51,6 +56,7 @@ class Search {
         add(census.plain, victims.size(), 1, paused);
         heal(victims, paused);
         add(census.healed, victims.size(), 1, paused);
+        if (!victims.empty()) census.stalling.push_back(paused);
         victims.clear();
       }
     }
@@ -67,8 +73,8 @@ class Search {
       if (one == kNoTree || one == two) continue;
       for (Tree in; in.value < kTrees; ++in) {
         if (in.value == one || in.value == two) continue;
-        for (NodeId up = model_.parent(victim, in); up != model_.kRoot;
-             up = model_.parent(up, in)) {
+        for (NodeId up = model_.parent(victim, kOwnFamily, in); up != kModelSource;
+             up = model_.parent(up, kOwnFamily, in)) {
           if (up < second) continue;
           if (victims_[up.value].empty()) thirds.push_back(up);
           victims_[up.value].push_back(victim);
@@ -82,7 +88,8 @@ class Search {
   void heal(NodeSet& victims, const NodeSet& paused) {
     const auto decides = [&](NodeId victim) {
       silent_[victim.value] = std::ranges::all_of(paused, [&](NodeId fault) {
-        const NodeId parent = model_.parent(victim, Tree(paths_.tree[fault.value][victim.value]));
+        const NodeId parent =
+            model_.parent(victim, kOwnFamily, Tree(paths_.tree[fault.value][victim.value]));
         return parent == fault || silent_[parent.value];
       });
       return !silent_[victim.value];
@@ -100,22 +107,33 @@ class Search {
 
 }  // namespace
 
-TripleCensus count_triples(const StallModel& model) {
+TripleCensus count_triples(const StallModel& model, size_t jobs) {
   INVARIANT(model.shape().links() == kTrees);
   const Paths paths(model);
   TripleCensus all;
   std::mutex mutex;
-  in_parallel(model.shape().nodes() - 1, [&](size_t i) -> Result<> {
+  in_parallel(model.shape().nodes() - 1, jobs, [&](size_t i) -> Result<> {
     const TripleCensus some = Search(model, paths).from(NodeId(i + 1));
     const std::lock_guard lock(mutex);
-    for (const auto& [stalled, found] : some.plain)
-      add(all.plain, stalled, found.count, found.first);
-    for (const auto& [stalled, found] : some.healed) {
-      add(all.healed, stalled, found.count, found.first);
-    }
+    merge(all.plain, some.plain);
+    merge(all.healed, some.healed);
+    all.stalling.insert(all.stalling.end(), some.stalling.begin(), some.stalling.end());
     return {};
   });
   return all;
+}
+
+Census count_among(const StallModel& model, const std::vector<NodeSet>& placements, Rule rule,
+                   size_t jobs) {
+  Census census;
+  std::mutex mutex;
+  in_parallel(placements.size(), jobs, [&](size_t i) -> Result<> {
+    const size_t stalled = stalled_by(model, placements[i], rule).size();
+    const std::lock_guard lock(mutex);
+    add(census, stalled, 1, placements[i]);
+    return {};
+  });
+  return census;
 }
 
 }  // namespace toruscast::lab

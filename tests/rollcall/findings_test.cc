@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include <random>
 #include <set>
 
@@ -137,6 +139,17 @@ TEST(Outage, ThreeLinksOfANodeStallItAndThreeOfAControllerStallAll) {
   outage.cut[62] = 1 << 2;
   EXPECT_THAT(would_stall(shape, kCaller, outage), ElementsAre(NodeId(62)));
   EXPECT_EQ(would_stall(shape, kCaller, without(shape, {1, 5, 25})).size(), 121u);
+}
+
+TEST(Outage, SparesCarryEverySourcePastADeadPlane) {
+  const Shape shape = *Shape::parse("8x8x8");
+  std::vector<uint32_t> plane(64);
+  std::iota(plane.begin(), plane.end(), 64);
+  const Outage outage = without(shape, plane);
+  EXPECT_EQ(StallModel(shape, NodeId(0)).long_run(outage, Rule::kOwnTrees).stalled.size(), 192u);
+  for (const uint32_t source : {0, 137, 300, 511}) {
+    EXPECT_THAT(would_stall(shape, NodeId(source), outage), IsEmpty()) << source;
+  }
 }
 
 }  // namespace
