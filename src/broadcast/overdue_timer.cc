@@ -15,8 +15,8 @@ void OverdueTimer::watch(Index index, Time now) {
   watched_ = index;
 }
 
-void OverdueTimer::advance(Index next, Time now) {
-  has_fired_ = false;
+void OverdueTimer::advance(Index next, bool was_needed, Time now) {
+  if (std::exchange(has_fired_, false) && was_needed) timeout_ /= 2;
   if (!watched_ || *watched_ >= next) return;
   watched_.reset();
   // If it is past its deadline and has not fired, this node itself was held up.

@@ -19,8 +19,9 @@ class OverdueTimer {
 
   // Starts timing this undecided entry, unless it is timing another or has fired.
   void watch(Index index, Time now);
-  // The stream has moved on to `next`.
-  void advance(Index next, Time now);
+  // The stream has moved on to `next`. If what the timer set off `was_needed` for that, it takes
+  // its backing off back.
+  void advance(Index next, bool was_needed, Time now);
   // It may start again, although the stream has not moved since it fired.
   void rearm() { has_fired_ = false; }
   // The wait has ended, or tells nothing of the trees.

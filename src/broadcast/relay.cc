@@ -94,10 +94,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
     if (index == child(port).cursor() && !child(port).has_room_for(piece_bytes)) return false;
     if (!child(port).holds(index)) context_.links.send(port, make_copy());
     child(port).sent(index, piece_bytes);
-    if (index >= tally.next()) {
-      undecided_[port.value].spend(piece_bytes + kCostPerEntryBytes);
-      passed_on_.set(tree.value);
-    }
+    if (index >= tally.next()) undecided_[port.value].spend(piece_bytes + kCostPerEntryBytes);
     return true;
   };
 

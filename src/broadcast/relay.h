@@ -1,8 +1,6 @@
 // Passing one source's stream on to the children in one family of trees.
 #pragma once
 
-#include <utility>
-
 #include "broadcast/child_progress.h"
 #include "broadcast/context.h"
 #include "broadcast/tally.h"
@@ -36,8 +34,6 @@ class Relay {
   bool send_round(const Tally& tally);
   // Whether the last round left something that waits only for room on a link, or an allowance.
   bool is_blocked() const { return blocked_; }
-  // Those in which it has passed on an undecided copy since it was last asked.
-  TreeSet take_trees_passed_on() { return std::exchange(passed_on_, {}); }
 
  private:
   TokenBucket& allowance(Port port, const Tally& tally);
@@ -56,7 +52,6 @@ class Relay {
   std::vector<TokenBucket> undecided_;
   bool at_root_;
   std::optional<Port> root_port_;  // if the root is a neighbour
-  TreeSet passed_on_;
   bool blocked_ = false;
 };
 

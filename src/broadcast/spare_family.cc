@@ -8,34 +8,53 @@ namespace {
 // Long enough for a request to go up a path and a copy to come down, while late copies still
 // arrive by the source's own trees.
 constexpr Duration kTrial = 50ms;
-constexpr Duration kHold = 1s;
+// An entry earns one credit or costs two. What is needed is of use to every entry, and what only
+// wins a race now and then runs out.
+constexpr int kMostCredit = 16;
+constexpr int kCostOfAMiss = 2;
 // The child has already waited. This only gives the timer something to double.
 constexpr Duration kShortestTimeoutForChild = 500us;
 
 }  // namespace
+
+void SpareFamily::Lease::begin_trial(Time now) {
+  held_ = true;
+  trial_ends_ = now + kTrial;
+}
+
+void SpareFamily::Lease::note_entry(bool was_of_use, Time now) {
+  credit_ = std::clamp(credit_ + (was_of_use ? 1 : -kCostOfAMiss), 0, kMostCredit);
+  held_ = credit_ > 0 || now < trial_ends_;
+}
 
 SpareFamily::SpareFamily(Context& context, Source source, Family family, NodeId root)
     : context_(context),
       trees_(context, source, family, root, context.settings.narrowest_lane_bytes()),
       lanes_(context.ports.size(), Lane{OverdueTimer(kShortestTimeoutForChild)}) {}
 
+bool SpareFamily::is_idle() const {
+  return std::ranges::none_of(context_.ports, [this](Port port) {
+    return trees_.relay().child(port).is_open() || trees_.is_open(port) ||
+           trees_.is_reported_open(port);
+  });
+}
+
 Index SpareFamily::asked_for() const { return std::ranges::max(asked_); }
 
-std::optional<Index> SpareFamily::asked_below(Port port) const {
-  std::optional<Index> asked;
-  for (Port child : context_.ports) {
-    if (trees_.routes().out[child.value] == trees_.routes().in[port.value] &&
-        trees_.relay().child(child).is_open()) {
-      asked = std::max(asked.value_or(Index()), asked_[child.value]);
+SpareFamily::Below SpareFamily::below(Port parent) const {
+  Below below;
+  for (Port port : context_.ports) {
+    const ChildProgress& child = trees_.relay().child(port);
+    if (child.is_open() && trees_.routes().out[port.value] == trees_.routes().in[parent.value]) {
+      below = {std::max(below.asked, asked_[port.value]), std::max(below.cursor, child.cursor())};
     }
   }
-  return asked;
+  return below;
 }
 
 void SpareFamily::receive(Port port, const Window& window) {
   trees_.relay().child(port).move_window(window);
   asked_[port.value] = trees_.relay().child(port).is_open() ? window.overdue : Index();
-  in_use_ = true;
 }
 
 void SpareFamily::link_down(Port port) {
@@ -47,22 +66,21 @@ void SpareFamily::open(Port port, Index overdue) {
   if (!listens_to(port)) return;
   trees_.set_open(port, true);
   lanes_[port.value].overdue = std::max(lanes_[port.value].overdue, overdue);
-  in_use_ = true;
 }
 
 void SpareFamily::close(Port port) {
   trees_.set_open(port, false);
-  lanes_[port.value].relayed_until = {};
+  lanes_[port.value].for_children = {};
   lanes_[port.value].overdue = {};
 }
 
 void SpareFamily::open_all(Index overdue, Time now) {
-  wanted_until_ = std::max(wanted_until_, now + kTrial);
+  for_itself_.begin_trial(now);
   for (Port port : context_.ports) open(port, overdue);
 }
 
 void SpareFamily::close_all() {
-  wanted_until_ = helped_until_ = {};
+  for_itself_ = {};
   for (Port port : context_.ports) {
     close(port);
     lanes_[port.value].timer.rearm();
@@ -71,48 +89,46 @@ void SpareFamily::close_all() {
 }
 
 void SpareFamily::decided(const Entry& entry, bool won, size_t wide_bytes, Time now) {
-  trees_.decided(entry);
-  if (!in_use_) return;
-  if (won) wanted_until_ = won_until_ = helped_until_ = now + kHold;
-  const TreeSet relayed = trees_.relay().take_trees_passed_on();
+  for_itself_.note_entry(won, now);
+  bool was_of_use = won;
+  bool any_open = false;
   for (Port port : context_.ports) {
     Lane& lane = lanes_[port.value];
-    lane.timer.advance(entry.index() + 1, now);
-    if (relayed[trees_.routes().in[port.value].value]) {
-      lane.relayed_until = helped_until_ = now + kHold;
-    }
-    if (now >= wanted_until_ && (now >= lane.relayed_until || !asked_below(port))) close(port);
+    const bool was_passed_on = trees_.tally().find(trees_.routes().in[port.value], entry.index()) &&
+                               below(port).cursor > entry.index();
+    lane.for_children.note_entry(was_passed_on, now);
+    lane.timer.advance(entry.index() + 1, was_passed_on, now);
+    if (!for_itself_.is_held() && !lane.for_children.is_held()) close(port);
+    was_of_use = was_of_use || was_passed_on;
+    any_open = any_open || trees_.is_open(port);
   }
-  trees_.set_lane_bytes(now < helped_until_ ? wide_bytes
-                                            : context_.settings.narrowest_lane_bytes());
+  trees_.decided(entry);
+  if (was_of_use) trees_.set_lane_bytes(wide_bytes);
+  if (!any_open) close_all();
 }
 
 void SpareFamily::pass_gap(Index next, Time now) {
   trees_.pass_gap(next);
-  for (Lane& lane : lanes_) lane.timer.advance(next, now);
+  for (Lane& lane : lanes_) lane.timer.advance(next, /*was_needed=*/false, now);
 }
 
 Time SpareFamily::serve_children(Time now) {
   Time wake = Time::max();
-  in_use_ = false;
   for (Port port : context_.ports) {
     Lane& lane = lanes_[port.value];
-    const std::optional<Index> asked = asked_below(port);
-    if (asked >= trees_.tally().next() && listens_to(port)) {
-      // The nodes above may have closed their lanes, if they have the entry that they last heard
-      // of.
-      if (asked > lane.overdue) lane.timer.rearm();
-      lane.timer.watch(*asked, now);
-      if (lane.timer.fire(now)) {
-        lane.relayed_until = std::max(lane.relayed_until, now + kTrial);
-        open(port, *asked);
-      }
-      wake = std::min(wake, lane.timer.deadline());
-    } else {
+    const Index asked = below(port).asked;
+    if (asked < trees_.tally().next() || !listens_to(port)) {
       lane.timer.stop();
+      continue;
     }
-    in_use_ = in_use_ || trees_.relay().child(port).is_open() || trees_.is_open(port) ||
-              trees_.is_reported_open(port);
+    // The nodes above may have closed their lanes, if they have the entry that they last heard of.
+    if (asked > lane.overdue) lane.timer.rearm();
+    lane.timer.watch(asked, now);
+    if (lane.timer.fire(now)) {
+      lane.for_children.begin_trial(now);
+      open(port, asked);
+    }
+    wake = std::min(wake, lane.timer.deadline());
   }
   return wake;
 }

@@ -7,9 +7,9 @@
 namespace toruscast {
 
 // A node opens all lanes for its own sake when an entry is overdue. It opens one lane for a child's
-// sake when that child asks for an overdue entry which this node lacks too. Either is a trial,
-// which is extended for as long as it helps. Lanes close only when an entry is decided, and never
-// those that brought it. So an outage costs one delay, however rarely the source publishes.
+// sake when that child asks for an overdue entry which this node lacks too. Lanes close only when
+// an entry is decided without them, so whatever brought one entry is still there for the next. That
+// is why an outage costs one delay, however rarely the source publishes.
 class SpareFamily {
  public:
   SpareFamily(Context& context, Source source, Family family, NodeId root);
@@ -18,9 +18,8 @@ class SpareFamily {
   const TreeFamily& trees() const { return trees_; }
   // The root lies on all six paths to every node, so nothing that it says in this family counts.
   bool listens_to(Port port) const { return port != trees_.root_port(); }
-  // While it is not, nothing below needs to be called but receive() and decided().
-  bool is_in_use() const { return in_use_; }
-  bool has_decided_lately(Time now) const { return now < won_until_; }
+  // No lane is open, and no child's.
+  bool is_idle() const;
   // The highest entry that a child has called overdue.
   Index asked_for() const;
 
@@ -30,8 +29,8 @@ class SpareFamily {
   // To free its memory. It opens again as it first did.
   void close_all();
 
-  // `won` says that this family's majority decided the entry. Lanes that help are `wide_bytes`
-  // wide.
+  // `won` says that this family's majority decided the entry. Once the family has been of use, its
+  // lanes are `wide_bytes` wide.
   void decided(const Entry& entry, bool won, size_t wide_bytes, Time now);
   void pass_gap(Index next, Time now);
 
@@ -42,25 +41,40 @@ class SpareFamily {
   }
 
  private:
+  // A reason to be open. It lasts for a trial, and then while it is of use to most entries.
+  class Lease {
+   public:
+    bool is_held() const { return held_; }
+    void begin_trial(Time now);
+    void note_entry(bool was_of_use, Time now);
+
+   private:
+    bool held_ = false;
+    int credit_ = 0;
+    Time trial_ends_;
+  };
+
   struct Lane {
     OverdueTimer timer;  // for the entry that the children in this lane's tree have asked for
-    Time relayed_until;  // open for the children's sake
-    Index overdue;       // as the parent is told
+    Lease for_children;
+    Index overdue;  // as the parent is told
+  };
+
+  // The children in one tree whose windows are open.
+  struct Below {
+    Index asked;   // the highest entry that one has called overdue
+    Index cursor;  // the furthest
   };
 
   void open(Port port, Index overdue);
   void close(Port port);
-  // Of the children in the tree that arrives on `port`: nothing if all their windows are closed.
-  std::optional<Index> asked_below(Port port) const;
+  Below below(Port parent) const;
 
   Context& context_;
   TreeFamily trees_;
+  Lease for_itself_;
   std::vector<Lane> lanes_;             // by the parent's port
   std::array<Index, kMaxLinks> asked_;  // by the child's port
-  Time wanted_until_;                   // open for this node's own sake
-  Time won_until_;
-  Time helped_until_;  // it has won, or a lane has been relayed
-  bool in_use_ = false;
 };
 
 }  // namespace toruscast

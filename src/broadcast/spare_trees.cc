@@ -9,6 +9,8 @@ constexpr Duration kShortestTimeout = 10ms;
 // A node that has no copy at all learns of an entry only from a child. Relaying for that child
 // nearly always brings it the entry, so it waits longer before it opens everything.
 constexpr Duration kShortestTimeoutWithoutCopy = 200ms;
+// For the operator, a node is on spares for this long after one has decided an entry.
+constexpr Duration kOnSparesFor = 1s;
 
 }  // namespace
 
@@ -24,28 +26,55 @@ SpareTrees::SpareTrees(Context& context, const Controller& controller, const Tre
   }
 }
 
-SpareFamily* SpareTrees::find(Family family) {
+// No healthy neighbour names a family that does not exist.
+SpareFamily* SpareTrees::find(Port port, Family family) {
   for (SpareFamily& spare : families_) {
     if (spare.trees().id() == family) return &spare;
   }
+  ++context_.port_status[port.value].bad_frames;
   return nullptr;
 }
 
+void SpareTrees::activate(SpareFamily& spare) {
+  if (std::ranges::count(active_, &spare) > 0) return;
+  spare.pass_gap(own_.tally().next(), context_.now);
+  active_.push_back(&spare);
+}
+
+bool SpareTrees::receive(Port port, const Copy& copy) {
+  ++context_.port_status[port.value].spare_copies;
+  SpareFamily* spare = find(port, copy.family);
+  return spare && spare->trees().receive(port, copy);
+}
+
+void SpareTrees::receive(Port port, const Window& window) {
+  if (SpareFamily* spare = find(port, window.family)) {
+    activate(*spare);
+    spare->receive(port, window);
+  }
+}
+
+void SpareTrees::link_down(Port port) {
+  for (SpareFamily& spare : families_) spare.link_down(port);
+}
+
 void SpareTrees::decided(const Entry& entry, Family by, Time now) {
-  for (OverdueTimer& timer : timers_) timer.advance(entry.index() + 1, now);
-  for (SpareFamily& spare : families_) {
-    spare.decided(entry, spare.trees().id() == by, own_.tally().lane_bytes(), now);
+  if (by != kOwnFamily) lately_until_ = now + kOnSparesFor;
+  for (OverdueTimer& timer : timers_) timer.advance(entry.index() + 1, by != kOwnFamily, now);
+  std::erase_if(active_, [](const SpareFamily* spare) { return spare->is_idle(); });
+  for (SpareFamily* spare : active_) {
+    spare->decided(entry, spare->trees().id() == by, own_.tally().lane_bytes(), now);
   }
 }
 
 void SpareTrees::pass_gap(Index next, Time now) {
-  for (OverdueTimer& timer : timers_) timer.advance(next, now);
-  for (SpareFamily& spare : families_) spare.pass_gap(next, now);
+  for (OverdueTimer& timer : timers_) timer.advance(next, /*was_needed=*/false, now);
+  for (SpareFamily* spare : active_) spare->pass_gap(next, now);
 }
 
 void SpareTrees::close_all() {
   for (OverdueTimer& timer : timers_) timer.rearm();
-  for (SpareFamily& spare : families_) spare.close_all();
+  for (SpareFamily* spare : active_) spare->close_all();
 }
 
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
@@ -56,10 +85,8 @@ Time SpareTrees::open_lanes(Time now) {
       timers_[port.value].watch(*newest, now);
     }
   }
-  for (const SpareFamily& spare : families_) {
-    if (spare.is_in_use() && spare.asked_for() >= tally.next()) {
-      timers_.back().watch(tally.next(), now);
-    }
+  for (const SpareFamily* spare : active_) {
+    if (spare->asked_for() >= tally.next()) timers_.back().watch(tally.next(), now);
   }
 
   Time wake = Time::max();
@@ -67,38 +94,31 @@ Time SpareTrees::open_lanes(Time now) {
   for (OverdueTimer& timer : timers_) {
     if (waits_for_disk) timer.stop();
     if (const auto overdue = timer.fire(now)) {
-      for (SpareFamily& spare : families_) spare.open_all(*overdue, now);
+      for (SpareFamily& spare : families_) {
+        activate(spare);
+        spare.open_all(*overdue, now);
+      }
     }
     wake = std::min(wake, timer.deadline());
   }
-  for (SpareFamily& spare : families_) {
-    if (spare.is_in_use()) wake = std::min(wake, spare.serve_children(now));
-  }
+  for (SpareFamily* spare : active_) wake = std::min(wake, spare->serve_children(now));
   return wake;
 }
 
 bool SpareTrees::send_round() {
   bool sent = false;
-  for (SpareFamily& spare : families_) {
-    if (spare.is_in_use()) sent |= spare.trees().send_round();
-  }
+  for (SpareFamily* spare : active_) sent |= spare->trees().send_round();
   return sent;
 }
 
 bool SpareTrees::is_blocked() const {
-  return std::ranges::any_of(families_, [](const SpareFamily& spare) {
-    return spare.is_in_use() && spare.trees().relay().is_blocked();
-  });
-}
-
-bool SpareTrees::have_decided_lately(Time now) const {
   return std::ranges::any_of(
-      families_, [now](const SpareFamily& spare) { return spare.has_decided_lately(now); });
+      active_, [](const SpareFamily* spare) { return spare->trees().relay().is_blocked(); });
 }
 
 size_t SpareTrees::tally_bytes() const {
   size_t total = 0;
-  for (const SpareFamily& spare : families_) total += spare.trees().tally().bytes();
+  for (const SpareFamily* spare : active_) total += spare->trees().tally().bytes();
   return total;
 }
 

@@ -14,9 +14,14 @@ class SpareTrees {
  public:
   SpareTrees(Context& context, const Controller& controller, const TreeFamily& own);
 
-  std::list<SpareFamily>& families() { return families_; }
   const std::list<SpareFamily>& families() const { return families_; }
-  SpareFamily* find(Family family);
+  // Those that are not idle. The others are left alone, and do not even follow the stream.
+  const std::vector<SpareFamily*>& active() const { return active_; }
+
+  // Returns whether a tally has changed.
+  bool receive(Port port, const Copy& copy);
+  void receive(Port port, const Window& window);
+  void link_down(Port port);
 
   // `by` is the family whose majority decided the entry.
   void decided(const Entry& entry, Family by, Time now);
@@ -28,14 +33,19 @@ class SpareTrees {
   bool send_round();
   bool is_blocked() const;
 
-  bool have_decided_lately(Time now) const;
+  bool have_decided_lately(Time now) const { return now < lately_until_; }
   size_t tally_bytes() const;
 
  private:
+  SpareFamily* find(Port port, Family family);
+  void activate(SpareFamily& spare);
+
   Context& context_;
   const Source source_;
   const TreeFamily& own_;
   std::list<SpareFamily> families_;
+  std::vector<SpareFamily*> active_;
+  Time lately_until_;
   // One for the copies that come on each port, so that a liar can make only its own slower. The
   // last is for the children's requests.
   std::vector<OverdueTimer> timers_;

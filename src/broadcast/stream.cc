@@ -32,34 +32,21 @@ void Stream::link_down(Port port) {
   backfill_.link_down(port);
   // A dead source's last word stays true.
   if (port != source_port_) heads_.forget(routes().in[port.value]);
-  for (SpareFamily& spare : spares_.families()) {
-    spare.link_down(port);
+  spares_.link_down(port);
+  for (const SpareFamily& spare : spares_.families()) {
     heads_.hear(spare.trees().id(), spare.trees().routes().in[port.value], {});
   }
   stir();
 }
 
 void Stream::receive(Port port, const Copy& copy) {
-  PortStatus& link = context_.port_status[port.value];
-  ++link.copies;
-  if (copy.family == kOwnFamily) {
-    stirred_ |= own_.receive(port, copy);
-  } else if (SpareFamily* spare = spares_.find(copy.family)) {
-    ++link.spare_copies;
-    stirred_ |= spare->trees().receive(port, copy);
-  } else {
-    ++link.bad_frames;
-  }
+  ++context_.port_status[port.value].copies;
+  stirred_ |= copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
 }
 
 void Stream::receive(Port port, const Window& window) {
-  if (window.family == kOwnFamily) {
-    own_.relay().child(port).move_window(window);
-  } else if (SpareFamily* spare = spares_.find(window.family)) {
-    spare->receive(port, window);
-  } else {
-    ++context_.port_status[port.value].bad_frames;
-  }
+  window.family == kOwnFamily ? own_.relay().child(port).move_window(window)
+                              : spares_.receive(port, window);
   stir();
 }
 
@@ -105,8 +92,8 @@ bool Stream::needs_step(Time now) const {
 EntryPtr Stream::decide() {
   if (context_.store.congested(source())) return nullptr;
   EntryPtr entry = decide_by(own_);
-  for (SpareFamily& spare : spares_.families()) {
-    if (!entry && spare.is_in_use()) entry = decide_by(spare.trees());
+  for (size_t i = 0; !entry && i < spares_.active().size(); ++i) {
+    entry = decide_by(spares_.active()[i]->trees());
   }
   return entry;
 }

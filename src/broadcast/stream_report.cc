@@ -31,8 +31,8 @@ void Stream::report(Time now, bool tick) {
     const Index start = heads_.start(routes().in[port.value]);
     const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
     if (has_room(port)) news_for_tick_ |= !own_.report_window(port, urgent);
-    for (SpareFamily& spare : spares_.families()) {
-      if (spare.is_in_use() && has_room(port)) news_for_tick_ |= !spare.report_window(port, urgent);
+    for (SpareFamily* spare : spares_.active()) {
+      if (has_room(port)) news_for_tick_ |= !spare->report_window(port, urgent);
     }
     if (has_room(port)) report_range(port, tick);
   }
@@ -56,22 +56,22 @@ void Stream::report_range(Port port, bool tick) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
   if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
+
+  RangeAdvert& told = advertised_[port.value];
+  const bool outran_child =
+      std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
+  if (!tick && !outran_child && extent.hearsay >= told.hearsay) {
+    news_for_tick_ = true;
+    return;
+  }
   for (const SpareFamily& spare : spares_.families()) {
     const TreeFamily& trees = spare.trees();
     extent.spares[trees.id().value - 1] =
         is_own() ? HeadClaim{next() - 1, 1}
                  : heads_.pass_on(trees.id(), trees.routes().out[port.value], next() - 1);
   }
-
-  RangeAdvert& told = advertised_[port.value];
   if (extent.hearsay == told.hearsay && extent.spares == told.spares &&
       (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
-    return;
-  }
-  const bool outran_child =
-      std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
-  if (!tick && !outran_child && extent.hearsay >= told.hearsay) {
-    news_for_tick_ = true;
     return;
   }
   context_.links.send(port, extent);
