@@ -49,7 +49,10 @@ struct Context {
   Time now;                          // of this step
   std::vector<TokenBucket> replay;   // by port: for reading the log, across connections
   std::vector<TokenBucket> detours;  // by the port that a Detour came in on
-  size_t tally_bytes_added = 0;      // since the tallies were last added up
+  // The recent mean, over all sources, of how long a majority has taken once more trees had spoken
+  // than there may be liars.
+  Duration typical_wait{};
+  size_t tally_bytes_added = 0;  // since the tallies were last added up
   bool short_of_allowance = false;
   bool waiting_for_read = false;
   Time rate_allows_at = Time::max();  // the earliest that a source in debt may go on

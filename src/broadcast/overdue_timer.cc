@@ -7,10 +7,11 @@
 namespace toruscast {
 
 // The timeout halves in kLongestTimeout, which just undoes one doubling in that time.
-void OverdueTimer::watch(Index index, Time now) {
+void OverdueTimer::watch(Index index, Duration shortest_timeout, Time now) {
   if (watched_ || has_fired_) return;
   const double halvings = std::chrono::duration<double>(now - since_) / kLongestTimeout;
-  timeout_ = std::max(shortest_, duration_cast<Duration>(timeout_ * std::exp2(-halvings)));
+  timeout_ = std::max(std::min(shortest_timeout, kLongestTimeout),
+                      duration_cast<Duration>(timeout_ * std::exp2(-halvings)));
   since_ = now;
   watched_ = index;
 }

@@ -15,10 +15,8 @@ class OverdueTimer {
  public:
   static constexpr Duration kLongestTimeout = 2s;
 
-  explicit OverdueTimer(Duration shortest_timeout) : shortest_(shortest_timeout) {}
-
   // Starts timing this undecided entry, unless it is timing another or has fired.
-  void watch(Index index, Time now);
+  void watch(Index index, Duration shortest_timeout, Time now);
   // The stream has moved on to `next`. If what the timer set off `was_needed` for that, it takes
   // its backing off back.
   void advance(Index next, bool was_needed, Time now);
@@ -27,12 +25,12 @@ class OverdueTimer {
   // The wait has ended, or tells nothing of the trees.
   void stop() { watched_.reset(); }
 
+  Duration elapsed(Time now) const { return watched_ ? now - since_ : Duration(); }
   Time deadline() const { return watched_ ? since_ + timeout_ : Time::max(); }
   // The entry that is overdue, once.
   std::optional<Index> fire(Time now);
 
  private:
-  Duration shortest_;
   Duration timeout_{};  // as of since_
   Time since_;
   std::optional<Index> watched_;

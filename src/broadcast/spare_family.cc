@@ -30,7 +30,7 @@ void SpareFamily::Lease::note_entry(bool was_of_use, Time now) {
 SpareFamily::SpareFamily(Context& context, Source source, Family family, NodeId root)
     : context_(context),
       trees_(context, source, family, root, context.settings.narrowest_lane_bytes()),
-      lanes_(context.ports.size(), Lane{OverdueTimer(kShortestTimeoutForChild)}) {}
+      lanes_(context.ports.size()) {}
 
 bool SpareFamily::is_idle() const {
   return std::ranges::none_of(context_.ports, [this](Port port) {
@@ -123,7 +123,7 @@ Time SpareFamily::serve_children(Time now) {
     }
     // The nodes above may have closed their lanes, if they have the entry that they last heard of.
     if (asked > lane.overdue) lane.timer.rearm();
-    lane.timer.watch(asked, now);
+    lane.timer.watch(asked, kShortestTimeoutForChild, now);
     if (lane.timer.fire(now)) {
       lane.for_children.begin_trial(now);
       open(port, asked);

@@ -2,10 +2,16 @@
 
 #include <algorithm>
 
+#include "broadcast/claims.h"
+
 namespace toruscast {
 namespace {
 
 constexpr Duration kShortestTimeout = 10ms;
+// On an overloaded cluster everything is late, and spares would only add to the load. Each timer
+// would learn that by firing, so all of them also follow the node's typical wait.
+constexpr int kTypicalWaitsToTimeout = 8;
+constexpr int kSmoothing = 16;
 // A node that has no copy at all learns of an entry only from a child. Relaying for that child
 // nearly always brings it the entry, so it waits longer before it opens everything.
 constexpr Duration kShortestTimeoutWithoutCopy = 200ms;
@@ -15,11 +21,7 @@ constexpr Duration kOnSparesFor = 1s;
 }  // namespace
 
 SpareTrees::SpareTrees(Context& context, const Controller& controller, const TreeFamily& own)
-    : context_(context),
-      source_(controller.source),
-      own_(own),
-      timers_(context.ports.size(), OverdueTimer(kShortestTimeout)) {
-  timers_.emplace_back(kShortestTimeoutWithoutCopy);
+    : context_(context), source_(controller.source), own_(own), timers_(context.ports.size() + 1) {
   const std::vector<NodeId> roots = family_roots(context.settings.shape, controller.node);
   for (Family family = kOwnFamily + 1; family.value < roots.size(); ++family) {
     families_.emplace_back(context, source_, family, roots[family.value]);
@@ -60,6 +62,11 @@ void SpareTrees::link_down(Port port) {
 
 void SpareTrees::decided(const Entry& entry, Family by, Time now) {
   if (by != kOwnFamily) lately_until_ = now + kOnSparesFor;
+  Claims<Duration> waits;
+  for (Port port : context_.ports) waits.add(timers_[port.value].elapsed(now));
+  const Duration wait = waits.reached_by(context_.settings.fault_budget + 1);
+  context_.typical_wait += (wait - context_.typical_wait) / kSmoothing;
+
   for (OverdueTimer& timer : timers_) timer.advance(entry.index() + 1, by != kOwnFamily, now);
   std::erase_if(active_, [](const SpareFamily* spare) { return spare->is_idle(); });
   for (SpareFamily* spare : active_) {
@@ -80,13 +87,16 @@ void SpareTrees::close_all() {
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
 Time SpareTrees::open_lanes(Time now) {
   const Tally& tally = own_.tally();
+  const Duration timeout =
+      std::max(kShortestTimeout, kTypicalWaitsToTimeout * context_.typical_wait);
   for (Port port : context_.ports) {
     if (const auto newest = tally.newest(own_.routes().in[port.value])) {
-      timers_[port.value].watch(*newest, now);
+      timers_[port.value].watch(*newest, timeout, now);
     }
   }
   for (const SpareFamily* spare : active_) {
-    if (spare->asked_for() >= tally.next()) timers_.back().watch(tally.next(), now);
+    if (spare->asked_for() >= tally.next())
+      timers_.back().watch(tally.next(), std::max(timeout, kShortestTimeoutWithoutCopy), now);
   }
 
   Time wake = Time::max();
