@@ -20,7 +20,8 @@ namespace toruscast {
 // with the least hearsay, which without an outage is the source's own.
 class HeadTracker {
  public:
-  static constexpr uint8_t kUnknown = 8;  // this much hearsay is worth nothing
+  // This much hearsay is worth nothing. The worst outage that the model finds needs 12 patches.
+  static constexpr uint8_t kUnknown = 16;
 
   explicit HeadTracker(const Settings& settings);
 
