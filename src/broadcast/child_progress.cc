@@ -12,7 +12,9 @@ void ChildProgress::move_window(const Window& window) {
   forget(sent_.begin(), sent_.begin() + std::min<uint64_t>(window.next - next_, sent_.size()));
   next_ = window.next;
   lane_bytes_ = window.lane_bytes;
-  if (!is_open()) rewind(next_);
+  if (is_open()) return;
+  closed_at_ = std::max(closed_at_, cursor());
+  rewind(next_);
 }
 
 bool ChildProgress::has_room() const {

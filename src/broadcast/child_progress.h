@@ -20,6 +20,8 @@ class ChildProgress {
   Index next() const { return next_; }
   // The first index that has not been sent.
   Index cursor() const { return next_ + sent_.size(); }
+  // The copy at cursor() had been sent before the child closed its window.
+  bool is_repeating() const { return cursor() < closed_at_; }
   // Whether the copy at cursor() fits, as far as its size is known.
   bool has_room() const;
   // Remembers the size, so that the copy is not read again only to find that it does not fit.
@@ -50,6 +52,7 @@ class ChildProgress {
 
   Index next_{1};
   Index held_;
+  Index closed_at_;  // the furthest cursor at which the window was closed
   size_t lane_bytes_ = 0;
   SentList sent_;  // from next_ on
   size_t sent_bytes_ = 0;

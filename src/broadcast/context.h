@@ -21,6 +21,7 @@ struct Context {
         now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
     replay.assign(ports.size(), TokenBucket(settings.replay_bytes, kReplayBytesPerS, now));
+    repeats.assign(ports.size(), TokenBucket(kRepeatBurstBytes, kRepeatBytesPerS, now));
     detours.assign(ports.size(), TokenBucket(kDetourBurstBytes, kDetourBytesPerS, now));
   }
 
@@ -48,6 +49,7 @@ struct Context {
   Bytes scratch;                     // for Carrier::cut
   Time now;                          // of this step
   std::vector<TokenBucket> replay;   // by port: for reading the log, across connections
+  std::vector<TokenBucket> repeats;  // by port: for windows that were closed and opened again
   std::vector<TokenBucket> detours;  // by the port that a Detour came in on
   // The recent mean, over all sources, of how long a majority has taken once more trees had spoken
   // than there may be liars.

@@ -38,9 +38,11 @@ void Relay::earn(const Entry& decided) {
   }
 }
 
-// The one that pays for the child's next copy.
-TokenBucket& Relay::allowance(Port port, const Tally& tally) {
-  return child(port).due() < tally.next() ? context_.replay[port.value] : undecided_[port.value];
+// Whether the allowances cover the child's next copy.
+bool Relay::can_afford(Port port, const Tally& tally) {
+  const bool is_decided = child(port).due() < tally.next();
+  return context_.can_afford(is_decided ? context_.replay[port.value] : undecided_[port.value]) &&
+         (!child(port).is_repeating() || context_.can_afford(context_.repeats[port.value]));
 }
 
 // A node that waited for its disk on one child's behalf would keep all the others waiting too.
@@ -58,8 +60,7 @@ bool Relay::send_round(const Tally& tally) {
   bool sent = false;
   for (Port port : context_.ports) {
     if (!child(port).is_open()) continue;
-    if (!context_.can_send(port) || !context_.can_afford(allowance(port, tally)) ||
-        !is_at_hand(port, tally)) {
+    if (!context_.can_send(port) || !can_afford(port, tally) || !is_at_hand(port, tally)) {
       blocked_ = true;
     } else if (send_one(port, tally)) {
       sent = true;
@@ -93,8 +94,10 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
     const size_t piece_bytes = context_.carrier.piece_bytes(entry_bytes);
     if (index == child(port).cursor() && !child(port).has_room_for(piece_bytes)) return false;
     if (!child(port).holds(index)) context_.links.send(port, make_copy());
+    const size_t cost = piece_bytes + kCostPerEntryBytes;
+    if (index >= tally.next()) undecided_[port.value].spend(cost);
+    if (child(port).is_repeating()) context_.repeats[port.value].spend(cost);
     child(port).sent(index, piece_bytes);
-    if (index >= tally.next()) undecided_[port.value].spend(piece_bytes + kCostPerEntryBytes);
     return true;
   };
 

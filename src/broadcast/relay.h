@@ -36,7 +36,7 @@ class Relay {
   bool is_blocked() const { return blocked_; }
 
  private:
-  TokenBucket& allowance(Port port, const Tally& tally);
+  bool can_afford(Port port, const Tally& tally);
   bool is_at_hand(Port port, const Tally& tally);
   bool may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const;
   bool send_one(Port port, const Tally& tally);

@@ -74,6 +74,28 @@ TEST_F(Attack, AskingForTheWholeLogAgainAndAgain) {
   EXPECT_EQ(take<Copy>(victim, attacker), 32u);
 }
 
+// The allowance for catching up is far too large to stop this.
+TEST(AttackOnARelay, ClosingAndOpeningWindowsWithoutEnd) {
+  Solo victim(Solo::settings_of(NodeId(4)));
+  for (Port port; port.value < 6; ++port) victim.reconnect(port);
+  EntryPtr last;
+  for (int entries = 0; entries < 8; ++entries) {
+    last = victim.seal(last, 60 * KiB);
+    for (Port port; port.value < 6; ++port) victim.hear_copy(port, *last);
+    victim.turn();
+  }
+  size_t copies = 0;
+  keep_up(victim, [&](uint64_t) {
+    for (Family family; family.value < kMaxFamilies; ++family) {
+      victim.hear(Port(0), Window{kSource, Index(1), 0, family});
+      victim.hear(Port(0), Window{kSource, Index(1), kMaxLaneBytes, family});
+    }
+    copies += take<Copy>(victim, Port(0));
+  });
+  EXPECT_GT(copies, 8 * kMaxFamilies);
+  EXPECT_LT(copies * 15 * KiB, kRepeatBurstBytes + 11 * kRepeatBytesPerS);
+}
+
 TEST_F(Attack, AWindowThatNothingFits) {
   deliver(2, 60 * KiB);
   keep_up(victim, [&](uint64_t) { victim.hear(attacker, Window{kSource, Index(1), 1}); });
