@@ -93,12 +93,15 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
 
 // A tree that is silent may know of more, and must not side with those that claim little.
 Index HeadTracker::ceiling() const {
-  Claims<Index> heads;
-  for (Tree tree; tree.value < trees_; ++tree) {
-    const HeadClaim& claim = heard_[best_.value][tree.value];
-    heads.add(claim.hearsay < kUnknown ? claim.head : Index{UINT64_MAX});
+  Index least{UINT64_MAX};
+  for (const FamilyClaims& family : heard_) {
+    Claims<Index> heads;
+    for (size_t tree = 0; tree < trees_; ++tree) {
+      heads.add(family[tree].hearsay < kUnknown ? family[tree].head : Index{UINT64_MAX});
+    }
+    least = std::min(least, heads.reached_by(trees_ - majority_ + 1));
   }
-  return heads.reached_by(trees_ - majority_ + 1);
+  return least;
 }
 
 // Silence is no evidence: a tree that is quiet may be an honest one that restarts, beside liars

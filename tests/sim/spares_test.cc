@@ -82,6 +82,27 @@ TEST_F(Spares, ANodeThatLivesOnThemIsReadyAndSaysSo) {
   EXPECT_FALSE(stream_at(at(1, 0, 0)).on_spares);
 }
 
+// The lie keeps a majority of the node's own trees in touch with it, but only a spare's agree.
+TEST_F(Spares, ALiarFarAwayDoesNotKeepANodeWithTwoDeadNeighboursFromBeingReady) {
+  const Shape& shape = world.shape();
+  const NodeId victim = at(2, 2, 2);
+  const auto parent = [&](NodeId node, uint8_t tree) {
+    return shape.neighbour(node, parent_port(shape, kController, node, Tree(tree)));
+  };
+  take_out(world, {parent(victim, 0), parent(victim, 1)}, Absence::kDead);
+  Machine& liar = world.machine(parent(parent(victim, 2), 2));
+  liar.intercept({.on_send = [&](Port port, const Frame& frame) {
+    if (!std::holds_alternative<RangeAdvert>(frame)) return true;
+    RangeAdvert lie = std::get<RangeAdvert>(frame);
+    lie.head = Index(1ull << 40);
+    liar.inject(port, lie);
+    return false;
+  }});
+  deliver({victim});
+  world.run_for(kCatchUpBound);
+  EXPECT_EQ(world.lagging({victim}, {kSource}), "");
+}
+
 // The block keeps its inner links, so its nodes could go on reassuring each other.
 TEST_F(Spares, ABlockThatIsCutOffStopsBeingReady) {
   take_out(world, plane, Absence::kDead);
