@@ -39,8 +39,6 @@ bool SpareFamily::is_idle() const {
   });
 }
 
-Index SpareFamily::asked_for() const { return std::ranges::max(asked_); }
-
 SpareFamily::Below SpareFamily::below(Port parent) const {
   Below below;
   for (Port port : context_.ports) {

@@ -20,8 +20,6 @@ class SpareFamily {
   bool listens_to(Port port) const { return port != trees_.root_port(); }
   // No lane is open, and no child's.
   bool is_idle() const;
-  // The highest entry that a child has called overdue.
-  Index asked_for() const;
 
   void receive(Port port, const Window& window);
   void link_down(Port port);

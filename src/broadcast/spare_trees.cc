@@ -12,16 +12,13 @@ constexpr Duration kShortestTimeout = 10ms;
 // would learn that by firing, so all of them also follow the node's typical wait.
 constexpr int kTypicalWaitsToTimeout = 8;
 constexpr int kSmoothing = 16;
-// A node that has no copy at all learns of an entry only from a child. Relaying for that child
-// nearly always brings it the entry, so it waits longer before it opens everything.
-constexpr Duration kShortestTimeoutWithoutCopy = 200ms;
 // For the operator, a node is on spares for this long after one has decided an entry.
 constexpr Duration kOnSparesFor = 1s;
 
 }  // namespace
 
 SpareTrees::SpareTrees(Context& context, const Controller& controller, const TreeFamily& own)
-    : context_(context), source_(controller.source), own_(own), timers_(context.ports.size() + 1) {
+    : context_(context), source_(controller.source), own_(own), timers_(context.ports.size()) {
   const std::vector<NodeId> roots = family_roots(context.settings.shape, controller.node);
   for (Family family = kOwnFamily + 1; family.value < roots.size(); ++family) {
     families_.emplace_back(context, source_, family, roots[family.value]);
@@ -93,10 +90,6 @@ Time SpareTrees::open_lanes(Time now) {
     if (const auto newest = tally.newest(own_.routes().in[port.value])) {
       timers_[port.value].watch(*newest, timeout, now);
     }
-  }
-  for (const SpareFamily* spare : active_) {
-    if (spare->asked_for() >= tally.next())
-      timers_.back().watch(tally.next(), std::max(timeout, kShortestTimeoutWithoutCopy), now);
   }
 
   Time wake = Time::max();
