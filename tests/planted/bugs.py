@@ -17,34 +17,36 @@ BUGS = {
     ],
     # Each spare copy also counts as the vote of the source's own tree of that number.
     "families-share-a-tally": [
-        ("broadcast/stream.cc", "stirred_ |= spare->trees().receive(port, copy);",
-         "if (spare->trees().receive(port, copy)) { stirred_ = true; "
-         "for (Port own : context_.ports) "
-         "if (routes().in[own.value] == spare->trees().routes().in[port.value] && !own_.tally().find("
-         "routes().in[own.value], copy.index)) own_.receive(own, copy); }"),
+        ("broadcast/stream.cc", "++context_.port_status[port.value].copies;",
+         "for (const SpareFamily& spare : spares_.families()) for (Port own : context_.ports) { "
+         "const Tree tree = spare.trees().routes().in[port.value]; "
+         "if (spare.trees().id() == copy.family && spare.trees().is_open(port) && "
+         "routes().in[own.value] == tree && !own_.tally().find(tree, copy.index)) "
+         "stirred_ |= own_.receive(own, copy); }"),
     ],
     "undecided-copy-passed-on-in-another-family": [
-        ("broadcast/spare_trees.cc", "sent |= spare.trees().send_round();",
-         "sent |= spare.trees().send_round() || spare.trees().relay().send_round(own_.tally());"),
+        ("broadcast/spare_trees.cc", "sent |= spare->trees().send_round();",
+         "sent |= spare->trees().send_round() || spare->trees().relay().send_round(own_.tally());"),
     ],
     "unknown-family-taken-for-a-spare": [
         ("broadcast/spare_trees.cc", "spare.trees().id() == family)",
          "spare.trees().id().value == (family.value - 1) % 3 + 1)"),
     ],
     "requests-for-spares-are-not-passed-up": [
-        ("broadcast/spare_family.cc", "open(port, *asked);", ""),
+        ("broadcast/spare_family.cc", "open(port, asked);", ""),
     ],
     "a-request-opens-every-lane": [
-        ("broadcast/spare_family.cc", "open(port, *asked);", "open_all(*asked, now);"),
+        ("broadcast/spare_family.cc", "open(port, asked);", "open_all(asked, now);"),
     ],
     "spares-open-without-a-wait": [
         ("broadcast/spare_trees.cc", "kShortestTimeout = 10ms;", "kShortestTimeout = 10us;"),
     ],
     "spares-close-although-they-help": [
-        ("broadcast/spare_family.cc", "if (won) wanted_until_ = ", "if (won) "),
+        ("broadcast/spare_family.cc", "for_itself_.note_entry(won, now);",
+         "for_itself_.note_entry(false, now);"),
     ],
     "spares-never-close": [
-        ("broadcast/spare_family.cc", "if (now >= wanted_until_ && ", "if (false && "),
+        ("broadcast/spare_family.cc", "if (!for_itself_.is_held() && ", "if (false && "),
     ],
     "spares-carry-no-heads": [
         ("broadcast/stream.cc", "if (!spare.listens_to(port)) continue;", "continue;"),
@@ -52,6 +54,9 @@ BUGS = {
     "spare-heads-gain-no-hearsay": [
         ("broadcast/head_tracker.cc", "caught_up_ ? hearsay_ + 1 : kUnknown",
          "caught_up_ ? hearsay_ : kUnknown"),
+    ],
+    "windows-reopened-without-a-limit": [
+        ("broadcast/relay.cc", "if (child(port).is_repeating()) context_", "if (false) context_"),
     ],
     "no-bound-on-the-spares": [
         ("node/node.cc", "while (held > limit)", "while (false)"),
@@ -212,6 +217,7 @@ SCRIPTED = {
     "spares-never-close": ("sim_test", "Spares.CloseOnce*"),
     "spares-carry-no-heads": ("sim_test", "Spares.ANodeThatLives*"),
     "spare-heads-gain-no-hearsay": ("sim_test", "Spares.ABlockThat*"),
+    "windows-reopened-without-a-limit": ("sim_test", "AttackOnARelay.ClosingAndOpening*"),
     "no-bound-on-the-spares": ("sim_test", "ScarceMemory.IsNotExceededWhen*"),
     "no-memory-for-the-spares": ("sim_test", "ScarceMemory.*"),
     "recovery-stops-short-of-the-fence": ("sim_test", "CompromisedController.ItsSuccessorWaits*"),

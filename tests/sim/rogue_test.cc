@@ -30,10 +30,15 @@ class RogueInSpares : public ScriptedWorld {
 };
 
 TEST_F(RogueInSpares, ALiarTellsOneLieInEveryFamilyThatItIsAskedFor) {
-  world.machine(kNeighbour).set_plan({{.kind = Act::kAskSpares}});
   world.machine(kRogue).set_plan({{.kind = Act::kLie}});
-  world.run_for(5ms);
   const Index index = controller().store().next(kSource);
+  // These windows stay where they are, also if the neighbour decides before the rogue does.
+  for (Family spare(1); spare.value < kMaxFamilies; ++spare) {
+    world.machine(kNeighbour)
+        .inject(*world.shape().port_to(kNeighbour, kRogue),
+                Window{kSource, index, kMaxLaneBytes, spare});
+  }
+  world.run_for(5ms);
   publish(2);
   world.run_for(1s);
 
