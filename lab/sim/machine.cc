@@ -239,7 +239,9 @@ void Machine::audit() {
     if (seen.ports[port.value].bad_frames == 0 || ledger_.was_ever_rogue(neighbour)) continue;
     ledger_.violate("false blame: n{} counts bad frames from n{}", id(), neighbour);
   }
-  if (const size_t bound = settings_.tally_bytes + kSpareReserveBytes; seen.tally_bytes > bound) {
+  const bool may_hold_spares = std::ranges::any_of(seen.ports, &PortStatus::spare_copies);
+  const size_t bound = settings_.tally_bytes + (may_hold_spares ? kSpareReserveBytes : 0);
+  if (seen.tally_bytes > bound) {
     ledger_.violate("memory: n{} holds {} bytes of copies, and may hold {}", id(), seen.tally_bytes,
                     bound);
   }
