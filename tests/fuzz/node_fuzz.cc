@@ -222,13 +222,15 @@ class Siege final : public Links {
     play({kKind<Accepted>, kKind<Progress>}, recent_entry());
   }
 
-  // A spare takes copies only once an entry is overdue, here or at a child.
+  // A spare takes copies only once an entry is overdue.
   void decide_on_spares() {
-    const EntryPtr entry = mint();
-    attack(choose_.flag() ? kKind<Copy> : kKind<Window>, entry, /*mostly_spared=*/true);
+    const EntryPtr entry = sealed(header_after(kSource, log_->newest(kSource)), 1, 8);
+    Copy copy{kSource, entry->index(), entry->digest(), uint32_t(entry->bytes().size())};
+    deliver(copy, *entry, ~(size_t{1} << choose_.below(links())));
     node_->step(now_);
     node_->step(now_ += 3s);
-    play({kKind<Copy>, kKind<Copy>}, entry);
+    copy.family = Family(1 + choose_.below(kMaxFamilies - 1));
+    deliver(copy, *entries_.emplace_back(entry), choose_.rarely() ? choose_.below(64) : 0);
   }
 
   // The same for a lock and its release.
@@ -249,13 +251,15 @@ class Siege final : public Links {
   }
 
   // The same frame on any set of links, so that majorities and quorums come easily.
-  void attack(size_t kind, EntryPtr entry = nullptr, bool mostly_spared = false) {
+  void attack(size_t kind, EntryPtr entry = nullptr) {
     if (!entry) entry = recent_entry();
     if (!entry) entry = mint();
-    size_t spared = choose_.flag() ? choose_.below(1 << links()) : 0;
-    if (mostly_spared) spared = ~(size_t{1} << choose_.below(links()));
+    const size_t spared = choose_.flag() ? choose_.below(1 << links()) : 0;
     const Bytes bytes = choose_.near(entry->bytes());
-    const Frame frame = frame_about(*entry, kind, bytes);
+    deliver(frame_about(*entry, kind, bytes), *entry, spared);
+  }
+
+  void deliver(const Frame& frame, const Entry& entry, size_t spared) {
     const std::vector<NodeId> roots = family_roots(settings_.shape, kController);
     Bytes scratch;
     for (Port port; port.value < links(); ++port) {
@@ -264,7 +268,7 @@ class Siege final : public Links {
       if (auto* copy = std::get_if<Copy>(&its_own)) {
         const NodeId root = roots[copy->family.value % roots.size()];
         const Routes routes = routes_at(settings_.shape, root, settings_.self);
-        copy->piece = Carrier(links()).cut(*entry, routes.in[port.value], scratch);
+        copy->piece = Carrier(links()).cut(entry, routes.in[port.value], scratch);
       }
       if (auto* detour = std::get_if<Detour>(&its_own); detour && choose_.flag())
         detour->from = port;
