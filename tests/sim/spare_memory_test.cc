@@ -135,8 +135,8 @@ TEST_F(ScarceMemory, TwoFloodersDoNotKeepTheSparesFromHelping) {
   }
 }
 
-// Each of its 18 lanes costs one copy of an entry for each link on that one path to the root. That
-// is for busy sources: while a source is silent, a request slowly spreads to other paths.
+// Each of its 18 lanes costs one copy of an entry for each link on that one path to the root,
+// however long the source is silent.
 TEST_F(ScarceMemory, ALiarThatAsksForEverySpareIsServedAlongItsOwnPathsOnly) {
   constexpr int kMessages = 5;
   const Shape& shape = world.shape();
@@ -155,6 +155,7 @@ TEST_F(ScarceMemory, ALiarThatAsksForEverySpareIsServedAlongItsOwnPathsOnly) {
   const uint64_t before = world.ledger().spare_copies();
   for (int message = 0; message < kMessages; ++message) {
     ask_for_every_spare(liar);
+    if (message == 0) world.run_for(3s);
     deliver_from_all(without(world.nodes(), {liar}), 1, 64);
   }
   EXPECT_GT(world.ledger().spare_copies(), before);
