@@ -1,0 +1,89 @@
+# When to open the spare trees, and when to close them
+
+## The problem
+
+With its own trees alone, one paused plane of 8x8x8 stalled 320 of the 448 healthy nodes. A model showed that three
+[spare families](../docs/spare-trees.md) bring every such outage to zero. It left open when they run. Always
+would be four times the bytes, and the network is what runs out first at full size.
+
+Figures are from a 32-vCPU AMD VM with logs on tmpfs.
+
+## Simpler designs that we did not build
+
+These were rejected by argument, and not measured.
+
+- **Decide on four neighbours that have decided.** That is bootstrap percolation with a threshold of four. A flat
+  front has one such neighbour, so it never moves.
+- **Six straight rays in place of trees.** A slab is infinite in four of the six directions.
+- **Votes only in the spares, with the bytes fetched apart.** It would make an open spare nearly free, but needs a second
+  way to move payloads, with requests, timeouts and its own liars.
+
+So a spare is the same tally and the same relay as the source's own trees, and all that is new is when its lanes are open.
+
+## Opening
+
+We wanted to open only on evidence that no liar can give, such as three copies. But a node at the edge of a slab may
+have one copy, so one must be enough, and the timer has to be safe against a liar by itself. It is TCP's
+retransmission timer, one for each port: what a liar invents lengthens the timeout of its own tree.
+
+| | what we saw |
+|---|---|
+| Timers for each source and port (45d9d86) | On an overloaded 12x3x3 with no fault, 1.36 million spare copies, and `wire_ratio` rose from 1.42 to 1.76. Each of 240 timers on a node had to learn by firing, seven times. |
+| They also follow the node's mean wait (d3d67ea) | 0.25 million, and 1.46 beside 1.41. Latency was seconds with and without spares, and within the spread. |
+| A node with no copy opened everything 200 ms after a child's request (72bc69c) | We added it so that the daemon would reach exactly what the model does. One request then spread over the whole torus: on a quiet source, a liar caused 3,000 spare copies beside 1,296 real ones (simulated). The model showed that no box needs it, so the model took the condition and the timer went (41198c4). |
+
+## Closing
+
+The hard part is that success hides the outage. Once a few nodes decide by a spare, they heal the source's own trees,
+and all looks well. A lease that simply ends would stall the slab again each time.
+
+The way out was an invariant: close only what the last entry did not use. Whatever brought that entry everywhere is
+then still open, so closing never causes a stall.
+
+| | spare copies in `bench/rack.toml` |
+|---|---|
+| Stay open for a second after any use (72bc69c) | 518,000 to 549,000. All three families win a race now and then, so all stay open. |
+| A use earns one credit and a miss costs two (45d9d86, and later commits) | 342,000 to 370,000 |
+
+That is still about 0.4 of the source's own copies during the outages. Sending a shard only once on a link, whichever
+families want it, is the next thing to try.
+
+## What else we got wrong
+
+- **Idle spares were not free.** We counted their instructions and expected under 1%. The first version cost 3.5% of the
+  CPU and 7% of p99 at peak, probably in cache misses. Now an idle spare is not touched at all.
+- **Memory.** A fixed share for each of 720 spare lanes would have added 16 to 24 MiB. They now borrow what the own lanes leave
+  empty, and the source that holds the most gives it back. The timer's backing off keeps that from thrashing.
+- **Readiness.** A slab that delivered by spares would have said `catching-up` for the whole outage. Heads now travel in
+  the spares too. We first allowed 8 patches, and the model found outages that need 12. With 16, a block that is cut
+  off takes up to 3 s longer than before to stop saying `ready`, by our reckoning of one patch a tick. We also chose one family by its hearsay alone, and seeds
+  10728 and 29108 showed one liar keeping a node from `ready` that way.
+- **A liar that closes and reopens its windows** had the same entries sent again from the allowance for catching up, and raised p99
+  by 1.2 to 1.4 times. It could do that in the source's own trees before. Repeats now have a small allowance of their own.
+
+## The cost
+
+Commit 28771b8, the median of three runs that alternate with 2edac19, and the worst in brackets.
+
+| `bench/peak.toml` from second 2 | p99 ms | cores a node | `wire_ratio` |
+|---|---|---|---|
+| before | 32.9 (41.5) | 0.480 (0.520) | 1.582 |
+| with spares | 33.8 (41.7) | 0.492 (0.520) | 1.586 |
+
+| `bench/greedy.toml` from second 2 | p99 ms | largest node, MiB |
+|---|---|---|
+| no liar | 33.0 (39.6) | 33.5 |
+| it asks for every spare | 34.0 (45.8) | 33.7 |
+| it also reopens them 25 times a second | 33.9 (36.7) | 33.8 |
+
+| `bench/rack.toml`, the other nodes | p99 ms | slowest |
+|---|---|---|
+| calm | 24.8 (26.2) | 28.7 (30.3) |
+| a plane paused | 26.3 (29.3) | 50.0 (52.5) |
+| a block killed | 18.9 (19.0) | 20.9 (21.0) |
+| a block slowed by 200 ms | 21.8 (22.2) | 23.7 (24.5) |
+| the whole run, with the catching up | 24.3 (27.3) | 52.5 (61.2) |
+
+These flatter the spares. Each message wakes 216 processes on 32 cores, so calm latency is mostly the wait for a core, and an
+outage frees some. A phase has about 240 messages. At three times the rate (d3d67ea, one run) the outages again had the calm p99, but it
+was up to 3.7 times that while the boxes caught up, with most cores busy.
