@@ -60,6 +60,10 @@ Result<> Rehearsal::play(const Faults& faults, const NodeSet& expected, size_t e
     world_.publish(kSource);
     world_.run_for(kBetweenEntries);
   }
+  world_.run_for(kDeliveryBound);
+  if (const NodeSet late = without(lacking(faults, last), expected); !late.empty()) {
+    return fail("message {} of the outage is late at [{}]", entries, fmt::join(late, ","));
+  }
   world_.run_for(kCatchUpBound);
   if (!world_.violation().empty()) return fail("{}", world_.violation());
 
@@ -77,22 +81,16 @@ Result<> Rehearsal::play(const Faults& faults, const NodeSet& expected, size_t e
 }
 
 Result<> Rehearsal::publish_first(const Faults& faults) {
-  const Outage outage = outage_of(model_.shape(), faults.all());
-  const Seq first = world_.ledger().last_seq(kSource) + 1;
+  const NodeSet excused = model_.first_entry(outage_of(model_.shape(), faults.all())).stalled;
+  const Seq seq = world_.ledger().last_seq(kSource) + 1;
   const Time start = world_.clock().now();
-  const auto reaches_all_within = [&](Rule rule, Duration limit) {
-    const NodeSet excused = model_.first_entry(outage, rule).stalled;
-    return world_.run_until([&] { return std::ranges::includes(excused, lacking(faults, first)); },
-                            limit);
-  };
   world_.publish(kSource);
-  const bool is_prompt = reaches_all_within(Rule::kOwnTrees, kDeliveryBound);
-  const bool arrives = is_prompt && reaches_all_within(Rule::kSpares, kCatchUpBound);
+  const bool arrives = world_.run_until(
+      [&] { return std::ranges::includes(excused, lacking(faults, seq)); }, kDeliveryBound);
   if (!world_.violation().empty()) return fail("{}", world_.violation());
   if (!arrives) {
-    return fail("the first message is late {}: [{}] lack it",
-                is_prompt ? "on the spares" : "in the source's own trees",
-                fmt::join(lacking(faults, first), ","));
+    return fail("the first message is late at [{}]",
+                fmt::join(without(lacking(faults, seq), excused), ","));
   }
   slowest_ = std::max<Duration>(slowest_, world_.clock().now() - start);
   return {};

@@ -21,7 +21,7 @@ class Rehearsal {
 
   // Publishes a few entries under these faults. It is an error if:
   // - other nodes stall than the model says, or any delivers a wrong message;
-  // - a node that needs no spare takes longer than it may within the fault budget;
+  // - a node that does not stall takes longer than it may within the fault budget;
   // - a node delivers everything but does not call itself ready;
   // - a node still lacks a message once the faults have ended.
   Result<> confirm(const Faults& faults);
