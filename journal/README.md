@@ -11,6 +11,7 @@ the ones to quote.
 - [publish-ids.md](publish-ids.md): how a retry is recognised after retention has taken the first try
 - [model-checking.md](model-checking.md): six acceptors in Spin, and the deadlocks that a lock can cause
 - [opening-spare-trees.md](opening-spare-trees.md): spares that cost nothing until a rack is off, and close without causing a stall
+- [counting-hearsay-up.md](counting-hearsay-up.md): how long a part that is cut off goes on saying `ready`
 - [where-the-spare-roots-lie.md](where-the-spare-roots-lie.md): searching 221 billion outages, and moving the roots off the diagonal
 - [log.md](log.md): telling a torn write from damage
 - [vanished-log.md](vanished-log.md): a sync that succeeds on a file that is gone

@@ -55,8 +55,8 @@ families want it, is the next thing to try.
 - **Memory.** A fixed share for each of 720 spare lanes would have added 16 to 24 MiB. They now borrow what the own lanes leave
   empty, and the source that holds the most gives it back. The timer's backing off keeps that from thrashing.
 - **Readiness.** A slab that delivered by spares would have said `catching-up` for the whole outage. Heads now travel in
-  the spares too. We first allowed 8 patches, and the model found outages that need 12. With 16, a block that is cut
-  off takes up to 3 s longer than before to stop saying `ready`, by our reckoning of one patch a tick. We also chose one family by its hearsay alone, and seeds
+  the spares too. We first allowed 8 patches, and the model found outages that need 12. [A higher limit had a cost](counting-hearsay-up.md)
+  that we misjudged. We also chose one family by its hearsay alone, and seeds
   10728 and 29108 showed one liar keeping a node from `ready` that way.
 - **A liar that closes and reopens its windows** had the same entries sent again from the allowance for catching up, and raised p99
   by 1.2 to 1.4 times. It could do that in the source's own trees before. Repeats now have a small allowance of their own.

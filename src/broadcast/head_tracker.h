@@ -20,8 +20,9 @@ namespace toruscast {
 // with the least hearsay, which without an outage is the source's own.
 class HeadTracker {
  public:
-  // This much hearsay is worth nothing. The worst outage that the model finds needs 12 patches.
-  static constexpr uint8_t kUnknown = 16;
+  // This much hearsay is worth nothing. The worst box that the model finds needs 12 patches, and
+  // with a fifth of the nodes dead at random, 17 have been seen.
+  static constexpr uint8_t kUnknown = 32;
 
   explicit HeadTracker(const Settings& settings);
 

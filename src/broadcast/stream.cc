@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace toruscast {
-namespace {
-
-constexpr RangeAdvert kNothingAdvertised{.hearsay = HeadTracker::kUnknown};
-
-}  // namespace
 
 Stream::Stream(Context& context, const Controller& controller, Time now)
     : context_(context),
@@ -20,7 +15,6 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
       backfill_(context, source(), routes(), is_own()),
-      advertised_(context.ports.size(), kNothingAdvertised),
       started_(now) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
@@ -28,7 +22,7 @@ Stream::Stream(Context& context, const Controller& controller, Time now)
 
 void Stream::link_down(Port port) {
   own_.link_down(port);
-  advertised_[port.value] = kNothingAdvertised;
+  advertised_[port.value] = {};
   backfill_.link_down(port);
   // A dead source's last word stays true.
   if (port != source_port_) heads_.forget(routes().in[port.value]);

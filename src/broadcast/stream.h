@@ -89,6 +89,7 @@ class Stream {
   void resume_after_gap(Time now);
   bool has_room(Port port);
   void report_range(Port port, bool tick);
+  RangeAdvert range_for(Port port) const;
 
   // In stream_status.cc.
   bool is_owed() const;
@@ -107,7 +108,14 @@ class Stream {
   EntryPtr previous_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
 
-  std::vector<RangeAdvert> advertised_;  // by port
+  struct Advertised {
+    RangeAdvert extent{.hearsay = HeadTracker::kUnknown};
+    struct {
+      int change = 0;  // the first, of the hearsay in the source's own tree
+      int spare_changes = 0;
+    } since_tick;
+  };
+  std::array<Advertised, kMaxLinks> advertised_;  // by port
   bool window_open_ = true;
   bool news_for_tick_ = false;
 

@@ -13,6 +13,8 @@ constexpr Duration kSourceGrace = 1s;
 constexpr Duration kPatience = 1s;
 // If it has only just passed a gap, it waits this long before it leaps further.
 constexpr Duration kPatienceAfterGap = 250ms;
+// How often between two ticks a child may be told only that a spare's hearsay has changed.
+constexpr int kMostSpareChangesPerTick = 8;
 
 }  // namespace
 
@@ -45,37 +47,54 @@ bool Stream::has_room(Port port) {
   return has_room;
 }
 
-// Only a tree that is mended is urgent, or this node's own trimming, so a liar's chatter goes no
-// further than once a tick.
+// Most news waits for a tick. This node's trimming does not, nor does a change of hearsay, which
+// nodes that are cut off must count up along whole paths before they stop being ready. A liar's
+// chatter soon ends: between two ticks, the hearsay of the source's own tree moves one way only,
+// and that of the spares a few times.
 void Stream::report_range(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
   if (!relay().child(port).is_open() || (is_own() && window_open_)) return;
+  auto& [told, since_tick] = advertised_[port.value];
+  if (tick) since_tick = {};
+  news_for_tick_ |= !tick;
+
+  RangeAdvert extent = range_for(port);
+  const bool outran_child =
+      std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
+  const int change = extent.hearsay - told.hearsay;
+  if (tick || outran_child || (change != 0 && change * since_tick.change >= 0)) {
+    if (change == 0 && extent.spares == told.spares &&
+        (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
+      return;
+    }
+    if (!tick && since_tick.change == 0) since_tick.change = change;
+    told = extent;
+  } else if (since_tick.spare_changes < kMostSpareChangesPerTick &&
+             !std::ranges::equal(extent.spares, told.spares, {}, &HeadClaim::hearsay,
+                                 &HeadClaim::hearsay)) {
+    ++since_tick.spare_changes;
+    told.source = source();
+    told.spares = extent.spares;
+  } else {
+    return;
+  }
+  context_.links.send(port, told);
+}
+
+RangeAdvert Stream::range_for(Port port) const {
   RangeAdvert extent{source(), context_.store.floor(source()), next() - 1};
-  const Index child_next = relay().child(port).next();
+  const Index child_next = own_.relay().child(port).next();
   for (const Hole& hole : context_.store.holes(source())) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
   if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
-
-  RangeAdvert& told = advertised_[port.value];
-  const bool outran_child =
-      std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
-  if (!tick && !outran_child && extent.hearsay >= told.hearsay) {
-    news_for_tick_ = true;
-    return;
-  }
   for (const SpareFamily& spare : spares_.families()) {
     const TreeFamily& trees = spare.trees();
     extent.spares[trees.id().value - 1] =
         is_own() ? HeadClaim{next() - 1, 1}
                  : heads_.pass_on(trees.id(), trees.routes().out[port.value], next() - 1);
   }
-  if (extent.hearsay == told.hearsay && extent.spares == told.spares &&
-      (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
-    return;
-  }
-  context_.links.send(port, extent);
-  told = extent;
+  return extent;
 }
 
 // The source is the parent in all six trees, so one false claim of its own would be believed

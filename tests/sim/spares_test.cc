@@ -119,6 +119,21 @@ TEST_F(Spares, ABlockThatIsCutOffStopsBeingReady) {
     EXPECT_NE(world.machine(node).status().state, State::kReady) << node.value;
 }
 
+// The further the trees run inside the part that is cut off, the longer its nodes could do that.
+TEST(SparesCutOff, AThirdOfTheTorusSoonStopsBeingReady) {
+  World world({.shape = *Shape::parse("8x8x8"), .controllers = {NodeId(0)}});
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  world.run_for(kCatchUpBound);
+  for (uint32_t x : {2, 6}) {
+    take_out(world, nodes_in_box(world.shape(), {x, 0, 0}, {1, 8, 8}), Absence::kDead);
+  }
+  world.run_for(2s);
+  for (NodeId node : nodes_in_box(world.shape(), {3, 0, 0}, {3, 8, 8})) {
+    ASSERT_NE(world.machine(node).status().state, State::kReady) << node.value;
+  }
+  EXPECT_EQ(world.violation(), "");
+}
+
 TEST_F(Spares, BringAnEmptyDiskUpToDateAndOnlyThenIsItReady) {
   publish(kWindowEntries + 8);
   take_out(world, plane, Absence::kDead);
