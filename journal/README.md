@@ -36,6 +36,7 @@ the ones to quote.
 - [shared-disk.md](shared-disk.md): chasing the tail into the disk
 - [log-speed.md](log-speed.md): every commit is one write and one sync
 - [lanes.md](lanes.md): windows that follow the load
+- [measuring-stages.md](measuring-stages.md): a trace for the time, and samples for the CPU
 - [scale.md](scale.md): running all 4,096 nodes
 
 **Being used**

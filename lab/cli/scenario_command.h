@@ -25,7 +25,7 @@ struct ReportOptions {
   Result<> give(const Report&, const Scenario&, RunTime from) const;
 };
 
-using Runner = Result<Report> (*)(const Scenario&, const Folder&, const RunOptions&);
+using Runner = std::function<Result<Report>(const Scenario&, const Folder&, const RunOptions&)>;
 
 Action define_scenario_command(CLI::App& command, Runner runner);
 

@@ -45,6 +45,7 @@ class Folder {
   Path config(NodeId node) const { return home(node) / "config.toml"; }
   Path socket(NodeId node) const { return home(node) / "client.sock"; }
   Path data(NodeId node) const { return home(node) / "data"; }
+  Path trace(NodeId node) const { return home(node) / "trace"; }
   Path output(NodeId node) const { return home(node) / "stderr.log"; }
 
   // Creates the folder if it must, and keeps other lab commands out while the result is held.

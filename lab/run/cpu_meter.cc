@@ -1,7 +1,6 @@
 #include "lab/run/cpu_meter.h"
 
 #include <algorithm>
-#include <map>
 
 namespace toruscast::lab {
 
@@ -24,13 +23,19 @@ CpuMeter::CpuMeter(const Scenario& scenario, const std::vector<NodeId>& nodes, R
     for (const auto& [node, sample] : first) {
       if (const std::optional<Duration> used = read(node)) {
         const RunTime elapsed = std::max(clock.now() - sample.first, 1us);
-        cores_.push_back(to_seconds(*used - sample.second) / to_seconds(elapsed));
+        cores_[node] = to_seconds(*used - sample.second) / to_seconds(elapsed);
       }
     }
   });
 }
 
 std::vector<double> CpuMeter::cores() {
+  std::vector<double> all;
+  for (const auto& [node, cores] : cores_by_node()) all.push_back(cores);
+  return all;
+}
+
+const std::map<NodeId, double>& CpuMeter::cores_by_node() {
   if (thread_.joinable()) thread_.join();
   return cores_;
 }

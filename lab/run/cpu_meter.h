@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <thread>
 
@@ -19,9 +20,10 @@ class CpuMeter {
 
   // Waits for the end of the load.
   std::vector<double> cores();
+  const std::map<NodeId, double>& cores_by_node();
 
  private:
-  std::vector<double> cores_;
+  std::map<NodeId, double> cores_;
   std::jthread thread_;
 };
 

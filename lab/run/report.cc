@@ -135,6 +135,7 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"evidence", report.evidence},
                {"problems", report.problems}};
   if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);
+  if (report.stages) json["stages"] = breakdown_json(*report.stages);
   if (scenario.bursting) {
     json["others_last_node_ms"] =
         latency(report, scenario, from, &Wait::last_node, scenario.bursting);
@@ -205,6 +206,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
     if (count != 0) line("evidence", fmt::format("{} {}", name, count));
   }
   line("verdict", report.ok() ? "every promise held" : "FAILED");
+  if (report.stages) text += "\n" + breakdown_text(*report.stages);
   return text;
 }
 

@@ -5,6 +5,7 @@
 #include "lab/load/ledger.h"
 #include "lab/run/host_meter.h"
 #include "lab/scenario/scenario.h"
+#include "lab/stages/breakdown.h"
 
 namespace toruscast::lab {
 
@@ -37,6 +38,8 @@ struct Report {
 
   // Signs that the faults were felt: what the nodes counted, and what the lab did.
   std::map<std::string, uint64_t> evidence;
+
+  std::optional<Breakdown> stages;
 
   bool ok() const { return problems.empty(); }
 };

@@ -28,6 +28,7 @@ class Run {
     TRY(bring_up());
     TRY(play());
     TRY(bring_down());
+    if (options_.stages) TRY(break_down_stages());
     options_.say(fmt::format("checking {} logs against what was sent", cluster_.nodes().size()));
     check_logs(scenario_, cluster_, watcher_, health_, ledger_, payloads_, report_);
     Waits waits(scenario_.messages, scenario_.shape.nodes(), report_.outages, ended_);
@@ -45,6 +46,7 @@ class Run {
     TRY(venue_.provision([&](Config& config) {
       config.log = logs->at(config.node);
       config.pace = scenario_.pace;
+      if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
       set_rates(config);
       cabling_.reroute(config);
     }));
@@ -105,6 +107,7 @@ class Run {
       tick();
     }
     report_.cpu_cores = meter.cores();
+    cores_by_node_ = meter.cores_by_node();
     report_.hosts = {host_meter.use()};
     drain();
     meet(Milestone::kDrained);
@@ -179,12 +182,21 @@ class Run {
                        [&](size_t i) { return tidy(cluster_.nodes()[i]); });
   }
 
+  Result<> break_down_stages() {
+    options_.say("reading the traces, and timing the bare operations");
+    return break_down(scenario_, folder_, ledger_, clock_, options_.from).map([&](Breakdown made) {
+      made.cores = cores_by_node_;
+      report_.stages = std::move(made);
+    });
+  }
+
   // Leaves a config on which the node can be started again after the run.
   Result<> tidy(NodeId node) const {
     Result<Config> config = parse_config(read_file(folder_.config(node)).value_or(""), "");
     TRY(config);
     cabling_.restore(*config);
     config->log.spare_bytes = 0;
+    config->trace_file.clear();
     return replace_file(folder_.config(node), to_toml(*config));
   }
 
@@ -201,6 +213,7 @@ class Run {
   RunTime joined_{};
   RunTime ended_{};
   size_t nodes_on_spares_ = 0;
+  std::map<NodeId, double> cores_by_node_;
   Bites bites_;
   Narrator narrator_{scenario_, options_.say};
   Cabling cabling_{scenario_.shape, venue_.addresses()};

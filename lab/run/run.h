@@ -12,6 +12,7 @@ struct RunOptions {
   RunTime from{};  // CPU is measured from here on
   // Told what is happening, a line at a time.
   std::function<void(const std::string&)> say;
+  bool stages = false;  // trace the nodes, and report where the time went
 };
 
 // An error means that the run could not be made. A broken promise is in the report.

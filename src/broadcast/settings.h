@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <memory>
 #include <string>
@@ -77,7 +78,8 @@ struct Settings {
   std::shared_ptr<const Signer> signer;
   // A guess at an unused incarnation, such as the time. A bad guess costs a round trip.
   Incarnation first_incarnation{1};
-  uint64_t nonce = 0;  // random, and new at every start
+  uint64_t nonce = 0;                         // random, and new at every start
+  std::function<void(const Entry&)> on_seal;  // if set, it is shown each entry that is proposed
 
   size_t narrowest_lane_bytes() const;
   // What each of a source's own trees may always hold.

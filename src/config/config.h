@@ -63,6 +63,7 @@ struct Config {
   uint32_t socket_mode = 0660;
   std::vector<Grant> grants;
   std::filesystem::path pid_file;
+  std::filesystem::path trace_file;  // usually empty
 
   uint64_t memory_bytes = 64 * MiB;
   size_t max_state_keys = kDefaultStateKeys;  // of each controller

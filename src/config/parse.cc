@@ -87,6 +87,7 @@ void read_paths(Section& top, const fs::path& folder, Config& config) {
   config.data_dir = path("data_dir");
   config.socket = path("socket");
   if (top.has("pid_file")) config.pid_file = path("pid_file");
+  if (top.has("trace_file")) config.trace_file = path("trace_file");
   if (top.has("signing_key_file")) config.signing_key_file = path("signing_key_file");
 
   const bool is_controller = config.own_controller() != nullptr;

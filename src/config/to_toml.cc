@@ -57,6 +57,7 @@ void write_node(std::string& out, const Config& config) {
   path_line(out, "signing_key_file", config.signing_key_file);
   path_line(out, "data_dir", config.data_dir);
   path_line(out, "pid_file", config.pid_file);
+  path_line(out, "trace_file", config.trace_file);
   path_line(out, "socket", config.socket);
   line(out, "socket_mode = 0o{:o}", config.socket_mode);
   line(out, "memory_bytes = {}", config.memory_bytes);

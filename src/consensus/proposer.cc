@@ -105,6 +105,7 @@ void Proposer::seal(bool forget_ids) {
 }
 
 void Proposer::propose(EntryPtr entry) {
+  if (context_.settings.on_seal) context_.settings.on_seal(*entry);
   stream_.charge(*entry);
   proposed_.push_back(entry);
   replicator_->propose(std::move(entry));

@@ -22,11 +22,13 @@ Result<> Core::open() {
   TRY(mesh_options);
   TRY(make_settings(config_).map([this](Settings made) { settings_ = std::move(made); }));
 
+  TRY(open_trace());
   TRY(open_log());
 
   auto mesh = Mesh::open(*mesh_options, loop_);
   TRY(mesh);
   mesh_ = std::move(*mesh);
+  if (trace_) mesh_ = with_trace(std::move(mesh_), config_.shape.links(), *trace_);
   if (make_layer_) layer_ = make_layer_(settings_, *log_, *mesh_);
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
   node_ = std::make_unique<Node>(settings_, *log_, links, std::chrono::steady_clock::now());
@@ -46,12 +48,20 @@ Result<> Core::open() {
   return {};
 }
 
+Result<> Core::open_trace() {
+  if (config_.trace_file.empty()) return {};
+  settings_.on_seal = [this](const Entry& entry) { trace_->add(TraceEvent::kSealed, entry); };
+  if (trace_) return {};
+  return Trace::open(config_.trace_file).map([this](auto trace) { trace_ = std::move(trace); });
+}
+
 Result<> Core::open_log() {
   keeper_ = std::make_unique<state::Keeper>(disk_, config_.max_state_keys);
   if (config_.log.retain_bytes > 0 || config_.log.retain_age > 0s) keeper_->expect_trimming();
   LogOptions options = make_log_options(config_);
   options.on_entry = [this](const Entry& entry) { keeper_->apply(entry); };
   options.on_append = [this](const Entry& entry) {
+    if (trace_) trace_->add(TraceEvent::kDecided, entry);
     for (const MessageView& message : entry.messages()) payload_bytes_ += message.data.size();
     keeper_->apply(entry);
   };
@@ -98,6 +108,7 @@ void Core::finish_chore(std::unique_ptr<Commit> chore) {
 }
 
 void Core::finish_commit(std::unique_ptr<Commit> commit, WallTime now) {
+  trace({.event = TraceEvent::kCommitEnded});
   log_->finish_commit(std::move(commit));
   note_deliveries(now);
 }

@@ -2,6 +2,7 @@
 
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
+#include "daemon/trace.h"
 #include "node/node.h"
 #include "rollcall/clerk.h"
 #include "state/courier.h"
@@ -33,12 +34,16 @@ class Core {
   state::Keeper& keeper() const { return *keeper_; }
 
   // These outlast open().
+  void trace(const TraceRecord& record) const {
+    if (trace_) trace_->add(record);
+  }
   const DeliveryTimes& delivery_times() const { return delivery_times_; }
   uint64_t payload_bytes_delivered() const { return payload_bytes_; }
   // Goes up whenever the log may have more for a reader.
   uint64_t log_version() const { return log_version_; }
 
  private:
+  Result<> open_trace();
   Result<> open_log();
   void note_deliveries(WallTime now);
 
@@ -47,6 +52,7 @@ class Core {
   Disk& disk_;
   EventLoop& loop_;
 
+  std::unique_ptr<Trace> trace_;  // usually null
   Settings settings_;
   std::unique_ptr<state::Keeper> keeper_;
   std::unique_ptr<Log> log_;

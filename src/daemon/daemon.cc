@@ -78,6 +78,7 @@ class Daemon {
   void begin_commit() {
     if (committer_.busy()) return;
     if (auto commit = core_.log().begin_commit(system_clock::now())) {
+      core_.trace({.event = TraceEvent::kCommitBegun});
       committer_.start(std::move(commit));
     }
   }

@@ -97,6 +97,7 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
   if (unanswered_.size() >= kMaxUnansweredPublishes) return Progress::kWaiting;
   const auto seq = core_.node().publish(message);
   if (seq) {
+    core_.trace({.event = TraceEvent::kAdmitted, .seq = *seq});
     unanswered_.push_back(*seq);
     hold_until_.reset();
     return Progress::kTaken;

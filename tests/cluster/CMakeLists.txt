@@ -13,6 +13,13 @@ endforeach()
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 toruscast_cluster_test(lab-fleet fleet_test.py $<TARGET_FILE:toruscast-lab> -v)
 
+add_library(slow_disk MODULE slow_disk.cc)
+foreach(group Time Cpu)
+  toruscast_cluster_test(lab-stages/${group} -B stages_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                         $<TARGET_FILE:slow_disk> ${group})
+  set_tests_properties(lab-stages/${group} PROPERTIES SKIP_RETURN_CODE 77)
+endforeach()
+
 foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
