@@ -31,6 +31,7 @@ retransmission timer, one for each port: what a liar invents lengthens the timeo
 | Timers for each source and port (45d9d86) | On an overloaded 12x3x3 with no fault, 1.36 million spare copies, and `wire_ratio` rose from 1.42 to 1.76. Each of 240 timers on a node had to learn by firing, seven times. |
 | They also follow the node's mean wait (d3d67ea) | 0.25 million, and 1.46 beside 1.41. Latency was seconds with and without spares, and within the spread. |
 | A node with no copy opened everything 200 ms after a child's request (72bc69c) | We added it so that the daemon would reach exactly what the model does. One request then spread over the whole torus: on a quiet source, a liar caused 3,000 spare copies beside 1,296 real ones (simulated). The model showed that no box needs it, so the model took the condition and the timer went (41198c4). |
+| Timers that only learn | We knew that they would learn a block that grows slow by degrees, and meant to document it. The independent check met it with a sudden one: a busy moment taught the timers 0.4 s, the slow block kept that up, and five nodes stayed 0.46 s behind for good. A wait of 100 ms now probes the spares once in 4 s. |
 
 ## Closing
 
@@ -55,8 +56,9 @@ families want it, is the next thing to try.
 - **Memory.** A fixed share for each of 720 spare lanes would have added 16 to 24 MiB. They now borrow what the own lanes leave
   empty, and the source that holds the most gives it back. The timer's backing off keeps that from thrashing.
 - **Readiness.** A slab that delivered by spares would have said `catching-up` for the whole outage. Heads now travel in
-  the spares too. We first allowed 8 patches, and the model found outages that need 12. [A higher limit had a cost](counting-hearsay-up.md)
-  that we misjudged. We also chose one family by its hearsay alone, and seeds
+  the spares too. We first allowed 8 patches, and the model found outages that need 12 and 17. Counting up to 16, a tick
+  at each hop, then kept a part of 12x12x12 that was cut off `ready` for 22 s, where it had been 2 s. Changes of hearsay now go on at once (112b11c).
+  We also chose one family by its hearsay alone, and seeds
   10728 and 29108 showed one liar keeping a node from `ready` that way.
 - **A liar that closes and reopens its windows** had the same entries sent again from the allowance for catching up, and raised p99
   by 1.2 to 1.4 times. It could do that in the source's own trees before. Repeats now have a small allowance of their own.

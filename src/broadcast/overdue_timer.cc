@@ -13,6 +13,7 @@ void OverdueTimer::watch(Index index, Duration shortest_timeout, Time now) {
   timeout_ = std::max(std::min(shortest_timeout, kLongestTimeout),
                       duration_cast<Duration>(timeout_ * std::exp2(-halvings)));
   since_ = now;
+  deadline_ = now + timeout_;
   watched_ = index;
 }
 

@@ -1,6 +1,7 @@
 // Tells when an entry has taken unusually long to be decided.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/ids.h"
@@ -25,14 +26,18 @@ class OverdueTimer {
   // The wait has ended, or tells nothing of the trees.
   void stop() { watched_.reset(); }
 
+  // Cuts the present wait short, if it is to be longer than this.
+  void hasten(Duration at_most) { deadline_ = std::min(deadline_, since_ + at_most); }
+
   Duration elapsed(Time now) const { return watched_ ? now - since_ : Duration(); }
-  Time deadline() const { return watched_ ? since_ + timeout_ : Time::max(); }
+  Time deadline() const { return watched_ ? deadline_ : Time::max(); }
   // The entry that is overdue, once.
   std::optional<Index> fire(Time now);
 
  private:
   Duration timeout_{};  // as of since_
   Time since_;
+  Time deadline_;
   std::optional<Index> watched_;
   bool has_fired_ = false;
 };

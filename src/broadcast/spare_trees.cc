@@ -12,6 +12,10 @@ constexpr Duration kShortestTimeout = 10ms;
 // would learn that by firing, so all of them also follow the node's typical wait.
 constexpr int kTypicalWaitsToTimeout = 8;
 constexpr int kSmoothing = 16;
+// A block that has grown slow by degrees, or during an overload, has been learned as the usual wait.
+// So however patient the timers are, a long wait tries the spares now and then.
+constexpr Duration kLongWait = 100ms;
+constexpr Duration kProbeInterval = 4s;
 // For the operator, a node is on spares for this long after one has decided an entry.
 constexpr Duration kOnSparesFor = 1s;
 
@@ -96,7 +100,9 @@ Time SpareTrees::open_lanes(Time now) {
   const bool waits_for_disk = context_.store.congested(source_);
   for (OverdueTimer& timer : timers_) {
     if (waits_for_disk) timer.stop();
+    if (now >= next_probe_) timer.hasten(kLongWait);
     if (const auto overdue = timer.fire(now)) {
+      next_probe_ = now + kProbeInterval;
       for (SpareFamily& spare : families_) {
         activate(spare);
         spare.open_all(*overdue, now);

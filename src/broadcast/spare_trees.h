@@ -46,6 +46,7 @@ class SpareTrees {
   std::list<SpareFamily> families_;
   std::vector<SpareFamily*> active_;
   Time lately_until_;
+  Time next_probe_;
   // One for the copies that come on each port, so that a liar can make only its own slower.
   std::vector<OverdueTimer> timers_;
 };

@@ -55,6 +55,20 @@ TEST_F(Spares, AnOutageCostsABusySourceOneDelay) { expect_one_delay(100, 30ms); 
 
 TEST_F(Spares, AnOutageCostsAQuietSourceOneDelay) { expect_one_delay(5, 7s); }
 
+// Each step is small enough for the timers to take it for the usual wait.
+TEST_F(Spares, GoRoundAPlaneThatHasGrownSlowByDegrees) {
+  for (Duration delay = 1ms; delay < 400ms; delay += delay / 7) {
+    take_out(world, plane, Absence::kSlow, delay);
+    deliver(healthy);
+    world.run_for(20ms);
+  }
+  for (const Time end = world.clock().now() + 10s; world.clock().now() < end;) {
+    deliver(healthy);
+    world.run_for(20ms);
+  }
+  EXPECT_LT(deliver(healthy), kLeastPatience);
+}
+
 TEST_F(Spares, CloseOnceTheOutageIsOver) {
   take_out(world, plane, Absence::kDead);
   deliver(healthy);
