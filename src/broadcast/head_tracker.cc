@@ -34,6 +34,7 @@ void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) {
   if (claim.hearsay >= kUnknown) claim = {heard.head, kUnknown};
   if (std::exchange(heard, claim).hearsay == claim.hearsay) return;
 
+  ++hearsay_changes_;
   best_ = kOwnFamily;
   for (Family other; other.value < kMaxFamilies; ++other) {
     if (hearsay(other) < hearsay(best_)) best_ = other;

@@ -41,6 +41,8 @@ class HeadTracker {
   // Whether a majority of some family's trees are heard from.
   bool in_touch() const { return hearsay_ < kUnknown; }
   bool is_on_spares() const { return best_ != kOwnFamily; }
+  // It moves whenever the hearsay that this node passes on may have.
+  uint64_t hearsay_version() const { return 2 * hearsay_changes_ + caught_up_; }
   // The source has sent at least this much.
   Index head() const;
   // The highest head that `count` trees other than `tree` claim at first hand.
@@ -78,6 +80,7 @@ class HeadTracker {
   std::array<Start, kMaxLinks> starts_;  // of the source's own trees
   Family best_ = kOwnFamily;
   uint8_t hearsay_ = kUnknown;  // of the best family
+  uint64_t hearsay_changes_ = 1;
 
   bool caught_up_ = false;
   std::optional<Time> settled_at_;  // when the stragglers have had their time to speak

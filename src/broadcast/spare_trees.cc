@@ -12,8 +12,8 @@ constexpr Duration kShortestTimeout = 10ms;
 // would learn that by firing, so all of them also follow the node's typical wait.
 constexpr int kTypicalWaitsToTimeout = 8;
 constexpr int kSmoothing = 16;
-// A block that has grown slow by degrees, or during an overload, has been learned as the usual wait.
-// So however patient the timers are, a long wait tries the spares now and then.
+// A block that has grown slow by degrees, or during an overload, has been learned as the usual
+// wait. So however patient the timers are, a long wait tries the spares now and then.
 constexpr Duration kLongWait = 100ms;
 constexpr Duration kProbeInterval = 4s;
 // For the operator, a node is on spares for this long after one has decided an entry.

@@ -114,6 +114,7 @@ class Stream {
       int change = 0;  // the first, of the hearsay in the source's own tree
       int spare_changes = 0;
     } since_tick;
+    uint64_t hearsay_version = 0;  // when it last looked
   };
   std::array<Advertised, kMaxLinks> advertised_;  // by port
   bool window_open_ = true;

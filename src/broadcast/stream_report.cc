@@ -54,13 +54,17 @@ bool Stream::has_room(Port port) {
 void Stream::report_range(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
   if (!relay().child(port).is_open() || (is_own() && window_open_)) return;
-  auto& [told, since_tick] = advertised_[port.value];
+  auto& [told, since_tick, version] = advertised_[port.value];
   if (tick) since_tick = {};
   news_for_tick_ |= !tick;
 
-  RangeAdvert extent = range_for(port);
   const bool outran_child =
       std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
+  const bool has_news =
+      std::exchange(version, heads_.hearsay_version()) != heads_.hearsay_version();
+  if (!tick && !outran_child && !has_news) return;
+
+  RangeAdvert extent = range_for(port);
   const int change = extent.hearsay - told.hearsay;
   if (tick || outran_child || (change != 0 && change * since_tick.change >= 0)) {
     if (change == 0 && extent.spares == told.spares &&
