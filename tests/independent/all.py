@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays every suite once, side by side. Its arguments, such as --bin, --dir and --seed, go to run.py."""
+"""Plays every suite once, most of them side by side. Its arguments, such as --bin, --dir and --seed, go to run.py."""
 
 import pathlib
 import subprocess
@@ -14,6 +14,8 @@ RUNS = [
     "--suite revocations --rate 300",
     "--suite history --rate 600 --retain-mib 24",
 ]
+# It has 216 nodes and judges how far they lag, so it runs after the others.
+ALONE = "--suite spares --shape 6x6x6 --controllers 2 --rate 40"
 
 
 def play(arguments):
@@ -24,7 +26,7 @@ def play(arguments):
 
 
 if __name__ == "__main__":
-    verdicts = in_parallel(play, RUNS)
-    for arguments, held in zip(RUNS, verdicts):
+    verdicts = [*in_parallel(play, RUNS), play(ALONE)]
+    for arguments, held in zip([*RUNS, ALONE], verdicts):
         print("held  " if held else "FAILED", arguments)
     sys.exit(0 if all(verdicts) else 1)

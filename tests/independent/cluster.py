@@ -100,18 +100,21 @@ class Cluster:
         return neighbours_of(self.shape, node)
 
     def note_trees(self):
-        for source in self.controllers:
-            answer = subprocess.check_output(["toruscast", "trees", "--shape", self.shape,
-                                              "--source", str(source), "--json"])
-            self.recorder.note("trees", source=source, parents=json.loads(answer.splitlines()[-1])["parents"],
-                               neighbours=[self.neighbours(n) for n in range(size_of(self.shape))])
+        """Keeps each controller's families in `trees`. The `source` of a spare is its root."""
+        self.trees = {source: [] for source in self.controllers}
+        for source, family in itertools.product(self.controllers, range(4)):
+            answer = subprocess.run(["toruscast", "trees", "--shape", self.shape, "--source", str(source), "--json",
+                                     *["--family", str(family)] * (family > 0)], capture_output=True, check=not family)
+            if answer.returncode == 0:  # A tiny torus has fewer spares.
+                parents = json.loads(answer.stdout.splitlines()[-1])["parents"]
+                self.trees[source].append({"source": parents.index([]) if family else source, "family": family, "parents": parents,
+                                           "neighbours": [self.neighbours(n) for n in range(size_of(self.shape))]})
+                self.recorder.note("trees", **self.trees[source][-1])
 
     def start_clients(self, rate, seed, watched, peak_mix, with_jobs=True):
         self.watched = sorted(watched)
-        self.publishers = Clients(publisher.run, [
-            (self.record_folder, n, self.nodes[n].socket, rate / len(self.controllers), seed,
-             peak_mix, n in self.keepers)
-            for n in self.controllers if n in self.nodes])
+        self._load = rate, seed, peak_mix
+        self.start_load()
         self.subscribers = Clients(subscriber.run, [
             (self.record_folder, n, self.nodes[n].socket) for n in watched])
         self.appliers = Clients(applier.run, [
@@ -120,6 +123,14 @@ class Cluster:
         self.convergers = Clients(applier.follow_state, [
             (self.record_folder, n, self.nodes[n].socket, seed, n != relays[0]) for n in relays[:2] if self.keepers])
         threading.Thread(target=self._sample, daemon=True).start()
+
+    def start_load(self):
+        rate, seed, peak_mix = self._load
+        self._quiet.clear()
+        self.publishers = Clients(publisher.run, [
+            (self.record_folder, n, self.nodes[n].socket, rate / len(self.controllers), seed,
+             peak_mix, n in self.keepers)
+            for n in self.controllers if n in self.nodes])
         self._askers = [threading.Thread(target=self._ask, args=(query, random.Random(seed)), daemon=True)
                         for query in (self._wait_for_all, self._get_any)]
         for asker in self._askers:

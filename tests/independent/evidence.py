@@ -7,6 +7,9 @@ import statistics
 # The documents say "soon". This is what that is taken to mean, with room for a busy two-core machine.
 BOUND_S = 30
 
+# Spares count as closed at a node that has delivered this many messages of every source without a copy from one.
+CALM_MESSAGES = 10
+
 PROMISES = []
 
 

@@ -38,6 +38,10 @@ def heads_of(status):
     return {str(source["source"]): source["delivered"] for source in status["sources"]}
 
 
+def spare_copies_of(status):
+    return sum(link.get("spare_copies", 0) for link in status["links"])
+
+
 def is_behind_retention(status):
     return any(part["state"] == "behind-retention" for part in (status, *status["sources"]))
 
@@ -61,6 +65,7 @@ class Node:
         self.process = None
         self.dumped_heads = {}
         self._edits = []
+        self._forges_windows = False
         self._recorder = recorder
 
     def _note(self, kind, **fields):
@@ -84,6 +89,7 @@ class Node:
     def _spawn(self, *command):
         with open(self.folder / "stderr.log", "ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        self._forges_windows = False
 
     def start(self):
         self._note("start")
@@ -106,6 +112,7 @@ class Node:
 
     def act(self, *acts):
         """Gives a running rogue another plan."""
+        self._forges_windows |= any(act["kind"] == "ask-spares" for act in acts)
         (self.folder / "plan.json").write_text(json.dumps({"acts": acts}))
         self.process.send_signal(signal.SIGUSR1)
 
@@ -131,7 +138,7 @@ class Node:
         self._note("exit", signal=how.name, early=early, code=process.wait())
 
     def status(self):
-        since = time.time()
+        since, forged_before = time.time(), self._forges_windows
         status = ask_status(self.socket)
         if status:
             sources = status["sources"]
@@ -141,6 +148,8 @@ class Node:
                        alarms=[s["alarm"] for s in sources if s["alarm"]],
                        bad_frames_from=[k["neighbour"] for k in status["links"] if k["bad_frames"]],
                        links_down=[k["neighbour"] for k in status["links"] if not k["up"]],
+                       on_spares=[s["source"] for s in sources if s.get("on_spares")], tally_bytes=status["tally_bytes"],
+                       spare_copies=spare_copies_of(status), forges_windows=forged_before or self._forges_windows,
                        bad_copies=sum(link["bad_copies"] for link in status["links"]),
                        lost=[[s["source"], s["first_seq"], s["last_seq"]] for s in status["log"].get("lost", [])],
                        peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"])

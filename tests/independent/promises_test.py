@@ -7,6 +7,7 @@ import unittest
 
 import check
 import doctored
+import doctored_spares
 import record
 from evidence import PROMISES, drop_hostile_claims, seq_of_fence
 from promises import missing_span
@@ -168,14 +169,15 @@ class PromisesTest(unittest.TestCase):
     def test_a_sound_record_gives_every_check_evidence_and_passes(self):
         for promise in PROMISES:
             with self.subTest(promise.__name__):
-                verdicts = [judge(promise.__name__, make())
-                            for make in (sound_record, trimmed_record, doctored.sound_record)]
+                last = doctored_spares if promise.__name__ in doctored_spares.CHECKS else doctored
+                verdicts = [judge(promise.__name__, make()) for make in (sound_record, trimmed_record, last.sound_record)]
                 self.assertTrue(any(count for count, _, _ in verdicts))
                 self.assertEqual([examples for _, _, examples in verdicts], [[], [], []])
 
     def test_each_doctored_record_fails(self):
         cases = [(sound_record, *case) for case in DOCTORINGS]
         cases += [(doctored.sound_record, *case) for case in doctored.DOCTORINGS]
+        cases += [(doctored_spares.sound_record, *case) for case in doctored_spares.DOCTORINGS]
         for make, name, event, change in cases + [(trimmed_record, *case) for case in DOCTORINGS_WHEN_TRIMMED]:
             with self.subTest(name, event=event, change=change):
                 events = make()
@@ -186,7 +188,8 @@ class PromisesTest(unittest.TestCase):
                 self.assertTrue(judge(name, events)[2])
 
     def test_every_check_has_a_doctored_record(self):
-        self.assertEqual({name for name, _, _ in DOCTORINGS + doctored.DOCTORINGS}, {p.__name__ for p in PROMISES})
+        self.assertEqual({name for name, _, _ in DOCTORINGS + doctored.DOCTORINGS} | doctored_spares.CHECKS,
+                         {p.__name__ for p in PROMISES})
 
     def test_damage_excuses_only_what_came_before_it(self):
         for after, excused in (("starved", True), ("send a", False)):
@@ -257,6 +260,13 @@ class PromisesTest(unittest.TestCase):
             events["attack ends"] = {"kind": "lifted", "t": 3}
             events["start"] = {"kind": "start", "t": started, "node": 1}
             self.assertEqual(not judge("no_false_blame", events)[2], excused)
+
+    def test_only_a_rogue_that_forges_its_windows_may_blame_a_healthy_node(self):
+        for forges_windows in (True, False):
+            events = sound_record()
+            events["healthy 1"] |= {"bad_frames_from": [0], "forges_windows": forges_windows}
+            events["attack"] = {"kind": "attack", "t": 2, "rogues": [1], "stolen": False}
+            self.assertEqual(not judge("no_false_blame", events)[2], forges_windows)
 
     def test_records_merge_and_a_torn_line_is_dropped(self):
         with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:

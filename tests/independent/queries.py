@@ -1,9 +1,10 @@
-"""The commands that ask the cluster something: `publish --wait`, `get` and `torus`."""
+"""The commands that ask the cluster something: `publish --wait`, `get`, `torus` and `check`."""
 
 import base64
 import hashlib
 import json
 import os
+import re
 import subprocess
 import time
 
@@ -65,6 +66,16 @@ def torus(recorder, node):
     _, answer = ask(node, "torus", "--timeout", "1", wait_s=10)
     if answer:
         recorder.note("torus", node=node.id, lying=answer["lying"])
+
+
+def forecast(node, without):
+    """Who would stall by `check --without`, or None if it cannot say, or counts other faults too."""
+    said = subprocess.run(["toruscast", "check", "--without", f"[{','.join(map(str, without))}]", "--socket", node.socket],
+                          capture_output=True, text=True).stdout
+    if "would stall" not in said or "already" in said:
+        return None
+    named = re.search(r"(\[[-,\d]+\]) would stall", said)
+    return sorted(numbers_in(named[1])) if named else []
 
 
 def last_entry(node, source):

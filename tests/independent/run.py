@@ -17,8 +17,10 @@ import sites
 from faults import Faults
 from faults_controllers import ControllerFaults, Revocations
 from faults_history import HistoryFaults
+from faults_spares import SpareFaults
 
-SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revocations, "history": HistoryFaults}
+SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revocations, "history": HistoryFaults,
+          "spares": SpareFaults}
 
 # The checks for which a suite, played once through, must give evidence.
 NEEDED = {
@@ -30,6 +32,8 @@ NEEDED = {
         fork_is_told floods_keep_nobody_from_ready rate_is_enforced vanished_log_stops apply_converges""",
     "revocations": "agreement revocation_is_clean controller_returns apply_converges",
     "history": "retries_outlive_retention gaps_are_narrow old_rot_stops_nothing apply_converges",
+    "spares": """box_stalls_nobody box_delays_nobody ready_on_spares spares_are_shown spares_close forecast_is_true
+        lying_root_forges_nothing bounded_tallies controller_returns state_returns""",
 }
 
 
@@ -52,7 +56,7 @@ def parse_arguments():
     if arguments.only and not (arguments.seconds and all(hasattr(suite, name) for name in arguments.only)):
         parser.error("--only needs --seconds, and names of the suite's episodes")
     if arguments.suite != "nodes" and bool(arguments.retain_mib) != (arguments.suite == "history"):
-        parser.error("the suite history needs --retain-mib, and controllers and revocations cannot have it")
+        parser.error("the suite history needs --retain-mib, and controllers, revocations and spares cannot have it")
     return arguments
 
 
@@ -107,7 +111,7 @@ def main():
     print(f"Seed {arguments.seed}, in {folder}", flush=True)
     rng = random.Random(arguments.seed)
     controllers = rng.sample(range(clusters.size_of(arguments.shape)), arguments.controllers)
-    if arguments.suite == "nodes":
+    if arguments.suite in ("nodes", "spares"):
         clusters.create(folder / "cluster", arguments.shape, controllers, arguments.retain_mib << 20)
     else:
         folder.chmod(0o755)  # Other users must reach the sockets.
