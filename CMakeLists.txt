@@ -9,7 +9,8 @@ add_library(toruscast_base INTERFACE)
 target_include_directories(toruscast_base INTERFACE src)
 target_link_libraries(toruscast_base INTERFACE fmt::fmt tl::expected Threads::Threads)
 toruscast_folder(torus     toruscast_base)
-toruscast_folder(wire      toruscast_base OpenSSL::Crypto PkgConfig::sodium PkgConfig::isal)
+toruscast_folder(wire      toruscast_base OpenSSL::Crypto PkgConfig::sodium PkgConfig::isal
+                           PkgConfig::lz4)
 toruscast_folder(broadcast toruscast_torus toruscast_wire)
 toruscast_folder(consensus toruscast_broadcast)
 toruscast_folder(node      toruscast_consensus)
@@ -23,6 +24,12 @@ toruscast_folder(daemon    toruscast_config toruscast_rollcall toruscast_state n
 toruscast_folder(client    Threads::Threads)
 toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall nlohmann_json::nlohmann_json
                            ${PROMETHEUS_PULL} ${PROMETHEUS_CORE})
+
+option(TORUSCAST_ZSTD "Compress with zstd instead of LZ4, to compare them. Needs libzstd-dev" OFF)
+if(TORUSCAST_ZSTD)
+  set_source_files_properties(src/wire/compression.cc PROPERTIES COMPILE_DEFINITIONS TORUSCAST_ZSTD)
+  target_link_libraries(toruscast_wire PUBLIC zstd)
+endif()
 
 # The client library takes one file from wire/, so that its users need link nothing else.
 target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)
@@ -39,6 +46,8 @@ target_link_libraries(log_bench PRIVATE toruscast_log)
 
 enable_testing()
 add_subdirectory(lab)
+add_executable(compression_bench bench/compression.cc)
+target_link_libraries(compression_bench PRIVATE toruscast_lab_load)
 find_package(GTest CONFIG QUIET)
 if(TARGET GTest::gmock)
   add_subdirectory(tests)

@@ -30,6 +30,7 @@ the ones to quote.
 **Being fast**
 
 - [payload.md](payload.md): six copies, shards, or one path with pull
+- [compression.md](compression.md): LZ4 with our own decoder, although zstd is smaller
 - [links.md](links.md): epoll, TLS over buffers, and what a write costs
 - [pacing.md](pacing.md): batching at each hop, or at the source
 - [signatures.md](signatures.md): why RSA, and why still SHA-256

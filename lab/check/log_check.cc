@@ -50,7 +50,7 @@ void LogCheck::count(const Entry& entry) {
 bool LogCheck::is_exact(size_t index, const MessageView& message) {
   const Planned& sent = ledger_.messages()[index];
   expected_.resize(sent.bytes);
-  payloads_.fill(index, expected_);
+  payloads_.fill(index, sent, expected_);
   return message.topic == sent.topic && message.key == sent.key && message.expires_unix_ms == 0 &&
          as_text(message.data) == as_text(expected_);
 }

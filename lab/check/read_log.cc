@@ -14,11 +14,12 @@ Result<> read_log(const Path& data, LogCheck& check) {
   std::vector<Cursor> cursors;
   for (Source source : (*log)->sources()) cursors.push_back({source});
 
+  Bytes scratch;
   while (const EntryPtr entry = (*log)->read_next(cursors)) {
     check.count(*entry);
     Seq seq = entry->header().first_seq;
-    for (const MessageView& message : entry->messages()) {
-      check.read(entry->source(), seq, message);
+    for (const StoredMessage& message : entry->messages()) {
+      check.read(entry->source(), seq, decompress(message, scratch));
       ++seq;
     }
     Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);

@@ -11,6 +11,7 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
     const auto json = nlohmann::json::parse(client::status(socket, timeout));
     NodeStatus status{json.at("state"), json.value("reason", ""),
                       json.at("payload_bytes_delivered")};
+    status.log_bytes_committed = json.at("log").value("committed_bytes", uint64_t{0});
     status.log_findings = json.at("log").at("findings").size();
     for (const auto& source : json.at("sources")) {
       status.undecided += source.at("undecided").get<uint64_t>();

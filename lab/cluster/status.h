@@ -13,6 +13,7 @@ struct NodeStatus {
   std::string state;
   std::string reason;
   uint64_t payload_bytes_delivered = 0;
+  uint64_t log_bytes_committed = 0;
   uint64_t undecided = 0;
   bool on_spares = false;          // for any source
   uint64_t log_findings = 0;       // damage, or an empty disk, that it met when it started

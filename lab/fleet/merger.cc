@@ -48,6 +48,7 @@ void Merger::add_report(const Report& part, size_t place) {
   ledger_.add_charges(part.wrong);
   report_.logs_checked += part.logs_checked;
   report_.link_bytes += part.link_bytes;
+  report_.log_bytes += part.log_bytes;
   report_.payload_bytes += part.payload_bytes;
   raise(report_.bring_up, part.bring_up);
   raise(report_.drain, part.drain);

@@ -92,6 +92,7 @@ void each_plain_field(auto& report, auto visit) {
   visit("max_pss_bytes", report.max_pss_bytes);
   visit("idle_pss_bytes", report.idle_pss_bytes);
   visit("link_bytes", report.link_bytes);
+  visit("log_bytes", report.log_bytes);
   visit("payload_bytes", report.payload_bytes);
   visit("evidence", report.evidence);
   visit("use", report.hosts.at(0).figures);

@@ -93,7 +93,8 @@ void Feed::take_answers(client::Publisher& publisher, std::stop_token sender_don
 client::Message Feed::compose(size_t index) const {
   const Planned& planned = ledger_.messages()[index];
   client::Message message{planned.topic, planned.key, std::string(planned.bytes, '\0')};
-  payloads_.fill(index, {reinterpret_cast<uint8_t*>(message.data.data()), message.data.size()});
+  payloads_.fill(index, planned,
+                 {reinterpret_cast<uint8_t*>(message.data.data()), message.data.size()});
   return message;
 }
 

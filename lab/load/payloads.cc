@@ -3,10 +3,12 @@
 #include <openssl/evp.h>
 #include <openssl/rand.h>
 
+#include <bit>
 #include <cstring>
 #include <memory>
 
 #include "base/result.h"
+#include "lab/load/orders.h"
 
 namespace toruscast::lab {
 
@@ -24,6 +26,14 @@ void Payloads::fill(uint64_t message, std::span<uint8_t> into) const {
   int written = 0;
   INVARIANT(EVP_EncryptInit_ex2(context.get(), cipher, seed_.data(), counter, nullptr) == 1);
   INVARIANT(EVP_EncryptUpdate(context.get(), into.data(), &written, into.data(), into.size()) == 1);
+}
+
+void Payloads::fill(uint64_t message, const Planned& planned, std::span<uint8_t> into) const {
+  if (!planned.is_real_order) return fill(message, into);
+  std::array<uint8_t, sizeof(uint64_t)> bytes;
+  fill(message, bytes);
+  const auto seed = std::bit_cast<uint64_t>(bytes);
+  write_order(format_for(planned.topic, seed), seed, into);
 }
 
 }  // namespace toruscast::lab

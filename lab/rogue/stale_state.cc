@@ -23,7 +23,7 @@ RowsSent falsify(RowsSent page, uint64_t gang, Bytes& scratch) {
 ValueSent falsify(ValueSent sent, Bytes& scratch) {
   auto value = state::decode_value(sent.value);
   if (!value) return sent;
-  value->message.data = as_bytes(kForgedKey);
+  value->message.data = StoredData::uncompressed(as_bytes(kForgedKey));
   scratch = encode_value(*value);
   return {sent.source, scratch};
 }

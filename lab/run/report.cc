@@ -120,6 +120,7 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"cpu_cores", cpu(report.cpu_cores)},
                {"rss_mib", {{"max", rounded(double(report.max_rss_bytes) / MiB)}}},
                {"wire_ratio", rounded(double(report.link_bytes) / report.payload_bytes)},
+               {"log_ratio", rounded(double(report.log_bytes) / report.payload_bytes)},
                {"most_nodes_ms", latency(report, scenario, from, &Wait::most_nodes)},
                {"phases", latency_by_phase(report, scenario, from)},
                {"pss_mib",
@@ -191,6 +192,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
        fmt::format("{} cores (at most {}), at most {} MiB", show(json["cpu_cores"]["mean"]),
                    show(json["cpu_cores"]["max"]), show(json["rss_mib"]["max"])));
   if (report.payload_bytes > 0) line("wire ratio", show(json["wire_ratio"]));
+  if (report.log_bytes > 0) line("log ratio", show(json["log_ratio"]));
   if (report.hosts.size() > 1) {
     for (const auto& [name, figure] : json["hosts"].items()) {
       if (!figure.is_object()) continue;

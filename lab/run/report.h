@@ -33,6 +33,7 @@ struct Report {
   uint64_t max_pss_bytes = 0;
   uint64_t idle_pss_bytes = 0;  // the most among a sample of the nodes, before the load
   uint64_t link_bytes = 0;
+  uint64_t log_bytes = 0;
   uint64_t payload_bytes = 0;
   std::vector<HostUse> hosts;
 

@@ -94,6 +94,7 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
     report.max_rss_bytes = std::max(report.max_rss_bytes, rss);
     report.max_pss_bytes = std::max(report.max_pss_bytes, pss);
     report.link_bytes += status.bytes_received;
+    report.log_bytes += status.log_bytes_committed;
     report.payload_bytes += status.payload_bytes_delivered;
     report.evidence["spare_copies"] += status.spare_copies;
     report.evidence["bad_copies"] += status.bad_copies;

@@ -255,6 +255,13 @@ void read_trace(const Path& file, const Overrides& overrides, Scenario& scenario
   std::erase_if(messages, [&](const Planned& message) { return message.due > scenario.duration; });
 }
 
+void read_payloads(Table& table, Scenario& scenario) {
+  const auto payloads = table.get<std::string>("payloads", "random");
+  if (payloads == "random") return;
+  if (payloads != "real-orders") table.reject("payloads", R"(must be "random" or "real-orders")");
+  for (Planned& message : scenario.messages) message.is_real_order = true;
+}
+
 void read_log(Table table, LogLimits& log) {
   log.segment_bytes = MiB * table.number("segment_mib", 1, 1024, 0);
   log.retain_bytes = MiB * table.number("retain_mib", 1, 1e7, 0);
@@ -303,6 +310,7 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
   } else {
     read_trace(folder / table.get<std::string>("trace"), overrides, scenario);
   }
+  read_payloads(table, scenario);
   if (const toml::node* log = table.find("log")) read_log(Table(*log, "[log]"), scenario.log);
   if (const toml::node* faults = table.find("fault")) {
     if (!faults->is_array()) table.reject("fault", "must be written [[fault]]");

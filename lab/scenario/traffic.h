@@ -23,6 +23,7 @@ struct Planned {
   std::string topic;
   std::string key;
   uint32_t bytes = 0;
+  bool is_real_order = false;  // its data is text that suits its topic, and not random bytes
 };
 
 // While it lasts the total rate is `factor` times the usual, and all the extra is `source`'s.

@@ -7,6 +7,22 @@
 namespace toruscast::lab {
 namespace {
 
+// A few bytes that claim to be the largest message. Kinds 0 to 4 spoil them, each in its own way.
+StoredData hostile_data(uint64_t kind, Bytes& block) {
+  const Bytes data(kMaxDataBytes, 'x');
+  Bytes scratch;
+  const ByteSpan bomb = compress(data, scratch).stored;
+  block.assign(bomb.begin(), bomb.end());
+  if (kind == 0) block.pop_back();
+  if (kind == 1) block.push_back(0);
+  if (kind == 2) block[2] = 0;  // the first match's offset
+  if (kind == 3) block.clear();
+  return {static_cast<uint32_t>(kind == 4 ? data.size() - 1 : data.size()), block};
+}
+
+}  // namespace
+namespace {
+
 template <class... Kinds>
 bool is_one_of(const Frame& frame) {
   return (std::holds_alternative<Kinds>(frame) || ...);
@@ -132,7 +148,8 @@ OwnedProofs ByzantineController::proofs_of(const Statement& statement) {
   return proofs;
 }
 
-// Now and then the entry has a flaw: any field of its header, its topic or its signature.
+// Now and then the entry has a flaw: any field of its header, its topic, its signature or its
+// compressed data.
 EntryPtr ByzantineController::forge(const EntryPtr& previous, Incarnation incarnation,
                                     size_t bytes) {
   Header header = header_after(source_, previous.get(), incarnation);
@@ -143,14 +160,17 @@ EntryPtr ByzantineController::forge(const EntryPtr& previous, Incarnation incarn
   header.first_seq.value = std::clamp<uint64_t>(header.first_seq.value, 1, uint64_t{1} << 62);
 
   const std::string name = fmt::format("forged {}", entries_.size());
-  const Bytes data(bytes);
+  const Bytes zeros(bytes);
+  Bytes block;
+  const StoredData data =
+      flaw >= 56 ? hostile_data(flaw % 8, block) : StoredData::uncompressed(zeros);
   header.count = !random_.one_in(8);
   Bytes body;
   if (header.count > 0) {
-    append_message(body, {.topic = flaw == 3 ? "policy" : "routes",
-                          .key = name,
-                          .publish_id = random_.one_in(2) ? std::string_view(name) : "",
-                          .data = data});
+    append_stored(body, {.topic = flaw == 3 ? "policy" : "routes",
+                         .key = name,
+                         .publish_id = random_.one_in(2) ? std::string_view(name) : "",
+                         .data = data});
   }
   EntryPtr entry = Entry::seal(header, body, accomplice_settings_.cluster, *key_);
   if (flaw == 4) entry = Entry::decode(respell_signature(*entry));

@@ -15,11 +15,17 @@ MessageView Message::view() const {
           .data = data};
 }
 
-MessageId SimLedger::offer(Source source, size_t bytes, bool has_publish_id) {
+MessageId SimLedger::offer(Source source, size_t bytes, bool has_publish_id, Content content) {
   const MessageId id = offers_.size();
   Random random(id);
   Bytes data(bytes);
   for (uint8_t& byte : data) byte = static_cast<uint8_t>(random.next());
+  if (content == Content::kCompressible) {
+    const size_t line = random.between(1, 40);
+    for (size_t i = 0; i < bytes; ++i) {
+      data[i] = i < line || random.one_in(16) ? '0' + data[i] % 64 : data[i - line];
+    }
+  }
   offers_.push_back({source, {std::to_string(id), std::move(data), has_publish_id}});
   return id;
 }
@@ -61,7 +67,9 @@ void SimLedger::clean(Source source) {
 
 void SimLedger::check_messages(NodeId node, const Entry& entry) {
   Seq seq = entry.header().first_seq;
-  for (const MessageView& got : entry.messages()) {
+  Bytes scratch;
+  for (const StoredMessage& stored : entry.messages()) {
+    const MessageView got = decompress(stored, scratch);
     MessageId id = offers_.size();
     std::from_chars(got.key.begin(), got.key.end(), id);
     if (id >= offers_.size() || offers_[id].source != entry.source() ||

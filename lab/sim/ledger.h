@@ -13,7 +13,9 @@ namespace toruscast::lab {
 
 using MessageId = uint64_t;
 
-// A message's contents follow from its id and size.
+enum class Content : uint8_t { kRandom, kCompressible };
+
+// A message's contents follow from its id, its size and its kind of content.
 struct Message {
   std::string key;
   Bytes data;
@@ -26,7 +28,8 @@ class SimLedger {
  public:
   explicit SimLedger(Clock& clock) : clock_(clock) {}
 
-  MessageId offer(Source source, size_t bytes, bool has_publish_id);
+  MessageId offer(Source source, size_t bytes, bool has_publish_id,
+                  Content content = Content::kRandom);
   const Message& message(MessageId id) const { return offers_[id].message; }
 
   void decided(NodeId node, const EntryPtr& entry);

@@ -38,7 +38,8 @@ void Weather::publish(Source source) {
   for (size_t left = random_.spread(1, traffic_.largest_burst); left > 0; --left) {
     const size_t bytes =
         random_.one_in(8) ? traffic_.largest_message : random_.below(traffic_.largest_message);
-    world_.publish(source, bytes, !random_.one_in(4));
+    world_.publish(source, bytes, !random_.one_in(4),
+                   bytes % 3 == 0 ? Content::kCompressible : Content::kRandom);
   }
 }
 

@@ -64,8 +64,8 @@ Duration World::round_trip() const {
   return 2 * (options_.network.delay + options_.network.jitter + options_.machine.sync_time);
 }
 
-void World::publish(Source source, size_t bytes, bool with_publish_id) {
-  controller(source).publish(ledger_.offer(source, bytes, with_publish_id));
+void World::publish(Source source, size_t bytes, bool with_publish_id, Content content) {
+  controller(source).publish(ledger_.offer(source, bytes, with_publish_id, content));
 }
 
 EntryPtr World::sign(Source source, const EntryPtr& previous, Incarnation incarnation,

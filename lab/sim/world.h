@@ -47,7 +47,8 @@ class World {
   Machine& controller(Source source) { return machine(NodeId(source.value)); }
 
   // The controller's client keeps the message until the controller takes it.
-  void publish(Source source, size_t bytes = 64, bool with_publish_id = true);
+  void publish(Source source, size_t bytes = 64, bool with_publish_id = true,
+               Content content = Content::kRandom);
 
   // An entry with one message, as whoever holds the controller's key could make it.
   EntryPtr sign(Source source, const EntryPtr& previous, Incarnation incarnation,

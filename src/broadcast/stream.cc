@@ -117,7 +117,7 @@ Result<> Stream::check(const Entry& entry) const {
     return fail("it does not continue the stream");
   }
   Seq seq = entry.header().first_seq;
-  for (const MessageView& message : entry.messages()) {
+  for (const StoredMessage& message : entry.messages()) {
     if (!controller_.could_publish(message.topic, seq)) {
       return fail("it has a topic that the controller may not publish");
     }

@@ -47,7 +47,7 @@ class Stream {
   // The source's rate, at its controller and at its neighbours. Ask before sealing or staging an
   // entry, and charge it afterwards. If the answer is no, a step follows when it would be yes.
   bool within_rate();
-  void charge(const Entry& entry) { limiter_.charge(entry.bytes().size(), context_.now); }
+  void charge(const Entry& entry) { limiter_.charge(entry.uncompressed_size(), context_.now); }
 
   // False if it is not behind retention.
   bool consent_to_skip();

@@ -26,6 +26,7 @@ void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
     if (std::ranges::count(cursors, source, &Cursor::source) == 0) cursors.push_back({source});
     log.give_up_holes(source);
   }
+  Bytes scratch;
   while (const EntryPtr entry = log.read_next(cursors)) {
     Cursor& cursor = *std::ranges::find(cursors, entry->source(), &Cursor::source);
     const Seq first = entry->header().first_seq;
@@ -34,8 +35,8 @@ void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
                        cursor.next, first - 1));
     }
     cursor.next = first;
-    for (const MessageView& message : entry->messages()) {
-      print_line(describe(cursor.source, cursor.next, message, json));
+    for (const StoredMessage& message : entry->messages()) {
+      print_line(describe(cursor.source, cursor.next, decompress(message, scratch), json));
       ++cursor.next;
     }
   }

@@ -30,22 +30,25 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   const auto first_try = ids_.find(message, next_header().first_seq + batch_count_);
   if (!first_try) return tl::unexpected(first_try.error());
   if (*first_try) return **first_try;
-  if (context_.store.congested(source()) ||
-      !replicator_->has_room_for(batch_.size() + encoded_size(message))) {
+  // Room is judged before compression, so that a message that has to wait is compressed only once.
+  const size_t size = encoded_size(uncompressed(message));
+  if (context_.store.congested(source()) || !replicator_->has_room_for(batch_.size() + size)) {
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
   }
 
-  if (batch_.size() + encoded_size(message) > Entry::kMaxBodyBytes) {
+  if (batch_uncompressed_size_ + size > Entry::kMaxBodyBytes) {
     if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
     seal();
   }
   const Header header = next_header();
   const Seq seq = header.first_seq + batch_count_;
-  if (auto refusal = stamper_ ? stamper_->admit(message, header.index, seq) : std::nullopt) {
+  const StoredMessage stored = compress(message, scratch_);
+  if (auto refusal = stamper_ ? stamper_->admit(stored, header.index, seq) : std::nullopt) {
     return tl::unexpected(std::move(*refusal));
   }
   ++batch_count_;
-  append_message(batch_, message);
+  batch_uncompressed_size_ += size;
+  append_stored(batch_, stored);
   ids_.remember(message, seq);
   return seq;
 }
@@ -102,6 +105,7 @@ void Proposer::seal(bool forget_ids) {
   if (stamper_) append_stamp(batch_, stamper_->stamp());
   propose(Entry::seal(header, batch_, context_.settings.cluster, *context_.settings.signer));
   batch_.clear();
+  batch_uncompressed_size_ = 0;
 }
 
 void Proposer::propose(EntryPtr entry) {

@@ -47,6 +47,8 @@ class Proposer {
   std::deque<EntryPtr> proposed_;  // not yet in the log
   Bytes batch_;                    // the messages admitted since the last seal
   uint32_t batch_count_ = 0;
+  size_t batch_uncompressed_size_ = 0;
+  Bytes scratch_;  // for compress(): at most twice kMaxDataBytes
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;
   Incarnation incarnation_;

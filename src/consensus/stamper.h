@@ -17,7 +17,7 @@ class Stamper {
   // even without a message.
   virtual bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) = 0;
   // Unless it is refused, the message will be sent at this place.
-  virtual std::optional<Refusal> admit(const MessageView& message, Index index, Seq seq) = 0;
+  virtual std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) = 0;
   // For the entry that holds what was admitted since the last.
   virtual Bytes stamp() const = 0;
 };

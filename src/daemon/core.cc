@@ -62,7 +62,7 @@ Result<> Core::open_log() {
   options.on_entry = [this](const Entry& entry) { keeper_->apply(entry); };
   options.on_append = [this](const Entry& entry) {
     if (trace_) trace_->add(TraceEvent::kDecided, entry);
-    for (const MessageView& message : entry.messages()) payload_bytes_ += message.data.size();
+    for (const StoredMessage& message : entry.messages()) payload_bytes_ += message.data.size;
     keeper_->apply(entry);
   };
   options.keep_from = [this](Source source) {

@@ -40,7 +40,8 @@ size_t Feed::queue_next_entry(const Core& core, ClientSocket& socket) {
   Seq seq = entry->header().first_seq;
   if (seq > cursor->next) gap += seq - cursor->next;
 
-  for (MessageView& message : entry->messages()) {
+  Bytes scratch;
+  for (StoredMessage& message : entry->messages()) {
     if (seq >= cursor->next && wants(message.topic)) {
       if (!with_data_) message.data = {};
       socket.queue(
@@ -48,12 +49,12 @@ size_t Feed::queue_next_entry(const Core& core, ClientSocket& socket) {
                           .seq = seq,
                           .gap = std::exchange(gap, 0),
                           .durable_unix_ns = core.delivery_times().unix_ns(cursor->source, seq),
-                          .message = message});
+                          .message = decompress(message, scratch)});
     }
     ++seq;
   }
   cursor->next = std::max(cursor->next, seq);
-  return entry->bytes().size();
+  return entry->uncompressed_size();
 }
 
 bool Feed::wants(std::string_view topic) const {

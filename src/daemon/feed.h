@@ -12,7 +12,7 @@ class Feed {
   Feed(const request::Subscribe& request, const Core& core);
 
   bool may_have_more(const Core& core) const { return ended_at_version_ != core.log_version(); }
-  // Queues the messages of the next entry, if there is one. Returns the entry's size.
+  // Queues the messages of the next entry, if there is one. Returns its uncompressed size.
   size_t queue_next_entry(const Core& core, ClientSocket& socket);
 
  private:

@@ -44,7 +44,9 @@ bool GetRequests::answer(const Request& request, Core& core, ClientSocket& socke
   const Source source = found_->source;
   const state::Value value = *state::decode_value(found_->value);
   if (core.log().delivered(source) < value.seq) return false;
-  socket.queue(reply::Delivery{.source = source, .seq = value.seq, .message = value.message});
+  Bytes scratch;
+  socket.queue(reply::Delivery{
+      .source = source, .seq = value.seq, .message = decompress(value.message, scratch)});
   found_.reset();
   return true;
 }

@@ -141,6 +141,7 @@ std::string status_json(const Core& core, Time now) {
                        {"payload_bytes_delivered", core.payload_bytes_delivered()},
                        {"log",
                         {{"disk_bytes", core.log().disk_bytes()},
+                         {"committed_bytes", core.log().committed_bytes()},
                          {"least_retention_ms", config.least_retention().count()},
                          {"has_holes", core.log().has_holes()},
                          {"lost", lost},

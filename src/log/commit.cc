@@ -154,7 +154,7 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
     untidy_ = std::exchange(unproven_, {});
   }
   grown_bytes_ = writer_->grown_bytes();
-  in_flight_bytes_ = 0;
+  committed_bytes_ += std::exchange(in_flight_bytes_, 0);
   backlog_.finish_commit();
   committing_ = false;
 }

@@ -99,6 +99,8 @@ class Log : public Store {
   // A read has met damage since the log was opened. Open it again to have that repaired.
   virtual bool needs_reopening() const = 0;
   virtual uint64_t disk_bytes() const = 0;
+  // What commits have written since the log was opened, with their padding.
+  virtual uint64_t committed_bytes() const = 0;
 };
 
 }  // namespace toruscast

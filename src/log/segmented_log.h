@@ -68,6 +68,7 @@ class SegmentedLog final : public Log {
   std::vector<Loss> losses() const override;
   bool needs_reopening() const override { return needs_reopening_; }
   uint64_t disk_bytes() const override;
+  uint64_t committed_bytes() const override { return committed_bytes_; }
 
  private:
   struct Place {
@@ -145,6 +146,7 @@ class SegmentedLog final : public Log {
   Lsn durable_;
   bool committing_ = false;
   size_t in_flight_bytes_ = 0;
+  uint64_t committed_bytes_ = 0;
   BacklogShares backlog_;
   std::vector<EntryPtr> carried_;    // out of trimmed segments, until the opening is durable
   std::optional<WallTime> seal_at_;  // unset while the last group needs no seal

@@ -27,7 +27,7 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   return changed;
 }
 
-std::optional<Refusal> Notary::admit(const MessageView& message, Index index, Seq seq) {
+std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, Seq seq) {
   if (!draft_) {
     if (std::ranges::count(topics_, message.topic) == 0 &&
         !decode_stamp(last_stamp_).topics.contains(message.topic)) {

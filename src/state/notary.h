@@ -19,7 +19,7 @@ class Notary final : public Stamper {
       : keeper_(keeper), source_(source), topics_(std::move(topics)), generation_(generation) {}
 
   bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) override;
-  std::optional<Refusal> admit(const MessageView& message, Index index, Seq seq) override;
+  std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
   Bytes stamp() const override;
 
  private:

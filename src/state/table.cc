@@ -32,14 +32,14 @@ void Table::apply(const Entry& entry) {
     keep_only(std::move(stamp.topics));
   }
   Seq seq = entry.header().first_seq;
-  for (const MessageView& message : entry.messages()) {
+  for (const StoredMessage& message : entry.messages()) {
     put({entry.index(), seq, message}, true);
     ++seq;
   }
 }
 
 void Table::put(const Value& value, bool logged) {
-  const MessageView& message = value.message;
+  const StoredMessage& message = value.message;
   if (!keeps(message.topic, value.index)) return;
   put(slot_of(message.topic, message.key),
       {std::string(message.topic), value.index, value.seq, sha256(encode_value(value)), logged});

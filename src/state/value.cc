@@ -7,7 +7,7 @@ namespace {
 
 void fields(auto& io, auto& value) {
   io(value.index, value.seq);
-  message_fields(io, value.message);
+  stored_message_fields(io, value.message);
 }
 
 }  // namespace
@@ -30,7 +30,7 @@ std::optional<Value> decode_value(ByteSpan bytes) {
   Value value;
   Reader in(bytes);
   fields(in, value);
-  return in.done() && check_limits(value.message) ? std::optional(value) : std::nullopt;
+  return in.done() && is_within_limits(value.message) ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace toruscast::state

@@ -12,7 +12,7 @@ Slot slot_of(std::string_view topic, std::string_view key);
 struct Value {
   Index index;
   Seq seq;
-  MessageView message;
+  StoredMessage message;
 };
 
 Bytes encode_value(const Value& value);

@@ -27,6 +27,10 @@ void list(Reader& in, std::vector<T>& items) {
   while (items.size() < count && in.ok()) fields(in, items.emplace_back());
 }
 
+void message_fields(auto& io, auto& message) {
+  io(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data);
+}
+
 void fields(auto& io, Is<request::Publish> auto& frame) { message_fields(io, frame.message); }
 void fields(auto& io, Is<request::Subscribe> auto& frame) {
   io(frame.from_start, frame.with_data);

@@ -16,18 +16,20 @@ Bytes statement(const ClusterId& cluster, const Header& header) {
   Bytes bytes;
   bytes.reserve(2 * kHeaderBytes);
   Writer out(bytes);
-  out.raw(as_bytes("toruscast entry 1"));
+  out.raw(as_bytes("toruscast entry 2"));
   out(cluster);
   header_fields(out, header);
   return bytes;
 }
 
-bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp) {
+// Adds what compression has saved to `size`.
+bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size) {
   Reader in(body);
   for (; count > 0; --count) {
-    MessageView message;
-    message_fields(in, message);
-    if (!in.ok() || !check_limits(message)) return false;
+    StoredMessage message;
+    stored_message_fields(in, message);
+    if (!in.ok() || !is_within_limits(message)) return false;
+    size += message.data.size - message.data.stored.size();
   }
   if (in.done()) return true;
   in(stamp);
@@ -37,6 +39,21 @@ bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp) {
 }  // namespace
 
 ClusterId cluster_id(std::string_view name) { return sha256(as_bytes(name)); }
+
+StoredMessage uncompressed(const MessageView& message) {
+  return {message.topic, message.key, message.publish_id, message.expires_unix_ms,
+          StoredData::uncompressed(message.data)};
+}
+
+StoredMessage compress(const MessageView& message, Bytes& scratch) {
+  return {message.topic, message.key, message.publish_id, message.expires_unix_ms,
+          compress(message.data, scratch)};
+}
+
+MessageView decompress(const StoredMessage& message, Bytes& scratch) {
+  return {message.topic, message.key, message.publish_id, message.expires_unix_ms,
+          decompress(message.data, scratch)};
+}
 
 Result<> check_limits(const MessageView& message) {
   const auto at_most = [](std::string_view field, size_t size, size_t limit) -> Result<> {
@@ -50,14 +67,23 @@ Result<> check_limits(const MessageView& message) {
   return at_most("message", message.data.size(), kMaxDataBytes);
 }
 
-size_t encoded_size(const MessageView& message) {
-  return 4 * sizeof(uint32_t) + sizeof message.expires_unix_ms + message.topic.size() +
-         message.key.size() + message.publish_id.size() + message.data.size();
+bool is_within_limits(const StoredMessage& message) {
+  return check_limits({message.topic, message.key, message.publish_id}) &&
+         message.data.stored.size() <= message.data.size && message.data.size <= kMaxDataBytes;
+}
+
+size_t encoded_size(const StoredMessage& message) {
+  return 5 * sizeof(uint32_t) + sizeof message.expires_unix_ms + message.topic.size() +
+         message.key.size() + message.publish_id.size() + message.data.stored.size();
+}
+
+void append_stored(Bytes& body, const StoredMessage& message) {
+  Writer out(body);
+  stored_message_fields(out, message);
 }
 
 void append_message(Bytes& body, const MessageView& message) {
-  Writer out(body);
-  message_fields(out, message);
+  append_stored(body, uncompressed(message));
 }
 
 void append_stamp(Bytes& body, ByteSpan stamp) {
@@ -112,6 +138,7 @@ EntryPtr Entry::decode(Bytes bytes) {
   if (bytes.size() > kMaxEntryBytes) return nullptr;
   std::shared_ptr<Entry> entry(new Entry);
   entry->bytes_ = std::move(bytes);
+  entry->uncompressed_size_ = entry->bytes_.size();
 
   Reader in(entry->bytes_);
   header_fields(in, entry->header_);
@@ -123,17 +150,18 @@ EntryPtr Entry::decode(Bytes bytes) {
   const Header& header = entry->header_;
   if (!in.ok() || header.index.value - 1 >= kMaxCounter ||
       header.first_seq.value - 1 >= kMaxCounter || entry->signature_.size() > kMaxSignatureBytes ||
-      !holds_messages(entry->body_, header.count, entry->stamp_)) {
+      !holds_messages(entry->body_, header.count, entry->stamp_, entry->uncompressed_size_) ||
+      entry->uncompressed_size_ > kMaxEntryBytes) {
     return nullptr;
   }
   entry->digest_ = sha256(entry->bytes().first(entry->bytes_.size() - entry->body_.size()));
   return entry;
 }
 
-std::vector<MessageView> Entry::messages() const {
-  std::vector<MessageView> messages(header_.count);
+std::vector<StoredMessage> Entry::messages() const {
+  std::vector<StoredMessage> messages(header_.count);
   Reader in(body_);
-  for (MessageView& message : messages) message_fields(in, message);
+  for (StoredMessage& message : messages) stored_message_fields(in, message);
   return messages;
 }
 
@@ -141,7 +169,7 @@ std::vector<IdRecord> Entry::id_records() const {
   std::vector<IdRecord> records;
   IdChain chain = header_.ids;
   Seq seq = header_.first_seq;
-  for (const MessageView& message : messages()) {
+  for (const StoredMessage& message : messages()) {
     if (!message.publish_id.empty()) {
       records.push_back(chain.extend(seq, hash_publish_id(message.topic, message.publish_id)));
     }

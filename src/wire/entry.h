@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "wire/compression.h"
 #include "wire/hash.h"
 #include "wire/id_chain.h"
 #include "wire/signing.h"
@@ -18,7 +19,7 @@ namespace toruscast {
 using ClusterId = Digest;
 ClusterId cluster_id(std::string_view name);
 
-// A message, pointing into memory that somebody else owns.
+// A message as clients see it, pointing into memory that somebody else owns.
 struct MessageView {
   std::string_view topic;
   std::string_view key;
@@ -27,13 +28,31 @@ struct MessageView {
   ByteSpan data;
 };
 
-// A message is laid out alike in every format. `io` is a Reader or a Writer.
-void message_fields(auto& io, auto& message) {
-  io(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data);
+// A message as entries and the state's values hold it.
+struct StoredMessage {
+  std::string_view topic;
+  std::string_view key;
+  std::string_view publish_id;
+  uint64_t expires_unix_ms = 0;
+  StoredData data;
+};
+
+// `io` is a Reader or a Writer.
+void stored_message_fields(auto& io, auto& message) {
+  io(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data.size,
+     message.data.stored);
 }
 
+// Each result points into the message's memory, or into `scratch`.
+StoredMessage uncompressed(const MessageView& message);
+StoredMessage compress(const MessageView& message, Bytes& scratch);
+MessageView decompress(const StoredMessage& message, Bytes& scratch);
+
 Result<> check_limits(const MessageView& message);
-size_t encoded_size(const MessageView& message);
+bool is_within_limits(const StoredMessage& message);
+size_t encoded_size(const StoredMessage& message);
+void append_stored(Bytes& body, const StoredMessage& message);
+// Appends it uncompressed.
 void append_message(Bytes& body, const MessageView& message);
 // A body may end in a stamp, which sums up the controller's current state. An empty one adds
 // nothing.
@@ -79,7 +98,7 @@ Header header_after(Source source, const Entry* previous, Incarnation incarnatio
 // Immutable and well formed, but not by that authentic: see body_matches() and signed_by().
 class Entry {
  public:
-  // The most that a body may hold, besides a stamp.
+  // The most that a body may hold, besides a stamp, if its messages were not compressed.
   static const size_t kMaxBodyBytes;
 
   // Fills in header.body, and signs. `body` is header.count appended messages.
@@ -95,7 +114,10 @@ class Entry {
   const Digest& digest() const { return digest_; }
   EntryId id() const { return {index(), digest_}; }
   ByteSpan bytes() const { return bytes_; }
-  std::vector<MessageView> messages() const;
+  // What bytes() would come to without compression: at most kMaxEntryBytes. Rates count this, so
+  // that a small entry cannot buy a large amount of work.
+  size_t uncompressed_size() const { return uncompressed_size_; }
+  std::vector<StoredMessage> messages() const;
   ByteSpan stamp() const { return stamp_; }
   // What its messages add to header().ids, and where that chain then ends.
   // The records can be larger than the entry, so they are hashed anew at each call.
@@ -112,6 +134,7 @@ class Entry {
   Entry() = default;
 
   Bytes bytes_;
+  size_t uncompressed_size_ = 0;
   Header header_;
   Digest digest_{};
   ByteSpan signature_;

@@ -20,7 +20,7 @@ foreach(group Time Cpu)
   set_tests_properties(lab-stages/${group} PROPERTIES SKIP_RETURN_CODE 77)
 endforeach()
 
-foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares)
+foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

@@ -4,6 +4,7 @@ test_routes.py has most of the cases for state topics.
 """
 
 import json
+import os
 import signal
 import time
 import unittest
@@ -106,7 +107,7 @@ class Apply(ClusterTest):
             """With another topic, until all that came before has been trimmed."""
             first = last = self.nodes[0].publish(b"", topic="policy")["seq"]
             while oldest_kept() <= first:
-                last = self.nodes[0].publish(bytes(60000), topic="policy")["seq"]
+                last = self.nodes[0].publish(os.urandom(60000), topic="policy")["seq"]
                 self.node.wait_delivered(0, last)
             return last
 

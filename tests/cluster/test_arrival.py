@@ -1,6 +1,7 @@
 """publish --wait: has it arrived?"""
 
 import json
+import os
 import signal
 import subprocess
 import unittest
@@ -78,7 +79,7 @@ class Waiting(ClusterTest):
         start(others)
         self.assertEqual(publish(self.nodes[0], "8")[0].returncode, 0)
         for step in range(20):  # so that nobody else falls behind
-            self.nodes[0].publish_lines([message_line(bytes(60_000))] * 4)
+            self.nodes[0].publish_lines([message_line(os.urandom(60_000))] * 4)
             self.assertEqual(publish(self.nodes[0], "0-7", id=f"step {step}")[0].returncode, 0)
         start([late])
         wait_status(late, lambda status: status["state"] == "behind-retention", "it says so")

@@ -174,7 +174,7 @@ class SlowAndGreedyClients(ClusterTest):
 
     def test_a_subscriber_that_does_not_read_costs_no_memory_and_misses_nothing(self):
         count = 2000  # twice the memory bound
-        payload = lambda seq: seq.to_bytes(4, "little") * (LARGEST // 4)
+        payload = lambda seq: random.Random(seq).randbytes(LARGEST)
         with RawClient(self.nodes[1]) as asleep:
             asleep.subscribe()
             publisher, _ = self.flood(raw.publish_frame(payload(n + 1)) for n in range(count))
@@ -197,7 +197,7 @@ class SlowAndGreedyClients(ClusterTest):
         self.assertLess(ahead, count / 3)
 
         with RawClient(self.nodes[0]) as modest:
-            modest.send(raw.publish_frame(bytes(LARGEST)))
+            modest.send(raw.publish_frame(os.urandom(LARGEST)))
             self.assertEqual(self.nodes[0].delivered(0), 0)
             for node in self.nodes[1:]:
                 node.send_signal(signal.SIGCONT)

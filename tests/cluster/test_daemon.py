@@ -55,7 +55,7 @@ class Daemon(ClusterTest):
         node.stop()
         node.start()
         resource.prlimit(node.pid(), resource.RLIMIT_FSIZE, (100_000, 100_000))
-        self.nodes[0].publish_lines(message_line(bytes(60_000)) for _ in range(3))
+        self.nodes[0].publish_lines(message_line(os.urandom(60_000)) for _ in range(3))
         self.assertEqual(node.by_hand.wait(PATIENCE_S), 1)
         self.assertRegex((node.folder / "by-hand.log").read_text(),
                          "the log cannot be written: .*File too large")
@@ -99,7 +99,7 @@ class Daemon(ClusterTest):
             node.start()
         self.nodes[0].wait_ready()
         for seq in range(1, 201):  # in step, so that nobody else falls behind
-            self.nodes[0].publish(bytes(60_000))
+            self.nodes[0].publish(os.urandom(60_000))
             if seq % 10 == 0:
                 for node in others:
                     node.wait_delivered(0, seq)

@@ -149,7 +149,7 @@ class RetentionTest(ConvergingTest):
         last = self.nodes[0].publish(b"")["seq"]
 
         def trimmed():
-            seq = self.nodes[0].publish_lines([message_line(bytes(16000))] * 4)[-1]["seq"]
+            seq = self.nodes[0].publish_lines([message_line(os.urandom(16000))] * 4)[-1]["seq"]
             for node in nodes:
                 node.wait_delivered(0, seq)
             return all(line["seq"] > last for node in nodes for line in node.dump() if line["source"] == 0)

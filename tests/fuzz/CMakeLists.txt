@@ -11,6 +11,7 @@ endfunction()
 
 toruscast_fuzzer(carrier toruscast_wire)
 toruscast_fuzzer(client  toruscast_wire)
+toruscast_fuzzer(compression toruscast_wire)
 toruscast_fuzzer(config  toruscast_config)
 toruscast_fuzzer(entry   toruscast_wire)
 toruscast_fuzzer(key     toruscast_net)

@@ -8,10 +8,16 @@ static bool is_authentic(Bytes bytes) {
   const EntryPtr entry = Entry::decode(std::move(bytes));
   if (!entry) return false;
   Bytes body;
-  for (const MessageView& message : entry->messages()) {
+  Bytes scratch;
+  size_t data_bytes = 0;
+  for (const StoredMessage& stored : entry->messages()) {
+    const MessageView message = decompress(stored, scratch);
     INVARIANT(check_limits(message));
-    append_message(body, message);
+    data_bytes += message.data.size();
+    append_stored(body, stored);
   }
+  INVARIANT(data_bytes < entry->uncompressed_size() &&
+            entry->uncompressed_size() <= kMaxEntryBytes);
   INVARIANT(as_text(entry->bytes()).ends_with(as_text(body)));
   INVARIANT(!entry->follows(entry.get()));
   return entry->body_matches() && entry->signed_by(kCluster, HashKey());

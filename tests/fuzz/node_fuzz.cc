@@ -2,6 +2,8 @@
 // The fuzzer is all of its neighbours and has every key, which is far past any budget. So nothing
 // is promised of what the node delivers, but it may not crash, outgrow its memory, or write a log
 // it cannot open.
+#include <random>
+
 #include "lab/disk/sim_disk.h"
 #include "log/log.h"
 #include "node/node.h"
@@ -137,7 +139,8 @@ class Siege final : public Links {
   }
 
   void publish() {
-    const Bytes data(choose_.rarely() ? kMaxDataBytes : 8);
+    Bytes data(choose_.rarely() ? kMaxDataBytes : 8);
+    if (data.size() > 8 && choose_.flag()) std::ranges::generate(data, std::minstd_rand());
     const Bytes id = choose_.bytes(1);
     (void)node_->publish({.topic = "routes", .publish_id = as_text(id), .data = data});
   }

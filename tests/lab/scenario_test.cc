@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
+#include "lab/load/payloads.h"
+
 #include <algorithm>
 #include <map>
 
@@ -117,6 +121,23 @@ TEST(Scenario, SaysWhatToChange) {
               HasSubstr("`percent` in fault 1 is missing"));
   EXPECT_THAT(complaint("kind = 'rollback', nodes = [1], at_s = 1, snapshot_at_s = 2"),
               HasSubstr("is after at_s"));
+}
+
+TEST(Scenario, RealOrdersAreAskedForAndNoTwoAreAlike) {
+  EXPECT_FALSE(benchmark("peak").messages[0].is_real_order);
+  const Scenario scenario = benchmark("real-orders");
+  std::set<Bytes> seen;
+  for (const Payloads& run : {Payloads(), Payloads()}) {
+    for (size_t i = 0; i < 200; ++i) {
+      Bytes data(2 * KiB), again(2 * KiB);
+      run.fill(i, scenario.messages[i], data);
+      run.fill(i, scenario.messages[i], again);
+      EXPECT_EQ(data, again);
+      EXPECT_TRUE(
+          std::ranges::all_of(data, [](int c) { return std::isprint(c) || std::isspace(c); }));
+      EXPECT_TRUE(seen.insert(data).second);
+    }
+  }
 }
 
 }  // namespace

@@ -204,11 +204,25 @@ BUGS = {
     "retention-takes-publish-ids": [
         ("log/id_snapshots.cc", "history.offer(number, record);", "(void)history;"),
     ],
+    "rates-count-compressed-bytes": [
+        ("broadcast/stream.h", "entry.uncompressed_size()", "entry.bytes().size()"),
+    ],
+    "an-entry-expands-without-a-bound": [
+        ("wire/entry.cc", "entry->uncompressed_size_ > kMaxEntryBytes", "false"),
+    ],
+    "a-match-may-have-offset-zero": [
+        ("wire/compression.cc", "if (offset == 0 || offset > written_ || length > unwritten()) return false;",
+         "if (offset > written_ || length > unwritten()) return false; "
+         "if (offset == 0) return (written_ += length) > 0;"),
+    ],
 }
 
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "rates-count-compressed-bytes": ("sim_test", "Flood.CompressionBuys*"),
+    "an-entry-expands-without-a-bound": ("wire_test", "Entry.MustFit*"),
+    "a-match-may-have-offset-zero": ("wire_test", "Compression.*"),
     "unknown-family-taken-for-a-spare": ("sim_test", "SpareForgery.AFamilyThat*"),
     "requests-for-spares-are-not-passed-up": ("sim_test", "Spares.ARequestClimbs*"),
     "a-request-opens-every-lane": ("sim_test", "ScarceMemory.ALiarThatAsks*"),

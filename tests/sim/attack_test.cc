@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "consensus/attestor.h"
+#include "lab/sim/random.h"
 #include "tests/sim/solo.h"
 
 namespace toruscast::lab {
@@ -292,7 +293,9 @@ TEST(AttackOnAController, ClosingAndOpeningAWindow) {
   Solo controller(Solo::settings_of(NodeId(0)));
   lead(controller);
   const Progress level{Index(1), controller.deliver_proposals().digest, Index(1), Index(1)};
-  ASSERT_TRUE(controller.node->publish({.topic = "routes", .data = Bytes(kMaxDataBytes)}));
+  Bytes data(kMaxDataBytes);
+  std::ranges::generate(data, [random = Random(1)]() mutable { return random.next(); });
+  ASSERT_TRUE(controller.node->publish({.topic = "routes", .data = data}));
 
   size_t proposals = 0;
   size_t sent = 0;

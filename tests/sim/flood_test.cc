@@ -30,20 +30,23 @@ class Flood : public testing::Test {
   }
 
   // Its client offers another message in every `gap` in which the last one was taken.
-  void flood(Source source, size_t bytes, Duration gap) {
-    if (world.controller(source).publisher()->waiting() == 0) world.publish(source, bytes, false);
-    world.clock().at(world.clock().now() + gap, [=, this] { flood(source, bytes, gap); });
+  void flood(Source source, size_t bytes, Duration gap, Content content = Content::kRandom) {
+    if (world.controller(source).publisher()->waiting() == 0)
+      world.publish(source, bytes, false, content);
+    world.clock().at(world.clock().now() + gap, [=, this] { flood(source, bytes, gap, content); });
   }
 
   struct Sent {
     double bytes = 0;
     double entries = 0;
+    double uncompressed_bytes = 0;
   };
   // What any node has decided.
   Sent sent(Source source) {
     Sent sum;
     for (Index index{1}; const EntryPtr entry = world.ledger().entry(source, index); ++index) {
-      sum = {sum.bytes + entry->bytes().size(), sum.entries + 1};
+      sum = {sum.bytes + entry->bytes().size(), sum.entries + 1,
+             sum.uncompressed_bytes + entry->uncompressed_size()};
     }
     return sum;
   }
@@ -143,6 +146,18 @@ TEST_F(Flood, AnHonestControllerStaysJustUnderItsRateInBytes) {
   flood(kHonest, kMaxDataBytes, 10ms);
   world.run_for(2s);
   EXPECT_NEAR(sent(kHonest).bytes, 0.95 * 2'100'000, kMaxEntryBytes);
+}
+
+TEST_F(Flood, CompressionBuysAFlooderNoMoreOfItsRate) {
+  set_rate_everywhere(kFlooder, {.bytes_per_s = 1'000'000});
+  ASSERT_TRUE(world.settle(10s));
+  lift_own_limit(kFlooder);
+  ASSERT_TRUE(world.settle(10s));
+  flood(kFlooder, kMaxDataBytes, 10ms, Content::kCompressible);
+  world.run_for(2s);
+  EXPECT_LT(sent(kFlooder).bytes, sent(kFlooder).uncompressed_bytes / 2);
+  EXPECT_GT(sent(kFlooder).uncompressed_bytes, 1'000'000);
+  EXPECT_LT(sent(kFlooder).uncompressed_bytes, 2'400'000 + kMaxEntryBytes);
 }
 
 TEST_F(Flood, AnHonestControllerBatchesToStayUnderItsRateInEntries) {

@@ -29,10 +29,11 @@ struct Author {
       header.first_seq = last->header().next_seq();
       header.previous = last->digest();
     }
-    const MessageView message{.topic = topic, .key = key, .data = as_bytes(data)};
+    const StoredMessage message =
+        uncompressed({.topic = topic, .key = key, .data = as_bytes(data)});
     INVARIANT(!notary->admit(message, header.index, header.first_seq));
     Bytes body;
-    append_message(body, message);
+    append_stored(body, message);
     append_stamp(body, notary->stamp());
     last = Entry::seal(header, body, ClusterId{}, Unsigned());
     keeper.apply(*last);
@@ -90,7 +91,8 @@ struct Holder {
   std::optional<std::string> get(std::string_view key) {
     const auto value = keeper->read(kKeeping, slot_of("routes", key));
     if (!value) return std::nullopt;
-    return std::string(as_text(decode_value(*value)->message.data));
+    Bytes scratch;
+    return std::string(as_text(decompress(decode_value(*value)->message.data, scratch)));
   }
 
   SimDisk disk;

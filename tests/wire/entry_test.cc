@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "tests/wire/sample_entries.h"
+#include "wire/codec.h"
 
 namespace toruscast {
 namespace {
@@ -66,9 +67,35 @@ TEST(Entry, HasRoomForTheLargestMessageAndRefusesALargerOne) {
   const std::string topic(kMaxTopicBytes, 't'), key(kMaxKeyBytes, 'k'), id(kMaxPublishIdBytes, 'i');
   Bytes data(kMaxDataBytes);
   EXPECT_TRUE(check_limits({topic, key, id, 0, data}));
-  EXPECT_LE(encoded_size({topic, key, id, 0, data}), Entry::kMaxBodyBytes);
+  EXPECT_LE(encoded_size(uncompressed({topic, key, id, 0, data})), Entry::kMaxBodyBytes);
   data.push_back(0);
   EXPECT_FALSE(check_limits({topic, key, id, 0, data}));
+}
+
+// Entry::seal() would refuse these bodies, so they are put behind a header without a signature.
+EntryPtr decode_with_data(std::initializer_list<StoredData> list) {
+  Header header = header_after(Source(0), nullptr, Incarnation(1));
+  header.count = list.size();
+  Bytes bytes;
+  Writer out(bytes);
+  header_fields(out, header);
+  out(ByteSpan());
+  for (const StoredData& data : list) append_stored(bytes, {.topic = "t", .data = data});
+  return Entry::decode(bytes);
+}
+
+TEST(Entry, MustFitEvenIfItsMessagesWereNotCompressed) {
+  const EntryPtr largest = decode_with_data({{kMaxDataBytes, as_bytes("block")}});
+  ASSERT_NE(largest, nullptr);
+  EXPECT_EQ(largest->uncompressed_size(), largest->bytes().size() - 5 + kMaxDataBytes);
+
+  const size_t overhead = encoded_size({.topic = "t"});
+  const auto room = static_cast<uint32_t>(kMaxEntryBytes - largest->uncompressed_size() - overhead);
+  EXPECT_NE(decode_with_data({{kMaxDataBytes}, {room}}), nullptr);
+  EXPECT_EQ(decode_with_data({{kMaxDataBytes}, {room + 1}}), nullptr);
+  EXPECT_EQ(decode_with_data({{kMaxDataBytes + 1}}), nullptr);
+  EXPECT_EQ(decode_with_data({{UINT32_MAX}, {2}}), nullptr);
+  EXPECT_EQ(decode_with_data({{4, as_bytes("block")}}), nullptr);
 }
 
 }  // namespace

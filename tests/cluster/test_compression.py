@@ -1,0 +1,62 @@
+"""Data that compresses is small on the links and in the logs, and exact for every reader."""
+
+import base64
+import hashlib
+import os
+import random
+import shutil
+import unittest
+
+from harness import ClusterTest, json_lines, message_line
+
+LARGEST = 65536
+
+
+def routing_table(seed, size):
+    draw = random.Random(seed).randrange
+    lines = (f"10.{i // 256}.{i % 256}.0/24 via 10.0.0.{draw(8)} dev ib{draw(2)} proto static\n"
+             for i in range(size // 32))
+    return "".join(lines).encode()[:size]
+
+
+class Compression(ClusterTest):
+    def test_every_reader_gets_the_exact_bytes(self):
+        payloads = [routing_table(size, size) for size in (255, 256, 3000, LARGEST)]
+        payloads += [bytes(LARGEST), os.urandom(LARGEST), os.urandom(999) + routing_table(1, 9000)]
+        # These would fit into one entry if only their compressed sizes counted.
+        payloads += [bytes([i]) * 20_000 for i in range(30)]
+        lines = [message_line(data, "routes", f"key-{i}") for i, data in enumerate(payloads)]
+        self.assertEqual(self.nodes[0].publish_lines(lines)[-1]["seq"], len(payloads))
+
+        self.nodes[8].stop()
+        shutil.rmtree(self.nodes[8].data)
+        self.nodes[8].start()
+        for node in (self.nodes[0], self.nodes[1], self.nodes[8]):
+            got = json_lines(node.command("subscribe", "--from-start", "--jsonl", "--count", len(payloads)))
+            self.assertTrue([base64.b64decode(line["data"]) for line in got] == payloads)
+            self.assertEqual([(line["bytes"], line["sha256"]) for line in node.dump()],
+                             [(len(data), hashlib.sha256(data).hexdigest()) for data in payloads])
+            self.assertEqual(node.status()["payload_bytes_delivered"], sum(map(len, payloads)))
+            node.wait_ready()
+            for i, data in enumerate(payloads[:8]):
+                self.assertTrue(node.command("get", "routes", f"key-{i}") == data, i)
+
+    def test_a_retry_gets_its_first_seq_after_a_restart(self):
+        table = routing_table(1, LARGEST)
+        first = self.nodes[0].publish(table, "--id", "table-1", topic="routes")
+        self.nodes[0].stop()
+        self.nodes[0].start()
+        self.nodes[0].wait_ready()
+        self.assertEqual(self.nodes[0].publish(table, "--id", "table-1", topic="routes"), first)
+
+    def test_links_and_logs_carry_less_than_the_payload(self):
+        self.nodes[0].publish_lines(message_line(routing_table(i, LARGEST)) for i in range(50))
+        self.nodes[8].wait_delivered(0, 50)
+        status = self.nodes[8].status()
+        payload = 50 * LARGEST
+        self.assertLess(sum(link["bytes_received"] for link in status["links"]), payload)
+        self.assertTrue(payload / 20 < status["log"]["committed_bytes"] < payload / 2, status["log"])
+
+
+if __name__ == "__main__":
+    unittest.main()
