@@ -25,12 +25,6 @@ toruscast_folder(client    Threads::Threads)
 toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall nlohmann_json::nlohmann_json
                            ${PROMETHEUS_PULL} ${PROMETHEUS_CORE})
 
-option(TORUSCAST_ZSTD "Compress with zstd instead of LZ4, to compare them. Needs libzstd-dev" OFF)
-if(TORUSCAST_ZSTD)
-  set_source_files_properties(src/wire/compression.cc PROPERTIES COMPILE_DEFINITIONS TORUSCAST_ZSTD)
-  target_link_libraries(toruscast_wire PUBLIC zstd)
-endif()
-
 # The client library takes one file from wire/, so that its users need link nothing else.
 target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)
 

@@ -1,9 +1,6 @@
 #include "wire/compression.h"
 
 #include <lz4.h>
-#ifdef TORUSCAST_ZSTD
-#include <zstd.h>
-#endif
 
 #include <array>
 #include <cstring>
@@ -27,21 +24,6 @@ bool looks_random(ByteSpan data) {
   return static_cast<size_t>(std::ranges::count(seen, true)) >= kFewestValuesIfRandom;
 }
 
-#ifdef TORUSCAST_ZSTD
-// For comparison only: what a malformed frame gives depends on the version of the library.
-size_t encode_block(ByteSpan data, std::span<uint8_t> block) {
-  thread_local ZSTD_CCtx* const context = ZSTD_createCCtx();
-  const size_t size =
-      ZSTD_compressCCtx(context, block.data(), block.size(), data.data(), data.size(), 1);
-  return ZSTD_isError(size) ? 0 : size;
-}
-
-bool decode_block(ByteSpan block, std::span<uint8_t> data) {
-  thread_local ZSTD_DCtx* const context = ZSTD_createDCtx();
-  return ZSTD_decompressDCtx(context, data.data(), data.size(), block.data(), block.size()) ==
-         data.size();
-}
-#else
 // Returns the block's size, or 0 if it does not fit.
 size_t encode_block(ByteSpan data, std::span<uint8_t> block) {
   return LZ4_compress_default(as_text(data).data(), reinterpret_cast<char*>(block.data()),
@@ -126,7 +108,6 @@ class BlockDecoder {
 bool decode_block(ByteSpan block, std::span<uint8_t> data) {
   return BlockDecoder(block, data).run();
 }
-#endif
 
 // It never shrinks the buffer, so that one that is used again is not cleared again.
 std::span<uint8_t> room_in(Bytes& scratch, size_t size) {

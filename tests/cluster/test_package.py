@@ -106,6 +106,9 @@ class Libraries(ClusterTest):
         subscriber = self.enterContext(toruscast.Subscriber(self.nodes[8].socket, after={4: 1}))
         self.assertEqual(next(iter(subscriber))._replace(durable_unix_ns=0), (4, 2, 0, 0, "routes", "\udcffé", "a", 5, data))
         self.assertIsNone(subscriber.next(timeout=0.05))
+        table = b"10.0.0.0/8 via 10.1.0.1\n" * 2000
+        publisher.publish("routes", "table", table)
+        self.assertEqual(subscriber.next().data, table)
         self.assertEqual(toruscast.status(self.nodes[8].socket)["node"], 8)
         self.nodes[8].stop()
         self.assertRaises(toruscast.Error, subscriber.next)
