@@ -9,7 +9,8 @@
 
 namespace toruscast {
 
-constexpr uint32_t kProtocolVersion = 1;
+// Raise it whenever a frame or an entry changes its layout.
+constexpr uint32_t kProtocolVersion = 2;
 
 struct Hello {
   uint32_t protocol_version = kProtocolVersion;

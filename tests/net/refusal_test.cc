@@ -60,6 +60,11 @@ TEST_F(Refusal, AnotherProtocolVersion) {
   expect_named([](Hello& hello) { ++hello.protocol_version; }, "another protocol version");
 }
 
+// It cannot parse today's entries, and would take a healthy neighbour for a liar.
+TEST_F(Refusal, AVersionFromBeforeCompression) {
+  expect_named([](Hello& hello) { hello.protocol_version = 1; }, "another protocol version");
+}
+
 TEST_F(Refusal, AnotherRuleVersion) {
   expect_named([](Hello& hello) { ++hello.tree_rule_version; }, "another tree rule");
 }
