@@ -173,8 +173,13 @@ class SlowAndGreedyClients(ClusterTest):
         wait_until(stuck, "the publisher is pushed back")
 
     def test_a_subscriber_that_does_not_read_costs_no_memory_and_misses_nothing(self):
+        self.leave_unread(lambda seq: random.Random(seq).randbytes(LARGEST))
+
+    def test_nor_does_it_cost_memory_when_small_entries_expand(self):
+        self.leave_unread(lambda seq: seq.to_bytes(4, "little") * (LARGEST // 4))
+
+    def leave_unread(self, payload):
         count = 2000  # twice the memory bound
-        payload = lambda seq: random.Random(seq).randbytes(LARGEST)
         with RawClient(self.nodes[1]) as asleep:
             asleep.subscribe()
             publisher, _ = self.flood(raw.publish_frame(payload(n + 1)) for n in range(count))

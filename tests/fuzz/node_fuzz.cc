@@ -139,8 +139,9 @@ class Siege final : public Links {
   }
 
   void publish() {
-    Bytes data(choose_.rarely() ? kMaxDataBytes : 8);
-    if (data.size() > 8 && choose_.flag()) std::ranges::generate(data, std::minstd_rand());
+    const bool fills_an_entry = choose_.rarely();
+    Bytes data(fills_an_entry || choose_.rarely() ? kMaxDataBytes : 8);
+    if (fills_an_entry) std::ranges::generate(data, std::minstd_rand());  // Zeros would compress.
     const Bytes id = choose_.bytes(1);
     (void)node_->publish({.topic = "routes", .publish_id = as_text(id), .data = data});
   }
