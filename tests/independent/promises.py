@@ -256,7 +256,8 @@ def no_false_blame(record):
     for status in record["status"]:
         attacks = attacks_between(record, last_before(starts[status["node"]], status["since"]), status["t"])
         # A rogue that asks for spares is sent copies outside its true windows, and counts them as bad frames.
-        blamed = set() if status.get("forges_windows") else set(status["bad_frames_from"]) - rogues_of(attacks)
+        excused = status.get("forges_windows") and status["node"] in rogues_of(attacks)
+        blamed = set() if excused else set(status["bad_frames_from"]) - rogues_of(attacks)
         yield f"node {status['node']} blames {sorted(blamed)} at {status['t']}" if blamed else None
         if status["alarms"] and not any(attack["stolen"] or len(attack["rogues"]) > 2 for attack in attacks):
             yield f"node {status['node']} at {status['t']}: {status['alarms'][0]}"

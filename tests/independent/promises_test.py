@@ -262,11 +262,11 @@ class PromisesTest(unittest.TestCase):
             self.assertEqual(not judge("no_false_blame", events)[2], excused)
 
     def test_only_a_rogue_that_forges_its_windows_may_blame_a_healthy_node(self):
-        for forges_windows in (True, False):
+        for forges_windows, rogue, excused in ((True, 1, True), (False, 1, False), (True, 2, False)):
             events = sound_record()
             events["healthy 1"] |= {"bad_frames_from": [0], "forges_windows": forges_windows}
-            events["attack"] = {"kind": "attack", "t": 2, "rogues": [1], "stolen": False}
-            self.assertEqual(not judge("no_false_blame", events)[2], forges_windows)
+            events["attack"] = {"kind": "attack", "t": 2, "rogues": [rogue], "stolen": False}
+            self.assertEqual(not judge("no_false_blame", events)[2], excused)
 
     def test_records_merge_and_a_torn_line_is_dropped(self):
         with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
