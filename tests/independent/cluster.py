@@ -129,7 +129,7 @@ class Cluster:
         self._quiet.clear()
         self.publishers = Clients(publisher.run, [
             (self.record_folder, n, self.nodes[n].socket, rate / len(self.controllers), seed,
-             peak_mix, n in self.keepers)
+             peak_mix, n in self.keepers, self.trims)
             for n in self.controllers if n in self.nodes])
         self._askers = [threading.Thread(target=self._ask, args=(query, random.Random(seed)), daemon=True)
                         for query in (self._wait_for_all, self._get_any)]

@@ -16,6 +16,9 @@ TOPICS = ["launch", "routes", "policy"]
 MAX_BYTES = 65536
 JOBS_PER_S = 2  # of each controller; `apply` starts a process for each
 SLOTS = 16  # keys of each controller's state
+LINES = [b"10.%d.%d.0/24 via 10.0.0.%d dev ib0 proto static metric %d\n",
+         b"-A INPUT -s 10.%d.%d.0/24 -p tcp -m tcp --dport %d -m mark --mark %#x -j ACCEPT\n",
+         b"MODULE_%d_ROOT=/opt/spack/linux-debian12-zen3/gcc-12.2.0/package-%d.%d-%02x\n"]
 
 
 def slot_key(source, slot):
@@ -40,6 +43,19 @@ def draw_peak_size(rng):
     return round((low ** power + rng.random() * (MAX_BYTES ** power - low ** power)) ** (1 / power))
 
 
+def payload_of(message):
+    """It follows from the key, so that a later process can retry from the record alone."""
+    size = message["bytes"]
+    noise = hashlib.shake_128(message["key"].encode())
+    if not message.get("text"):
+        return noise.digest(size)
+    draws = noise.digest(size // 8 + 8)  # Four for a line, which has over 32 bytes.
+    line, rule = LINES[draws[0] % len(LINES)], b"-=#"[:1 + draws[1] % 3]
+    lines = [b"# %b %b\n" % (message["key"].encode(), rule * draws[2])]
+    lines += [line % tuple(draws[at:at + 4]) for at in range(0, len(draws) - 3, 4)]
+    return b"".join(lines)[:size]
+
+
 class Connection:
     """One run of the command. `answered(message, answer)` hears of each try; {} is no answer."""
 
@@ -58,8 +74,7 @@ class Connection:
         return self._reader.is_alive() and not self._in_doubt
 
     def send(self, message):
-        # The payload follows from the key, so that a later process can retry from the record alone.
-        data = hashlib.shake_128(message["key"].encode()).digest(message["bytes"])
+        data = payload_of(message)
         key = message.get("slot", message["key"])
         line = {"topic": message["topic"], "key": key}
         if "expired" in message:
@@ -95,9 +110,9 @@ class Connection:
 class Publisher:
     """Steady load on one controller. It retries what has an id, and repeats some that succeeded."""
 
-    def __init__(self, folder, source, socket, rate, seed, peak_mix, keeps_state):
+    def __init__(self, folder, source, socket, rate, seed, peak_mix, keeps_state, trims):
         self._source, self._socket, self._rate = source, socket, rate
-        self._peak_mix, self._keeps_state = peak_mix, keeps_state
+        self._peak_mix, self._keeps_state, self._trims = peak_mix, keeps_state, trims
         self._cold_is_set = False
         self._rng = random.Random(f"{seed}/{source}")
         self._unsettled = collections.deque()
@@ -122,6 +137,12 @@ class Publisher:
         if self._settled and self._rng.random() < 0.02:
             return self._rng.choice(self._settled)
         self._count += 1
+        message = self._draw()
+        # Text compresses, so the peak has none, and where logs must be filled only the state has some.
+        may_be_text = not self._peak_mix and (not self._trims or message["topic"] == "state")
+        return message | {"text": may_be_text and self._count % 3 == 0}
+
+    def _draw(self):
         message = draw_message(self._rng, f"{self._key_prefix}-{self._count}")
         if not message["valid"] or message["bytes"] < 2048:
             return message
@@ -149,7 +170,9 @@ class Publisher:
                 return
             due = max(due + self._rng.expovariate(self._rate), time.time() - 1)
             time.sleep(max(0, due - time.time()))
-            connection.send(self._next())
+            connection.send(message := self._next())
+            while self._trims and message["text"]:  # It comes on top of the rate that fills the logs.
+                connection.send(message := self._next())
 
     def run(self, stop):
         last_rounds = 3
