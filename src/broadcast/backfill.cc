@@ -57,7 +57,7 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
     in(bytes);
     if (index > wanted()) continue;  // a quicker neighbour has supplied it
     EntryPtr entry = Entry::decode_copy(bytes);
-    if (!entry || !anchor_->follows(entry.get()) || !entry->body_matches()) break;
+    if (!entry || !entry->body_matches() || !anchor_->follows(entry.get())) break;
     found.push_back(entry);
     move_anchor(std::move(entry));
   }

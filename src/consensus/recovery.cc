@@ -90,7 +90,7 @@ bool Recovery::extend(Neighbour& neighbour, const EntryPtr& entry) const {
   auto& chain = neighbour.chain;
   if (!entry || chain.empty() || chain.front()->index() <= stream_.next() ||
       neighbour.chain_bytes + entry->bytes().size() > kMaxTailBytes ||
-      !chain.front()->follows(entry.get()) || !entry->body_matches()) {
+      !entry->body_matches() || !chain.front()->follows(entry.get())) {
     return false;
   }
   neighbour.chain_bytes += entry->bytes().size();
