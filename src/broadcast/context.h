@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/probe.h"
 #include "broadcast/links.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"

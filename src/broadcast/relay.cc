@@ -7,7 +7,8 @@ Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context) {
           entry.index(),
           entry.digest(),
           static_cast<uint32_t>(entry.bytes().size()),
-          context.carrier.cut(entry, tree, context.scratch),
+          PROBE(NO_PARITY) && tree.value >= 4 ? ByteSpan()
+                                              : context.carrier.cut(entry, tree, context.scratch),
           family};
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bitset>
 
+#include "base/probe.h"
+
 namespace toruscast {
 namespace {
 
@@ -30,7 +32,7 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier, b
   if (copy.index < next_) return Verdict::kLate;
   if (copy.index - next_ >= kWindowEntries || copy.entry_bytes == 0 ||
       copy.entry_bytes > kMaxEntryBytes ||
-      copy.piece.size() != carrier.piece_bytes(copy.entry_bytes)) {
+      (copy.piece.size() != carrier.piece_bytes(copy.entry_bytes) && !PROBE(NO_PARITY))) {
     return Verdict::kRefused;
   }
 

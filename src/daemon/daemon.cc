@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include <thread>
+
+#include "base/probe.h"
 #include "daemon/client_server.h"
 #include "daemon/committer.h"
 #include "daemon/core.h"
@@ -52,6 +55,25 @@ class Daemon {
   // Until its next turn a busy node minds only its disk, and frames wait in the sockets. The end of
   // a commit is the best moment for a turn, since what the turn decides can go to the disk at once.
   Result<> rest() {
+    if (PROBE(SWEEP)) {
+      const Duration period = 1us * PROBE(SWEEP);
+      const Shape& shape = core_.config().shape;
+      Duration phase{};
+      for (size_t axis = 0; axis < shape.axes(); ++axis) {
+        phase += period * shape.coordinates(core_.config().node)[axis] / shape.side(axis);
+      }
+      const Time now = steady_clock::now();
+      const auto until = [&](Duration at) {
+        return period - (now.time_since_epoch() - at) % period;
+      };
+      const Time next = now + std::min(until(phase), until(period / 2 + period / 48 - phase));
+      while (committer_.wait(next)) {
+        TRY(finish_commit());
+        begin_commit();
+        disk_has_news_ = true;
+      }
+      return {};
+    }
     while (committer_.wait(pacer_.next()) && steady_clock::now() < pacer_.earliest()) {
       TRY(finish_commit());
       begin_commit();
@@ -63,11 +85,22 @@ class Daemon {
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
     pacer_.spend(now, process_cpu_time());
+    if (PROBE(EARLY)) {
+      core_.node().pass_on();
+      core_.mesh().step(now);
+    }
     clients_.take_requests(now);
     const Time protocol = core_.step(now);
     begin_commit();  // before the links, so that the disk works while they are written
     begin_chore();
     const Time links = core_.mesh().step(now);
+    if (PROBE(INLINE)) {
+      if (auto commit = core_.log().begin_commit(system_clock::now())) {
+        INVARIANT(commit->run());
+        core_.finish_commit(std::move(commit), system_clock::now());
+        disk_has_news_ = true;
+      }
+    }
     const Time clients = clients_.serve(now);
     news_.report(core_.node(), now);
     const Time watchdog = supervisor_.step(core_.node(), now);
@@ -76,7 +109,7 @@ class Daemon {
 
   // One at a time: what arrives meanwhile makes up the next.
   void begin_commit() {
-    if (committer_.busy()) return;
+    if (committer_.busy() || PROBE(INLINE)) return;
     if (auto commit = core_.log().begin_commit(system_clock::now())) {
       core_.trace({.event = TraceEvent::kCommitBegun});
       committer_.start(std::move(commit));

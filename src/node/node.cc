@@ -254,6 +254,13 @@ bool Node::force_recovery() {
   return parts_->proposer && parts_->proposer->recovery() && parts_->proposer->recovery()->force();
 }
 
+void Node::pass_on() {
+  for (auto& stream : parts_->streams) {
+    if (!stream->needs_step(parts_->context.now)) continue;
+    while (stream->send_round()) continue;
+  }
+}
+
 Time Node::step(Time now) {
   Parts& parts = *parts_;
   parts.context.now = now;

@@ -42,6 +42,7 @@ class Node final : public LinkListener {
   // Call after any of the above, after store.durable() has moved, after a link that had no room
   // has drained, and at the time returned.
   Time step(Time now);
+  void pass_on();
 
   Status status(Time now) const;
 
