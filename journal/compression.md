@@ -75,4 +75,12 @@ One run of each, on 3x3x3 at 200 messages a second with a mean of 10 KB, for siz
 | real orders | 0.63 | 0.60 |
 
 The log gains less than the links, because at this rate most commits hold one entry and are padded to
-4 KiB. `bench/real-orders.toml` measures the same at peak.
+4 KiB. `bench/real-orders.toml` measures the same at peak. These are medians of three runs of dae70ab from second 2, on tmpfs on a
+32-vCPU AMD VM, with the worst in brackets. The lab makes the orders up, in their real formats.
+
+| payloads | p99 ms | cores a node | `wire_ratio` | `log_ratio` |
+|---|--:|--:|--:|--:|
+| random | 34.2 (37.2) | 0.498 (0.510) | 1.59 | 1.07 |
+| real orders | 27.0 (27.0) | 0.403 (0.408) | 0.56 | 0.37 |
+
+A hostile block of 64 KB can take about 300 microseconds to decode (a rough figure), and each subscriber pays that.

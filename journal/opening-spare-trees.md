@@ -86,6 +86,10 @@ Commit 28771b8, the median of three runs that alternate with 2edac19, and the wo
 | a block slowed by 200 ms | 21.8 (22.2) | 23.7 (24.5) |
 | the whole run, with the catching up | 24.3 (27.3) | 52.5 (61.2) |
 
-These flatter the spares. Each message wakes 216 processes on 32 cores, so calm latency is mostly the wait for a core, and an
+The probe and the quicker hearsay came later. At dae70ab, three more alternating runs gave a p99 at peak of 34.2 (37.2) ms against 33.3 (34.2),
+and 0.498 (0.510) cores against 0.497 (0.497). The rack had a p99 of 24.6 (26.5) against 24.5 calm, and a slowest message of 49.7 (58.4).
+On the overloaded `bench/deep.toml`, `wire_ratio` was 1.51, where 5244d55 had 1.44.
+
+The rack's figures flatter the spares. Each message wakes 216 processes on 32 cores, so calm latency is mostly the wait for a core, and an
 outage frees some. A phase has about 240 messages. At three times the rate (d3d67ea, one run) the outages again had the calm p99, but it
 was up to 3.7 times that while the boxes caught up, with most cores busy.
