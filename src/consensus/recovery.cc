@@ -89,8 +89,8 @@ void Recovery::receive(Port port, const Fetched& fetched) {
 bool Recovery::extend(Neighbour& neighbour, const EntryPtr& entry) const {
   auto& chain = neighbour.chain;
   if (!entry || chain.empty() || chain.front()->index() <= stream_.next() ||
-      neighbour.chain_bytes + entry->bytes().size() > kMaxTailBytes ||
-      !entry->body_matches() || !chain.front()->follows(entry.get())) {
+      neighbour.chain_bytes + entry->bytes().size() > kMaxTailBytes || !entry->body_matches() ||
+      !chain.front()->follows(entry.get())) {
     return false;
   }
   neighbour.chain_bytes += entry->bytes().size();
