@@ -18,7 +18,7 @@ using PortSet = std::bitset<kMaxLinks>;
 
 struct Act {
   enum Kind {
-    kLie,        // rewrites every copy, roll call report and piece of state that it passes on
+    kLie,        // rewrites every copy, roll call report and shard of state that it passes on
     kSpray,      // invents ids, inside and outside the window
     kMute,       // keeps its links alive and says nothing on them
     kAskSpares,  // keeps every spare of every source open at all its neighbours

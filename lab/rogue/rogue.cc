@@ -17,8 +17,8 @@ constexpr Duration kLongestSprayBurst = 50ms;
 // Spares are asked for again this often, which is sooner than a node closes one that does not help.
 constexpr Duration kAskAgain = 40ms;
 
-// Whether the gang keeps this entry's true digest and spoils its piece instead.
-bool spoils_piece(const Act& act, Index index) { return (index.value + act.gang) % 4 == 3; }
+// Whether the gang keeps this entry's true digest and spoils its shard instead.
+bool spoils_shard(const Act& act, Index index) { return (index.value + act.gang) % 4 == 3; }
 
 bool same_act(const Act& a, const Act& b) {
   return std::tie(a.kind, a.gang, a.per_s, a.ports) == std::tie(b.kind, b.gang, b.per_s, b.ports);
@@ -31,7 +31,7 @@ Rogue::Rogue(const Settings& settings, Store& store, Links& below, ResetLink res
       store_(store),
       below_(below),
       reset_link_(std::move(reset_link)),
-      carrier_(settings.shape.links()),
+      coder_(settings.shape.links()),
       random_(settings.self.value) {
   for (const Controller& controller : settings_.controllers) {
     Stream& stream = streams_[controller.source] = {&controller};
@@ -123,11 +123,11 @@ void Rogue::change_acts(Time now) {
 }
 
 void Rogue::lie(const Act& act, Port port, const Copy& copy) {
-  if (spoils_piece(act, copy.index) && !copy.piece.empty()) {
-    scratch_.assign(copy.piece.begin(), copy.piece.end());
+  if (spoils_shard(act, copy.index) && !copy.shard.empty()) {
+    scratch_.assign(copy.shard.begin(), copy.shard.end());
     scratch_[scratch_.size() / 2] ^= 0x5a;
     Copy spoiled = copy;
-    spoiled.piece = scratch_;
+    spoiled.shard = scratch_;
     return below_.send(port, spoiled);
   }
   Stream& stream = streams_.at(copy.source);
@@ -190,8 +190,8 @@ void Rogue::invent(const Act& act, Port port) {
   if (!inside && random_() % 4 == 0) copy.source = Source(static_cast<uint32_t>(random_()));
   const uint64_t invented = random_();
   std::memcpy(copy.digest.data(), &invented, sizeof invented);
-  scratch_.assign(carrier_.piece_bytes(copy.entry_bytes), static_cast<uint8_t>(invented));
-  copy.piece = scratch_;
+  scratch_.assign(coder_.shard_bytes(copy.entry_bytes), static_cast<uint8_t>(invented));
+  copy.shard = scratch_;
   below_.send(port, copy);
 }
 
@@ -229,7 +229,7 @@ void Rogue::send_entry(const Trees& trees, Port port, const Entry& entry) {
                          .index = entry.index(),
                          .digest = entry.digest(),
                          .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
-                         .piece = carrier_.cut(entry, trees.routes.out[port.value], scratch_),
+                         .shard = coder_.cut(entry, trees.routes.out[port.value], scratch_),
                          .family = trees.family});
 }
 

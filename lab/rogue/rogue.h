@@ -9,7 +9,7 @@
 #include "lab/rogue/plan.h"
 #include "lab/rogue/rogue_controller.h"
 #include "torus/trees.h"
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast::lab {
 
@@ -56,7 +56,7 @@ class Rogue final : public LinkLayer {
   Store& store_;
   Links& below_;
   const ResetLink reset_link_;
-  const Carrier carrier_;
+  const ErasureCoder coder_;
   std::map<Source, Stream> streams_;
   std::optional<RogueController> own_;  // if this node is a controller
 

@@ -32,7 +32,7 @@ RogueController::RogueController(const Settings& settings, const Controller& con
       controller_(controller),
       below_(below),
       routes_(routes_at(settings.shape, controller.node, settings.self)),
-      carrier_(settings.shape.links()) {}
+      coder_(settings.shape.links()) {}
 
 bool RogueController::intercept(const Act& act, Port port, const Frame& frame, Time now) {
   if (act.kind == Act::kEquivocate) return equivocate(act, port, frame, now);
@@ -165,7 +165,7 @@ void RogueController::send_copy(Port port, const Entry& entry) {
                          .index = entry.index(),
                          .digest = entry.digest(),
                          .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
-                         .piece = carrier_.cut(entry, routes_.out[port.value], scratch_)});
+                         .shard = coder_.cut(entry, routes_.out[port.value], scratch_)});
 }
 
 }  // namespace toruscast::lab

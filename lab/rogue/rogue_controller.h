@@ -6,7 +6,7 @@
 #include "broadcast/settings.h"
 #include "lab/rogue/plan.h"
 #include "torus/trees.h"
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast::lab {
 
@@ -33,7 +33,7 @@ class RogueController {
   const Controller& controller_;
   Links& below_;
   const Routes routes_;
-  const Carrier carrier_;
+  const ErasureCoder coder_;
   Bytes scratch_;
 
   Index proposed_;  // the highest that any acceptor has been sent

@@ -74,7 +74,7 @@ Outcome run_pair(uint64_t pair, bool trace) {
   }
   expect_delivery(world, {}, kCatchUpBound, outcome.slowest_catch_up);
 
-  // Four entries, so that the liars both forge and spoil pieces; then one more, in silence.
+  // Four entries, so that the liars both forge and spoil shards; then one more, in silence.
   for (const auto& [kind, entries] : {std::pair{Act::kLie, 4}, {Act::kMute, 1}}) {
     set_faults(world, sites, {.kind = kind, .stolen_keys = world.signing_keys()});
     for (int left = entries; left > 0; --left) {

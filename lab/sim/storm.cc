@@ -1,6 +1,6 @@
 #include "lab/sim/storm.h"
 
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast::lab {
 namespace {
@@ -36,8 +36,9 @@ WorldOptions pick_world(Random& random) {
     options.skip_gaps = random.one_in(2);
   }
   if (random.one_in(2)) {  // the least that a node accepts
-    options.tally_bytes = options.controllers.size() * options.shape.links() *
-                          (Carrier(options.shape.links()).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1);
+    options.tally_bytes =
+        options.controllers.size() * options.shape.links() *
+        (ErasureCoder(options.shape.links()).shard_bytes(kMaxEntryBytes) * 4 / 3 + 1);
   }
   if (random.one_in(8))
     options.algorithm = random.one_in(3) ? Algorithm::kEd25519 : Algorithm::kRsa;

@@ -1,7 +1,7 @@
 #include "lab/sim/trickster.h"
 
 #include "lab/sim/mutator.h"
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast::lab {
 
@@ -16,7 +16,7 @@ Copy false_copy(const Settings& settings, Port port, const Entry& entry, Family 
           .index = entry.index(),
           .digest = entry.digest(),
           .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
-          .piece = Carrier(settings.shape.links()).cut(entry, tree, scratch),
+          .shard = ErasureCoder(settings.shape.links()).cut(entry, tree, scratch),
           .family = family};
 }
 
@@ -178,11 +178,11 @@ void Trickster::twist(Port port, Copy copy) {
 
 void Trickster::flood(Port port, Copy copy) {
   copy.entry_bytes = kMaxEntryBytes;
-  const Bytes piece(Carrier(settings_.shape.links()).piece_bytes(copy.entry_bytes));
-  copy.piece = piece;
-  // It takes a majority of pieces to weigh as much as one entry.
-  const size_t pieces = random_.spread(1, 16) * settings_.shape.majority();
-  for (size_t left = pieces; left > 0; --left, ++copy.index) put(port, copy);
+  const Bytes shard(ErasureCoder(settings_.shape.links()).shard_bytes(copy.entry_bytes));
+  copy.shard = shard;
+  // It takes a majority of shards to weigh as much as one entry.
+  const size_t shards = random_.spread(1, 16) * settings_.shape.majority();
+  for (size_t left = shards; left > 0; --left, ++copy.index) put(port, copy);
 }
 
 void Trickster::twist(Port port, Window window) {

@@ -21,17 +21,17 @@ bool ChildProgress::has_room() const {
   return sent_.size() < kWindowEntries && sent_bytes_ + cursor_bytes_ <= lane_bytes_;
 }
 
-bool ChildProgress::has_room_for(size_t piece_bytes) {
-  cursor_bytes_ = piece_bytes;
+bool ChildProgress::has_room_for(size_t shard_bytes) {
+  cursor_bytes_ = shard_bytes;
   return has_room();
 }
 
-void ChildProgress::sent(Index index, size_t piece_bytes) {
+void ChildProgress::sent(Index index, size_t shard_bytes) {
   const bool replaces = index != cursor();
   Sent& sent = replaces ? sent_[index - next_] : sent_.emplace_back();
   outdated_ -= sent.outdated;
-  sent_bytes_ = sent_bytes_ - sent.piece_bytes + piece_bytes;
-  sent = {static_cast<uint32_t>(piece_bytes), false};
+  sent_bytes_ = sent_bytes_ - sent.shard_bytes + shard_bytes;
+  sent = {static_cast<uint32_t>(shard_bytes), false};
   cursor_bytes_ = 0;
 
   // A replacement that is larger makes the child drop copies from the far end of its lane.
@@ -57,7 +57,7 @@ void ChildProgress::rewind(Index index) {
 
 void ChildProgress::forget(SentList::iterator first, SentList::iterator last) {
   for (auto sent = first; sent != last; ++sent) {
-    sent_bytes_ -= sent->piece_bytes;
+    sent_bytes_ -= sent->shard_bytes;
     outdated_ -= sent->outdated;
   }
   sent_.erase(first, last);

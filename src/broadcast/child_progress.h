@@ -25,9 +25,9 @@ class ChildProgress {
   // Whether the copy at cursor() fits, as far as its size is known.
   bool has_room() const;
   // Remembers the size, so that the copy is not read again only to find that it does not fit.
-  bool has_room_for(size_t piece_bytes);
+  bool has_room_for(size_t shard_bytes);
   // The copy at cursor(), or an outdated one, has been sent.
-  void sent(Index index, size_t piece_bytes);
+  void sent(Index index, size_t shard_bytes);
 
   // At the source: the child holds the entries up to `index` whole, and casts its own votes for
   // them. They take room in its lane like copies, but need not be sent.
@@ -43,7 +43,7 @@ class ChildProgress {
 
  private:
   struct Sent {
-    uint32_t piece_bytes;
+    uint32_t shard_bytes;
     bool outdated;
   };
   using SentList = std::vector<Sent>;

@@ -7,7 +7,7 @@
 #include "broadcast/status.h"
 #include "broadcast/store.h"
 #include "broadcast/token_bucket.h"
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast {
 
@@ -17,7 +17,7 @@ struct Context {
       : settings(std::move(node_settings)),
         store(node_store),
         links(node_links),
-        carrier(settings.shape.links()),
+        coder(settings.shape.links()),
         now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
     replay.assign(ports.size(), TokenBucket(settings.replay_bytes, kReplayBytesPerS, now));
@@ -43,10 +43,10 @@ struct Context {
   const Settings settings;
   Store& store;
   Links& links;
-  const Carrier carrier;
+  const ErasureCoder coder;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
-  Bytes scratch;                     // for Carrier::cut
+  Bytes scratch;                     // for ErasureCoder::cut
   Time now;                          // of this step
   std::vector<TokenBucket> replay;   // by port: for reading the log, across connections
   std::vector<TokenBucket> repeats;  // by port: for windows that were closed and opened again

@@ -7,7 +7,7 @@ Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context) {
           entry.index(),
           entry.digest(),
           static_cast<uint32_t>(entry.bytes().size()),
-          context.carrier.cut(entry, tree, context.scratch),
+          context.coder.cut(entry, tree, context.scratch),
           family};
 }
 
@@ -29,12 +29,12 @@ void Relay::outdate(Tree tree, Index index) {
 
 void Relay::earn(const Entry& decided) {
   const size_t entry_bytes = decided.bytes().size();
-  const size_t piece_bytes = context_.carrier.piece_bytes(entry_bytes);
+  const size_t shard_bytes = context_.coder.shard_bytes(entry_bytes);
   for (Port port : context_.ports) {
     // The families share one allowance for each link, and a spare adds only what it costs.
     const size_t times = family_ == kOwnFamily ? kEarnedPerCost : child(port).is_open();
     context_.replay[port.value].earn(times * (entry_bytes + kCostPerEntryBytes));
-    undecided_[port.value].earn(kEarnedPerCost * (piece_bytes + kCostPerEntryBytes));
+    undecided_[port.value].earn(kEarnedPerCost * (shard_bytes + kCostPerEntryBytes));
   }
 }
 
@@ -91,13 +91,13 @@ bool Relay::may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) 
 bool Relay::send(Port port, Index index, const Tally& tally) {
   const Tree tree = routes_.out[port.value];
   const auto send_if_it_fits = [&](size_t entry_bytes, auto make_copy) {
-    const size_t piece_bytes = context_.carrier.piece_bytes(entry_bytes);
-    if (index == child(port).cursor() && !child(port).has_room_for(piece_bytes)) return false;
+    const size_t shard_bytes = context_.coder.shard_bytes(entry_bytes);
+    if (index == child(port).cursor() && !child(port).has_room_for(shard_bytes)) return false;
     if (!child(port).holds(index)) context_.links.send(port, make_copy());
-    const size_t cost = piece_bytes + kCostPerEntryBytes;
+    const size_t cost = shard_bytes + kCostPerEntryBytes;
     if (index >= tally.next()) undecided_[port.value].spend(cost);
     if (child(port).is_repeating()) context_.repeats[port.value].spend(cost);
-    child(port).sent(index, piece_bytes);
+    child(port).sent(index, shard_bytes);
     return true;
   };
 
@@ -109,7 +109,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   const Tally::Vote* vote = tally.find(tree, index);
   if (!vote || !may_pass_on(tree, *vote, tally)) return false;
   return send_if_it_fits(vote->entry_bytes, [&] {
-    return Copy{source_, index, vote->digest, vote->entry_bytes, vote->piece, family_};
+    return Copy{source_, index, vote->digest, vote->entry_bytes, vote->shard, family_};
   });
 }
 

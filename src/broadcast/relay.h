@@ -10,7 +10,7 @@ namespace toruscast {
 
 // For each index in a child's window it sends the best that this node has:
 //
-//   decided      its own piece of the entry, whatever its parent in that tree said. This heals the
+//   decided      its own shard of the entry, whatever its parent in that tree said. This heals the
 //                tree below a fault, and is also how a child catches up.
 //   undecided    its parent's copy, as it came. That is no vote of this node's, and without it
 //                the nodes would all wait for each other.

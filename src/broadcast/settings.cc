@@ -5,7 +5,7 @@
 
 #include "torus/trees.h"
 #include "torus/verifier.h"
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast {
 
@@ -53,9 +53,9 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const 
   return false;
 }
 
-// Three quarters of a lane must hold the largest piece: a parent may not know of the rest.
+// Three quarters of a lane must hold the largest shard: a parent may not know of the rest.
 size_t Settings::narrowest_lane_bytes() const {
-  return Carrier(shape.links()).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1;
+  return ErasureCoder(shape.links()).shard_bytes(kMaxEntryBytes) * 4 / 3 + 1;
 }
 
 // Two thirds of an even share, which leaves a third for the busy sources.

@@ -21,16 +21,16 @@ void Tally::advance(Index next) {
   news_ = true;
   for (Lane& lane : lanes_) {
     const auto kept = place_of(lane.votes, next);
-    for (auto vote = lane.votes.begin(); vote != kept; ++vote) lane.bytes -= vote->piece.size();
+    for (auto vote = lane.votes.begin(); vote != kept; ++vote) lane.bytes -= vote->shard.size();
     lane.votes.erase(lane.votes.begin(), kept);
   }
 }
 
-Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier, bool certified) {
+Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder, bool certified) {
   if (copy.index < next_) return Verdict::kLate;
   if (copy.index - next_ >= kWindowEntries || copy.entry_bytes == 0 ||
       copy.entry_bytes > kMaxEntryBytes ||
-      copy.piece.size() != carrier.piece_bytes(copy.entry_bytes)) {
+      copy.shard.size() != coder.shard_bytes(copy.entry_bytes)) {
     return Verdict::kRefused;
   }
 
@@ -41,16 +41,16 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier, b
   const bool replaces = place != lane.votes.end() && place->index == copy.index;
   if (replaces) {
     const bool same = place->digest == copy.digest && place->entry_bytes == copy.entry_bytes &&
-                      same_bytes(place->piece, copy.piece);
+                      same_bytes(place->shard, copy.shard);
     // A certified vote is final, so no copy replaces it.
     if (place->certified || (same && !certified)) return Verdict::kRepeated;
-    lane.bytes -= place->piece.size();
+    lane.bytes -= place->shard.size();
   } else {
     place = lane.votes.emplace(place);
   }
   *place = {
-      copy.index, copy.digest, copy.entry_bytes, {copy.piece.begin(), copy.piece.end()}, certified};
-  lane.bytes += copy.piece.size();
+      copy.index, copy.digest, copy.entry_bytes, {copy.shard.begin(), copy.shard.end()}, certified};
+  lane.bytes += copy.shard.size();
   news_ = news_ || copy.index == next_;
 
   fit(lane);
@@ -61,7 +61,7 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const Carrier& carrier, b
 // The copies needed last go first. An honest parent counts alike, and will send them again.
 void Tally::fit(Lane& lane) const {
   while (lane.bytes > lane_bytes_) {
-    lane.bytes -= lane.votes.back().piece.size();
+    lane.bytes -= lane.votes.back().shard.size();
     lane.votes.pop_back();
   }
 }
@@ -93,7 +93,7 @@ size_t Tally::trees_for(Index index, const Digest& digest) const {
   return count;
 }
 
-EntryPtr Tally::majority_entry(const Carrier& carrier) {
+EntryPtr Tally::majority_entry(const ErasureCoder& coder) {
   if (!std::exchange(news_, false)) return nullptr;
   const size_t trees = lanes_.size();
   const size_t majority = trees / 2 + 1;
@@ -103,18 +103,18 @@ EntryPtr Tally::majority_entry(const Carrier& carrier) {
 
   for (const Vote* candidate : votes) {
     if (candidate == nullptr) continue;
-    Pieces pieces{};
+    Shards shards{};
     size_t agreeing = 0;
     for (size_t tree = 0; tree < trees; ++tree) {
       const Vote* vote = votes[tree];
       if (vote && vote->digest == candidate->digest &&
           vote->entry_bytes == candidate->entry_bytes) {
-        pieces[tree] = vote->piece;
+        shards[tree] = vote->shard;
         ++agreeing;
       }
     }
     if (agreeing >= majority) {
-      return carrier.rebuild(candidate->digest, candidate->entry_bytes, pieces, suspects_);
+      return coder.rebuild(candidate->digest, candidate->entry_bytes, shards, suspects_);
     }
   }
   return nullptr;

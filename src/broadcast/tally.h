@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 #include "wire/frames.h"
 
 namespace toruscast {
@@ -17,7 +17,7 @@ class Tally {
     Index index;
     Digest digest;
     uint32_t entry_bytes;
-    Bytes piece;
+    Bytes shard;
     bool certified = false;  // this node's own vote as an acceptor, and not a parent's copy
   };
 
@@ -26,7 +26,7 @@ class Tally {
     kRepeated,    // the tree had said just this
     kLate,        // already decided
     kCrowdedOut,  // too large for its lane, through no fault of the parent's
-    kRefused,     // beyond the window or the lane's budget, or a piece of the wrong size
+    kRefused,     // beyond the window or the lane's budget, or a shard of the wrong size
   };
 
   Tally(size_t trees, size_t lane_bytes, Index next);
@@ -39,7 +39,7 @@ class Tally {
   size_t lane_bytes() const { return lane_bytes_; }
   void set_lane_bytes(size_t bytes);
 
-  Verdict add(Tree tree, const Copy& copy, const Carrier& carrier, bool certified = false);
+  Verdict add(Tree tree, const Copy& copy, const ErasureCoder& coder, bool certified = false);
   const Vote* find(Tree tree, Index index) const;
   // The highest index for which the tree has voted.
   std::optional<Index> newest(Tree tree) const;
@@ -48,9 +48,9 @@ class Tally {
 
   // The entry at next(), if a strict majority of the trees agree on it. Asked again, it answers
   // null until a tree says something new about that index.
-  EntryPtr majority_entry(const Carrier& carrier);
+  EntryPtr majority_entry(const ErasureCoder& coder);
 
-  // Whether the tree's last copy to be judged was false. Its pieces are then tried last.
+  // Whether the tree's last copy to be judged was false. Its shards are then tried last.
   void suspect(Tree tree, bool was_false) { suspects_[tree.value] = was_false; }
 
   size_t open_tallies() const;

@@ -48,10 +48,10 @@ bool TreeFamily::add_certified_vote(const Entry& entry) {
 }
 
 Tally::Verdict TreeFamily::count(Tree tree, const Copy& copy, bool certified) {
-  const Tally::Verdict verdict = tally_.add(tree, copy, context_.carrier, certified);
+  const Tally::Verdict verdict = tally_.add(tree, copy, context_.coder, certified);
   if (verdict == Tally::Verdict::kCounted) {
     relay_.outdate(tree, copy.index);
-    context_.tally_bytes_added += copy.piece.size();
+    context_.tally_bytes_added += copy.shard.size();
   }
   return verdict;
 }
@@ -64,7 +64,7 @@ std::bitset<kMaxLinks> TreeFamily::decided(const Entry& entry) {
       const Copy truth = copy_of(entry, id_, tree, context_);
       const bool was_true = vote->digest == truth.digest &&
                             vote->entry_bytes == truth.entry_bytes &&
-                            same_bytes(vote->piece, truth.piece);
+                            same_bytes(vote->shard, truth.shard);
       tally_.suspect(tree, !was_true);
       if (was_true) continue;
       outvoted.set(port.value);
@@ -72,7 +72,7 @@ std::bitset<kMaxLinks> TreeFamily::decided(const Entry& entry) {
     relay_.outdate(tree, entry.index());
   }
   relay_.earn(entry);
-  decided_bytes_ += context_.carrier.piece_bytes(entry.bytes().size());
+  decided_bytes_ += context_.coder.shard_bytes(entry.bytes().size());
   tally_.advance(entry.index() + 1);
   return outvoted;
 }

@@ -30,11 +30,11 @@ class TreeFamily {
   bool receive(Port port, const Copy& copy);
   bool add_certified_vote(const Entry& entry);
 
-  EntryPtr majority_entry() { return tally_.majority_entry(context_.carrier); }
+  EntryPtr majority_entry() { return tally_.majority_entry(context_.coder); }
   // The entry at the start of the window has been decided, by whichever family. Returns the ports
   // on which something else had come.
   std::bitset<kMaxLinks> decided(const Entry& entry);
-  uint64_t decided_bytes() const { return decided_bytes_; }  // of one tree's pieces
+  uint64_t decided_bytes() const { return decided_bytes_; }  // of one tree's shards
   // The stream goes on at `next`, past entries that will not be decided here.
   void pass_gap(Index next);
 

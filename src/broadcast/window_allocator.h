@@ -18,7 +18,7 @@ class WindowAllocator {
 
   size_t bytes(size_t source) const { return shares_[source].bytes; }
 
-  // `source` has now decided this many bytes of pieces in all. Its share may grow. Returns the
+  // `source` has now decided this many bytes of shards in all. Its share may grow. Returns the
   // source whose share shrank to make room, if one did.
   std::optional<size_t> note(size_t source, uint64_t decided_bytes, Time now);
 

@@ -4,12 +4,12 @@
 #include <sys/epoll.h>
 
 #include "daemon/client_server.h"
-#include "daemon/committer.h"
 #include "daemon/core.h"
 #include "daemon/logging.h"
 #include "daemon/pacer.h"
 #include "daemon/process.h"
 #include "daemon/supervisor.h"
+#include "daemon/worker.h"
 
 namespace toruscast {
 namespace {
@@ -26,7 +26,7 @@ class Daemon {
  public:
   Daemon(const Config& config, const LinkLayerFactory& layer, Disk& disk, int stop_signals)
       : core_(config, layer, disk, loop_),
-        committer_(loop_),
+        disk_worker_(loop_),
         clients_(core_, loop_),
         pacer_(config.pace) {
     loop_.watch(stop_signals, EPOLLIN, [this](uint32_t) { stopping_ = true; });
@@ -39,8 +39,8 @@ class Daemon {
     for (Time wake = steady_clock::now(); !stopping_;) {
       TRY(rest());
       loop_.poll(std::exchange(disk_has_news_, false) ? Time::min() : wake);
-      if (committer_.done()) TRY(finish_commit());
-      if (housekeeper_ && housekeeper_->done()) TRY(finish_chore());
+      if (disk_worker_.done()) TRY(finish_commit());
+      if (chore_worker_ && chore_worker_->done()) TRY(finish_chore());
       TRY(check_files(steady_clock::now()));
       if (core_.log().needs_reopening()) TRY(reopen());
       wake = turn(steady_clock::now());
@@ -52,7 +52,7 @@ class Daemon {
   // Until its next turn a busy node minds only its disk, and frames wait in the sockets. The end of
   // a commit is the best moment for a turn, since what the turn decides can go to the disk at once.
   Result<> rest() {
-    while (committer_.wait(pacer_.next()) && steady_clock::now() < pacer_.earliest()) {
+    while (disk_worker_.wait(pacer_.next()) && steady_clock::now() < pacer_.earliest()) {
       TRY(finish_commit());
       begin_commit();
       disk_has_news_ = true;
@@ -76,18 +76,18 @@ class Daemon {
 
   // One at a time: what arrives meanwhile makes up the next.
   void begin_commit() {
-    if (committer_.busy()) return;
+    if (disk_worker_.busy()) return;
     if (auto commit = core_.log().begin_commit(system_clock::now())) {
       core_.trace({.event = TraceEvent::kCommitBegun});
-      committer_.start(std::move(commit));
+      disk_worker_.start(std::move(commit));
     }
   }
 
   // A failed sync is never retried: the kernel may have dropped the pages, and would report
   // success.
   Result<> finish_commit() {
-    if (!committer_.busy()) return {};
-    auto commit = committer_.collect();
+    if (!disk_worker_.busy()) return {};
+    auto commit = disk_worker_.collect();
     if (!commit) return fail("stopping, because the log cannot be written: {}", commit.error());
     core_.finish_commit(std::move(*commit), system_clock::now());
     return {};
@@ -97,13 +97,13 @@ class Daemon {
   void begin_chore() {
     auto chore = core_.begin_chore(system_clock::now());
     if (!chore) return;
-    if (!housekeeper_) housekeeper_.emplace(loop_);
-    housekeeper_->start(std::move(chore));
+    if (!chore_worker_) chore_worker_.emplace(loop_);
+    chore_worker_->start(std::move(chore));
   }
 
   Result<> finish_chore() {
-    if (!housekeeper_ || !housekeeper_->busy()) return {};
-    auto chore = housekeeper_->collect();
+    if (!chore_worker_ || !chore_worker_->busy()) return {};
+    auto chore = chore_worker_->collect();
     if (!chore) TRY(core_.log().check_files());  // if that is the cause, it has the better advice
     if (!chore) return fail("stopping, because the log cannot be written: {}", chore.error());
     core_.finish_chore(std::move(*chore));
@@ -123,7 +123,7 @@ class Daemon {
     do {
       TRY(finish_commit());
       begin_commit();
-    } while (committer_.busy());
+    } while (disk_worker_.busy());
     return {};
   }
 
@@ -147,8 +147,8 @@ class Daemon {
 
   EventLoop loop_;
   Core core_;
-  Committer committer_;
-  std::optional<Committer> housekeeper_;
+  Worker disk_worker_;
+  std::optional<Worker> chore_worker_;
   ClientServer clients_;
   Pacer pacer_;
   StateNews news_;

@@ -14,18 +14,18 @@ namespace toruscast {
 
 // Between any two neighbours. Within a family the link tells the tree, so no frame names one.
 
-// Parent to child: this tree's vote for an entry, and its piece of the payload.
+// Parent to child: this tree's vote for an entry, and its shard of the payload.
 struct Copy {
   Source source;
   Index index;
   Digest digest{};
   uint32_t entry_bytes = 0;
-  ByteSpan piece;
+  ByteSpan shard;
   Family family = kOwnFamily;
-  auto fields() { return std::tie(source, family, index, digest, entry_bytes, piece); }
+  auto fields() { return std::tie(source, family, index, digest, entry_bytes, shard); }
 };
 
-// Child to parent: send me entries from `next` on, up to `lane_bytes` of pieces. 0 closes it.
+// Child to parent: send me entries from `next` on, up to `lane_bytes` of shards. 0 closes it.
 struct Window {
   Source source;
   Index next;

@@ -15,21 +15,21 @@ struct TallyTest : testing::Test {
 
   Copy copy(const EntryPtr& entry, uint8_t tree) {
     return {entry->source(), entry->index(), entry->digest(),
-            static_cast<uint32_t>(entry->bytes().size()), carrier.cut(*entry, Tree{tree}, scratch)};
+            static_cast<uint32_t>(entry->bytes().size()), coder.cut(*entry, Tree{tree}, scratch)};
   }
   void say(const EntryPtr& entry, std::initializer_list<uint8_t> trees) {
-    for (uint8_t tree : trees) tally.add(Tree{tree}, copy(entry, tree), carrier);
+    for (uint8_t tree : trees) tally.add(Tree{tree}, copy(entry, tree), coder);
   }
   Verdict invent(uint8_t tree, uint64_t index, uint32_t entry_bytes) {
-    const Bytes piece(carrier.piece_bytes(entry_bytes), static_cast<uint8_t>(++inventions));
-    return tally.add(Tree{tree}, {Source{7}, Index{index}, Digest{}, entry_bytes, piece}, carrier);
+    const Bytes shard(coder.shard_bytes(entry_bytes), static_cast<uint8_t>(++inventions));
+    return tally.add(Tree{tree}, {Source{7}, Index{index}, Digest{}, entry_bytes, shard}, coder);
   }
   std::optional<Digest> decision() {
-    const EntryPtr entry = tally.majority_entry(carrier);
+    const EntryPtr entry = tally.majority_entry(coder);
     return entry ? std::optional(entry->digest()) : std::nullopt;
   }
 
-  Carrier carrier{6};
+  ErasureCoder coder{6};
   Tally tally{6, kLaneBytes, Index{1}};
   Bytes scratch;
   unsigned inventions = 0;
@@ -60,10 +60,10 @@ TEST_F(TallyTest, ThreeAgainstThreeStaysUndecidedUntilALiarIsRepaired) {
 
 TEST_F(TallyTest, TheTrueDigestOverFalseBytesIsNoVote) {
   Copy altered = copy(truth, 0);
-  Bytes piece(altered.piece.begin(), altered.piece.end());
-  piece[200] ^= 1;
-  altered.piece = piece;
-  tally.add(Tree{0}, altered, carrier);
+  Bytes shard(altered.shard.begin(), altered.shard.end());
+  shard[200] ^= 1;
+  altered.shard = shard;
+  tally.add(Tree{0}, altered, coder);
   say(truth, {1, 2, 3});
   EXPECT_FALSE(decision());
   say(truth, {4});
@@ -90,10 +90,10 @@ TEST_F(TallyTest, AChildHoldsWhateverItsParentBelievesItHolds) {
     const uint32_t entry_bytes = 1 + random() % (random() % 8 == 0 ? kLaneBytes * 2 : 2000);
     const Index before = child.cursor();
     const Index index = std::min(before, tally.next() + random() % 200);
-    if (index < before || child.has_room_for(carrier.piece_bytes(entry_bytes))) {
+    if (index < before || child.has_room_for(coder.shard_bytes(entry_bytes))) {
       ASSERT_NE(invent(0, index.value, entry_bytes), Verdict::kRefused)
           << "an honest parent is blamed";
-      child.sent(index, carrier.piece_bytes(entry_bytes));
+      child.sent(index, coder.shard_bytes(entry_bytes));
       rewinds += child.cursor() < before;
     }
     if (random() % 16 == 0 && tally.next() < child.cursor()) tally.advance(tally.next() + 1);

@@ -9,7 +9,7 @@ function(toruscast_fuzzer name)
   add_dependencies(fuzzers ${name}_fuzz)
 endfunction()
 
-toruscast_fuzzer(carrier toruscast_wire)
+toruscast_fuzzer(erasure_coder toruscast_wire)
 toruscast_fuzzer(client  toruscast_wire)
 toruscast_fuzzer(compression toruscast_wire)
 toruscast_fuzzer(config  toruscast_config)

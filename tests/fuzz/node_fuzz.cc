@@ -9,8 +9,8 @@
 #include "node/node.h"
 #include "tests/fuzz/choices.h"
 #include "torus/trees.h"
-#include "wire/carrier.h"
 #include "wire/codec.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast::fuzz {
 namespace {
@@ -272,7 +272,7 @@ class Siege final : public Links {
       if (auto* copy = std::get_if<Copy>(&its_own)) {
         const NodeId root = roots[copy->family.value % roots.size()];
         const Routes routes = routes_at(settings_.shape, root, settings_.self);
-        copy->piece = Carrier(links()).cut(entry, routes.in[port.value], scratch);
+        copy->shard = ErasureCoder(links()).cut(entry, routes.in[port.value], scratch);
       }
       if (auto* detour = std::get_if<Detour>(&its_own); detour && choose_.flag())
         detour->from = port;

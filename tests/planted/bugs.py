@@ -3,7 +3,7 @@
 BUGS = {
     "majority-of-three": [
         ("broadcast/tally.cc", "majority = trees / 2 + 1;", "majority = (trees + 1) / 2;"),
-        ("wire/carrier.cc", "majority(trees / 2 + 1)", "majority((trees + 1) / 2)"),
+        ("wire/erasure_coder.cc", "majority(trees / 2 + 1)", "majority((trees + 1) / 2)"),
     ],
     "commit-to-a-vanished-segment": [
         ("log/commit.cc", "TRY(check_in_place(writer->segment()));", ""),
@@ -69,7 +69,7 @@ BUGS = {
          "if (false && !controller_.has_signed("),
     ],
     "no-replacement-of-copies": [
-        ("broadcast/tally.cc", "lane.bytes -= place->piece.size();", "return Verdict::kRepeated;"),
+        ("broadcast/tally.cc", "lane.bytes -= place->shard.size();", "return Verdict::kRepeated;"),
     ],
     "no-relaying-of-undecided-copies": [
         ("broadcast/relay.cc", "if (!vote || !may_pass_on(", "if (true || !may_pass_on("),

@@ -127,11 +127,11 @@ TEST(AttackOnARelay, ReplacingCopiesWithoutEnd) {
     }
   }
   victim.hear(child, Window{kSource, Index(1), kMaxLaneBytes});
-  const Bytes piece(Carrier(6).piece_bytes(200));
+  const Bytes shard(ErasureCoder(6).shard_bytes(200));
   size_t passed_on = 0;
   keep_up(victim, [&](uint64_t round) {
     for (Index index(1); index <= Index(kWindowEntries); ++index) {
-      victim.hear(parent, Copy{kSource, index, Digest{uint8_t(round)}, 200, piece});
+      victim.hear(parent, Copy{kSource, index, Digest{uint8_t(round)}, 200, shard});
     }
     passed_on += take<Copy>(victim, child);
   });

@@ -42,7 +42,7 @@ TEST_F(RogueInSpares, ALiarTellsOneLieInEveryFamilyThatItIsAskedFor) {
   publish(2);
   world.run_for(1s);
 
-  // For one entry in four it keeps the true digest, and spoils the piece.
+  // For one entry in four it keeps the true digest, and spoils the shard.
   const Index forged = index.value % 4 == 3 ? index + 1 : index;
   ASSERT_EQ(digests[forged].size(), kMaxFamilies);
   for (const auto& [family, digest] : digests[forged]) {

@@ -10,7 +10,7 @@
 #include "log/log.h"
 #include "node/node.h"
 #include "torus/trees.h"
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast::lab {
 
@@ -71,7 +71,7 @@ class Solo final : private Store, private Links {
     const Tree tree = routes_at(settings.shape, NodeId(0), settings.self).in[port.value];
     Bytes scratch;
     hear(port, Copy{kSource, entry.index(), entry.digest(), uint32_t(entry.bytes().size()),
-                    Carrier(6).cut(entry, tree, scratch)});
+                    ErasureCoder(6).cut(entry, tree, scratch)});
   }
 
   // Lets time pass, and steps until all that the node wrote is on disk.

@@ -1,6 +1,6 @@
 // What liars can make of the spare trees' memory and bandwidth.
 #include "tests/sim/spare_world.h"
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast::lab {
 namespace {
@@ -16,7 +16,7 @@ class ScarceMemory : public testing::Test {
       options.controllers.push_back(
           options.shape.node_at({source % 3, source / 3 % 4, source / 12}));
     }
-    options.tally_bytes = kSources * 6 * (Carrier(6).piece_bytes(kMaxEntryBytes) * 4 / 3 + 1);
+    options.tally_bytes = kSources * 6 * (ErasureCoder(6).shard_bytes(kMaxEntryBytes) * 4 / 3 + 1);
     return options;
   }
 
@@ -63,11 +63,11 @@ class ScarceMemory : public testing::Test {
       const auto fill = [&liar, to_victim](Port port, const Frame& frame) {
         const auto* window = std::get_if<Window>(&frame);
         if (!window || port != to_victim) return true;
-        constexpr uint32_t kPieceBytes = 2900;
-        const Bytes piece(kPieceBytes);
+        constexpr uint32_t kShardBytes = 2900;
+        const Bytes shard(kShardBytes);
         const Digest invented{static_cast<uint8_t>(liar.id().value)};
-        Copy copy{window->source, window->next, invented, 4 * kPieceBytes, piece, window->family};
-        for (size_t left = window->lane_bytes / kPieceBytes; left > 0; --left, ++copy.index) {
+        Copy copy{window->source, window->next, invented, 4 * kShardBytes, shard, window->family};
+        for (size_t left = window->lane_bytes / kShardBytes; left > 0; --left, ++copy.index) {
           liar.inject(port, copy);
         }
         return false;

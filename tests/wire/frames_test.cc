@@ -18,12 +18,12 @@ TEST(Frames, AreLaidOutAsDocumented) {
 }
 
 TEST(Frames, DecodeOnlyAtTheirExactLength) {
-  const Bytes piece{1, 2, 3};
+  const Bytes shard{1, 2, 3};
   Bytes bytes;
-  encode_frame(Copy{Source{1}, Index{2}, Digest{9}, 3, piece}, bytes);
+  encode_frame(Copy{Source{1}, Index{2}, Digest{9}, 3, shard}, bytes);
   const Copy copy = std::get<Copy>(*decode_frame(bytes));
   EXPECT_EQ(copy.index, Index{2});
-  EXPECT_EQ(to_hex(copy.piece), "010203");
+  EXPECT_EQ(to_hex(copy.shard), "010203");
 
   for (size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_FALSE(decode_frame(ByteSpan(bytes).first(size)));

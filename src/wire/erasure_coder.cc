@@ -1,4 +1,4 @@
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 #include <isa-l/erasure_code.h>
 
@@ -7,7 +7,7 @@
 namespace toruscast {
 namespace {
 
-using Shards = std::array<const uint8_t*, kMaxLinks>;
+using Inputs = std::array<const uint8_t*, kMaxLinks>;
 
 // One shard as a weighted sum of `inputs` others.
 class Sum {
@@ -15,7 +15,7 @@ class Sum {
   Sum(const uint8_t* weights, size_t inputs) : inputs_(static_cast<int>(inputs)) {
     ec_init_tables(inputs_, 1, const_cast<uint8_t*>(weights), tables_.data());
   }
-  void operator()(const Shards& in, uint8_t* out, size_t bytes) const {
+  void operator()(const Inputs& in, uint8_t* out, size_t bytes) const {
     ec_encode_data(static_cast<int>(bytes), inputs_, 1, const_cast<uint8_t*>(tables_.data()),
                    const_cast<uint8_t**>(in.data()), &out);
   }
@@ -28,14 +28,14 @@ class Sum {
 }  // namespace
 
 // How one majority of the shards gives the data shards.
-struct Carrier::Decoder {
+struct ErasureCoder::Decoder {
   TreeSet from;
   std::vector<Sum> data;  // by shard
 };
 
 // The first `majority` shards are the entry itself, cut up and padded with zeros. The rest are rows
 // of a Cauchy matrix, so that every majority of the rows can be inverted.
-struct Carrier::Code {
+struct ErasureCoder::Code {
   explicit Code(size_t trees) : majority(trees / 2 + 1) {
     Bytes matrix(trees * majority);
     gf_gen_cauchy1_matrix(matrix.data(), static_cast<int>(trees), static_cast<int>(majority));
@@ -71,11 +71,11 @@ struct Carrier::Code {
   std::vector<Decoder> decoders;
 };
 
-Carrier::Carrier(size_t trees) : code_(Code::of(trees)), majority_(code_.majority) {}
+ErasureCoder::ErasureCoder(size_t trees) : code_(Code::of(trees)), majority_(code_.majority) {}
 
-ByteSpan Carrier::cut(const Entry& entry, Tree tree, Bytes& scratch) const {
+ByteSpan ErasureCoder::cut(const Entry& entry, Tree tree, Bytes& scratch) const {
   const ByteSpan bytes = entry.bytes();
-  const size_t size = piece_bytes(bytes.size());
+  const size_t size = shard_bytes(bytes.size());
   const size_t last = majority_ - 1;
   if (tree.value < last) return bytes.subspan(tree.value * size, size);
 
@@ -84,7 +84,7 @@ ByteSpan Carrier::cut(const Entry& entry, Tree tree, Bytes& scratch) const {
   std::fill(copy_bytes(bytes.subspan(last * size), scratch.data()), &scratch[size], 0);
   if (tree.value == last) return {scratch.data(), size};
 
-  Shards data;
+  Inputs data;
   for (size_t i = 0; i < last; ++i) data[i] = &bytes[i * size];
   data[last] = scratch.data();
   code_.shard[tree.value](data, &scratch[size], size);
@@ -93,33 +93,33 @@ ByteSpan Carrier::cut(const Entry& entry, Tree tree, Bytes& scratch) const {
 
 // A liar may vote for the true digest and alter its shard, and a shard alone cannot be checked. So
 // majorities are tried until one hashes right: at most 15 of them with six trees, and usually one.
-EntryPtr Carrier::rebuild(const Digest& digest, size_t entry_bytes, const Pieces& pieces,
-                          TreeSet suspects) const {
+EntryPtr ErasureCoder::rebuild(const Digest& digest, size_t entry_bytes, const Shards& shards,
+                               TreeSet suspects) const {
   TreeSet silent;
-  for (size_t tree = 0; tree < kMaxLinks; ++tree) silent[tree] = pieces[tree].empty();
+  for (size_t tree = 0; tree < kMaxLinks; ++tree) silent[tree] = shards[tree].empty();
 
   for (bool with_suspects : {false, true}) {
     for (const Decoder& decoder : code_.decoders) {
       if ((decoder.from & silent).any() || (decoder.from & suspects).any() != with_suspects)
         continue;
-      EntryPtr entry = Entry::decode(join(decoder, entry_bytes, pieces));
+      EntryPtr entry = Entry::decode(join(decoder, entry_bytes, shards));
       if (entry && entry->digest() == digest && entry->body_matches()) return entry;
     }
   }
   return nullptr;
 }
 
-Bytes Carrier::join(const Decoder& decoder, size_t entry_bytes, const Pieces& pieces) const {
-  Shards chosen;
+Bytes ErasureCoder::join(const Decoder& decoder, size_t entry_bytes, const Shards& shards) const {
+  Inputs chosen;
   for (size_t tree = 0, count = 0; count < majority_; ++tree) {
-    if (decoder.from[tree]) chosen[count++] = pieces[tree].data();
+    if (decoder.from[tree]) chosen[count++] = shards[tree].data();
   }
-  const size_t size = piece_bytes(entry_bytes);
+  const size_t size = shard_bytes(entry_bytes);
   Bytes bytes;
   bytes.reserve(majority_ * size);
   for (size_t i = 0; i < majority_; ++i) {
     if (decoder.from[i]) {
-      bytes.insert(bytes.end(), pieces[i].begin(), pieces[i].end());
+      bytes.insert(bytes.end(), shards[i].begin(), shards[i].end());
     } else {
       bytes.resize(bytes.size() + size);
       decoder.data[i](chosen, &bytes[i * size], size);

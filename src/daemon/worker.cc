@@ -1,4 +1,4 @@
-#include "daemon/committer.h"
+#include "daemon/worker.h"
 
 #include <poll.h>
 #include <sys/epoll.h>
@@ -6,13 +6,13 @@
 
 namespace toruscast {
 
-Committer::Committer(EventLoop& loop) : loop_(loop), finished_(::eventfd(0, EFD_CLOEXEC)) {
+Worker::Worker(EventLoop& loop) : loop_(loop), finished_(::eventfd(0, EFD_CLOEXEC)) {
   INVARIANT(finished_.get() >= 0);
   loop_.watch(finished_.get(), EPOLLIN, [this](uint32_t) { done_ = true; });
   thread_ = std::thread([this] { work(); });
 }
 
-Committer::~Committer() {
+Worker::~Worker() {
   {
     const std::lock_guard lock(mutex_);
     closing_ = true;
@@ -22,7 +22,7 @@ Committer::~Committer() {
   loop_.forget(finished_.get());
 }
 
-void Committer::start(std::unique_ptr<Commit> commit) {
+void Worker::start(std::unique_ptr<Commit> commit) {
   INVARIANT(!busy());
   commit_ = std::move(commit);
   {
@@ -32,7 +32,7 @@ void Committer::start(std::unique_ptr<Commit> commit) {
   wake_.notify_one();
 }
 
-bool Committer::wait(Time deadline) {
+bool Worker::wait(Time deadline) {
   const Duration time = deadline - std::chrono::steady_clock::now();
   if (time <= 0s) return false;
   const timespec timeout{time / 1s, time % 1s / 1ns};
@@ -40,7 +40,7 @@ bool Committer::wait(Time deadline) {
   return done_ = ::ppoll(&finished, 1, &timeout, nullptr) > 0;
 }
 
-Result<std::unique_ptr<Commit>> Committer::collect() {
+Result<std::unique_ptr<Commit>> Worker::collect() {
   INVARIANT(busy());
   eventfd_t count = 0;
   while (::eventfd_read(finished_.get(), &count) != 0) INVARIANT(errno == EINTR);
@@ -51,7 +51,7 @@ Result<std::unique_ptr<Commit>> Committer::collect() {
   return commit;
 }
 
-void Committer::work() {
+void Worker::work() {
   while (true) {
     std::unique_lock lock(mutex_);
     wake_.wait(lock, [this] { return waiting_ != nullptr || closing_; });

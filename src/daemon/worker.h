@@ -12,10 +12,10 @@ namespace toruscast {
 
 // Runs commits or chores on a thread of its own, one at a time, so that a node relays meanwhile.
 // Everything here is called from the loop's thread.
-class Committer {
+class Worker {
  public:
-  explicit Committer(EventLoop& loop);
-  ~Committer();
+  explicit Worker(EventLoop& loop);
+  ~Worker();
 
   void start(std::unique_ptr<Commit> commit);
   // From start() until collect().

@@ -1,4 +1,4 @@
-#include "wire/carrier.h"
+#include "wire/erasure_coder.h"
 
 #include <gtest/gtest.h>
 
@@ -7,22 +7,22 @@
 namespace toruscast {
 namespace {
 
-// Rebuilds from the true pieces of `honest`, while each other tree is silent or flips a bit.
+// Rebuilds from the true shards of `honest`, while each other tree is silent or flips a bit.
 EntryPtr rebuild(size_t trees, const Entry& entry, TreeSet honest, bool others_lie) {
-  const Carrier carrier(trees);
+  const ErasureCoder coder(trees);
   std::vector<Bytes> held(trees);
-  Pieces pieces{};
+  Shards shards{};
   for (uint8_t tree = 0; tree < trees; ++tree) {
     Bytes scratch;
-    const ByteSpan piece = carrier.cut(entry, Tree{tree}, scratch);
-    held[tree].assign(piece.begin(), piece.end());
+    const ByteSpan shard = coder.cut(entry, Tree{tree}, scratch);
+    held[tree].assign(shard.begin(), shard.end());
     if (!honest[tree]) held[tree][tree] ^= 1;
-    if (honest[tree] || others_lie) pieces[tree] = held[tree];
+    if (honest[tree] || others_lie) shards[tree] = held[tree];
   }
-  return carrier.rebuild(entry.digest(), entry.bytes().size(), pieces, honest & TreeSet(0b101));
+  return coder.rebuild(entry.digest(), entry.bytes().size(), shards, honest & TreeSet(0b101));
 }
 
-TEST(Carrier, EveryMajorityRebuildsTheEntryAndNoMinorityDoes) {
+TEST(ErasureCoder, EveryMajorityRebuildsTheEntryAndNoMinorityDoes) {
   SampleStream stream;
   for (size_t data_bytes : {0, 1, 2, 3, 4, 1000, 65536}) {
     const EntryPtr entry = stream.next(data_bytes);

@@ -1,0 +1,41 @@
+// How an entry's bytes travel: which shard each tree carries, and how shards become an entry.
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "base/limits.h"
+#include "wire/entry.h"
+
+namespace toruscast {
+
+// By tree. Empty for a tree that is silent, or voted for something else.
+using Shards = std::array<ByteSpan, kMaxLinks>;
+using TreeSet = std::bitset<kMaxLinks>;
+
+// The shards are a Reed-Solomon code, of which any majority rebuilds the entry. So the trees that
+// decide an entry also bring it, and six trees carry it one and a half times.
+class ErasureCoder {
+ public:
+  explicit ErasureCoder(size_t trees);
+
+  size_t shard_bytes(size_t entry_bytes) const { return (entry_bytes + majority_ - 1) / majority_; }
+
+  // What `tree` carries of `entry`. Points into the entry or into `scratch`.
+  ByteSpan cut(const Entry& entry, Tree tree, Bytes& scratch) const;
+
+  // The entry with this digest, its body checked, if a majority of the shards are true to it.
+  // Each shard that is present has shard_bytes(entry_bytes) bytes. Suspects are tried last.
+  EntryPtr rebuild(const Digest& digest, size_t entry_bytes, const Shards& shards,
+                   TreeSet suspects = {}) const;
+
+ private:
+  struct Code;
+  struct Decoder;
+  Bytes join(const Decoder& decoder, size_t entry_bytes, const Shards& shards) const;
+
+  const Code& code_;
+  size_t majority_;
+};
+
+}  // namespace toruscast
