@@ -138,18 +138,18 @@ void Channel::take(ByteSpan ciphertext) {
 
   ByteSpan plain = ByteSpan(scratch().plain).first(decrypted->bytes);
   while (is_open()) {
-    const std::optional<ByteSpan> frame = splitter_.next(plain);
+    const std::optional<ByteSpan> frame = decoder_.next(plain);
     if (!frame) break;
     ++unpaid_work_;
     receiver_(*frame);
   }
-  if (splitter_.is_broken()) close(fmt::format("a frame was over {} bytes long", kMaxFrameBytes));
+  if (decoder_.is_broken()) close(fmt::format("a frame was over {} bytes long", kMaxFrameBytes));
 }
 
 void Channel::release_memory() {
   plain_.shrink_to_fit();
   tls_.output().shrink_to_fit();
-  splitter_.release_memory();
+  decoder_.release_memory();
 }
 
 void Channel::close(std::string reason) {

@@ -5,7 +5,7 @@
 #include "base/fd.h"
 #include "base/rate_limit.h"
 #include "net/event_loop.h"
-#include "net/splitter.h"
+#include "net/frame_decoder.h"
 #include "net/tls.h"
 #include "wire/frames.h"
 
@@ -68,7 +68,7 @@ class Channel {
   bool socket_is_full_ = false;
   Bytes plain_;
 
-  Splitter splitter_;
+  FrameDecoder decoder_;
   RateLimit read_limit_;
   size_t unpaid_work_ = 0;
 

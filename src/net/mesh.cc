@@ -5,9 +5,9 @@
 
 #include "net/channel.h"
 #include "net/link_report.h"
-#include "net/lobby.h"
+#include "net/pending_connections.h"
 #include "net/socket.h"
-#include "net/wiring.h"
+#include "net/topology_validator.h"
 
 namespace toruscast {
 namespace {
@@ -27,14 +27,14 @@ constexpr size_t kMaxVerdictShown = 400;
 constexpr std::string_view kWelcome = "+";
 
 // One connection, from its first byte to its last.
-struct Call {
-  enum class Stage { kAwaitingHello, kAwaitingVerdict, kRefused, kUp };
+struct Connection {
+  enum class State { kAwaitingHello, kAwaitingVerdict, kRefused, kUp };
 
   std::optional<Channel> channel;
   bool is_outgoing = false;
-  std::optional<Port> knock;  // whose limit an incoming call was let in on
-  Port port;                  // of an incoming call, known from its Hello on
-  Stage stage = Stage::kAwaitingHello;
+  std::optional<Port> knock;  // whose limit an incoming connection was let in on
+  Port port;                  // of an incoming connection, known from its Hello on
+  State state = State::kAwaitingHello;
   uint64_t peer_run = 0;
 
   int ticks = 0;
@@ -47,7 +47,7 @@ struct Call {
 struct Link {
   LinkReport report;
   std::string address;
-  Call* current = nullptr;
+  Connection* current = nullptr;
 
   // If we dial.
   std::optional<Destination> destination;
@@ -61,27 +61,29 @@ struct Link {
 
 class TlsMesh final : public Mesh {
  public:
-  TlsMesh(const MeshOptions& options, Wiring wiring, TlsContext tls, Fd listener, EventLoop& loop)
+  TlsMesh(const MeshOptions& options, TopologyValidator validator, TlsContext tls, Fd listener,
+          EventLoop& loop)
       : loop_(loop),
-        wiring_(std::move(wiring)),
+        validator_(std::move(validator)),
         tls_(std::move(tls)),
-        lobby_(loop, std::move(listener), std::bind_front(&TlsMesh::answer, this)) {
+        pending_(loop, std::move(listener), std::bind_front(&TlsMesh::answer, this)) {
     for (Port port; port.value < options.shape.links(); ++port) add_link(options, port);
   }
 
   void set_listener(LinkListener& listener) override { listener_ = &listener; }
 
   void send(Port port, const Frame& frame) override {
-    if (Call* call = links_[port.value].current) call->channel->queue(frame);
+    if (Connection* connection = links_[port.value].current) connection->channel->queue(frame);
   }
 
   bool has_room(Port port) const override {
-    const Call* call = links_[port.value].current;
-    return call && call->channel->queued_bytes() < kLinkQueueBytes;
+    const Connection* connection = links_[port.value].current;
+    return connection && connection->channel->queued_bytes() < kLinkQueueBytes;
   }
 
   void reset(Port port) override {
-    if (Call* call = links_[port.value].current) call->channel->close("this end reset the link");
+    if (Connection* connection = links_[port.value].current)
+      connection->channel->close("this end reset the link");
   }
 
   LinkStatus status(Port port) const override {
@@ -99,13 +101,13 @@ class TlsMesh final : public Mesh {
     Time next = Time::max();
     listener_has_news_ = false;
     if (now >= next_tick_) tick();
-    for (auto call = calls_.begin(); call != calls_.end();) {
-      next = std::min(next, flush(*call));
-      if (call->channel->is_open()) {
-        ++call;
+    for (auto connection = connections_.begin(); connection != connections_.end();) {
+      next = std::min(next, flush(*connection));
+      if (connection->channel->is_open()) {
+        ++connection;
       } else {
-        end(*call);
-        call = calls_.erase(call);
+        end(*connection);
+        connection = connections_.erase(connection);
       }
     }
     for (Port port; port.value < links_.size(); ++port) {
@@ -124,7 +126,7 @@ class TlsMesh final : public Mesh {
         .report{fmt::format("link {} to node {}", options.shape.port_name(port), peer),
                 we_dial ? "dialling " + address : fmt::format("waiting for node {} to dial", peer)},
         .address = address});
-    if (const Result<> distinct = wiring_.check_keys_are_distinct(port); !distinct) {
+    if (const Result<> distinct = validator_.check_keys_are_distinct(port); !distinct) {
       link.report.refused(distinct.error(), now_);
     }
     if (we_dial) {
@@ -133,11 +135,11 @@ class TlsMesh final : public Mesh {
     }
   }
 
-  Call& add_call(Fd socket) {
-    Call& call = calls_.emplace_back();
-    call.channel.emplace(loop_, tls_, std::move(socket),
-                         [this, &call](ByteSpan frame) { receive(call, frame); });
-    return call;
+  Connection& add_connection(Fd socket) {
+    Connection& connection = connections_.emplace_back();
+    connection.channel.emplace(loop_, tls_, std::move(socket),
+                               [this, &connection](ByteSpan frame) { receive(connection, frame); });
+    return connection;
   }
 
   void dial(Port port) {
@@ -148,11 +150,11 @@ class TlsMesh final : public Mesh {
       return dial_later(link);
     }
     link.dial_at = Time::max();
-    Call& call = add_call(std::move(*socket));
-    call.is_outgoing = true;
-    call.port = port;
-    call.channel->call(wiring_.server_name(port));
-    call.channel->queue_bytes(encode_hello(wiring_.hello(port)));
+    Connection& connection = add_connection(std::move(*socket));
+    connection.is_outgoing = true;
+    connection.port = port;
+    connection.channel->call(validator_.server_name(port));
+    connection.channel->queue_bytes(encode_hello(validator_.hello(port)));
   }
 
   void dial_later(Link& link) {
@@ -163,71 +165,74 @@ class TlsMesh final : public Mesh {
   // Each neighbour has its own limit and its own place, and all strangers share another, so
   // nobody's flood keeps out anybody else. A newer call takes the place of the oldest.
   void answer(Fd socket, ByteSpan first_bytes) {
-    const std::optional<Port> knock = wiring_.port_knocked(first_bytes);
+    const std::optional<Port> knock = validator_.port_knocked(first_bytes);
     RateLimit& limit = knock ? links_[knock->value].handshakes : strangers_handshakes_;
     if (!limit.try_spend(now_)) return;
 
-    const auto is_rival = [&](const Call& call) {
-      return !call.is_outgoing && call.knock == knock && call.stage != Call::Stage::kUp &&
-             call.channel->is_open();
+    const auto is_rival = [&](const Connection& connection) {
+      return !connection.is_outgoing && connection.knock == knock &&
+             connection.state != Connection::State::kUp && connection.channel->is_open();
     };
-    if (std::ranges::count_if(calls_, is_rival) >= std::ptrdiff_t(knock ? 1 : kMaxStrangers)) {
-      std::ranges::find_if(calls_, is_rival)->channel->close("a newer call took its place");
+    if (std::ranges::count_if(connections_, is_rival) >=
+        std::ptrdiff_t(knock ? 1 : kMaxStrangers)) {
+      std::ranges::find_if(connections_, is_rival)->channel->close("a newer call took its place");
     }
-    Call& call = add_call(std::move(socket));
-    call.knock = knock;
-    call.channel->answer(first_bytes);
+    Connection& connection = add_connection(std::move(socket));
+    connection.knock = knock;
+    connection.channel->answer(first_bytes);
   }
 
-  void receive(Call& call, ByteSpan frame) {
-    switch (call.stage) {
-      case Call::Stage::kUp:
-        if (!frame.empty()) listener_->receive(call.port, frame);
+  void receive(Connection& connection, ByteSpan frame) {
+    switch (connection.state) {
+      case Connection::State::kUp:
+        if (!frame.empty()) listener_->receive(connection.port, frame);
         return;
-      case Call::Stage::kAwaitingHello:
-        return receive_hello(call, frame);
-      case Call::Stage::kAwaitingVerdict:
-        return receive_verdict(call, as_text(frame));
-      case Call::Stage::kRefused:
-        call.channel->flush(now_);  // our verdict, if theirs came in the same read as their Hello
-        return call.channel->close("refused");
+      case Connection::State::kAwaitingHello:
+        return receive_hello(connection, frame);
+      case Connection::State::kAwaitingVerdict:
+        return receive_verdict(connection, as_text(frame));
+      case Connection::State::kRefused:
+        connection.channel->flush(
+            now_);  // our verdict, if theirs came in the same read as their Hello
+        return connection.channel->close("refused");
     }
   }
 
-  void receive_hello(Call& call, ByteSpan frame) {
+  void receive_hello(Connection& connection, ByteSpan frame) {
     const std::optional<Hello> hello = decode_hello(frame);
-    if (!hello) return call.channel->close("its first frame was not a Hello");
-    const std::optional<Port> key_port = wiring_.port_of_key(call.channel->peer_key());
-    if (!call.is_outgoing) {
-      const std::optional<Port> port = key_port ? key_port : wiring_.port_claimed(*hello);
-      if (!port) return call.channel->close("it belongs on no port");
-      call.port = *port;
-      call.channel->queue_bytes(encode_hello(wiring_.hello(*port)));
+    if (!hello) return connection.channel->close("its first frame was not a Hello");
+    const std::optional<Port> key_port = validator_.port_of_key(connection.channel->peer_key());
+    if (!connection.is_outgoing) {
+      const std::optional<Port> port = key_port ? key_port : validator_.port_claimed(*hello);
+      if (!port) return connection.channel->close("it belongs on no port");
+      connection.port = *port;
+      connection.channel->queue_bytes(encode_hello(validator_.hello(*port)));
     }
-    call.peer_run = hello->run;
-    call.silent_ticks = 0;
+    connection.peer_run = hello->run;
+    connection.silent_ticks = 0;
 
-    const Result<> verdict = judge(call, *hello);
-    call.stage = verdict ? Call::Stage::kAwaitingVerdict : Call::Stage::kRefused;
-    call.channel->queue_bytes(as_bytes(verdict ? std::string(kWelcome) : "-" + verdict.error()));
+    const Result<> verdict = judge(connection, *hello);
+    connection.state = verdict ? Connection::State::kAwaitingVerdict : Connection::State::kRefused;
+    connection.channel->queue_bytes(
+        as_bytes(verdict ? std::string(kWelcome) : "-" + verdict.error()));
     if (verdict) return;
-    LinkReport& report = links_[call.port.value].report;
-    if (!call.is_outgoing && !key_port) {
+    LinkReport& report = links_[connection.port.value].report;
+    if (!connection.is_outgoing && !key_port) {
       return report.failed(verdict.error() + " (on the word of a caller whose key is not listed)",
                            now_);
     }
     report.refused(verdict.error(), now_);
     // The port that the caller meant would otherwise go on saying that nobody has dialled.
-    if (const auto meant = wiring_.port_claimed(*hello); meant && !call.is_outgoing) {
+    if (const auto meant = validator_.port_claimed(*hello); meant && !connection.is_outgoing) {
       if (Link& link = links_[meant->value]; !link.destination)
         link.report.failed(verdict.error(), now_);
     }
   }
 
-  Result<> judge(const Call& call, const Hello& hello) const {
-    TRY(wiring_.check(call.port, call.channel->peer_key(), hello));
-    const Link& link = links_[call.port.value];
-    if (link.destination && !call.is_outgoing) {
+  Result<> judge(const Connection& connection, const Hello& hello) const {
+    TRY(validator_.check(connection.port, connection.channel->peer_key(), hello));
+    const Link& link = links_[connection.port.value];
+    if (link.destination && !connection.is_outgoing) {
       return fail("node {} dialled a link that it should answer", hello.from);
     }
     // A restart ousts the old run for good. One that comes back is running beside the new one.
@@ -238,55 +243,56 @@ class TlsMesh final : public Mesh {
     return {};
   }
 
-  void receive_verdict(Call& call, std::string_view verdict) {
-    Link& link = links_[call.port.value];
+  void receive_verdict(Connection& connection, std::string_view verdict) {
+    Link& link = links_[connection.port.value];
     if (verdict != kWelcome) {
       if (!verdict.empty()) verdict.remove_prefix(1);
       link.report.refused("the other end refuses: " + printable(verdict, kMaxVerdictShown), now_);
-      return call.channel->close("refused");
+      return connection.channel->close("refused");
     }
-    if (Call* old = link.current) {
-      if (old->peer_run != call.peer_run) link.ousted_run = old->peer_run;
+    if (Connection* old = link.current) {
+      if (old->peer_run != connection.peer_run) link.ousted_run = old->peer_run;
       old->channel->close("the other end connected again");
       take_down(link);
     }
-    call.stage = Call::Stage::kUp;
-    call.silent_ticks = 0;
-    link.current = &call;
+    connection.state = Connection::State::kUp;
+    connection.silent_ticks = 0;
+    link.current = &connection;
     link.report.up(now_);
-    listener_->link_up(call.port);
+    listener_->link_up(connection.port);
   }
 
   void take_down(Link& link) {
-    const Call& call = *std::exchange(link.current, nullptr);
-    link.report.count_bytes(call.channel->bytes_received(), call.channel->bytes_sent());
-    link.report.down(call.channel->failure(), now_);
+    const Connection& connection = *std::exchange(link.current, nullptr);
+    link.report.count_bytes(connection.channel->bytes_received(), connection.channel->bytes_sent());
+    link.report.down(connection.channel->failure(), now_);
     // A link that falls as soon as it is up must not be redialled at full speed.
-    if (call.ticks >= 2) link.backoff = kFirstRedial;
+    if (connection.ticks >= 2) link.backoff = kFirstRedial;
     listener_has_news_ = true;
-    listener_->link_down(call.port);
+    listener_->link_down(connection.port);
   }
 
-  void end(const Call& call) {
+  void end(const Connection& connection) {
     const std::optional<Port> port =
-        call.is_outgoing || call.stage == Call::Stage::kUp ? call.port : call.knock;
+        connection.is_outgoing || connection.state == Connection::State::kUp ? connection.port
+                                                                             : connection.knock;
     if (!port) return;
     Link& link = links_[port->value];
-    if (link.current == &call) {
+    if (link.current == &connection) {
       take_down(link);
-    } else if (call.stage != Call::Stage::kUp) {
-      link.report.failed(fmt::format("no link with {}: {}", link.address, call.channel->failure()),
-                         now_);
+    } else if (connection.state != Connection::State::kUp) {
+      link.report.failed(
+          fmt::format("no link with {}: {}", link.address, connection.channel->failure()), now_);
     }
-    if (call.is_outgoing) dial_later(link);
+    if (connection.is_outgoing) dial_later(link);
   }
 
-  Time flush(Call& call) {
-    Channel& channel = *call.channel;
+  Time flush(Connection& connection) {
+    Channel& channel = *connection.channel;
     const bool was_full = channel.queued_bytes() >= kLinkQueueBytes;
     const Time next = channel.flush(now_);
-    if (std::exchange(call.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
-      call.last_sent = now_;
+    if (std::exchange(connection.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
+      connection.last_sent = now_;
     }
     return was_full && channel.queued_bytes() < kLinkQueueBytes ? now_ : next;
   }
@@ -294,44 +300,47 @@ class TlsMesh final : public Mesh {
   // All links share one tick, so an idle node sets one timer a second.
   void tick() {
     next_tick_ = now_ + kTick;
-    lobby_.tick();
+    pending_.tick();
     for (Link& link : links_) link.report.tick(now_);
-    for (Call& call : calls_) {
-      ++call.ticks;
-      mind_silence(call);
-      const bool is_idle = call.channel->queued_bytes() == 0 && now_ - call.last_sent >= kTick / 2;
-      if (call.stage == Call::Stage::kUp && is_idle) {
-        call.channel->release_memory();
-        call.channel->queue_bytes({});
+    for (Connection& connection : connections_) {
+      ++connection.ticks;
+      mind_silence(connection);
+      const bool is_idle =
+          connection.channel->queued_bytes() == 0 && now_ - connection.last_sent >= kTick / 2;
+      if (connection.state == Connection::State::kUp && is_idle) {
+        connection.channel->release_memory();
+        connection.channel->queue_bytes({});
       }
     }
   }
 
-  void mind_silence(Call& call) {
-    Channel& channel = *call.channel;
-    if (++call.silent_ticks >= kSilenceTicks) {
+  void mind_silence(Connection& connection) {
+    Channel& channel = *connection.channel;
+    if (++connection.silent_ticks >= kSilenceTicks) {
       channel.read();  // its last chance, in case it is we who have not been listening
       listener_has_news_ = true;
     }
     // Before it is up, only a step of the handshake counts, or a trickle would hold a place.
     const uint64_t heard = channel.plain_bytes_received();
-    if (std::exchange(call.heard_at_tick, heard) != heard && call.stage == Call::Stage::kUp) {
-      call.silent_ticks = 1;
+    if (std::exchange(connection.heard_at_tick, heard) != heard &&
+        connection.state == Connection::State::kUp) {
+      connection.silent_ticks = 1;
     }
-    if (call.silent_ticks > (channel.is_connecting() ? kConnectTicks : kSilenceTicks - 1)) {
-      channel.close(call.stage == Call::Stage::kUp ? "the other end has been silent for 4 s"
-                                                   : "no answer in time");
+    if (connection.silent_ticks > (channel.is_connecting() ? kConnectTicks : kSilenceTicks - 1)) {
+      channel.close(connection.state == Connection::State::kUp
+                        ? "the other end has been silent for 4 s"
+                        : "no answer in time");
     }
   }
 
   EventLoop& loop_;
-  const Wiring wiring_;
+  const TopologyValidator validator_;
   const TlsContext tls_;
   LinkListener* listener_ = nullptr;
-  bool listener_has_news_ = false;  // from within this step
-  std::vector<Link> links_;         // by port
-  std::list<Call> calls_;           // oldest first
-  Lobby lobby_;
+  bool listener_has_news_ = false;     // from within this step
+  std::vector<Link> links_;            // by port
+  std::list<Connection> connections_;  // oldest first
+  PendingConnections pending_;
   RateLimit strangers_handshakes_{200ms, 8};
   Time now_ = std::chrono::steady_clock::now();  // as of the last step
   Time next_tick_;
@@ -348,13 +357,13 @@ bool dials(const Shape& shape, NodeId node, Port port) {
 Result<std::unique_ptr<Mesh>> Mesh::open(MeshOptions options, EventLoop& loop) {
   const Result<NodeKeyBytes> secret_key = parse_node_key(options.secret_key);
   if (!secret_key) return fail("this node's secret key is bad: {}", secret_key.error());
-  Result<Wiring> wiring = Wiring::create(options, *secret_key);
-  TRY(wiring);
+  Result<TopologyValidator> validator = TopologyValidator::create(options, *secret_key);
+  TRY(validator);
   Result<TlsContext> tls = TlsContext::create(*secret_key);
   TRY(tls);
   Result<Fd> listener = listen_on(options.listen);
   TRY(listener);
-  return std::make_unique<TlsMesh>(options, std::move(*wiring), std::move(*tls),
+  return std::make_unique<TlsMesh>(options, std::move(*validator), std::move(*tls),
                                    std::move(*listener), loop);
 }
 

@@ -35,13 +35,14 @@ foreach(group State Rejoin Hostile Controller Block)
   set_tests_properties(cluster/state/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
-# A daemon of a release with another tree rule. Its own wiring.cc takes the place of the library's.
+# A daemon of a release with another tree rule. Its own topology_validator.cc takes the place
+# of the library's.
 set(rule ${PROJECT_SOURCE_DIR}/src/torus/trees.h)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${rule})
 file(READ ${rule} header)
 string(REPLACE "kTreeRuleVersion = " "kTreeRuleVersion = 1 + " header "${header}")
 file(CONFIGURE OUTPUT other-rule/torus/trees.h CONTENT "${header}")
-add_executable(toruscastd-other-rule ../../src/daemon/main.cc ../../src/net/wiring.cc)
+add_executable(toruscastd-other-rule ../../src/daemon/main.cc ../../src/net/topology_validator.cc)
 target_include_directories(toruscastd-other-rule BEFORE PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/other-rule)
 target_link_libraries(toruscastd-other-rule PRIVATE toruscast_daemon)
 set_target_properties(toruscastd-other-rule PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,23 +1,23 @@
 // A link's byte stream: how it is cut into reads changes no frame, and what decodes encodes to the
 // same bytes.
+#include "net/frame_decoder.h"
 #include "net/hello.h"
-#include "net/splitter.h"
 #include "tests/fuzz/choices.h"
 #include "wire/frames.h"
 
 using namespace toruscast;
 
 static std::vector<Bytes> split(ByteSpan stream, size_t read_bytes) {
-  Splitter splitter;
+  FrameDecoder decoder;
   std::vector<Bytes> frames;
-  while (!stream.empty() && !splitter.is_broken()) {
+  while (!stream.empty() && !decoder.is_broken()) {
     // A copy, so that a frame which points into an earlier read is caught.
     const Bytes read(stream.begin(), stream.begin() + std::min(read_bytes, stream.size()));
     stream = stream.subspan(read.size());
-    for (ByteSpan rest = read; const auto frame = splitter.next(rest);) {
+    for (ByteSpan rest = read; const auto frame = decoder.next(rest);) {
       frames.emplace_back(frame->begin(), frame->end());
     }
-    splitter.release_memory();
+    decoder.release_memory();
   }
   return frames;
 }

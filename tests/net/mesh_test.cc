@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "net/lobby.h"
+#include "net/pending_connections.h"
 #include "rig.h"
 
 namespace toruscast {
@@ -218,7 +218,7 @@ TEST_F(Meshes, ACrowdOfStrangersHoldsFewDescriptorsAndKeepsNoNeighbourOut) {
     loop_.poll(std::chrono::steady_clock::now() + 1ms);
   }
   EXPECT_TRUE(node.is_up(kMinusX));
-  EXPECT_LE(open_descriptors() - before - crowd.size(), Lobby::kMaxWaiting + 12);
+  EXPECT_LE(open_descriptors() - before - crowd.size(), PendingConnections::kMaxWaiting + 12);
   pass(7s);
   EXPECT_LE(open_descriptors() - before - crowd.size(), 4u);
 }

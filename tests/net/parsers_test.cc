@@ -3,42 +3,42 @@
 #include <random>
 
 #include "base/limits.h"
+#include "net/frame_decoder.h"
 #include "net/hello.h"
-#include "net/splitter.h"
 #include "wire/codec.h"
 
 namespace toruscast {
 namespace {
 
-std::vector<Bytes> split(Splitter& splitter, ByteSpan stream, size_t chunk_bytes) {
+std::vector<Bytes> split(FrameDecoder& decoder, ByteSpan stream, size_t chunk_bytes) {
   std::vector<Bytes> frames;
   for (size_t at = 0; at < stream.size(); at += chunk_bytes) {
     ByteSpan chunk = stream.subspan(at, std::min(chunk_bytes, stream.size() - at));
-    while (const auto frame = splitter.next(chunk))
+    while (const auto frame = decoder.next(chunk))
       frames.emplace_back(frame->begin(), frame->end());
   }
   return frames;
 }
 
-TEST(Splitter, GivesTheSameFramesHoweverTheStreamIsCut) {
+TEST(FrameDecoder, GivesTheSameFramesHoweverTheStreamIsCut) {
   const std::vector<Bytes> frames = {{}, {1}, {}, {2, 3, 4, 5}, Bytes(kMaxFrameBytes, 6), {7}, {}};
   Bytes stream;
   for (const Bytes& frame : frames) Writer{stream}(ByteSpan(frame));
   for (size_t chunk_bytes : {1, 2, 3, 4, 5, 7, 13, 4096, 1 << 20}) {
-    Splitter splitter;
-    EXPECT_TRUE(split(splitter, stream, chunk_bytes) == frames) << chunk_bytes;
-    EXPECT_FALSE(splitter.is_broken());
+    FrameDecoder decoder;
+    EXPECT_TRUE(split(decoder, stream, chunk_bytes) == frames) << chunk_bytes;
+    EXPECT_FALSE(decoder.is_broken());
   }
 }
 
-TEST(Splitter, StopsForGoodAtALengthOverTheLimit) {
+TEST(FrameDecoder, StopsForGoodAtALengthOverTheLimit) {
   for (uint32_t length : {uint32_t{kMaxFrameBytes + 1}, ~0u}) {
     Bytes stream;
     Writer{stream}(as_bytes("a"), length, as_bytes("b"));
     for (size_t chunk_bytes : {1, 100}) {
-      Splitter splitter;
-      EXPECT_EQ(split(splitter, stream, chunk_bytes), std::vector<Bytes>{{'a'}});
-      EXPECT_TRUE(splitter.is_broken());
+      FrameDecoder decoder;
+      EXPECT_EQ(split(decoder, stream, chunk_bytes), std::vector<Bytes>{{'a'}});
+      EXPECT_TRUE(decoder.is_broken());
     }
   }
 }

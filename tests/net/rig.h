@@ -9,7 +9,7 @@
 #include "net/channel.h"
 #include "net/mesh.h"
 #include "net/socket.h"
-#include "net/wiring.h"
+#include "net/topology_validator.h"
 
 namespace toruscast {
 
@@ -71,13 +71,13 @@ class Rig : public testing::Test {
   };
   Puppet& puppet(const MeshOptions& options, Port port) {
     const NodeKeyBytes secret = *parse_node_key(options.secret_key);
-    const Wiring wiring = *Wiring::create(options, secret);
+    const TopologyValidator validator = *TopologyValidator::create(options, secret);
     Puppet& puppet = puppets_.emplace_back();
-    puppet.hello = wiring.hello(port);
+    puppet.hello = validator.hello(port);
     puppet.channel.emplace(loop_, *TlsContext::create(secret),
                            *Destination(options.neighbours[port.value].address).dial(now()),
                            [&](ByteSpan frame) { puppet.heard.emplace_back(as_text(frame)); });
-    puppet.channel->call(wiring.server_name(port));
+    puppet.channel->call(validator.server_name(port));
     return puppet;
   }
 

@@ -1,4 +1,4 @@
-#include "net/wiring.h"
+#include "net/topology_validator.h"
 
 #include <sodium.h>
 
@@ -26,7 +26,8 @@ Digest fingerprint_trees(const Shape& shape) {
 
 }  // namespace
 
-Result<Wiring> Wiring::create(const MeshOptions& options, const NodeKeyBytes& secret_key) {
+Result<TopologyValidator> TopologyValidator::create(const MeshOptions& options,
+                                                    const NodeKeyBytes& secret_key) {
   const Shape& shape = options.shape;
   if (options.self.value >= shape.nodes()) {
     return fail("there is no node {} on a {} torus", options.self, shape.to_string());
@@ -35,16 +36,16 @@ Result<Wiring> Wiring::create(const MeshOptions& options, const NodeKeyBytes& se
     return fail("a node of a {} torus has {} neighbours, and {} are listed", shape.to_string(),
                 shape.links(), options.neighbours.size());
   }
-  Wiring wiring;
-  wiring.shape_ = shape;
-  wiring.mine_ = {.tree_rule_version = kTreeRuleVersion,
-                  .cluster = options.cluster,
-                  .epoch = options.epoch,
-                  .shape = shape.to_string(),
-                  .trees = fingerprint_trees(shape),
-                  .from = options.self};
+  TopologyValidator validator;
+  validator.shape_ = shape;
+  validator.mine_ = {.tree_rule_version = kTreeRuleVersion,
+                     .cluster = options.cluster,
+                     .epoch = options.epoch,
+                     .shape = shape.to_string(),
+                     .trees = fingerprint_trees(shape),
+                     .from = options.self};
   INVARIANT(sodium_init() >= 0);
-  randombytes_buf(&wiring.mine_.run, sizeof wiring.mine_.run);
+  randombytes_buf(&validator.mine_.run, sizeof validator.mine_.run);
 
   for (Port port; port.value < shape.links(); ++port) {
     const std::vector<std::string>& keys = options.neighbours[port.value].public_keys;
@@ -55,27 +56,27 @@ Result<Wiring> Wiring::create(const MeshOptions& options, const NodeKeyBytes& se
       const auto key = parse_node_key(text);
       const auto knock = key.and_then([&](auto& key) { return knock_between(secret_key, key); });
       if (!knock) return fail("a key of port {} is bad: {}", shape.port_name(port), knock.error());
-      wiring.pins_.push_back({port, *key, *knock});
+      validator.pins_.push_back({port, *key, *knock});
     }
   }
-  return wiring;
+  return validator;
 }
 
-Hello Wiring::hello(Port port) const {
+Hello TopologyValidator::hello(Port port) const {
   Hello hello = mine_;
   hello.port = port;
   hello.to = neighbour(port);
   return hello;
 }
 
-Result<> Wiring::check(Port port, const NodeKeyBytes& key, const Hello& theirs) const {
+Result<> TopologyValidator::check(Port port, const NodeKeyBytes& key, const Hello& theirs) const {
   TRY(check_keys_are_distinct(port));
   TRY(check_same_cluster(theirs));
   TRY(check_identity(port, key, theirs));
   return check_their_view(port, theirs);
 }
 
-Result<> Wiring::check_keys_are_distinct(Port port) const {
+Result<> TopologyValidator::check_keys_are_distinct(Port port) const {
   for (const Pin& here : pins_) {
     for (const Pin& there : pins_) {
       if (here.port != port || there.port == port || here.key != there.key) continue;
@@ -88,7 +89,7 @@ Result<> Wiring::check_keys_are_distinct(Port port) const {
   return {};
 }
 
-Result<> Wiring::check_same_cluster(const Hello& theirs) const {
+Result<> TopologyValidator::check_same_cluster(const Hello& theirs) const {
   const NodeId self = mine_.from;
   if (theirs.protocol_version != mine_.protocol_version) {
     return fail("another protocol version: node {} speaks {} and its peer {}; upgrade the older",
@@ -118,7 +119,8 @@ Result<> Wiring::check_same_cluster(const Hello& theirs) const {
   return {};
 }
 
-Result<> Wiring::check_identity(Port port, const NodeKeyBytes& key, const Hello& theirs) const {
+Result<> TopologyValidator::check_identity(Port port, const NodeKeyBytes& key,
+                                           const Hello& theirs) const {
   const NodeId expected = neighbour(port);
   const std::optional<Port> key_port = port_of_key(key);
   if (key_port == port && theirs.from == expected) return {};
@@ -157,7 +159,7 @@ Result<> Wiring::check_identity(Port port, const NodeKeyBytes& key, const Hello&
 }
 
 // We have the right node. Does it have us in the right place?
-Result<> Wiring::check_their_view(Port port, const Hello& theirs) const {
+Result<> TopologyValidator::check_their_view(Port port, const Hello& theirs) const {
   const Port expected = shape_.opposite(port);
   if (theirs.port == expected && theirs.to == mine_.from) return {};
   if (theirs.port.value >= shape_.links()) return fail("node {} names no port", theirs.from);
@@ -169,18 +171,18 @@ Result<> Wiring::check_their_view(Port port, const Hello& theirs) const {
       shape_.port_name(theirs.port), theirs.to, shape_.port_name(expected));
 }
 
-std::optional<Port> Wiring::port_of_key(const NodeKeyBytes& key) const {
+std::optional<Port> TopologyValidator::port_of_key(const NodeKeyBytes& key) const {
   const auto pin = std::ranges::find(pins_, key, &Pin::key);
   return pin == pins_.end() ? std::nullopt : std::optional(pin->port);
 }
 
-std::optional<Port> Wiring::port_claimed(const Hello& theirs) const {
+std::optional<Port> TopologyValidator::port_claimed(const Hello& theirs) const {
   if (const auto port = port_of_node(theirs.from)) return port;
   if (theirs.port.value < shape_.links()) return shape_.opposite(theirs.port);
   return std::nullopt;
 }
 
-std::string Wiring::server_name(Port port) const {
+std::string TopologyValidator::server_name(Port port) const {
   std::string name;
   for (const Pin& pin : pins_) {
     if (pin.port == port) name += pin.knock + ".";
@@ -188,7 +190,7 @@ std::string Wiring::server_name(Port port) const {
   return name + "toruscast";
 }
 
-std::optional<Port> Wiring::port_knocked(ByteSpan client_hello) const {
+std::optional<Port> TopologyValidator::port_knocked(ByteSpan client_hello) const {
   for (const Pin& pin : pins_) {
     if (as_text(client_hello).find(pin.knock) != std::string_view::npos) return pin.port;
   }

@@ -1,4 +1,4 @@
-#include "net/splitter.h"
+#include "net/frame_decoder.h"
 
 #include <utility>
 
@@ -9,7 +9,7 @@ namespace toruscast {
 
 constexpr size_t kLengthBytes = sizeof(uint32_t);
 
-std::optional<ByteSpan> Splitter::next(ByteSpan& input) {
+std::optional<ByteSpan> FrameDecoder::next(ByteSpan& input) {
   if (broken_) return std::nullopt;
   if (std::exchange(held_was_returned_, false)) held_.clear();
 
@@ -26,7 +26,7 @@ std::optional<ByteSpan> Splitter::next(ByteSpan& input) {
 }
 
 // True once that many bytes are held.
-bool Splitter::hold(ByteSpan& input, size_t up_to) {
+bool FrameDecoder::hold(ByteSpan& input, size_t up_to) {
   if (held_.size() >= up_to) return true;
   const size_t count = std::min(input.size(), up_to - held_.size());
   held_.insert(held_.end(), input.begin(), input.begin() + count);
@@ -34,7 +34,7 @@ bool Splitter::hold(ByteSpan& input, size_t up_to) {
   return held_.size() == up_to;
 }
 
-std::optional<size_t> Splitter::frame_end(ByteSpan start) {
+std::optional<size_t> FrameDecoder::frame_end(ByteSpan start) {
   uint32_t length;
   Reader{start}(length);
   broken_ = length > kMaxFrameBytes;

@@ -8,9 +8,10 @@ namespace toruscast {
 
 // Who belongs at the other end of each port, and what is wrong when someone else is there.
 // The trees are disjoint only if every link is the one that both its ends take it for.
-class Wiring {
+class TopologyValidator {
  public:
-  static Result<Wiring> create(const MeshOptions& options, const NodeKeyBytes& secret_key);
+  static Result<TopologyValidator> create(const MeshOptions& options,
+                                          const NodeKeyBytes& secret_key);
 
   Hello hello(Port port) const;
   // The error names nodes, never "me" or "you", because both ends show it.

@@ -1,4 +1,4 @@
-#include "net/lobby.h"
+#include "net/pending_connections.h"
 
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -20,23 +20,23 @@ bool holds_a_record(ByteSpan bytes) {
 
 }  // namespace
 
-Lobby::Lobby(EventLoop& loop, Fd listener, Admit admit)
+PendingConnections::PendingConnections(EventLoop& loop, Fd listener, Admit admit)
     : loop_(loop), listener_(std::move(listener)), admit_(std::move(admit)) {
   loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_some(); });
 }
 
-Lobby::~Lobby() {
+PendingConnections::~PendingConnections() {
   while (!waiting_.empty()) remove(waiting_.begin());
   loop_.forget(listener_.get());
 }
 
-void Lobby::tick() {
+void PendingConnections::tick() {
   if (std::exchange(paused_, false)) loop_.change(listener_.get(), EPOLLIN);
   for (Caller& caller : waiting_) ++caller.ticks;
   while (!waiting_.empty() && waiting_.front().ticks >= kPatienceTicks) remove(waiting_.begin());
 }
 
-void Lobby::accept_some() {
+void PendingConnections::accept_some() {
   for (size_t accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {
     Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
@@ -53,7 +53,7 @@ void Lobby::accept_some() {
   }
 }
 
-void Lobby::read(Place caller) {
+void PendingConnections::read(Place caller) {
   Bytes& bytes = caller->first_bytes;
   std::array<uint8_t, kMaxFirstBytes> buffer;
   const ssize_t count = recv(caller->socket.get(), buffer.data(), buffer.size() - bytes.size(), 0);
@@ -68,7 +68,7 @@ void Lobby::read(Place caller) {
   }
 }
 
-Lobby::Caller Lobby::remove(Place caller) {
+PendingConnections::Caller PendingConnections::remove(Place caller) {
   loop_.forget(caller->socket.get());
   Caller removed = std::move(*caller);
   waiting_.erase(caller);

@@ -11,15 +11,15 @@ namespace toruscast {
 
 // Accepts callers and holds each until its first TLS record has come, so that the mesh can see
 // who is knocking before it spends anything on cryptography.
-class Lobby {
+class PendingConnections {
  public:
   static constexpr size_t kMaxWaiting = 32;
 
   using Admit = std::function<void(Fd socket, ByteSpan first_bytes)>;
 
-  Lobby(EventLoop& loop, Fd listener, Admit admit);
-  Lobby(const Lobby&) = delete;
-  ~Lobby();
+  PendingConnections(EventLoop& loop, Fd listener, Admit admit);
+  PendingConnections(const PendingConnections&) = delete;
+  ~PendingConnections();
 
   // Once a second.
   void tick();

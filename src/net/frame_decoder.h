@@ -8,7 +8,7 @@ namespace toruscast {
 
 // Cuts a stream into frames, each of which follows its length, a u32. Only a frame that straddles
 // two inputs is copied.
-class Splitter {
+class FrameDecoder {
  public:
   // Takes the next whole frame from the front of `input`; it is valid until the next call. If
   // there is none, keeps what is left of `input` for next time.
