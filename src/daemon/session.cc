@@ -35,8 +35,8 @@ Session::Progress Session::take_request(Time now, bool may_publish) {
   has_spoken_ = true;
 
   const auto request = decode_request(socket_.input().subspan(kLengthBytes, length));
-  const Result<> allowed = request && !feed_ ? rights_.check(*request) : Result<>();
-  if (allowed && request && !feed_ && std::holds_alternative<request::Publish>(*request)) {
+  const Result<> allowed = request && !subscription_ ? rights_.check(*request) : Result<>();
+  if (allowed && request && !subscription_ && std::holds_alternative<request::Publish>(*request)) {
     if (!may_publish) return Progress::kWaiting;
     const Progress progress = publish(std::get<request::Publish>(*request).message, now);
     if (progress != Progress::kTaken) return progress;
@@ -46,9 +46,9 @@ Session::Progress Session::take_request(Time now, bool may_publish) {
     socket_.queue(reply::Refused{allowed.error()});
   } else if (!request) {
     say_goodbye(kNotOurProtocol);
-  } else if (const auto* roll = std::get_if<request::CallRoll>(&*request); roll && !feed_) {
+  } else if (const auto* roll = std::get_if<request::CallRoll>(&*request); roll && !subscription_) {
     if (!roll_.answer(*roll, core_, socket_)) return Progress::kWaiting;
-  } else if (GetRequests::handles(*request) && !feed_) {
+  } else if (GetRequests::handles(*request) && !subscription_) {
     if (!get_.answer(*request, core_, socket_, now)) return Progress::kWaiting;
   } else {
     answer(*request, now);
@@ -68,7 +68,7 @@ Session::Progress Session::take_greeting(Time now) {
 // It is passed over and not buffered, so that the publishes behind it still get through.
 Session::Progress Session::take_oversized(size_t length, Time now) {
   if (!has_input(kLengthBytes + 1, now) || !unanswered_.empty()) return Progress::kWaiting;
-  if (feed_ || !is_publish(socket_.input().subspan(kLengthBytes))) {
+  if (subscription_ || !is_publish(socket_.input().subspan(kLengthBytes))) {
     say_goodbye(kNotOurProtocol);
     return Progress::kTaken;
   }
@@ -119,7 +119,7 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
 }
 
 void Session::answer(const Request& request, Time now) {
-  if (feed_) {
+  if (subscription_) {
     say_goodbye("a subscription has its connection to itself; open another for this request");
   } else if (const auto* subscription = std::get_if<request::Subscribe>(&request)) {
     subscribe(*subscription);
@@ -143,7 +143,7 @@ void Session::subscribe(const request::Subscribe& request) {
     return socket_.queue(reply::Refused{
         fmt::format("name at most {} topics, or none for all of them", kMaxSubscribedTopics)});
   }
-  feed_.emplace(request, core_);
+  subscription_.emplace(request, core_);
   for (const std::string_view topic : request.topics) subscription_bytes_ += topic.size();
   socket_.queue(reply::Done{});
 }
@@ -167,10 +167,10 @@ void Session::settle_publishes(std::string_view reason) {
 
 size_t Session::feed(size_t bytes, Time now) {
   size_t read = 0;
-  while (feed_ && !leaving_ && read < bytes && feed_->may_have_more(core_)) {
+  while (subscription_ && !leaving_ && read < bytes && subscription_->may_have_more(core_)) {
     if (!socket_.has_room()) socket_.flush(now);
     if (!socket_.has_room()) break;
-    read += feed_->queue_next_entry(core_, socket_);
+    read += subscription_->queue_next_entry(core_, socket_);
   }
   return read;
 }
@@ -179,7 +179,7 @@ Time Session::end_turn(Time now) {
   const bool was_full = !socket_.has_room();
   socket_.flush(now);
   socket_.wait_for(starved_ && !leaving_);
-  const bool has_more = was_full || (feed_ && feed_->may_have_more(core_));
+  const bool has_more = was_full || (subscription_ && subscription_->may_have_more(core_));
   if (has_more && socket_.has_room() && !leaving_) return now;
   if (roll_.has_just_asked()) return now;
   return hold_until_ > now ? *hold_until_ : Time::max();
@@ -192,7 +192,8 @@ void Session::say_goodbye(std::string_view reason) {
 
 // A client that has only closed its sending side still gets its answers.
 bool Session::finished() const {
-  const bool asks_no_more = socket_.input_ended() && starved_ && unanswered_.empty() && !feed_;
+  const bool asks_no_more =
+      socket_.input_ended() && starved_ && unanswered_.empty() && !subscription_;
   return socket_.gone() || ((leaving_ || asks_no_more) && socket_.flushed());
 }
 

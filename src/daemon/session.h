@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "daemon/feed.h"
 #include "daemon/get_request.h"
 #include "daemon/rights.h"
 #include "daemon/roll_request.h"
+#include "daemon/subscription.h"
 
 namespace toruscast {
 
@@ -62,7 +62,7 @@ class Session {
 
   std::deque<Seq> unanswered_;
   std::optional<Time> hold_until_;  // while the controller is not ready
-  std::optional<Feed> feed_;
+  std::optional<Subscription> subscription_;
   size_t subscription_bytes_ = 0;
   RollRequests roll_;
   GetRequests get_;

@@ -22,7 +22,7 @@ Result<> with_advice(Result<> result) {
 struct SegmentedLog::PlannedCommit final : Commit {
   Result<> run() override {
     if (begins) writer->begin(*begins);
-    TRY(with_advice(writer->append(group)));
+    TRY(with_advice(writer->append(batch)));
     // After the sync, so that success proves that the file was still there with the group in it.
     TRY(check_in_place(writer->segment()));
     succeeded = true;
@@ -31,7 +31,7 @@ struct SegmentedLog::PlannedCommit final : Commit {
 
   std::shared_ptr<SegmentWriter> writer;
   std::optional<SegmentFile> begins;
-  Group group;
+  WriteBatch batch;
   bool succeeded = false;
 
   // What it makes durable.
@@ -42,17 +42,17 @@ struct SegmentedLog::PlannedCommit final : Commit {
 struct SegmentedLog::PlannedChore final : Commit {
   // Tidying comes first, because it may yield the spare.
   Result<> run() override {
-    if (to_tidy) TRY(with_advice(housekeeper->tidy(*to_tidy)));
+    if (to_tidy) TRY(with_advice(manager->tidy(*to_tidy)));
     TRY(with_advice(ids.write(*disk)));
     if (to_prepare) {
       const auto keep = [this](SegmentFile file) { prepared = std::move(file); };
-      TRY(with_advice(housekeeper->prepare(*to_prepare).map(keep)));
+      TRY(with_advice(manager->prepare(*to_prepare).map(keep)));
     }
     succeeded = true;
     return {};
   }
 
-  std::shared_ptr<Housekeeper> housekeeper;
+  std::shared_ptr<SegmentManager> manager;
   Disk* disk = nullptr;
   IdSnapshots::Batch ids;
   std::optional<SegmentHeader> to_tidy;
@@ -63,47 +63,47 @@ struct SegmentedLog::PlannedChore final : Commit {
 
 Result<> SegmentedLog::start(const Listing& listing, WallTime now) {
   writer_ = std::make_shared<SegmentWriter>();
-  housekeeper_ = std::make_shared<Housekeeper>(disk_, retention_.segment_bytes());
+  manager_ = std::make_shared<SegmentManager>(disk_, retention_.segment_bytes());
   TRY(with_advice(begin_first_segment(listing, now)));
   for (auto& [source, stream] : streams_) stream.delivered = stream.frontier();
   grown_bytes_ = writer_->grown_bytes();
-  kept_bytes_ = housekeeper_->bytes();
+  kept_bytes_ = manager_->bytes();
   return {};
 }
 
 // Nothing waits yet, so this opening is synced before its file gets a name, and cannot be torn.
 Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now) {
-  TRY(housekeeper_->adopt(listing));
-  TRY(housekeeper_->write_spares(options_.limits.spare_bytes));
+  TRY(manager_->adopt(listing));
+  TRY(manager_->write_spares(options_.limits.spare_bytes));
   // A disk that is too full for this must still be trimmed. The first chore then tries again.
   if (retention_.surplus(segments_, now) > 0) {
     ids_.finish_saving(ids_.begin_saving(last_soon_trimmed(now)).write(disk_).has_value());
   }
   SegmentHeader header = next_header(now);
   plan_opening(header, now);
-  auto file = housekeeper_->take_file(header);
+  auto file = manager_->take_file(header);
   TRY(file);
   last_file_ = *file;
   writer_->begin(std::move(*file));
-  TRY(writer_->append(cut_group()));
-  TRY(housekeeper_->install(header.number));
+  TRY(writer_->append(cut_batch()));
+  TRY(manager_->install(header.number));
   carried_.clear();
-  return housekeeper_->tidy(header);
+  return manager_->tidy(header);
 }
 
 std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
-  if (committing_ || !writer_ || !gather_group(now)) return nullptr;
+  if (committing_ || !writer_ || !gather_batch(now)) return nullptr;
   auto commit = std::make_unique<PlannedCommit>();
   commit->writer = writer_;
   commit->written = written_;
   commit->begins = std::exchange(unopened_, {});
-  commit->group = cut_group();
+  commit->batch = cut_batch();
   for (auto& [source, stream] : streams_) {
     if (stream.next() != stream.delivered.next) {
       commit->frontiers.emplace_back(&stream, stream.frontier());
     }
   }
-  in_flight_bytes_ = commit->group.size();
+  in_flight_bytes_ = commit->batch.size();
   backlog_.begin_commit();
   reader_.give_way(in_flight_bytes_ > kSlowCommitBytes);
   committing_ = true;
@@ -116,7 +116,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
 }
 
 // Whether to commit now. An opening is no reason by itself: the next entry would wait behind it.
-bool SegmentedLog::gather_group(WallTime now) {
+bool SegmentedLog::gather_batch(WallTime now) {
   if (written_ != durable_) {
     if (!prepared_ && segments_.back().bytes > kMaxOverrunSegmentBytes) return false;
     segments_.back().written = now;
@@ -135,10 +135,10 @@ bool SegmentedLog::gather_group(WallTime now) {
   return true;
 }
 
-Group SegmentedLog::cut_group() {
+WriteBatch SegmentedLog::cut_batch() {
   pending_.end_block();
   segments_.back().bytes = pending_.end();
-  return std::exchange(pending_, Group(pending_.end()));
+  return std::exchange(pending_, WriteBatch(pending_.end()));
 }
 
 void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
@@ -160,7 +160,7 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
 }
 
 std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
-  if (!housekeeper_ || doing_chore_) return nullptr;
+  if (!manager_ || doing_chore_) return nullptr;
   // Until a later group follows it, recovery may take the opening for torn and go back to the
   // segments before it. So they stay as they are, and no file follows it.
   const bool wants_next =
@@ -170,7 +170,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   if (!untidy_ && !wants_next && ids.histories.empty()) return nullptr;
 
   auto chore = std::make_unique<PlannedChore>();
-  chore->housekeeper = housekeeper_;
+  chore->manager = manager_;
   chore->disk = &disk_;
   chore->ids = std::move(ids);
   chore->to_tidy = std::exchange(untidy_, {});
@@ -184,10 +184,10 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
 
 void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   auto& finished = static_cast<PlannedChore&>(*chore);
-  INVARIANT(doing_chore_ && finished.housekeeper == housekeeper_ && finished.succeeded);
+  INVARIANT(doing_chore_ && finished.manager == manager_ && finished.succeeded);
   ids_.finish_saving(true);
   if (finished.prepared) prepared_ = std::move(finished.prepared);
-  kept_bytes_ = housekeeper_->bytes();
+  kept_bytes_ = manager_->bytes();
   doing_chore_ = false;
 }
 

@@ -20,7 +20,7 @@ void SegmentedLog::plan_opening(SegmentHeader& header, WallTime now) {
     header.previous_written = segments_.back().written;
   }
   last_number_ = header.number;
-  pending_ = Group(0);
+  pending_ = WriteBatch(0);
 
   // Before the checkpoint, which tells by itself whether damage to these took a newest entry.
   carried_ = trim(now);

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "log/block_buffer.h"
-#include "log/group.h"
 #include "log/segment.h"
+#include "log/write_batch.h"
 
 namespace toruscast {
 
@@ -12,7 +12,7 @@ class SegmentWriter {
   // Turns to a new segment. Its header goes out with the next group, which begins with its opening.
   void begin(SegmentFile next);
   // One write and one sync.
-  Result<> append(const Group& group);
+  Result<> append(const WriteBatch& batch);
 
   const SegmentFile& segment() const { return segment_; }
   // By how much its writes have made files longer.

@@ -1,13 +1,13 @@
 // The log as the event loop's thread sees it. It plans commits for a SegmentWriter to carry out,
-// and chores for a Housekeeper.
+// and chores for a SegmentManager.
 #pragma once
 
 #include "log/backlog.h"
 #include "log/entry_cache.h"
-#include "log/housekeeper.h"
 #include "log/id_snapshots.h"
 #include "log/recovery.h"
 #include "log/retention.h"
+#include "log/segment_manager.h"
 #include "log/segment_reader.h"
 #include "log/segment_writer.h"
 #include "log/staged_places.h"
@@ -98,8 +98,8 @@ class SegmentedLog final : public Log {
   void note_ids(const Entry& entry);
 
   Result<> begin_first_segment(const Listing& listing, WallTime now);
-  bool gather_group(WallTime now);
-  Group cut_group();
+  bool gather_batch(WallTime now);
+  WriteBatch cut_batch();
   void roll(WallTime now);
 
   SegmentHeader next_header(WallTime now) const;
@@ -137,11 +137,11 @@ class SegmentedLog final : public Log {
   std::optional<SegmentFile> unopened_;    // its opening is in the pending group
   std::optional<SegmentHeader> unproven_;  // from then until a later group is durable
   std::optional<SegmentHeader> untidy_;    // a chore is to trim what came before
-  std::shared_ptr<Housekeeper> housekeeper_;
+  std::shared_ptr<SegmentManager> manager_;
   bool doing_chore_ = false;
 
   std::shared_ptr<SegmentWriter> writer_;  // shared with the commit, which may outlive the log
-  Group pending_;
+  WriteBatch pending_;
   Lsn written_;
   Lsn durable_;
   bool committing_ = false;

@@ -1,4 +1,4 @@
-#include "daemon/feed.h"
+#include "daemon/subscription.h"
 
 #include <algorithm>
 #include <set>
@@ -17,7 +17,7 @@ std::set<Source> all_sources(const Core& core) {
 
 }  // namespace
 
-Feed::Feed(const request::Subscribe& request, const Core& core)
+Subscription::Subscription(const request::Subscribe& request, const Core& core)
     : topics_(request.topics.begin(), request.topics.end()), with_data_(request.with_data) {
   for (const Source source : all_sources(core)) {
     Seq after = request.from_start ? Seq(0) : core.log().delivered(source);
@@ -29,7 +29,7 @@ Feed::Feed(const request::Subscribe& request, const Core& core)
   gaps_.resize(cursors_.size());
 }
 
-size_t Feed::queue_next_entry(const Core& core, ClientSocket& socket) {
+size_t Subscription::queue_next_entry(const Core& core, ClientSocket& socket) {
   const EntryPtr entry = core.log().read_next(cursors_);
   if (!entry) {
     ended_at_version_ = core.log_version();
@@ -57,7 +57,7 @@ size_t Feed::queue_next_entry(const Core& core, ClientSocket& socket) {
   return entry->uncompressed_size();
 }
 
-bool Feed::wants(std::string_view topic) const {
+bool Subscription::wants(std::string_view topic) const {
   return topics_.empty() || std::ranges::find(topics_, topic) != topics_.end();
 }
 

@@ -1,15 +1,15 @@
-// The records of one commit, laid out in their segment.
+// The records of one commit, laid out in their segment. Once written, they are called a group.
 #pragma once
 
 #include "log/record.h"
 
 namespace toruscast {
 
-class Group {
+class WriteBatch {
  public:
-  Group() = default;
+  WriteBatch() = default;
   // At offset 0 it is a segment's opening, and leaves room for the headers.
-  explicit Group(uint32_t start) : start_(start), next_(std::max(start, kFirstRecordOffset)) {}
+  explicit WriteBatch(uint32_t start) : start_(start), next_(std::max(start, kFirstRecordOffset)) {}
 
   // Returns the record's offset in the segment.
   uint32_t add(Record record) {

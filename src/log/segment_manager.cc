@@ -1,4 +1,4 @@
-#include "log/housekeeper.h"
+#include "log/segment_manager.h"
 
 #include <algorithm>
 
@@ -18,7 +18,7 @@ Result<> write_zeros(File& file, uint64_t bytes, ByteSpan zeros) {
 
 }  // namespace
 
-Result<> Housekeeper::adopt(const Listing& listing) {
+Result<> SegmentManager::adopt(const Listing& listing) {
   const auto count = [this](uint64_t bytes) { bytes_ += bytes; };
   spares_ = listing.spares;
   for (uint32_t number : spares_) {
@@ -36,7 +36,7 @@ Result<> Housekeeper::adopt(const Listing& listing) {
   return disk_.sync_directory();
 }
 
-Result<> Housekeeper::write_spares(uint64_t total_bytes) {
+Result<> SegmentManager::write_spares(uint64_t total_bytes) {
   BlockBuffer buffer;
   while (static_cast<uint64_t>(bytes_) < total_bytes) {
     const std::string name = spare_name(++last_spare_number_);
@@ -54,7 +54,7 @@ Result<> Housekeeper::write_spares(uint64_t total_bytes) {
   return {};
 }
 
-Result<SegmentFile> Housekeeper::take_file(const SegmentHeader& header) {
+Result<SegmentFile> SegmentManager::take_file(const SegmentHeader& header) {
   const bool is_new = spares_.empty();
   taken_ = spare_name(is_new ? ++last_spare_number_ : spares_.back());
   if (!is_new) spares_.pop_back();
@@ -65,7 +65,7 @@ Result<SegmentFile> Housekeeper::take_file(const SegmentHeader& header) {
 
 // Nothing older is touched until the new name is durable. At a start, that name may be taken over
 // from a segment that was prepared and never begun.
-Result<> Housekeeper::install(SegmentNumber number) {
+Result<> SegmentManager::install(SegmentNumber number) {
   if (const auto replaced = names_.extract(number)) {
     TRY(size_of(replaced.mapped()).map([this](uint64_t bytes) { bytes_ -= bytes; }));
   }
@@ -80,7 +80,7 @@ Result<> Housekeeper::install(SegmentNumber number) {
   return {};
 }
 
-Result<SegmentFile> Housekeeper::prepare(const SegmentHeader& header) {
+Result<SegmentFile> SegmentManager::prepare(const SegmentHeader& header) {
   auto next = take_file(header);
   TRY(next);
   BlockBuffer buffer;
@@ -97,7 +97,7 @@ Result<SegmentFile> Housekeeper::prepare(const SegmentHeader& header) {
   return next;
 }
 
-Result<> Housekeeper::tidy(const SegmentHeader& header) {
+Result<> SegmentManager::tidy(const SegmentHeader& header) {
   const auto previous = names_.find(header.number - 1);
   if (previous != names_.end() && header.previous_bytes > 0) {
     TRY(shrink(previous->second, round_up_to_block(header.previous_bytes)));
@@ -106,12 +106,12 @@ Result<> Housekeeper::tidy(const SegmentHeader& header) {
   return {};
 }
 
-Result<uint64_t> Housekeeper::size_of(const std::string& name) {
+Result<uint64_t> SegmentManager::size_of(const std::string& name) {
   return disk_.open(name).and_then([](const auto& file) { return file->size(); });
 }
 
 // Only a segment that was closed early: the others are worth more whole, as spares.
-Result<> Housekeeper::shrink(const std::string& name, uint64_t used_bytes) {
+Result<> SegmentManager::shrink(const std::string& name, uint64_t used_bytes) {
   const auto bytes = size_of(name);
   TRY(bytes);
   if (*bytes <= used_bytes + used_bytes / 16) return {};
@@ -119,7 +119,7 @@ Result<> Housekeeper::shrink(const std::string& name, uint64_t used_bytes) {
   return disk_.open(name).and_then([&](const auto& file) { return file->resize(used_bytes); });
 }
 
-Result<> Housekeeper::retire(const std::string& name) {
+Result<> SegmentManager::retire(const std::string& name) {
   const auto bytes = size_of(name);
   TRY(bytes);
   const bool worth_keeping = *bytes >= segment_bytes_ / 2 && *bytes <= 2 * segment_bytes_;

@@ -6,9 +6,9 @@
 
 namespace toruscast {
 
-class Housekeeper {
+class SegmentManager {
  public:
-  Housekeeper(Disk& disk, uint64_t segment_bytes) : disk_(disk), segment_bytes_(segment_bytes) {}
+  SegmentManager(Disk& disk, uint64_t segment_bytes) : disk_(disk), segment_bytes_(segment_bytes) {}
 
   // Takes over a directory, and syncs what an earlier run may have left unsynced in it.
   Result<> adopt(const Listing& listing);

@@ -7,9 +7,9 @@ namespace toruscast {
 
 // One subscription. It is only cursors into the log, so one that is not read holds nothing back,
 // and misses nothing that the log still keeps.
-class Feed {
+class Subscription {
  public:
-  Feed(const request::Subscribe& request, const Core& core);
+  Subscription(const request::Subscribe& request, const Core& core);
 
   bool may_have_more(const Core& core) const { return ended_at_version_ != core.log_version(); }
   // Queues the messages of the next entry, if there is one. Returns its uncompressed size.
