@@ -1,23 +1,20 @@
+// OpenSSL 3.0 would have us use EVP, which allocates and frees a context for every hash. With cold
+// caches that costs more than hashing a header. These functions run the same code without it.
+#define OPENSSL_SUPPRESS_DEPRECATED
 #include "wire/hash.h"
 
-#include <openssl/evp.h>
-
-#include <memory>
+#include <openssl/sha.h>
 
 #include "base/result.h"
 
 namespace toruscast {
 
 Digest sha256(ByteSpan bytes) {
-  // Looking the algorithm up costs more than hashing a header, so do it once.
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(
-      EVP_MD_CTX_new(), EVP_MD_CTX_free);
-
+  SHA256_CTX context;
   Digest digest;
-  INVARIANT(EVP_DigestInit_ex2(context.get(), algorithm, nullptr) == 1 &&
-            EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()) == 1 &&
-            EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1);
+  INVARIANT(SHA256_Init(&context) == 1 &&
+            SHA256_Update(&context, bytes.data(), bytes.size()) == 1 &&
+            SHA256_Final(digest.data(), &context) == 1);
   return digest;
 }
 
