@@ -16,8 +16,9 @@ that a node reports waits for a commit, so this one place covers deliveries, ack
 and the roll call. A timer is still needed for a node that has nothing to commit, and for the prepared
 segment, which no commit touches until the log rolls.
 
-It adds two `statx` calls to a commit, or three once a chore has closed the segment's name. They run on
-the disk's thread and read names and inodes that the kernel has cached. We have not timed them.
+It adds one `statx` call to a commit, or two once a chore has closed the segment's name: a file's own inode
+is noted when it is opened. They run on the disk's thread and read names and inodes that the kernel has
+cached. [entry-cost.md](entry-cost.md) has their cost.
 
 The node stops, and does not write its log again from the open descriptor. A start on an empty or
 damaged folder is a path that is already tested, and it tells the controllers that the node has

@@ -41,6 +41,11 @@ bool ClientSocket::receive(Time now) {
   return true;
 }
 
+void ClientSocket::queue(const Reply& reply) {
+  if (output_.empty()) output_.reserve(1 * KiB);  // or it would double from one byte at every turn
+  append_reply(output_, reply);
+}
+
 bool ClientSocket::has_room() const { return output_.size() < kClientQueueBytes && !gone_; }
 
 void ClientSocket::flush(Time now) {

@@ -20,7 +20,7 @@ class ClientSocket {
   bool receive(Time now);
   bool input_ended() const { return input_ended_; }
 
-  void queue(const Reply& reply) { append_reply(output_, reply); }
+  void queue(const Reply& reply);
   bool has_room() const;
   bool flushed() const { return output_.empty(); }
   // Writes what the socket takes of the queue.

@@ -79,7 +79,11 @@ Result<> Core::open_log() {
       log_->give_up_holes(source);
     }
   }
-  note_deliveries(std::chrono::system_clock::now());
+  for (const Controller& controller : settings_.controllers) {
+    delivery_times_.note(controller.source, log_->delivered(controller.source),
+                         std::chrono::system_clock::now());
+  }
+  log_version_ += 2;
   return keeper_->open(*log_);
 }
 
@@ -107,15 +111,12 @@ void Core::finish_chore(std::unique_ptr<Commit> chore) {
   log_->finish_chore(std::move(chore));
 }
 
-void Core::finish_commit(std::unique_ptr<Commit> commit, WallTime now) {
+void Core::finish_commit(std::unique_ptr<Commit> commit) {
   trace({.event = TraceEvent::kCommitEnded});
   log_->finish_commit(std::move(commit));
-  note_deliveries(now);
-}
-
-void Core::note_deliveries(WallTime now) {
-  for (const Controller& controller : settings_.controllers) {
-    delivery_times_.note(controller.source, log_->delivered(controller.source), now);
+  const auto& [synced_at, sources] = log_->last_delivery();
+  for (const Source source : sources) {
+    delivery_times_.note(source, log_->delivered(source), synced_at);
   }
   ++log_version_;
 }

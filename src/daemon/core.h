@@ -20,7 +20,7 @@ class Core {
   Result<> open();
 
   Time step(Time now);
-  void finish_commit(std::unique_ptr<Commit> commit, WallTime now);
+  void finish_commit(std::unique_ptr<Commit> commit);
   // The log's or the state's, one at a time: both change the directory.
   std::unique_ptr<Commit> begin_chore(WallTime now);
   void finish_chore(std::unique_ptr<Commit> chore);
@@ -39,13 +39,13 @@ class Core {
   }
   const DeliveryTimes& delivery_times() const { return delivery_times_; }
   uint64_t payload_bytes_delivered() const { return payload_bytes_; }
-  // Goes up whenever the log may have more for a reader.
+  // Goes up whenever the log may have more for a reader: by one for a commit, so that the log's
+  // last_delivery() then tells all that has changed, and by more when the log is opened.
   uint64_t log_version() const { return log_version_; }
 
  private:
   Result<> open_trace();
   Result<> open_log();
-  void note_deliveries(WallTime now);
 
   const Config& config_;
   const LinkLayerFactory& make_layer_;

@@ -89,7 +89,7 @@ class Daemon {
     if (!disk_worker_.busy()) return {};
     auto commit = disk_worker_.collect();
     if (!commit) return fail("stopping, because the log cannot be written: {}", commit.error());
-    core_.finish_commit(std::move(*commit), system_clock::now());
+    core_.finish_commit(std::move(*commit));
     return {};
   }
 

@@ -7,24 +7,24 @@
 namespace toruscast {
 
 void DeliveryTimes::note(Source source, Seq seq, WallTime now) {
-  auto known = sources_.find(source);
-  if (known == sources_.end()) known = sources_.emplace(source, History{.forgotten = seq}).first;
-  auto& [forgotten, marks] = known->second;
+  if (!sources_.find(source)) sources_[source].forgotten = seq;
+  History& history = sources_[source];
+  auto& [forgotten, marks] = history;
   if (seq <= (marks.empty() ? forgotten : marks.back().last_seq)) return;
   marks.push_back({seq, static_cast<uint64_t>(now.time_since_epoch() / 1ns)});
-  oldest_first_.push_back(source);
+  oldest_first_.push_back(&history);
 
   if (oldest_first_.size() <= kRememberedDeliveryTimes) return;
-  History& oldest = sources_.at(oldest_first_.front());
+  History& oldest = *oldest_first_.front();
   oldest.forgotten = oldest.marks.front().last_seq;
   oldest.marks.pop_front();
   oldest_first_.pop_front();
 }
 
 uint64_t DeliveryTimes::unix_ns(Source source, Seq seq) const {
-  const auto known = sources_.find(source);
-  if (known == sources_.end() || seq <= known->second.forgotten) return 0;
-  const std::deque<Mark>& marks = known->second.marks;
+  const History* history = sources_.find(source);
+  if (!history || seq <= history->forgotten) return 0;
+  const std::deque<Mark>& marks = history->marks;
   // Most subscribers keep up, and ask for the newest.
   if (marks.size() > 1 && seq > marks.end()[-2].last_seq && seq <= marks.back().last_seq) {
     return marks.back().unix_ns;

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
-#include "base/ids.h"
+#include "base/source_map.h"
 #include "base/time.h"
 
 namespace toruscast {
@@ -26,8 +25,8 @@ class DeliveryTimes {
     std::deque<Mark> marks;
   };
 
-  std::map<Source, History> sources_;
-  std::deque<Source> oldest_first_;  // one for each mark
+  SourceMap<History> sources_;
+  std::deque<History*> oldest_first_;  // one for each mark
 };
 
 }  // namespace toruscast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/source_map.h"
 #include "daemon/client_socket.h"
 #include "daemon/core.h"
 
@@ -16,10 +17,19 @@ class Subscription {
   size_t queue_next_entry(const Core& core, ClientSocket& socket);
 
  private:
+  struct Position {
+    Seq next;
+    uint64_t gap = 0;  // not yet shown, because no message has followed
+    bool is_behind = false;
+  };
+
+  void find_sources_with_news(const Core& core);
   bool wants(std::string_view topic) const;
 
-  std::vector<Cursor> cursors_;
-  std::vector<uint64_t> gaps_;  // by cursor: not yet shown, because no message has followed
+  SourceMap<Position> positions_;
+  // The positions that are short of what the log has delivered. Only these are worth a search.
+  std::vector<Cursor> behind_;
+  uint64_t behind_at_version_ = 0;
   std::vector<std::string> topics_;
   bool with_data_;
   uint64_t ended_at_version_ = 0;

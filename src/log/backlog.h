@@ -1,10 +1,10 @@
 // How the records that wait for the disk are shared among the sources.
 #pragma once
 
-#include <map>
+#include <utility>
 
-#include "base/ids.h"
 #include "base/limits.h"
+#include "base/source_map.h"
 
 namespace toruscast {
 
@@ -13,20 +13,33 @@ namespace toruscast {
 // two that flood leave about a ninth to the others, in whatever order they write.
 class BacklogShares {
  public:
-  void add(Source source, size_t bytes) { waiting_[source].pending += bytes; }
+  // Notes that the next commit has news of `source`, which adds this many bytes to it.
+  void add(Source source, size_t bytes) {
+    Waiting& waiting = waiting_[source];
+    if (!std::exchange(waiting.is_pending, true)) pending_.push_back(source);
+    waiting.pending += bytes;
+  }
 
-  void begin_commit() {
-    for (auto& [source, bytes] : waiting_) bytes = {.in_flight = bytes.pending};
+  // Returns the sources of which this commit has news.
+  const std::vector<Source>& begin_commit() {
+    pending_.swap(in_flight_);
+    for (const Source source : in_flight_) {
+      Waiting& waiting = waiting_[source];
+      waiting = {.in_flight = waiting.pending};
+    }
+    return in_flight_;
   }
   void finish_commit() {
-    for (auto& [source, bytes] : waiting_) bytes.in_flight = 0;
+    for (const Source source : in_flight_) waiting_[source].in_flight = 0;
+    in_flight_.clear();
   }
 
   // `total_bytes` is all that waits, including padding and the records that open a segment.
   bool is_used_up(Source source, size_t total_bytes) const {
-    const auto found = waiting_.find(source);
-    const size_t own =
-        found == waiting_.end() ? 0 : found->second.pending + found->second.in_flight;
+    if (total_bytes + total_bytes / 2 < kLogBacklogBytes)
+      return false;  // even if it is all its own
+    const Waiting* waiting = waiting_.find(source);
+    const size_t own = waiting ? waiting->pending + waiting->in_flight : 0;
     return total_bytes + own / 2 >= kLogBacklogBytes;
   }
 
@@ -34,8 +47,11 @@ class BacklogShares {
   struct Waiting {
     size_t pending = 0;
     size_t in_flight = 0;
+    bool is_pending = false;
   };
-  std::map<Source, Waiting> waiting_;
+  SourceMap<Waiting> waiting_;
+  std::vector<Source> pending_;
+  std::vector<Source> in_flight_;
 };
 
 }  // namespace toruscast

@@ -23,6 +23,7 @@ struct SegmentedLog::PlannedCommit final : Commit {
   Result<> run() override {
     if (begins) writer->begin(*begins);
     TRY(with_advice(writer->append(batch)));
+    synced_at = std::chrono::system_clock::now();
     // After the sync, so that success proves that the file was still there with the group in it.
     TRY(check_in_place(writer->segment()));
     succeeded = true;
@@ -32,11 +33,9 @@ struct SegmentedLog::PlannedCommit final : Commit {
   std::shared_ptr<SegmentWriter> writer;
   std::optional<SegmentFile> begins;
   WriteBatch batch;
+  Lsn written;  // what it makes durable
+  WallTime synced_at;
   bool succeeded = false;
-
-  // What it makes durable.
-  Lsn written;
-  std::vector<std::pair<LoggedStream*, LoggedStream::Frontier>> frontiers;
 };
 
 struct SegmentedLog::PlannedChore final : Commit {
@@ -98,13 +97,11 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   commit->written = written_;
   commit->begins = std::exchange(unopened_, {});
   commit->batch = cut_batch();
-  for (auto& [source, stream] : streams_) {
-    if (stream.next() != stream.delivered.next) {
-      commit->frontiers.emplace_back(&stream, stream.frontier());
-    }
+  for (const Source source : backlog_.begin_commit()) {
+    const LoggedStream& moved = stream(source);
+    if (moved.next() != moved.delivered.next) frontiers_.emplace_back(source, moved.frontier());
   }
   in_flight_bytes_ = commit->batch.size();
-  backlog_.begin_commit();
   reader_.give_way(in_flight_bytes_ > kSlowCommitBytes);
   committing_ = true;
   if (prepared_ && (retention_.is_full(segments_.back(), opening_bytes_, in_flight_bytes_) ||
@@ -144,7 +141,13 @@ WriteBatch SegmentedLog::cut_batch() {
 void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   const auto& finished = static_cast<const PlannedCommit&>(*commit);
   INVARIANT(committing_ && finished.writer == writer_ && finished.succeeded);
-  for (const auto& [stream, frontier] : finished.frontiers) stream->delivered = frontier;
+  last_delivery_.synced_at = finished.synced_at;
+  last_delivery_.sources.clear();
+  for (const auto& [source, frontier] : frontiers_) {
+    streams_[source].delivered = frontier;
+    last_delivery_.sources.push_back(source);
+  }
+  frontiers_.clear();
   durable_ = finished.written;
   cache_.evict(durable_);
   finish_restorations();

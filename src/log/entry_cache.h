@@ -2,9 +2,9 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
 
 #include "base/limits.h"
+#include "base/source_map.h"
 #include "broadcast/store.h"
 
 namespace toruscast {
@@ -16,31 +16,36 @@ class EntryCache {
     Recent& recent = by_source_[entry->source()];
     bytes_ += cost(*entry);
     order_.push_back({&recent, written});
-    recent.push_back(std::move(entry));
+    recent.push_back({entry->index(), std::move(entry)});
   }
 
   void evict(Lsn durable) {
     while (bytes_ > kLogCacheBytes && order_.front().written <= durable) {
       Recent& recent = *order_.front().recent;
-      bytes_ -= cost(*recent.front());
+      bytes_ -= cost(*recent.front().entry);
       recent.pop_front();
       order_.pop_front();
     }
   }
 
   EntryPtr find(Source source, Index index) const {
-    const auto found = by_source_.find(source);
-    if (found == by_source_.end() || found->second.empty()) return nullptr;
-    const Recent& recent = found->second;
-    const Index last = recent.back()->index();
-    if (index > last || index < recent.front()->index()) return nullptr;
-    if (last - recent.front()->index() < recent.size()) return *(recent.rbegin() + (last - index));
-    const EntryPtr& entry = *std::ranges::lower_bound(recent, index, {}, &Entry::index);
-    return entry->index() == index ? entry : nullptr;
+    const Recent* recent = by_source_.find(source);
+    if (!recent || recent->empty() || index > recent->back().index) return nullptr;
+    // It is this far from the end, unless the stream has leapt since.
+    const uint64_t back = recent->back().index - index;
+    if (back < recent->size() && recent->rbegin()[back].index == index) {
+      return recent->rbegin()[back].entry;
+    }
+    const Cached& cached = *std::ranges::lower_bound(*recent, index, {}, &Cached::index);
+    return cached.index == index ? cached.entry : nullptr;
   }
 
  private:
-  using Recent = std::deque<EntryPtr>;
+  struct Cached {
+    Index index;
+    EntryPtr entry;
+  };
+  using Recent = std::deque<Cached>;
   struct Arrival {
     Recent* recent;
     Lsn written;
@@ -48,7 +53,7 @@ class EntryCache {
 
   static size_t cost(const Entry& entry) { return entry.bytes().size() + sizeof entry; }
 
-  std::map<Source, Recent> by_source_;
+  SourceMap<Recent> by_source_;
   std::deque<Arrival> order_;
   size_t bytes_ = 0;
 };

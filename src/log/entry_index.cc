@@ -11,6 +11,7 @@ constexpr uint32_t kSectorBytes = 512;
 static_assert(kMaxEntryBytes + kSectorBytes < 255 * kSectorBytes);
 // With an entry's worth on top, this fits a slot.
 constexpr uint32_t kMaxRunMessages = 1 << 23;
+constexpr size_t kNearSlots = 8;
 
 }  // namespace
 
@@ -51,6 +52,15 @@ std::optional<Location> EntryIndex::find(Index index) const {
 }
 
 std::optional<Index> EntryIndex::find(Seq seq) const {
+  // A reader that keeps up wants one of the last few slots, and a search would touch many others.
+  if (!runs_.empty() && seq >= runs_.back().first_seq) {
+    const Run& last = runs_.back();
+    if (seq >= last.end_seq()) return {};
+    const size_t stop = last.slots.size() - std::min(last.slots.size(), kNearSlots);
+    for (size_t slot = last.slots.size() - 1; slot > stop; --slot) {
+      if (last.slots[slot - 1].messages <= seq - last.first_seq) return last.first + slot;
+    }
+  }
   auto run = std::ranges::partition_point(runs_, [&](const Run& r) { return r.end_seq() <= seq; });
   while (run != runs_.end() && run->slots.back().messages == 0) ++run;
   if (run == runs_.end()) return {};

@@ -57,6 +57,12 @@ struct Loss {
   Seq last;
 };
 
+// What one commit has delivered.
+struct Delivery {
+  WallTime synced_at;           // when its sync returned, by the system's clock
+  std::vector<Source> sources;  // delivered() has not changed for any other
+};
+
 class Log : public Store {
  public:
   // Writes the first-boot record, which tells a new cluster's disk from a lost one.
@@ -71,8 +77,10 @@ class Log : public Store {
   virtual std::unique_ptr<Commit> begin_commit(WallTime now) = 0;
   // The commit ran without error. After an error the log must not be used again.
   virtual void finish_commit(std::unique_ptr<Commit> commit) = 0;
-  // The same for the work on files that no entry should wait for: preparing the next segment, and
-  // trimming. A chore may run beside a commit. Without chores the log stays in one segment.
+  // Of the commit that was finished last.
+  virtual const Delivery& last_delivery() const = 0;
+  // Like a commit, for the work on files that no entry should wait for: preparing the next segment,
+  // and trimming. A chore may run beside a commit. Without chores the log stays in one segment.
   virtual std::unique_ptr<Commit> begin_chore(WallTime now) = 0;
   virtual void finish_chore(std::unique_ptr<Commit> chore) = 0;
   // Fails if the segment being written, or the one prepared to follow it, has been removed, moved

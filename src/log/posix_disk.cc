@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include <filesystem>
+#include <optional>
 #include <system_error>
 #include <tuple>
 
@@ -21,12 +22,25 @@ tl::unexpected<std::string> os_error(std::string_view action, const fs::path& pa
   return fail("cannot {} {}: {}", action, path.string(), std::generic_category().message(error));
 }
 
+using FileIdentity = std::tuple<uint32_t, uint32_t, uint64_t>;  // the device and the inode
+
+// Of `fd` itself, if the path is empty. Asking for no timestamps spares the next write an update.
+std::optional<FileIdentity> identity_of(int fd, const char* path) {
+  struct statx file;
+  if (::statx(fd, path, AT_EMPTY_PATH, STATX_INO, &file) != 0) return {};
+  return FileIdentity(file.stx_dev_major, file.stx_dev_minor, file.stx_ino);
+}
+
 // Reads go through the page cache. Writes go round it where the file system allows: a commit is
 // then one system call, and a busy log does not push the jobs' files out of memory. The kernel
 // drops the cached pages under a direct write when it completes, so reads see no stale ones.
 class PosixFile final : public File {
  public:
-  PosixFile(fs::path path, Fd fd) : path_(std::move(path)), fd_(std::move(fd)) {}
+  PosixFile(fs::path path, Fd fd, FileIdentity identity)
+      : path_(std::move(path)),
+        directory_(path_.parent_path() / ""),
+        fd_(std::move(fd)),
+        identity_(identity) {}
 
   Result<uint64_t> size() override {
     struct stat status;
@@ -90,18 +104,12 @@ class PosixFile final : public File {
   }
 
   // By the whole path, and not through the directory's descriptor, which follows a rename. An open
-  // file's inode number is never reused. Asking for no timestamps spares the next write an update.
+  // file's inode number is never reused.
   Result<> check_name(const std::string& name) override {
-    const fs::path path = path_.parent_path() / name;
-    const auto identity = [](const struct statx& file) {
-      return std::tuple(file.stx_dev_major, file.stx_dev_minor, file.stx_ino);
-    };
-    struct statx named, own;
-    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO, &named) != 0) return os_error("find", path);
-    if (::statx(fd_.get(), "", AT_EMPTY_PATH, STATX_INO, &own) != 0) {
-      return os_error("examine", path);
-    }
-    if (identity(named) != identity(own)) return fail("{} is now another file", path.string());
+    const std::string path = directory_ + name;
+    const auto named = identity_of(AT_FDCWD, path.c_str());
+    if (!named) return os_error("find", path);
+    if (*named != identity_) return fail("{} is now another file", path);
     return {};
   }
 
@@ -111,8 +119,10 @@ class PosixFile final : public File {
     direct_ = Fd(::open(path_.c_str(), O_WRONLY | O_DIRECT | O_DSYNC | O_CLOEXEC));
   }
 
-  fs::path path_;  // as it was opened
+  fs::path path_;          // as it was opened
+  std::string directory_;  // with its last slash
   Fd fd_;
+  FileIdentity identity_;
   Fd direct_;
   bool tried_direct_ = false;
   bool resized_ = false;
@@ -163,7 +173,9 @@ class PosixDisk final : public Disk {
   Result<std::shared_ptr<File>> open_with(const std::string& name, int flags) {
     Fd fd(::openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, 0640));
     if (!fd) return os_error("open", path_ / name);
-    return std::make_shared<PosixFile>(path_ / name, std::move(fd));
+    const auto identity = identity_of(fd.get(), "");
+    if (!identity) return os_error("examine", path_ / name);
+    return std::make_shared<PosixFile>(path_ / name, std::move(fd), *identity);
   }
 
   Result<> check_writable() const {

@@ -16,7 +16,7 @@ Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number) {
 
 // A chore may be closing the segment meanwhile, so the name that it loses is tried first.
 Result<> check_in_place(const SegmentFile& segment) {
-  const Result<> as_open = segment.file->check_name(open_name(segment.header.number));
+  const Result<> as_open = segment.file->check_name(segment.name);
   if (as_open || segment.file->check_name(closed_name(segment.header.number))) return {};
   return fail(
       "the log has vanished ({}). Something removed, moved or replaced its files while the node "

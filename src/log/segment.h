@@ -22,17 +22,18 @@ struct Segment {
 };
 using Segments = std::deque<Segment>;  // oldest first
 
-struct SegmentFile {
-  SegmentHeader header;
-  std::shared_ptr<File> file;
-  uint64_t bytes = 0;  // the file's size
-};
-
 // A segment is named open until its successor has a name. So if the last one is closed, the real
 // last one has been lost.
 std::string open_name(SegmentNumber number);
 std::string closed_name(SegmentNumber number);
 std::string spare_name(uint32_t number);
+
+struct SegmentFile {
+  SegmentHeader header;
+  std::shared_ptr<File> file;
+  uint64_t bytes = 0;                           // the file's size
+  std::string name = open_name(header.number);  // until a chore closes it
+};
 
 // Under either name, while a writer may be renaming it.
 Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number);

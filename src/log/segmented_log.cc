@@ -96,6 +96,11 @@ void SegmentedLog::skip_to(Source source, Index index) {
   to.skip(skip);
 }
 
+void SegmentedLog::leap_to(Source source, Index index) {
+  streams_[source].leap_to(index);
+  backlog_.add(source, 0);  // it takes no record, but the next commit moves durable_next() on
+}
+
 void SegmentedLog::restore(std::vector<EntryPtr> entries) {
   Restoration& restoration = restorations_.emplace_back(Restoration{std::move(entries)});
   for (const EntryPtr& entry : restoration.entries) {
@@ -196,7 +201,7 @@ Location SegmentedLog::place(Record record) {
 // Returns where the entry's bytes are.
 Location SegmentedLog::write_decided(const EntryPtr& entry) {
   const auto staged = staged_places_.take(entry->source(), entry->index());
-  if (!staged || !std::ranges::equal(staged->entry->bytes(), entry->bytes())) {
+  if (!staged || (staged->entry != entry && !same_bytes(staged->entry->bytes(), entry->bytes()))) {
     return write(entry->source(), decided_record(entry));
   }
   write(entry->source(),

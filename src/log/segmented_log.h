@@ -33,7 +33,7 @@ class SegmentedLog final : public Log {
   void skip_to(Source source, Index index) override;
 
   const std::vector<Hole>& holes(Source source) const override { return stream(source).holes(); }
-  void leap_to(Source source, Index index) override { streams_[source].leap_to(index); }
+  void leap_to(Source source, Index index) override;
   void restore(std::vector<EntryPtr> entries) override;
   void give_up(Source source, Index from) override;
 
@@ -56,6 +56,7 @@ class SegmentedLog final : public Log {
 
   std::unique_ptr<Commit> begin_commit(WallTime now) override;
   void finish_commit(std::unique_ptr<Commit> commit) override;
+  const Delivery& last_delivery() const override { return last_delivery_; }
   std::unique_ptr<Commit> begin_chore(WallTime now) override;
   void finish_chore(std::unique_ptr<Commit> chore) override;
   Result<> check_files() const override;
@@ -89,8 +90,8 @@ class SegmentedLog final : public Log {
   struct PlannedChore;
 
   const LoggedStream& stream(Source source) const {
-    const auto found = streams_.find(source);
-    return found == streams_.end() ? unknown_stream_ : found->second;
+    const LoggedStream* found = streams_.find(source);
+    return found ? *found : unknown_stream_;
   }
   Location write(Source source, Record record);
   Location write_decided(const EntryPtr& entry);
@@ -148,6 +149,9 @@ class SegmentedLog final : public Log {
   size_t in_flight_bytes_ = 0;
   uint64_t committed_bytes_ = 0;
   BacklogShares backlog_;
+  // Where the streams that the commit under way moves on will stand after it.
+  std::vector<std::pair<Source, LoggedStream::Frontier>> frontiers_;
+  Delivery last_delivery_;
   std::vector<EntryPtr> carried_;    // out of trimmed segments, until the opening is durable
   std::optional<WallTime> seal_at_;  // unset while the last group needs no seal
   bool stopping_ = false;

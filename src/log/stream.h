@@ -1,8 +1,7 @@
 // All that the log knows of one source. Recovery and the running log change it by the same steps.
 #pragma once
 
-#include <map>
-
+#include "base/source_map.h"
 #include "log/entry_index.h"
 
 namespace toruscast {
@@ -63,6 +62,6 @@ class LoggedStream {
   std::deque<StagedEntry> staged_;
 };
 
-using Streams = std::map<Source, LoggedStream>;
+using Streams = SourceMap<LoggedStream>;
 
 }  // namespace toruscast

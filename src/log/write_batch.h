@@ -15,6 +15,7 @@ class WriteBatch {
   uint32_t add(Record record) {
     const uint32_t offset = next_;
     next_ += record.size();
+    if (empty()) records_.reserve(kUsualRecords);
     records_.push_back({offset, std::move(record)});
     return offset;
   }
@@ -41,6 +42,8 @@ class WriteBatch {
   }
 
  private:
+  static constexpr size_t kUsualRecords = 12;
+
   struct Placed {
     uint32_t offset;
     Record record;

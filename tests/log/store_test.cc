@@ -91,6 +91,31 @@ TEST_F(StoreTest, ReadNextFollowsTheLogsOrderAndPassesOverEmptyEntries) {
   EXPECT_FALSE(next(2, 6));
 }
 
+TEST_F(StoreTest, ACommitNamesTheSourcesThatItMovedOnAndWhenItWasSynced) {
+  log->append(entry(kNear, 1));
+  auto running = log->begin_commit(WallTime());
+  log->append(entry(kFar, 1));
+  const WallTime before = std::chrono::system_clock::now();
+  ASSERT_TRUE(running->run());
+  const WallTime after = std::chrono::system_clock::now();
+  log->finish_commit(std::move(running));
+  EXPECT_EQ(log->last_delivery().sources, std::vector{kNear});
+  EXPECT_GE(log->last_delivery().synced_at, before);
+  EXPECT_LE(log->last_delivery().synced_at, after);
+
+  log->stage({entry(kNear, 2)});
+  commit();
+  EXPECT_EQ(log->last_delivery().sources, std::vector{kFar});
+}
+
+TEST_F(StoreTest, ALeapTakesNoRecordAndCountsWithAnotherSourcesCommit) {
+  log->leap_to(kFar, Index(7));
+  log->append(entry(kNear, 1));
+  EXPECT_EQ(log->durable_next(kFar), Index(1));
+  commit();
+  EXPECT_EQ(log->durable_next(kFar), Index(7));
+}
+
 TEST_F(StoreTest, DecidingTheStagedEntryKeepsTheRestAndDecidingAnotherDropsThem) {
   for (int i = 1; i <= 3; ++i) log->stage({entry(kNear, i), i == 2});
   fill(kNear, 1);
