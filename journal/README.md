@@ -35,6 +35,7 @@ the ones to quote.
 - [links.md](links.md): epoll, TLS over buffers, and what a write costs
 - [pacing.md](pacing.md): batching at each hop, or at the source
 - [signatures.md](signatures.md): why RSA, and why still SHA-256
+- [stretches.md](stretches.md): one signature for several entries, on a thread of its own
 - [shared-disk.md](shared-disk.md): chasing the tail into the disk
 - [log-speed.md](log-speed.md): every commit is one write and one sync
 - [lanes.md](lanes.md): windows that follow the load

@@ -32,6 +32,8 @@ struct Totals {
   uint64_t boxes_lost = 0;
   uint64_t runs_on_spares = 0;
   uint64_t spare_decisions = 0;
+  uint64_t runs_with_stretches = 0;
+  StretchCounts stretches;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
   Duration slowest_catch_up{};
@@ -48,6 +50,10 @@ struct Totals {
     boxes_lost += outcome.boxes_lost;
     runs_on_spares += outcome.spare_decisions > 0;
     spare_decisions += outcome.spare_decisions;
+    runs_with_stretches += outcome.stretches.sealed > 0;
+    stretches.sealed += outcome.stretches.sealed;
+    stretches.cut_short += outcome.stretches.cut_short;
+    stretches.deaths_while_sealing += outcome.stretches.deaths_while_sealing;
     acknowledged += outcome.acknowledged;
     frames += outcome.frames;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
@@ -107,6 +113,11 @@ Result<> simulate(Options options) {
              totals.controllers_lost, totals.controllers_compromised);
   fmt::print("{} boxes were taken out; {} runs needed spare trees, for {} decisions\n",
              totals.boxes_lost, totals.runs_on_spares, totals.spare_decisions);
+  fmt::print(
+      "{} runs sealed {} stretches of several entries, and {} were decided only in part; "
+      "{} controllers died while sealing\n",
+      totals.runs_with_stretches, totals.stretches.sealed, totals.stretches.cut_short,
+      totals.stretches.deaths_while_sealing);
   fmt::print("simulated time: slowest catch-up {} ms (bound {}), delivery {} ms (bound {})\n",
              totals.slowest_catch_up / 1ms, kCatchUpBound / 1ms, totals.slowest_delivery / 1ms,
              kDeliveryBound / 1ms);

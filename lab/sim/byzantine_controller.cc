@@ -148,16 +148,29 @@ OwnedProofs ByzantineController::proofs_of(const Statement& statement) {
   return proofs;
 }
 
+// Otherwise no node would even decode it.
+static Header within_bounds(Header header) {
+  header.index.value = std::clamp<uint64_t>(header.index.value, 1, uint64_t{1} << 62);
+  header.first_seq.value = std::clamp<uint64_t>(header.first_seq.value, 1, uint64_t{1} << 62);
+  return header;
+}
+
 // Now and then the entry has a flaw: any field of its header, its topic, its signature or its
 // compressed data.
 EntryPtr ByzantineController::forge(const EntryPtr& previous, Incarnation incarnation,
                                     size_t bytes) {
+  const auto sequel = previous ? sequels_.find(previous->digest()) : sequels_.end();
+  if (sequel != sequels_.end() && sequel->second->header().incarnation == incarnation &&
+      !random_.one_in(4)) {
+    if (sequel->second->source() == source_) world_.ledger().proposed(sequel->second->bytes());
+    return entries_.emplace_back(sequel->second);
+  }
+
   Header header = header_after(source_, previous.get(), incarnation);
   const uint64_t flaw = random_.below(64);
   if (flaw < 2) header = mutate_header(header, random_);
   if (flaw == 2) header.ids = {.begins_after = header.first_seq - 1};
-  header.index.value = std::clamp<uint64_t>(header.index.value, 1, uint64_t{1} << 62);
-  header.first_seq.value = std::clamp<uint64_t>(header.first_seq.value, 1, uint64_t{1} << 62);
+  header = within_bounds(header);
 
   const std::string name = fmt::format("forged {}", entries_.size());
   const Bytes zeros(bytes);
@@ -173,9 +186,27 @@ EntryPtr ByzantineController::forge(const EntryPtr& previous, Incarnation incarn
                          .data = data});
   }
   EntryPtr entry = Entry::seal(header, body, accomplice_settings_.cluster, *key_);
+  if (entry->uncompressed_size() < kMaxDataBytes && random_.one_in(3))
+    entry = seal_in_stretch(*entry, std::move(body));
   if (flaw == 4) entry = Entry::decode(respell_signature(*entry));
   if (entry->source() == source_) world_.ledger().proposed(entry->bytes());
   return entries_.emplace_back(entry);
+}
+
+// The entries after it in the stretch are empty, and may have a flawed header. It may use them
+// later, or never.
+EntryPtr ByzantineController::seal_in_stretch(const Entry& first, Bytes body) {
+  std::vector<Draft> drafts{{first.header(), std::move(body)}};
+  Header header = header_after(source_, &first, first.header().incarnation);
+  for (size_t left = random_.spread(1, kMaxStretchEntries - 1); left > 0; --left) {
+    Header chosen = random_.one_in(16) ? mutate_header(header, random_) : header;
+    chosen.count = 0;
+    drafts.push_back({within_bounds(chosen)});
+    ++header.index;
+  }
+  const auto stretch = Entry::seal_stretch(drafts, accomplice_settings_.cluster, *key_);
+  for (size_t i = 1; i < stretch.size(); ++i) sequels_[stretch[i - 1]->digest()] = stretch[i];
+  return stretch.front();
 }
 
 EntryPtr ByzantineController::any_tip() {

@@ -64,6 +64,7 @@ class ByzantineController {
   Frame any_frame(const Entry& entry, OwnedProofs& proofs);
   OwnedProofs proofs_of(const Statement& statement);
   EntryPtr forge(const EntryPtr& previous, Incarnation incarnation, size_t bytes = 16);
+  EntryPtr seal_in_stretch(const Entry& first, Bytes body);
   EntryPtr decided_tip() { return world_.ledger().last_entry(source_); }
   EntryPtr any_tip();
   Ports some(size_t count) { return random_.sample(everybody_, count); }
@@ -86,7 +87,8 @@ class ByzantineController {
   std::deque<Step> script_;
   std::shared_ptr<bool> running_;  // the clock's actions hold it weakly
   Incarnation incarnation_;
-  std::vector<EntryPtr> entries_;  // all that it has signed
+  std::vector<EntryPtr> entries_;       // all that it has signed
+  std::map<Digest, EntryPtr> sequels_;  // by the entry before, which is in the same stretch
   std::vector<Bytes> said_;
   std::map<Digest, OwnedProofs> accepted_;
   std::map<Digest, std::map<Incarnation, OwnedProofs>> disowned_;

@@ -23,6 +23,7 @@ struct Outcome {
   uint64_t controllers_compromised = 0;
   uint64_t boxes_lost = 0;
   uint64_t spare_decisions = 0;  // by nodes whose own trees had not carried a majority
+  StretchCounts stretches;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
   uint64_t fingerprint = 0;

@@ -126,6 +126,18 @@ void SimLedger::proposed(ByteSpan bytes) {
   known.push_back(std::move(entry));
 }
 
+StretchCounts SimLedger::stretches() const {
+  StretchCounts counts = stretches_;
+  for (const auto& [source, stream] : streams_) {
+    std::map<Digest, size_t> undecided;  // by seal
+    for (const auto& [index, entry] : stream.decided) {
+      --undecided.try_emplace(entry->seal_digest(), entry->stretch_entries()).first->second;
+    }
+    for (const auto& [seal, entries] : undecided) counts.cut_short += entries > 0;
+  }
+  return counts;
+}
+
 void SimLedger::mark_everywhere() {
   for (auto& [source, stream] : streams_) {
     if (!stream.decided.empty()) stream.everywhere = stream.decided.rbegin()->first;

@@ -24,6 +24,13 @@ struct Message {
   MessageView view() const;
 };
 
+// How much a run has exercised the signing of several entries at once.
+struct StretchCounts {
+  uint64_t sealed = 0;     // stretches of two entries or more
+  uint64_t cut_short = 0;  // those of which only the first few entries were decided
+  uint64_t deaths_while_sealing = 0;
+};
+
 class SimLedger {
  public:
   explicit SimLedger(Clock& clock) : clock_(clock) {}
@@ -46,6 +53,10 @@ class SimLedger {
   uint64_t spare_decisions() const { return spare_decisions_; }
   void sent_spare_copy() { ++spare_copies_; }
   uint64_t spare_copies() const { return spare_copies_; }
+
+  void sealed(size_t entries) { stretches_.sealed += entries > 1; }
+  void died_while_sealing() { ++stretches_.deaths_while_sealing; }
+  StretchCounts stretches() const;
 
   void turned_rogue(NodeId node) { rogues_.insert(node); }
   bool was_ever_rogue(NodeId node) const { return rogues_.contains(node); }
@@ -113,6 +124,7 @@ class SimLedger {
   uint64_t acknowledgements_ = 0;
   uint64_t spare_decisions_ = 0;
   uint64_t spare_copies_ = 0;
+  StretchCounts stretches_;
   bool rival_votes_allowed_ = false;
   std::string violation_;
 };

@@ -23,6 +23,7 @@ struct Machine::Process {
   std::unique_ptr<Commit> commit;
   Time commit_due = Time::max();  // until it has run
   std::unique_ptr<Commit> chore;  // until it has run
+  std::unique_ptr<SealJob> seal;  // until it has run
   std::vector<Cursor> subscriber;
   bool paused = false;
   bool awake = false;
@@ -143,6 +144,7 @@ void Machine::kill() {
     (void)process_->chore->run();
     disk_.revive();
   }
+  if (process_->seal) ledger_.died_while_sealing();
   ledger_.supply().stopped(settings_);
   process_.reset();
   network_.attach(id(), nullptr);
@@ -305,6 +307,7 @@ void Machine::step() {
   const Time now = clock_.now();
   Time next = process.rogue ? process.rogue->step(now) : Time::max();
   if (publisher_) publisher_->offer_to(process.node);
+  begin_seal();
   next = std::min(next, process.node.step(now));
   if (publisher_) {
     if (publisher_->offer_to(process.node)) wake();
@@ -318,6 +321,22 @@ void Machine::step() {
   const Duration sync = options_.sync_time + extra_sync_time_;
   process.commit_due = now + sync + Duration(random_.below(sync.count() + 1));
   schedule<&Machine::run_commit>(process.commit_due);
+}
+
+void Machine::begin_seal() {
+  std::unique_ptr<SealJob> job = process_->node.begin_seal(clock_.now());
+  if (!job) return;
+  process_->seal = std::move(job);
+  schedule<&Machine::finish_seal>(clock_.now() +
+                                  random_.spread(options_.seal_time / 50, options_.seal_time));
+}
+
+void Machine::finish_seal() {
+  const std::unique_ptr<SealJob> job = std::move(process_->seal);
+  job->run();
+  ledger_.sealed(job->entries().size());
+  process_->node.finish_seal(*job);
+  wake();
 }
 
 void Machine::run_commit() {

@@ -14,6 +14,7 @@ namespace toruscast::lab {
 struct MachineOptions {
   LogLimits log{.segment_bytes = 1 * MiB, .retain_bytes = 0};
   Duration sync_time = 200us;     // a commit takes from this to twice this
+  Duration seal_time = 400us;     // a seal job takes from a fiftieth of this to all of it
   Duration restart_delay = 20ms;  // after the process has stopped by itself
   // If set, the node is as busy as at peak whatever it has to do: it takes a turn only this often.
   Duration pace{};
@@ -87,6 +88,8 @@ class Machine final : public Host {
   Time next_turn();
   void timer_fired();
   void step();
+  void begin_seal();
+  void finish_seal();
   void run_commit();
   void finish_commit();
   void begin_chore();

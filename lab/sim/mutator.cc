@@ -11,7 +11,7 @@ struct EntryParts {
   explicit EntryParts(ByteSpan entry) {
     Reader in(entry);
     header_fields(in, header);
-    in(signature);
+    in(stretch, signature);
     body = in.rest();
   }
 
@@ -19,12 +19,13 @@ struct EntryParts {
     Bytes bytes;
     Writer out(bytes);
     header_fields(out, header);
-    out(signature);
+    out(stretch, signature);
     out.raw(body);
     return bytes;
   }
 
   Header header;
+  ByteSpan stretch;
   ByteSpan signature;
   ByteSpan body;
 };
@@ -85,7 +86,8 @@ class Mutator {
   Bytes changed_entry(const Entry& entry) {
     if (random_.one_in(4)) return respell_signature(entry);
     EntryParts parts(entry.bytes());
-    random_.one_in(2) ? header_fields(*this, parts.header) : (*this)(parts.signature, parts.body);
+    random_.one_in(2) ? header_fields(*this, parts.header)
+                      : (*this)(parts.stretch, parts.signature, parts.body);
     return parts.join();
   }
 

@@ -35,6 +35,10 @@ Weather::Weather(World& world, Budget& budget, Traffic traffic, uint64_t seed)
 }
 
 void Weather::publish(Source source) {
+  // No two of these fit in one entry, so they make a stretch. They compress, which keeps it cheap.
+  for (size_t left = random_.one_in(12) ? random_.spread(2, 6) : 0; left > 0; --left) {
+    world_.publish(source, kMaxEntryBytes / 2, !random_.one_in(4), Content::kCompressible);
+  }
   for (size_t left = random_.spread(1, traffic_.largest_burst); left > 0; --left) {
     const size_t bytes =
         random_.one_in(8) ? traffic_.largest_message : random_.below(traffic_.largest_message);

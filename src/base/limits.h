@@ -15,6 +15,8 @@ constexpr size_t kMaxKeyBytes = 1024;
 constexpr size_t kMaxPublishIdBytes = 64;
 constexpr size_t kMaxSignatureBytes = 512;
 constexpr size_t kMaxStampBytes = 1024;
+// Entries under one signature. As many again may wait at a controller while those are signed.
+constexpr size_t kMaxStretchEntries = 16;
 
 // An entry has room for the largest message, or for as many smaller ones as fit.
 constexpr size_t kMaxEntryBytes = 68 * KiB;

@@ -41,12 +41,24 @@ bool Controller::is_void(const Entry& entry) const {
 }
 
 bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const {
+  VerifiedSeal none;
+  return has_signed(entry, cluster, none);
+}
+
+bool Controller::has_signed(const Entry& entry, const ClusterId& cluster,
+                            VerifiedSeal& last) const {
   if (is_void(entry)) return false;
   Generation generation;
   for (const ControllerKey& key : keys) {
     if (key.starts_after) ++generation;
-    if (generation == generation_of(entry.header().incarnation) &&
-        entry.header().last_seq() <= key.last_seq && entry.signed_by(cluster, *key.verifier)) {
+    if (generation != generation_of(entry.header().incarnation) ||
+        entry.header().last_seq() > key.last_seq) {
+      continue;
+    }
+    const bool is_verified =
+        last.verifier == key.verifier.get() && last.digest == entry.seal_digest();
+    if (is_verified ? entry.is_named_by_seal() : entry.signed_by(cluster, *key.verifier)) {
+      last = {entry.seal_digest(), key.verifier.get()};
       return true;
     }
   }

@@ -40,6 +40,12 @@ struct SourceRate {
   uint64_t entries_per_s = 4000;
 };
 
+// The last seal whose signature was found good, so that the rest of its stretch needs no check.
+struct VerifiedSeal {
+  Digest digest{};
+  const Verifier* verifier = nullptr;
+};
+
 struct Controller {
   Source source;
   NodeId node;
@@ -58,6 +64,9 @@ struct Controller {
   // Whether the entry is of another generation than its index, or a rival of a fence.
   bool is_void(const Entry& entry) const;
   bool has_signed(const Entry& entry, const ClusterId& cluster) const;
+  // The same, but it consults and updates `last`. Whether the key may sign this entry is still
+  // judged each time, since a key's term can end inside a stretch.
+  bool has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last) const;
 };
 
 struct Settings {

@@ -20,7 +20,7 @@ class SourceLimiter {
   static SourceLimiter at_neighbour(SourceRate rate) { return {rate, 1, kBurst}; }
   static SourceLimiter at_controller(SourceRate rate) { return {rate, kOwnShare, kBurst / 2}; }
 
-  void charge(size_t entry_bytes, Time now);
+  void charge(size_t bytes, Time now, size_t entries = 1);
   // The source is in debt until then.
   Time paid_at() const { return std::max(bytes_paid_at_, entries_paid_at_); }
 

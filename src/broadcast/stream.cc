@@ -110,7 +110,7 @@ EntryPtr Stream::decide_by(TreeFamily& family) {
 
 // Checks the hash chain, the topics and the signature. Within the fault budget, and with an honest
 // controller, a majority already implies all three.
-Result<> Stream::check(const Entry& entry) const {
+Result<> Stream::check(const Entry& entry) {
   const bool after_gap = !previous_ && next() > Index{1};
   if (entry.source() != source() || entry.index() != next() ||
       !(after_gap || entry.follows(previous_.get()))) {
@@ -124,7 +124,7 @@ Result<> Stream::check(const Entry& entry) const {
     ++seq;
   }
   if (controller_.is_void(entry)) return fail("the key that signed it has been revoked");
-  if (!controller_.has_signed(entry, context_.settings.cluster)) {
+  if (!controller_.has_signed(entry, context_.settings.cluster, verified_)) {
     return fail("it lacks the controller's signature");
   }
   return {};

@@ -47,7 +47,8 @@ class Stream {
   // The source's rate, at its controller and at its neighbours. Ask before sealing or staging an
   // entry, and charge it afterwards. If the answer is no, a step follows when it would be yes.
   bool within_rate();
-  void charge(const Entry& entry) { limiter_.charge(entry.uncompressed_size(), context_.now); }
+  void charge(const Entry& entry) { charge(entry.uncompressed_size(), 1); }
+  void charge(size_t bytes, size_t entries) { limiter_.charge(bytes, context_.now, entries); }
 
   // False if it is not behind retention.
   bool consent_to_skip();
@@ -77,7 +78,7 @@ class Stream {
   Tree source_tree() const { return routes().in[source_port_->value]; }
   const Routes& routes() const { return own_.routes(); }
   EntryPtr decide_by(TreeFamily& family);
-  Result<> check(const Entry& entry) const;
+  Result<> check(const Entry& entry);
   void compare_with_staged(const Entry& decided);
   void follow_store();
 
@@ -106,6 +107,7 @@ class Stream {
   SourceLimiter limiter_;
   Backfill backfill_;
   EntryPtr previous_;
+  VerifiedSeal verified_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
 
   struct Advertised {

@@ -27,36 +27,99 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
                               fmt::join(stream_.controller().topics, ", ")));
   }
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
-  const auto first_try = ids_.find(message, next_header().first_seq + batch_count_);
+  const Seq seq = batch_.header.next_seq();
+  const auto first_try = ids_.find(message, seq);
   if (!first_try) return tl::unexpected(first_try.error());
   if (*first_try) return **first_try;
   // Room is judged before compression, so that a message that has to wait is compressed only once.
   const size_t size = encoded_size(uncompressed(message));
-  if (context_.store.congested(source()) || !replicator_->has_room_for(batch_.size() + size)) {
+  if (context_.store.congested(source()) || !has_room_for(size)) {
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
   }
 
   if (batch_uncompressed_size_ + size > Entry::kMaxBodyBytes) {
     if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
-    seal();
+    close_batch();
   }
-  const Header header = next_header();
-  const Seq seq = header.first_seq + batch_count_;
   const StoredMessage stored = compress(message, scratch_);
-  if (auto refusal = stamper_ ? stamper_->admit(stored, header.index, seq) : std::nullopt) {
+  if (auto refusal = stamper_ ? stamper_->admit(stored, batch_.header.index, seq) : std::nullopt) {
     return tl::unexpected(std::move(*refusal));
   }
-  ++batch_count_;
+  ++batch_.header.count;
   batch_uncompressed_size_ += size;
-  append_stored(batch_, stored);
+  batch_.body.reserve(kMaxEntryBytes);  // so that it is never moved
+  append_stored(batch_.body, stored);
+  if (!message.publish_id.empty()) {
+    ids_after_batch_.extend(seq, hash_publish_id(message.topic, message.publish_id));
+  }
   ids_.remember(message, seq);
   return seq;
 }
 
+// The message may close the batch and open another, and the next stretch must have room for both.
+bool Proposer::has_room_for(size_t bytes) const {
+  return drafts_.size() + 2 <= kMaxStretchEntries &&
+         replicator_->has_room_for(sealing_entries_ + drafts_.size() + 1,
+                                   unsealed_bytes_ + batch_.body.size() + bytes);
+}
+
 bool Proposer::forget_ids() {
-  if (obstacle() || !obstacle_to_ids() || !replicator_->has_room_for(0)) return false;
-  seal(/*forget_ids=*/true);
+  if (obstacle() || !obstacle_to_ids() || !has_room_for(0)) return false;
+  forget_ids_from_next_entry();
+  close_batch();
   return true;
+}
+
+// The batch has no ids: none are admitted while the earlier ones are missing.
+void Proposer::forget_ids_from_next_entry() {
+  ids_after_batch_ = batch_.header.ids = {.begins_after = batch_.header.first_seq - 1};
+}
+
+// The rate is charged here, so that it holds back admission at once. The header and the seal are
+// charged when their size is known.
+void Proposer::close_batch() {
+  const size_t message_bytes = batch_.body.size();
+  if (stamper_) append_stamp(batch_.body, stamper_->stamp());
+  const size_t stamp_bytes = batch_.body.size() - message_bytes;
+  stream_.charge(std::exchange(batch_uncompressed_size_, 0) + stamp_bytes, 1);
+  unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
+
+  const Header& closed = drafts_.emplace_back(std::move(batch_)).header;
+  batch_ = {{.source = closed.source,
+             .index = closed.index + 1,
+             .incarnation = closed.incarnation,
+             .first_seq = closed.next_seq(),
+             .ids = ids_after_batch_}};
+}
+
+bool Proposer::can_begin_seal() {
+  return sealing_entries_ == 0 &&
+         (!drafts_.empty() || (batch_.header.count > 0 && stream_.within_rate()));
+}
+
+std::unique_ptr<SealJob> Proposer::begin_seal() {
+  if (!can_begin_seal()) return nullptr;
+  if (batch_.header.count > 0 && stream_.within_rate()) close_batch();
+  std::vector<Draft> stretch;
+  for (; !drafts_.empty() && stretch.size() < kMaxStretchEntries; drafts_.pop_front()) {
+    stretch.push_back(std::move(drafts_.front()));
+  }
+  stretch.front().header.previous = last_sealed_;
+  sealing_entries_ = stretch.size();
+  return std::make_unique<SealJob>(std::move(stretch), context_.settings.cluster,
+                                   context_.settings.signer);
+}
+
+void Proposer::finish_seal(const SealJob& job) {
+  INVARIANT(job.entries().size() == sealing_entries_ &&
+            job.entries().front()->header().previous == last_sealed_);
+  for (size_t i = 0; i < sealing_entries_; ++i) {
+    const size_t body_bytes = job.drafts()[i].body.size();
+    unsealed_bytes_ -= body_bytes + Entry::kMaxOverheadBytes;
+    stream_.charge(job.entries()[i]->bytes().size() - body_bytes, 0);
+    propose(job.entries()[i]);
+  }
+  sealing_entries_ = 0;
 }
 
 Time Proposer::step(Time now) {
@@ -68,24 +131,35 @@ Time Proposer::step(Time now) {
     lead(std::move(*outcome));
   }
   commit();
-  if (resume_stamper() || (batch_count_ > 0 && stream_.within_rate())) seal();
+  if (resume_stamper()) close_batch();
   replicator_->step();
-  return Time::max();
+  return can_begin_seal() ? now : Time::max();
 }
 
 // It closes the adopted chain with an empty entry of the new incarnation. Once that is committed,
 // no later recovery can prefer another chain.
 void Proposer::lead(Recovery::Outcome outcome) {
-  incarnation_ = outcome.incarnation;
-  replicator_.emplace(context_, stream_, incarnation_);
+  replicator_.emplace(context_, stream_, outcome.incarnation);
   stream_.close_window();
+  for (const EntryPtr& entry : outcome.tail) stream_.charge(*entry);
   for (EntryPtr& entry : outcome.tail) propose(std::move(entry));
   resume_stamper();
+
+  const EntryPtr last = proposed_.empty() ? stream_.previous() : proposed_.back();
+  batch_.header = header_after(source(), last.get(), outcome.incarnation);
+  ids_after_batch_ = batch_.header.ids;
+  last_sealed_ = batch_.header.previous;
+  closing_ = batch_.header.index;
   // A revoked predecessor may have used up ids of messages that are yet to come.
-  const EntryPtr& last = proposed_.empty() ? stream_.previous() : proposed_.back();
-  seal(/*forget_ids=*/last &&
-       generation_of(last->header().incarnation) < generation_of(incarnation_));
-  closing_ = proposed_.back()->index();
+  if (last && generation_of(last->header().incarnation) < generation_of(outcome.incarnation)) {
+    forget_ids_from_next_entry();
+  }
+  close_batch();
+
+  // The replicator announces this entry in its first step, so it is sealed here and now.
+  const std::unique_ptr<SealJob> job = begin_seal();
+  job->run();
+  finish_seal(*job);
 }
 
 // True if it has news that should not wait for a message.
@@ -93,24 +167,9 @@ bool Proposer::resume_stamper() {
   return stamper_ && stamper_->resume(stream_.previous(), proposed_);
 }
 
-Header Proposer::next_header() const {
-  const EntryPtr& last = proposed_.empty() ? stream_.previous() : proposed_.back();
-  return header_after(source(), last.get(), incarnation_);
-}
-
-void Proposer::seal(bool forget_ids) {
-  Header header = next_header();
-  if (forget_ids) header.ids = {.begins_after = header.first_seq - 1};
-  header.count = std::exchange(batch_count_, 0);
-  if (stamper_) append_stamp(batch_, stamper_->stamp());
-  propose(Entry::seal(header, batch_, context_.settings.cluster, *context_.settings.signer));
-  batch_.clear();
-  batch_uncompressed_size_ = 0;
-}
-
 void Proposer::propose(EntryPtr entry) {
   if (context_.settings.on_seal) context_.settings.on_seal(*entry);
-  stream_.charge(*entry);
+  last_sealed_ = entry->digest();
   proposed_.push_back(entry);
   replicator_->propose(std::move(entry));
 }

@@ -4,12 +4,18 @@
 #include "consensus/dedup_cache.h"
 #include "consensus/recovery.h"
 #include "consensus/replicator.h"
+#include "consensus/seal_job.h"
 #include "consensus/stamper.h"
 
 namespace toruscast {
 
-// It recovers, and then leads: it seals the messages of each step into an entry, proposes that to
-// its neighbours, and logs it once a majority of them know it to be committed.
+// It recovers, and then leads. A message goes through these stages:
+//
+//   1. the open batch, which is closed when it is full or when a SealJob can begin;
+//   2. a draft, which waits for the next SealJob;
+//   3. the SealJob, which signs all the drafts that have waited as one stretch;
+//   4. an entry that is proposed to the neighbours;
+//   5. the log, once a majority of them know that it is committed.
 class Proposer {
  public:
   Proposer(Context& context, Stream& stream, Time now);
@@ -24,6 +30,10 @@ class Proposer {
   bool forget_ids();
   void set_stamper(Stamper& stamper) { stamper_ = &stamper; }
 
+  // Null if there is nothing to seal, or if the last job has not come back.
+  std::unique_ptr<SealJob> begin_seal();
+  void finish_seal(const SealJob& job);
+
   // Returns when to call it again.
   Time step(Time now);
 
@@ -37,21 +47,26 @@ class Proposer {
  private:
   void lead(Recovery::Outcome outcome);
   bool resume_stamper();
-  void seal(bool forget_ids = false);
+  bool has_room_for(size_t bytes) const;
+  bool can_begin_seal();
+  void forget_ids_from_next_entry();
+  void close_batch();
   void propose(EntryPtr entry);
   void commit();
-  Header next_header() const;
 
   Context& context_;
   Stream& stream_;
-  std::deque<EntryPtr> proposed_;  // not yet in the log
-  Bytes batch_;                    // the messages admitted since the last seal
-  uint32_t batch_count_ = 0;
+  Draft batch_;  // open for messages; its header lacks `previous` and `body`
   size_t batch_uncompressed_size_ = 0;
-  Bytes scratch_;  // for compress(): at most twice kMaxDataBytes
+  IdChain ids_after_batch_;
+  std::deque<Draft> drafts_;
+  size_t sealing_entries_ = 0;  // in the SealJob that is out
+  size_t unsealed_bytes_ = 0;   // the most that those and `drafts_` may come to as entries
+  Digest last_sealed_{};
+  std::deque<EntryPtr> proposed_;  // not yet in the log
+  Bytes scratch_;                  // for compress(): at most twice kMaxDataBytes
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;
-  Incarnation incarnation_;
   Index closing_;     // the entry with which this incarnation began
   Lsn recovered_at_;  // all that it had said before this start is in its log
   DedupCache ids_;

@@ -100,8 +100,9 @@ Index Replicator::reached_by_majority(Index Progress::*field) const {
   return claims.reached_by(context_.settings.shape.majority());
 }
 
-bool Replicator::has_room_for(size_t bytes) const {
-  return proposals_.size() + 1 < kWindowEntries && proposal_bytes_ + bytes <= kMaxUnsettledBytes;
+bool Replicator::has_room_for(size_t entries, size_t bytes) const {
+  return proposals_.size() + entries < kWindowEntries &&
+         proposal_bytes_ + bytes <= kMaxUnsettledBytes;
 }
 
 bool Replicator::is_forked() const {

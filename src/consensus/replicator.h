@@ -34,8 +34,8 @@ class Replicator {
   // A majority have delivered it up to here, so their trees carry it whatever they forget in a
   // crash.
   Index settled() const { return reached_by_majority(&Progress::delivered); }
-  // Whether another `bytes` would keep what is unsettled within reach of every acceptor's window.
-  bool has_room_for(size_t bytes) const;
+  // Whether this much more would keep what is unsettled within reach of every acceptor's window.
+  bool has_room_for(size_t entries, size_t bytes) const;
   // More acceptors than may lie have another history, or another leader.
   bool is_forked() const;
   // The acceptors that say they wait for a Release.

@@ -13,8 +13,8 @@ class Stamper {
   virtual ~Stamper() = default;
 
   // The controller leads, and its chain is `decided`, which may be null, and then `proposed`.
-  // Called before the first admit() or stamp(), and in every step. True if it wants an entry sealed
-  // even without a message.
+  // Entries that it has already stamped may follow, unsealed. Called before the first admit() or
+  // stamp(), and in every step. True if it wants an entry sealed even without a message.
   virtual bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) = 0;
   // Unless it is refused, the message will be sent at this place.
   virtual std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) = 0;

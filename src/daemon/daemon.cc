@@ -8,6 +8,7 @@
 #include "daemon/logging.h"
 #include "daemon/pacer.h"
 #include "daemon/process.h"
+#include "daemon/sealer.h"
 #include "daemon/supervisor.h"
 #include "daemon/worker.h"
 
@@ -27,6 +28,7 @@ class Daemon {
   Daemon(const Config& config, const LinkLayerFactory& layer, Disk& disk, int stop_signals)
       : core_(config, layer, disk, loop_),
         disk_worker_(loop_),
+        sealer_(loop_),
         clients_(core_, loop_),
         pacer_(config.pace) {
     loop_.watch(stop_signals, EPOLLIN, [this](uint32_t) { stopping_ = true; });
@@ -52,7 +54,8 @@ class Daemon {
   // Until its next turn a busy node minds only its disk, and frames wait in the sockets. The end of
   // a commit is the best moment for a turn, since what the turn decides can go to the disk at once.
   Result<> rest() {
-    while (disk_worker_.wait(pacer_.next()) && steady_clock::now() < pacer_.earliest()) {
+    while (disk_worker_.wait(pacer_.next(), sealer_.worker()) &&
+           steady_clock::now() < pacer_.earliest()) {
       TRY(finish_commit());
       begin_commit();
       disk_has_news_ = true;
@@ -62,8 +65,10 @@ class Daemon {
 
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
-    pacer_.spend(now, process_cpu_time());
+    // A sealed stretch cuts the rest short. Such turns are extra, or their debt would pile up.
+    if (!sealer_.done() || now >= pacer_.earliest()) pacer_.spend(now, process_cpu_time());
     clients_.take_requests(now);
+    sealer_.step(core_.node(), now);
     const Time protocol = core_.step(now);
     begin_commit();  // before the links, so that the disk works while they are written
     begin_chore();
@@ -131,6 +136,7 @@ class Daemon {
   Result<> reopen() {
     spdlog::warn("a read met damage in the log; opening it again to repair it");
     TRY(commit_everything());
+    sealer_.abandon();
     clients_.settle_publishes("the node restarted to repair its log");
     return core_.open();
   }
@@ -149,6 +155,7 @@ class Daemon {
   Core core_;
   Worker disk_worker_;
   std::optional<Worker> chore_worker_;
+  Sealer sealer_;
   ClientServer clients_;
   Pacer pacer_;
   StateNews news_;

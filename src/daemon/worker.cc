@@ -32,12 +32,13 @@ void Worker::start(std::unique_ptr<Commit> commit) {
   wake_.notify_one();
 }
 
-bool Worker::wait(Time deadline) {
+bool Worker::wait(Time deadline, const Worker* other) {
   const Duration time = deadline - std::chrono::steady_clock::now();
   if (time <= 0s) return false;
   const timespec timeout{time / 1s, time % 1s / 1ns};
-  pollfd finished{finished_.get(), POLLIN};
-  return done_ = ::ppoll(&finished, 1, &timeout, nullptr) > 0;
+  pollfd finished[] = {{finished_.get(), POLLIN}, {other ? other->finished_.get() : -1, POLLIN}};
+  return done_ = ::ppoll(finished, std::size(finished), &timeout, nullptr) > 0 &&
+                 finished[0].revents != 0;
 }
 
 Result<std::unique_ptr<Commit>> Worker::collect() {

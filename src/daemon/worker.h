@@ -10,8 +10,8 @@
 
 namespace toruscast {
 
-// Runs commits or chores on a thread of its own, one at a time, so that a node relays meanwhile.
-// Everything here is called from the loop's thread.
+// Runs commits, chores or signing on a thread of its own, one at a time, so that a node relays
+// meanwhile. Everything here is called from the loop's thread.
 class Worker {
  public:
   explicit Worker(EventLoop& loop);
@@ -22,8 +22,8 @@ class Worker {
   bool busy() const { return commit_ != nullptr; }
   // The commit has run, and has woken the loop. collect() will not wait.
   bool done() const { return done_; }
-  // Sleeps until done(), and says so, or until `deadline`.
-  bool wait(Time deadline);
+  // Sleeps until done(), and says so, or until `deadline`, or until `other` has finished its job.
+  bool wait(Time deadline, const Worker* other = nullptr);
   // Waits for the commit, and gives it back if it ran without error.
   Result<std::unique_ptr<Commit>> collect();
 

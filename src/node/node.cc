@@ -236,6 +236,13 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
                                              parts_->context.settings.self)});
 }
 
+std::unique_ptr<SealJob> Node::begin_seal(Time now) {
+  parts_->context.now = now;
+  return parts_->proposer ? parts_->proposer->begin_seal() : nullptr;
+}
+
+void Node::finish_seal(const SealJob& job) { parts_->proposer->finish_seal(job); }
+
 void Node::set_stamper(Stamper& stamper) { parts_->proposer->set_stamper(stamper); }
 
 std::optional<Source> Node::own_source() const {

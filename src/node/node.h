@@ -8,6 +8,7 @@
 #include "broadcast/status.h"
 #include "broadcast/store.h"
 #include "consensus/refusal.h"
+#include "consensus/seal_job.h"
 
 namespace toruscast {
 
@@ -27,6 +28,11 @@ class Node final : public LinkListener {
   // The message's seq. Acknowledge it once store.delivered(*own_source()) has reached that. A
   // publish id that was seen before gives its first seq again.
   tl::expected<Seq, Refusal> publish(const MessageView& message);
+  // What has been published goes out once it is sealed. Ask for a job before each step(), run it
+  // anywhere, and hand it back. There is one at a time, and what is published meanwhile makes up
+  // the next. Null if there is none to begin.
+  std::unique_ptr<SealJob> begin_seal(Time now);
+  void finish_seal(const SealJob& job);
   // Before the first step(), on a controller that keeps state.
   void set_stamper(Stamper& stamper);
   std::optional<Source> own_source() const;

@@ -11,15 +11,49 @@ namespace {
 
 constexpr size_t kHeaderBytes = 128;
 
+constexpr size_t kMaxStretchBytes = (1 + kMaxStretchEntries) * sizeof(Digest);
+
+// Each kind of hash input begins with a byte of its own, so that none can pass for another.
+enum class Domain : uint8_t { kContent = 1, kSeal, kEntry };
+
+template <class... Fields>
+Digest hash_fields(Domain domain, const Fields&... fields) {
+  thread_local Bytes bytes;
+  bytes.clear();
+  Writer{bytes}(static_cast<uint8_t>(domain), fields...);
+  return sha256(bytes);
+}
+
+// Leaves out `previous`, which depends on the signature if the entry before shares it.
+Digest content_hash(Header header) {
+  header.previous = {};
+  Digest hash;
+  const auto take = [&](const auto&... fields) { hash = hash_fields(Domain::kContent, fields...); };
+  header_fields(take, header);
+  return hash;
+}
+
+Digest entry_digest(const Digest& content, const Digest& previous, const Digest& seal) {
+  return hash_fields(Domain::kEntry, content, previous, seal);
+}
+
 // What a controller signs. The cluster is in it, so that a signature is worthless in another.
-Bytes statement(const ClusterId& cluster, const Header& header) {
+Bytes statement(const ClusterId& cluster, ByteSpan signed_digests) {
+  constexpr std::string_view kLabel = "toruscast stretch 1";
   Bytes bytes;
-  bytes.reserve(2 * kHeaderBytes);
+  bytes.reserve(kLabel.size() + cluster.size() + signed_digests.size());
   Writer out(bytes);
-  out.raw(as_bytes("toruscast entry 2"));
+  out.raw(as_bytes(kLabel));
   out(cluster);
-  header_fields(out, header);
+  out.raw(signed_digests);
   return bytes;
+}
+
+// A stretch of one may not be spelt out, or its entry would have a second form.
+bool is_well_formed_stretch(ByteSpan stretch) {
+  return stretch.empty() ||
+         (stretch.size() % sizeof(Digest) == 0 && stretch.size() > 2 * sizeof(Digest) &&
+          stretch.size() <= kMaxStretchBytes);
 }
 
 // Adds what compression has saved to `size`.
@@ -115,23 +149,44 @@ Header header_after(Source source, const Entry* previous, Incarnation incarnatio
           .ids = previous->ids_after()};
 }
 
+const size_t Entry::kMaxOverheadBytes =
+    kHeaderBytes + 2 * sizeof(uint32_t) + kMaxStretchBytes + kMaxSignatureBytes;
 const size_t Entry::kMaxBodyBytes =
-    kMaxEntryBytes - kHeaderBytes - 2 * sizeof(uint32_t) - kMaxSignatureBytes - kMaxStampBytes;
+    kMaxEntryBytes - kMaxOverheadBytes - sizeof(uint32_t) - kMaxStampBytes;
+
+std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const ClusterId& cluster,
+                                          const Signer& signer) {
+  INVARIANT(!drafts.empty() && drafts.size() <= kMaxStretchEntries);
+  std::vector<Header> headers;
+  Bytes digests;
+  Writer{digests}(drafts.front().header.previous);
+  for (const Draft& draft : drafts) {
+    headers.emplace_back(draft.header).body = sha256(draft.body);
+    Writer{digests}(content_hash(headers.back()));
+  }
+  const Bytes signature = signer.sign(statement(cluster, digests));
+  const ByteSpan stretch = drafts.size() > 1 ? ByteSpan(digests) : ByteSpan();
+
+  std::vector<EntryPtr> entries;
+  for (Header& header : headers) {
+    const Bytes& body = drafts[entries.size()].body;
+    if (!entries.empty()) header.previous = entries.back()->digest();
+    Bytes bytes;
+    bytes.reserve(kHeaderBytes + 2 * sizeof(uint32_t) + stretch.size() + signature.size() +
+                  body.size());
+    Writer out(bytes);
+    header_fields(out, header);
+    out(stretch, ByteSpan(signature));
+    out.raw(body);
+    entries.push_back(decode(std::move(bytes)));
+    INVARIANT(entries.back() != nullptr);
+  }
+  return entries;
+}
 
 EntryPtr Entry::seal(Header header, ByteSpan body, const ClusterId& cluster, const Signer& signer) {
-  header.body = sha256(body);
-  const Bytes signature = signer.sign(statement(cluster, header));
-
-  Bytes bytes;
-  bytes.reserve(kHeaderBytes + sizeof(uint32_t) + signature.size() + body.size());
-  Writer out(bytes);
-  header_fields(out, header);
-  out(ByteSpan(signature));
-  out.raw(body);
-
-  EntryPtr entry = decode(std::move(bytes));
-  INVARIANT(entry != nullptr);
-  return entry;
+  const Draft draft{header, {body.begin(), body.end()}};
+  return seal_stretch({&draft, 1}, cluster, signer).front();
 }
 
 EntryPtr Entry::decode(Bytes bytes) {
@@ -142,7 +197,7 @@ EntryPtr Entry::decode(Bytes bytes) {
 
   Reader in(entry->bytes_);
   header_fields(in, entry->header_);
-  in(entry->signature_);
+  in(entry->stretch_, entry->signature_);
   entry->body_ = in.rest();
 
   // No counter may come near wrapping around.
@@ -150,11 +205,15 @@ EntryPtr Entry::decode(Bytes bytes) {
   const Header& header = entry->header_;
   if (!in.ok() || header.index.value - 1 >= kMaxCounter ||
       header.first_seq.value - 1 >= kMaxCounter || entry->signature_.size() > kMaxSignatureBytes ||
+      !is_well_formed_stretch(entry->stretch_) ||
       !holds_messages(entry->body_, header.count, entry->stamp_, entry->uncompressed_size_) ||
       entry->uncompressed_size_ > kMaxEntryBytes) {
     return nullptr;
   }
-  entry->digest_ = sha256(entry->bytes().first(entry->bytes_.size() - entry->body_.size()));
+  const Digest content = content_hash(header);
+  copy_bytes(content, copy_bytes(header.previous, entry->alone_.data()));
+  entry->seal_digest_ = hash_fields(Domain::kSeal, entry->signed_digests(), entry->signature_);
+  entry->digest_ = entry_digest(content, header.previous, entry->seal_digest_);
   return entry;
 }
 
@@ -186,8 +245,24 @@ const IdChain& Entry::ids_after() const {
 
 bool Entry::body_matches() const { return sha256(body_) == header_.body; }
 
+size_t Entry::stretch_entries() const { return signed_digests().size() / sizeof(Digest) - 1; }
+
+// The seal determines the digest of every entry in its stretch, and this must be one of them.
+bool Entry::is_named_by_seal() const {
+  if (stretch_.empty()) return true;
+  Reader in(stretch_);
+  Digest named;
+  for (in(named); !in.done();) {
+    Digest content;
+    in(content);
+    named = entry_digest(content, named, seal_digest_);
+    if (named == digest_) return true;
+  }
+  return false;
+}
+
 bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const {
-  return verifier.verify(statement(cluster, header_), signature_);
+  return is_named_by_seal() && verifier.verify(statement(cluster, signed_digests()), signature_);
 }
 
 bool Entry::follows(const Entry* previous) const {

@@ -95,13 +95,29 @@ using EntryPtr = std::shared_ptr<const Entry>;
 // For an entry without messages that follows `previous`, or is the first if that is null.
 Header header_after(Source source, const Entry* previous, Incarnation incarnation);
 
+// An entry that is yet to be sealed. `body` is header.count appended messages, and perhaps a stamp.
+struct Draft {
+  Header header;
+  Bytes body;
+};
+
 // Immutable and well formed, but not by that authentic: see body_matches() and signed_by().
+//
+// A controller signs a stretch of consecutive entries at once. Each of them carries the same seal:
+// the digest of the entry before the stretch, a hash of each header, and the signature over those.
+// So each can be checked alone. See docs/wire-format.md.
 class Entry {
  public:
   // The most that a body may hold, besides a stamp, if its messages were not compressed.
   static const size_t kMaxBodyBytes;
+  // The most that sealing adds to a body.
+  static const size_t kMaxOverheadBytes;
 
-  // Fills in header.body, and signs. `body` is header.count appended messages.
+  // Signs 1 to kMaxStretchEntries drafts at once. It fills in header.body, and header.previous in
+  // all but the first.
+  static std::vector<EntryPtr> seal_stretch(std::span<const Draft> drafts, const ClusterId&,
+                                            const Signer&);
+  // A stretch of one.
   static EntryPtr seal(Header header, ByteSpan body, const ClusterId&, const Signer&);
   // Null unless the bytes are a well-formed entry.
   static EntryPtr decode(Bytes bytes);
@@ -110,7 +126,7 @@ class Entry {
   const Header& header() const { return header_; }
   Source source() const { return header_.source; }
   Index index() const { return header_.index; }
-  // Of the header and the signature, and through them of the body and the whole stream before.
+  // Of the header and the seal, and through them of the body and the whole stream before.
   const Digest& digest() const { return digest_; }
   EntryId id() const { return {index(), digest_}; }
   ByteSpan bytes() const { return bytes_; }
@@ -125,7 +141,15 @@ class Entry {
   const IdChain& ids_after() const;
   bool has_ids() const { return ids_after() != header_.ids; }
 
+  // The same for all entries of a stretch. It covers the signature and all that is signed.
+  const Digest& seal_digest() const { return seal_digest_; }
+  size_t stretch_entries() const;
+
   bool body_matches() const;
+  // Whether its seal names this very header, with this predecessor. If so, the entry is signed by
+  // whoever has signed another entry with the same seal_digest().
+  bool is_named_by_seal() const;
+  // Whether it is named by its seal, and the seal's signature is good.
   bool signed_by(const ClusterId&, const Verifier&) const;
   // Whether this comes right after `previous`, or is the first entry if `previous` is null.
   bool follows(const Entry* previous) const;
@@ -133,10 +157,16 @@ class Entry {
  private:
   Entry() = default;
 
+  // What the signature is over: the digest before the stretch, and then each entry's content hash.
+  ByteSpan signed_digests() const { return stretch_.empty() ? ByteSpan(alone_) : stretch_; }
+
   Bytes bytes_;
   size_t uncompressed_size_ = 0;
   Header header_;
   Digest digest_{};
+  Digest seal_digest_{};
+  std::array<uint8_t, 2 * sizeof(Digest)> alone_{};  // header_.previous, and the content hash
+  ByteSpan stretch_;  // empty in a stretch of one, whose header says it all
   ByteSpan signature_;
   ByteSpan body_;
   ByteSpan stamp_;

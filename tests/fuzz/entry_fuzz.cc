@@ -1,4 +1,4 @@
-// Entries: any bytes, and a true entry spoilt. A spoilt one never passes for the controller's.
+// Entries: any bytes, and one of a stretch spoilt. That never passes for the controller's.
 #include "tests/fuzz/choices.h"
 
 using namespace toruscast;
@@ -23,13 +23,47 @@ static bool is_authentic(Bytes bytes) {
   return entry->body_matches() && entry->signed_by(kCluster, HashKey());
 }
 
+static std::vector<EntryPtr> seal_stretch(Choices& choose) {
+  std::vector<Draft> drafts(1 + choose.below(kMaxStretchEntries));
+  Header next = header_after(Source{7}, nullptr);
+  next.previous = choose.near(next.previous);
+  for (auto& [header, body] : drafts) {
+    header = next;
+    for (size_t left = choose.below(4); left > 0; --left, ++header.count) {
+      append_message(body,
+                     {.topic = "routes", .publish_id = "id", .data = Bytes(choose.below(64))});
+    }
+    ++next.index;
+    next.first_seq = header.next_seq();
+  }
+  return Entry::seal_stretch(drafts, kCluster, HashKey());
+}
+
+// Takes a run of bytes from another true entry, which blind changes would never hit upon.
+static void splice(Choices& choose, ByteSpan donor, Bytes& bytes) {
+  const size_t common = std::min(donor.size(), bytes.size());
+  const size_t from = choose.below(common + 1);
+  if (choose.flag()) {
+    bytes.resize(from);
+    bytes.insert(bytes.end(), donor.begin() + from, donor.end());
+  } else {
+    copy_bytes(donor.subspan(from, choose.below(common - from + 1)), bytes.data() + from);
+  }
+}
+
 FUZZ(input) {
   is_authentic({input.begin(), input.end()});
 
   Choices choose(input);
-  const uint32_t messages = choose.below(4);
-  const EntryPtr truth = sealed(header_after(Source{7}, nullptr), messages, choose.below(64));
-  Bytes bytes = choose.near(truth->bytes());
+  const std::vector<EntryPtr> stretch = seal_stretch(choose);
+  const std::vector<EntryPtr> rival = seal_stretch(choose);
+  Bytes bytes = choose.near(stretch[choose.below(stretch.size())]->bytes());
   while (choose.flag()) choose.scribble(bytes);
-  INVARIANT(is_authentic(bytes) == same_bytes(bytes, truth->bytes()));
+  while (choose.flag()) {
+    const auto& donors = choose.flag() ? stretch : rival;
+    splice(choose, donors[choose.below(donors.size())]->bytes(), bytes);
+  }
+  const auto is_it = [&](const EntryPtr& entry) { return same_bytes(bytes, entry->bytes()); };
+  INVARIANT(is_authentic(bytes) ==
+            (std::ranges::any_of(stretch, is_it) || std::ranges::any_of(rival, is_it)));
 }

@@ -102,6 +102,7 @@ class Siege final : public Links {
       default:
         attack(choose_.below(std::variant_size_v<Frame>));
     }
+    if (!choose_.rarely()) seal();
     if (!choose_.rarely()) node_->step(now_);
     INVARIANT(node_->status(now_).tally_bytes <= settings_.tally_bytes + kSpareReserveBytes);
   }
@@ -110,6 +111,7 @@ class Siege final : public Links {
   size_t links() const { return settings_.shape.links(); }
 
   void start() {
+    sealing_.reset();
     node_.reset();
     log_.reset();
     LogOptions options{kCluster, settings_.self, {.segment_bytes = 16 * KiB}, {}, ++salt_};
@@ -127,6 +129,15 @@ class Siege final : public Links {
     node_->step(now_);
     commit();
     node_->step(now_);
+  }
+
+  // A job stays out while other things happen.
+  void seal() {
+    if (sealing_) {
+      sealing_->run();
+      node_->finish_seal(*sealing_);
+    }
+    sealing_ = node_->begin_seal(now_);
   }
 
   void commit() {
@@ -382,6 +393,7 @@ class Siege final : public Links {
   uint64_t salt_ = 0;
   std::unique_ptr<Log> log_;
   std::optional<Node> node_;
+  std::unique_ptr<SealJob> sealing_;
   Time now_{1h};
   std::array<bool, kMaxLinks> up_{};
   std::array<bool, kMaxLinks> full_{};

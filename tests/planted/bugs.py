@@ -68,6 +68,15 @@ BUGS = {
         ("broadcast/stream.cc", "if (!controller_.has_signed(",
          "if (false && !controller_.has_signed("),
     ],
+    "a-checked-seal-covers-any-entry": [
+        ("broadcast/settings.cc", "is_verified ? entry.is_named_by_seal() :", "is_verified ? true :"),
+    ],
+    "a-checked-seal-holds-for-every-key": [
+        ("broadcast/settings.cc", "last.verifier == key.verifier.get() && ", ""),
+    ],
+    "a-stretch-of-one-may-be-spelt-out": [
+        ("wire/entry.cc", "stretch.size() > 2 * sizeof(Digest)", "stretch.size() >= 2 * sizeof(Digest)"),
+    ],
     "no-replacement-of-copies": [
         ("broadcast/tally.cc", "lane.bytes -= place->shard.size();", "return Verdict::kRepeated;"),
     ],
@@ -220,6 +229,9 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "a-checked-seal-covers-any-entry": ("sim_test", "StretchAtANode.ASealThat*"),
+    "a-checked-seal-holds-for-every-key": ("sim_test", "StretchAtANode.AKeysTerm*"),
+    "a-stretch-of-one-may-be-spelt-out": ("wire_test", "Stretch.OfOneEntry*"),
     "rates-count-compressed-bytes": ("sim_test", "Flood.CompressionBuys*"),
     "an-entry-expands-without-a-bound": ("wire_test", "Entry.MustFit*"),
     "a-match-may-have-offset-zero": ("wire_test", "Compression.*"),

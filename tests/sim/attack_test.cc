@@ -263,23 +263,12 @@ TEST(AttackOnAController, PromisesWithFalseSignatures) {
   EXPECT_EQ(controller.key->checks, 1u);
 }
 
-// It has recovered, and every neighbour has granted it the first incarnation.
-void lead(Solo& controller) {
-  for (Port port; port.value < 6; ++port) controller.reconnect(port);
-  for (const Frame& answer :
-       {Frame(Noted{Incarnation(1)}), Frame(Promise{1, Incarnation(1), true})}) {
-    controller.turn();
-    for (Port port; port.value < 6; ++port) controller.hear(port, answer);
-  }
-  controller.turn();
-}
-
 // A client may have the right to publish one topic and not the other.
 TEST(AttackOnAController, UsingThePublishIdOfAComingMessageOnAnotherTopic) {
   Solo controller(Solo::settings_of(NodeId(0)));
   controller.settings.controllers[0].topics = {"routes", "launch"};
   controller.start();
-  lead(controller);
+  controller.lead();
   controller.deliver_proposals();
   const auto publish = [&](std::string_view topic) {
     return controller.node->publish({.topic = topic, .publish_id = "table-7"}).value_or(Seq());
@@ -291,7 +280,7 @@ TEST(AttackOnAController, UsingThePublishIdOfAComingMessageOnAnotherTopic) {
 
 TEST(AttackOnAController, ClosingAndOpeningAWindow) {
   Solo controller(Solo::settings_of(NodeId(0)));
-  lead(controller);
+  controller.lead();
   const Progress level{Index(1), controller.deliver_proposals().digest, Index(1), Index(1)};
   Bytes data(kMaxDataBytes);
   std::ranges::generate(data, [random = Random(1)]() mutable { return random.next(); });

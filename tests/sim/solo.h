@@ -76,12 +76,28 @@ class Solo final : private Store, private Links {
 
   // Lets time pass, and steps until all that the node wrote is on disk.
   void turn(Duration time = 1ms) {
-    node->step(now += time);
+    now += time;
+    if (const auto job = node->begin_seal(now)) {
+      job->run();
+      node->finish_seal(*job);
+    }
+    node->step(now);
     while (auto commit = log->begin_commit({})) {
       INVARIANT(commit->run());
       log->finish_commit(std::move(commit));
       node->step(now);
     }
+  }
+
+  // For a controller: it recovers, and every neighbour grants it the first incarnation.
+  void lead() {
+    for (Port port; port.value < 6; ++port) reconnect(port);
+    for (const Frame& answer :
+         {Frame(Noted{Incarnation(1)}), Frame(Promise{1, Incarnation(1), true})}) {
+      turn();
+      for (Port port; port.value < 6; ++port) hear(port, answer);
+    }
+    turn();
   }
 
   // For a controller that leads: all its neighbours say that they have delivered what it proposes.

@@ -1,0 +1,131 @@
+// What somebody without the key can and cannot make of the entries of one stretch.
+#include <gtest/gtest.h>
+
+#include "base/limits.h"
+#include "tests/wire/sample_entries.h"
+#include "wire/codec.h"
+
+namespace toruscast {
+namespace {
+
+struct Parts {
+  explicit Parts(const Entry& entry) {
+    Reader in(entry.bytes());
+    ByteSpan listed;
+    header_fields(in, header);
+    in(listed, signature);
+    stretch.assign(listed.begin(), listed.end());
+    body = in.rest();
+  }
+
+  EntryPtr join() const {
+    Bytes bytes;
+    Writer out(bytes);
+    header_fields(out, header);
+    out(ByteSpan(stretch), signature);
+    out.raw(body);
+    return Entry::decode(bytes);
+  }
+
+  Header header;
+  Bytes stretch;
+  ByteSpan signature;
+  ByteSpan body;
+};
+
+class Stretch : public testing::Test {
+ protected:
+  // After `previous`, with one message in each entry.
+  std::vector<EntryPtr> seal(const EntryPtr& previous, size_t entries, size_t data_bytes = 8) {
+    std::vector<Draft> drafts;
+    Header header = header_after(Source(7), previous.get(), Incarnation(1));
+    for (header.count = 1; drafts.size() < entries; ++header.index, ++header.first_seq) {
+      drafts.push_back({header});
+      append_message(drafts.back().body, {.topic = "routes", .data = Bytes(data_bytes)});
+    }
+    return Entry::seal_stretch(drafts, stream.cluster, *stream.signer);
+  }
+
+  bool is_authentic(const EntryPtr& entry) const {
+    return entry && entry->body_matches() && entry->signed_by(stream.cluster, *stream.verifier);
+  }
+
+  static inline const SampleStream stream;
+};
+
+TEST_F(Stretch, EachEntryVerifiesAloneAndFollowsTheOneBefore) {
+  EntryPtr previous;
+  for (const size_t entries : {size_t{2}, size_t{1}, kMaxStretchEntries}) {
+    for (const EntryPtr& sealed : seal(previous, entries)) {
+      const EntryPtr entry = Entry::decode_copy(sealed->bytes());
+      EXPECT_TRUE(is_authentic(entry));
+      EXPECT_TRUE(entry->follows(previous.get()));
+      EXPECT_EQ(entry->stretch_entries(), entries);
+      previous = entry;
+    }
+  }
+}
+
+TEST_F(Stretch, NoFlippedBitGoesUnnoticed) {
+  for (const EntryPtr& entry : seal(nullptr, 3)) {
+    for (size_t bit = 0; bit < entry->bytes().size() * 8; ++bit) {
+      Bytes bytes(entry->bytes().begin(), entry->bytes().end());
+      bytes[bit / 8] ^= 1 << bit % 8;
+      const EntryPtr flipped = Entry::decode(bytes);
+      if (!flipped || !flipped->body_matches()) continue;
+      EXPECT_NE(flipped->digest(), entry->digest()) << bit;
+      EXPECT_FALSE(is_authentic(flipped)) << bit;
+    }
+  }
+}
+
+TEST_F(Stretch, AnEntryCannotBeAttachedToAnotherPredecessor) {
+  const std::vector<EntryPtr> stretch = seal(nullptr, 3);
+  const EntryPtr rival = seal(nullptr, 2).back();  // differs from stretch[1] only by its seal
+  for (const Digest& previous : {Digest{}, stretch[0]->digest(), rival->digest()}) {
+    Parts parts(*stretch[2]);
+    parts.header.previous = previous;
+    EXPECT_FALSE(is_authentic(parts.join()));
+  }
+}
+
+TEST_F(Stretch, ItsSealVouchesForNoOtherEntry) {
+  const std::vector<EntryPtr> stretch = seal(nullptr, 2);
+  for (const EntryPtr& other : {seal(stretch[0], 1, 9).front(), seal(stretch[1], 1).front()}) {
+    Parts parts(*stretch[1]);
+    parts.header = other->header();
+    parts.body = Parts(*other).body;
+    EXPECT_EQ(parts.join()->seal_digest(), stretch[1]->seal_digest());
+    EXPECT_FALSE(is_authentic(parts.join()));
+  }
+}
+
+TEST_F(Stretch, CannotBeShortened) {
+  const std::vector<EntryPtr> stretch = seal(nullptr, 3);
+  for (size_t bytes = 0; bytes < Parts(*stretch[0]).stretch.size(); ++bytes) {
+    Parts parts(*stretch[0]);
+    parts.stretch.resize(bytes);
+    EXPECT_FALSE(is_authentic(parts.join())) << bytes;
+  }
+}
+
+// Its signature is over those very bytes, and so would be good.
+TEST_F(Stretch, OfOneEntryCannotBeSpeltOut) {
+  const EntryPtr alone = seal(nullptr, 1).front();
+  const std::vector<EntryPtr> pair = seal(nullptr, 2);
+  Parts parts(*alone);
+  EXPECT_TRUE(parts.stretch.empty());
+  parts.stretch = Parts(*pair[0]).stretch;
+  parts.stretch.resize(2 * sizeof(Digest));
+  EXPECT_EQ(parts.join(), nullptr);
+}
+
+TEST_F(Stretch, CannotBeLongerThanTheLimit) {
+  const std::vector<EntryPtr> stretch = seal(nullptr, kMaxStretchEntries);
+  Parts parts(*stretch[0]);
+  parts.stretch.resize(parts.stretch.size() + sizeof(Digest));
+  EXPECT_EQ(parts.join(), nullptr);
+}
+
+}  // namespace
+}  // namespace toruscast
