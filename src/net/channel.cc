@@ -14,6 +14,8 @@ namespace {
 // The most that one link is read in a turn, before the others get theirs.
 constexpr size_t kReadBytes = 128 * KiB;
 constexpr size_t kReadsPerTurn = 4;
+// Each span holds up to 16 KiB.
+constexpr size_t kSpansPerSend = 64;
 
 // A link is read no faster than 400,000 units a second, where a unit is a TLS record, a frame or
 // 2 KiB. That is far above any honest load, and keeps a neighbour from taking the whole thread.
@@ -28,7 +30,7 @@ constexpr size_t kMaxQueuedBytes = kMaxTailBytes + 4 * kLinkQueueBytes;
 // Shared by a thread's channels, so that it stays in cache. Pages are touched only as needed.
 struct Scratch {
   std::array<uint8_t, kReadBytes> ciphertext;
-  std::array<uint8_t, kReadBytes + TlsSession::kCarryBytes> plain;
+  std::array<uint8_t, kReadBytes + TlsReader::kCarryBytes> plain;
 };
 
 Scratch& scratch() {
@@ -59,15 +61,14 @@ void Channel::answer(ByteSpan first_bytes) { take(first_bytes); }
 
 void Channel::queue(const Frame& frame) {
   if (!can_queue()) return;
-  const size_t start = plain_.size();
-  Writer{plain_}(uint32_t{0});
-  encode_frame(frame, plain_);
-  const uint32_t length = plain_.size() - start - sizeof length;
-  std::memcpy(&plain_[start], &length, sizeof length);
+  visit_fields(
+      frame, [this](const auto&... fields) __attribute__((flatten)) {
+        BasicWriter{tls_}(static_cast<uint32_t>(encoded_bytes(fields...)), fields...);
+      });
 }
 
 void Channel::queue_bytes(ByteSpan frame) {
-  if (can_queue()) Writer{plain_}(frame);
+  if (can_queue()) BasicWriter{tls_}(frame);
 }
 
 bool Channel::can_queue() {
@@ -76,7 +77,8 @@ bool Channel::can_queue() {
 }
 
 Time Channel::flush(Time now) {
-  if (is_open() && !connecting_ && !socket_is_full_) write();
+  write();
+  if (send_error_ != 0) close(std::strerror(send_error_));
   if (!is_open() || connecting_) return Time::max();
 
   read_limit_.spend(std::exchange(unpaid_work_, 0), now);
@@ -87,19 +89,20 @@ Time Channel::flush(Time now) {
 }
 
 void Channel::write() {
-  if (!plain_.empty() && tls_.is_established()) {
-    if (!check(tls_.encrypt(plain_))) return;
-    plain_.clear();
-  }
-  Bytes& output = tls_.output();
-  if (output.empty()) return;
-  const ssize_t count = send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
-  if (count < 0 && !would_block()) return close(std::strerror(errno));
+  if (!can_write() || queued_bytes() == 0) return;
+  std::array<iovec, kSpansPerSend> spans;
+  const msghdr message{.msg_iov = spans.data(), .msg_iovlen = tls_.encrypt(spans)};
+  if (message.msg_iovlen == 0) return;
+  // For one span, send() spares the kernel a copy of the list.
+  const ssize_t count = message.msg_iovlen == 1
+                            ? send(socket_.get(), spans[0].iov_base, spans[0].iov_len, MSG_NOSIGNAL)
+                            : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (count < 0 && !would_block()) send_error_ = errno;
   if (count > 0) {
     bytes_sent_ += count;
-    output.erase(output.begin(), output.begin() + count);
+    tls_.mark_sent(count);
   }
-  socket_is_full_ = !output.empty();
+  socket_is_full_ = tls_.encrypt(spans) > 0;
 }
 
 void Channel::handle(uint32_t epoll_events) {
@@ -132,7 +135,10 @@ void Channel::read() {
 void Channel::take(ByteSpan ciphertext) {
   bytes_received_ += ciphertext.size();
   const auto decrypted = tls_.decrypt(ciphertext, scratch().plain);
-  if (!decrypted) return close(decrypted.error());
+  if (!decrypted) {
+    write();  // the alert, if the socket takes it
+    return close(decrypted.error());
+  }
   plain_bytes_received_ += decrypted->bytes;
   unpaid_work_ += 1 + decrypted->work + ciphertext.size() / kBytesPerUnit;
 
@@ -147,8 +153,7 @@ void Channel::take(ByteSpan ciphertext) {
 }
 
 void Channel::release_memory() {
-  plain_.shrink_to_fit();
-  tls_.output().shrink_to_fit();
+  tls_.release_memory();
   decoder_.release_memory();
 }
 

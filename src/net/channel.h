@@ -28,7 +28,7 @@ class Channel {
 
   void queue(const Frame& frame);
   void queue_bytes(ByteSpan frame);
-  size_t queued_bytes() const { return plain_.size() + tls_.output().size(); }
+  size_t queued_bytes() const { return tls_.queued_bytes(); }
 
   // Writes what is queued. Returns when to call again, if no event comes sooner.
   Time flush(Time now);
@@ -52,6 +52,7 @@ class Channel {
   void handle(uint32_t epoll_events);
   void finish_connecting();
   void take(ByteSpan ciphertext);
+  bool can_write() const { return is_open() && !connecting_ && !socket_is_full_; }
   void write();
   bool can_queue();
   bool check(const Result<>& outcome);
@@ -66,7 +67,7 @@ class Channel {
   uint32_t watched_events_;
   bool connecting_ = false;
   bool socket_is_full_ = false;
-  Bytes plain_;
+  int send_error_ = 0;
 
   FrameDecoder decoder_;
   RateLimit read_limit_;

@@ -1,18 +1,12 @@
 #include "net/tls.h"
 
 #include <openssl/err.h>
-#include <openssl/ssl.h>
+#include <sodium.h>
 
 #include <cstring>
 
 namespace toruscast {
 namespace {
-
-// RFC 8446 allows AES-GCM about 2^24 records a key, and OpenSSL 3.0 does not count them.
-constexpr size_t kRecordsPerKey = 1 << 22;
-// A key update is a few bytes to send and many hashes to follow. An honest peer's are hours apart.
-constexpr size_t kMaxControlRecordsAtOnce = 8;
-constexpr size_t kControlRecordWork = 64;
 
 tl::unexpected<std::string> tls_failure() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -58,16 +52,18 @@ Result<TlsContext> TlsContext::create(const NodeKeyBytes& secret_key) {
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_clear_mode(context, SSL_MODE_AUTO_RETRY);  // so that decrypt() sees control records
+  // OpenSSL must leave unread every byte that follows the peer's Finished message.
+  SSL_CTX_set_read_ahead(context, 0);
+  SSL_CTX_set_keylog_callback(context, TlsSession::take_secret);
   return tls;
 }
 
-// Reads from input_ and appends to output_. OpenSSL's memory BIO would cost a copy each way.
+// Reads from handshake_input_, and appends to handshake_output_.
 const BIO_METHOD* TlsSession::buffer_method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "buffers");
     BIO_meth_set_read(method, [](BIO* bio, char* to, int room) {
-      ByteSpan& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      ByteSpan& input = static_cast<TlsSession*>(BIO_get_data(bio))->handshake_input_;
       BIO_clear_retry_flags(bio);
       if (input.empty()) {
         BIO_set_retry_read(bio);
@@ -79,7 +75,7 @@ const BIO_METHOD* TlsSession::buffer_method() {
       return count;
     });
     BIO_meth_set_write(method, [](BIO* bio, const char* from, int count) {
-      Bytes& output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
+      Bytes& output = static_cast<TlsSession*>(BIO_get_data(bio))->handshake_output_;
       const ByteSpan bytes = as_bytes(std::string_view(from, count));
       output.insert(output.end(), bytes.begin(), bytes.end());
       return count;
@@ -91,77 +87,99 @@ const BIO_METHOD* TlsSession::buffer_method() {
   return method;
 }
 
-TlsSession::TlsSession(const TlsContext& context) : ssl_(SSL_new(context.context_.get())) {
+TlsSession::TlsSession(const TlsContext& context)
+    : ssl_(SSL_new(context.context_.get()), SSL_free) {
   BIO* bio = BIO_new(buffer_method());
   INVARIANT(ssl_ && bio);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
-  SSL_set_bio(ssl_, bio, bio);
-  SSL_set_accept_state(ssl_);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_accept_state(ssl_.get());
 }
 
-TlsSession::~TlsSession() { SSL_free(ssl_); }
+// The key log is the only way in which OpenSSL 3.0 gives out the secrets. Nothing is logged. A line
+// is a label, the client's random number and a secret in hexadecimal, with spaces between them.
+void TlsSession::take_secret(const SSL* ssl, const char* key_log_line) {
+  const std::string_view line = key_log_line;
+  const bool is_servers = line.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  if (!is_servers && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+
+  const std::string_view hex = line.substr(line.rfind(' ') + 1);
+  TrafficSecret secret;
+  INVARIANT(hex.size() == 2 * secret.size() &&
+            sodium_hex2bin(secret.data(), secret.size(), hex.data(), hex.size(), nullptr, nullptr,
+                           nullptr) == 0);
+  TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(ssl)));
+  if (is_servers == static_cast<bool>(SSL_is_server(ssl))) {
+    session.writer_.set_secret(secret);
+  } else {
+    session.reader_.emplace(secret);
+  }
+  sodium_memzero(secret.data(), secret.size());
+}
 
 Result<> TlsSession::call(const std::string& server_name) {
   ERR_clear_error();
-  SSL_set_connect_state(ssl_);
-  if (!server_name.empty() && !SSL_set_tlsext_host_name(ssl_, server_name.c_str())) {
+  SSL_set_connect_state(ssl_.get());
+  if (!server_name.empty() && !SSL_set_tlsext_host_name(ssl_.get(), server_name.c_str())) {
     return tls_failure();
   }
   return shake_hands();
 }
 
-Result<TlsSession::Decrypted> TlsSession::decrypt(ByteSpan input, std::span<uint8_t> plain) {
-  INVARIANT(plain.size() >= input.size() + kCarryBytes);
-  ERR_clear_error();
-  input_ = input;
-  if (!established_) TRY(shake_hands());
-
-  Decrypted done;
-  size_t control_records = 0;
-  while (!input_.empty()) {
-    if (!established_) return fail("TLS failed: a stray record in the handshake");
-    const int count = SSL_read(ssl_, &plain[done.bytes], plain.size() - done.bytes);
-    TRY(check(count));
-    if (count > 0) {
-      done.bytes += count;
-      ++done.work;
-    } else if (!input_.empty() && ++control_records > kMaxControlRecordsAtOnce) {
-      return fail("TLS failed: a flood of control records");
-    }
-  }
-  done.work += control_records * kControlRecordWork;
-  return done;
-}
-
-Result<> TlsSession::encrypt(ByteSpan plain) {
-  records_under_key_ += 1 + plain.size() / SSL3_RT_MAX_PLAIN_LENGTH;
-  if (records_under_key_ > kRecordsPerKey && SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED)) {
-    records_under_key_ = 0;
-  }
-  // Our BIO takes everything, so less than everything is a failure.
-  if (SSL_write(ssl_, plain.data(), plain.size()) <= 0) return tls_failure();
-  return {};
-}
-
 Result<> TlsSession::shake_hands() {
-  const int outcome = SSL_do_handshake(ssl_);
-  if (outcome != 1) return check(outcome);
+  ERR_clear_error();
+  if (const int outcome = SSL_do_handshake(ssl_.get()); outcome != 1) {
+    if (SSL_get_error(ssl_.get(), outcome) != SSL_ERROR_WANT_READ) return tls_failure();
+    if (!handshake_input_.empty()) return fail("TLS failed: a stray record in the handshake");
+    return {};
+  }
 
-  const X509* certificate = SSL_get0_peer_certificate(ssl_);
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
   const EVP_PKEY* key = certificate ? X509_get0_pubkey(certificate) : nullptr;
   size_t size = peer_key_.size();
   if (!key || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519 ||
       !EVP_PKEY_get_raw_public_key(key, peer_key_.data(), &size)) {
     return fail("TLS failed: the other end has no Ed25519 key");
   }
-  established_ = true;
+  INVARIANT(reader_);
+  ssl_.reset();
   return {};
 }
 
-Result<> TlsSession::check(int outcome) {
-  if (outcome > 0 || SSL_get_error(ssl_, outcome) == SSL_ERROR_WANT_READ) return {};
-  return tls_failure();
+Result<TlsReader::Decrypted> TlsSession::decrypt(ByteSpan input, std::span<uint8_t> plain) {
+  if (!is_established()) {
+    handshake_input_ = input;
+    TRY(shake_hands());
+    if (!is_established()) return {};
+    input = std::exchange(handshake_input_, {});
+  }
+  Result<TlsReader::Decrypted> done = reader_->decrypt(input, plain);
+  if (done && done->wants_key_update) writer_.update_key();
+  if (!done && reader_->alert()) writer_.append_alert(*reader_->alert());
+  return done;
+}
+
+size_t TlsSession::encrypt(std::span<iovec> spans) {
+  size_t count = 0;
+  if (!handshake_output_.empty()) {
+    spans[count++] = {handshake_output_.data(), handshake_output_.size()};
+  }
+  if (!is_established()) return count;
+  writer_.encrypt();
+  return count + writer_.gather(spans.subspan(count));
+}
+
+void TlsSession::mark_sent(size_t count) {
+  const size_t part = std::min(count, handshake_output_.size());
+  handshake_output_.erase(handshake_output_.begin(), handshake_output_.begin() + part);
+  writer_.mark_sent(count - part);
+}
+
+void TlsSession::release_memory() {
+  handshake_output_.shrink_to_fit();
+  writer_.release_memory();
+  if (reader_) reader_->release_memory();
 }
 
 }  // namespace toruscast

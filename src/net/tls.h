@@ -1,13 +1,16 @@
 // TLS 1.3 between byte buffers. The sockets are the caller's, so it decides how many system calls
-// a batch of records costs.
+// a batch of records costs. OpenSSL makes the handshake. As in kernel TLS and QUIC, the traffic
+// secrets are then taken over by a record layer of our own, which saves four copies of each byte.
 #pragma once
 
-#include <openssl/bio.h>
+#include <openssl/ssl.h>
 
 #include <memory>
 
 #include "base/bytes.h"
 #include "net/node_key.h"
+#include "net/tls_reader.h"
+#include "net/tls_writer.h"
 
 namespace toruscast {
 
@@ -25,40 +28,38 @@ class TlsContext {
 // the right key is for the caller to ask of peer_key().
 class TlsSession {
  public:
-  // What decrypt() may give out beyond what it is given, from a record begun earlier.
-  static constexpr size_t kCarryBytes = 32 * KiB;
-
   explicit TlsSession(const TlsContext& context);  // as the server, unless call() comes first
   TlsSession(const TlsSession&) = delete;
-  ~TlsSession();
 
   Result<> call(const std::string& server_name);
-  bool is_established() const { return established_; }
+  bool is_established() const { return !ssl_; }
   const NodeKeyBytes& peer_key() const { return peer_key_; }  // once established
 
-  struct Decrypted {
-    size_t bytes = 0;
-    size_t work = 0;  // in units of one small record
-  };
-  // Consumes all of `input`, handshake included.
-  Result<Decrypted> decrypt(ByteSpan input, std::span<uint8_t> plain);
-  Result<> encrypt(ByteSpan plain);  // once established
+  // Consumes all of `input`, handshake included. `plain` must be TlsReader::kCarryBytes longer. A
+  // failure is final, and may queue an alert.
+  Result<TlsReader::Decrypted> decrypt(ByteSpan input, std::span<uint8_t> plain);
 
-  // What is to go to the peer. The caller removes what it has sent.
-  Bytes& output() { return output_; }
-  const Bytes& output() const { return output_; }
+  // Queues application data, which waits until the session is established.
+  void append(ByteSpan bytes) { writer_.append(bytes); }
+  // Encrypts what is queued, lists what is to go to the peer, and returns how many spans it filled.
+  size_t encrypt(std::span<iovec> spans);
+  void mark_sent(size_t count);
+  size_t queued_bytes() const { return handshake_output_.size() + writer_.queued_bytes(); }
+
+  void release_memory();
 
  private:
+  friend class TlsContext;
   static const BIO_METHOD* buffer_method();
+  static void take_secret(const SSL* ssl, const char* key_log_line);
   Result<> shake_hands();
-  Result<> check(int outcome);
 
-  SSL* ssl_;
-  ByteSpan input_;
-  Bytes output_;
-  bool established_ = false;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;  // until the handshake is done
+  ByteSpan handshake_input_;
+  Bytes handshake_output_;
+  TlsWriter writer_;
+  std::optional<TlsReader> reader_;
   NodeKeyBytes peer_key_{};
-  size_t records_under_key_ = 0;
 };
 
 }  // namespace toruscast

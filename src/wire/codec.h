@@ -14,16 +14,23 @@ namespace toruscast {
 
 static_assert(std::endian::native == std::endian::little);
 
-// Appends fields to a buffer. `out(a, b, c)` writes three.
-class Writer {
+// Appends fields to Bytes, or to anything that has `append(ByteSpan)`. `out(a, b, c)` writes three.
+template <class Sink>
+class BasicWriter {
  public:
-  explicit Writer(Bytes& out) : out_(out) {}
+  explicit BasicWriter(Sink& out) : out_(out) {}
 
   template <class... Fields>
   void operator()(const Fields&... fields) {
     (put(fields), ...);
   }
-  void raw(ByteSpan bytes) { out_.insert(out_.end(), bytes.begin(), bytes.end()); }
+  void raw(ByteSpan bytes) {
+    if constexpr (std::same_as<Sink, Bytes>) {
+      out_.insert(out_.end(), bytes.begin(), bytes.end());
+    } else {
+      out_.append(bytes);
+    }
+  }
 
  private:
   template <std::integral T>
@@ -49,8 +56,21 @@ class Writer {
   }
   void put(std::string_view text) { put(as_bytes(text)); }
 
-  Bytes& out_;
+  Sink& out_;
 };
+
+using Writer = BasicWriter<Bytes>;
+
+// How many bytes a Writer would append for these fields.
+template <class... Fields>
+size_t encoded_bytes(const Fields&... fields) {
+  struct {
+    void append(ByteSpan bytes) { count += bytes.size(); }
+    size_t count = 0;
+  } counter;
+  BasicWriter{counter}(fields...);
+  return counter.count;
+}
 
 // Reads what a Writer wrote. Past the end it gives zeros and remembers the failure, so a parser
 // reads all its fields and then asks once. Spans and views point into the input.
@@ -96,8 +116,12 @@ class Reader {
   }
   template <size_t N>
   void get(std::array<uint8_t, N>& fixed) {
-    fixed = {};
-    copy_bytes(raw(N), fixed.data());
+    // The size of the copy is a constant, so that it compiles to a move or two.
+    if (const ByteSpan bytes = raw(N); bytes.size() == N) {
+      std::memcpy(fixed.data(), bytes.data(), N);
+    } else {
+      fixed = {};
+    }
   }
   template <size_t N>
   void get(std::array<ByteSpan, N>& list) {

@@ -5,32 +5,28 @@
 namespace toruscast {
 namespace {
 
-template <size_t kPlace = 0>
-std::optional<Frame> decode_fields(size_t place, Reader& in) {
-  if constexpr (kPlace == std::variant_size_v<Frame>) {
-    return std::nullopt;
-  } else {
-    if (place != kPlace) return decode_fields<kPlace + 1>(place, in);
-    std::variant_alternative_t<kPlace, Frame> frame;
-    std::apply(in, frame.fields());
-    if (!in.done()) return std::nullopt;
-    return frame;
-  }
+// The frame is built in the caller's result, and only its own fields are touched.
+template <size_t kPlace>
+[[gnu::flatten]] std::optional<Frame> decode_fields(ByteSpan bytes) {
+  std::optional<Frame> frame(std::in_place, std::in_place_index<kPlace>);
+  Reader in(bytes);
+  std::apply(in, std::get<kPlace>(*frame).fields());
+  if (!in.done()) frame.reset();
+  return frame;
 }
+
+constexpr auto kDecoders = []<size_t... kPlaces>(std::index_sequence<kPlaces...>) {
+  return std::array{decode_fields<kPlaces>...};
+}
+(std::make_index_sequence<std::variant_size_v<Frame>>());
 
 }  // namespace
 
-void encode_frame(Frame frame, Bytes& out) {
-  Writer writer(out);
-  writer(static_cast<uint8_t>(frame.index() + 1));
-  std::visit([&](auto& kind) { std::apply(writer, kind.fields()); }, frame);
-}
+void encode_frame(const Frame& frame, Bytes& out) { visit_fields(frame, Writer(out)); }
 
 std::optional<Frame> decode_frame(ByteSpan bytes) {
-  Reader in(bytes);
-  uint8_t type;
-  in(type);
-  return decode_fields(type - 1, in);
+  if (bytes.empty() || bytes[0] == 0 || bytes[0] > kDecoders.size()) return std::nullopt;
+  return kDecoders[bytes[0] - 1](bytes.subspan(1));
 }
 
 }  // namespace toruscast

@@ -278,7 +278,16 @@ using Frame =
                  ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply, Certificate,
                  Progress, Locked, Query, Disowned, Release, Detour>;
 
-void encode_frame(Frame frame, Bytes& out);  // appends
+// Calls `function` with all that the frame is encoded from: its first byte, and then its fields.
+template <class Function>
+void visit_fields(const Frame& frame, Function function) {
+  const uint8_t first_byte = frame.index() + 1;
+  const auto call = [&](const auto&... fields) { function(first_byte, fields...); };
+  // fields() is not const because decoding writes through it. Nothing is written here.
+  std::visit([&](auto& kind) { std::apply(call, kind.fields()); }, const_cast<Frame&>(frame));
+}
+
+void encode_frame(const Frame& frame, Bytes& out);  // appends
 std::optional<Frame> decode_frame(ByteSpan bytes);
 
 // By its first byte alone: the rest may be malformed.

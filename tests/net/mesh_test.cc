@@ -5,6 +5,7 @@
 
 #include "net/pending_connections.h"
 #include "rig.h"
+#include "tls_rig.h"
 
 namespace toruscast {
 namespace {
@@ -199,7 +200,8 @@ TEST_F(Meshes, ACrowdOfStrangersHoldsFewDescriptorsAndKeepsNoNeighbourOut) {
   TestNode& node = start(5);
   TlsSession stranger(*TlsContext::create(*parse_node_key(generate_node_key().secret_key)));
   ASSERT_TRUE(stranger.call("stranger"));
-  const std::string_view openings[] = {as_text(stranger.output()), "\x16", "GET / HTTP/1.1\r\n\r\n",
+  const Bytes client_hello = take_output(stranger);
+  const std::string_view openings[] = {as_text(client_hello), "\x16", "GET / HTTP/1.1\r\n\r\n",
                                        std::string_view("\x16\3\1\0\3bad", 8)};
   const size_t before = open_descriptors();
   std::vector<Fd> crowd;

@@ -1,0 +1,125 @@
+#include "net/aes_gcm.h"
+
+#include <openssl/evp.h>
+#include <sodium.h>
+
+#ifdef TORUSCAST_IPSEC_MB
+#define NO_COMPAT_IMB_API_053  // whose macros clash with the names in OpenSSL
+#include <intel-ipsec-mb.h>
+#endif
+
+#include "base/result.h"
+
+namespace toruscast {
+namespace {
+
+using Tag = std::array<uint8_t, AesGcm::kTagBytes>;
+
+class OpenSslGcm final : public AesGcm {
+ public:
+  explicit OpenSslGcm(const Key& key) {
+    INVARIANT(context_ &&
+              EVP_EncryptInit_ex2(context_.get(), EVP_aes_128_gcm(), key.data(), nullptr, nullptr));
+  }
+
+  void encrypt(const Nonce& nonce, ByteSpan associated, std::span<uint8_t> text) override {
+    EVP_CIPHER_CTX* context = context_.get();
+    const int size = text.size() - kTagBytes;
+    int count = 0;
+    INVARIANT(EVP_EncryptInit_ex2(context, nullptr, nullptr, nonce.data(), nullptr) &&
+              EVP_EncryptUpdate(context, nullptr, &count, associated.data(), associated.size()) &&
+              EVP_EncryptUpdate(context, text.data(), &count, text.data(), size) &&
+              EVP_EncryptFinal_ex(context, &text[size], &count) &&
+              EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, &text[size]) > 0);
+  }
+
+  bool decrypt(const Nonce& nonce, ByteSpan associated, ByteSpan text, uint8_t* plain) override {
+    EVP_CIPHER_CTX* context = context_.get();
+    const int size = text.size() - kTagBytes;
+    Tag tag;
+    copy_bytes(text.last(kTagBytes), tag.data());
+    int count = 0;
+    return EVP_DecryptInit_ex2(context, nullptr, nullptr, nonce.data(), nullptr) &&
+           EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) > 0 &&
+           EVP_DecryptUpdate(context, nullptr, &count, associated.data(), associated.size()) &&
+           EVP_DecryptUpdate(context, plain, &count, text.data(), size) &&
+           EVP_DecryptFinal_ex(context, plain + size, &count) > 0;
+  }
+
+ private:
+  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_{EVP_CIPHER_CTX_new(),
+                                                                           EVP_CIPHER_CTX_free};
+};
+
+#ifdef TORUSCAST_IPSEC_MB
+
+struct IpsecMbFunctions {
+  aes_gcm_pre_t expand_key = nullptr;
+  aes_gcm_enc_dec_t encrypt = nullptr;
+  aes_gcm_enc_dec_t decrypt = nullptr;
+};
+
+// Without VAES the library is little faster than OpenSSL, and is not used. Its manager is large,
+// and serves only to find the functions for this processor.
+IpsecMbFunctions find_functions() {
+  if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) != IMB_CPUFLAGS_AVX512_T2) return {};
+  const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
+  if (!manager) return {};
+  init_mb_mgr_avx512(manager.get());
+  if (imb_get_errno(manager.get()) != 0) return {};
+  return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
+}
+
+class IpsecMbGcm final : public AesGcm {
+ public:
+  IpsecMbGcm(const IpsecMbFunctions& functions, const Key& key) : functions_(functions) {
+    functions_.expand_key(key.data(), &key_);
+  }
+  ~IpsecMbGcm() override {
+    sodium_memzero(&state_, sizeof state_);
+    sodium_memzero(&key_, sizeof key_);
+  }
+
+  void encrypt(const Nonce& nonce, ByteSpan associated, std::span<uint8_t> text) override {
+    const size_t size = text.size() - kTagBytes;
+    functions_.encrypt(&key_, &state_, text.data(), text.data(), size, nonce.data(),
+                       associated.data(), associated.size(), &text[size], kTagBytes);
+  }
+
+  bool decrypt(const Nonce& nonce, ByteSpan associated, ByteSpan text, uint8_t* plain) override {
+    const size_t size = text.size() - kTagBytes;
+    // The library reports nothing if it rejects an argument. The tag then stays wrong.
+    Tag tag{static_cast<uint8_t>(~text[size])};
+    functions_.decrypt(&key_, &state_, plain, text.data(), size, nonce.data(), associated.data(),
+                       associated.size(), tag.data(), kTagBytes);
+    return crypto_verify_16(tag.data(), &text[size]) == 0;
+  }
+
+ private:
+  const IpsecMbFunctions functions_;
+  gcm_context_data state_{};
+  alignas(64) gcm_key_data key_{};
+};
+
+#endif
+
+}  // namespace
+
+std::unique_ptr<AesGcm> AesGcm::fastest(const Key& key) {
+  if (std::unique_ptr<AesGcm> cipher = from_ipsec_mb(key)) return cipher;
+  return from_openssl(key);
+}
+
+std::unique_ptr<AesGcm> AesGcm::from_openssl(const Key& key) {
+  return std::make_unique<OpenSslGcm>(key);
+}
+
+std::unique_ptr<AesGcm> AesGcm::from_ipsec_mb([[maybe_unused]] const Key& key) {
+#ifdef TORUSCAST_IPSEC_MB
+  static const IpsecMbFunctions functions = find_functions();
+  if (functions.encrypt) return std::make_unique<IpsecMbGcm>(functions, key);
+#endif
+  return nullptr;
+}
+
+}  // namespace toruscast
