@@ -31,7 +31,7 @@ Rogue::Rogue(const Settings& settings, Store& store, Links& below, ResetLink res
       store_(store),
       below_(below),
       reset_link_(std::move(reset_link)),
-      coder_(settings.shape.links()),
+      coder_(settings.coder()),
       random_(settings.self.value) {
   for (const Controller& controller : settings_.controllers) {
     Stream& stream = streams_[controller.source] = {&controller};

@@ -32,7 +32,7 @@ RogueController::RogueController(const Settings& settings, const Controller& con
       controller_(controller),
       below_(below),
       routes_(routes_at(settings.shape, controller.node, settings.self)),
-      coder_(settings.shape.links()) {}
+      coder_(settings.coder()) {}
 
 bool RogueController::intercept(const Act& act, Port port, const Frame& frame, Time now) {
   if (act.kind == Act::kEquivocate) return equivocate(act, port, frame, now);

@@ -42,6 +42,9 @@ WorldOptions pick_world(Random& random) {
   }
   if (random.one_in(8))
     options.algorithm = random.one_in(3) ? Algorithm::kEd25519 : Algorithm::kRsa;
+  // All traffic counts as heavy, or its bursts do, or none does. The choice draws no number, so
+  // that each seed keeps its faults.
+  if (options.seed % 3 < 2) options.full_parity_bytes_per_s = options.seed % 3 * 20 * KiB;
   return options;
 }
 

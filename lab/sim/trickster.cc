@@ -16,7 +16,7 @@ Copy false_copy(const Settings& settings, Port port, const Entry& entry, Family 
           .index = entry.index(),
           .digest = entry.digest(),
           .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
-          .shard = ErasureCoder(settings.shape.links()).cut(entry, tree, scratch),
+          .shard = settings.coder().cut(entry, tree, scratch),
           .family = family};
 }
 
@@ -166,6 +166,7 @@ bool Trickster::hides(Port port, Source source, const Digest& digest) const {
 
 void Trickster::twist(Port port, Copy copy) {
   if (hides(port, copy.source, copy.digest)) return;
+  if (plays(kWithhold) && random_.one_in(2)) copy.shard = {};
   const EntryPtr other =
       plays(kReplayCopies) ? rival(copy.source, copy.index, copy.digest) : nullptr;
   other ? vote_for(port, *other, copy.family) : put(port, copy);
@@ -178,7 +179,7 @@ void Trickster::twist(Port port, Copy copy) {
 
 void Trickster::flood(Port port, Copy copy) {
   copy.entry_bytes = kMaxEntryBytes;
-  const Bytes shard(ErasureCoder(settings_.shape.links()).shard_bytes(copy.entry_bytes));
+  const Bytes shard(settings_.coder().shard_bytes(copy.entry_bytes));
   copy.shard = shard;
   // It takes a majority of shards to weigh as much as one entry.
   const size_t shards = random_.spread(1, 16) * settings_.shape.majority();
@@ -190,6 +191,7 @@ void Trickster::twist(Port port, Window window) {
     window.next = false_index(window.next);
     window.lane_bytes = random_.pick(std::array<uint32_t, 4>{0, 1, window.lane_bytes, ~0u});
     window.overdue = false_index(window.overdue);
+    window.votes_only = random_.one_in(2);
   }
   put(port, window);
 }

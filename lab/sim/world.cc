@@ -18,6 +18,7 @@ World::World(WorldOptions options)
                     .cluster = cluster_id(kCluster),
                     .fault_budget = shape().max_fault_budget(),
                     .tally_bytes = options_.tally_bytes,
+                    .full_parity_bytes_per_s = options_.full_parity_bytes_per_s,
                     .skip_gaps = options_.skip_gaps};
   for (NodeId node : options_.controllers) {
     const KeyPair key = make_key(options_.algorithm, node, Generation());

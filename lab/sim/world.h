@@ -20,6 +20,7 @@ struct WorldOptions {
   NetworkOptions network;
   MachineOptions machine;
   size_t tally_bytes = Settings().tally_bytes;
+  uint64_t full_parity_bytes_per_s = Settings().full_parity_bytes_per_s;
   bool skip_gaps = false;
   std::optional<Algorithm> algorithm;  // of the signatures; by default, a keyed checksum
   bool trace = false;                  // every event, to standard output

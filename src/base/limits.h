@@ -29,6 +29,8 @@ constexpr size_t kMaxLaneBytes = 512 * KiB;
 // Beyond Settings::tally_bytes, so that the spare trees of one source always have room at their
 // narrowest.
 constexpr size_t kSpareReserveBytes = 512 * KiB;
+// The default of `full_parity_bytes_per_s`: about half of what 3,000 orders a second come to.
+constexpr size_t kDefaultFullParityBytesPerS = 20'000'000;
 // Entries that a restarted controller takes from one neighbour, on its own signature alone.
 constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
 constexpr size_t kMaxTailBytes = 4 * MiB;

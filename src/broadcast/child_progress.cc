@@ -12,6 +12,9 @@ void ChildProgress::move_window(const Window& window) {
   forget(sent_.begin(), sent_.begin() + std::min<uint64_t>(window.next - next_, sent_.size()));
   next_ = window.next;
   lane_bytes_ = window.lane_bytes;
+  if (std::exchange(votes_only_, window.votes_only) && !votes_only_) {
+    for (Index index = next_; index < cursor(); ++index) offer_shard(index);
+  }
   if (is_open()) return;
   closed_at_ = std::max(closed_at_, cursor());
   rewind(next_);
@@ -26,12 +29,12 @@ bool ChildProgress::has_room_for(size_t shard_bytes) {
   return has_room();
 }
 
-void ChildProgress::sent(Index index, size_t shard_bytes) {
+void ChildProgress::sent(Index index, size_t shard_bytes, bool bare) {
   const bool replaces = index != cursor();
   Sent& sent = replaces ? sent_[index - next_] : sent_.emplace_back();
   outdated_ -= sent.outdated;
   sent_bytes_ = sent_bytes_ - sent.shard_bytes + shard_bytes;
-  sent = {static_cast<uint32_t>(shard_bytes), false};
+  sent = {static_cast<uint32_t>(shard_bytes), false, bare};
   cursor_bytes_ = 0;
 
   // A replacement that is larger makes the child drop copies from the far end of its lane.
@@ -43,6 +46,10 @@ void ChildProgress::outdate(Index index) {
   if (index >= next_ && index - next_ < sent_.size()) {
     outdated_ += !std::exchange(sent_[index - next_].outdated, true);
   }
+}
+
+void ChildProgress::offer_shard(Index index) {
+  if (!votes_only_ && index - next_ < sent_.size() && sent_[index - next_].bare) outdate(index);
 }
 
 std::optional<Index> ChildProgress::first_outdated() const {

@@ -13,7 +13,9 @@ namespace toruscast {
 class ChildProgress {
  public:
   bool is_open() const { return lane_bytes_ > 0; }
-  // A window never moves back while its link stays up. Closed and opened, it is sent again.
+  bool wants_shards() const { return is_open() && !votes_only_; }
+  // A window never moves back while its link stays up. Closed and opened, it is sent again. If it
+  // asks for shards again, the votes that went without theirs are outdated.
   void move_window(const Window& window);
 
   // The start of the window.
@@ -26,8 +28,9 @@ class ChildProgress {
   bool has_room() const;
   // Remembers the size, so that the copy is not read again only to find that it does not fit.
   bool has_room_for(size_t shard_bytes);
-  // The copy at cursor(), or an outdated one, has been sent.
-  void sent(Index index, size_t shard_bytes);
+  // The copy at cursor(), or an outdated one, has been sent. A bare vote takes the same room as a
+  // whole copy, so its shard can always follow.
+  void sent(Index index, size_t shard_bytes, bool bare = false);
 
   // At the source: the child holds the entries up to `index` whole, and casts its own votes for
   // them. They take room in its lane like copies, but need not be sent.
@@ -36,6 +39,8 @@ class ChildProgress {
 
   // What was sent for `index`, if anything, is not what would be sent now.
   void outdate(Index index);
+  // The vote for `index` stands, and its shard is now at hand.
+  void offer_shard(Index index);
   std::optional<Index> first_outdated() const;
   Index due() const { return first_outdated().value_or(cursor()); }
   // Sends everything from `index` on again.
@@ -45,6 +50,7 @@ class ChildProgress {
   struct Sent {
     uint32_t shard_bytes;
     bool outdated;
+    bool bare;
   };
   using SentList = std::vector<Sent>;
 
@@ -54,6 +60,7 @@ class ChildProgress {
   Index held_;
   Index closed_at_;  // the furthest cursor at which the window was closed
   size_t lane_bytes_ = 0;
+  bool votes_only_ = false;
   SentList sent_;  // from next_ on
   size_t sent_bytes_ = 0;
   size_t cursor_bytes_ = 0;

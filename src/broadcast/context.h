@@ -3,6 +3,7 @@
 #include <array>
 
 #include "broadcast/links.h"
+#include "broadcast/parity_demand.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
 #include "broadcast/store.h"
@@ -17,7 +18,8 @@ struct Context {
       : settings(std::move(node_settings)),
         store(node_store),
         links(node_links),
-        coder(settings.shape.links()),
+        coder(settings.coder()),
+        traffic(settings.full_parity_bytes_per_s),
         now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
     replay.assign(ports.size(), TokenBucket(settings.replay_bytes, kReplayBytesPerS, now));
@@ -34,6 +36,10 @@ struct Context {
     return false;
   }
 
+  // On an overloaded cluster everything is late, and asking for more would only add to the load.
+  // So a timeout for a late entry follows the node's typical wait.
+  Duration timeout(Duration shortest) const { return std::max(shortest, 8 * typical_wait); }
+
   EntryPtr read_for(Port port, Source source, Index index) {
     EntryPtr entry = store.read(source, index);
     if (entry) replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
@@ -44,6 +50,7 @@ struct Context {
   Store& store;
   Links& links;
   const ErasureCoder coder;
+  TrafficMeter traffic;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
   Bytes scratch;                     // for ErasureCoder::cut
@@ -51,8 +58,8 @@ struct Context {
   std::vector<TokenBucket> replay;   // by port: for reading the log, across connections
   std::vector<TokenBucket> repeats;  // by port: for windows that were closed and opened again
   std::vector<TokenBucket> detours;  // by the port that a Detour came in on
-  // The recent mean, over all sources, of how long a majority has taken once more trees had spoken
-  // than there may be liars.
+  // The recent mean, over all sources, of how long a majority of the votes has taken once more
+  // trees had spoken than there may be liars.
   Duration typical_wait{};
   size_t tally_bytes_added = 0;  // since the tallies were last added up
   bool short_of_allowance = false;

@@ -2,12 +2,12 @@
 
 namespace toruscast {
 
-Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context) {
+Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context, bool with_shard) {
   return {entry.source(),
           entry.index(),
           entry.digest(),
           static_cast<uint32_t>(entry.bytes().size()),
-          context.coder.cut(entry, tree, context.scratch),
+          with_shard ? context.coder.cut(entry, tree, context.scratch) : ByteSpan(),
           family};
 }
 
@@ -25,6 +25,18 @@ void Relay::outdate(Tree tree, Index index) {
   for (Port port : context_.ports) {
     if (routes_.out[port.value] == tree) child(port).outdate(index);
   }
+}
+
+void Relay::offer_shard(Tree tree, Index index) {
+  for (Port port : context_.ports) {
+    if (routes_.out[port.value] == tree) child(port).offer_shard(index);
+  }
+}
+
+bool Relay::has_child_that_wants_shards(Tree tree) const {
+  return std::ranges::any_of(context_.ports, [&](Port port) {
+    return routes_.out[port.value] == tree && child(port).wants_shards();
+  });
 }
 
 void Relay::earn(const Entry& decided) {
@@ -90,26 +102,29 @@ bool Relay::may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) 
 
 bool Relay::send(Port port, Index index, const Tally& tally) {
   const Tree tree = routes_.out[port.value];
-  const auto send_if_it_fits = [&](size_t entry_bytes, auto make_copy) {
+  const auto send_if_it_fits = [&](size_t entry_bytes, bool with_shard, auto make_copy) {
     const size_t shard_bytes = context_.coder.shard_bytes(entry_bytes);
     if (index == child(port).cursor() && !child(port).has_room_for(shard_bytes)) return false;
     if (!child(port).holds(index)) context_.links.send(port, make_copy());
     const size_t cost = shard_bytes + kCostPerEntryBytes;
     if (index >= tally.next()) undecided_[port.value].spend(cost);
     if (child(port).is_repeating()) context_.repeats[port.value].spend(cost);
-    child(port).sent(index, shard_bytes);
+    child(port).sent(index, shard_bytes, /*bare=*/!with_shard);
     return true;
   };
 
+  const bool wanted = child(port).wants_shards();
   if (index < tally.next()) {
     const EntryPtr entry = context_.read_for(port, source_, index);
-    return entry && send_if_it_fits(entry->bytes().size(),
-                                    [&] { return copy_of(*entry, family_, tree, context_); });
+    return entry && send_if_it_fits(entry->bytes().size(), wanted, [&] {
+             return copy_of(*entry, family_, tree, context_, wanted);
+           });
   }
   const Tally::Vote* vote = tally.find(tree, index);
   if (!vote || !may_pass_on(tree, *vote, tally)) return false;
-  return send_if_it_fits(vote->entry_bytes, [&] {
-    return Copy{source_, index, vote->digest, vote->entry_bytes, vote->shard, family_};
+  const ByteSpan shard = wanted ? ByteSpan(vote->shard) : ByteSpan();
+  return send_if_it_fits(vote->entry_bytes, !shard.empty(), [&] {
+    return Copy{source_, index, vote->digest, vote->entry_bytes, shard, family_};
   });
 }
 

@@ -15,6 +15,8 @@ namespace toruscast {
 //   undecided    its parent's copy, as it came. That is no vote of this node's, and without it
 //                the nodes would all wait for each other.
 //
+// A child that asks for votes only is sent either of these without its shard.
+//
 // The source may lie too. So where the parent is the source, an undecided copy goes on only if it
 // is this node's own certified vote, or once other trees confirm it. See docs/consensus.md.
 class Relay {
@@ -25,6 +27,9 @@ class Relay {
   const ChildProgress& child(Port port) const { return children_[port.value]; }
   // This node now has something else for `index` than it may have sent down `tree`.
   void outdate(Tree tree, Index index);
+  // It now has the shard that goes with the vote that it may have sent.
+  void offer_shard(Tree tree, Index index);
+  bool has_child_that_wants_shards(Tree tree) const;
 
   // Adds to what may be read and passed on.
   void earn(const Entry& decided);
@@ -55,6 +60,7 @@ class Relay {
   bool blocked_ = false;
 };
 
-Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context);
+Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context,
+             bool with_shard = true);
 
 }  // namespace toruscast

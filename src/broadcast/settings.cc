@@ -5,7 +5,6 @@
 
 #include "torus/trees.h"
 #include "torus/verifier.h"
-#include "wire/erasure_coder.h"
 
 namespace toruscast {
 
@@ -65,9 +64,17 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster,
   return false;
 }
 
+// Parity goes to the trees of the longest axis, one of which may take the long way round it.
+ErasureCoder Settings::coder() const {
+  const auto side = [this](Port port) { return shape.side(shape.direction(port).axis); };
+  Port last;
+  for (Port port; port.value < shape.links(); ++port) last = side(port) >= side(last) ? port : last;
+  return ErasureCoder(shape.links(), Tree(static_cast<uint8_t>((last.value + 1) % shape.links())));
+}
+
 // Three quarters of a lane must hold the largest shard: a parent may not know of the rest.
 size_t Settings::narrowest_lane_bytes() const {
-  return ErasureCoder(shape.links()).shard_bytes(kMaxEntryBytes) * 4 / 3 + 1;
+  return coder().shard_bytes(kMaxEntryBytes) * 4 / 3 + 1;
 }
 
 // Two thirds of an even share, which leaves a third for the busy sources.

@@ -8,7 +8,7 @@
 
 #include "torus/shape.h"
 #include "wire/authenticator.h"
-#include "wire/entry.h"
+#include "wire/erasure_coder.h"
 
 namespace toruscast {
 
@@ -80,6 +80,8 @@ struct Settings {
   size_t tally_bytes = 16 * MiB;
   // How much of the log one neighbour may have read out at full speed: enough for all of it, twice.
   uint64_t replay_bytes = 16384 * MiB;
+  // While it delivers more than this, a node takes parity shards only where it needs them.
+  uint64_t full_parity_bytes_per_s = kDefaultFullParityBytesPerS;
   // Skip what the neighbours no longer keep, without waiting for an operator to say so.
   bool skip_gaps = false;
 
@@ -90,6 +92,7 @@ struct Settings {
   uint64_t nonce = 0;                         // random, and new at every start
   std::function<void(const Entry&)> on_seal;  // if set, it is shown each entry that is proposed
 
+  ErasureCoder coder() const;
   size_t narrowest_lane_bytes() const;
   // What each of a source's own trees may always hold.
   size_t least_lane_bytes() const;

@@ -8,9 +8,6 @@ namespace toruscast {
 namespace {
 
 constexpr Duration kShortestTimeout = 10ms;
-// On an overloaded cluster everything is late, and spares would only add to the load. Each timer
-// would learn that by firing, so all of them also follow the node's typical wait.
-constexpr int kTypicalWaitsToTimeout = 8;
 constexpr int kSmoothing = 16;
 // A block that has grown slow by degrees, or during an overload, has been learned as the usual
 // wait. So however patient the timers are, a long wait tries the spares now and then.
@@ -61,11 +58,12 @@ void SpareTrees::link_down(Port port) {
   for (SpareFamily& spare : families_) spare.link_down(port);
 }
 
-void SpareTrees::decided(const Entry& entry, Family by, Time now) {
+void SpareTrees::decided(const Entry& entry, Family by, Duration starved, Time now) {
   if (by != kOwnFamily) lately_until_ = now + kOnSparesFor;
   Claims<Duration> waits;
   for (Port port : context_.ports) waits.add(timers_[port.value].elapsed(now));
-  const Duration wait = waits.reached_by(context_.settings.fault_budget + 1);
+  const Duration wait =
+      std::max(waits.reached_by(context_.settings.fault_budget + 1) - starved, Duration());
   context_.typical_wait += (wait - context_.typical_wait) / kSmoothing;
 
   for (OverdueTimer& timer : timers_) timer.advance(entry.index() + 1, by != kOwnFamily, now);
@@ -86,10 +84,9 @@ void SpareTrees::close_all() {
 }
 
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
-Time SpareTrees::open_lanes(Time now) {
+Time SpareTrees::open_lanes(Time not_before, Time now) {
   const Tally& tally = own_.tally();
-  const Duration timeout =
-      std::max(kShortestTimeout, kTypicalWaitsToTimeout * context_.typical_wait);
+  const Duration timeout = context_.timeout(kShortestTimeout);
   for (Port port : context_.ports) {
     if (const auto newest = tally.newest(own_.routes().in[port.value])) {
       timers_[port.value].watch(*newest, timeout, now);
@@ -101,14 +98,14 @@ Time SpareTrees::open_lanes(Time now) {
   for (OverdueTimer& timer : timers_) {
     if (waits_for_disk) timer.stop();
     if (now >= next_probe_) timer.hasten(kLongWait);
-    if (const auto overdue = timer.fire(now)) {
+    if (const auto overdue = now < not_before ? std::nullopt : timer.fire(now)) {
       next_probe_ = now + kProbeInterval;
       for (SpareFamily& spare : families_) {
         activate(spare);
         spare.open_all(*overdue, now);
       }
     }
-    wake = std::min(wake, timer.deadline());
+    wake = std::min(wake, std::max(timer.deadline(), not_before));
   }
   for (SpareFamily* spare : active_) wake = std::min(wake, spare->serve_children(now));
   return wake;

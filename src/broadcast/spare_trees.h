@@ -23,13 +23,15 @@ class SpareTrees {
   void receive(Port port, const Window& window);
   void link_down(Port port);
 
-  // `by` is the family whose majority decided the entry.
-  void decided(const Entry& entry, Family by, Time now);
+  // `by` is the family whose majority decided the entry. It had been `starved` of shards for so
+  // long.
+  void decided(const Entry& entry, Family by, Duration starved, Time now);
   void pass_gap(Index next, Time now);
   void close_all();
 
-  // Opens the lanes that this node or its children need. Returns when to call it again.
-  Time open_lanes(Time now);
+  // Opens the lanes that this node or its children need, but none for its own sake until
+  // `not_before`. Returns when to call it again.
+  Time open_lanes(Time not_before, Time now);
   bool send_round();
   bool is_blocked() const;
 

@@ -36,6 +36,8 @@ void Stream::link_down(Port port) {
 void Stream::receive(Port port, const Copy& copy) {
   ++context_.port_status[port.value].copies;
   stirred_ |= copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
+  if (copy.family == kOwnFamily && !copy.shard.empty())
+    parity_.note_copy(routes().in[port.value], copy.index, context_.now);
 }
 
 void Stream::receive(Port port, const Window& window) {
@@ -136,13 +138,22 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   const bool may_be_left_over = controller_.generation() > Generation() &&
                                 next() > controller_.fence() &&
                                 next() - controller_.fence() <= kWindowEntries;
-  const std::bitset<kMaxLinks> outvoted = own_.decided(*entry);
+  const auto [silent, outvoted] = own_.decided(*entry);
+  TreeSet silent_data;
+  bool false_data = false;
   for (Port port : context_.ports) {
+    if (const Tree tree = routes().in[port.value]; !context_.coder.carries_parity(tree)) {
+      silent_data[tree.value] = silent[port.value];
+      false_data = false_data || outvoted[port.value];
+    }
     if (!outvoted[port.value] || may_be_left_over) continue;
     ++context_.port_status[port.value].bad_copies;
     stats_.note_outvoted(port);
   }
-  spares_.decided(*entry, by, context_.now);
+  const Time now = context_.now;
+  spares_.decided(*entry, by, now - parity_.starved_since().value_or(now), now);
+  parity_.decided(entry->index(), silent_data, false_data, now);
+  context_.traffic.add(entry->bytes().size(), now);
   if (source_port_) compare_with_staged(*entry);
   context_.store.append(entry);
   follow_store();

@@ -83,6 +83,7 @@ class Stream {
   void follow_store();
 
   // In stream_report.cc.
+  Time mind_parity(Time now);
   void weigh_source_range(Time now);
   void track_head(Time now);
   void mind_retention(Time now);
@@ -102,6 +103,7 @@ class Stream {
   const Source source_;
   const std::optional<Port> source_port_;  // if the source is a neighbour
   TreeFamily own_;
+  ParityDemand parity_;
   SpareTrees spares_;
   HeadTracker heads_;
   SourceLimiter limiter_;

@@ -15,6 +15,10 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceAfterGap = 250ms;
 // How often between two ticks a child may be told only that a spare's hearsay has changed.
 constexpr int kMostSpareChangesPerTick = 8;
+// An entry that has its majority waits at least this long for the data trees.
+constexpr Duration kShortestParityTimeout = 4ms;
+// Parity is much cheaper than the spares, so they wait this many of its timeouts.
+constexpr int kParityTimeoutsBeforeSpares = 4;
 
 }  // namespace
 
@@ -24,7 +28,10 @@ void Stream::report(Time now, bool tick) {
   news_for_tick_ = false;
   stirred_ = context_.store.congested(source());  // then decide() has not looked
   wake_at_ = std::min(wake_at_, backfill_.step(now));
-  if (window_open_) wake_at_ = std::min(wake_at_, spares_.open_lanes(now));
+  if (window_open_) {
+    const Time spares_after = mind_parity(now);
+    wake_at_ = std::min(wake_at_, spares_.open_lanes(spares_after, now));
+  }
   stirred_ = stirred_ || backfill_.is_busy();
   for (Port port : context_.ports) {
     if (!context_.port_status[port.value].up) continue;
@@ -38,6 +45,16 @@ void Stream::report(Time now, bool tick) {
     }
     if (has_room(port)) report_range(port, tick);
   }
+}
+
+// Returns the time until which parity alone should be tried.
+Time Stream::mind_parity(Time now) {
+  const Duration timeout = context_.timeout(kShortestParityTimeout);
+  const bool is_heavy = context_.traffic.is_heavy();
+  const bool is_starved = is_heavy && own_.tally().is_starved();
+  wake_at_ = std::min(wake_at_, parity_.update(is_starved, timeout, now));
+  own_.set_declines_parity(is_heavy && !parity_.is_needed());
+  return is_starved ? *parity_.starved_since() + kParityTimeoutsBeforeSpares * timeout : now;
 }
 
 // If not, it tries again at the next step.

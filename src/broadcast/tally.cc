@@ -19,18 +19,20 @@ void Tally::advance(Index next) {
   INVARIANT(next >= next_);
   next_ = next;
   news_ = true;
+  starved_ = false;
   for (Lane& lane : lanes_) {
     const auto kept = place_of(lane.votes, next);
-    for (auto vote = lane.votes.begin(); vote != kept; ++vote) lane.bytes -= vote->shard.size();
+    for (auto vote = lane.votes.begin(); vote != kept; ++vote) lane.bytes -= vote->lane_bytes;
     lane.votes.erase(lane.votes.begin(), kept);
   }
 }
 
 Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder, bool certified) {
   if (copy.index < next_) return Verdict::kLate;
+  const auto shard_bytes = static_cast<uint32_t>(coder.shard_bytes(copy.entry_bytes));
   if (copy.index - next_ >= kWindowEntries || copy.entry_bytes == 0 ||
       copy.entry_bytes > kMaxEntryBytes ||
-      copy.shard.size() != coder.shard_bytes(copy.entry_bytes)) {
+      (!copy.shard.empty() && copy.shard.size() != shard_bytes)) {
     return Verdict::kRefused;
   }
 
@@ -41,16 +43,20 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder
   const bool replaces = place != lane.votes.end() && place->index == copy.index;
   if (replaces) {
     const bool same = place->digest == copy.digest && place->entry_bytes == copy.entry_bytes &&
-                      same_bytes(place->shard, copy.shard);
+                      (copy.shard.empty() || same_bytes(place->shard, copy.shard));
     // A certified vote is final, so no copy replaces it.
     if (place->certified || (same && !certified)) return Verdict::kRepeated;
-    lane.bytes -= place->shard.size();
+    lane.bytes -= place->lane_bytes;
   } else {
     place = lane.votes.emplace(place);
   }
-  *place = {
-      copy.index, copy.digest, copy.entry_bytes, {copy.shard.begin(), copy.shard.end()}, certified};
-  lane.bytes += copy.shard.size();
+  *place = {copy.index,
+            copy.digest,
+            copy.entry_bytes,
+            shard_bytes,
+            {copy.shard.begin(), copy.shard.end()},
+            certified};
+  lane.bytes += shard_bytes;
   news_ = news_ || copy.index == next_;
 
   fit(lane);
@@ -61,7 +67,7 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder
 // The copies needed last go first. An honest parent counts alike, and will send them again.
 void Tally::fit(Lane& lane) const {
   while (lane.bytes > lane_bytes_) {
-    lane.bytes -= lane.votes.back().shard.size();
+    lane.bytes -= lane.votes.back().lane_bytes;
     lane.votes.pop_back();
   }
 }
@@ -95,6 +101,7 @@ size_t Tally::trees_for(Index index, const Digest& digest) const {
 
 EntryPtr Tally::majority_entry(const ErasureCoder& coder) {
   if (!std::exchange(news_, false)) return nullptr;
+  starved_ = false;
   const size_t trees = lanes_.size();
   const size_t majority = trees / 2 + 1;
 
@@ -114,7 +121,9 @@ EntryPtr Tally::majority_entry(const ErasureCoder& coder) {
       }
     }
     if (agreeing >= majority) {
-      return coder.rebuild(candidate->digest, candidate->entry_bytes, shards, suspects_);
+      EntryPtr entry = coder.rebuild(candidate->digest, candidate->entry_bytes, shards, suspects_);
+      starved_ = !entry;
+      return entry;
     }
   }
   return nullptr;

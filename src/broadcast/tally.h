@@ -17,6 +17,7 @@ class Tally {
     Index index;
     Digest digest;
     uint32_t entry_bytes;
+    uint32_t lane_bytes;  // what it counts for in its lane, with its shard or without
     Bytes shard;
     bool certified = false;  // this node's own vote as an acceptor, and not a parent's copy
   };
@@ -49,6 +50,8 @@ class Tally {
   // The entry at next(), if a strict majority of the trees agree on it. Asked again, it answers
   // null until a tree says something new about that index.
   EntryPtr majority_entry(const ErasureCoder& coder);
+  // The last answer was null, although a majority agree: too few of them have brought true shards.
+  bool is_starved() const { return starved_; }
 
   // Whether the tree's last copy to be judged was false. Its shards are then tried last.
   void suspect(Tree tree, bool was_false) { suspects_[tree.value] = was_false; }
@@ -70,6 +73,7 @@ class Tally {
   Index next_;
   TreeSet suspects_;
   bool news_ = false;  // about next_
+  bool starved_ = false;
 };
 
 }  // namespace toruscast

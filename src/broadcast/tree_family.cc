@@ -51,30 +51,33 @@ Tally::Verdict TreeFamily::count(Tree tree, const Copy& copy, bool certified) {
   const Tally::Verdict verdict = tally_.add(tree, copy, context_.coder, certified);
   if (verdict == Tally::Verdict::kCounted) {
     relay_.outdate(tree, copy.index);
-    context_.tally_bytes_added += copy.shard.size();
+    context_.tally_bytes_added += context_.coder.shard_bytes(copy.entry_bytes);
   }
   return verdict;
 }
 
-std::bitset<kMaxLinks> TreeFamily::decided(const Entry& entry) {
-  std::bitset<kMaxLinks> outvoted;
+TreeFamily::Turnout TreeFamily::decided(const Entry& entry) {
+  Turnout turnout;
   for (Port port : context_.ports) {
     const Tree tree = routes_.in[port.value];
-    if (const Tally::Vote* vote = tally_.find(tree, entry.index())) {
-      const Copy truth = copy_of(entry, id_, tree, context_);
-      const bool was_true = vote->digest == truth.digest &&
-                            vote->entry_bytes == truth.entry_bytes &&
-                            same_bytes(vote->shard, truth.shard);
-      tally_.suspect(tree, !was_true);
-      if (was_true) continue;
-      outvoted.set(port.value);
+    const Tally::Vote* vote = tally_.find(tree, entry.index());
+    const bool was_true = vote && vote->digest == entry.digest() &&
+                          vote->entry_bytes == entry.bytes().size() &&
+                          (vote->shard.empty() ||
+                           context_.coder.is_shard_of(entry, tree, vote->shard, context_.scratch));
+    if (vote) tally_.suspect(tree, !was_true);
+    turnout.silent[port.value] = !vote || vote->shard.empty();
+    turnout.outvoted[port.value] = vote && !was_true;
+    if (!was_true) {
+      relay_.outdate(tree, entry.index());
+    } else if (vote->shard.empty()) {
+      relay_.offer_shard(tree, entry.index());
     }
-    relay_.outdate(tree, entry.index());
   }
   relay_.earn(entry);
   decided_bytes_ += context_.coder.shard_bytes(entry.bytes().size());
   tally_.advance(entry.index() + 1);
-  return outvoted;
+  return turnout;
 }
 
 // What it has passed on of these entries may be false, and will not be judged.
@@ -89,7 +92,17 @@ void TreeFamily::pass_gap(Index next) {
   tally_.advance(next);
 }
 
-// A parent hears of the window before it has used up a quarter, so it is not kept waiting.
+// A demand for parity goes up the tree, so a node that needs it gets all that its six paths can
+// bring, and never waits for a node above it to decide.
+bool TreeFamily::takes_votes_only(Port port) const {
+  const Tree tree = routes_.in[port.value];
+  return declines_parity_ && context_.coder.carries_parity(tree) &&
+         !relay_.has_child_that_wants_shards(tree);
+}
+
+// A parent hears of the window before it has used up a quarter, so it is not kept waiting. It hears
+// at once that shards are wanted, but only in passing that they are not. So a liar that keeps
+// changing its mind cannot send a stream of frames up the tree.
 bool TreeFamily::report_window(Port port, bool urgent, Index overdue) {
   Parent& parent = parents_[port.value];
   Window& told = parent.told;
@@ -100,14 +113,16 @@ bool TreeFamily::report_window(Port port, bool urgent, Index overdue) {
   if (!parent.open) return true;
 
   const auto lane_bytes = static_cast<uint32_t>(tally_.lane_bytes());
-  if (told.lane_bytes == lane_bytes && told.overdue == overdue) {
-    if (told.next == next) return true;
+  const bool votes_only = takes_votes_only(port);
+  if (told.lane_bytes == lane_bytes && told.overdue == overdue &&
+      (votes_only || !told.votes_only)) {
+    if (told.next == next && told.votes_only == votes_only) return true;
     if (!urgent && !parent.is_waiting && next - told.next < kWindowEntries / 4 &&
         decided_bytes_ - parent.decided_bytes < lane_bytes / 4) {
       return false;
     }
   }
-  context_.links.send(port, told = {source_, next, lane_bytes, id_, overdue});
+  context_.links.send(port, told = {source_, next, lane_bytes, id_, overdue, votes_only});
   parent.decided_bytes = decided_bytes_;
   parent.is_waiting = false;
   return true;

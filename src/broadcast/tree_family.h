@@ -24,6 +24,8 @@ class TreeFamily {
   bool is_open(Port port) const { return parents_[port.value].open; }
   void set_open(Port port, bool open);
   void set_lane_bytes(size_t bytes);
+  // Whether this node itself can do without parity shards. It still takes those that a child wants.
+  void set_declines_parity(bool declines) { declines_parity_ = declines; }
   void link_down(Port port);
 
   // These two return whether the tally has changed.
@@ -31,9 +33,13 @@ class TreeFamily {
   bool add_certified_vote(const Entry& entry);
 
   EntryPtr majority_entry() { return tally_.majority_entry(context_.coder); }
-  // The entry at the start of the window has been decided, by whichever family. Returns the ports
-  // on which something else had come.
-  std::bitset<kMaxLinks> decided(const Entry& entry);
+  // What had come of an entry when it was decided, by port.
+  struct Turnout {
+    std::bitset<kMaxLinks> silent;
+    std::bitset<kMaxLinks> outvoted;
+  };
+  // The entry at the start of the window has been decided, by whichever family.
+  Turnout decided(const Entry& entry);
   uint64_t decided_bytes() const { return decided_bytes_; }  // of one tree's shards
   // The stream goes on at `next`, past entries that will not be decided here.
   void pass_gap(Index next);
@@ -56,6 +62,7 @@ class TreeFamily {
   };
 
   Tally::Verdict count(Tree tree, const Copy& copy, bool certified);
+  bool takes_votes_only(Port port) const;
 
   Context& context_;
   const Source source_;
@@ -66,6 +73,7 @@ class TreeFamily {
   Relay relay_;
   std::array<Parent, kMaxLinks> parents_;  // by port
   uint64_t decided_bytes_ = 0;
+  bool declines_parity_ = false;
 };
 
 }  // namespace toruscast

@@ -67,6 +67,7 @@ struct Config {
 
   uint64_t memory_bytes = 64 * MiB;
   size_t max_state_keys = kDefaultStateKeys;  // of each controller
+  uint64_t full_parity_bytes_per_s = kDefaultFullParityBytesPerS;
   LogLimits log;
   bool skip_gaps = false;
   // Under load, the time between two turns. By default a node finds its own.

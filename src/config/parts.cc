@@ -49,6 +49,9 @@ void read_cluster(Section& top, Config& config) {
 
 void read_tuning(Section& top, Config& config) {
   if (top.has("memory_bytes")) config.memory_bytes = top.number("memory_bytes", kMinMemoryBytes);
+  if (top.has("full_parity_bytes_per_s")) {
+    config.full_parity_bytes_per_s = top.number("full_parity_bytes_per_s");
+  }
   if (top.has("pace_us")) {
     config.pace = std::chrono::microseconds(top.number("pace_us", 0, 100'000));
   }

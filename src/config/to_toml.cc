@@ -62,6 +62,7 @@ void write_node(std::string& out, const Config& config) {
   line(out, "socket_mode = 0o{:o}", config.socket_mode);
   line(out, "memory_bytes = {}", config.memory_bytes);
   line(out, "max_state_keys = {}", config.max_state_keys);
+  line(out, "full_parity_bytes_per_s = {}", config.full_parity_bytes_per_s);
   if (config.pace) line(out, "pace_us = {}", config.pace->count());
   line(out, "skip_gaps = {}", config.skip_gaps);
 }

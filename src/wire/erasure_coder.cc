@@ -67,59 +67,82 @@ struct ErasureCoder::Code {
   }
 
   size_t majority;
-  std::vector<Sum> shard;  // by tree
+  std::vector<Sum> shard;  // by row
   std::vector<Decoder> decoders;
 };
 
-ErasureCoder::ErasureCoder(size_t trees) : code_(Code::of(trees)), majority_(code_.majority) {}
+ErasureCoder::ErasureCoder(size_t trees, Tree first_data_tree)
+    : code_(Code::of(trees)),
+      trees_(trees),
+      majority_(code_.majority),
+      first_(first_data_tree.value) {}
 
 ByteSpan ErasureCoder::cut(const Entry& entry, Tree tree, Bytes& scratch) const {
   const ByteSpan bytes = entry.bytes();
   const size_t size = shard_bytes(bytes.size());
   const size_t last = majority_ - 1;
-  if (tree.value < last) return bytes.subspan(tree.value * size, size);
+  const size_t row = row_of(tree);
+  if (row <= last && (row + 1) * size <= bytes.size()) return bytes.subspan(row * size, size);
 
   // Scratch holds the last data shard, padded, and then the result.
   if (scratch.size() < 2 * size) scratch.resize(2 * size);
   std::fill(copy_bytes(bytes.subspan(last * size), scratch.data()), &scratch[size], 0);
-  if (tree.value == last) return {scratch.data(), size};
+  if (row == last) return {scratch.data(), size};
 
   Inputs data;
   for (size_t i = 0; i < last; ++i) data[i] = &bytes[i * size];
   data[last] = scratch.data();
-  code_.shard[tree.value](data, &scratch[size], size);
+  code_.shard[row](data, &scratch[size], size);
   return {&scratch[size], size};
+}
+
+bool ErasureCoder::is_shard_of(const Entry& entry, Tree tree, ByteSpan shard,
+                               Bytes& scratch) const {
+  const size_t size = shard_bytes(entry.bytes().size());
+  if (carries_parity(tree) || shard.size() != size)
+    return same_bytes(shard, cut(entry, tree, scratch));
+  const ByteSpan rest = entry.bytes().subspan(row_of(tree) * size);
+  const size_t unpadded = std::min(size, rest.size());
+  return same_bytes(shard.first(unpadded), rest.first(unpadded)) &&
+         std::ranges::all_of(shard.subspan(unpadded), [](uint8_t byte) { return byte == 0; });
 }
 
 // A liar may vote for the true digest and alter its shard, and a shard alone cannot be checked. So
 // majorities are tried until one hashes right: at most 15 of them with six trees, and usually one.
 EntryPtr ErasureCoder::rebuild(const Digest& digest, size_t entry_bytes, const Shards& shards,
                                TreeSet suspects) const {
+  Shards rows;
   TreeSet silent;
-  for (size_t tree = 0; tree < kMaxLinks; ++tree) silent[tree] = shards[tree].empty();
+  TreeSet suspect;
+  for (Tree tree; tree.value < trees_; ++tree) {
+    const size_t row = row_of(tree);
+    rows[row] = shards[tree.value];
+    silent[row] = rows[row].empty();
+    suspect[row] = suspects[tree.value];
+  }
 
   for (bool with_suspects : {false, true}) {
     for (const Decoder& decoder : code_.decoders) {
-      if ((decoder.from & silent).any() || (decoder.from & suspects).any() != with_suspects)
+      if ((decoder.from & silent).any() || (decoder.from & suspect).any() != with_suspects)
         continue;
-      EntryPtr entry = Entry::decode(join(decoder, entry_bytes, shards));
+      EntryPtr entry = Entry::decode(join(decoder, entry_bytes, rows));
       if (entry && entry->digest() == digest && entry->body_matches()) return entry;
     }
   }
   return nullptr;
 }
 
-Bytes ErasureCoder::join(const Decoder& decoder, size_t entry_bytes, const Shards& shards) const {
+Bytes ErasureCoder::join(const Decoder& decoder, size_t entry_bytes, const Shards& rows) const {
   Inputs chosen;
-  for (size_t tree = 0, count = 0; count < majority_; ++tree) {
-    if (decoder.from[tree]) chosen[count++] = shards[tree].data();
+  for (size_t row = 0, count = 0; count < majority_; ++row) {
+    if (decoder.from[row]) chosen[count++] = rows[row].data();
   }
   const size_t size = shard_bytes(entry_bytes);
   Bytes bytes;
   bytes.reserve(majority_ * size);
   for (size_t i = 0; i < majority_; ++i) {
     if (decoder.from[i]) {
-      bytes.insert(bytes.end(), shards[i].begin(), shards[i].end());
+      bytes.insert(bytes.end(), rows[i].begin(), rows[i].end());
     } else {
       bytes.resize(bytes.size() + size);
       decoder.data[i](chosen, &bytes[i * size], size);

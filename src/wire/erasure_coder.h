@@ -17,12 +17,17 @@ using TreeSet = std::bitset<kMaxLinks>;
 // decide an entry also bring it, and six trees carry it one and a half times.
 class ErasureCoder {
  public:
-  explicit ErasureCoder(size_t trees);
+  // The data shards go to a majority of the trees, counted cyclically from `first_data_tree`.
+  explicit ErasureCoder(size_t trees, Tree first_data_tree = {});
+
+  bool carries_parity(Tree tree) const { return row_of(tree) >= majority_; }
 
   size_t shard_bytes(size_t entry_bytes) const { return (entry_bytes + majority_ - 1) / majority_; }
 
   // What `tree` carries of `entry`. Points into the entry or into `scratch`.
   ByteSpan cut(const Entry& entry, Tree tree, Bytes& scratch) const;
+  // Whether cut() would give these bytes.
+  bool is_shard_of(const Entry& entry, Tree tree, ByteSpan shard, Bytes& scratch) const;
 
   // The entry with this digest, its body checked, if a majority of the shards are true to it.
   // Each shard that is present has shard_bytes(entry_bytes) bytes. Suspects are tried last.
@@ -32,10 +37,15 @@ class ErasureCoder {
  private:
   struct Code;
   struct Decoder;
-  Bytes join(const Decoder& decoder, size_t entry_bytes, const Shards& shards) const;
+  size_t row_of(Tree tree) const {
+    return tree.value >= first_ ? tree.value - first_ : tree.value + trees_ - first_;
+  }
+  Bytes join(const Decoder& decoder, size_t entry_bytes, const Shards& rows) const;
 
   const Code& code_;
+  size_t trees_;
   size_t majority_;
+  size_t first_;
 };
 
 }  // namespace toruscast

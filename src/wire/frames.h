@@ -14,7 +14,7 @@ namespace toruscast {
 
 // Between any two neighbours. Within a family the link tells the tree, so no frame names one.
 
-// Parent to child: this tree's vote for an entry, and its shard of the payload.
+// Parent to child: this tree's vote for an entry, and its shard of the payload or nothing.
 struct Copy {
   Source source;
   Index index;
@@ -33,7 +33,8 @@ struct Window {
   Family family = kOwnFamily;
   // In a spare: this entry is overdue at my node or below it. If you lack it too, ask your parent.
   Index overdue;
-  auto fields() { return std::tie(source, family, next, lane_bytes, overdue); }
+  bool votes_only = false;  // leave the shards out
+  auto fields() { return std::tie(source, family, next, lane_bytes, overdue, votes_only); }
 };
 
 // Where one spare tree says that a stream ends. `hearsay` is as below; by default it says nothing.

@@ -72,6 +72,7 @@ TEST(Config, ReadsBackWhatItWrites) {
   config.pid_file = "/run/pid";
   config.memory_bytes = 100 * MiB;
   config.skip_gaps = true;
+  config.full_parity_bytes_per_s = 7;
   config.log = {.segment_bytes = MiB, .retain_bytes = 0, .retain_age = 90s, .spare_bytes = 3 * MiB};
   config.controllers[0].source = Source(44);
 
@@ -84,6 +85,7 @@ TEST(Config, ReadsBackWhatItWrites) {
   EXPECT_EQ(again.pid_file, "/run/pid");
   EXPECT_EQ(again.memory_bytes, 100 * MiB);
   EXPECT_TRUE(again.skip_gaps);
+  EXPECT_EQ(again.full_parity_bytes_per_s, 7u);
   EXPECT_EQ(again.log.segment_bytes, MiB);
   EXPECT_EQ(again.log.retain_bytes, 0);
   EXPECT_EQ(again.log.retain_age, 90s);

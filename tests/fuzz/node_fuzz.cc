@@ -46,6 +46,7 @@ Settings choose_settings(Choices& choose) {
           .fault_budget = shape.max_fault_budget(),
           .controllers = {controller},
           .tally_bytes = MiB,
+          .full_parity_bytes_per_s = choose.flag() ? 0 : MiB,
           .skip_gaps = choose.flag(),
           .signer = self == kController ? key : nullptr};
 }
@@ -283,7 +284,8 @@ class Siege final : public Links {
       if (auto* copy = std::get_if<Copy>(&its_own)) {
         const NodeId root = roots[copy->family.value % roots.size()];
         const Routes routes = routes_at(settings_.shape, root, settings_.self);
-        copy->shard = ErasureCoder(links()).cut(entry, routes.in[port.value], scratch);
+        if (!choose_.rarely())
+          copy->shard = settings_.coder().cut(entry, routes.in[port.value], scratch);
       }
       if (auto* detour = std::get_if<Detour>(&its_own); detour && choose_.flag())
         detour->from = port;
@@ -324,8 +326,12 @@ class Siege final : public Links {
       case kKind<Copy>:
         return Copy{source, index, digest, choose_.near(uint32_t(bytes.size())), {}, family()};
       case kKind<Window>:
-        return Window{source, index, choose_.near(uint32_t{128 * KiB}), family(),
-                      choose_.flag() ? choose_.near(index) : Index()};
+        return Window{source,
+                      index,
+                      choose_.near(uint32_t{128 * KiB}),
+                      family(),
+                      choose_.flag() ? choose_.near(index) : Index(),
+                      choose_.flag()};
       case kKind<RangeAdvert>:
         return RangeAdvert{source,
                            choose_.flag() ? index : choose_.near(Index{1}),

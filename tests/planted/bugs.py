@@ -64,6 +64,18 @@ BUGS = {
     "no-memory-for-the-spares": [
         ("node/node.cc", "tally_bytes + kSpareReserveBytes;", "tally_bytes / 64;"),
     ],
+    "parity-is-never-asked-for": [
+        ("broadcast/parity_demand.cc", "  needed_ = true;", ""),
+    ],
+    "parity-goes-although-a-tree-is-silent": [
+        ("broadcast/parity_demand.cc", "if (owed.since < now - timeout_) last_needed_ = now;", ""),
+    ],
+    "a-request-for-parity-is-not-passed-up": [
+        ("broadcast/relay.cc", "&& child(port).wants_shards();", "&& false;"),
+    ],
+    "bare-votes-never-get-their-shards": [
+        ("broadcast/child_progress.cc", "++index) offer_shard(index);", "++index) continue;"),
+    ],
     "no-signature-check": [
         ("broadcast/stream.cc", "if (!controller_.has_signed(",
          "if (false && !controller_.has_signed("),
@@ -78,7 +90,7 @@ BUGS = {
         ("wire/entry.cc", "stretch.size() > 2 * sizeof(Digest)", "stretch.size() >= 2 * sizeof(Digest)"),
     ],
     "no-replacement-of-copies": [
-        ("broadcast/tally.cc", "lane.bytes -= place->shard.size();", "return Verdict::kRepeated;"),
+        ("broadcast/tally.cc", "lane.bytes -= place->lane_bytes;", "return Verdict::kRepeated;"),
     ],
     "no-relaying-of-undecided-copies": [
         ("broadcast/relay.cc", "if (!vote || !may_pass_on(", "if (true || !may_pass_on("),
@@ -232,6 +244,9 @@ SCRIPTED = {
     "a-checked-seal-covers-any-entry": ("sim_test", "StretchAtANode.ASealThat*"),
     "a-checked-seal-holds-for-every-key": ("sim_test", "StretchAtANode.AKeysTerm*"),
     "a-stretch-of-one-may-be-spelt-out": ("wire_test", "Stretch.OfOneEntry*"),
+    "parity-goes-although-a-tree-is-silent": ("sim_test", "*ParityWithout*"),
+    "a-request-for-parity-is-not-passed-up": ("sim_test", "*Parity*"),
+    "bare-votes-never-get-their-shards": ("sim_test", "*Parity*"),
     "rates-count-compressed-bytes": ("sim_test", "Flood.CompressionBuys*"),
     "an-entry-expands-without-a-bound": ("wire_test", "Entry.MustFit*"),
     "a-match-may-have-offset-zero": ("wire_test", "Compression.*"),

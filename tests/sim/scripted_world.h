@@ -15,6 +15,8 @@ class ScriptedWorld : public testing::Test {
   explicit ScriptedWorld(std::string_view shape)
       : world({.shape = *Shape::parse(shape), .controllers = {kController}}) {}
 
+  explicit ScriptedWorld(WorldOptions options) : world(std::move(options)) {}
+
   void SetUp() override {
     publish(1);
     ASSERT_TRUE(world.settle(kCatchUpBound));

@@ -7,14 +7,15 @@ namespace {
 
 TEST(Frames, AreLaidOutAsDocumented) {
   Bytes bytes;
-  encode_frame(Window{Source{0x0102}, Index{3}, 0x0400, Family{1}, Index{5}}, bytes);
+  encode_frame(Window{Source{0x0102}, Index{3}, 0x0400, Family{1}, Index{5}, true}, bytes);
   EXPECT_EQ(to_hex(bytes),
             "02"
             "02010000"
             "01"
             "0300000000000000"
             "00040000"
-            "0500000000000000");
+            "0500000000000000"
+            "01");
 }
 
 TEST(Frames, DecodeOnlyAtTheirExactLength) {

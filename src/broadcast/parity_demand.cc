@@ -1,0 +1,69 @@
+#include "broadcast/parity_demand.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace toruscast {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+// The hold doubles each time that parity is asked for, and halves for each kHalfLife without it. So
+// a hiccup costs few bytes, and a liar that behaves until parity is gone can seldom cause a delay.
+constexpr Duration kShortestHold = 250ms;
+constexpr Duration kLongestHold = 32s;
+constexpr Seconds kHalfLife = 8s;
+
+// Traffic is heavy from when the bucket holds this much of the light rate until it is empty.
+constexpr Seconds kHeavyLevel = 50ms;
+constexpr Seconds kBucketSize = 1s;
+
+}  // namespace
+
+Time ParityDemand::update(bool is_starved, Duration timeout, Time now) {
+  timeout_ = timeout;
+  if (!is_starved) {
+    starved_since_.reset();
+    return Time::max();
+  }
+  if (!starved_since_) starved_since_ = now;
+  if (needed_) return Time::max();
+  if (now < *starved_since_ + timeout) return *starved_since_ + timeout;
+
+  const auto doubled = 2 * hold_ * std::exp2(-((now - last_needed_ - hold_) / kHalfLife));
+  hold_ = std::clamp(duration_cast<Duration>(doubled), kShortestHold, kLongestHold);
+  needed_ = true;
+  last_needed_ = now;
+  owed_ = {};
+  return Time::max();
+}
+
+void ParityDemand::settle(Tree tree, Time now) {
+  if (std::exchange(owed_[tree.value], {}).since < now - timeout_) last_needed_ = now;
+}
+
+// Parity goes only at a decision, so it is still there for the next entry of a quiet source.
+void ParityDemand::decided(Index index, TreeSet silent, bool any_false, Time now) {
+  const bool was_starved_for_long = starved_since_ && now >= *starved_since_ + timeout_;
+  starved_since_.reset();
+  if (!needed_) return;
+
+  if (any_false || was_starved_for_long) last_needed_ = now;
+  for (size_t tree = 0; tree < kMaxLinks; ++tree) {
+    Owed& owed = owed_[tree];
+    if (owed.since < now - timeout_) last_needed_ = now;
+    if (silent[tree] && owed.since == Time::max()) owed = {index, now};
+  }
+  needed_ = now < last_needed_ + hold_;
+}
+
+void TrafficMeter::add(size_t entry_bytes, Time now) {
+  const double leaked = leak_per_s_ * Seconds(now - std::exchange(measured_at_, now)).count();
+  if (leaked > level_) heavy_ = false;
+  level_ = std::min(std::max(level_ - leaked, 0.0) + static_cast<double>(entry_bytes),
+                    leak_per_s_ * kBucketSize.count());
+  if (level_ >= leak_per_s_ * kHeavyLevel.count()) heavy_ = true;
+}
+
+}  // namespace toruscast

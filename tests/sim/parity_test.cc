@@ -1,0 +1,190 @@
+// Parity on demand: what it saves, and what a fault may cost. All times are simulated.
+#include "lab/sim/box.h"
+#include "tests/sim/scripted_world.h"
+
+namespace toruscast::lab {
+namespace {
+
+// No node asks for parity sooner than this, so a message that is faster has not waited for it.
+constexpr Duration kTimeout = 4ms;
+constexpr size_t kMessageBytes = 2 * KiB;
+
+class Parity : public ScriptedWorld {
+ protected:
+  explicit Parity(uint64_t full_parity_bytes_per_s = 0)
+      : ScriptedWorld({.shape = *Shape::parse("5x4x4"),
+                       .controllers = {kController},
+                       .tally_bytes = 140 * KiB,
+                       .full_parity_bytes_per_s = full_parity_bytes_per_s}) {}
+
+  void SetUp() override {
+    ScriptedWorld::SetUp();
+    for (NodeId node : world.nodes()) {
+      if (node != kController) healthy.push_back(node);
+      count_shards_at(node);
+    }
+    deliver(100, 30ms);
+  }
+
+  void count_shards_at(NodeId node) {
+    world.machine(node).intercept({.on_receive = [this, node](Port, const Frame& frame) {
+      const Copy* copy = std::get_if<Copy>(&frame);
+      if (copy) (copy->shard.empty() ? bare_votes : shards)[node] += 1;
+      return true;
+    }});
+  }
+
+  // Publishes messages one by one. Returns how many of them waited for a timeout somewhere.
+  int deliver(int messages, Duration pause) {
+    shards.clear();
+    bare_votes.clear();
+    int delayed = 0;
+    for (int message = 0; message < messages; ++message) {
+      const Seq seq = world.ledger().last_seq(kSource) + 1;
+      const auto everywhere = [&] {
+        return std::ranges::all_of(
+            healthy, [&](NodeId node) { return world.machine(node).delivered(kSource) >= seq; });
+      };
+      world.publish(kSource, kMessageBytes);
+      world.run_for(kTimeout);
+      delayed += !everywhere();
+      EXPECT_TRUE(world.run_until(everywhere, 5 * kTimeout)) << world.lagging(healthy, {kSource});
+      world.run_for(pause);
+    }
+    return delayed;
+  }
+
+  // The nodes that got more than four shards of the last `messages`.
+  size_t nodes_with_parity(int messages) {
+    return std::ranges::count_if(healthy, [&](NodeId node) { return shards[node] > 4 * messages; });
+  }
+
+  void strike(NodeId node, Absence absence) {
+    take_out(world, {node}, absence);
+    std::erase(healthy, node);
+  }
+
+  // The node votes for the truth, and does this to each shard.
+  void tamper(NodeId node, std::function<void(Bytes&)> change) {
+    std::erase(healthy, node);
+    world.machine(node).intercept({.on_send = [=, this](Port port, const Frame& frame) {
+      if (tampering || !std::holds_alternative<Copy>(frame)) return true;
+      Copy copy = std::get<Copy>(frame);
+      Bytes shard(copy.shard.begin(), copy.shard.end());
+      if (!shard.empty()) change(shard);
+      copy.shard = shard;
+      tampering = true;
+      world.machine(node).inject(port, copy);
+      return tampering = false;
+    }});
+  }
+
+  // On this shape the trees of the x axis carry parity. These are the roots of two data trees.
+  const NodeId root_a = world.shape().node_at({0, 1, 0});
+  const NodeId root_b = world.shape().node_at({0, 0, 1});
+  std::vector<NodeId> healthy;
+  std::map<NodeId, int> shards;
+  std::map<NodeId, int> bare_votes;
+  bool tampering = false;
+};
+
+TEST_F(Parity, IsLeftOutWhileAllIsWellAndItsVotesAreNot) {
+  EXPECT_EQ(deliver(20, 5ms), 0);
+  EXPECT_EQ(nodes_with_parity(20), 0u);
+  const NodeId far = world.shape().node_at({2, 2, 2});
+  EXPECT_EQ(shards[far], 4 * 20);
+  EXPECT_GE(bare_votes[far], 2 * 19);
+}
+
+class ParityWithout : public Parity, public testing::WithParamInterface<Absence> {};
+
+// The run lasts many times as long as parity stays after a single delay.
+TEST_P(ParityWithout, TwoNodesCostsOneDelayAndNoSpares) {
+  strike(root_a, GetParam());
+  strike(root_b, GetParam());
+  EXPECT_EQ(deliver(150, 20ms), 1);
+  deliver(10, 20ms);
+  EXPECT_GT(nodes_with_parity(10), 0u);
+  EXPECT_LT(nodes_with_parity(10), healthy.size() / 2);
+  EXPECT_EQ(world.ledger().spare_copies(), 0u);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ParityWithout, testing::ValuesIn(kAbsences));
+
+TEST_F(Parity, AFaultCostsAQuietSourceOneDelay) {
+  strike(root_a, Absence::kPaused);
+  EXPECT_EQ(deliver(6, 7s), 1);
+}
+
+TEST_F(Parity, LiarsThatSpoilOrWithholdShardsCostOneDelay) {
+  tamper(root_a, [](Bytes& shard) { shard[0] ^= 1; });
+  tamper(root_b, [](Bytes& shard) { shard.clear(); });
+  EXPECT_EQ(deliver(150, 20ms), 1);
+}
+
+TEST_F(Parity, GoesAgainAfterTheFault) {
+  strike(root_a, Absence::kPaused);
+  deliver(20, 20ms);
+  bring_back(world, {root_a}, Absence::kPaused);
+  deliver(150, 20ms);
+  EXPECT_EQ(deliver(10, 20ms), 0);
+  EXPECT_EQ(nodes_with_parity(10), 0u);
+}
+
+// It withholds a shard now and then, so parity would be gone each time if its hold did not grow.
+TEST_F(Parity, ALiarThatMostlyBehavesCausesFewDelays) {
+  bool withholds = false;
+  tamper(root_a, [&](Bytes& shard) { shard.resize(withholds ? 0 : shard.size()); });
+  int delayed = 0;
+  for (int round = 0; round < 16; ++round) {
+    withholds = true;
+    delayed += deliver(2, 20ms);
+    withholds = false;
+    deliver(5, 200ms);
+  }
+  EXPECT_LE(delayed, 4);
+}
+
+TEST_F(Parity, CatchingUpTakesFourShards) {
+  const NodeId node = world.shape().node_at({2, 2, 2});
+  strike(node, Absence::kDead);
+  for (int message = 0; message < 400; ++message) {
+    world.publish(kSource, 4 * KiB);
+    world.run_for(1ms);
+  }
+  shards.clear();
+  bring_back(world, {node}, Absence::kDead);
+  count_shards_at(node);
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_GE(shards[node], 4 * 400);
+  EXPECT_LT(shards[node], 4.3 * 400);  // its first windows ask for everything
+}
+
+class ParityInLightTraffic : public Parity {
+ protected:
+  ParityInLightTraffic() : Parity(512 * KiB) {}
+};
+
+TEST_F(ParityInLightTraffic, IsAlwaysThereSoAFaultCostsNothing) {
+  strike(root_a, Absence::kPaused);
+  EXPECT_EQ(deliver(20, 20ms), 0);
+}
+
+TEST_F(ParityInLightTraffic, IsLeftOutOnlyDuringABurst) {
+  const auto burst = [this](int messages) {
+    shards.clear();
+    for (; messages > 0; --messages) {
+      world.publish(kSource, kMessageBytes);
+      world.run_for(2ms);
+    }
+  };
+  burst(400);
+  burst(20);
+  EXPECT_EQ(nodes_with_parity(21), 0u);
+  deliver(100, 30ms);
+  deliver(10, 20ms);
+  EXPECT_GE(nodes_with_parity(10), healthy.size() - 6);  // a neighbour has one shard of its own
+}
+
+}  // namespace
+}  // namespace toruscast::lab
