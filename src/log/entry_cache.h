@@ -20,8 +20,7 @@ class EntryCache {
   }
 
   void evict(Lsn durable) {
-    static const size_t limit = std::getenv("X_SMALL_CACHE") ? 768 * KiB : kLogCacheBytes;
-    while (bytes_ > limit && order_.front().written <= durable) {
+    while (bytes_ > kLogCacheBytes && order_.front().written <= durable) {
       Recent& recent = *order_.front().recent;
       bytes_ -= cost(*recent.front().entry);
       recent.pop_front();

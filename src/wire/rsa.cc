@@ -1,5 +1,4 @@
 // RSASSA-PSS (RFC 8017) with SHA-256 and an empty salt, so that signing is deterministic.
-#define OPENSSL_SUPPRESS_DEPRECATED
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/rsa.h>
@@ -89,49 +88,6 @@ class RsaVerifier final : public Verifier {
   mutable std::mutex mutex_;
 };
 
-// Calls the library's exponentiation and its padding check directly, and keeps their scratch space.
-class DirectRsaVerifier final : public Verifier {
- public:
-  explicit DirectRsaVerifier(EVP_PKEY* key) : key_(EVP_PKEY_get1_RSA(key), RSA_free) {
-    INVARIANT(key_ && montgomery_);
-    usable_ = BN_MONT_CTX_set(montgomery_.get(), RSA_get0_n(key_.get()), scratch()) == 1;
-  }
-
-  bool verify(ByteSpan statement, ByteSpan signature) const override {
-    static const EVP_MD* const hash = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-    const int size = RSA_size(key_.get());
-    if (!usable_ || std::ssize(signature) != size) return false;
-    const Digest digest = sha256(statement);
-    const BIGNUM* modulus = RSA_get0_n(key_.get());
-    std::array<uint8_t, kMaxSignatureBytes> encoded;
-    BN_CTX* context = scratch();
-    BN_CTX_start(context);
-    BIGNUM* number = BN_CTX_get(context);
-    BIGNUM* power = BN_CTX_get(context);
-    const bool valid =
-        power && BN_bin2bn(signature.data(), size, number) && BN_ucmp(number, modulus) < 0 &&
-        BN_mod_exp_mont(power, number, RSA_get0_e(key_.get()), modulus, context,
-                        montgomery_.get()) == 1 &&
-        BN_bn2binpad(power, encoded.data(), size) == size &&
-        RSA_verify_PKCS1_PSS_mgf1(key_.get(), digest.data(), hash, hash, encoded.data(), 0) == 1;
-    BN_CTX_end(context);
-    if (!valid) ERR_clear_error();
-    return valid;
-  }
-
- private:
-  static BN_CTX* scratch() {
-    thread_local const std::unique_ptr<BN_CTX, decltype(&BN_CTX_free)> context(BN_CTX_new(),
-                                                                               BN_CTX_free);
-    return context.get();
-  }
-
-  std::unique_ptr<RSA, decltype(&RSA_free)> key_;
-  std::unique_ptr<BN_MONT_CTX, decltype(&BN_MONT_CTX_free)> montgomery_{BN_MONT_CTX_new(),
-                                                                        BN_MONT_CTX_free};
-  bool usable_ = false;
-};
-
 Bytes to_der(const EVP_PKEY* key, decltype(i2d_PublicKey) write) {
   Bytes der(write(key, nullptr));
   uint8_t* end = der.data();
@@ -162,9 +118,6 @@ std::shared_ptr<const Signer> signer(ByteSpan der) {
 
 std::shared_ptr<const Verifier> verifier(ByteSpan der) {
   Operation operation = prepare(der, d2i_PublicKey, EVP_PKEY_verify_init);
-  if (operation && std::getenv("X_DIRECT_RSA")) {
-    return std::make_shared<DirectRsaVerifier>(EVP_PKEY_CTX_get0_pkey(operation.get()));
-  }
   return operation ? std::make_shared<RsaVerifier>(std::move(operation)) : nullptr;
 }
 
