@@ -149,7 +149,6 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   }
   frontiers_.clear();
   durable_ = finished.written;
-  if (in_flight_bytes_ + pending_.size() > EntryCache::kCalmBytes / 2) cache_.note_falling_behind();
   cache_.evict(durable_);
   finish_restorations();
   if (finished.begins) {

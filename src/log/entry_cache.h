@@ -9,28 +9,18 @@
 
 namespace toruscast {
 
-// While the disk and all readers keep up, it holds little. A new entry then reuses memory that is
-// still in the processor's caches. It may grow to kLogCacheBytes as soon as either falls behind.
 class EntryCache {
  public:
-  static constexpr size_t kCalmBytes = 1 * MiB;
-  // It is calm again once this much has been added with nothing falling behind.
-  static constexpr size_t kCalmAfterBytes = 16 * kLogCacheBytes;
-
   // A source's entries come in rising order of index.
   void add(EntryPtr entry, Lsn written) {
     Recent& recent = by_source_[entry->source()];
     bytes_ += cost(*entry);
-    bytes_until_calm_ -= std::min(bytes_until_calm_, cost(*entry));
     order_.push_back({&recent, written});
     recent.push_back({entry->index(), std::move(entry)});
   }
 
-  void note_falling_behind() { bytes_until_calm_ = kCalmAfterBytes; }
-
   void evict(Lsn durable) {
-    const size_t limit = bytes_until_calm_ > 0 ? kLogCacheBytes : kCalmBytes;
-    while (bytes_ > limit && order_.front().written <= durable) {
+    while (bytes_ > kLogCacheBytes && order_.front().written <= durable) {
       Recent& recent = *order_.front().recent;
       bytes_ -= cost(*recent.front().entry);
       recent.pop_front();
@@ -66,7 +56,6 @@ class EntryCache {
   SourceMap<Recent> by_source_;
   std::deque<Arrival> order_;
   size_t bytes_ = 0;
-  size_t bytes_until_calm_ = 0;
 };
 
 }  // namespace toruscast

@@ -19,7 +19,6 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, 
 EntryPtr SegmentedLog::read(Source source, Index index) {
   const Place place = find(source, index);
   if (!place.on_disk) return place.in_memory;
-  cache_.note_falling_behind();
   EntryPtr entry = reader_.read(segments_, *place.on_disk, source, index);
   if (!entry) needs_reopening_ = true;
   return entry;
@@ -27,9 +26,7 @@ EntryPtr SegmentedLog::read(Source source, Index index) {
 
 bool SegmentedLog::is_at_hand(Source source, Index index) {
   const Place place = find(source, index);
-  if (!place.on_disk) return true;
-  cache_.note_falling_behind();
-  return reader_.is_at_hand(segments_, *place.on_disk);
+  return !place.on_disk || reader_.is_at_hand(segments_, *place.on_disk);
 }
 
 SegmentedLog::Place SegmentedLog::find(Source source, Index index) const {

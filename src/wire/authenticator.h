@@ -18,7 +18,7 @@ class Authenticator {
   virtual bool check(Port author, ByteSpan statement, ByteSpan proof) const = 0;
 };
 
-// A proof is one MAC for each of these keys, as in PBFT. `shared_keys` has, for each neighbour and
+// A proof is one HMAC for each of these keys, as in PBFT. `shared_keys` has, for each neighbour and
 // for this node itself, the key that only the two know; or several, while a node key is replaced.
 std::shared_ptr<const Authenticator> make_authenticator(
     const std::vector<std::vector<Digest>>& shared_keys);
