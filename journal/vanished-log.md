@@ -16,9 +16,9 @@ that a node reports waits for a commit, so this one place covers deliveries, ack
 and the roll call. A timer is still needed for a node that has nothing to commit, and for the prepared
 segment, which no commit touches until the log rolls.
 
-It adds one `statx` call to a commit, or two once a chore has closed the segment's name: a file's own inode
-is noted when it is opened. They run on the disk's thread and read names and inodes that the kernel has
-cached. [entry-cost.md](entry-cost.md) has their cost.
+It adds one `statx` call to a commit, since a file's own inode is noted when it is opened and its name when
+a chore changes it. The call runs on the disk's thread and reads names and inodes that the kernel has
+cached. [cost-after-deciding.md](cost-after-deciding.md) has its cost.
 
 The node stops, and does not write its log again from the open descriptor. A start on an empty or
 damaged folder is a path that is already tested, and it tells the controllers that the node has

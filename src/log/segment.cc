@@ -16,12 +16,16 @@ Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number) {
 
 // A chore may be closing the segment meanwhile, so the name that it loses is tried first.
 Result<> check_in_place(const SegmentFile& segment) {
-  const Result<> as_open = segment.file->check_name(segment.name);
-  if (as_open || segment.file->check_name(closed_name(segment.header.number))) return {};
+  const Result<> as_before = segment.file->check_name(segment.name);
+  if (as_before) return {};
+  if (std::string closed = closed_name(segment.header.number); segment.file->check_name(closed)) {
+    segment.name = std::move(closed);
+    return {};
+  }
   return fail(
       "the log has vanished ({}). Something removed, moved or replaced its files while the node "
       "ran. Start the node again, and it fetches what it lacks from its neighbours",
-      as_open.error());
+      as_before.error());
 }
 
 Result<Listing> list_files(Disk& disk) {

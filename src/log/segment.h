@@ -31,8 +31,9 @@ std::string spare_name(uint32_t number);
 struct SegmentFile {
   SegmentHeader header;
   std::shared_ptr<File> file;
-  uint64_t bytes = 0;                           // the file's size
-  std::string name = open_name(header.number);  // until a chore closes it
+  uint64_t bytes = 0;  // the file's size
+  // Where check_in_place() last found it. Each thread has its own copy of a SegmentFile.
+  mutable std::string name = open_name(header.number);
 };
 
 // Under either name, while a writer may be renaming it.
