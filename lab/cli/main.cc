@@ -1,4 +1,5 @@
 #include <csignal>
+#include <cstdlib>
 #include <vector>
 
 #include "lab/cli/commands.h"
@@ -46,5 +47,7 @@ int dispatch(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  // The nodes inherit this, as they would from packaging/systemd/toruscastd.service.
+  ::setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1", /*overwrite=*/0);
   return toruscast::lab::dispatch(argc, argv);
 }
