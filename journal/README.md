@@ -30,6 +30,7 @@ the ones to quote.
 **Being fast**
 
 - [data-path-bounds.md](data-path-bounds.md): where time and CPU go at peak, and the most that each redesign could gain
+- [cost-after-deciding.md](cost-after-deciding.md): commits, subscribers, the heap and the cryptographic calls, and why BLAKE3 lost
 - [payload.md](payload.md): six copies, shards, or one path with pull
 - [compression.md](compression.md): LZ4 with our own decoder, although zstd is smaller
 - [links.md](links.md): epoll, TLS over buffers, and what a write costs

@@ -56,4 +56,5 @@ already tells them who sent it.
 
 SHA-256 is 10% of a node at peak, so BLAKE3 would save 5 or 6%, about 0.017 core (projected). Debian
 12 ships its C source only inside a Rust package, so we would build it ourselves and miss the
-distribution's fixes. We kept SHA-256. With a packaged BLAKE3 it is the next thing to take.
+distribution's fixes. We kept SHA-256. We later built BLAKE3 from that package, and it saved less than
+projected: see [cost-after-deciding.md](cost-after-deciding.md).
