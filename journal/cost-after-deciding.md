@@ -48,7 +48,7 @@ on when the main thread collects it. We measured these steps together, and not o
 
 **One `statx` for a commit.** Noting the file's own inode once brought the check only from 2.2% to 1.8%. For half of each segment's
 life its name is already closed, and every commit first failed on the open name and worded an error. The writer now remembers the
-name. That last step is not measured.
+name. The check then took 0.9%, in one profile on a busier machine.
 
 **SHA-256 through OpenSSL's low-level functions.** EVP allocates a context for every hash. For 200 bytes a microbenchmark gave 0.24 us
 against 0.18 hot, and at least 3.7 against 1.7 after the core's caches were flushed. OpenSSL 3 calls these functions deprecated, and

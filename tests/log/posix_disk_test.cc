@@ -75,6 +75,23 @@ TEST_F(PosixDiskTest, NothingBecomesDurableOnceTheLogHasVanished) {
   }
 }
 
+TEST_F(PosixDiskTest, ASegmentIsStillWatchedOnceItsNameIsClosed) {
+  const auto disk = *open_directory(path, Access::kReadWrite);
+  const auto log = *Log::open(*disk, test_options(), {});
+  const auto append_and_commit = [&] {
+    log->append(entry_after(kFar, log->newest(kFar)));
+    auto commit = log->begin_commit({});
+    const bool succeeded = commit->run().has_value();
+    if (succeeded) log->finish_commit(std::move(commit));
+    return succeeded;
+  };
+  ASSERT_TRUE(disk->rename("segment-000000001.open", "segment-000000001"));
+  EXPECT_TRUE(append_and_commit() && append_and_commit() && log->check_files());
+  ASSERT_TRUE(disk->remove("segment-000000001"));
+  EXPECT_FALSE(log->check_files());
+  EXPECT_FALSE(append_and_commit());
+}
+
 TEST_F(PosixDiskTest, InspectingBesideARunningWriterFindsNoDamage) {
   const auto disk = *open_directory(path, Access::kReadWrite);
   LogOptions options = test_options();
