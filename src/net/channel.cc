@@ -12,7 +12,7 @@ namespace toruscast {
 namespace {
 
 // The most that one link is read in a turn, before the others get theirs.
-constexpr size_t kReadBytes = 128 * KiB;
+constexpr size_t kReadBytes = 512 * KiB;
 constexpr size_t kReadsPerTurn = 4;
 // Each span holds up to 16 KiB.
 constexpr size_t kSpansPerSend = 64;
@@ -122,7 +122,8 @@ void Channel::finish_connecting() {
 }
 
 void Channel::read() {
-  auto& buffer = scratch().ciphertext;
+  static const size_t x_read = getenv("X_READ") ? atoi(getenv("X_READ")) * KiB : 128 * KiB;
+  const auto buffer = std::span(scratch().ciphertext).first(x_read);
   for (size_t reads = 0; reads < kReadsPerTurn && is_open() && !connecting_; ++reads) {
     const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (count == 0) return close("the other end closed the connection");

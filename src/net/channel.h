@@ -32,6 +32,10 @@ class Channel {
 
   // Writes what is queued. Returns when to call again, if no event comes sooner.
   Time flush(Time now);
+  // The costly part of flush(), which must still follow. It touches nothing but this channel, so
+  // any thread may call it while the loop's thread leaves the channel alone.
+  void write();
+  bool can_write() const { return is_open() && !connecting_ && !socket_is_full_; }
   // The loop calls this when there is something to read, and anyone may.
   void read();
   // Frees buffers that a busy spell has grown.
@@ -52,8 +56,6 @@ class Channel {
   void handle(uint32_t epoll_events);
   void finish_connecting();
   void take(ByteSpan ciphertext);
-  bool can_write() const { return is_open() && !connecting_ && !socket_is_full_; }
-  void write();
   bool can_queue();
   bool check(const Result<>& outcome);
 

@@ -5,6 +5,7 @@
 
 #include "net/channel.h"
 #include "net/link_report.h"
+#include "net/parallel_writer.h"
 #include "net/pending_connections.h"
 #include "net/socket.h"
 #include "net/topology_validator.h"
@@ -42,6 +43,7 @@ struct Connection {
   uint64_t heard_at_tick = 0;
   Time last_sent;
   uint64_t sent_by_then = 0;
+  bool was_full = false;  // when this step began
 };
 
 struct Link {
@@ -101,6 +103,7 @@ class TlsMesh final : public Mesh {
     Time next = Time::max();
     listener_has_news_ = false;
     if (now >= next_tick_) tick();
+    write_large_batches();
     for (auto connection = connections_.begin(); connection != connections_.end();) {
       next = std::min(next, flush(*connection));
       if (connection->channel->is_open()) {
@@ -287,14 +290,21 @@ class TlsMesh final : public Mesh {
     if (connection.is_outgoing) dial_later(link);
   }
 
+  void write_large_batches() {
+    for (Connection& connection : connections_) {
+      connection.was_full = connection.channel->queued_bytes() >= kLinkQueueBytes;
+      parallel_writer_.offer(*connection.channel);
+    }
+    parallel_writer_.write(now_);
+  }
+
   Time flush(Connection& connection) {
     Channel& channel = *connection.channel;
-    const bool was_full = channel.queued_bytes() >= kLinkQueueBytes;
     const Time next = channel.flush(now_);
     if (std::exchange(connection.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
       connection.last_sent = now_;
     }
-    return was_full && channel.queued_bytes() < kLinkQueueBytes ? now_ : next;
+    return connection.was_full && channel.queued_bytes() < kLinkQueueBytes ? now_ : next;
   }
 
   // All links share one tick, so an idle node sets one timer a second.
@@ -341,6 +351,7 @@ class TlsMesh final : public Mesh {
   std::vector<Link> links_;            // by port
   std::list<Connection> connections_;  // oldest first
   PendingConnections pending_;
+  ParallelWriter parallel_writer_;
   RateLimit strangers_handshakes_{200ms, 8};
   Time now_ = std::chrono::steady_clock::now();  // as of the last step
   Time next_tick_;
