@@ -28,7 +28,7 @@ toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall nl
 # The client library takes one file from wire/, so that its users need link nothing else.
 target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)
 
-if(IPSEC_MB)
+if(IPSEC_MB AND IPSEC_MB_HAS_VAES)
   target_link_libraries(toruscast_net PUBLIC ${IPSEC_MB})
   target_compile_definitions(toruscast_net PRIVATE TORUSCAST_IPSEC_MB)
 endif()

@@ -148,10 +148,13 @@ int main(int argc, char** argv) {
   using namespace toruscast;
   const auto shape = Shape::parse(argc == 6 || argc == 7 ? argv[1] : "");
   if (!shape || std::atoi(argv[4]) <= 0) {
-    fmt::print(stderr, "usage: links_bench SHAPE FRAMES_PER_S FRAME_BYTES BATCHES_PER_S SECONDS [SENDERS]\n");
+    fmt::print(
+        stderr,
+        "usage: links_bench SHAPE FRAMES_PER_S FRAME_BYTES BATCHES_PER_S SECONDS [SENDERS]\n");
     return 2;
   }
   spdlog::set_level(spdlog::level::off);
-  return run_all(*shape, {std::stoul(argv[2]), std::stoul(argv[3]), std::stoul(argv[4]),
-                          std::stoi(argv[5]) * 1s, argc == 7 ? std::stoul(argv[6]) : shape->nodes()});
+  return run_all(*shape,
+                 {std::stoul(argv[2]), std::stoul(argv[3]), std::stoul(argv[4]),
+                  std::stoi(argv[5]) * 1s, argc == 7 ? std::stoul(argv[6]) : shape->nodes()});
 }

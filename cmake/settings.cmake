@@ -41,6 +41,10 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 # Optional, and only for x86-64. It has the AES-GCM for 512-bit vectors that OpenSSL 3.0 lacks.
 find_library(IPSEC_MB IPSec_MB)
+if(IPSEC_MB)
+  include(CheckLibraryExists)
+  check_library_exists(${IPSEC_MB} aes_gcm_enc_128_vaes_avx512 "" IPSEC_MB_HAS_VAES)
+endif()
 # Its CMake package would also bring in the push client, and libcurl with it.
 find_library(PROMETHEUS_CORE prometheus-cpp-core REQUIRED)
 find_library(PROMETHEUS_PULL prometheus-cpp-pull REQUIRED)

@@ -6,6 +6,14 @@
 #ifdef TORUSCAST_IPSEC_MB
 #define NO_COMPAT_IMB_API_053  // whose macros clash with the names in OpenSSL
 #include <intel-ipsec-mb.h>
+
+// The library exports these, but its header declares only their siblings for older processors. Its
+// manager would find them too, but setting that up makes 3 MiB of other code resident.
+extern "C" {
+decltype(aes_gcm_pre_128_sse) aes_gcm_pre_128_vaes_avx512;
+decltype(aes_gcm_enc_128_sse) aes_gcm_enc_128_vaes_avx512;
+decltype(aes_gcm_dec_128_sse) aes_gcm_dec_128_vaes_avx512;
+}
 #endif
 
 #include "base/result.h"
@@ -53,28 +61,14 @@ class OpenSslGcm final : public AesGcm {
 
 #ifdef TORUSCAST_IPSEC_MB
 
-struct IpsecMbFunctions {
-  aes_gcm_pre_t expand_key = nullptr;
-  aes_gcm_enc_dec_t encrypt = nullptr;
-  aes_gcm_enc_dec_t decrypt = nullptr;
-};
-
-// Without VAES the library is little faster than OpenSSL, and is not used. Its manager is large,
-// and serves only to find the functions for this processor.
-IpsecMbFunctions find_functions() {
-  if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) != IMB_CPUFLAGS_AVX512_T2) return {};
-  const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
-  if (!manager) return {};
-  init_mb_mgr_avx512(manager.get());
-  if (imb_get_errno(manager.get()) != 0) return {};
-  return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
+// Without VAES the library is little faster than OpenSSL, and is not used.
+bool has_vaes() {
+  return (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
 }
 
 class IpsecMbGcm final : public AesGcm {
  public:
-  IpsecMbGcm(const IpsecMbFunctions& functions, const Key& key) : functions_(functions) {
-    functions_.expand_key(key.data(), &key_);
-  }
+  explicit IpsecMbGcm(const Key& key) { aes_gcm_pre_128_vaes_avx512(key.data(), &key_); }
   ~IpsecMbGcm() override {
     sodium_memzero(&state_, sizeof state_);
     sodium_memzero(&key_, sizeof key_);
@@ -82,21 +76,20 @@ class IpsecMbGcm final : public AesGcm {
 
   void encrypt(const Nonce& nonce, ByteSpan associated, std::span<uint8_t> text) override {
     const size_t size = text.size() - kTagBytes;
-    functions_.encrypt(&key_, &state_, text.data(), text.data(), size, nonce.data(),
-                       associated.data(), associated.size(), &text[size], kTagBytes);
+    aes_gcm_enc_128_vaes_avx512(&key_, &state_, text.data(), text.data(), size, nonce.data(),
+                                associated.data(), associated.size(), &text[size], kTagBytes);
   }
 
   bool decrypt(const Nonce& nonce, ByteSpan associated, ByteSpan text, uint8_t* plain) override {
     const size_t size = text.size() - kTagBytes;
     // The library reports nothing if it rejects an argument. The tag then stays wrong.
     Tag tag{static_cast<uint8_t>(~text[size])};
-    functions_.decrypt(&key_, &state_, plain, text.data(), size, nonce.data(), associated.data(),
-                       associated.size(), tag.data(), kTagBytes);
+    aes_gcm_dec_128_vaes_avx512(&key_, &state_, plain, text.data(), size, nonce.data(),
+                                associated.data(), associated.size(), tag.data(), kTagBytes);
     return crypto_verify_16(tag.data(), &text[size]) == 0;
   }
 
  private:
-  const IpsecMbFunctions functions_;
   gcm_context_data state_{};
   alignas(64) gcm_key_data key_{};
 };
@@ -116,8 +109,8 @@ std::unique_ptr<AesGcm> AesGcm::from_openssl(const Key& key) {
 
 std::unique_ptr<AesGcm> AesGcm::from_ipsec_mb([[maybe_unused]] const Key& key) {
 #ifdef TORUSCAST_IPSEC_MB
-  static const IpsecMbFunctions functions = find_functions();
-  if (functions.encrypt) return std::make_unique<IpsecMbGcm>(functions, key);
+  static const bool is_usable = has_vaes();
+  if (is_usable) return std::make_unique<IpsecMbGcm>(key);
 #endif
   return nullptr;
 }

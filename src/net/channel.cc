@@ -12,7 +12,7 @@ namespace toruscast {
 namespace {
 
 // The most that one link is read in a turn, before the others get theirs.
-constexpr size_t kReadBytes = 512 * KiB;
+constexpr size_t kReadBytes = 128 * KiB;
 constexpr size_t kReadsPerTurn = 4;
 // Each span holds up to 16 KiB.
 constexpr size_t kSpansPerSend = 64;
@@ -26,6 +26,12 @@ constexpr size_t kUnitsBeforeLastRead = 1024;
 
 // The protocol stops at kLinkQueueBytes. This is for answers that a peer asks for and never reads.
 constexpr size_t kMaxQueuedBytes = kMaxTailBytes + 4 * kLinkQueueBytes;
+
+// More than this is queued only behind a socket that is slow, where no thread can help. The limit
+// also keeps the batch in the pool and the next one together under twice the usual queue.
+constexpr size_t kMaxPoolBatchBytes = kLinkQueueBytes + kMaxFrameBytes + KiB;
+// The pool does not wake the loop, which under such a load is about to turn anyway.
+constexpr Duration kPoolPollInterval = 500us;
 
 // Shared by a thread's channels, so that it stays in cache. Pages are touched only as needed.
 struct Scratch {
@@ -42,12 +48,14 @@ bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
-Channel::Channel(EventLoop& loop, const TlsContext& tls, Fd socket, Receiver receiver)
+Channel::Channel(EventLoop& loop, const TlsContext& tls, Fd socket, Receiver receiver,
+                 SendPool* pool)
     : loop_(loop),
       socket_(std::move(socket)),
       tls_(tls),
       receiver_(std::move(receiver)),
       watched_events_(EPOLLIN | EPOLLOUT),
+      pool_(pool),
       read_limit_(kUnitOfWork, kBurstUnits) {
   loop_.watch(socket_.get(), watched_events_, [this](uint32_t events) { handle(events); });
 }
@@ -77,7 +85,10 @@ bool Channel::can_queue() {
 }
 
 Time Channel::flush(Time now) {
-  write();
+  if (pool_write_.valid() && pool_write_.wait_for(0s) == std::future_status::ready) {
+    finish_pool_write();
+  }
+  if (!write_in_pool(now)) write();
   if (send_error_ != 0) close(std::strerror(send_error_));
   if (!is_open() || connecting_) return Time::max();
 
@@ -85,24 +96,61 @@ Time Channel::flush(Time now) {
   const bool may_read = read_limit_.available_at() <= now;
   const uint32_t events = (may_read ? +EPOLLIN : 0) | (socket_is_full_ ? +EPOLLOUT : 0);
   if (std::exchange(watched_events_, events) != events) loop_.change(socket_.get(), events);
-  return may_read ? Time::max() : read_limit_.available_at();
+  return std::min(may_read ? Time::max() : read_limit_.available_at(),
+                  pool_write_.valid() ? now + kPoolPollInterval : Time::max());
+}
+
+bool Channel::can_write() const {
+  return is_open() && !connecting_ && !socket_is_full_ && !pool_write_.valid() &&
+         queued_bytes() > 0;
 }
 
 void Channel::write() {
-  if (!can_write() || queued_bytes() == 0) return;
+  if (!can_write()) return;
   std::array<iovec, kSpansPerSend> spans;
-  const msghdr message{.msg_iov = spans.data(), .msg_iovlen = tls_.encrypt(spans)};
-  if (message.msg_iovlen == 0) return;
-  // For one span, send() spares the kernel a copy of the list.
-  const ssize_t count = message.msg_iovlen == 1
-                            ? send(socket_.get(), spans[0].iov_base, spans[0].iov_len, MSG_NOSIGNAL)
-                            : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  if (count < 0 && !would_block()) send_error_ = errno;
-  if (count > 0) {
-    bytes_sent_ += count;
-    tls_.mark_sent(count);
+  const size_t count = tls_.encrypt(spans);
+  if (count == 0) return;
+  const Sent sent = send_spans(socket_.get(), std::span(spans).first(count));
+  tls_.mark_sent(sent.bytes);
+  note_sent(sent, tls_.encrypt(spans) > 0);
+}
+
+bool Channel::write_in_pool(Time now) {
+  if (!getenv("X_PAR") || !pool_ || !can_write() || !tls_.can_lend() ||
+      queued_bytes() > kMaxPoolBatchBytes || !pool_->wants(queued_bytes(), now)) {
+    return false;
   }
-  socket_is_full_ = tls_.encrypt(spans) > 0;
+  tls_.lend(lent_);
+  pool_write_ = pool_->submit(std::packaged_task<void()>([this, socket = socket_.get()] {
+    std::array<iovec, kSpansPerSend> spans;
+    lent_.encrypt();
+    pool_sent_ = send_spans(socket, std::span(spans).first(lent_.gather(spans)));
+    lent_.mark_sent(pool_sent_.bytes);
+  }));
+  return true;
+}
+
+// If it has to wait, it waits only for computation, since the socket never blocks.
+void Channel::finish_pool_write() {
+  pool_write_.get();
+  note_sent(pool_sent_, lent_.queued_bytes() > 0);
+  tls_.take_back(lent_);
+}
+
+Channel::Sent Channel::send_spans(int socket, std::span<iovec> spans) {
+  const msghdr message{.msg_iov = spans.data(), .msg_iovlen = spans.size()};
+  // For one span, send() spares the kernel a copy of the list.
+  const ssize_t count = spans.size() == 1
+                            ? send(socket, spans[0].iov_base, spans[0].iov_len, MSG_NOSIGNAL)
+                            : sendmsg(socket, &message, MSG_NOSIGNAL);
+  if (count >= 0) return {.bytes = static_cast<size_t>(count)};
+  return {.error = would_block() ? 0 : errno};
+}
+
+void Channel::note_sent(Sent sent, bool has_more) {
+  bytes_sent_ += sent.bytes;
+  send_error_ = sent.error;
+  socket_is_full_ = has_more;
 }
 
 void Channel::handle(uint32_t epoll_events) {
@@ -122,8 +170,7 @@ void Channel::finish_connecting() {
 }
 
 void Channel::read() {
-  static const size_t x_read = getenv("X_READ") ? atoi(getenv("X_READ")) * KiB : 128 * KiB;
-  const auto buffer = std::span(scratch().ciphertext).first(x_read);
+  auto& buffer = scratch().ciphertext;
   for (size_t reads = 0; reads < kReadsPerTurn && is_open() && !connecting_; ++reads) {
     const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (count == 0) return close("the other end closed the connection");
@@ -160,6 +207,7 @@ void Channel::release_memory() {
 
 void Channel::close(std::string reason) {
   if (!is_open()) return;
+  if (pool_write_.valid()) finish_pool_write();
   failure_ = std::move(reason);
   loop_.forget(socket_.get());
   socket_ = Fd();

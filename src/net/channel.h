@@ -6,6 +6,7 @@
 #include "base/rate_limit.h"
 #include "net/event_loop.h"
 #include "net/frame_decoder.h"
+#include "net/send_pool.h"
 #include "net/tls.h"
 #include "wire/frames.h"
 
@@ -19,7 +20,9 @@ class Channel {
   // Is given heartbeats too, as empty frames. May close the channel, but not destroy it.
   using Receiver = std::function<void(ByteSpan frame)>;
 
-  Channel(EventLoop& loop, const TlsContext& tls, Fd socket, Receiver receiver);
+  // The pool, if there is one, may write large batches, and must outlive the channel.
+  Channel(EventLoop& loop, const TlsContext& tls, Fd socket, Receiver receiver,
+          SendPool* pool = nullptr);
   ~Channel() { close(""); }
 
   // One of these comes first. The socket of a call may still be connecting.
@@ -28,14 +31,11 @@ class Channel {
 
   void queue(const Frame& frame);
   void queue_bytes(ByteSpan frame);
+  // Leaves out a batch that the pool is writing, so that the next can be queued meanwhile.
   size_t queued_bytes() const { return tls_.queued_bytes(); }
 
   // Writes what is queued. Returns when to call again, if no event comes sooner.
   Time flush(Time now);
-  // The costly part of flush(), which must still follow. It touches nothing but this channel, so
-  // any thread may call it while the loop's thread leaves the channel alone.
-  void write();
-  bool can_write() const { return is_open() && !connecting_ && !socket_is_full_; }
   // The loop calls this when there is something to read, and anyone may.
   void read();
   // Frees buffers that a busy spell has grown.
@@ -53,9 +53,20 @@ class Channel {
   uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
+  struct Sent {
+    size_t bytes = 0;
+    int error = 0;
+  };
+
+  static Sent send_spans(int socket, std::span<iovec> spans);
   void handle(uint32_t epoll_events);
   void finish_connecting();
   void take(ByteSpan ciphertext);
+  bool can_write() const;
+  void write();
+  bool write_in_pool(Time now);
+  void finish_pool_write();
+  void note_sent(Sent sent, bool has_more);
   bool can_queue();
   bool check(const Result<>& outcome);
 
@@ -70,6 +81,13 @@ class Channel {
   bool connecting_ = false;
   bool socket_is_full_ = false;
   int send_error_ = 0;
+
+  // While `pool_write_` is valid, the two members after it belong to a thread of the pool, and the
+  // socket must stay open.
+  SendPool* pool_;
+  std::future<void> pool_write_;
+  TlsWriter lent_;
+  Sent pool_sent_;
 
   FrameDecoder decoder_;
   RateLimit read_limit_;

@@ -5,7 +5,6 @@
 
 #include "net/channel.h"
 #include "net/link_report.h"
-#include "net/parallel_writer.h"
 #include "net/pending_connections.h"
 #include "net/socket.h"
 #include "net/topology_validator.h"
@@ -43,7 +42,6 @@ struct Connection {
   uint64_t heard_at_tick = 0;
   Time last_sent;
   uint64_t sent_by_then = 0;
-  bool was_full = false;  // when this step began
 };
 
 struct Link {
@@ -103,7 +101,6 @@ class TlsMesh final : public Mesh {
     Time next = Time::max();
     listener_has_news_ = false;
     if (now >= next_tick_) tick();
-    write_large_batches();
     for (auto connection = connections_.begin(); connection != connections_.end();) {
       next = std::min(next, flush(*connection));
       if (connection->channel->is_open()) {
@@ -140,8 +137,9 @@ class TlsMesh final : public Mesh {
 
   Connection& add_connection(Fd socket) {
     Connection& connection = connections_.emplace_back();
-    connection.channel.emplace(loop_, tls_, std::move(socket),
-                               [this, &connection](ByteSpan frame) { receive(connection, frame); });
+    connection.channel.emplace(
+        loop_, tls_, std::move(socket),
+        [this, &connection](ByteSpan frame) { receive(connection, frame); }, &send_pool_);
     return connection;
   }
 
@@ -290,21 +288,14 @@ class TlsMesh final : public Mesh {
     if (connection.is_outgoing) dial_later(link);
   }
 
-  void write_large_batches() {
-    for (Connection& connection : connections_) {
-      connection.was_full = connection.channel->queued_bytes() >= kLinkQueueBytes;
-      parallel_writer_.offer(*connection.channel);
-    }
-    parallel_writer_.write(now_);
-  }
-
   Time flush(Connection& connection) {
     Channel& channel = *connection.channel;
+    const bool was_full = channel.queued_bytes() >= kLinkQueueBytes;
     const Time next = channel.flush(now_);
     if (std::exchange(connection.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
       connection.last_sent = now_;
     }
-    return connection.was_full && channel.queued_bytes() < kLinkQueueBytes ? now_ : next;
+    return was_full && channel.queued_bytes() < kLinkQueueBytes ? now_ : next;
   }
 
   // All links share one tick, so an idle node sets one timer a second.
@@ -347,11 +338,11 @@ class TlsMesh final : public Mesh {
   const TopologyValidator validator_;
   const TlsContext tls_;
   LinkListener* listener_ = nullptr;
-  bool listener_has_news_ = false;     // from within this step
+  bool listener_has_news_ = false;  // from within this step
+  SendPool send_pool_;
   std::vector<Link> links_;            // by port
   std::list<Connection> connections_;  // oldest first
   PendingConnections pending_;
-  ParallelWriter parallel_writer_;
   RateLimit strangers_handshakes_{200ms, 8};
   Time now_ = std::chrono::steady_clock::now();  // as of the last step
   Time next_tick_;

@@ -46,11 +46,6 @@ Fd open_socket(const SocketAddress& address) {
   Fd socket(::socket(address.bytes.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return socket;
   turn_on(socket, IPPROTO_TCP, TCP_NODELAY);
-  if (const char* x = getenv("X_BUF")) {
-    const int size = atoi(x);
-    setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUFFORCE, &size, sizeof size);
-    setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &size, sizeof size);
-  }
   // When dialling too, or a passing source port would keep a node on this host from listening.
   turn_on(socket, SOL_SOCKET, SO_REUSEADDR);
   return socket;

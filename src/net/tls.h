@@ -46,6 +46,11 @@ class TlsSession {
   void mark_sent(size_t count);
   size_t queued_bytes() const { return handshake_output_.size() + writer_.queued_bytes(); }
 
+  // See TlsWriter. In between, encrypt() and mark_sent() must not be called.
+  bool can_lend() const { return is_established() && handshake_output_.empty(); }
+  void lend(TlsWriter& borrower) { writer_.lend(borrower); }
+  void take_back(TlsWriter& borrower) { writer_.take_back(borrower); }
+
   void release_memory();
 
  private:

@@ -1,5 +1,7 @@
 #include "net/tls_writer.h"
 
+#include <utility>
+
 #include "base/limits.h"
 #include "base/result.h"
 
@@ -114,6 +116,22 @@ void TlsWriter::mark_sent(size_t count) {
     spare_blocks_.splice(spare_blocks_.begin(), blocks_, blocks_.begin());
     if (spare_blocks_.size() > kMaxSpareBlocks) spare_blocks_.pop_back();
   }
+}
+
+void TlsWriter::lend(TlsWriter& borrower) {
+  INVARIANT(key_ && borrower.blocks_.empty());
+  close_record(tls::kApplicationData);
+  borrower.blocks_.swap(blocks_);
+  borrower.closed_bytes_ = std::exchange(closed_bytes_, 0);
+  borrower.key_ = std::move(key_);
+}
+
+void TlsWriter::take_back(TlsWriter& borrower) {
+  blocks_.splice(blocks_.begin(), borrower.blocks_);
+  closed_bytes_ += std::exchange(borrower.closed_bytes_, 0);
+  key_ = std::move(borrower.key_);
+  spare_blocks_.splice(spare_blocks_.begin(), borrower.spare_blocks_);
+  while (spare_blocks_.size() > kMaxSpareBlocks) spare_blocks_.pop_back();
 }
 
 }  // namespace toruscast

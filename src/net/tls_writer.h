@@ -3,7 +3,6 @@
 #include <sys/uio.h>
 
 #include <list>
-#include <optional>
 
 #include "net/traffic_key.h"
 
@@ -17,7 +16,7 @@ class TlsWriter {
   TlsWriter(const TlsWriter&) = delete;
 
   // Bytes may be appended before this, and wait for it.
-  void set_secret(const TrafficSecret& secret) { key_.emplace(secret); }
+  void set_secret(const TrafficSecret& secret) { key_ = std::make_unique<TrafficKey>(secret); }
 
   void append(ByteSpan bytes) {
     if (bytes.size() > static_cast<size_t>(limit_ - cursor_)) return append_to_new_records(bytes);
@@ -32,6 +31,12 @@ class TlsWriter {
   // Lists the encrypted bytes that are still to be sent, and returns how many spans it filled.
   size_t gather(std::span<iovec> spans);
   void mark_sent(size_t count);
+
+  // Moves the key and all that is queued to an empty writer, for another thread to encrypt and
+  // send. Until take_back(), this writer can only be appended to.
+  void lend(TlsWriter& borrower);
+  // What the borrower has not sent comes before what has been appended meanwhile.
+  void take_back(TlsWriter& borrower);
 
   size_t queued_bytes() const { return closed_bytes_ + (cursor_ - open_record_); }
   void release_memory() { spare_blocks_.clear(); }
@@ -57,11 +62,11 @@ class TlsWriter {
   uint8_t* cursor_ = nullptr;
   uint8_t* limit_ = nullptr;
 
-  size_t closed_bytes_ = 0;        // not yet sent
-  size_t records_under_key_ = 0;   // closed since the last KeyUpdate
-  std::list<Block> blocks_;        // oldest first
-  std::list<Block> spare_blocks_;  // most recently used first
-  std::optional<TrafficKey> key_;
+  size_t closed_bytes_ = 0;          // not yet sent
+  size_t records_under_key_ = 0;     // closed since the last KeyUpdate
+  std::list<Block> blocks_;          // oldest first
+  std::list<Block> spare_blocks_;    // most recently used first
+  std::unique_ptr<TrafficKey> key_;  // null before the handshake, and while it is lent
 };
 
 }  // namespace toruscast
