@@ -34,6 +34,8 @@ the ones to quote.
 - [payload.md](payload.md): six copies, shards, or one path with pull
 - [compression.md](compression.md): LZ4 with our own decoder, although zstd is smaller
 - [links.md](links.md): epoll, TLS over buffers, and what a write costs
+- [tls-records.md](tls-records.md): framing TLS records ourselves, and whose AES-GCM to call
+- [sending-threads.md](sending-threads.md): why a fork and a join did not free a controller's main thread
 - [pacing.md](pacing.md): batching at each hop, or at the source
 - [signatures.md](signatures.md): why RSA, and why still SHA-256
 - [stretches.md](stretches.md): one signature for several entries, on a thread of its own

@@ -5,6 +5,7 @@ whose cores belong to research jobs. The aim was under 0.1 core at that load, an
 
 **Choice.** Plain epoll, and OpenSSL between two byte buffers. `send` only encodes; once a turn each
 link encrypts what it has and makes one system call, and a readable socket gets one large `recv`.
+OpenSSL has since been left only the handshake: see [tls-records.md](tls-records.md).
 
 Asio was the obvious library. It was set aside on reasoning, not measured: the protocol is a state
 machine that is stepped and says when to step it again, so all that it needs of a loop is "sleep

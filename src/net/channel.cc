@@ -116,8 +116,8 @@ void Channel::write() {
 }
 
 bool Channel::write_in_pool(Time now) {
-  if (!getenv("X_PAR") || !pool_ || !can_write() || !tls_.can_lend() ||
-      queued_bytes() > kMaxPoolBatchBytes || !pool_->wants(queued_bytes(), now)) {
+  if (!pool_ || !can_write() || !tls_.can_lend() || queued_bytes() > kMaxPoolBatchBytes ||
+      !pool_->wants(queued_bytes(), now)) {
     return false;
   }
   tls_.lend(lent_);

@@ -65,6 +65,7 @@ class Libssl {
 class TlsConformance : public testing::TestWithParam<bool> {
  protected:
   // Our first data is queued before the handshake, and may share a read with its last message.
+  // A client that prefers another group than X25519 needs one flight more.
   void SetUp() override {
     ours_.append(pattern(10));
     if (GetParam()) {
