@@ -4,7 +4,6 @@
 #include <isa-l/erasure_code.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <openssl/evp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -15,6 +14,7 @@
 #include "lab/host/resources.h"
 #include "log/block_buffer.h"
 #include "log/disk.h"
+#include "net/aes_gcm.h"
 #include "wire/hash.h"
 #include "wire/signing.h"
 
@@ -159,15 +159,12 @@ void measure_bytes(LeastCosts& costs) {
     ec_encode_data(shard, 4, 2, tables, data, parity);
   });
 
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> cipher(EVP_CIPHER_CTX_new(),
-                                                                               EVP_CIPHER_CTX_free);
-  EVP_EncryptInit_ex(cipher.get(), EVP_aes_128_gcm(), nullptr, in.data(), nullptr);
+  const std::unique_ptr<AesGcm> cipher = AesGcm::fastest({});
+  Bytes record(16 * KiB + AesGcm::kTagBytes);
   costs.cipher = cpu_cost([&](size_t bytes) {
     for (size_t at = 0; at < bytes; at += 16 * KiB) {
-      int done = 0;
-      EVP_EncryptInit_ex(cipher.get(), nullptr, nullptr, nullptr, in.data());
-      EVP_EncryptUpdate(cipher.get(), &out[at], &done, &in[at], std::min(bytes - at, 16 * KiB));
-      EVP_EncryptFinal_ex(cipher.get(), out.data(), &done);
+      const size_t size = std::min(bytes - at, 16 * KiB) + AesGcm::kTagBytes;
+      cipher->encrypt({}, ByteSpan(in).first(5), std::span(record).first(size));
     }
   });
 }

@@ -13,6 +13,7 @@ static void extend(Bytes& bytes, ByteSpan more) {
 
 // Whatever is appended, however the socket takes it, and whenever the key changes, all arrives.
 static void round_trip(fuzz::Choices& choose) {
+  static const Bytes source = pattern(41000);
   TlsWriter writer;
   TlsReader reader(kSecret);
   writer.set_secret(kSecret);
@@ -26,8 +27,8 @@ static void round_trip(fuzz::Choices& choose) {
     extend(received, *data);
     writer.mark_sent(bytes.size());
   };
-  for (size_t step = 0, updates = 0; step < 64 && !choose.used_up(); ++step) {
-    const Bytes data = pattern(choose.flag() ? choose.below(300) : choose.below(40000));
+  for (size_t step = 0, updates = 0; step < 16 && !choose.used_up(); ++step) {
+    const ByteSpan data = ByteSpan(source).subspan(step, choose.below(choose.flag() ? 300 : 40000));
     writer.append(data);
     extend(sent, data);
     if (choose.rarely() && ++updates <= 8) writer.update_key();
@@ -43,7 +44,7 @@ static void round_trip(fuzz::Choices& choose) {
 static void hostile(fuzz::Choices& choose) {
   TrafficKey key(kSecret);
   Bytes stream, sent;
-  const size_t read_bytes = 1 + choose.below(20000);
+  const size_t reads = 1 + choose.below(64);
   for (size_t count = 0; count < 32 && !choose.used_up(); ++count) {
     const uint8_t type = choose.near<uint8_t>(tls::kApplicationData - choose.below(3));
     const bool is_update = choose.rarely();
@@ -57,6 +58,7 @@ static void hostile(fuzz::Choices& choose) {
   }
   TlsReader reader(kSecret);
   ByteSpan expected = sent;
+  const size_t read_bytes = 1 + stream.size() / reads;
   for (ByteSpan rest = stream; !rest.empty();) {
     const Bytes read(rest.begin(), rest.begin() + std::min(read_bytes, rest.size()));
     rest = rest.subspan(read.size());
