@@ -9,7 +9,7 @@ VM. They are three alternating runs each. The last column offers all that the li
 | | share of the main thread's time spent writing | the sender's cores | at most, GB/s |
 |---|---|---|---|
 | one thread | 0.93, 0.89, 0.66 | 0.98, 0.97, 0.75 | 1.1, 1.8 |
-| a fork and a join, with two helpers (`X_PAR` in commit @FORK@) | 0.65, 0.62, 0.69 | 1.53, 1.37, 1.51 | 1.3, 1.4 |
+| a fork and a join, with two helpers (`X_PAR` in commit 33deadb) | 0.65, 0.62, 0.69 | 1.53, 1.37, 1.51 | 1.3, 1.4 |
 | one thread, socket buffers fixed at 2 MB (`X_BUF`) | 0.91, 0.74, 0.55 | 0.99, 0.83, 0.61 | |
 | one thread, reads of 512 KiB (`X_READ`) | 0.70, 0.77, 0.77 | 0.78, 0.86, 0.87 | |
 | one thread, in a later series | 0.75, 0.89, 0.85 | 0.84, 0.99, 0.94 | 1.6, 1.7 |
