@@ -3,9 +3,14 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <cstring>
+
 #include "base/limits.h"
 
 namespace toruscast {
+
+// The largest request with its length, and the length of the next.
+constexpr size_t kReceiveBytes = kMaxRequestBytes + 2 * kLengthBytes;
 
 ClientSocket::ClientSocket(Fd fd, EventLoop& loop, Time now)
     : fd_(std::move(fd)), loop_(loop), events_(EPOLLIN), last_active_(now) {
@@ -18,27 +23,42 @@ ClientSocket::ClientSocket(Fd fd, EventLoop& loop, Time now)
 
 ClientSocket::~ClientSocket() { loop_.forget(fd_.get()); }
 
-void ClientSocket::consume(size_t bytes) {
-  consumed_ += bytes;
-  if (consumed_ < input_.size()) return;
-  input_ = Bytes();
-  consumed_ = 0;
-}
-
-bool ClientSocket::receive(Time now) {
+bool ClientSocket::receive(size_t wanted, Time now) {
   if (!readable_ || input_ended_) return false;
-  uint8_t chunk[32 * KiB];
-  const ssize_t got = ::recv(fd_.get(), chunk, sizeof chunk, MSG_DONTWAIT);
-  readable_ = got == sizeof chunk;  // after a short read, the loop will say if there is more
+  INVARIANT(input().size() < wanted && wanted + kLengthBytes <= kReceiveBytes);
+  move_input_to_buffer_of(kReceiveBytes);
+  // A large request is read only up to the length of the next, so that little is left to move.
+  const size_t room =
+      (wanted > kReceiveBytes / 2 ? wanted + kLengthBytes : kReceiveBytes) - received_;
+  const ssize_t got = ::recv(fd_.get(), &input_[received_], room, MSG_DONTWAIT);
+  readable_ = got == ssize_t(room);  // after a short read, the loop will say if there is more
   input_ended_ = got == 0;
   if (got < 0 && errno != EAGAIN) gone_ = true;
   if (got <= 0) return false;
 
-  input_.erase(input_.begin(), input_.begin() + std::exchange(consumed_, 0));
-  input_.reserve(input_.size() + got);  // no more than that: it counts against all clients
-  input_.insert(input_.end(), chunk, chunk + got);
+  received_ += got;
   last_active_ = now;
   return true;
+}
+
+// The whole buffer counts against all clients. One that is nearly full is not worth a copy.
+void ClientSocket::shrink_input() {
+  const size_t held = input().size();
+  if (held + held / 8 < input_capacity_) move_input_to_buffer_of(held);
+}
+
+void ClientSocket::move_input_to_buffer_of(size_t capacity) {
+  const ByteSpan held = input();
+  if (capacity != input_capacity_) {
+    auto buffer = capacity > 0 ? std::make_unique_for_overwrite<uint8_t[]>(capacity) : nullptr;
+    copy_bytes(held, buffer.get());
+    input_ = std::move(buffer);
+    input_capacity_ = capacity;
+  } else if (consumed_ > 0) {
+    std::memmove(input_.get(), held.data(), held.size());
+  }
+  received_ = held.size();
+  consumed_ = 0;
 }
 
 void ClientSocket::queue(const Reply& reply) {

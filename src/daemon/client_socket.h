@@ -14,10 +14,13 @@ class ClientSocket {
   ClientSocket(const ClientSocket&) = delete;
   ~ClientSocket();
 
-  ByteSpan input() const { return ByteSpan(input_).subspan(consumed_); }
-  void consume(size_t bytes);
-  // Adds one chunk to input(). False if nothing has arrived.
-  bool receive(Time now);
+  ByteSpan input() const { return {input_.get() + consumed_, received_ - consumed_}; }
+  void consume(size_t bytes) { consumed_ += bytes; }
+  // Adds to input(), which is shorter than the `wanted` bytes of one request. False if nothing has
+  // arrived.
+  bool receive(size_t wanted, Time now);
+  // At the end of a turn: gives back the room that receive() took and input() does not fill.
+  void shrink_input();
   bool input_ended() const { return input_ended_; }
 
   void queue(const Reply& reply);
@@ -30,10 +33,12 @@ class ClientSocket {
   void wait_for(bool input);
 
   bool gone() const { return gone_; }
-  size_t buffer_bytes() const { return input_.capacity() + output_.capacity(); }
+  size_t buffer_bytes() const { return input_capacity_ + output_.capacity(); }
   Time last_active() const { return last_active_; }
 
  private:
+  void move_input_to_buffer_of(size_t capacity);
+
   Fd fd_;
   EventLoop& loop_;
   uint32_t events_;
@@ -43,7 +48,9 @@ class ClientSocket {
   bool gone_ = false;
   Time last_active_;
 
-  Bytes input_;
+  std::unique_ptr<uint8_t[]> input_;  // not a vector, which would clear what recv() is to fill
+  size_t input_capacity_ = 0;
+  size_t received_ = 0;
   size_t consumed_ = 0;
   Bytes output_;
 };

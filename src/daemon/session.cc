@@ -88,7 +88,7 @@ Session::Progress Session::skip_input(Time now) {
 }
 
 bool Session::has_input(size_t bytes, Time now) {
-  while (socket_.input().size() < bytes && socket_.receive(now)) continue;
+  while (socket_.input().size() < bytes && socket_.receive(bytes, now)) continue;
   starved_ = socket_.input().size() < bytes;
   return !starved_;
 }
@@ -178,6 +178,7 @@ size_t Session::feed(size_t bytes, Time now) {
 Time Session::end_turn(Time now) {
   const bool was_full = !socket_.has_room();
   socket_.flush(now);
+  socket_.shrink_input();
   socket_.wait_for(starved_ && !leaving_);
   const bool has_more = was_full || (subscription_ && subscription_->may_have_more(core_));
   if (has_more && socket_.has_room() && !leaving_) return now;
