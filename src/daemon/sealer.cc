@@ -21,11 +21,6 @@ void Sealer::step(Node& node, Time now) {
   if (done()) node.finish_seal(*static_cast<SealWork&>(**worker_->collect()).job);
   std::unique_ptr<SealJob> job = node.begin_seal(now);
   if (!job) return;
-  // An experiment: sign on the main thread.
-  if (static const bool at_once = std::getenv("X_INLINE") != nullptr; at_once) {
-    job->run();
-    return node.finish_seal(*job);
-  }
   if (!worker_) worker_.emplace(loop_);
   worker_->start(std::make_unique<SealWork>(std::move(job)));
 }
