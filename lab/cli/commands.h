@@ -31,6 +31,7 @@ struct Command {
 Action define_sim(CLI::App& command);
 Action define_stalls(CLI::App& command);
 Action define_project(CLI::App& command);
+Action define_replay(CLI::App& command);
 Action define_rogue(CLI::App& command);
 
 }  // namespace toruscast::lab

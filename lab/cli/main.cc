@@ -24,6 +24,7 @@ const std::vector<Command> kCommands = {
     {"sim", "Run the protocol and the log on a simulated network, clock and disk", define_sim},
     {"stalls", "Model how many nodes stall past the budget, and simulate the worst", define_stalls},
     {"project", "Estimate a busy torus's latency on the simulator", define_project},
+    {"replay", "Play a scenario's traffic on the simulator, to test the windows", define_replay},
     {"rogue", "Run one node that lies, sprays or goes mute, as a plan says", define_rogue},
 };
 

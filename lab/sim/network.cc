@@ -44,6 +44,7 @@ void Network::send(NodeId from, Port port, const Frame& frame) {
     here.hung = here.hung || *here.stages_left == 0;
     if (!here.hung) --*here.stages_left;
   }
+  ++sent_[frame.index()];
   Bytes bytes;
   bytes.reserve(64);
   encode_frame(frame, bytes);

@@ -51,6 +51,10 @@ class Network {
   void repair();
 
   uint64_t frames() const { return frames_; }
+  template <class Kind>
+  uint64_t sent() const {
+    return sent_[Frame(Kind{}).index()];
+  }
   // Of every frame's time, place and size. Two runs of a seed agree on it.
   uint64_t fingerprint() const { return fingerprint_; }
 
@@ -96,6 +100,7 @@ class Network {
   std::vector<bool> paused_;
   uint64_t connections_ = 0;
   uint64_t frames_ = 0;
+  std::array<uint64_t, std::variant_size_v<Frame>> sent_{};  // by kind
   uint64_t fingerprint_ = 0;
 };
 
