@@ -120,6 +120,8 @@ bool SegmentedLog::gather_batch(WallTime now) {
     seal_at_ = now + kSealAfter;
     return true;
   }
+  // An opening repeats the staged entries. If they fill the backlog, no next entry can come.
+  if (pending_.size() >= kLogBacklogBytes) return true;
   if (prepared_ && retention_.is_due(segments_, began_, now)) {
     roll(now);
     seal_at_ = now;

@@ -75,6 +75,20 @@ TEST_F(StoreTest, TwoSourcesThatFillTheirSharesOfTheBacklogLeaveRoomForOthers) {
   EXPECT_LE(std::reduce(written.begin(), written.end()), kLogBacklogBytes + kMaxEntryBytes);
 }
 
+TEST_F(StoreTest, AnOpeningThatFillsTheBacklogIsCommittedAtOnce) {
+  data_bytes = 60 * KiB;
+  for (uint64_t index = 1; index * data_bytes < kLogBacklogBytes + MiB; ++index) {
+    log->stage({entry(kNear, index), true});
+    commit();
+    ASSERT_FALSE(log->congested(kFar)) << index;
+  }
+  const size_t segments_before = segments().size();
+  for (uint64_t index = 1; segments().size() < segments_before + 2; ++index) {
+    fill(kFar, index);
+    ASSERT_FALSE(log->congested(kFar)) << index;
+  }
+}
+
 TEST_F(StoreTest, ReadNextFollowsTheLogsOrderAndPassesOverEmptyEntries) {
   const EntryPtr batch = entry_after(kFar, nullptr, 3);
   const EntryPtr closing = entry_after(kFar, batch, 0);
