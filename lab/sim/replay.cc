@@ -23,7 +23,9 @@ Result<ReplayOutcome> replay(const Replay& replay) {
   World world({.shape = replay.shape,
                .controllers = replay.controllers,
                .network = {.delay = least_hop, .jitter = least_hop, .queue_bytes = kSocketBytes},
-               .machine = {.sync_time = replay.sync * 2 / 3, .pace = replay.pace}});
+               .machine = {.log = {.segment_bytes = 32 * MiB, .retain_bytes = 0},
+                           .sync_time = replay.sync * 2 / 3,
+                           .pace = replay.pace}});
   if (!world.settle(kPatience)) return fail("it never became ready. {}", world.violation());
 
   const Network& network = world.network();

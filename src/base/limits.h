@@ -25,23 +25,24 @@ constexpr size_t kMaxFrameBytes = kMaxEntryBytes + 64;
 // Undecided entries that a node keeps for each source.
 constexpr size_t kWindowEntries = 256;
 // Bytes of copies that a node keeps for one tree of one source, however much memory it is given.
-constexpr size_t kMaxLaneBytes = 512 * KiB;
+// It holds 20 ms of the highest rate. docs/windows.md has the rate that each window allows.
+constexpr size_t kMaxLaneBytes = 1 * MiB;
 // Beyond Settings::tally_bytes, so that the spare trees of one source always have room at their
 // narrowest.
 constexpr size_t kSpareReserveBytes = 512 * KiB;
 // The default of `full_parity_bytes_per_s`: about half of what 3,000 orders a second come to.
 constexpr size_t kDefaultFullParityBytesPerS = 20'000'000;
-// Entries that a restarted controller takes from one neighbour, on its own signature alone.
-constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
-constexpr size_t kMaxTailBytes = 4 * MiB;
 // Messages that a controller has admitted, and that too few of its neighbours have delivered.
-constexpr size_t kMaxUnsettledBytes = 2 * MiB;
+constexpr size_t kMaxUnsettledBytes = 4 * MiB;
 // What a controller may have proposed to one neighbour, past what that neighbour has decided. There
 // is room for all that is unsettled, and for the closing entries of many restarts.
 constexpr size_t kMaxProposedEntries = 2 * kWindowEntries;
 constexpr size_t kMaxProposedBytes = kMaxUnsettledBytes + MiB;
 // Of that, what a majority of the neighbours have already delivered.
 constexpr size_t kMaxSettledProposalBytes = 256 * KiB;
+// Entries that a restarted controller takes from one neighbour, on its own signature alone.
+constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
+constexpr size_t kMaxTailBytes = kMaxProposedBytes + MiB;
 // Unanswered questions about the other acceptors' locks. A controller has at most one for each.
 constexpr size_t kMaxQueries = 4 * kMaxLinks;
 // One acceptor's authenticator: 16 bytes for each key of each acceptor.
@@ -55,10 +56,10 @@ constexpr size_t kIdsPerFrame = 1024;
 // much and a multiple of the live traffic, so that it can still catch up.
 constexpr size_t kReplayBytesPerS = 4 * MiB;
 // Undecided copies passed on to one child, for one source, beyond what decided entries have earned.
-constexpr size_t kRelayBurstBytes = 4 * kMaxLaneBytes;
+constexpr size_t kRelayBurstBytes = 2 * kMaxLaneBytes;
 constexpr size_t kRelayBytesPerS = 256 * KiB;
 // Copies sent again to one child, for all sources, because it closed a window and opened it again.
-constexpr size_t kRepeatBurstBytes = 8 * kMaxLaneBytes;
+constexpr size_t kRepeatBurstBytes = 4 * kMaxLaneBytes;
 constexpr size_t kRepeatBytesPerS = 2 * MiB;
 // A decided entry earns this many times its own cost. However small, it costs this many bytes more.
 constexpr size_t kEarnedPerCost = 3;

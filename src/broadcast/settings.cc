@@ -72,7 +72,7 @@ ErasureCoder Settings::coder() const {
   return ErasureCoder(shape.links(), Tree(static_cast<uint8_t>((last.value + 1) % shape.links())));
 }
 
-// Three quarters of a lane must hold the largest shard: a parent may not know of the rest.
+// The largest shard, and some room for decided copies that the parent has not been told of.
 size_t Settings::narrowest_lane_bytes() const {
   return coder().shard_bytes(kMaxEntryBytes) * 4 / 3 + 1;
 }

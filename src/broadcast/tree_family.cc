@@ -100,9 +100,16 @@ bool TreeFamily::takes_votes_only(Port port) const {
          !relay_.has_child_that_wants_shards(tree);
 }
 
-// A parent hears of the window before it has used up a quarter, so it is not kept waiting. It hears
-// at once that shards are wanted, but only in passing that they are not. So a liar that keeps
-// changing its mind cannot send a stream of frames up the tree.
+// The decided bytes that a parent need not hear of yet. What is left of the lane must hold the
+// largest shard. The widest lanes are those that may hold their source back, so they report sooner.
+size_t TreeFamily::unreported_limit() const {
+  const size_t lane_bytes = tally_.lane_bytes();
+  return std::min(
+      {lane_bytes / 2, lane_bytes - context_.coder.shard_bytes(kMaxEntryBytes), kMaxLaneBytes / 4});
+}
+
+// A parent hears at once that shards are wanted, but only in passing that they are not. So a liar
+// that keeps changing its mind cannot send a stream of frames up the tree.
 bool TreeFamily::report_window(Port port, bool urgent, Index overdue) {
   Parent& parent = parents_[port.value];
   Window& told = parent.told;
@@ -118,7 +125,7 @@ bool TreeFamily::report_window(Port port, bool urgent, Index overdue) {
       (votes_only || !told.votes_only)) {
     if (told.next == next && told.votes_only == votes_only) return true;
     if (!urgent && !parent.is_waiting && next - told.next < kWindowEntries / 4 &&
-        decided_bytes_ - parent.decided_bytes < lane_bytes / 4) {
+        decided_bytes_ - parent.decided_bytes < unreported_limit()) {
       return false;
     }
   }

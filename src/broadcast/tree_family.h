@@ -63,6 +63,7 @@ class TreeFamily {
 
   Tally::Verdict count(Tree tree, const Copy& copy, bool certified);
   bool takes_votes_only(Port port) const;
+  size_t unreported_limit() const;
 
   Context& context_;
   const Source source_;

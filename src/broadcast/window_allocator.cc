@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kQuickLap = 100ms;
 // Narrowing a lane has its copies sent again, so it is done only for a much busier source.
 constexpr int kMuchSlower = 4;
+// A lane that is too narrow takes a round trip for a lap, whatever the source would send. So the
+// start of a storm waits one round trip for each step, and the steps must be large.
+constexpr int64_t kLeastGrowth = 2;
+constexpr int64_t kMostGrowth = 8;
 
 }  // namespace
 
@@ -26,7 +30,8 @@ std::optional<size_t> WindowAllocator::note(size_t source, uint64_t decided_byte
   share.lap_began = now;
   share.lap_began_bytes = decided_bytes;
 
-  const size_t wanted = std::min(2 * share.bytes, kMaxLaneBytes) - share.bytes;
+  const size_t growth = std::clamp(kQuickLap / (share.last_lap + 1us), kLeastGrowth, kMostGrowth);
+  const size_t wanted = std::min(growth * share.bytes, kMaxLaneBytes) - share.bytes;
   if (share.last_lap >= kQuickLap || wanted == 0) return std::nullopt;
 
   const auto giver =

@@ -1,0 +1,24 @@
+// What the windows allow, in simulated time. See docs/windows.md.
+#include "lab/sim/replay.h"
+
+#include <gtest/gtest.h>
+
+namespace toruscast::lab {
+namespace {
+
+// A hop takes 2 ms with the wait for a turn. Every node is a controller, so lanes start narrow.
+TEST(Windows, CarryOneControllersStormAndLeaveRoomForAnother) {
+  Replay storm{.shape = *Shape::parse("3x3x3"), .pace = 2ms, .hop = 1ms, .sync = 500us};
+  for (NodeId node; node.value < storm.shape.nodes(); ++node) storm.controllers.push_back(node);
+  storm.messages.push_back({0ms, Source(13), kMaxDataBytes});
+  for (int i = 0; i < 360; ++i) storm.messages.push_back({50ms + i * 333us, Source(0), 64 * KiB});
+  storm.messages.push_back({170ms, Source(13), kMaxDataBytes});
+
+  const std::vector<Duration> times = replay(storm).value().times;
+  const Duration calm = times.front();
+  EXPECT_LT(times.back(), 2 * calm);
+  EXPECT_LT(times[times.size() - 2], 2 * calm);  // the storm's last message
+}
+
+}  // namespace
+}  // namespace toruscast::lab
