@@ -18,7 +18,7 @@ RunTime gap_between(size_t message_bytes, SourceRate limit) {
 
 // So would messages that wait for room among the controller's proposals.
 size_t most_unanswered(size_t message_bytes) {
-  return std::min(kWindowEntries, kMaxUnsettledBytes / (message_bytes + 1 * KiB)) - 8;
+  return std::min(kWindowEntries, kUsualUnsettledBytes / (message_bytes + 1 * KiB)) - 8;
 }
 
 }  // namespace

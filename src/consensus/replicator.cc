@@ -3,6 +3,15 @@
 #include "broadcast/claims.h"
 
 namespace toruscast {
+namespace {
+
+// The neighbours deliver fast if they settle this many bytes in this time, which is 20 MB/s.
+constexpr size_t kLapBytes = 512 * KiB;
+constexpr Duration kFastLap = 25ms;
+// They count as fast for this long afterwards, which outlasts a round trip.
+constexpr Duration kFastFor = 100ms;
+
+}  // namespace
 
 // It cannot check a proof. It takes one for each connection, so a liar cannot have it send them all
 // again and again.
@@ -101,8 +110,8 @@ Index Replicator::reached_by_majority(Index Progress::*field) const {
 }
 
 bool Replicator::has_room_for(size_t entries, size_t bytes) const {
-  return proposals_.size() + entries < kWindowEntries &&
-         proposal_bytes_ + bytes <= kMaxUnsettledBytes;
+  const size_t most_bytes = context_.now < fast_until_ ? kMaxUnsettledBytes : kUsualUnsettledBytes;
+  return proposals_.size() + entries < kWindowEntries && proposal_bytes_ + bytes <= most_bytes;
 }
 
 bool Replicator::is_forked() const {
@@ -126,6 +135,12 @@ void Replicator::step() {
   for (; proposals_.size() > 1 && proposals_.front().entry->index() <= done;
        proposals_.pop_front()) {
     proposal_bytes_ -= proposals_.front().entry->bytes().size();
+    lap_bytes_ += proposals_.front().entry->bytes().size();
+  }
+  if (lap_bytes_ >= kLapBytes) {
+    const Duration lap = context_.now - std::exchange(lap_began_, context_.now);
+    if (lap < kFastLap) fast_until_ = context_.now + kFastFor;
+    lap_bytes_ = 0;
   }
   for (Port port : context_.ports) {
     if (context_.can_send(port) && !std::exchange(followers_[port.value].told, true)) {
