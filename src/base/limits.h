@@ -33,7 +33,7 @@ constexpr size_t kSpareReserveBytes = 512 * KiB;
 // The default of `full_parity_bytes_per_s`: about half of what 3,000 orders a second come to.
 constexpr size_t kDefaultFullParityBytesPerS = 20'000'000;
 // Messages that a controller has admitted, and that too few of its neighbours have delivered.
-// The larger bound applies only while they deliver fast: otherwise it would just be a longer queue.
+// The smaller bound applies while they are slow: more would then only be a longer queue.
 constexpr size_t kUsualUnsettledBytes = 2 * MiB;
 constexpr size_t kMaxUnsettledBytes = 4 * MiB;
 // What a controller may have proposed to one neighbour, past what that neighbour has decided. There

@@ -5,11 +5,8 @@
 namespace toruscast {
 namespace {
 
-// The neighbours deliver fast if they settle this many bytes in this time, which is 20 MB/s.
-constexpr size_t kLapBytes = 512 * KiB;
-constexpr Duration kFastLap = 25ms;
-// They count as fast for this long afterwards, which outlasts a round trip.
-constexpr Duration kFastFor = 100ms;
+// The neighbours count as slow while a proposal has been unsettled for this long.
+constexpr Duration kSlowToSettle = 100ms;
 
 }  // namespace
 
@@ -30,7 +27,7 @@ Replicator::Replicator(Context& context, Stream& stream, Incarnation incarnation
 
 void Replicator::propose(EntryPtr entry) {
   proposal_bytes_ += entry->bytes().size();
-  proposals_.push_back({std::move(entry)});
+  proposals_.push_back({std::move(entry), context_.now});
 }
 
 Replicator::Proposal* Replicator::find(Index index) {
@@ -110,7 +107,8 @@ Index Replicator::reached_by_majority(Index Progress::*field) const {
 }
 
 bool Replicator::has_room_for(size_t entries, size_t bytes) const {
-  const size_t most_bytes = context_.now < fast_until_ ? kMaxUnsettledBytes : kUsualUnsettledBytes;
+  const bool is_slow = context_.now > proposals_.front().proposed_at + kSlowToSettle;
+  const size_t most_bytes = is_slow ? kUsualUnsettledBytes : kMaxUnsettledBytes;
   return proposals_.size() + entries < kWindowEntries && proposal_bytes_ + bytes <= most_bytes;
 }
 
@@ -135,12 +133,6 @@ void Replicator::step() {
   for (; proposals_.size() > 1 && proposals_.front().entry->index() <= done;
        proposals_.pop_front()) {
     proposal_bytes_ -= proposals_.front().entry->bytes().size();
-    lap_bytes_ += proposals_.front().entry->bytes().size();
-  }
-  if (lap_bytes_ >= kLapBytes) {
-    const Duration lap = context_.now - std::exchange(lap_began_, context_.now);
-    if (lap < kFastLap) fast_until_ = context_.now + kFastFor;
-    lap_bytes_ = 0;
   }
   for (Port port : context_.ports) {
     if (context_.can_send(port) && !std::exchange(followers_[port.value].told, true)) {
@@ -170,7 +162,7 @@ void Replicator::send_certificates(Port port) {
   const Index first = std::clamp(std::min(follower.progress->committed, head()) + 1,
                                  proposals_.front().entry->index(), head());
   for (Index index = first; index < follower.cursor; ++index) {
-    auto& [entry, accepted] = *find(index);
+    auto& [entry, proposed_at, accepted] = *find(index);
     if (is_ready_for(accepted, context_.settings.shape.majority(), port)) {
       context_.links.send(port, Certificate{index, entry->digest(), views(accepted.proofs)});
     }

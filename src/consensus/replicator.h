@@ -51,6 +51,7 @@ class Replicator {
 
   struct Proposal {
     EntryPtr entry;
+    Time proposed_at;
     Collection accepted;
   };
 
@@ -88,9 +89,6 @@ class Replicator {
   // Those that are unsettled or not yet in the log, and always the last.
   std::deque<Proposal> proposals_;
   size_t proposal_bytes_ = 0;
-  size_t lap_bytes_ = 0;  // settled since lap_began_
-  Time lap_began_;
-  Time fast_until_;
   // Entries that the log has trimmed and an acceptor lacks, up to one that the log still had.
   // They stay once it has them, or a liar could have the others send them again and again.
   std::deque<EntryPtr> trimmed_;
