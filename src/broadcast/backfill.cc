@@ -40,8 +40,10 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
     Neighbour& asker = neighbours_[child.value];
     if (asker.forwarded == reply.last && routes_.out[child.value] == routes_.in[port.value]) {
       // A node that is only behind may yet decide the entry, so it passes no refusal on.
-      if (!reply.entries.empty() || is_in_open_hole(reply.last))
-        asker.to_pass_back.emplace(reply.entries.begin(), reply.entries.end());
+      if (reply.entries.empty() && !is_in_open_hole(reply.last)) continue;
+      asker.forwarded.reset();
+      // Nothing is kept for a link that has no room: the neighbour will ask again.
+      if (context_.can_send(child)) context_.links.send(child, reply);
     }
   }
 
@@ -73,7 +75,6 @@ bool Backfill::is_busy() const {
 Time Backfill::step(Time now) {
   Time wake = Time::max();
   for (Port port : context_.ports) {
-    pass_back(port);
     wake = std::min(wake, answer(port, now));
   }
 
@@ -182,15 +183,6 @@ Time Backfill::forward(Port port, Time now) {
     }
   }
   return Time::max();
-}
-
-// Nothing is kept for a link that has no room: the neighbour will ask again.
-void Backfill::pass_back(Port port) {
-  Neighbour& asker = neighbours_[port.value];
-  if (!asker.to_pass_back) return;
-  const Bytes entries = *std::exchange(asker.to_pass_back, {});
-  const Index last = *std::exchange(asker.forwarded, {});
-  if (context_.can_send(port)) context_.links.send(port, BackfillReply{source_, last, entries});
 }
 
 // A staged entry will do as well as a decided one, since the asker checks its hash.

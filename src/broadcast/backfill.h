@@ -30,7 +30,6 @@ class Backfill {
     std::optional<BackfillRequest> wants;  // its latest request, until that is answered
     std::optional<Index> forwarded;        // the last entry of its request that went up the tree
     Time may_forward_at;
-    std::optional<Bytes> to_pass_back;  // the reply to that request, until the next step
 
     Index asked_for;  // the last entry of our latest request
     Time asked_at;
@@ -47,7 +46,6 @@ class Backfill {
   Time answer(Port port, Time now);
   bool is_in_open_hole(Index index) const;
   Time forward(Port port, Time now);
-  void pass_back(Port port);
   EntryPtr find_for(Port port, Index index);
 
   Context& context_;

@@ -24,9 +24,6 @@ constexpr size_t kBytesPerUnit = 2 * KiB;
 constexpr size_t kBurstUnits = 8192;
 constexpr size_t kUnitsBeforeLastRead = 1024;
 
-// The protocol stops at kLinkQueueBytes. This is for answers that a peer asks for and never reads.
-constexpr size_t kMaxQueuedBytes = kMaxTailBytes + 4 * kLinkQueueBytes;
-
 // More than this is queued only behind a socket that is slow, where no thread can help. The limit
 // also keeps the batch in the pool and the next one together under twice the usual queue.
 constexpr size_t kMaxPoolBatchBytes = kLinkQueueBytes + kMaxFrameBytes + KiB;

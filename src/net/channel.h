@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/fd.h"
+#include "base/limits.h"
 #include "base/rate_limit.h"
 #include "net/event_loop.h"
 #include "net/frame_decoder.h"
@@ -17,6 +18,9 @@ namespace toruscast {
 // destroyed.
 class Channel {
  public:
+  // The protocol stops at kLinkQueueBytes. Past this, the peer asks for answers and reads none.
+  static constexpr size_t kMaxQueuedBytes = 5 * kLinkQueueBytes;
+
   // Is given heartbeats too, as empty frames. May close the channel, but not destroy it.
   using Receiver = std::function<void(ByteSpan frame)>;
 
