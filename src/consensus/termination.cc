@@ -6,8 +6,6 @@ namespace {
 constexpr Duration kGossipInterval = 1s;
 // The trees get this long to bring an entry by themselves, and a peer this long to answer a Fetch.
 constexpr Duration kFetchInterval = 100ms;
-// A longer trail is followed in parts, each from the certificate again.
-constexpr size_t kMaxTrailDigests = 16384;
 // One certificate can set off several more, so it costs its sender more than its size.
 constexpr size_t kCostPerCertificateBytes = 16 * KiB;
 

@@ -9,6 +9,9 @@ namespace toruscast {
 // has had its effect. See docs/consensus.md.
 class Termination {
  public:
+  // A longer trail is followed in parts, each from the certificate again.
+  static constexpr size_t kMaxTrailDigests = 16384;
+
   Termination(Context& context, Stream& stream, AcceptorLog& log);
 
   void receive(Port via, const Detour& detour);

@@ -1,5 +1,7 @@
 #include "daemon/status_json.h"
 
+#include "daemon/memory_bounds.h"
+
 #include <nlohmann/json.hpp>
 
 namespace toruscast {
@@ -138,6 +140,7 @@ std::string status_json(const Core& core, Time now) {
                        {"links", links},
                        {"kept", describe(core.keeper())},
                        {"tally_bytes", status.tally_bytes},
+                       {"memory_bound_bytes", total_bytes(memory_bounds(core.settings()))},
                        {"payload_bytes_delivered", core.payload_bytes_delivered()},
                        {"log",
                         {{"disk_bytes", core.log().disk_bytes()},

@@ -1,0 +1,17 @@
+// What a node's memory can come to, part by part. See docs/memory.md.
+#pragma once
+
+#include "broadcast/settings.h"
+
+namespace toruscast {
+
+struct MemoryBound {
+  std::string_view part;
+  size_t bytes;
+};
+
+// Each is computed from the constant that enforces it. A part that this node lacks has 0 bytes.
+std::vector<MemoryBound> memory_bounds(const Settings& settings);
+size_t total_bytes(const std::vector<MemoryBound>& bounds);
+
+}  // namespace toruscast
