@@ -52,7 +52,7 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings) {
       {"the log's index", kMaxIndexedEntries * kIndexSlotBytes},
       {"the log's cache and backlog", kLogCacheBytes + kLogBacklogBytes},
       {"the write buffer", (commit_bytes / kHugePageBytes + 1) * kHugePageBytes},
-      {"links", links * (Channel::kMaxQueuedBytes + 3 * kMaxFrameBytes)},
+      {"links", links * (Channel::kMaxQueuedBytes + kLinkQueueBytes + 4 * kMaxFrameBytes)},
       {"clients", kAllClientsBytes},
       {"delivery times", kRememberedDeliveryTimes * kDeliveryMarkBytes},
       {"the roll call", (sources + own * (links + 1)) * report_bytes},
