@@ -20,7 +20,7 @@ that get through their lanes fastest, counting only decided entries.
 
 The others pay a few milliseconds, since the burst now gets through. But it is probably not
 what limited those 27 machines: there, twice the memory had not helped, and the busiest controller
-was at 0.87 of a core. We did not repeat that run.
+was at 0.87 of a core. We did not repeat that run then. [When we did](windows.md), it was the lanes.
 
 Narrowing a lane is the delicate part: the child drops copies that its parents believe it holds. It
 closes and reopens its window, and they start over. The simulator's traffic is too light to narrow a

@@ -44,7 +44,7 @@ on a real torus: one slow host is eight faults.
 **27 nodes with large messages** held on one hire of VMs and built a backlog on another. Signing was
 the first guess, but Ed25519, which signs faster, was worse (p99 256 and 203 ms against 60 and 45).
 Added delay brought the backlog back. The lanes were the second guess, but twice the memory changed
-nothing. It is open.
+nothing. [Later runs](windows.md) showed that it was the lanes after all.
 
 **The lab undercounted what a paused node caught up on.** It first looked at the node after the
 pause, when a quick one already had everything, and `scenario/pause` failed once for it. It now counts

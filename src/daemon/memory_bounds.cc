@@ -9,7 +9,7 @@ namespace toruscast {
 namespace {
 
 // Measured, and not enforced: the resident size of an idle node that knows 40 controllers.
-constexpr size_t kProgramBytes = 13 * MiB;
+constexpr size_t kProgramBytes = 16 * MiB;
 
 // The sizes of private types, with what their containers add.
 constexpr size_t kCursorPlaceBytes = 8;
