@@ -1,0 +1,87 @@
+# Windows for 24 hops, and why 27 machines collapsed
+
+## The collapse
+
+**The problem.** With sizes uniform in 2 to 64 KB, 27 machines [held at a round trip of 0.8 ms](../bench/SCALE.md), and built a
+backlog at 1.3 and at 4 ms. The busiest controller publishes 26 MB/s there, and sends 265.
+
+We ran `bench/fleet/27.toml` for 10 s on two more hires of 27 shared 8-core VMs, whose speed differs by up to 2x. Their own
+round trip was about 2 ms. Each row is one run, with every log checked.
+
+| hire | commit | round trip | msg/s | p50 / p99 ms | the busiest controller's main thread, cores |
+|---|---|---|--:|---|--:|
+| first | 8d8f8d1, which had collapsed | 2 ms | 3,000 | 28 / 67 | 0.71 |
+| | | 4 ms | 3,000 | 24 / 73 | 0.69 |
+| | 6361ffc | 2 ms | 3,000 | 32 / **239** | **1.00** |
+| | | 4 ms | 3,000 | 74 / 208 | 0.78 |
+| second | 8d8f8d1 | 4 ms | 3,000 | 38 / **1,039** | 0.67 |
+| | | 2 ms | 4,200 | 49 / **3,043** | 0.78 |
+| | stretches, new records, parity on demand, these windows | 2 ms | 3,000 | 34 / 65 | 0.52 |
+| | | 4 ms | 3,000 | 37 / 119, and 44 / 88 | 0.45, 0.48 |
+| | | 2 ms | 4,200 | 41 / 91 | 0.63 |
+| | | 4 ms | 4,200 | 192 / **1,946** | **0.97** |
+
+The last four rows also had an early write of full link queues, which is described below.
+
+**It was not the network.** Plain TCP in the same pattern sent 961 and 732 MB/s from the controller's machine. In the collapsed
+runs its sockets had waited for a receiver for under 50 ms in all, and next to nothing was unsent. So a controller still sends each
+entry whole to all six neighbours.
+
+**Our first answer was the controller's thread,** after the first hire. That is what held 6361ffc, and what ends today's code at 4,200 msg/s.
+But on the second hire 8d8f8d1 collapsed with a third of that thread idle. About a quarter of the messages were late, which is the busiest
+controller's share, and they were equally late at every node.
+
+**It was the lane.** At 8d8f8d1 each of 27 sources had an even lane of 152 KiB, and a proposal held its place there until the neighbour had
+decided it. That is at most 24 ms of this controller's traffic, for a loop of about five hops and a sync. A hop includes the turns at both
+ends, so slow or stolen cores lengthen it as a longer cable does. That is why the hire mattered as much as the round trip. Two runs of
+8d8f8d1 changed the lanes and nothing else:
+
+| the busiest controller's p50 / p99, ms | lanes of 152 KiB | of 512 KiB |
+|---|---|---|
+| real daemons on one machine, only this controller sending, 5 ms added each way | 1,399 / 2,740 | 49 / 106 |
+| simulated, all 27 sending, links of 5.5 ms and turns of 2 ms; the others had 30 / 33 in both | 149 / 236 | 30 / 33 |
+
+One thing is unexplained: the original record says that twice the memory did not help at 4 ms. We could not repeat that run on its machines.
+[Lanes that follow the load](lanes.md) had removed this limit before we knew that it was the cause.
+
+## The storm
+
+One controller sends 3,000 messages of 64 KiB a second, and 39 others are configured. [docs/windows.md](../docs/windows.md) has the sums.
+All that follows is **simulated**, with `toruscast-lab replay`. To fit in memory, a temporary patch divided all sizes and bounds by 16.
+We did not run 16x16x16, which would take too long; 44x3x3 has the same 24 hops.
+
+On 10x3x3, with links of 1 ms and turns of 2 ms, a calm message takes 24 ms. The storm begins amid the peak mix, and lasts 0.3 s.
+
+| | the storm's p50 / p99, ms | the others' p99 |
+|---|---|--:|
+| 2 MiB unsettled, lanes of up to 512 KiB that double | 191 / 325, and growing | 29 |
+| 4 MiB unsettled | 73 / 84 | 29 |
+| and lanes of up to 1 MiB | 61 / 84 | 29 |
+| **and lanes that grow up to eightfold** | 39 / 58 | 29 |
+| and a lap judged after half a lane | 28 / 44, but 29,000 copies in spare trees, not 111 | 29 |
+
+On 44x3x3, for 0.4 s, the 39 others send 150 such messages a second in all:
+
+| link, turn | the storm's p50 / p99 before | after | the others' p99 |
+|---|---|---|--:|
+| 0.2 ms, 0.5 ms | 15 / 21 | 16 / 20 | 17 |
+| 1 ms, 2 ms | | 90 / 100 | 63, as in the calm |
+| 2 ms, 0.5 ms | | 70 / 104 | 66 |
+| 2 ms, 2 ms | 404 / 656 | 202 / 263 | 90 |
+
+The last row is past what the windows allow. The peak mix there, with links of 1 ms and turns of 2 ms, had a p99 of 63 ms, which is the calm figure.
+On 8x8x8 with those delays, the storm had 99 / 109 ms in its first 0.25 s, and the others 35 / 43. Lanes of 2 MiB did not help.
+
+**Fewer `Window` frames.** At the peak mix there were 23 for each 100 copies. Reporting at half a lane and not a quarter makes that 14, with
+the same p99. In a storm it cost 12 ms at p50, so the widest lanes still report at a quarter.
+
+**A wider window is also a longer queue.** With 4 MiB, a controller that its neighbours hold to 1 MB/s had sealed four seconds of messages, and the
+flood scenario failed on that. So the window is 2 MiB while a proposal has waited 100 ms. We first tried the reverse, widening only after a fast lap
+(d245086), and a storm then began with a backlog that it could not work off.
+
+**A stall that the wider window exposed.** A new segment repeats the staged entries, and was not committed until the next entry came. If those alone
+filled the log's backlog, none could come, and the node decided nothing for any source until the seal a second later. The neighbour of two busy
+controllers could have met this before. Such an opening is now committed at once.
+
+**A link's queue limits a turn** to four large entries. We tried writing a full queue at once, and dropped that when the links got their sending
+threads, which it would have bypassed.
