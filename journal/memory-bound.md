@@ -1,7 +1,7 @@
 # Adding up the bounds on memory
 
 **The problem.** A node had stayed near 64 MiB in every run, but [nobody had added up its bounds](lanes.md). We wanted the
-sum to be 64 MiB. **It is not:** it is 119 MiB for a relay, 144 beside a controller and 168 on one.
+sum to be 64 MiB. **It is not:** it is 121 MiB for a relay, 146 beside a controller and 170 on one.
 [docs/memory.md](../docs/memory.md) has the table, and the daemon now reports its own sum.
 
 **What the list turned up.** Two bounds were far larger than anything needed.
@@ -21,10 +21,10 @@ sum to be 64 MiB. **It is not:** it is 119 MiB for a relay, 144 beside a control
 | keep the log's index on disk | 15 | a read for each lookup. A smaller index would instead shorten [the promised retention](../docs/rate-limits.md) |
 | one budget for the entry cache, the tallies and the clients, in which the cache gives way | 9 | a slow disk is read back sooner |
 | tallies of 12 MiB | 4 | in the simulator, a storm's first 0.3 s had a p99 of 65 ms and not 58 |
-| drop a link at 512 KiB | 4.5 | every sender must be exact about room |
+| drop a link as soon as its queue is full | 4.5 | every sender must be exact about room |
 | write a commit in pieces of 2 MiB | 4 | several writes before one sync |
 
-Together these come to 63 MiB, and leave nothing for a controller or its neighbours. Those would also need ids that are saved
+Together these bring it to about 65 MiB, and leave nothing for a controller or its neighbours. Those would also need ids that are saved
 without a copy, and one budget for staged entries and proposals, and for the six tails.
 
 **Why we did not just shrink the constants.** Without those changes, it takes windows that lose the storm's rate, or an index that

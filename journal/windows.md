@@ -83,5 +83,10 @@ flood scenario failed on that. So the window is 2 MiB while a proposal has waite
 filled the log's backlog, none could come, and the node decided nothing for any source until the seal a second later. The neighbour of two busy
 controllers could have met this before. Such an opening is now committed at once.
 
-**A link's queue limits a turn** to four large entries. We tried writing a full queue at once, and dropped that when the links got their sending
-threads, which it would have bypassed.
+**A link's queue limits a turn.** At 256 KiB that was four large entries, or 2,000 a second with turns of 2 ms, so it is now 512 KiB. We also tried
+writing a full queue at once, and dropped that when the links got their sending threads, which it would have bypassed.
+
+**On real daemons the storm still backs up,** and the larger queue has not yet gained anything. `bench/storm.toml` on tmpfs had a p99 of 2.3 s with 256 KiB, and
+2.1, 2.1 and 2.9 s with 512. In one of those runs the controller's main thread took 0.49 of a core, those of four of its neighbours 0.75 each, and the busiest of
+all nodes 0.99. So the cost of an entry at the other nodes comes next. During `bench/storm-others.toml` the others' p99 was 48 and 92 ms with 256 KiB, and 83 with 512,
+against 27 in one calm run.

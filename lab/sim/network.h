@@ -20,8 +20,8 @@ class Host : public LinkListener {
 struct NetworkOptions {
   Duration delay = 50us;
   Duration jitter = 50us;
-  Duration notice = 2ms;  // the longest that an end takes to see a break, or to dial again
-  size_t queue_bytes = kLinkQueueBytes;
+  Duration notice = 2ms;           // the longest that an end takes to see a break, or to dial again
+  size_t queue_bytes = 256 * KiB;  // of frames that are under way
 };
 
 class Network {

@@ -27,7 +27,7 @@ WorldOptions pick_world(Random& random) {
 
   options.network.delay = random.spread(10us, 1ms);
   options.network.jitter = random.spread(1us, 1ms);
-  options.network.queue_bytes = random.spread(256, kLinkQueueBytes);
+  options.network.queue_bytes = random.spread(256, NetworkOptions().queue_bytes);
   options.machine.sync_time = random.spread(20us, 1ms);
   options.machine.log.segment_bytes = random.spread(8, 256) * kBlockBytes;
   if (random.one_in(8)) {

@@ -87,8 +87,9 @@ constexpr size_t kMaxUnsavedStateBytes = 2 * MiB;
 // What one neighbour may have read out at once. After that it gets kReplayBytesPerS.
 constexpr size_t kStateBurstBytes = 64 * MiB;
 
-// Frames waiting for one link's socket.
-constexpr size_t kLinkQueueBytes = 256 * KiB;
+// Frames waiting for one link's socket. It is also the most that a turn sends on a link, and a
+// controller's storm needs 400 KB in 2 ms.
+constexpr size_t kLinkQueueBytes = 512 * KiB;
 // Records waiting for the disk. Once a source has used up its share (log/backlog.h), a node decides
 // nothing more of it, but goes on relaying.
 constexpr size_t kLogBacklogBytes = 9 * MiB / 2;

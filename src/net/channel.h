@@ -19,7 +19,7 @@ namespace toruscast {
 class Channel {
  public:
   // The protocol stops at kLinkQueueBytes. Past this, the peer asks for answers and reads none.
-  static constexpr size_t kMaxQueuedBytes = 5 * kLinkQueueBytes;
+  static constexpr size_t kMaxQueuedBytes = kLinkQueueBytes + 768 * KiB;
 
   // Is given heartbeats too, as empty frames. May close the channel, but not destroy it.
   using Receiver = std::function<void(ByteSpan frame)>;
