@@ -72,6 +72,10 @@ On 44x3x3, for 0.4 s, the 39 others send 150 such messages a second in all:
 The last row is past what the windows allow. The peak mix there, with links of 1 ms and turns of 2 ms, had a p99 of 63 ms, which is the calm figure.
 On 8x8x8 with those delays, the storm had 99 / 109 ms in its first 0.25 s, and the others 35 / 43. Lanes of 2 MiB did not help.
 
+**With links of 1 ms and turns of 2 ms, these larger shapes are just past the limit.** In longer runs the storm's p50 had reached 118 ms after 0.5 s on 44x3x3, and
+131 ms after 0.4 s on 8x8x8, so about nine tenths of its rate got through. We did not find which window held it. With links of 0.5 ms and turns of 1 ms, 8x8x8 had
+21 / 37 ms, and the others 18 / 21.
+
 **Fewer `Window` frames.** At the peak mix there were 23 for each 100 copies. Reporting at half a lane and not a quarter makes that 14, with
 the same p99. In a storm it cost 12 ms at p50, so the widest lanes still report at a quarter.
 
