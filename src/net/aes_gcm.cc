@@ -61,9 +61,11 @@ class OpenSslGcm final : public AesGcm {
 
 #ifdef TORUSCAST_IPSEC_MB
 
-// Without VAES the library is little faster than OpenSSL, and is not used.
+// Without VAES the library is little faster than OpenSSL, and is not used. It asks only the
+// processor, but a kernel may have turned AVX-512 off, as one mitigation of Downfall does.
 bool has_vaes() {
-  return (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
+  return __builtin_cpu_supports("avx512f") &&
+         (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
 }
 
 class IpsecMbGcm final : public AesGcm {
