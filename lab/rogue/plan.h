@@ -9,12 +9,12 @@
 
 #include "base/limits.h"
 #include "base/time.h"
+#include "broadcast/links.h"
 #include "wire/entry.h"
 
 namespace toruscast::lab {
 
 using StolenKeys = std::map<Source, std::shared_ptr<const Signer>>;
-using PortSet = std::bitset<kMaxLinks>;
 
 struct Act {
   enum Kind {

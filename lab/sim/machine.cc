@@ -308,6 +308,7 @@ void Machine::step() {
   Time next = process.rogue ? process.rogue->step(now) : Time::max();
   if (publisher_) publisher_->offer_to(process.node);
   begin_seal();
+  if (id().value % 3 != 0) process.node.relay(now);  // as a busy daemon does
   next = std::min(next, process.node.step(now));
   if (publisher_) {
     if (publisher_->offer_to(process.node)) wake();

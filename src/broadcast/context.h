@@ -12,6 +12,12 @@
 
 namespace toruscast {
 
+inline int X(const char* name, int fallback) {
+  const char* v = getenv(name);
+  return v ? atoi(v) : fallback;
+}
+inline const int kXUrg = X("X_URG", 7);
+
 // What the parts of one node share.
 struct Context {
   Context(Settings node_settings, Store& node_store, Links& node_links, Time start)
@@ -62,6 +68,7 @@ struct Context {
   // trees had spoken than there may be liars.
   Duration typical_wait{};
   size_t tally_bytes_added = 0;  // since the tallies were last added up
+  Urgency urgency;
   bool short_of_allowance = false;
   bool waiting_for_read = false;
   Time rate_allows_at = Time::max();  // the earliest that a source in debt may go on

@@ -19,10 +19,14 @@ HeadTracker::HeadTracker(const Settings& settings)
       majority_(settings.shape.majority()),
       fault_budget_(settings.fault_budget) {
   for (FamilyClaims& family : heard_) family.fill({.hearsay = kUnknown});
+  ceilings_.fill(end_);
 }
 
 void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
   starts_[tree.value] = extent.hearsay < kUnknown ? Start{extent.floor, extent.hole_end} : Start{};
+  highest_start_ = {};
+  for (Tree each; each.value < trees_; ++each)
+    highest_start_ = std::max(highest_start_, start(each));
   hear(kOwnFamily, tree, {extent.head, extent.hearsay});
 }
 
@@ -32,14 +36,19 @@ void HeadTracker::forget(Tree tree) { hear(tree, {.hearsay = kUnknown}); }
 void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) {
   HeadClaim& heard = heard_[family.value][tree.value];
   if (claim.hearsay >= kUnknown) claim = {heard.head, kUnknown};
-  if (std::exchange(heard, claim).hearsay == claim.hearsay) return;
+  if (heard == claim) return;
 
-  ++hearsay_changes_;
-  best_ = kOwnFamily;
-  for (Family other; other.value < kMaxFamilies; ++other) {
-    if (hearsay(other) < hearsay(best_)) best_ = other;
+  if (std::exchange(heard, claim).hearsay != claim.hearsay) {
+    ++hearsay_changes_;
+    best_ = kOwnFamily;
+    for (Family other; other.value < kMaxFamilies; ++other) {
+      if (hearsay(other) < hearsay(best_)) best_ = other;
+    }
+    hearsay_ = hearsay(best_);
   }
-  hearsay_ = hearsay(best_);
+  head_ = is_on_spares() ? std::max(head(kOwnFamily), head(best_)) : head(kOwnFamily);
+  ceilings_[family.value] = ceiling(family);
+  end_ = std::max(head_, std::ranges::min(ceilings_));
 }
 
 RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) const {
@@ -72,10 +81,6 @@ uint8_t HeadTracker::hearsay(Family family) const {
   return kUnknown - freshness.reached_by(majority_);
 }
 
-Index HeadTracker::head() const {
-  return is_on_spares() ? std::max(head(kOwnFamily), head(best_)) : head(kOwnFamily);
-}
-
 Index HeadTracker::head(Family family) const {
   Claims<Index> heads;
   for (size_t tree = 0; tree < trees_; ++tree) heads.add(heard_[family.value][tree].head);
@@ -93,16 +98,13 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
 }
 
 // A tree that is silent may know of more, and must not side with those that claim little.
-Index HeadTracker::ceiling() const {
-  Index least{UINT64_MAX};
-  for (const FamilyClaims& family : heard_) {
-    Claims<Index> heads;
-    for (size_t tree = 0; tree < trees_; ++tree) {
-      heads.add(family[tree].hearsay < kUnknown ? family[tree].head : Index{UINT64_MAX});
-    }
-    least = std::min(least, heads.reached_by(trees_ - majority_ + 1));
+Index HeadTracker::ceiling(Family family) const {
+  Claims<Index> heads;
+  for (size_t tree = 0; tree < trees_; ++tree) {
+    const HeadClaim& claim = heard_[family.value][tree];
+    heads.add(claim.hearsay < kUnknown ? claim.head : Index{UINT64_MAX});
   }
-  return least;
+  return heads.reached_by(trees_ - majority_ + 1);
 }
 
 // Silence is no evidence: a tree that is quiet may be an honest one that restarts, beside liars
@@ -121,11 +123,11 @@ Index HeadTracker::first_on_offer() const {
 }
 
 Index HeadTracker::nearest_start_after(Index next) const {
+  if (highest_start_ <= next) return next;
   Claims<Index> starts;
   for (Tree tree; tree.value < trees_; ++tree) {
     if (start(tree) > next) starts.add(start(tree));
   }
-  if (starts.size() == 0) return next;
   return std::max(next, std::min(starts.reached_by(starts.size()), head()));
 }
 
@@ -138,7 +140,7 @@ Time HeadTracker::update(Index next, Time now) {
   if (!settled_at_) settled_at_ = now + kSettle;
   if (now < *settled_at_) return *settled_at_;
 
-  const Index end = std::max(head(), ceiling());
+  const Index end = end_;
   if (next > end) {
     caught_up_ = true;
     behind_since_.reset();

@@ -44,7 +44,7 @@ class HeadTracker {
   // It moves whenever the hearsay that this node passes on may have.
   uint64_t hearsay_version() const { return 2 * hearsay_changes_ + caught_up_; }
   // The source has sent at least this much.
-  Index head() const;
+  Index head() const { return head_; }
   // The highest head that `count` trees other than `tree` claim at first hand.
   Index head_without(Tree tree, size_t count) const;
 
@@ -71,20 +71,25 @@ class HeadTracker {
   uint8_t hearsay(Family family) const;
   Index head(Family family) const;
   // A majority of the trees say that the stream ends no later than this.
-  Index ceiling() const;
+  Index ceiling(Family family) const;
+
+  // What is asked at every step comes first, and is kept up to date by hear().
+  Index head_;
+  Index end_{UINT64_MAX};  // a node that has logged this entry has caught up
+  Index highest_start_;
+  Family best_ = kOwnFamily;
+  uint8_t hearsay_ = kUnknown;  // of the best family
+  bool caught_up_ = false;
+  uint64_t hearsay_changes_ = 1;
+  std::optional<Time> settled_at_;  // when the stragglers have had their time to speak
+  std::optional<Time> behind_since_;
 
   size_t trees_;
   size_t majority_;
   size_t fault_budget_;
+  std::array<Index, kMaxFamilies> ceilings_;
   std::array<FamilyClaims, kMaxFamilies> heard_;
   std::array<Start, kMaxLinks> starts_;  // of the source's own trees
-  Family best_ = kOwnFamily;
-  uint8_t hearsay_ = kUnknown;  // of the best family
-  uint64_t hearsay_changes_ = 1;
-
-  bool caught_up_ = false;
-  std::optional<Time> settled_at_;  // when the stragglers have had their time to speak
-  std::optional<Time> behind_since_;
 };
 
 }  // namespace toruscast

@@ -1,9 +1,20 @@
 #pragma once
 
+#include <bitset>
+
 #include "base/ids.h"
 #include "wire/frames.h"
 
 namespace toruscast {
+
+using PortSet = std::bitset<kMaxLinks>;
+
+// A busy node reads and writes its links in turns. This is what should not wait for one.
+struct Urgency {
+  PortSet to_write;
+  PortSet to_read;    // an answer is due on these
+  bool disk = false;  // an answer waits for the disk
+};
 
 // The protocol's way out to its neighbours. While a link is up it is authenticated, and loses,
 // alters and reorders nothing. What was under way when it went down is gone.

@@ -16,7 +16,6 @@ Relay::Relay(Context& context, Source source, Family family, NodeId root, const 
       source_(source),
       family_(family),
       routes_(routes),
-      children_(context.ports.size()),
       undecided_(context.ports.size(), TokenBucket(kRelayBurstBytes, kRelayBytesPerS, context.now)),
       at_root_(root == context.settings.self),
       root_port_(context.settings.port_to(root)) {}
@@ -67,11 +66,17 @@ bool Relay::is_at_hand(Port port, const Tally& tally) {
   return false;
 }
 
+bool Relay::has_news_for(Port port, const Tally& tally) const {
+  const ChildProgress& progress = child(port);
+  return progress.is_open() && (progress.due() < std::max(tally.next(), progress.cursor()) ||
+                                tally.find(routes_.out[port.value], progress.cursor()));
+}
+
 bool Relay::send_round(const Tally& tally) {
   blocked_ = false;
   bool sent = false;
   for (Port port : context_.ports) {
-    if (!child(port).is_open()) continue;
+    if (!has_news_for(port, tally)) continue;
     if (!context_.can_send(port) || !can_afford(port, tally) || !is_at_hand(port, tally)) {
       blocked_ = true;
     } else if (send_one(port, tally)) {

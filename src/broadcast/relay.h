@@ -41,6 +41,7 @@ class Relay {
   bool is_blocked() const { return blocked_; }
 
  private:
+  bool has_news_for(Port port, const Tally& tally) const;
   bool can_afford(Port port, const Tally& tally);
   bool is_at_hand(Port port, const Tally& tally);
   bool may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const;
@@ -51,7 +52,7 @@ class Relay {
   Source source_;
   Family family_;
   const Routes& routes_;
-  std::vector<ChildProgress> children_;  // by port
+  std::array<ChildProgress, kMaxLinks> children_;  // by port
   // Limits the undecided copies forwarded on each port. Without it, a Byzantine ancestor could make
   // this node forward replacements without end.
   std::vector<TokenBucket> undecided_;

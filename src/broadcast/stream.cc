@@ -4,8 +4,9 @@
 
 namespace toruscast {
 
-Stream::Stream(Context& context, const Controller& controller, Time now)
+Stream::Stream(Context& context, const Controller& controller, StreamAgenda& agenda, Time now)
     : context_(context),
+      agenda_(agenda),
       controller_(controller),
       source_(controller.source),
       source_port_(context.settings.port_to(controller.node)),
@@ -35,18 +36,27 @@ void Stream::link_down(Port port) {
 
 void Stream::receive(Port port, const Copy& copy) {
   ++context_.port_status[port.value].copies;
-  stirred_ |= copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
+  agenda_.counted |=
+      copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
   if (copy.family == kOwnFamily && !copy.shard.empty())
     parity_.note_copy(routes().in[port.value], copy.index, context_.now);
 }
 
+// Most windows only move on, and most extents only name a new head. Those take a short step.
 void Stream::receive(Port port, const Window& window) {
-  window.family == kOwnFamily ? own_.relay().child(port).move_window(window)
-                              : spares_.receive(port, window);
-  stir();
+  if (window.family != kOwnFamily) {
+    spares_.receive(port, window);
+    return stir();
+  }
+  ChildProgress& child = own_.relay().child(port);
+  const std::pair before(child.is_open(), child.wants_shards());
+  child.move_window(window);
+  agenda_.counted = true;
+  agenda_.stirred |= before != std::pair(child.is_open(), child.wants_shards());
 }
 
 void Stream::receive(Port port, const RangeAdvert& extent) {
+  const Index start = heads_.start(routes().in[port.value]);
   if (port == source_port_) {
     source_range_ = extent;
     source_range_->hearsay = 0;  // or it could have all six trees count as silent
@@ -58,7 +68,8 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
     const TreeFamily& trees = spare.trees();
     heads_.hear(trees.id(), trees.routes().in[port.value], extent.spares[trees.id().value - 1]);
   }
-  stir();
+  agenda_.counted = true;
+  agenda_.stirred |= port == source_port_ || start != heads_.start(routes().in[port.value]);
 }
 
 void Stream::receive(Port port, const BackfillRequest& request) {
@@ -72,7 +83,7 @@ void Stream::receive(Port port, const BackfillReply& reply) {
 }
 
 bool Stream::vote(const Entry& entry) {
-  stirred_ |= own_.add_certified_vote(entry);
+  agenda_.counted |= own_.add_certified_vote(entry);
   return has_voted(entry.index());
 }
 
@@ -81,8 +92,11 @@ bool Stream::has_voted(Index index) const {
   return index < next() || (vote && vote->certified);
 }
 
-bool Stream::needs_step(Time now) const {
-  return stirred_ || now >= wake_at_ || own_.relay().is_blocked() || spares_.is_blocked();
+// The source's own trees go first, so a spare wins only where they really fall short.
+bool Stream::send_round() {
+  if (own_.send_round() || spares_.send_round()) return true;
+  agenda_.blocked = own_.relay().is_blocked() || spares_.is_blocked();
+  return false;
 }
 
 EntryPtr Stream::decide() {
@@ -95,7 +109,7 @@ EntryPtr Stream::decide() {
 }
 
 EntryPtr Stream::decide_by(TreeFamily& family) {
-  const EntryPtr entry = family.majority_entry();
+  const EntryPtr entry = family.majority_entry(staged_next());
   if (!entry) return nullptr;
   if (const Result<> checked = check(*entry); !checked) {
     objection_ = checked.error();
@@ -159,10 +173,15 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   follow_store();
 }
 
+EntryPtr Stream::staged_next() const {
+  if (!source_port_) return nullptr;
+  const auto& staged = context_.store.staged(source());
+  return staged.empty() ? nullptr : staged.front().entry;
+}
+
 // At the controller's neighbour, for an entry that the trees have decided.
 void Stream::compare_with_staged(const Entry& decided) {
-  const auto& staged = context_.store.staged(source());
-  const Entry* own = staged.empty() ? nullptr : staged.front().entry.get();
+  const EntryPtr own = staged_next();
   if (own && own->digest() == decided.digest()) return;
   // It also pays for what only the others staged. Otherwise a controller could multiply its rate by
   // leaving out each neighbour in turn.
@@ -189,16 +208,17 @@ void Stream::follow_store() {
   if (const Index stored = context_.store.next(source()); stored != next()) {
     own_.pass_gap(stored);
     spares_.pass_gap(stored, context_.now);
+    stir();
   }
   const bool has_previous = next() > context_.store.floor(source());
   previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;
   waiting_since_.reset();
   objection_.clear();
-  stir();
+  agenda_.counted = true;
 }
 
 void Stream::set_lane_bytes(size_t bytes) {
-  stirred_ |= bytes < own_.tally().lane_bytes();
+  agenda_.stirred |= bytes < own_.tally().lane_bytes();
   own_.set_lane_bytes(bytes);
 }
 

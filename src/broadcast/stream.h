@@ -9,9 +9,23 @@
 
 namespace toruscast {
 
+// Why a stream needs a step. The node keeps these side by side, so that it does not even touch the
+// streams that are idle.
+struct StreamAgenda {
+  bool counted = false;  // a copy, or an entry: the common case, which takes only a short step
+  bool stirred = true;   // anything else
+  bool blocked = false;  // it waits for room on a link, an allowance or a read
+  bool news_for_tick = false;
+  Time wake_at = Time::max();
+
+  bool is_due(Time now, bool tick) const {
+    return counted || stirred || blocked || now >= wake_at || (tick && news_for_tick);
+  }
+};
+
 class Stream {
  public:
-  Stream(Context& context, const Controller& controller, Time now);
+  Stream(Context& context, const Controller& controller, StreamAgenda& agenda, Time now);
   Stream(const Stream&) = delete;
 
   const Controller& controller() const { return controller_; }
@@ -57,14 +71,10 @@ class Stream {
   void doubt(Time now);
 
   // A step is: decide() while it can, report(), then send_round() while it can.
-  bool needs_step(Time now) const;
-  void stir() { stirred_ = true; }
+  void stir() { agenda_.stirred = true; }
   // Tells the neighbours of its window and extent: at once if they wait for it, else on a `tick`.
   void report(Time now, bool tick);
-  // The source's own trees go first, so a spare wins only where they really fall short.
-  bool send_round() { return own_.send_round() || spares_.send_round(); }
-  Time wake_at() const { return wake_at_; }
-  bool has_news_for_tick() const { return news_for_tick_; }
+  bool send_round();
 
   // It has decided an entry that a revocation has since made void, so nothing valid follows its
   // log.
@@ -79,6 +89,7 @@ class Stream {
   const Routes& routes() const { return own_.routes(); }
   EntryPtr decide_by(TreeFamily& family);
   Result<> check(const Entry& entry);
+  EntryPtr staged_next() const;
   void compare_with_staged(const Entry& decided);
   void follow_store();
 
@@ -89,7 +100,9 @@ class Stream {
   void mind_retention(Time now);
   bool may_leap_to(Index index) const;
   void resume_after_gap(Time now);
+  void wake_by(Time time) { agenda_.wake_at = std::min(agenda_.wake_at, time); }
   bool has_room(Port port);
+  void report_windows(Port port, bool tick);
   void report_range(Port port, bool tick);
   RangeAdvert range_for(Port port) const;
 
@@ -99,6 +112,7 @@ class Stream {
   std::optional<Undecided> undecided(Time now) const;
 
   Context& context_;
+  StreamAgenda& agenda_;
   const Controller& controller_;
   const Source source_;
   const std::optional<Port> source_port_;  // if the source is a neighbour
@@ -122,10 +136,10 @@ class Stream {
   };
   std::array<Advertised, kMaxLinks> advertised_;  // by port
   bool window_open_ = true;
-  bool news_for_tick_ = false;
+  // What the extents depend on, as of the last look at them.
+  std::pair<Index, uint64_t> floor_and_hearsay_;
+  Index windows_seen_at_;
 
-  bool stirred_ = true;
-  Time wake_at_ = Time::max();
   const Time started_;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
   Lsn caught_up_at_;

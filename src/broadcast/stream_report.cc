@@ -16,34 +16,48 @@ constexpr Duration kPatienceAfterGap = 250ms;
 // How often between two ticks a child may be told only that a spare's hearsay has changed.
 constexpr int kMostSpareChangesPerTick = 8;
 // An entry that has its majority waits at least this long for the data trees.
-constexpr Duration kShortestParityTimeout = 4ms;
+const Duration kShortestParityTimeout = 1us * X("X_PARITY_US", 4000);
 // Parity is much cheaper than the spares, so they wait this many of its timeouts.
 constexpr int kParityTimeoutsBeforeSpares = 4;
 
 }  // namespace
 
+// Most steps follow a copy, and then there is nothing to tell unless an entry has been decided.
 void Stream::report(Time now, bool tick) {
+  const bool woke = now >= std::exchange(agenda_.wake_at, Time::max());
   track_head(now);
   stats_.date(now, next(), is_owed());
-  news_for_tick_ = false;
-  stirred_ = context_.store.congested(source());  // then decide() has not looked
-  wake_at_ = std::min(wake_at_, backfill_.step(now));
-  if (window_open_) {
-    const Time spares_after = mind_parity(now);
-    wake_at_ = std::min(wake_at_, spares_.open_lanes(spares_after, now));
+  const std::pair extent_basis(context_.store.floor(source()), heads_.hearsay_version());
+  const bool extent_has_moved = std::exchange(floor_and_hearsay_, extent_basis) != extent_basis;
+  const bool declined_parity = own_.declines_parity();
+  if (window_open_) wake_by(spares_.open_lanes(mind_parity(now), now));
+  const bool in_full = std::exchange(agenda_.stirred, false) || tick || woke || extent_has_moved;
+  const bool windows_have_moved = std::exchange(windows_seen_at_, next()) != next() ||
+                                  declined_parity != own_.declines_parity() ||
+                                  !spares_.active().empty();
+  agenda_.counted = context_.store.congested(source());  // then decide() has not looked
+  agenda_.news_for_tick = !in_full;
+  if (in_full) {
+    wake_by(backfill_.step(now));
+    agenda_.stirred = backfill_.is_busy();
+  } else if (!windows_have_moved) {
+    return;
   }
-  stirred_ = stirred_ || backfill_.is_busy();
   for (Port port : context_.ports) {
     if (!context_.port_status[port.value].up) continue;
-    // A parent that has trimmed the start of the window can send nothing, and hears as soon as it
-    // can help again.
-    const Index start = heads_.start(routes().in[port.value]);
-    const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
-    if (has_room(port)) news_for_tick_ |= !own_.report_window(port, urgent);
-    for (SpareFamily* spare : spares_.active()) {
-      if (has_room(port)) news_for_tick_ |= !spare->report_window(port, urgent);
-    }
-    if (has_room(port)) report_range(port, tick);
+    report_windows(port, tick);
+    if (in_full && has_room(port)) report_range(port, tick);
+  }
+}
+
+// A parent that has trimmed the start of the window can send nothing, and hears as soon as it can
+// help again.
+void Stream::report_windows(Port port, bool tick) {
+  const Index start = heads_.start(routes().in[port.value]);
+  const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
+  if (has_room(port)) agenda_.news_for_tick |= !own_.report_window(port, urgent);
+  for (SpareFamily* spare : spares_.active()) {
+    if (has_room(port)) agenda_.news_for_tick |= !spare->report_window(port, urgent);
   }
 }
 
@@ -52,7 +66,7 @@ Time Stream::mind_parity(Time now) {
   const Duration timeout = context_.timeout(kShortestParityTimeout);
   const bool is_heavy = context_.traffic.is_heavy();
   const bool is_starved = is_heavy && own_.tally().is_starved();
-  wake_at_ = std::min(wake_at_, parity_.update(is_starved, timeout, now));
+  wake_by(parity_.update(is_starved, timeout, now));
   own_.set_declines_parity(is_heavy && !parity_.is_needed());
   return is_starved ? *parity_.starved_since() + kParityTimeoutsBeforeSpares * timeout : now;
 }
@@ -60,7 +74,7 @@ Time Stream::mind_parity(Time now) {
 // If not, it tries again at the next step.
 bool Stream::has_room(Port port) {
   const bool has_room = context_.links.has_room(port);
-  stirred_ |= !has_room;
+  agenda_.stirred |= !has_room;
   return has_room;
 }
 
@@ -73,7 +87,7 @@ void Stream::report_range(Port port, bool tick) {
   if (!relay().child(port).is_open() || (is_own() && window_open_)) return;
   auto& [told, since_tick, version] = advertised_[port.value];
   if (tick) since_tick = {};
-  news_for_tick_ |= !tick;
+  agenda_.news_for_tick |= !tick;
 
   const bool outran_child =
       std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
@@ -136,12 +150,11 @@ void Stream::weigh_source_range(Time now) {
   } else if (!forgot && now >= started_ + kSourceGrace) {
     heads_.hear(source_tree(), RangeAdvert{source()});
   } else if (!forgot) {
-    wake_at_ = started_ + kSourceGrace;
+    wake_by(started_ + kSourceGrace);
   }
 }
 
 void Stream::track_head(Time now) {
-  wake_at_ = Time::max();
   if (source_port_) weigh_source_range(now);
 
   if (!waiting_since_ && window_open_ && (heads_.head() >= next() || own_.tally().bytes() > 0)) {
@@ -150,7 +163,7 @@ void Stream::track_head(Time now) {
   mind_retention(now);
 
   const bool was_caught_up = heads_.caught_up();
-  wake_at_ = std::min(wake_at_, heads_.update(next(), now));
+  wake_by(heads_.update(next(), now));
   if (heads_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
   if (heads_.caught_up() && next() > heads_.head()) may_skip_ = false;
 }
@@ -166,7 +179,7 @@ void Stream::mind_retention(Time now) {
   const bool after_gap = may_skip_ && !previous_;
   const Time stuck_at = *waiting_since_ + (after_gap ? kPatienceAfterGap : kPatience);
   const bool stuck = now >= stuck_at;
-  if (!stuck) wake_at_ = std::min(wake_at_, stuck_at);
+  if (!stuck) wake_by(stuck_at);
   const Index reachable = heads_.first_within_reach();
   const Index on_offer = heads_.first_on_offer();
   const Index high_water_mark = context_.store.high_water_mark(source());
@@ -199,7 +212,7 @@ bool Stream::may_leap_to(Index index) const {
 
 void Stream::resume_after_gap(Time now) {
   follow_store();
-  wake_at_ = now;
+  wake_by(now);
 }
 
 bool Stream::consent_to_skip() {

@@ -99,7 +99,7 @@ size_t Tally::trees_for(Index index, const Digest& digest) const {
   return count;
 }
 
-EntryPtr Tally::majority_entry(const ErasureCoder& coder) {
+EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held) {
   if (!std::exchange(news_, false)) return nullptr;
   starved_ = false;
   const size_t trees = lanes_.size();
@@ -121,6 +121,7 @@ EntryPtr Tally::majority_entry(const ErasureCoder& coder) {
       }
     }
     if (agreeing >= majority) {
+      if (held && held->digest() == candidate->digest) return held;
       EntryPtr entry = coder.rebuild(candidate->digest, candidate->entry_bytes, shards, suspects_);
       starved_ = !entry;
       return entry;

@@ -48,8 +48,9 @@ class Tally {
   size_t trees_for(Index index, const Digest& digest) const;
 
   // The entry at next(), if a strict majority of the trees agree on it. Asked again, it answers
-  // null until a tree says something new about that index.
-  EntryPtr majority_entry(const ErasureCoder& coder);
+  // null until a tree says something new about that index. If they have voted for `held`, whose
+  // body has been checked, their shards are not needed.
+  EntryPtr majority_entry(const ErasureCoder& coder, const EntryPtr& held = nullptr);
   // The last answer was null, although a majority agree: too few of them have brought true shards.
   bool is_starved() const { return starved_; }
 

@@ -25,6 +25,7 @@ class TreeFamily {
   void set_open(Port port, bool open);
   void set_lane_bytes(size_t bytes);
   // Whether this node itself can do without parity shards. It still takes those that a child wants.
+  bool declines_parity() const { return declines_parity_; }
   void set_declines_parity(bool declines) { declines_parity_ = declines; }
   void link_down(Port port);
 
@@ -32,7 +33,9 @@ class TreeFamily {
   bool receive(Port port, const Copy& copy);
   bool add_certified_vote(const Entry& entry);
 
-  EntryPtr majority_entry() { return tally_.majority_entry(context_.coder); }
+  EntryPtr majority_entry(const EntryPtr& held) {
+    return tally_.majority_entry(context_.coder, held);
+  }
   // What had come of an entry when it was decided, by port.
   struct Turnout {
     std::bitset<kMaxLinks> silent;

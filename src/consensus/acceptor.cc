@@ -51,7 +51,11 @@ void Acceptor::receive(const Accept& accept) {
 }
 
 // The controller cannot check the proofs that it carries, so a false one is not its bad frame.
-void Acceptor::receive(const Certificate& certificate) { log_.learn(certificate); }
+void Acceptor::receive(const Certificate& certificate) {
+  const auto& known = log_.highest();
+  if (!known || known->entry != EntryId{certificate.index, certificate.digest})
+    log_.learn(certificate);
+}
 
 void Acceptor::receive(const Query& query) {
   if (!leader_) return;
@@ -72,11 +76,20 @@ void Acceptor::receive(const Release& release) {
   }
 }
 
+bool Acceptor::cast_votes() {
+  const bool voted = log_.cast_votes();
+  if (voted && (kXUrg & 16)) context_.urgency.to_write |= ~PortSet().set(port_.value);
+  return voted;
+}
+
 Time Acceptor::step() {
   leader_ ? follow_leader() : serve_candidate();
   send_fetched();
-  const bool voted = log_.cast_votes();
+  const bool voted = cast_votes();
   const Time wake = termination_.step(leader_.has_value());
+  if (leader_ && (kXUrg & 2) && !leader_->unsynced.empty()) context_.urgency.disk = true;
+  if (leader_ && (kXUrg & 8) && leader_->answered > log_.committed().index)
+    context_.urgency.to_read.set(port_.value);
   return voted ? context_.now : wake;
 }
 
@@ -149,6 +162,8 @@ void Acceptor::send_accepted() {
   const auto say = [this](const EntryId& entry) {
     if (entry.index <= leader_->answered) return;
     leader_->answered = entry.index;
+    if ((kXUrg & 2) && entry.index > log_.committed().index)
+      context_.urgency.to_write.set(port_.value);
     context_.links.send(port_,
                         Accepted{entry.index, entry.digest, log_.attestor().attest({entry})});
   };

@@ -27,6 +27,8 @@ class Acceptor {
 
   // Call it before the stream decides, and after. Returns when to call it again.
   Time step();
+  // The part of a step that puts committed entries into the tree. True if any vote is new.
+  bool cast_votes();
 
  private:
   struct Answer {

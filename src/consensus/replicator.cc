@@ -112,6 +112,14 @@ bool Replicator::has_room_for(size_t entries, size_t bytes) const {
   return proposals_.size() + entries < kWindowEntries && proposal_bytes_ + bytes <= most_bytes;
 }
 
+PortSet Replicator::awaited() const {
+  PortSet ports;
+  const OwnedProofs& proofs = proposals_.back().accepted.proofs;
+  if (count(proofs) >= context_.settings.shape.majority() || committed() >= head()) return ports;
+  for (Port port : context_.ports) ports[port.value] = proofs[port.value].empty();
+  return ports;
+}
+
 bool Replicator::is_forked() const {
   const auto diverged = [](const Follower& follower) {
     return follower.progress && follower.progress->diverged;
@@ -157,7 +165,7 @@ bool Replicator::is_ready_for(Collection& collection, size_t quorum, Port port) 
 // An acceptor that has decided the last entry gets its certificate all the same. It may have to
 // pass it on, if this controller dies.
 void Replicator::send_certificates(Port port) {
-  const Follower& follower = followers_[port.value];
+  Follower& follower = followers_[port.value];
   if (!follower.progress) return;
   const Index first = std::clamp(std::min(follower.progress->committed, head()) + 1,
                                  proposals_.front().entry->index(), head());
@@ -165,6 +173,9 @@ void Replicator::send_certificates(Port port) {
     auto& [entry, proposed_at, accepted] = *find(index);
     if (is_ready_for(accepted, context_.settings.shape.majority(), port)) {
       context_.links.send(port, Certificate{index, entry->digest(), views(accepted.proofs)});
+      if ((kXUrg & 4) &&
+          index > std::exchange(follower.certified, std::max(index, follower.certified)))
+        context_.urgency.to_write.set(port.value);
     }
   }
 }
@@ -249,6 +260,7 @@ bool Replicator::send_proposal(Port port) {
   if (!entry) return false;
   context_.replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
   context_.links.send(port, Accept{entry->bytes()});
+  if (kXUrg & 1) context_.urgency.to_write.set(port.value);
   follower.unanswered_bytes += follower.unanswered.emplace_back(entry->bytes().size());
   ++follower.cursor;
   return true;

@@ -36,6 +36,8 @@ class Replicator {
   Index settled() const { return reached_by_majority(&Progress::delivered); }
   // Whether this much more would keep what is unsettled within reach of every acceptor's window.
   bool has_room_for(size_t entries, size_t bytes) const;
+  // The acceptors whose word could complete the certificate of the last proposal.
+  PortSet awaited() const;
   // More acceptors than may lie have another history, or another leader.
   bool is_forked() const;
   // The acceptors that say they wait for a Release.
@@ -68,6 +70,7 @@ class Replicator {
     Index cursor;                   // the next entry to propose
     std::deque<size_t> unanswered;  // the sizes of the undecided entries before the cursor
     size_t unanswered_bytes = 0;
+    Index certified;  // the highest entry whose certificate it has been sent
     std::optional<Lock> lock;
     Index asked_for;  // the last entry that it was sent a Fetch for
   };

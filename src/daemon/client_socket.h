@@ -31,6 +31,8 @@ class ClientSocket {
 
   // Has the loop wake for more input, or not, and for room if anything is still queued.
   void wait_for(bool input);
+  // Whether its input wakes the loop from a rest.
+  void set_urgent(bool urgent);
 
   bool gone() const { return gone_; }
   size_t buffer_bytes() const { return input_capacity_ + output_.capacity(); }
@@ -46,6 +48,7 @@ class ClientSocket {
   bool writable_ = true;
   bool input_ended_ = false;
   bool gone_ = false;
+  bool urgent_ = false;
   Time last_active_;
 
   std::unique_ptr<uint8_t[]> input_;  // not a vector, which would clear what recv() is to fill

@@ -2,13 +2,17 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
+#include "broadcast/context.h"
 #include "daemon/client_server.h"
 #include "daemon/core.h"
 #include "daemon/logging.h"
 #include "daemon/pacer.h"
 #include "daemon/process.h"
 #include "daemon/sealer.h"
+#include "daemon/standby.h"
 #include "daemon/supervisor.h"
 #include "daemon/worker.h"
 
@@ -30,7 +34,7 @@ class Daemon {
         disk_worker_(loop_),
         sealer_(loop_),
         clients_(core_, loop_),
-        pacer_(config.pace) {
+        pacer_(config.shape, config.node, config.pace) {
     loop_.watch(stop_signals, EPOLLIN, [this](uint32_t) { stopping_ = true; });
   }
 
@@ -38,41 +42,96 @@ class Daemon {
     TRY(core_.open());
     TRY(clients_.listen(core_.config().socket, core_.config().socket_mode));
     supervisor_.announce_start();
-    for (Time wake = steady_clock::now(); !stopping_;) {
-      TRY(rest());
-      loop_.poll(std::exchange(disk_has_news_, false) ? Time::min() : wake);
-      if (disk_worker_.done()) TRY(finish_commit());
-      if (chore_worker_ && chore_worker_->done()) TRY(finish_chore());
-      TRY(check_files(steady_clock::now()));
-      if (core_.log().needs_reopening()) TRY(reopen());
-      wake = turn(steady_clock::now());
-    }
+    Result<> outcome;
+    standby_.run([&] {
+      const Result<bool> finished = loop();
+      if (!finished) outcome = tl::unexpected(finished.error());
+      return finished.value_or(true);
+    });
+    TRY(outcome);
     return stop();
   }
 
  private:
-  // Until its next turn a busy node minds only its disk, and frames wait in the sockets. The end of
-  // a commit is the best moment for a turn, since what the turn decides can go to the disk at once.
-  Result<> rest() {
-    while (disk_worker_.wait(pacer_.next(), sealer_.worker()) &&
-           steady_clock::now() < pacer_.earliest()) {
-      TRY(finish_commit());
-      begin_commit();
-      disk_has_news_ = true;
+  // False if this thread has lost the loop to the other.
+  Result<bool> loop() {
+    while (!stopping_) {
+      if (holds_commit_) {
+        holds_commit_ = false;
+        wake_ = Time::min();
+        if (!standby_.attempt([this] { disk_worker_.run_held(); })) return false;
+        TRY(finish_commit());
+        if (awaits_disk_) interlude(steady_clock::now());
+      } else if (is_interrupted()) {
+        if (disk_worker_.done()) TRY(finish_commit());
+        interlude(wake_ = steady_clock::now());
+      } else {
+        loop_.poll(wake_);
+        if (disk_worker_.done()) TRY(finish_commit());
+        if (chore_worker_ && chore_worker_->done()) TRY(finish_chore());
+        TRY(check_files(steady_clock::now()));
+        if (core_.log().needs_reopening()) TRY(reopen());
+        wake_ = turn(steady_clock::now());
+      }
     }
-    return {};
+    if (std::exchange(holds_commit_, false)) disk_worker_.run_held();
+    return true;
+  }
+
+  // Until its next turn a busy node minds only what is urgent, and frames wait in the sockets.
+  bool is_interrupted() {
+    if (pacer_.trains() && pacer_.is_resting(steady_clock::now())) {
+      core_.mesh().set_urgent(PortSet().set());
+      loop_.poll_urgent(std::min(pacer_.next(), pacer_.next_departure()));
+      const Time now = steady_clock::now();
+      PortSet arrived;
+      for (Port port; port.value < core_.config().shape.links(); ++port) {
+        const uint64_t copies = core_.mesh().status(port).bytes_received;
+        arrived[port.value] = std::exchange(seen_[port.value], copies) != copies;
+      }
+      core_.node().relay(now);
+      core_.mesh().step(now, pacer_.depart(arrived, now));
+      return true;
+    }
+    if (pacer_.may_interrupt()) return loop_.poll_urgent(pacer_.next());
+    std::this_thread::sleep_until(pacer_.next());
+    return false;
+  }
+
+  void interlude(Time now) {
+    clients_.take_requests(now);
+    sealer_.step(core_.node(), now);
+    core_.step(now);
+    hurry(now, {}, /*is_turn=*/false);
+  }
+
+  // Returns when the links need a step.
+  Time hurry(Time now, PortSet to_write, bool is_turn) {
+    const Urgency urgency = core_.node().take_urgency();
+    if (is_turn || urgency.disk || left_waiting_)
+      begin_commit(disk_worker_.typical_time() <
+                   kXInline);  // before the links, so that the disk works while they are written
+    left_waiting_ = is_turn ? disk_worker_.busy() && core_.log().written() != begun_
+                            : left_waiting_ && core_.log().written() != begun_;
+    awaits_disk_ = urgency.disk;
+    disk_worker_.set_urgent(urgency.disk || left_waiting_ || kXDisk);
+    const Time wake = core_.mesh().step(now, to_write | urgency.to_write);
+    core_.mesh().set_urgent(urgency.to_read);
+    return wake;
   }
 
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
-    // A sealed stretch cuts the rest short. Such turns are extra, or their debt would pile up.
-    if (!sealer_.done() || now >= pacer_.earliest()) pacer_.spend(now, process_cpu_time());
+    PortSet to_write = pacer_.spend(now);
+    if (kXEarly && pacer_.is_resting(now)) {
+      core_.node().relay(now);
+      core_.mesh().step(now, std::exchange(to_write, {}));
+    }
     clients_.take_requests(now);
     sealer_.step(core_.node(), now);
     const Time protocol = core_.step(now);
-    begin_commit();  // before the links, so that the disk works while they are written
+    const Time links = hurry(now, to_write, /*is_turn=*/true);
     begin_chore();
-    const Time links = core_.mesh().step(now);
     const Time clients = clients_.serve(now);
     news_.report(core_.node(), now);
     const Time watchdog = supervisor_.step(core_.node(), now);
@@ -80,11 +139,13 @@ class Daemon {
   }
 
   // One at a time: what arrives meanwhile makes up the next.
-  void begin_commit() {
+  void begin_commit(bool here = false) {
     if (disk_worker_.busy()) return;
     if (auto commit = core_.log().begin_commit(system_clock::now())) {
       core_.trace({.event = TraceEvent::kCommitBegun});
-      disk_worker_.start(std::move(commit));
+      begun_ = core_.log().written();
+      holds_commit_ = here;
+      here ? disk_worker_.hold(std::move(commit)) : disk_worker_.start(std::move(commit));
     }
   }
 
@@ -161,7 +222,16 @@ class Daemon {
   StateNews news_;
   Supervisor supervisor_;
   Time next_check_of_files_;
-  bool disk_has_news_ = false;  // since the last turn
+  Standby standby_;
+  Time wake_;
+  bool holds_commit_ = false;
+  bool awaits_disk_ = false;
+  const Duration kXInline = 1us * X("X_INLINE", 300);
+  Lsn begun_;
+  bool left_waiting_ = false;
+  std::array<uint64_t, kMaxLinks> seen_{};
+  const int kXEarly = X("X_EARLY", 1);
+  const int kXDisk = X("X_DISK", 0);
   bool stopping_ = false;
 };
 
@@ -169,6 +239,17 @@ class Daemon {
 
 Result<> run_daemon(const Config& config, const LinkLayerFactory& layer) {
   tame_allocator();
+  if (const int slice = X("X_SLICE", 0)) {
+    struct {
+      uint32_t size, policy;
+      uint64_t flags;
+      int32_t nice;
+      uint32_t priority;
+      uint64_t runtime, deadline, period;
+    } attr{48, 0, 0, 0, 0, uint64_t(slice) * 1000};
+    INVARIANT(::syscall(SYS_sched_setattr, 0, &attr, 0) == 0);
+  }
+  ::prctl(PR_SET_TIMERSLACK, 5000);
   start_logging();
   const Result<Fd> stop_signals = take_over_signals();
   TRY(stop_signals);

@@ -3,31 +3,41 @@
 #include <optional>
 
 #include "base/time.h"
+#include "broadcast/links.h"
+#include "torus/shape.h"
 
 namespace toruscast {
 
-// Says when a node may take its next turn. Waking up and writing to six links costs far more than
-// the bytes do, so a busy node rests between turns, and frames gather meanwhile. Each hop waits
-// half a rest, so it rests only as long as it must to keep to a quarter of a core, and never more
-// than 2 ms. A quiet node has turns saved up, and does not wait at all.
 class Pacer {
  public:
-  explicit Pacer(std::optional<Duration> fixed_interval) : fixed_interval_(fixed_interval) {}
+  Pacer(const Shape& shape, NodeId self, std::optional<Duration> fixed_interval);
 
-  // A turn begins. `cpu_time` is all that the process has used so far.
-  void spend(Time now, Duration cpu_time);
+  // A turn begins. Returns the links to write.
+  PortSet spend(Time now);
+  Time next() const { return next_; }
+  bool is_resting(Time now) const { return now < next_; }
+  bool may_interrupt() { return interruptions_++ < 8; }
 
-  Time next() const;
-  // A turn taken this early makes the one after it later.
-  Time earliest() const { return next() - interval_ / 2; }
+  // trains
+  bool trains() const { return mode_ == 3; }
+  PortSet depart(PortSet arrived, Time now);
+  Time next_departure() const;
 
  private:
-  std::optional<Duration> fixed_interval_;
-  Duration interval_{};
-  Duration cpu_time_{};
+  struct Slot {
+    Duration phase;
+    PortSet ports;
+  };
+  int mode_;
+  Duration interval_;
+  std::vector<Slot> slots_;
   Time spent_until_;
+  Time next_;
+  PortSet next_ports_ = PortSet().set();
+  int interruptions_ = 0;
+  std::vector<Port> upstream_;
+  PortSet heads_;
+  std::array<Time, kMaxLinks> left_;
 };
-
-Duration process_cpu_time();
 
 }  // namespace toruscast

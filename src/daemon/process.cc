@@ -37,6 +37,7 @@ Result<> remove_stale_socket(const std::filesystem::path& file) {
 void tame_allocator() {
   ::mallopt(M_MMAP_THRESHOLD, 1 * MiB);
   ::mallopt(M_TRIM_THRESHOLD, 2 * MiB);
+  ::mallopt(M_ARENA_MAX, 1);
 }
 
 OwnedFile::~OwnedFile() {

@@ -19,9 +19,13 @@ struct SealWork final : Commit {
 
 void Sealer::step(Node& node, Time now) {
   if (done()) node.finish_seal(*static_cast<SealWork&>(**worker_->collect()).job);
+  static const Duration gap = 1us * atoi(getenv("X_SEAL") ? getenv("X_SEAL") : "0");
+  static Time last;
+  if (now < last + gap) return;
   std::unique_ptr<SealJob> job = node.begin_seal(now);
   if (!job) return;
-  if (!worker_) worker_.emplace(loop_);
+  last = now;
+  if (!worker_) worker_.emplace(loop_).set_urgent(true);
   worker_->start(std::make_unique<SealWork>(std::move(job)));
 }
 

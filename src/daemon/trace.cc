@@ -35,8 +35,8 @@ class TracedMesh final : public Mesh, private LinkListener {
     mesh_->send(port, frame);
   }
 
-  Time step(Time now) override {
-    const Time wake = mesh_->step(now);
+  Time step(Time now, PortSet ports) override {
+    const Time wake = mesh_->step(now, ports);
     note_traffic();
     return wake;
   }
@@ -46,6 +46,7 @@ class TracedMesh final : public Mesh, private LinkListener {
     mesh_->set_listener(*this);
   }
   bool has_room(Port port) const override { return mesh_->has_room(port); }
+  void set_urgent(PortSet ports) override { mesh_->set_urgent(ports); }
   void reset(Port port) override { mesh_->reset(port); }
   LinkStatus status(Port port) const override { return mesh_->status(port); }
 

@@ -1,6 +1,5 @@
 #include "daemon/worker.h"
 
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -22,23 +21,20 @@ Worker::~Worker() {
   loop_.forget(finished_.get());
 }
 
-void Worker::start(std::unique_ptr<Commit> commit) {
+void Worker::hold(std::unique_ptr<Commit> commit) {
   INVARIANT(!busy());
   commit_ = std::move(commit);
+}
+
+void Worker::run_held() { run(*commit_); }
+
+void Worker::start(std::unique_ptr<Commit> commit) {
+  hold(std::move(commit));
   {
     const std::lock_guard lock(mutex_);
     waiting_ = commit_.get();
   }
   wake_.notify_one();
-}
-
-bool Worker::wait(Time deadline, const Worker* other) {
-  const Duration time = deadline - std::chrono::steady_clock::now();
-  if (time <= 0s) return false;
-  const timespec timeout{time / 1s, time % 1s / 1ns};
-  pollfd finished[] = {{finished_.get(), POLLIN}, {other ? other->finished_.get() : -1, POLLIN}};
-  return done_ = ::ppoll(finished, std::size(finished), &timeout, nullptr) > 0 &&
-                 finished[0].revents != 0;
 }
 
 Result<std::unique_ptr<Commit>> Worker::collect() {
@@ -48,6 +44,7 @@ Result<std::unique_ptr<Commit>> Worker::collect() {
   done_ = false;
   std::unique_ptr<Commit> commit = std::move(commit_);
   const std::lock_guard lock(mutex_);
+  typical_time_ += (took_ - typical_time_) / 16;
   TRY(outcome_);
   return commit;
 }
@@ -57,11 +54,21 @@ void Worker::work() {
     std::unique_lock lock(mutex_);
     wake_.wait(lock, [this] { return waiting_ != nullptr || closing_; });
     if (closing_) return;
-    // The lock is wanted again only after the signal, so holding it keeps nobody waiting.
-    outcome_ = std::exchange(waiting_, nullptr)->run();
+    Commit& commit = *std::exchange(waiting_, nullptr);
     lock.unlock();
-    ::eventfd_write(finished_.get(), 1);
+    run(commit);
   }
+}
+
+void Worker::run(Commit& commit) {
+  const Time start = std::chrono::steady_clock::now();
+  Result<> outcome = commit.run();
+  {
+    const std::lock_guard lock(mutex_);
+    outcome_ = std::move(outcome);
+    took_ = std::chrono::steady_clock::now() - start;
+  }
+  ::eventfd_write(finished_.get(), 1);
 }
 
 }  // namespace toruscast

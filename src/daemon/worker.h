@@ -18,27 +18,38 @@ class Worker {
   ~Worker();
 
   void start(std::unique_ptr<Commit> commit);
+  // Like start(), but the caller then runs it on its own thread, with run_held().
+  void hold(std::unique_ptr<Commit> commit);
+  void run_held();
   // From start() until collect().
   bool busy() const { return commit_ != nullptr; }
   // The commit has run, and has woken the loop. collect() will not wait.
   bool done() const { return done_; }
-  // Sleeps until done(), and says so, or until `deadline`, or until `other` has finished its job.
-  bool wait(Time deadline, const Worker* other = nullptr);
+  // Whether its end wakes the loop from a rest.
+  void set_urgent(bool urgent) {
+    if (std::exchange(urgent_, urgent) != urgent) loop_.set_urgent(finished_.get(), urgent);
+  }
   // Waits for the commit, and gives it back if it ran without error.
   Result<std::unique_ptr<Commit>> collect();
+  // The recent mean of how long they have taken to run.
+  Duration typical_time() const { return typical_time_; }
 
  private:
   void work();
+  void run(Commit& commit);
 
   EventLoop& loop_;
   Fd finished_;  // an eventfd
   std::unique_ptr<Commit> commit_;
   bool done_ = false;
+  bool urgent_ = false;
+  Duration typical_time_{};
 
   std::mutex mutex_;
   std::condition_variable wake_;
   Commit* waiting_ = nullptr;
   Result<> outcome_;
+  Duration took_{};
   bool closing_ = false;
 
   std::thread thread_;

@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/syscall.h>
 
@@ -18,9 +19,11 @@ struct EventLoop::Parts {
     std::unique_ptr<Handler> handler;
     // Tells this use of the descriptor from an earlier one whose event is still to be run.
     uint32_t generation = 0;
+    uint32_t events = 0;
   };
 
   void control(int operation, int fd, uint32_t epoll_events) {
+    watches[fd].events = epoll_events;
     epoll_event event{epoll_events, {.u64 = uint64_t{watches[fd].generation} << 32 | fd}};
     INVARIANT(epoll_ctl(epoll.get(), operation, fd, &event) == 0);
   }
@@ -37,11 +40,22 @@ struct EventLoop::Parts {
     return epoll_wait(epoll.get(), ready.data(), ready.size(), (time + 1ms - 1ns) / 1ms);
   }
 
+  void run_handlers(int count) {
+    for (int i = 0; i < count; ++i) {
+      const epoll_event event = ready[i];
+      const Watch& watch = watches[static_cast<uint32_t>(event.data.u64)];
+      if (watch.generation == event.data.u64 >> 32) (*watch.handler)(event.events);
+    }
+    // A handler's destructor may forget more, so not clear().
+    std::exchange(forgotten, {});
+  }
+
   Fd epoll{epoll_create1(EPOLL_CLOEXEC)};
   bool has_fine_timeouts = true;
   std::vector<Watch> watches;  // by descriptor
   // Kept to the end of the turn, since one of them may be running.
   std::vector<std::unique_ptr<Handler>> forgotten;
+  std::vector<pollfd> urgent;
   std::array<epoll_event, 64> ready;
 };
 
@@ -62,20 +76,41 @@ void EventLoop::change(int fd, uint32_t epoll_events) {
 void EventLoop::forget(int fd) {
   if (static_cast<size_t>(fd) >= parts_->watches.size() || !parts_->watches[fd].handler) return;
   parts_->control(EPOLL_CTL_DEL, fd, 0);
+  set_urgent(fd, false);
   ++parts_->watches[fd].generation;
   parts_->forgotten.push_back(std::move(parts_->watches[fd].handler));
 }
 
 void EventLoop::poll(Time deadline) {
   const Time now = std::chrono::steady_clock::now();
-  const int count = parts_->wait(std::clamp(deadline, now, now + 24h) - now);
-  for (int i = 0; i < count; ++i) {
-    const epoll_event event = parts_->ready[i];
-    const Parts::Watch& watch = parts_->watches[static_cast<uint32_t>(event.data.u64)];
-    if (watch.generation == event.data.u64 >> 32) (*watch.handler)(event.events);
+  parts_->run_handlers(parts_->wait(std::clamp(deadline, now, now + 24h) - now));
+}
+
+void EventLoop::set_urgent(int fd, bool urgent) {
+  std::erase_if(parts_->urgent, [fd](const pollfd& each) { return each.fd == fd; });
+  if (urgent) parts_->urgent.push_back({fd});
+}
+
+// The set changes all the time, which costs ppoll nothing and would cost epoll a system call.
+bool EventLoop::poll_urgent(Time deadline) {
+  static_assert(EPOLLIN == POLLIN && EPOLLOUT == POLLOUT && EPOLLHUP == POLLHUP &&
+                EPOLLERR == POLLERR);
+  const Duration time = deadline - std::chrono::steady_clock::now();
+  if (time <= 0s) return false;
+  std::vector<pollfd>& urgent = parts_->urgent;
+  for (pollfd& each : urgent)
+    each.events = static_cast<short>(parts_->watches[each.fd].events & EPOLLIN);
+  const timespec timeout{time / 1s, time % 1s / 1ns};
+  if (::ppoll(urgent.data(), urgent.size(), &timeout, nullptr) <= 0) return false;
+
+  size_t count = 0;
+  for (const auto& [fd, wanted, happened] : urgent) {
+    if (happened == 0 || count == parts_->ready.size()) continue;
+    parts_->ready[count++] = {static_cast<uint16_t>(happened),
+                              {.u64 = uint64_t{parts_->watches[fd].generation} << 32 | fd}};
   }
-  // A handler's destructor may forget more, so not clear().
-  std::exchange(parts_->forgotten, {});
+  parts_->run_handlers(static_cast<int>(count));
+  return true;
 }
 
 }  // namespace toruscast

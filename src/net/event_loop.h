@@ -23,6 +23,11 @@ class EventLoop {
   // Sleeps until a descriptor is ready or until `deadline`, and runs the handlers once.
   void poll(Time deadline);
 
+  // The same, but only for the descriptors that are marked urgent. The others wake nobody. False if
+  // the deadline came first.
+  bool poll_urgent(Time deadline);
+  void set_urgent(int fd, bool urgent);
+
  private:
   struct Parts;
   std::unique_ptr<Parts> parts_;

@@ -96,13 +96,23 @@ class TlsMesh final : public Mesh {
     return status;
   }
 
-  Time step(Time now) override {
+  void set_urgent(PortSet ports) override {
+    for (size_t port = 0; port < links_.size(); ++port) {
+      if (Connection* up = links_[port].current) up->channel->set_urgent(ports[port]);
+    }
+  }
+
+  Time step(Time now, PortSet ports) override {
     now_ = now;
     Time next = Time::max();
     listener_has_news_ = false;
     if (now >= next_tick_) tick();
     for (auto connection = connections_.begin(); connection != connections_.end();) {
-      next = std::min(next, flush(*connection));
+      if (connection->state != Connection::State::kUp || ports[connection->port.value]) {
+        next = std::min(next, flush(*connection));
+      } else if (connection->channel->needs_flush()) {
+        next = now;
+      }
       if (connection->channel->is_open()) {
         ++connection;
       } else {

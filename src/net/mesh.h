@@ -45,7 +45,11 @@ class Mesh : public Links {
   virtual void set_listener(LinkListener& listener) = 0;
   // Writes what is queued, dials, and minds heartbeats. Returns when to call it again, which is
   // `now` if a link that had no room has some again, or one went down. Call it after each poll too.
-  virtual Time step(Time now) = 0;
+  // Of the links that are up it writes only `ports`. If another has frames waiting, it returns
+  // `now`.
+  virtual Time step(Time now, PortSet ports = PortSet().set()) = 0;
+  // Marks these links as urgent in the loop, and no others.
+  virtual void set_urgent(PortSet ports) = 0;
   // Hangs up at the next step(). The link comes up again by itself.
   virtual void reset(Port port) = 0;
   virtual LinkStatus status(Port port) const = 0;

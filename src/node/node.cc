@@ -37,12 +37,15 @@ struct Node::Parts {
   bool route_detour(Port port, const Detour& detour);
   Time step_acceptors();
   Time step_streams(Time now);
+  void send_rounds();
   void share_lanes(size_t place, Time now);
   void bound_tallies();
   void date_bad_frames(Time now);
   bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
   Context context;
+  std::vector<Source> sources;                                 // in order
+  std::vector<StreamAgenda> agendas;                           // by source
   std::vector<std::unique_ptr<Stream>> streams;                // by source
   std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
   std::unique_ptr<Proposer> proposer;                          // if this node is one
@@ -69,8 +72,15 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
              context.settings.tally_bytes / context.ports.size(), now),
       next_tick(now),
       wake_at(now) {
+  for (const Controller& controller : context.settings.controllers)
+    sources.push_back(controller.source);
+  std::ranges::sort(sources);
+  agendas.resize(sources.size());
+  streams.resize(sources.size());
   for (const Controller& controller : context.settings.controllers) {
-    Stream& stream = *streams.emplace_back(std::make_unique<Stream>(context, controller, now));
+    const size_t place = std::ranges::lower_bound(sources, controller.source) - sources.begin();
+    streams[place] = std::make_unique<Stream>(context, controller, agendas[place], now);
+    Stream& stream = *streams[place];
     if (controller.node == context.settings.self) {
       proposer = std::make_unique<Proposer>(context, stream, now);
     } else if (const auto port = context.settings.port_to(controller.node)) {
@@ -80,12 +90,12 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
     }
     id_syncs.emplace_back(context, controller);
   }
-  std::ranges::sort(streams, {}, &Stream::source);
 }
 
 Stream* Node::Parts::find(Source source) {
-  const auto found = std::ranges::lower_bound(streams, source, {}, &Stream::source);
-  return found != streams.end() && (*found)->source() == source ? found->get() : nullptr;
+  const auto found = std::ranges::lower_bound(sources, source);
+  return found != sources.end() && *found == source ? streams[found - sources.begin()].get()
+                                                    : nullptr;
 }
 
 template <class Kind>
@@ -170,30 +180,31 @@ Time Node::Parts::step_streams(Time now) {
   const bool tick = now >= next_tick;
   if (tick) next_tick = now + kTick;
 
-  active.clear();
   for (size_t i = 0; i < streams.size(); ++i) {
     const size_t place = (turn + i) % streams.size();
+    if (!agendas[place].is_due(now, tick)) continue;
     Stream& stream = *streams[place];
-    if (!stream.needs_step(now) && !(tick && stream.has_news_for_tick())) continue;
     while (stream.decide()) continue;
     share_lanes(place, now);
     stream.report(now, tick);
     active.push_back(&stream);
   }
   ++turn;
+  send_rounds();
 
-  // Round by round, so that one source's burst or backlog takes only its share of a link.
+  Time wake = std::exchange(wake_again, false) ? now : Time::max();
+  for (const StreamAgenda& agenda : agendas) {
+    wake = std::min({wake, agenda.wake_at, agenda.news_for_tick ? next_tick : wake});
+  }
+  return wake;
+}
+
+// Round by round, so that one source's burst or backlog takes only its share of a link.
+void Node::Parts::send_rounds() {
   for (Replicator* own = proposer ? proposer->replicator() : nullptr; own || !active.empty();) {
     if (own && !own->send_round()) own = nullptr;
     std::erase_if(active, [](Stream* stream) { return !stream->send_round(); });
   }
-
-  Time wake = std::exchange(wake_again, false) ? now : Time::max();
-  for (const auto& stream : streams) {
-    wake = std::min(wake, stream->wake_at());
-    if (stream->has_news_for_tick()) wake = std::min(wake, next_tick);
-  }
-  return wake;
 }
 
 void Node::Parts::date_bad_frames(Time now) {
@@ -259,6 +270,27 @@ bool Node::forget_ids() { return parts_->proposer && parts_->proposer->forget_id
 
 bool Node::force_recovery() {
   return parts_->proposer && parts_->proposer->recovery() && parts_->proposer->recovery()->force();
+}
+
+void Node::relay(Time now) {
+  Parts& parts = *parts_;
+  parts.context.now = now;
+  for (auto& acceptor : parts.acceptors) {
+    if (acceptor) acceptor->cast_votes();
+  }
+  for (size_t i = 0; i < parts.streams.size(); ++i) {
+    const size_t place = (parts.turn + i) % parts.streams.size();
+    if (parts.agendas[place].counted) parts.active.push_back(parts.streams[place].get());
+  }
+  parts.send_rounds();
+}
+
+Urgency Node::take_urgency() {
+  Urgency urgency = std::exchange(parts_->context.urgency, {});
+  if (const Replicator* replicator = parts_->proposer ? parts_->proposer->replicator() : nullptr) {
+    if (kXUrg & 4) urgency.to_read |= replicator->awaited();
+  }
+  return urgency;
 }
 
 Time Node::step(Time now) {

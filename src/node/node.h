@@ -48,6 +48,11 @@ class Node final : public LinkListener {
   // Call after any of the above, after store.durable() has moved, after a link that had no room
   // has drained, and at the time returned.
   Time step(Time now);
+  // Passes on the copies that have come, and does none of the slow work. It may come before a step,
+  // so that the links can be written sooner.
+  void relay(Time now);
+  // As of the last step.
+  Urgency take_urgency();
 
   Status status(Time now) const;
 

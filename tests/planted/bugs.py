@@ -22,7 +22,7 @@ BUGS = {
          "const Tree tree = spare.trees().routes().in[port.value]; "
          "if (spare.trees().id() == copy.family && spare.trees().is_open(port) && "
          "routes().in[own.value] == tree && !own_.tally().find(tree, copy.index)) "
-         "stirred_ |= own_.receive(own, copy); }"),
+         "agenda_.counted |= own_.receive(own, copy); }"),
     ],
     "undecided-copy-passed-on-in-another-family": [
         ("broadcast/spare_trees.cc", "sent |= spare->trees().send_round();",
@@ -99,7 +99,7 @@ BUGS = {
         ("broadcast/tally.cc", "while (lane.bytes > lane_bytes_)", "while (false)"),
     ],
     "ready-before-catching-up": [
-        ("broadcast/head_tracker.cc", "const Index end = std::max(head(), ceiling());", "const Index end;"),
+        ("broadcast/head_tracker.cc", "const Index end = end_;", "const Index end;"),
     ],
     "silent-trees-claim-nothing": [
         ("broadcast/head_tracker.cc", ": Index{UINT64_MAX});", ": Index{});"),

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+namespace toruscast {
+
+// Lets the event loop's thread make a call that is nearly always quick, but may hang. If it does
+// hang, a second thread takes the loop over, and the first stands by once its call returns. This is
+// the leader/followers pattern. Only one thread runs the loop at any time.
+class Standby {
+ public:
+  // Runs `loop` until it returns true. It must return false as soon as attempt() does, and is then
+  // already running from its start on the other thread.
+  void run(std::function<bool()> loop);
+
+  // From within the loop. `call` must share nothing with the loop that is not synchronized. False
+  // if this thread has lost the loop.
+  bool attempt(const std::function<void()>& call);
+
+ private:
+  void lead_and_follow(bool leads);
+  bool wait_to_take_over();
+
+  std::function<bool()> loop_;
+  std::thread second_;  // from the first attempt on
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  uint64_t attempts_ = 0;
+  uint64_t under_way_ = 0;  // the number of the attempt that the loop is waiting for, or 0
+  bool dozing_ = false;     // the follower has no timer running
+  bool finished_ = false;
+};
+
+}  // namespace toruscast
