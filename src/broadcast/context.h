@@ -12,12 +12,6 @@
 
 namespace toruscast {
 
-inline int X(const char* name, int fallback) {
-  const char* v = getenv(name);
-  return v ? atoi(v) : fallback;
-}
-inline const int kXUrg = X("X_URG", 7);
-
 // What the parts of one node share.
 struct Context {
   Context(Settings node_settings, Store& node_store, Links& node_links, Time start)

@@ -21,13 +21,16 @@ constexpr Seconds kBucketSize = 1s;
 
 }  // namespace
 
-Time ParityDemand::update(bool is_starved, Duration timeout, Time now) {
+Time ParityDemand::update(bool is_starved, Index voted, Duration timeout, Time now) {
   timeout_ = timeout;
   if (!is_starved) {
     starved_since_.reset();
     return Time::max();
   }
-  if (!starved_since_) starved_since_ = now;
+  if (!starved_since_) {
+    starved_since_ = now;
+    watched_ = voted;
+  }
   if (needed_) return Time::max();
   if (now < *starved_since_ + timeout) return *starved_since_ + timeout;
 
@@ -46,7 +49,7 @@ void ParityDemand::settle(Tree tree, Time now) {
 // Parity goes only at a decision, so it is still there for the next entry of a quiet source.
 void ParityDemand::decided(Index index, TreeSet silent, bool any_false, Time now) {
   const bool was_starved_for_long = starved_since_ && now >= *starved_since_ + timeout_;
-  starved_since_.reset();
+  if (index >= watched_) starved_since_.reset();
   if (!needed_) return;
 
   if (any_false || was_starved_for_long) last_needed_ = now;

@@ -18,9 +18,10 @@ class ParityDemand {
   bool is_needed() const { return needed_; }
 
   // At each step. `is_starved` says that the next entry has a majority of votes, and too few true
-  // shards. Returns when to call it again.
-  Time update(bool is_starved, Duration timeout, Time now);
-  // Since when the next entry has been starved, if it is.
+  // shards. `voted` is the newest entry for which a majority has voted. Returns when to call it
+  // again.
+  Time update(bool is_starved, Index voted, Duration timeout, Time now);
+  // Since when an entry that is still undecided has had its votes, while entries were starved.
   std::optional<Time> starved_since() const { return starved_since_; }
 
   // A data tree's copy has come, even if too late to count.
@@ -42,6 +43,8 @@ class ParityDemand {
 
   bool needed_ = false;
   std::optional<Time> starved_since_;
+  // The clock runs until this entry is decided, or a trickle of shards would never trip it.
+  Index watched_;
   Duration timeout_{};
   Time last_needed_;
   Duration hold_{};                   // how long parity stays after it was last needed

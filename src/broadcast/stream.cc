@@ -182,7 +182,8 @@ EntryPtr Stream::staged_next() const {
 // At the controller's neighbour, for an entry that the trees have decided.
 void Stream::compare_with_staged(const Entry& decided) {
   const EntryPtr own = staged_next();
-  if (own && own->digest() == decided.digest()) return;
+  had_it_staged_ = own && own->digest() == decided.digest();
+  if (had_it_staged_) return;
   // It also pays for what only the others staged. Otherwise a controller could multiply its rate by
   // leaving out each neighbour in turn.
   charge(decided);

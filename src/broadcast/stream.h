@@ -136,6 +136,8 @@ class Stream {
   };
   std::array<Advertised, kMaxLinks> advertised_;  // by port
   bool window_open_ = true;
+  // The last entry had come whole from the controller, so the next will probably need no shards.
+  bool had_it_staged_ = false;
   // What the extents depend on, as of the last look at them.
   std::pair<Index, uint64_t> floor_and_hearsay_;
   Index windows_seen_at_;

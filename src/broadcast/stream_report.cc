@@ -2,6 +2,7 @@
 // what it makes of their extents: whether it has caught up, or fallen behind retention.
 #include <algorithm>
 
+#include "broadcast/claims.h"
 #include "broadcast/stream.h"
 
 namespace toruscast {
@@ -16,7 +17,9 @@ constexpr Duration kPatienceAfterGap = 250ms;
 // How often between two ticks a child may be told only that a spare's hearsay has changed.
 constexpr int kMostSpareChangesPerTick = 8;
 // An entry that has its majority waits at least this long for the data trees.
-const Duration kShortestParityTimeout = 1us * X("X_PARITY_US", 4000);
+constexpr Duration kShortestParityTimeout = 8ms;
+// It waits no longer than this, whatever a pause or a lying controller has made of the usual wait.
+constexpr Duration kLongestParityTimeout = 200ms;
 // Parity is much cheaper than the spares, so they wait this many of its timeouts.
 constexpr int kParityTimeoutsBeforeSpares = 4;
 
@@ -29,12 +32,11 @@ void Stream::report(Time now, bool tick) {
   stats_.date(now, next(), is_owed());
   const std::pair extent_basis(context_.store.floor(source()), heads_.hearsay_version());
   const bool extent_has_moved = std::exchange(floor_and_hearsay_, extent_basis) != extent_basis;
-  const bool declined_parity = own_.declines_parity();
+  const TreeFamily::Declined declined = own_.declined();
   if (window_open_) wake_by(spares_.open_lanes(mind_parity(now), now));
   const bool in_full = std::exchange(agenda_.stirred, false) || tick || woke || extent_has_moved;
   const bool windows_have_moved = std::exchange(windows_seen_at_, next()) != next() ||
-                                  declined_parity != own_.declines_parity() ||
-                                  !spares_.active().empty();
+                                  declined != own_.declined() || !spares_.active().empty();
   agenda_.counted = context_.store.congested(source());  // then decide() has not looked
   agenda_.news_for_tick = !in_full;
   if (in_full) {
@@ -63,11 +65,18 @@ void Stream::report_windows(Port port, bool tick) {
 
 // Returns the time until which parity alone should be tried.
 Time Stream::mind_parity(Time now) {
-  const Duration timeout = context_.timeout(kShortestParityTimeout);
+  const Duration timeout =
+      std::min(context_.timeout(kShortestParityTimeout), kLongestParityTimeout);
   const bool is_heavy = context_.traffic.is_heavy();
   const bool is_starved = is_heavy && own_.tally().is_starved();
-  wake_by(parity_.update(is_starved, timeout, now));
-  own_.set_declines_parity(is_heavy && !parity_.is_needed());
+  Claims<Index> newest;
+  for (Tree tree; is_starved && tree.value < context_.ports.size(); ++tree) {
+    newest.add(own_.tally().newest(tree).value_or(Index()));
+  }
+  const Index voted = newest.reached_by(context_.settings.shape.majority());
+  wake_by(parity_.update(is_starved, voted, timeout, now));
+  using enum TreeFamily::Declined;
+  own_.decline(!is_heavy || parity_.is_needed() ? kNothing : had_it_staged_ ? kAll : kParity);
   return is_starved ? *parity_.starved_since() + kParityTimeoutsBeforeSpares * timeout : now;
 }
 

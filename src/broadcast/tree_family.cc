@@ -96,8 +96,9 @@ void TreeFamily::pass_gap(Index next) {
 // bring, and never waits for a node above it to decide.
 bool TreeFamily::takes_votes_only(Port port) const {
   const Tree tree = routes_.in[port.value];
-  return declines_parity_ && context_.coder.carries_parity(tree) &&
-         !relay_.has_child_that_wants_shards(tree);
+  const bool declines =
+      declined_ >= (context_.coder.carries_parity(tree) ? Declined::kParity : Declined::kAll);
+  return declines && !relay_.has_child_that_wants_shards(tree);
 }
 
 // The decided bytes that a parent need not hear of yet. What is left of the lane must hold the

@@ -24,9 +24,10 @@ class TreeFamily {
   bool is_open(Port port) const { return parents_[port.value].open; }
   void set_open(Port port, bool open);
   void set_lane_bytes(size_t bytes);
-  // Whether this node itself can do without parity shards. It still takes those that a child wants.
-  bool declines_parity() const { return declines_parity_; }
-  void set_declines_parity(bool declines) { declines_parity_ = declines; }
+  // The shards that this node itself can do without. It still takes those that a child wants.
+  enum class Declined { kNothing, kParity, kAll };
+  Declined declined() const { return declined_; }
+  void decline(Declined shards) { declined_ = shards; }
   void link_down(Port port);
 
   // These two return whether the tally has changed.
@@ -77,7 +78,7 @@ class TreeFamily {
   Relay relay_;
   std::array<Parent, kMaxLinks> parents_;  // by port
   uint64_t decided_bytes_ = 0;
-  bool declines_parity_ = false;
+  Declined declined_ = Declined::kNothing;
 };
 
 }  // namespace toruscast

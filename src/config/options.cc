@@ -96,8 +96,7 @@ Result<Settings> make_settings(const Config& config) {
       .fault_budget = config.fault_budget.value_or(config.shape.max_fault_budget()),
       .tally_bytes = config.memory_bytes - std::min(config.memory_bytes, kFixedMemoryBytes),
       .replay_bytes = std::max(Settings().replay_bytes, 2 * config.log.retain_bytes),
-      .full_parity_bytes_per_s =
-          getenv("X_FULL") ? uint64_t(atoll(getenv("X_FULL"))) : config.full_parity_bytes_per_s,
+      .full_parity_bytes_per_s = config.full_parity_bytes_per_s,
       .skip_gaps = config.skip_gaps,
       .first_incarnation = Incarnation(unix_time / 1ms),
       .nonce = random_number(),

@@ -76,20 +76,12 @@ void Acceptor::receive(const Release& release) {
   }
 }
 
-bool Acceptor::cast_votes() {
-  const bool voted = log_.cast_votes();
-  if (voted && (kXUrg & 16)) context_.urgency.to_write |= ~PortSet().set(port_.value);
-  return voted;
-}
-
 Time Acceptor::step() {
   leader_ ? follow_leader() : serve_candidate();
   send_fetched();
   const bool voted = cast_votes();
   const Time wake = termination_.step(leader_.has_value());
-  if (leader_ && (kXUrg & 2) && !leader_->unsynced.empty()) context_.urgency.disk = true;
-  if (leader_ && (kXUrg & 8) && leader_->answered > log_.committed().index)
-    context_.urgency.to_read.set(port_.value);
+  if (leader_ && !leader_->unsynced.empty()) context_.urgency.disk = true;
   return voted ? context_.now : wake;
 }
 
@@ -162,8 +154,7 @@ void Acceptor::send_accepted() {
   const auto say = [this](const EntryId& entry) {
     if (entry.index <= leader_->answered) return;
     leader_->answered = entry.index;
-    if ((kXUrg & 2) && entry.index > log_.committed().index)
-      context_.urgency.to_write.set(port_.value);
+    if (entry.index > log_.committed().index) context_.urgency.to_write.set(port_.value);
     context_.links.send(port_,
                         Accepted{entry.index, entry.digest, log_.attestor().attest({entry})});
   };

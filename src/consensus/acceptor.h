@@ -28,7 +28,7 @@ class Acceptor {
   // Call it before the stream decides, and after. Returns when to call it again.
   Time step();
   // The part of a step that puts committed entries into the tree. True if any vote is new.
-  bool cast_votes();
+  bool cast_votes() { return log_.cast_votes(); }
 
  private:
   struct Answer {

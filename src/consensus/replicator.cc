@@ -173,9 +173,9 @@ void Replicator::send_certificates(Port port) {
     auto& [entry, proposed_at, accepted] = *find(index);
     if (is_ready_for(accepted, context_.settings.shape.majority(), port)) {
       context_.links.send(port, Certificate{index, entry->digest(), views(accepted.proofs)});
-      if ((kXUrg & 4) &&
-          index > std::exchange(follower.certified, std::max(index, follower.certified)))
-        context_.urgency.to_write.set(port.value);
+      // It is sent again with each further proof, but only the first is waited for.
+      if (index > follower.certified) context_.urgency.to_write.set(port.value);
+      follower.certified = std::max(follower.certified, index);
     }
   }
 }
@@ -260,7 +260,7 @@ bool Replicator::send_proposal(Port port) {
   if (!entry) return false;
   context_.replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
   context_.links.send(port, Accept{entry->bytes()});
-  if (kXUrg & 1) context_.urgency.to_write.set(port.value);
+  context_.urgency.to_write.set(port.value);
   follower.unanswered_bytes += follower.unanswered.emplace_back(entry->bytes().size());
   ++follower.cursor;
   return true;

@@ -80,10 +80,6 @@ void ClientSocket::flush(Time now) {
   writable_ = output_.empty();
 }
 
-void ClientSocket::set_urgent(bool urgent) {
-  if (std::exchange(urgent_, urgent) != urgent) loop_.set_urgent(fd_.get(), urgent);
-}
-
 void ClientSocket::wait_for(bool input) {
   uint32_t events = 0;
   if (input && !input_ended_) events |= EPOLLIN;

@@ -31,8 +31,8 @@ class ClientSocket {
 
   // Has the loop wake for more input, or not, and for room if anything is still queued.
   void wait_for(bool input);
-  // Whether its input wakes the loop from a rest.
-  void set_urgent(bool urgent);
+  // From now on its input wakes the loop from a rest.
+  void make_urgent() { loop_.set_urgent(fd_.get(), true); }
 
   bool gone() const { return gone_; }
   size_t buffer_bytes() const { return input_capacity_ + output_.capacity(); }
@@ -48,7 +48,6 @@ class ClientSocket {
   bool writable_ = true;
   bool input_ended_ = false;
   bool gone_ = false;
-  bool urgent_ = false;
   Time last_active_;
 
   std::unique_ptr<uint8_t[]> input_;  // not a vector, which would clear what recv() is to fill

@@ -2,10 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 
-#include "broadcast/context.h"
 #include "daemon/client_server.h"
 #include "daemon/core.h"
 #include "daemon/logging.h"
@@ -26,6 +23,12 @@ using std::chrono::system_clock;
 constexpr Duration kLongestSleep = 1s;
 // Shorter than the longest sleep, so that an idle node checks each time it wakes.
 constexpr Duration kCheckFilesEvery = kLongestSleep / 2;
+// A commit that usually takes less than this runs on the loop's own thread, since handing it over
+// would cost about as much.
+constexpr Duration kQuickCommit = 300us;
+// A busy controller gathers messages for two of its turns, but for no longer than this: a stretch
+// must have room for all that a storm brings meanwhile.
+constexpr Duration kLongestSealSpacing = 3ms;
 
 class Daemon {
  public:
@@ -34,7 +37,7 @@ class Daemon {
         disk_worker_(loop_),
         sealer_(loop_),
         clients_(core_, loop_),
-        pacer_(config.shape, config.node, config.pace) {
+        pacer_(config.pace) {
     loop_.watch(stop_signals, EPOLLIN, [this](uint32_t) { stopping_ = true; });
   }
 
@@ -55,16 +58,15 @@ class Daemon {
  private:
   // False if this thread has lost the loop to the other.
   Result<bool> loop() {
-    while (!stopping_) {
-      if (holds_commit_) {
-        holds_commit_ = false;
+    while (!stopping_ || holds_commit_) {
+      if (std::exchange(holds_commit_, false)) {
         wake_ = Time::min();
         if (!standby_.attempt([this] { disk_worker_.run_held(); })) return false;
         TRY(finish_commit());
-        if (awaits_disk_) interlude(steady_clock::now());
-      } else if (is_interrupted()) {
+        if (awaits_disk_) interrupt(steady_clock::now());
+      } else if (is_rest_interrupted()) {
         if (disk_worker_.done()) TRY(finish_commit());
-        interlude(wake_ = steady_clock::now());
+        interrupt(steady_clock::now());
       } else {
         loop_.poll(wake_);
         if (disk_worker_.done()) TRY(finish_commit());
@@ -74,79 +76,70 @@ class Daemon {
         wake_ = turn(steady_clock::now());
       }
     }
-    if (std::exchange(holds_commit_, false)) disk_worker_.run_held();
     return true;
   }
 
   // Until its next turn a busy node minds only what is urgent, and frames wait in the sockets.
-  bool is_interrupted() {
-    if (pacer_.trains() && pacer_.is_resting(steady_clock::now())) {
-      core_.mesh().set_urgent(PortSet().set());
-      loop_.poll_urgent(std::min(pacer_.next(), pacer_.next_departure()));
-      const Time now = steady_clock::now();
-      PortSet arrived;
-      for (Port port; port.value < core_.config().shape.links(); ++port) {
-        const uint64_t copies = core_.mesh().status(port).bytes_received;
-        arrived[port.value] = std::exchange(seen_[port.value], copies) != copies;
-      }
-      core_.node().relay(now);
-      core_.mesh().step(now, pacer_.depart(arrived, now));
+  bool is_rest_interrupted() {
+    const Duration rest = pacer_.next() - steady_clock::now();
+    if (rest <= 0s) return false;
+    if (!pacer_.allow_interruption()) {
+      std::this_thread::sleep_for(rest);
+    } else if (loop_.poll_urgent(rest)) {
       return true;
     }
-    if (pacer_.may_interrupt()) return loop_.poll_urgent(pacer_.next());
-    std::this_thread::sleep_until(pacer_.next());
+    pacer_.note_lateness(std::max(steady_clock::now() - pacer_.next(), Duration()));
     return false;
   }
 
-  void interlude(Time now) {
-    clients_.take_requests(now);
-    sealer_.step(core_.node(), now);
-    core_.step(now);
-    hurry(now, {}, /*is_turn=*/false);
-  }
-
-  // Returns when the links need a step.
-  Time hurry(Time now, PortSet to_write, bool is_turn) {
-    const Urgency urgency = core_.node().take_urgency();
-    if (is_turn || urgency.disk || left_waiting_)
-      begin_commit(disk_worker_.typical_time() <
-                   kXInline);  // before the links, so that the disk works while they are written
-    left_waiting_ = is_turn ? disk_worker_.busy() && core_.log().written() != begun_
-                            : left_waiting_ && core_.log().written() != begun_;
-    awaits_disk_ = urgency.disk;
-    disk_worker_.set_urgent(urgency.disk || left_waiting_ || kXDisk);
-    const Time wake = core_.mesh().step(now, to_write | urgency.to_write);
-    core_.mesh().set_urgent(urgency.to_read);
-    return wake;
+  // Between two turns, a proposal takes its next step. No other link is written.
+  void interrupt(Time now) {
+    advance(now, PortSet());
+    wake_ = now;
   }
 
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
-    PortSet to_write = pacer_.spend(now);
-    if (kXEarly && pacer_.is_resting(now)) {
+    pacer_.begin_turn(now, process_cpu_time());
+    PortSet to_write = PortSet().set();
+    // A busy node writes its links once a turn, and the next hop should not wait for the slow work.
+    if (pacer_.next() > now) {
       core_.node().relay(now);
       core_.mesh().step(now, std::exchange(to_write, {}));
     }
-    clients_.take_requests(now);
-    sealer_.step(core_.node(), now);
-    const Time protocol = core_.step(now);
-    const Time links = hurry(now, to_write, /*is_turn=*/true);
+    const Time protocol = advance(now, to_write);
     begin_chore();
     const Time clients = clients_.serve(now);
     news_.report(core_.node(), now);
     const Time watchdog = supervisor_.step(core_.node(), now);
-    return std::min({protocol, links, clients, watchdog, now + kLongestSleep});
+    return std::min({protocol, clients, watchdog, now + kLongestSleep});
+  }
+
+  // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.
+  Time advance(Time now, PortSet to_write) {
+    clients_.take_requests(now);
+    const Duration spacing = std::min(2 * pacer_.interval(), kLongestSealSpacing);
+    const Time sealer = sealer_.step(core_.node(), spacing, now);
+    const Time protocol = core_.step(now);
+    const Urgency urgency = core_.node().take_urgency();
+    // Before the links, so that the disk's thread works while they are written.
+    begin_commit(/*here=*/disk_worker_.typical_time() < kQuickCommit);
+    awaits_disk_ = urgency.disk;
+    disk_worker_.set_urgent(awaits_disk_ || core_.log().written() != last_commit_);
+    const Time links = core_.mesh().step(now, to_write | urgency.to_write);
+    core_.mesh().set_urgent(urgency.to_read);
+    return std::min({sealer, protocol, links});
   }
 
   // One at a time: what arrives meanwhile makes up the next.
-  void begin_commit(bool here = false) {
+  void begin_commit(bool here) {
     if (disk_worker_.busy()) return;
-    if (auto commit = core_.log().begin_commit(system_clock::now())) {
-      core_.trace({.event = TraceEvent::kCommitBegun});
-      begun_ = core_.log().written();
-      holds_commit_ = here;
-      here ? disk_worker_.hold(std::move(commit)) : disk_worker_.start(std::move(commit));
-    }
+    auto commit = core_.log().begin_commit(system_clock::now());
+    if (!commit) return;
+    core_.trace({.event = TraceEvent::kCommitBegun});
+    last_commit_ = core_.log().written();
+    holds_commit_ = here;
+    here ? disk_worker_.hold(std::move(commit)) : disk_worker_.start(std::move(commit));
   }
 
   // A failed sync is never retried: the kernel may have dropped the pages, and would report
@@ -188,7 +181,7 @@ class Daemon {
     TRY(finish_chore());
     do {
       TRY(finish_commit());
-      begin_commit();
+      begin_commit(/*here=*/false);
     } while (disk_worker_.busy());
     return {};
   }
@@ -224,14 +217,9 @@ class Daemon {
   Time next_check_of_files_;
   Standby standby_;
   Time wake_;
-  bool holds_commit_ = false;
-  bool awaits_disk_ = false;
-  const Duration kXInline = 1us * X("X_INLINE", 300);
-  Lsn begun_;
-  bool left_waiting_ = false;
-  std::array<uint64_t, kMaxLinks> seen_{};
-  const int kXEarly = X("X_EARLY", 1);
-  const int kXDisk = X("X_DISK", 0);
+  Lsn last_commit_;            // what it covers
+  bool holds_commit_ = false;  // which the loop is to run itself
+  bool awaits_disk_ = false;   // a controller waits for this node's commit
   bool stopping_ = false;
 };
 
@@ -239,17 +227,7 @@ class Daemon {
 
 Result<> run_daemon(const Config& config, const LinkLayerFactory& layer) {
   tame_allocator();
-  if (const int slice = X("X_SLICE", 0)) {
-    struct {
-      uint32_t size, policy;
-      uint64_t flags;
-      int32_t nice;
-      uint32_t priority;
-      uint64_t runtime, deadline, period;
-    } attr{48, 0, 0, 0, 0, uint64_t(slice) * 1000};
-    INVARIANT(::syscall(SYS_sched_setattr, 0, &attr, 0) == 0);
-  }
-  ::prctl(PR_SET_TIMERSLACK, 5000);
+  ask_for_prompt_wake_ups();
   start_logging();
   const Result<Fd> stop_signals = take_over_signals();
   TRY(stop_signals);

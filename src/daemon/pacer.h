@@ -3,41 +3,38 @@
 #include <optional>
 
 #include "base/time.h"
-#include "broadcast/links.h"
-#include "torus/shape.h"
 
 namespace toruscast {
 
+// Says when a node may take its next turn. Waking up and writing to six links costs far more than
+// the bytes do, so a busy node rests between turns, and frames gather meanwhile. Each hop waits
+// half a rest, so it rests only as long as it must to keep to a quarter of a core, and at most 1
+// ms. On a machine that is short of cores it rests longer, since more turns would only add to the
+// queue for them. A quiet node has turns saved up, and does not wait at all.
 class Pacer {
  public:
-  Pacer(const Shape& shape, NodeId self, std::optional<Duration> fixed_interval);
+  explicit Pacer(std::optional<Duration> fixed_interval) : fixed_interval_(fixed_interval) {}
 
-  // A turn begins. Returns the links to write.
-  PortSet spend(Time now);
-  Time next() const { return next_; }
-  bool is_resting(Time now) const { return now < next_; }
-  bool may_interrupt() { return interruptions_++ < 8; }
+  // A turn begins. `cpu_time` is all that the process has used so far.
+  void begin_turn(Time now, Duration cpu_time);
+  Time next() const { return last_turn_ - savings_; }
+  Duration interval() const { return interval_; }
 
-  // trains
-  bool trains() const { return mode_ == 3; }
-  PortSet depart(PortSet arrived, Time now);
-  Time next_departure() const;
+  // Whether something urgent may break the rest once more.
+  bool allow_interruption();
+  // The rest has ended this much later than it was meant to.
+  void note_lateness(Duration lateness);
 
  private:
-  struct Slot {
-    Duration phase;
-    PortSet ports;
-  };
-  int mode_;
-  Duration interval_;
-  std::vector<Slot> slots_;
-  Time spent_until_;
-  Time next_;
-  PortSet next_ports_ = PortSet().set();
+  std::optional<Duration> fixed_interval_;
+  Duration interval_{};
+  Duration cpu_time_{};
+  Time last_turn_;
+  Duration savings_{};  // negative while the node must rest
+  Duration typical_lateness_{};
   int interruptions_ = 0;
-  std::vector<Port> upstream_;
-  PortSet heads_;
-  std::array<Time, kMaxLinks> left_;
 };
+
+Duration process_cpu_time();
 
 }  // namespace toruscast

@@ -1,8 +1,11 @@
 #include "daemon/process.h"
 
 #include <malloc.h>
+#include <sched.h>
+#include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <cstring>
 #include <thread>
@@ -33,11 +36,33 @@ Result<> remove_stale_socket(const std::filesystem::path& file) {
 
 }  // namespace
 
-// Left alone, glibc raises both thresholds to the largest block that it has seen freed.
+// Left alone, glibc raises both thresholds to the largest block that it has seen freed. It would
+// also keep a second heap once the loop has changed threads.
 void tame_allocator() {
   ::mallopt(M_MMAP_THRESHOLD, 1 * MiB);
   ::mallopt(M_TRIM_THRESHOLD, 2 * MiB);
   ::mallopt(M_ARENA_MAX, 1);
+}
+
+// Since Linux 6.12 a thread may choose its time slice, and one with a short slice preempts one with
+// a long slice when it wakes. Its share of the CPU stays the same. Older kernels ignore the
+// request.
+void ask_for_prompt_wake_ups() {
+  constexpr uint64_t kTimerSlackNs = 5'000;
+  constexpr uint64_t kSliceNs = 200'000;
+  ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+
+  struct {  // the kernel's sched_attr, which glibc 2.36 lacks
+    uint32_t size, policy;
+    uint64_t flags;
+    uint32_t nice, priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
+      attributes.policy != SCHED_OTHER)
+    return;
+  attributes.runtime_ns = kSliceNs;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 OwnedFile::~OwnedFile() {

@@ -10,6 +10,8 @@ namespace toruscast {
 
 // Has large buffers go back to the system when they are freed, so that bursts do not add up.
 void tame_allocator();
+// For this thread and those that it starts. It is only a hint.
+void ask_for_prompt_wake_ups();
 
 // A file that means "this daemon is running", and goes when it stops.
 class OwnedFile {

@@ -17,16 +17,16 @@ struct SealWork final : Commit {
 
 }  // namespace
 
-void Sealer::step(Node& node, Time now) {
-  if (done()) node.finish_seal(*static_cast<SealWork&>(**worker_->collect()).job);
-  static const Duration gap = 1us * atoi(getenv("X_SEAL") ? getenv("X_SEAL") : "0");
-  static Time last;
-  if (now < last + gap) return;
+Time Sealer::step(Node& node, Duration spacing, Time now) {
+  if (worker_ && worker_->done())
+    node.finish_seal(*static_cast<SealWork&>(**worker_->collect()).job);
+  if (now < last_begun_ + spacing) return last_begun_ + spacing;
   std::unique_ptr<SealJob> job = node.begin_seal(now);
-  if (!job) return;
-  last = now;
+  if (!job) return Time::max();
   if (!worker_) worker_.emplace(loop_).set_urgent(true);
   worker_->start(std::make_unique<SealWork>(std::move(job)));
+  last_begun_ = now;
+  return Time::max();
 }
 
 void Sealer::abandon() {

@@ -11,19 +11,17 @@ class Sealer {
  public:
   explicit Sealer(EventLoop& loop) : loop_(loop) {}
 
-  // Gives the node the job that has run, if there is one, and starts its next.
-  void step(Node& node, Time now);
+  // Gives the node the job that has run, if there is one, and starts its next. Every entry costs
+  // every node a signature check, so jobs begin at least `spacing` apart. Returns when to call it
+  // again.
+  Time step(Node& node, Duration spacing, Time now);
   // Waits for the job that is running, and drops it. For a node that is about to be replaced.
   void abandon();
-
-  // A job has run, and has woken the loop.
-  bool done() const { return worker_ && worker_->done(); }
-  // Null until the first job.
-  const Worker* worker() const { return worker_ ? &*worker_ : nullptr; }
 
  private:
   EventLoop& loop_;
   std::optional<Worker> worker_;
+  Time last_begun_;
 };
 
 }  // namespace toruscast

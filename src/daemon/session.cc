@@ -99,7 +99,7 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
   if (seq) {
     core_.trace({.event = TraceEvent::kAdmitted, .seq = *seq});
     unanswered_.push_back(*seq);
-    socket_.set_urgent(getenv("X_NOCLIENT") == nullptr);
+    socket_.make_urgent();
     hold_until_.reset();
     return Progress::kTaken;
   }

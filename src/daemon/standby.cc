@@ -1,16 +1,21 @@
 #include "daemon/standby.h"
 
+#include <sys/timerfd.h>
+
 #include <utility>
 
-#include "base/time.h"
+#include "base/result.h"
 
 namespace toruscast {
 namespace {
 
-// The follower looks this often, so a call that hangs holds the loop up for at most twice as long.
-constexpr Duration kLookEvery = 5ms;
+// A call may take this long, and one that hangs holds the loop up for at most twice as long. The
+// alarm is put off only that often, and while calls keep coming it never wakes the follower.
+constexpr Duration kPatience = 3ms;
 
 }  // namespace
+
+Standby::Standby() : alarm_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) { INVARIANT(alarm_); }
 
 void Standby::run(std::function<bool()> loop) {
   loop_ = std::move(loop);
@@ -22,9 +27,8 @@ bool Standby::attempt(const std::function<void()>& call) {
   std::unique_lock lock(mutex_);
   if (attempts_ == 0) second_ = std::thread([this] { lead_and_follow(/*leads=*/false); });
   const uint64_t number = under_way_ = ++attempts_;
-  const bool was_dozing = std::exchange(dozing_, false);
+  if (alarm_at_ < std::chrono::steady_clock::now() + kPatience) set_alarm(2 * kPatience);
   lock.unlock();
-  if (was_dozing) wake_.notify_one();
 
   call();
 
@@ -34,25 +38,30 @@ bool Standby::attempt(const std::function<void()>& call) {
   return true;
 }
 
+void Standby::set_alarm(Duration after) {
+  alarm_at_ = std::chrono::steady_clock::now() + after;
+  const itimerspec once{.it_value = {0, after / 1ns}};
+  INVARIANT(::timerfd_settime(alarm_.get(), 0, &once, nullptr) == 0);
+}
+
 void Standby::lead_and_follow(bool leads) {
   while (std::exchange(leads, false) || wait_to_take_over()) {
     if (!loop_()) continue;
     const std::lock_guard lock(mutex_);
     finished_ = true;
-    wake_.notify_one();
+    return set_alarm(1ns);
   }
 }
 
 // False once the loop has finished.
 bool Standby::wait_to_take_over() {
-  std::unique_lock lock(mutex_);
   while (true) {
-    const uint64_t seen = attempts_;
-    if (wake_.wait_for(lock, kLookEvery, [this] { return finished_; })) return false;
-    if (attempts_ != seen) continue;
-    if (std::exchange(under_way_, 0) != 0) return true;
-    dozing_ = true;
-    wake_.wait(lock, [this] { return !dozing_ || finished_; });
+    uint64_t rings = 0;
+    if (::read(alarm_.get(), &rings, sizeof rings) < 0) continue;  // a signal
+    const std::lock_guard lock(mutex_);
+    if (finished_) return false;
+    if (std::chrono::steady_clock::now() >= alarm_at_ && std::exchange(under_way_, 0) != 0)
+      return true;
   }
 }
 

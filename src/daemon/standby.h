@@ -1,9 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
+
+#include "base/fd.h"
+#include "base/time.h"
 
 namespace toruscast {
 
@@ -12,6 +14,8 @@ namespace toruscast {
 // the leader/followers pattern. Only one thread runs the loop at any time.
 class Standby {
  public:
+  Standby();
+
   // Runs `loop` until it returns true. It must return false as soon as attempt() does, and is then
   // already running from its start on the other thread.
   void run(std::function<bool()> loop);
@@ -23,15 +27,16 @@ class Standby {
  private:
   void lead_and_follow(bool leads);
   bool wait_to_take_over();
+  void set_alarm(Duration after);
 
   std::function<bool()> loop_;
   std::thread second_;  // from the first attempt on
+  Fd alarm_;            // a timerfd, on which the follower sleeps
 
   std::mutex mutex_;
-  std::condition_variable wake_;
+  Time alarm_at_;
   uint64_t attempts_ = 0;
   uint64_t under_way_ = 0;  // the number of the attempt that the loop is waiting for, or 0
-  bool dozing_ = false;     // the follower has no timer running
   bool finished_ = false;
 };
 

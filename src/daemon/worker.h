@@ -26,9 +26,7 @@ class Worker {
   // The commit has run, and has woken the loop. collect() will not wait.
   bool done() const { return done_; }
   // Whether its end wakes the loop from a rest.
-  void set_urgent(bool urgent) {
-    if (std::exchange(urgent_, urgent) != urgent) loop_.set_urgent(finished_.get(), urgent);
-  }
+  void set_urgent(bool urgent) { loop_.set_urgent(finished_.get(), urgent); }
   // Waits for the commit, and gives it back if it ran without error.
   Result<std::unique_ptr<Commit>> collect();
   // The recent mean of how long they have taken to run.
@@ -42,7 +40,6 @@ class Worker {
   Fd finished_;  // an eventfd
   std::unique_ptr<Commit> commit_;
   bool done_ = false;
-  bool urgent_ = false;
   Duration typical_time_{};
 
   std::mutex mutex_;

@@ -97,6 +97,10 @@ Time Channel::flush(Time now) {
                   pool_write_.valid() ? now + kPoolPollInterval : Time::max());
 }
 
+bool Channel::needs_flush() const {
+  return can_write() || pool_write_.valid() || watched_events_ != EPOLLIN;
+}
+
 bool Channel::can_write() const {
   return is_open() && !connecting_ && !socket_is_full_ && !pool_write_.valid() &&
          queued_bytes() > 0;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/epoll.h>
-
 #include <functional>
 
 #include "base/fd.h"
@@ -43,13 +41,9 @@ class Channel {
   // Writes what is queued. Returns when to call again, if no event comes sooner.
   Time flush(Time now);
   // Whether a flush would write something, or may have a time to return.
-  bool needs_flush() const {
-    return (queued_bytes() > 0 && !socket_is_full_) || watched_events_ != EPOLLIN ||
-           pool_write_.valid();
-  }
+  bool needs_flush() const;
   void set_urgent(bool urgent) {
-    if (is_open() && std::exchange(urgent_, urgent) != urgent)
-      loop_.set_urgent(socket_.get(), urgent);
+    if (is_open()) loop_.set_urgent(socket_.get(), urgent);
   }
   // The loop calls this when there is something to read, and anyone may.
   void read();
@@ -93,7 +87,6 @@ class Channel {
   std::string failure_;
 
   uint32_t watched_events_;
-  bool urgent_ = false;
   bool connecting_ = false;
   bool socket_is_full_ = false;
   int send_error_ = 0;

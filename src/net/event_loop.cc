@@ -20,6 +20,7 @@ struct EventLoop::Parts {
     // Tells this use of the descriptor from an earlier one whose event is still to be run.
     uint32_t generation = 0;
     uint32_t events = 0;
+    bool urgent = false;
   };
 
   void control(int operation, int fd, uint32_t epoll_events) {
@@ -87,16 +88,15 @@ void EventLoop::poll(Time deadline) {
 }
 
 void EventLoop::set_urgent(int fd, bool urgent) {
+  if (std::exchange(parts_->watches[fd].urgent, urgent) == urgent) return;
   std::erase_if(parts_->urgent, [fd](const pollfd& each) { return each.fd == fd; });
   if (urgent) parts_->urgent.push_back({fd});
 }
 
 // The set changes all the time, which costs ppoll nothing and would cost epoll a system call.
-bool EventLoop::poll_urgent(Time deadline) {
+bool EventLoop::poll_urgent(Duration time) {
   static_assert(EPOLLIN == POLLIN && EPOLLOUT == POLLOUT && EPOLLHUP == POLLHUP &&
                 EPOLLERR == POLLERR);
-  const Duration time = deadline - std::chrono::steady_clock::now();
-  if (time <= 0s) return false;
   std::vector<pollfd>& urgent = parts_->urgent;
   for (pollfd& each : urgent)
     each.events = static_cast<short>(parts_->watches[each.fd].events & EPOLLIN);

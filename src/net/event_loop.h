@@ -23,9 +23,9 @@ class EventLoop {
   // Sleeps until a descriptor is ready or until `deadline`, and runs the handlers once.
   void poll(Time deadline);
 
-  // The same, but only for the descriptors that are marked urgent. The others wake nobody. False if
-  // the deadline came first.
-  bool poll_urgent(Time deadline);
+  // The same, but only for input on the descriptors that are marked urgent. The others wake nobody.
+  // False if the time ran out first.
+  bool poll_urgent(Duration time);
   void set_urgent(int fd, bool urgent);
 
  private:

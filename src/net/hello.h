@@ -10,7 +10,7 @@
 namespace toruscast {
 
 // Raise it whenever a frame or an entry changes its layout.
-constexpr uint32_t kProtocolVersion = 2;
+constexpr uint32_t kProtocolVersion = 3;
 
 struct Hello {
   uint32_t protocol_version = kProtocolVersion;

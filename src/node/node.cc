@@ -288,7 +288,7 @@ void Node::relay(Time now) {
 Urgency Node::take_urgency() {
   Urgency urgency = std::exchange(parts_->context.urgency, {});
   if (const Replicator* replicator = parts_->proposer ? parts_->proposer->replicator() : nullptr) {
-    if (kXUrg & 4) urgency.to_read |= replicator->awaited();
+    urgency.to_read |= replicator->awaited();
   }
   return urgency;
 }

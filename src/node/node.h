@@ -51,7 +51,7 @@ class Node final : public LinkListener {
   // Passes on the copies that have come, and does none of the slow work. It may come before a step,
   // so that the links can be written sooner.
   void relay(Time now);
-  // As of the last step.
+  // What the last step has left that should not wait for a turn.
   Urgency take_urgency();
 
   Status status(Time now) const;

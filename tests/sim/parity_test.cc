@@ -96,6 +96,18 @@ TEST_F(Parity, IsLeftOutWhileAllIsWellAndItsVotesAreNot) {
   EXPECT_GE(bare_votes[far], 2 * 19);
 }
 
+TEST_F(Parity, AnAcceptorNeedsNoShardsUnlessTheControllerLeavesItOut) {
+  deliver(10, 5ms);
+  EXPECT_LE(shards[root_a], 10);  // the controller's own copies
+
+  world.machine(kController).intercept({.on_send = [this](Port port, const Frame& frame) {
+    return world.shape().neighbour(kController, port) != root_a ||
+           !std::holds_alternative<Accept>(frame);
+  }});
+  EXPECT_EQ(deliver(50, 20ms), 1);
+  EXPECT_GE(shards[root_a], 4 * 50);
+}
+
 class ParityWithout : public Parity, public testing::WithParamInterface<Absence> {};
 
 // The run lasts many times as long as parity stays after a single delay.
@@ -158,6 +170,82 @@ TEST_F(Parity, CatchingUpTakesFourShards) {
   ASSERT_TRUE(world.settle(kCatchUpBound));
   EXPECT_GE(shards[node], 4 * 400);
   EXPECT_LT(shards[node], 4.3 * 400);  // its first windows ask for everything
+}
+
+// A node in a data tree passes on true copies, but late. No single entry lacks its shard for as
+// long as the timeout once the entry before it is decided.
+class ParityBesideASlowTree : public Parity {
+ protected:
+  // `due` gives a copy's time from that of the copy before it on the same link.
+  void hold_back(NodeId node, std::function<Time(Time)> due) {
+    std::erase(healthy, node);
+    world.machine(node).intercept({.on_send = [=, this](Port port, const Frame& frame) {
+      if (tampering || !std::holds_alternative<Copy>(frame)) return true;
+      Bytes bytes;
+      encode_frame(frame, bytes);
+      Time& last = last_due[port.value];
+      last = std::max({last, due(last), world.clock().now()});
+      world.clock().at(last, [=, this] {
+        tampering = true;
+        world.machine(node).inject(port, *decode_frame(bytes));
+        tampering = false;
+      });
+      return false;
+    }});
+  }
+
+  // Publishes a message each millisecond. Returns the most that a healthy node fell behind.
+  uint64_t worst_lag(int messages) {
+    uint64_t worst = 0;
+    for (; messages > 0; --messages) {
+      world.publish(kSource, 256);
+      world.run_for(1ms);
+      const Seq last = world.machine(kController).delivered(kSource);
+      for (NodeId node : healthy) {
+        worst = std::max(worst, last - std::min(last, world.machine(node).delivered(kSource)));
+      }
+    }
+    return worst;
+  }
+
+  std::array<Time, kMaxLinks> last_due{};
+};
+
+TEST_F(ParityBesideASlowTree, OneThatTricklesThrottlesNobody) {
+  hold_back(root_a, [](Time last) { return last + 3ms; });
+  EXPECT_LE(worst_lag(300), 20u);
+}
+
+// It would have each timeout grow, if the nodes took its delay for their usual wait.
+TEST_F(ParityBesideASlowTree, OneThatGrowsSlowerByDegreesDelaysNobodyForLong) {
+  const Time start = world.clock().now();
+  hold_back(root_a, [&](Time) { return world.clock().now() + (world.clock().now() - start) / 20; });
+  EXPECT_LE(worst_lag(1000), 20u);
+}
+
+// A pause between the third vote and the fourth looks like one very long wait for votes.
+TEST_F(Parity, OneLongWaitDoesNotMakeANodeEndlesslyPatient) {
+  const NodeId node = world.shape().node_at({2, 2, 2});
+  int copies = 0;
+  world.machine(node).intercept({.on_receive = [&](Port, const Frame& frame) {
+    return !std::holds_alternative<Copy>(frame) || ++copies <= 3 || copies > 6;
+  }});
+  publish(1, kMessageBytes);
+  world.machine(node).set_paused(true);
+  copies = 6;
+  for (NodeId neighbour : world.neighbours(node)) {
+    world.machine(neighbour).inject_copy_everywhere(*world.ledger().last_entry(kSource));
+  }
+  world.run_for(20s);
+  world.machine(node).set_paused(false);
+  world.run_for(500ms);
+
+  strike(world.neighbours(node)[2], Absence::kDead);  // its parent in a data tree
+  publish(1, kMessageBytes);
+  const Time start = world.clock().now();
+  const Seq last = world.ledger().last_seq(kSource);
+  world.run_until([&] { return world.machine(node).delivered(kSource) == last; }, 60s);
+  EXPECT_LE((world.clock().now() - start) / 1ms, 400);
 }
 
 class ParityInLightTraffic : public Parity {
