@@ -20,7 +20,11 @@ foreach(group Time Cpu)
   set_tests_properties(lab-stages/${group} PROPERTIES SKIP_RETURN_CODE 77)
 endforeach()
 
-foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression)
+# Beside the programs, where this folder's tests and the independent check look for it.
+add_library(faulty_disk MODULE faulty_disk.cc)
+set_target_properties(faulty_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression hung_disk)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

@@ -13,6 +13,8 @@ RUNS = [
     "--suite controllers --rate 300",
     "--suite revocations --rate 300",
     "--suite history --rate 600 --retain-mib 24",
+    "--suite nodes --rate 400 --parity-on-demand",
+    "--suite data-path --rate 300 --peak-mix --parity-on-demand",
 ]
 # It has 216 nodes and judges how far they lag, so it runs after the others.
 ALONE = "--suite spares --shape 6x6x6 --controllers 2 --rate 40"

@@ -10,6 +10,7 @@ import sys
 import promises  # noqa: F401 (it adds to PROMISES)
 import promises_features  # noqa: F401
 import promises_controllers  # noqa: F401
+import promises_data_path  # noqa: F401
 import promises_history  # noqa: F401
 import promises_spares  # noqa: F401
 import record as records

@@ -1,6 +1,7 @@
 """One node, handled as an operator could: its process, its data folder, and the toruscast command."""
 
 import concurrent.futures
+import contextlib
 import functools
 import json
 import multiprocessing
@@ -66,6 +67,7 @@ class Node:
         self.dumped_heads = {}
         self._edits = []
         self._forges_windows = False
+        self._disk_control = None
         self._recorder = recorder
 
     def _note(self, kind, **fields):
@@ -86,9 +88,30 @@ class Node:
         for edit in edits:
             self.edit_config(*edit)
 
+    def use_faulty_disk(self):
+        """From its next start on, the daemon writes through tests/cluster/faulty_disk.cc."""
+        self._disk_control = self.folder / "faulty-disk"
+        self._disk_control.write_bytes(b"q-")
+
+    def set_disk(self, mode):
+        """`mode` is "quick", "stalling", "hung" or "failing"."""
+        with open(self._disk_control, "r+b") as control:
+            control.write(mode[0].encode() + b"-")
+
+    def disk_hangs_on(self):
+        """The thread whose write hangs: "loop", "worker" or None."""
+        return {"l": "loop", "w": "worker"}.get(self._disk_control.read_text()[1])
+
+    def last_words(self):
+        return (self.folder / "stderr.log").read_text().splitlines()[-1]
+
     def _spawn(self, *command):
+        environment = dict(os.environ)
+        if self._disk_control:
+            library = pathlib.Path(shutil.which("toruscastd")).with_name("libfaulty_disk.so").resolve(strict=True)
+            environment |= {"LD_PRELOAD": str(library), "FAULTY_DISK": str(self._disk_control)}
         with open(self.folder / "stderr.log", "ab") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
         self._forges_windows = False
 
     def start(self):
@@ -183,10 +206,18 @@ class Node:
             self.status()
         process.kill()
         self.process = None
-        self._note("vanished", since=since, code=process.wait(),
-                   said=(self.folder / "stderr.log").read_text().splitlines()[-1])
+        self._note("vanished", since=since, code=process.wait(), said=self.last_words())
         shutil.rmtree(self.folder / "moved", ignore_errors=True)
         self.wipe()
+
+    def fail_disk(self):
+        """Has every write fail, also one that hangs, and records how that ends."""
+        self.set_disk("failing")
+        process, self.process = self.process, None
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(BOUND_S)
+        process.kill()
+        self._note("write_failed", code=process.wait(), said=self.last_words())
 
     def full_segments(self):
         return sorted(path for path in self.data.glob("segment-*") if not path.suffix and path.stat().st_size > 2**20)[:-1]

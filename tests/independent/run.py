@@ -16,11 +16,12 @@ import cluster as clusters
 import sites
 from faults import Faults
 from faults_controllers import ControllerFaults, Revocations
+from faults_data_path import DataPathFaults
 from faults_history import HistoryFaults
 from faults_spares import SpareFaults
 
 SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revocations, "history": HistoryFaults,
-          "spares": SpareFaults}
+          "spares": SpareFaults, "data-path": DataPathFaults}
 
 # The checks for which a suite, played once through, must give evidence.
 NEEDED = {
@@ -34,6 +35,9 @@ NEEDED = {
     "history": "retries_outlive_retention gaps_are_narrow old_rot_stops_nothing apply_converges",
     "spares": """box_stalls_nobody box_delays_nobody ready_on_spares spares_are_shown spares_close forecast_is_true
         lying_root_forges_nothing bounded_tallies controller_returns state_returns""",
+    "data-path": """parity_is_declined two_faults_stall_nothing outlives_its_controller controller_returns sent_once
+        durable no_majority_no_ack hung_disk_shows_nothing hung_disk_stops_no_relay hung_disk_stops_no_status
+        failed_write_stops""",
 }
 
 
@@ -50,13 +54,16 @@ def parse_arguments():
     parser.add_argument("--controllers", type=int, default=3, help="how many")
     parser.add_argument("--peak-mix", action="store_true", help="sizes with a mean of 10 KB, and not 6")
     parser.add_argument("--retain-mib", type=int, default=0, help="trim the logs, and play the episodes for that")
+    parser.add_argument("--parity-on-demand", action="store_true", help="at any rate, on every node")
     parser.add_argument("--only", metavar="EPISODE", nargs="+", help="repeat these, for --seconds")
     arguments = parser.parse_args()
     suite = SUITES[arguments.suite]
     if arguments.only and not (arguments.seconds and all(hasattr(suite, name) for name in arguments.only)):
         parser.error("--only needs --seconds, and names of the suite's episodes")
     if arguments.suite != "nodes" and bool(arguments.retain_mib) != (arguments.suite == "history"):
-        parser.error("the suite history needs --retain-mib, and controllers, revocations and spares cannot have it")
+        parser.error("the suite history needs --retain-mib, and only the suite nodes may have it too")
+    if arguments.suite == "data-path" and not (arguments.parity_on_demand and arguments.peak_mix):
+        parser.error("the suite data-path needs --parity-on-demand, and --peak-mix so that nothing compresses")
     return arguments
 
 
@@ -78,6 +85,9 @@ def play(cluster, rng, arguments):
     cluster.note_trees()
     faults = SUITES[arguments.suite](cluster, rng)
     for node in cluster.nodes.values():
+        if arguments.parity_on_demand:
+            setting = "full_parity_bytes_per_s"
+            node.edit_config(f"{setting} = {node.config[setting]}\n", f"{setting} = 0\n")
         node.start()
     first = cluster.controllers[0]
     watched = {first, cluster.neighbours(first)[0], rng.choice(faults.relays), rng.choice(list(cluster.nodes))}
@@ -85,6 +95,8 @@ def play(cluster, rng, arguments):
         watched -= {cluster.controllers[-1]}
     if arguments.suite == "history":
         watched = [faults.archive.id, *watched - {faults.archive.id}]
+    if arguments.suite == "data-path":
+        watched |= set(faults.hung.values())
     settled = cluster.settle()
     cluster.start_clients(arguments.rate, arguments.seed, watched, arguments.peak_mix, arguments.suite == "nodes")
     for episode, *details in episodes(faults, arguments.seconds, arguments.only):
@@ -111,7 +123,7 @@ def main():
     print(f"Seed {arguments.seed}, in {folder}", flush=True)
     rng = random.Random(arguments.seed)
     controllers = rng.sample(range(clusters.size_of(arguments.shape)), arguments.controllers)
-    if arguments.suite in ("nodes", "spares"):
+    if arguments.suite in ("nodes", "spares", "data-path"):
         clusters.create(folder / "cluster", arguments.shape, controllers, arguments.retain_mib << 20)
     else:
         folder.chmod(0o755)  # Other users must reach the sockets.

@@ -1,0 +1,70 @@
+// With this library in LD_PRELOAD, a test can change how a running daemon's disk behaves. The file
+// that FAULTY_DISK names has two bytes. The test writes the first, which is a Mode. The library
+// sets the second when a write hangs: to 'l' if the write's thread has ever accepted a client, and
+// so runs the event loop, and otherwise to 'w'.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <cstdlib>
+#include <random>
+
+namespace {
+
+enum Mode : char {
+  kQuick = 'q',
+  kStalling = 's',  // one write in 40 takes 2 to 50 ms, so the disk is often quick in between
+  kHung = 'h',      // nothing is written until the mode changes
+  kFailing = 'f',
+};
+
+struct Control {
+  std::atomic<Mode> mode;
+  std::atomic<char> hung_on;
+};
+
+Control& control() {
+  static void* const mapped = [] {
+    const int fd = ::open(std::getenv("FAULTY_DISK"), O_RDWR | O_CLOEXEC);
+    void* bytes = ::mmap(nullptr, sizeof(Control), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    if (bytes == MAP_FAILED) std::abort();
+    return bytes;
+  }();
+  return *static_cast<Control*>(mapped);
+}
+
+thread_local bool has_accepted = false;
+
+// Takes as long as the disk would. False if the write then fails.
+bool wait_for_disk() {
+  thread_local std::minstd_rand random(::gettid());
+  if (control().mode == kStalling && random() % 40 == 0) ::usleep(2'000 + random() % 48'000);
+  if (control().mode == kHung && control().hung_on != 'l')
+    control().hung_on = has_accepted ? 'l' : 'w';
+  while (control().mode == kHung) ::usleep(1'000);
+  if (control().mode != kFailing) return true;
+  errno = EIO;
+  return false;
+}
+
+template <class Function>
+Function* next(const char* name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+}
+
+}  // namespace
+
+extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+  static const auto real = next<decltype(pwrite)>("pwrite");
+  return wait_for_disk() ? real(fd, bytes, size, offset) : -1;
+}
+
+extern "C" int accept4(int fd, sockaddr* address, socklen_t* size, int flags) {
+  static const auto real = next<decltype(accept4)>("accept4");
+  has_accepted = true;
+  return real(fd, address, size, flags);
+}

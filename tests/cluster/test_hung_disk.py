@@ -1,0 +1,70 @@
+"""A quick disk hangs under a commit that the event loop runs itself. Another thread takes the loop over."""
+
+import os
+import signal
+import tempfile
+import unittest
+
+from faults import configure, stop
+from harness import BIN, PATIENCE_S, ClusterTest, wait_until
+
+
+class HungDisk(ClusterTest):
+    CONTROLLERS = (0,)
+
+    def setUp(self):
+        super().setUp()
+        # Node 8 has four neighbours and needs three. Without node 7 it depends on node 5.
+        self.source, self.hung, self.dependent = self.nodes[0], self.nodes[5], self.nodes[8]
+        stop([self.hung, self.nodes[7]])
+        # Only a quick disk is written from the loop, so this log is in memory.
+        configure(self.hung, data_dir=self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.addCleanup(self.hung.reap)
+        self.control = self.dir / "faulty-disk"
+        self.control.write_bytes(b"q-")
+
+    def set_disk(self, mode):
+        with open(self.control, "r+b") as control:
+            control.write(mode + b"-")
+
+    def try_to_hang_the_loop(self):
+        """Returns the last seq that is on the disk, or None if the write was not the loop's own."""
+        self.set_disk(b"q")
+        # A new process, because one that has met a slow write leaves the next ones to its worker.
+        self.hung.start(env=os.environ | {"LD_PRELOAD": BIN / "libfaulty_disk.so", "FAULTY_DISK": self.control})
+        synced = self.source.publish(b"quick")["seq"]
+        self.hung.wait_delivered(0, synced)
+        self.set_disk(b"h")
+        self.source.publish(b"hangs")
+        thread = wait_until(lambda: self.control.read_text()[1].strip("-"), "a write hangs")
+        return synced if thread == "l" else None
+
+    def hang(self):
+        """Returns a seq that the node has relayed while its disk hangs."""
+        synced = wait_until(self.try_to_hang_the_loop, "the loop runs a commit itself")
+        seq = self.source.publish(b"relayed")["seq"]
+        self.dependent.wait_delivered(0, seq)
+        self.assertEqual(self.hung.delivered(0), synced)
+        return seq
+
+    def test_it_relays_and_answers_meanwhile_and_delivers_once_the_disk_returns(self):
+        seq = self.hang()
+        self.set_disk(b"q")
+        self.hung.wait_delivered(0, seq)
+
+    def test_sigterm_ends_it_cleanly_once_the_disk_returns(self):
+        self.hang()
+        self.hung.send_signal(signal.SIGTERM)
+        self.set_disk(b"q")
+        self.assertEqual(self.hung.by_hand.wait(PATIENCE_S), 0)
+
+    def test_it_stops_with_the_reason_if_the_write_then_fails(self):
+        self.hang()
+        self.set_disk(b"f")
+        self.assertEqual(self.hung.by_hand.wait(PATIENCE_S), 1)
+        self.assertRegex((self.hung.folder / "by-hand.log").read_text(),
+                         "the log cannot be written: .*Input/output error")
+
+
+if __name__ == "__main__":
+    unittest.main()
