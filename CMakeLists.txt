@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(toruscast VERSION 0.1.0 LANGUAGES CXX)
 
 include(cmake/settings.cmake)
+include(cmake/blake3.cmake)
 include(cmake/targets.cmake)
 
 # One target a folder. Each depends only on those above it. base/ is all headers.
@@ -10,7 +11,7 @@ target_include_directories(toruscast_base INTERFACE src)
 target_link_libraries(toruscast_base INTERFACE fmt::fmt tl::expected Threads::Threads)
 toruscast_folder(torus     toruscast_base)
 toruscast_folder(wire      toruscast_base OpenSSL::Crypto PkgConfig::sodium PkgConfig::isal
-                           PkgConfig::lz4)
+                           PkgConfig::lz4 blake3)
 toruscast_folder(broadcast toruscast_torus toruscast_wire)
 toruscast_folder(consensus toruscast_broadcast)
 toruscast_folder(node      toruscast_consensus)

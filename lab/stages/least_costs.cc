@@ -144,7 +144,7 @@ Result<> measure_disk(const Path& folder, LeastCosts& costs) {
 
 void measure_bytes(LeastCosts& costs) {
   Bytes in(kLarge, 1), out(kLarge);
-  costs.hash = cpu_cost([&](size_t bytes) { sha256(ByteSpan(in).first(bytes)); });
+  costs.hash = cpu_cost([&](size_t bytes) { blake3(ByteSpan(in).first(bytes)); });
   costs.checksum = cpu_cost([&](size_t bytes) { crc32_iscsi(in.data(), bytes, 0); });
   void* (*const volatile copy)(void*, const void*, size_t) = std::memcpy;  // not optimised away
   costs.copy = cpu_cost([&](size_t bytes) { copy(out.data(), in.data(), bytes); });

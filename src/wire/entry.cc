@@ -161,7 +161,7 @@ std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const C
   Bytes digests;
   Writer{digests}(drafts.front().header.previous);
   for (const Draft& draft : drafts) {
-    headers.emplace_back(draft.header).body = sha256(draft.body);
+    headers.emplace_back(draft.header).body = blake3(draft.body);
     Writer{digests}(content_hash(headers.back()));
   }
   const Bytes signature = signer.sign(statement(cluster, digests));
@@ -243,7 +243,7 @@ const IdChain& Entry::ids_after() const {
   return *ids_after_;
 }
 
-bool Entry::body_matches() const { return sha256(body_) == header_.body; }
+bool Entry::body_matches() const { return blake3(body_) == header_.body; }
 
 size_t Entry::stretch_entries() const { return signed_digests().size() / sizeof(Digest) - 1; }
 

@@ -3,6 +3,7 @@
 #define OPENSSL_SUPPRESS_DEPRECATED
 #include "wire/hash.h"
 
+#include <blake3.h>
 #include <openssl/sha.h>
 
 #include "base/result.h"
@@ -15,6 +16,15 @@ Digest sha256(ByteSpan bytes) {
   INVARIANT(SHA256_Init(&context) == 1 &&
             SHA256_Update(&context, bytes.data(), bytes.size()) == 1 &&
             SHA256_Final(digest.data(), &context) == 1);
+  return digest;
+}
+
+Digest blake3(ByteSpan bytes) {
+  blake3_hasher hasher;
+  blake3_hasher_init(&hasher);
+  blake3_hasher_update(&hasher, bytes.data(), bytes.size());
+  Digest digest;
+  blake3_hasher_finalize(&hasher, digest.data(), digest.size());
   return digest;
 }
 
