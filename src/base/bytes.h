@@ -12,6 +12,15 @@ namespace toruscast {
 using Bytes = std::vector<uint8_t>;
 using ByteSpan = std::span<const uint8_t>;
 
+inline size_t X(const char* n, size_t d) {
+  const char* v = getenv(n);
+  return v ? atoll(v) : d;
+}
+#define XV(n, d)                     \
+  ([] {                              \
+    static const size_t v = X(n, d); \
+    return v;                        \
+  }())
 constexpr size_t KiB = 1024;
 constexpr size_t MiB = 1024 * KiB;
 

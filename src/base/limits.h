@@ -39,7 +39,7 @@ constexpr size_t kMaxUnsettledBytes = 4 * MiB;
 // What a controller may have proposed to one neighbour, past what that neighbour has decided. There
 // is room for all that is unsettled, and for the closing entries of many restarts.
 constexpr size_t kMaxProposedEntries = 2 * kWindowEntries;
-constexpr size_t kMaxProposedBytes = kMaxUnsettledBytes + MiB;
+constexpr size_t kMaxProposedBytes = 9 * MiB;
 // Of that, what a majority of the neighbours have already delivered.
 constexpr size_t kMaxSettledProposalBytes = 256 * KiB;
 // Entries that a restarted controller takes from one neighbour, on its own signature alone.

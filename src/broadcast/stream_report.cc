@@ -66,7 +66,7 @@ void Stream::report_windows(Port port, bool tick) {
 // Returns the time until which parity alone should be tried.
 Time Stream::mind_parity(Time now) {
   const Duration timeout =
-      std::min(context_.timeout(kShortestParityTimeout), kLongestParityTimeout);
+      std::min(context_.timeout(kShortestParityTimeout * XV("X_PAR", 1)), kLongestParityTimeout);
   const bool is_heavy = context_.traffic.is_heavy();
   const bool is_starved = is_heavy && own_.tally().is_starved();
   Claims<Index> newest;

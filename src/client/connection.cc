@@ -32,6 +32,8 @@ Connection::Connection(const std::string& socket)
     : socket_(socket), fd_(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   int error = fd_ ? 0 : errno;
   if (error == 0) {
+    if (int size = XV("X_SND", 0) * 1024)
+      ::setsockopt(fd(), SOL_SOCKET, SO_SNDBUF, &size, sizeof size);
     ::setsockopt(fd(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
     error = at_unix_path(::connect, fd(), socket);
   }

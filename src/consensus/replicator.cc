@@ -108,7 +108,7 @@ Index Replicator::reached_by_majority(Index Progress::*field) const {
 
 bool Replicator::has_room_for(size_t entries, size_t bytes) const {
   const bool is_slow = context_.now > proposals_.front().proposed_at + kSlowToSettle;
-  const size_t most_bytes = is_slow ? kUsualUnsettledBytes : kMaxUnsettledBytes;
+  const size_t most_bytes = is_slow ? kUsualUnsettledBytes : XV("X_UNS", 4) * MiB;
   return proposals_.size() + entries < kWindowEntries && proposal_bytes_ + bytes <= most_bytes;
 }
 

@@ -103,7 +103,7 @@ class Daemon {
     pacer_.begin_turn(now, process_cpu_time());
     PortSet to_write = PortSet().set();
     // A busy node writes its links once a turn, and the next hop should not wait for the slow work.
-    if (pacer_.next() > now) {
+    if (XV("X_EARLY", 1) && pacer_.next() > now) {
       core_.node().relay(now);
       core_.mesh().step(now, std::exchange(to_write, {}));
     }
@@ -123,7 +123,7 @@ class Daemon {
     const Time protocol = core_.step(now);
     const Urgency urgency = core_.node().take_urgency();
     // Before the links, so that the disk's thread works while they are written.
-    begin_commit(/*here=*/disk_worker_.typical_time() < kQuickCommit);
+    begin_commit(/*here=*/disk_worker_.typical_time() < 1us * XV("X_INLINE", 300));
     awaits_disk_ = urgency.disk;
     disk_worker_.set_urgent(awaits_disk_ || core_.log().written() != last_commit_);
     const Time links = core_.mesh().step(now, to_write | urgency.to_write);

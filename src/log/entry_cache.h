@@ -20,7 +20,7 @@ class EntryCache {
   }
 
   void evict(Lsn durable) {
-    while (bytes_ > kLogCacheBytes && order_.front().written <= durable) {
+    while (bytes_ > XV("X_CACHE", 9000) * KiB && order_.front().written <= durable) {
       Recent& recent = *order_.front().recent;
       bytes_ -= cost(*recent.front().entry);
       recent.pop_front();

@@ -20,6 +20,7 @@ Digest sha256(ByteSpan bytes) {
 }
 
 Digest blake3(ByteSpan bytes) {
+  if (!XV("X_B3", 0)) return sha256(bytes);
   blake3_hasher hasher;
   blake3_hasher_init(&hasher);
   blake3_hasher_update(&hasher, bytes.data(), bytes.size());
