@@ -63,7 +63,7 @@ class HungDisk(ClusterTest):
         self.set_disk(b"f")
         self.assertEqual(self.hung.by_hand.wait(PATIENCE_S), 1)
         self.assertRegex((self.hung.folder / "by-hand.log").read_text(),
-                         "the log cannot be written: .*Input/output error")
+                         "the log cannot be written: .*Input/output error.*If the disk")
 
 
 if __name__ == "__main__":

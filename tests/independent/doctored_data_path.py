@@ -17,7 +17,7 @@ def sound_record():
     add("hanging", "status", 14, node=1, heads={"0": 1})
     add("dependent", "status", 15, node=2, heads={"0": 2})
     add("hung", "hung", 20, since=10, node=1, unanswered=0, dependent=2, source=0)
-    add("failed", "write_failed", 21, node=1, code=1, said="the log cannot be written: Input/output error")
+    add("failed", "write_failed", 21, node=1, code=1, said="Input/output error. If the disk is full, free some space")
     return events
 
 
@@ -32,6 +32,6 @@ DOCTORINGS = [
     ("hung_disk_stops_no_relay", "dependent", {"t": 22}),
     ("hung_disk_stops_no_status", "hung", {"unanswered": 1}),
     ("failed_write_stops", "failed", {"code": -9}),
-    ("failed_write_stops", "failed", {"said": "stopped"}),
+    ("failed_write_stops", "failed", {"said": "Input/output error"}),
 ]
 CHECKS = {name for name, _, _ in DOCTORINGS}

@@ -55,7 +55,7 @@ def hung_disk_stops_no_status(record):
 
 @promise
 def failed_write_stops(record):
-    """If the write that hung then fails, the daemon exits 1 and says why."""
+    """If the write that hung then fails, the daemon exits 1, and says why and what to do."""
     for end in record["write_failed"]:
-        told = end["code"] == 1 and "cannot be written" in end["said"] and "Input/output error" in end["said"]
+        told = end["code"] == 1 and "Input/output error" in end["said"] and "If the disk" in end["said"]
         yield None if told else f"node {end['node']} ended with {end['code']}, and said: {end['said']}"
