@@ -17,30 +17,19 @@ constexpr Duration kMostSavings = 32ms;
 // Turns differ in cost. The interval follows their mean, or the longest would make the tail.
 constexpr int kSmoothing = 8;
 constexpr int kLatenessSmoothing = 64;
-// About three times the peak mix.
-constexpr double kStormBytesPerS = 100e6;
-constexpr Duration kCountBytesEvery = 20ms;
 // A client or a neighbour that is always urgent can cause this many short steps between two turns.
 constexpr int kMostInterruptions = 8;
 
 }  // namespace
 
-void Pacer::begin_turn(Time now, Duration cpu_time, uint64_t bytes) {
+void Pacer::begin_turn(Time now, Duration cpu_time) {
   const Duration earned = (cpu_time - std::exchange(cpu_time_, cpu_time)) * kSharesOfACore;
   const Duration limit = std::min(kHighestLimit, kUsualLimit + kLatenessFactor * typical_lateness_);
   interval_ =
       fixed_interval_.value_or(std::min(limit, interval_ + (earned - interval_) / kSmoothing));
   savings_ = std::clamp(savings_ + (now - std::exchange(last_turn_, now)) - interval_, -interval_,
                         kMostSavings);
-  if (!fixed_interval_ && is_storm(now, bytes)) savings_ = std::max(savings_, Duration());
   interruptions_ = 0;
-}
-
-bool Pacer::is_storm(Time now, uint64_t bytes) {
-  if (now < counted_at_ + kCountBytesEvery) return storm_;
-  const std::chrono::duration<double> elapsed = now - std::exchange(counted_at_, now);
-  const uint64_t logged = bytes - std::min(bytes, std::exchange(counted_bytes_, bytes));
-  return storm_ = static_cast<double>(logged) > kStormBytesPerS * elapsed.count();
 }
 
 bool Pacer::allow_interruption() { return interruptions_++ < kMostInterruptions; }

@@ -10,14 +10,13 @@ namespace toruscast {
 // the bytes do, so a busy node rests between turns, and frames gather meanwhile. Each hop waits
 // half a rest, so it rests only as long as it must to keep to a quarter of a core, and at most 1
 // ms. On a machine that is short of cores it rests longer, since more turns would only add to the
-// queue for them. A quiet node has turns saved up, and does not wait at all. Nor does one in a
-// storm, whose cost is in the bytes, and whose windows would fill while it rests.
+// queue for them. A quiet node has turns saved up, and does not wait at all.
 class Pacer {
  public:
   explicit Pacer(std::optional<Duration> fixed_interval) : fixed_interval_(fixed_interval) {}
 
-  // A turn begins. The process has so far used `cpu_time` and logged `bytes`.
-  void begin_turn(Time now, Duration cpu_time, uint64_t bytes = 0);
+  // A turn begins. `cpu_time` is all that the process has used so far.
+  void begin_turn(Time now, Duration cpu_time);
   Time next() const { return last_turn_ - savings_; }
   Duration interval() const { return interval_; }
 
@@ -27,8 +26,6 @@ class Pacer {
   void note_lateness(Duration lateness);
 
  private:
-  bool is_storm(Time now, uint64_t bytes);
-
   std::optional<Duration> fixed_interval_;
   Duration interval_{};
   Duration cpu_time_{};
@@ -36,9 +33,6 @@ class Pacer {
   Duration savings_{};  // negative while the node must rest
   Duration typical_lateness_{};
   int interruptions_ = 0;
-  Time counted_at_;
-  uint64_t counted_bytes_ = 0;
-  bool storm_ = false;
 };
 
 Duration process_cpu_time();

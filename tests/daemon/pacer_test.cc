@@ -48,20 +48,6 @@ TEST(Pacer, NeverMakesAQuietNodeWait) {
   }
 }
 
-TEST(Pacer, NeverRestsInAStormAndRestsAgainAfterIt) {
-  Pacer pacer({});
-  Time now(1h);
-  uint64_t bytes = 0;
-  for (int turn = 1; turn <= 1000; ++turn) {
-    bytes += turn <= 500 ? 100'000 : 10'000;
-    now = std::max(now + 500us, pacer.next());
-    pacer.begin_turn(now, turn * 500us, bytes);
-    if (turn == 500 || turn == 1000) {
-      EXPECT_EQ(pacer.next() > now, turn == 1000);
-    }
-  }
-}
-
 TEST(Pacer, AllowsOnlyAFewInterruptionsBetweenTwoTurns) {
   Pacer pacer({});
   for (int turn = 0; turn < 2; ++turn) {
