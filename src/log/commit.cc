@@ -9,15 +9,15 @@ constexpr auto kSealAfter = 1s;
 // So much gathers for one commit only if the one before took long.
 constexpr size_t kSlowCommitBytes = 256 * KiB;
 
-Result<> with_advice(Result<> result) {
-  if (result) return result;
+}  // namespace
+
+Result<> with_advice(Result<> written) {
+  if (written) return written;
   return fail(
       "the log could not be written ({}). If the disk is full, free some space and keep "
       "less of the log; otherwise check or replace the disk. Then start the node again",
-      result.error());
+      written.error());
 }
-
-}  // namespace
 
 struct SegmentedLog::PlannedCommit final : Commit {
   Result<> run() override {

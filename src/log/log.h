@@ -44,6 +44,9 @@ class Commit {
   virtual Result<> run() = 0;
 };
 
+// Tells the operator what to do about a write that has failed.
+Result<> with_advice(Result<> written);
+
 // Where a reader of the log stands in one source's stream.
 struct Cursor {
   Source source;

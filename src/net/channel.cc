@@ -98,7 +98,7 @@ Time Channel::flush(Time now) {
 }
 
 bool Channel::needs_flush() const {
-  return can_write() || pool_write_.valid() || watched_events_ != EPOLLIN;
+  return can_write() || pool_write_.valid() || !(watched_events_ & EPOLLIN);
 }
 
 bool Channel::can_write() const {

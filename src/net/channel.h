@@ -40,7 +40,7 @@ class Channel {
 
   // Writes what is queued. Returns when to call again, if no event comes sooner.
   Time flush(Time now);
-  // Whether a flush would write something, or may have a time to return.
+  // Whether a flush would write something, or has to be repeated soon.
   bool needs_flush() const;
   void set_urgent(bool urgent) {
     if (is_open()) loop_.set_urgent(socket_.get(), urgent);

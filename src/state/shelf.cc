@@ -50,8 +50,10 @@ struct Shelf::Chore final : Commit {
 
   Result<> run() override {
     for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
-    for (const auto& [label, value] : to_write) TRY(write_file(disk, name_of(label), *value));
-    return disk.sync_directory();
+    for (const auto& [label, value] : to_write) {
+      TRY(with_advice(write_file(disk, name_of(label), *value)));
+    }
+    return with_advice(disk.sync_directory());
   }
 
   Disk& disk;
