@@ -37,6 +37,8 @@ the ones to quote.
 - [tls-records.md](tls-records.md): framing TLS records ourselves, and whose AES-GCM to call
 - [sending-threads.md](sending-threads.md): why a fork and a join did not free a controller's main thread
 - [pacing.md](pacing.md): batching at each hop, or at the source
+- [when-links-are-written.md](when-links-are-written.md): why plain turns beat sweeps and trains, and what may interrupt one
+- [parity-on-demand.md](parity-on-demand.md): four shards and six votes
 - [signatures.md](signatures.md): why RSA, and why still SHA-256
 - [stretches.md](stretches.md): one signature for several entries, on a thread of its own
 - [shared-disk.md](shared-disk.md): chasing the tail into the disk

@@ -2,7 +2,8 @@
 
 **The problem.** We aim for under half of 5244d55's p99 on about half of its CPU, and the defences against a
 lying controller have moved both the wrong way. Before redesigning, we measured where time and CPU go, and
-bounded each idea with a switch. **None of these designs is built yet.**
+bounded each idea with a switch. The designs came later: see [turns](when-links-are-written.md), [parity](parity-on-demand.md),
+[records](tls-records.md) and [stretches](stretches.md).
 
 All figures are from a 32-vCPU AMD VM with logs on tmpfs.
 

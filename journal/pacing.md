@@ -47,5 +47,4 @@ commit starts a turn only when one is nearly due (8a2f7c0).
 
 **What limits it.** Each hop waits half a rest. Over 25 hops, 2 ms is 25 ms, the whole of the target
 for 4,096 nodes, so there the two aims, a quarter of a core and 25 ms, conflict on machines whose
-system calls cost what these VMs' do. Not built: staggering the turns along each axis, so that a
-straight run of hops rides one wave.
+system calls cost what these VMs' do. We later [staggered the turns along each axis](when-links-are-written.md), and changed the longest rest.
