@@ -36,7 +36,8 @@ every node keeps full parity.
 
 **Two bugs that a review found.** The timer began anew at each decision. A data tree that trickled true copies a little faster than
 the timeout thus held the whole cluster to its pace, and in the simulator all 78 healthy nodes fell behind. An entry is now timed from when it has its votes. And the
-timeout had no ceiling, so after a pause of 20 s it was 10 s.
+timeout had no ceiling, so after a pause of 20 s it was 10 s. A ceiling of 200 ms was not enough: in seed 4057 one long wait during an
+outage still made a node slow to answer the next fault. One wait now counts for no more than the timeout, and their mean halves every 50 ms.
 
 **What is left.**
 

@@ -36,10 +36,6 @@ struct Context {
     return false;
   }
 
-  // On an overloaded cluster everything is late, and asking for more would only add to the load.
-  // So a timeout for a late entry follows the node's typical wait.
-  Duration timeout(Duration shortest) const { return std::max(shortest, 8 * typical_wait); }
-
   EntryPtr read_for(Port port, Source source, Index index) {
     EntryPtr entry = store.read(source, index);
     if (entry) replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
@@ -51,6 +47,7 @@ struct Context {
   Links& links;
   const ErasureCoder coder;
   TrafficMeter traffic;
+  ParityTimeout parity_timeout;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
   Bytes scratch;                     // for ErasureCoder::cut

@@ -15,6 +15,12 @@ constexpr Duration kShortestHold = 250ms;
 constexpr Duration kLongestHold = 32s;
 constexpr Seconds kHalfLife = 8s;
 
+constexpr Duration kShortestTimeout = 8ms;
+constexpr Duration kLongestTimeout = 200ms;
+constexpr int kWaitsToTimeout = 8;
+constexpr int kSmoothing = 16;
+constexpr Seconds kWaitHalfLife = 50ms;
+
 // Traffic is heavy from when the bucket holds this much of the light rate until it is empty.
 constexpr Seconds kHeavyLevel = 50ms;
 constexpr Seconds kBucketSize = 1s;
@@ -59,6 +65,20 @@ void ParityDemand::decided(Index index, TreeSet silent, bool any_false, Time now
     if (silent[tree] && owed.since == Time::max()) owed = {index, now};
   }
   needed_ = now < last_needed_ + hold_;
+}
+
+Duration ParityTimeout::mean_at(Time now) const {
+  return duration_cast<Duration>(mean_ * std::exp2(-((now - noted_at_) / kWaitHalfLife)));
+}
+
+Duration ParityTimeout::at(Time now) const {
+  return std::clamp(kWaitsToTimeout * mean_at(now), kShortestTimeout, kLongestTimeout);
+}
+
+void ParityTimeout::note_wait_for_votes(Duration wait, Time now) {
+  const Duration mean = mean_at(now);
+  mean_ = mean + (std::min(wait, at(now)) - mean) / kSmoothing;
+  noted_at_ = now;
 }
 
 void TrafficMeter::add(size_t entry_bytes, Time now) {

@@ -51,6 +51,22 @@ class ParityDemand {
   std::array<Owed, kMaxLinks> owed_;  // by tree
 };
 
+// How long an entry that has its majority waits for the data trees. On an overloaded cluster
+// everything is late, and parity would only add to the load, so this follows the node's wait for
+// votes. It takes many long waits to raise it, and it soon falls again, so that an outage does not
+// slow the answer to the next fault.
+class ParityTimeout {
+ public:
+  Duration at(Time now) const;
+  void note_wait_for_votes(Duration wait, Time now);
+
+ private:
+  Duration mean_at(Time now) const;
+
+  Duration mean_{};
+  Time noted_at_;
+};
+
 // Tells whether a node's traffic is heavy enough for its bytes to matter. It is a leaky bucket, so
 // it reacts at once to a storm and does not flap.
 class TrafficMeter {

@@ -16,10 +16,6 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceAfterGap = 250ms;
 // How often between two ticks a child may be told only that a spare's hearsay has changed.
 constexpr int kMostSpareChangesPerTick = 8;
-// An entry that has its majority waits at least this long for the data trees.
-constexpr Duration kShortestParityTimeout = 8ms;
-// It waits no longer than this, whatever a pause or a lying controller has made of the usual wait.
-constexpr Duration kLongestParityTimeout = 200ms;
 // Parity is much cheaper than the spares, so they wait this many of its timeouts.
 constexpr int kParityTimeoutsBeforeSpares = 4;
 
@@ -65,8 +61,7 @@ void Stream::report_windows(Port port, bool tick) {
 
 // Returns the time until which parity alone should be tried.
 Time Stream::mind_parity(Time now) {
-  const Duration timeout =
-      std::min(context_.timeout(kShortestParityTimeout), kLongestParityTimeout);
+  const Duration timeout = context_.parity_timeout.at(now);
   const bool is_heavy = context_.traffic.is_heavy();
   const bool is_starved = is_heavy && own_.tally().is_starved();
   Claims<Index> newest;
