@@ -30,7 +30,7 @@ doubles with each relapse, for a liar that behaves until parity is gone.
 
 The rows but the last are from one to three runs. The calm figure was high at first because a node that waits for a core looks like a fault.
 
-**The price.** A node waits for four particular trees, and not for the first four of six. In one calm run of each, p99 was 21 ms with full
+**The price.** A node waits for four particular trees, and not for the first four of six. In one calm run of each, before the last row's change, p99 was 21 ms with full
 parity and 26 without, and with the faults the difference was within the noise. CPU fell by only about 2%. So this is for the links' sake, and under 20 MB a second, where they have room,
 every node keeps full parity.
 

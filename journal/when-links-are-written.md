@@ -32,8 +32,8 @@ second 1, on a 32-vCPU Xeon VM with logs on tmpfs. Its p99 has a tail of about 9
 
 **We expected sweeps to win, and for the same CPU they lost to plain turns.** They save writes and not wake-ups, and here a wake-up
 with cold caches is most of a turn's cost. They also need a hop to be much shorter than half a period, and on these VMs a hop
-that waits for nothing takes about as long as a step. On `deep.toml` at a quarter of its rate, and on `peak.toml`, neither sweeps nor trains
-beat turns either. Alternating turns gained 6% of p50 and nothing of p99, which is not worth a dependence on clocks.
+that waits for nothing takes about as long as a step. On `deep.toml` at a quarter of its rate, and on `peak.toml`, sweeps were about level
+with turns, and trains were worse. Alternating turns gained 6% of p50 and nothing of p99, which is not worth a dependence on clocks.
 
 So we kept **plain turns**. They use no clock but the node's own, and no liar has a say in them. Sweeps deserve another try on
 machines whose hops take well under 0.1 ms, and on 24 hops: `long.toml` has about ten.
@@ -66,19 +66,19 @@ looked every 5 ms, which cost about 0.01 core.
 
 **The rest follows the machine.** It is at most 1 ms, plus three times how late the node has lately woken, up to 4 ms. With a fixed 1 ms, a
 machine at peak used 7% more CPU for the same p99. The daemon also asks Linux for a short time slice. That took p50 at peak from
-19.6 to 14.1 ms on the Xeon (one run each), and gained between nothing and a fifth on a noisy AMD VM.
+19.6 to 14.1 ms on the Xeon (one run each), and gained a tenth to a fifth on a noisy AMD VM.
 
 ## What did not help
 
 - **Reno in place of BBR,** which these machines use: no change at peak or in a storm.
 - **Not resting at all in a storm** (56e3bcb). One run with `--pace-us 0` had kept up, but three runs of this commit had a p99 of 288 to 425 ms.
-  A storm on this machine either keeps up or does not, and one run says little.
+  A storm on this machine either keeps up or does not, and one run says little. Later runs that did rest had 47 to 245 ms, but after a longer warm-up, so the comparison is weak.
 - b416f33 has more switches for the storm, with one run each against 236 and 313 ms. Windows of 8 MiB, a larger socket buffer for the client, and commits on the worker gained nothing.
   A cache of 1.5 MiB gave 193 ms, BLAKE3 108 ms, and ten times the [timeout for parity](parity-on-demand.md) 87 ms. Several together gave 55 and 58 ms.
 
 ## Where that leaves us
 
-[The results](../bench/RESULTS.md#after-the-new-data-path) are a fifth off p99 at peak, for an eighth more CPU than 5244d55. We had aimed for half of each.
+[The results](../bench/RESULTS.md#after-the-new-data-path) are a quarter off p99 at peak, for a tenth more CPU than 5244d55. We had aimed for half of each.
 
 At peak the 48 nodes keep 23 of the 32 virtual cores busy, and every stage waits for one. So p99 hardly depends on the period any more, and only
 less work will bring it down. On the AMD VM, libcrypto alone is 43% of a node's CPU, or about 0.2 core, and our aim for the whole node is 0.23. It has grown since
