@@ -17,6 +17,13 @@ toruscast_unit_tests(log toruscast_lab_disk)
 toruscast_unit_tests(state toruscast_state toruscast_lab_disk)
 
 toruscast_unit_tests(sim toruscast_lab_sim)
+# Under the sanitizers this program takes minutes, so it runs as eight shards. `sim` is the first.
+set_tests_properties(sim PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=0")
+foreach(shard RANGE 1 7)
+  add_test(NAME sim_shard_${shard} COMMAND sim_test)
+  set_tests_properties(sim_shard_${shard} PROPERTIES LABELS unit
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+endforeach()
 add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
 add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
