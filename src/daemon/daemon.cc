@@ -58,10 +58,10 @@ class Daemon {
  private:
   // False if this thread has lost the loop to the other.
   Result<bool> loop() {
-    while (!stopping_ || holds_commit_) {
-      if (std::exchange(holds_commit_, false)) {
+    while (!stopping_ || disk_worker_.holds()) {
+      if (disk_worker_.holds()) {
         wake_ = Time::min();
-        if (!standby_.attempt([this] { disk_worker_.run_held(); })) return false;
+        if (!disk_worker_.run_held(standby_)) return false;
         TRY(finish_commit());
         if (awaits_disk_) interrupt(steady_clock::now());
       } else if (is_rest_interrupted()) {
@@ -134,21 +134,21 @@ class Daemon {
   // One at a time: what arrives meanwhile makes up the next.
   void begin_commit(bool here) {
     if (disk_worker_.busy()) return;
-    auto commit = core_.log().begin_commit(system_clock::now());
-    if (!commit) return;
+    commit_ = core_.log().begin_commit(system_clock::now());
+    if (!commit_) return;
     core_.trace({.event = TraceEvent::kCommitBegun});
     last_commit_ = core_.log().written();
-    holds_commit_ = here;
-    here ? disk_worker_.hold(std::move(commit)) : disk_worker_.start(std::move(commit));
+    const auto job = [this] { return commit_->run(); };
+    here ? disk_worker_.hold(job) : disk_worker_.start(job);
   }
 
   // A failed sync is never retried: the kernel may have dropped the pages, and would report
   // success.
   Result<> finish_commit() {
     if (!disk_worker_.busy()) return {};
-    auto commit = disk_worker_.collect();
-    if (!commit) return fail("stopping, because the log cannot be written: {}", commit.error());
-    core_.finish_commit(std::move(*commit));
+    const Result<> ran = disk_worker_.collect();
+    if (!ran) return fail("stopping, because the log cannot be written: {}", ran.error());
+    core_.finish_commit(std::move(commit_));
     return {};
   }
 
@@ -157,15 +157,16 @@ class Daemon {
     auto chore = core_.begin_chore(system_clock::now());
     if (!chore) return;
     if (!chore_worker_) chore_worker_.emplace(loop_);
-    chore_worker_->start(std::move(chore));
+    chore_ = std::move(chore);
+    chore_worker_->start([this] { return chore_->run(); });
   }
 
   Result<> finish_chore() {
     if (!chore_worker_ || !chore_worker_->busy()) return {};
-    auto chore = chore_worker_->collect();
-    if (!chore) TRY(core_.log().check_files());  // if that is the cause, it has the better advice
-    if (!chore) return fail("stopping, because the log cannot be written: {}", chore.error());
-    core_.finish_chore(std::move(*chore));
+    const Result<> ran = chore_worker_->collect();
+    if (!ran) TRY(core_.log().check_files());  // if that is the cause, it has the better advice
+    if (!ran) return fail("stopping, because the log cannot be written: {}", ran.error());
+    core_.finish_chore(std::move(chore_));
     return {};
   }
 
@@ -207,6 +208,8 @@ class Daemon {
 
   EventLoop loop_;
   Core core_;
+  std::unique_ptr<Commit> commit_;  // these two outlast the workers that run them
+  std::unique_ptr<Commit> chore_;
   Worker disk_worker_;
   std::optional<Worker> chore_worker_;
   Sealer sealer_;
@@ -217,9 +220,8 @@ class Daemon {
   Time next_check_of_files_;
   Standby standby_;
   Time wake_;
-  Lsn last_commit_;            // what it covers
-  bool holds_commit_ = false;  // which the loop is to run itself
-  bool awaits_disk_ = false;   // a controller waits for this node's commit
+  Lsn last_commit_;           // what it covers
+  bool awaits_disk_ = false;  // a controller waits for this node's commit
   bool stopping_ = false;
 };
 

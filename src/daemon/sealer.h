@@ -19,7 +19,10 @@ class Sealer {
   void abandon();
 
  private:
+  std::unique_ptr<SealJob> collect();
+
   EventLoop& loop_;
+  std::unique_ptr<SealJob> job_;  // before the worker, which may be running it
   std::optional<Worker> worker_;
   Time last_begun_;
 };

@@ -7,7 +7,7 @@ namespace toruscast {
 
 Worker::Worker(EventLoop& loop) : loop_(loop), finished_(::eventfd(0, EFD_CLOEXEC)) {
   INVARIANT(finished_.get() >= 0);
-  loop_.watch(finished_.get(), EPOLLIN, [this](uint32_t) { done_ = true; });
+  loop_.watch(finished_.get(), EPOLLIN, [this](uint32_t) { await_end(); });
   thread_ = std::thread([this] { work(); });
 }
 
@@ -21,54 +21,66 @@ Worker::~Worker() {
   loop_.forget(finished_.get());
 }
 
-void Worker::hold(std::unique_ptr<Commit> commit) {
+void Worker::hold(Job job) {
   INVARIANT(!busy());
-  commit_ = std::move(commit);
+  job_ = std::move(job);
+  state_ = State::kHeld;
 }
 
-void Worker::run_held() { run(*commit_); }
+bool Worker::run_held(Standby& standby) {
+  INVARIANT(holds());
+  state_ = State::kRunning;
+  if (!standby.attempt([this] { run(); })) {
+    ::eventfd_write(finished_.get(), 1);
+    return false;
+  }
+  state_ = State::kDone;
+  return true;
+}
 
-void Worker::start(std::unique_ptr<Commit> commit) {
-  hold(std::move(commit));
+void Worker::start(Job job) {
+  hold(std::move(job));
+  state_ = State::kRunning;
   {
     const std::lock_guard lock(mutex_);
-    waiting_ = commit_.get();
+    started_ = true;
   }
   wake_.notify_one();
 }
 
-Result<std::unique_ptr<Commit>> Worker::collect() {
-  INVARIANT(busy());
-  eventfd_t count = 0;
-  while (::eventfd_read(finished_.get(), &count) != 0) INVARIANT(errno == EINTR);
-  done_ = false;
-  std::unique_ptr<Commit> commit = std::move(commit_);
+Result<> Worker::collect() {
+  if (!done()) await_end();
+  state_ = State::kIdle;
   const std::lock_guard lock(mutex_);
   typical_time_ += (took_ - typical_time_) / 16;
-  TRY(outcome_);
-  return commit;
+  return std::move(outcome_);
+}
+
+void Worker::await_end() {
+  INVARIANT(state_ == State::kRunning);
+  eventfd_t count = 0;
+  while (::eventfd_read(finished_.get(), &count) != 0) INVARIANT(errno == EINTR);
+  state_ = State::kDone;
 }
 
 void Worker::work() {
   while (true) {
     std::unique_lock lock(mutex_);
-    wake_.wait(lock, [this] { return waiting_ != nullptr || closing_; });
+    wake_.wait(lock, [this] { return started_ || closing_; });
     if (closing_) return;
-    Commit& commit = *std::exchange(waiting_, nullptr);
+    started_ = false;
     lock.unlock();
-    run(commit);
+    run();
+    ::eventfd_write(finished_.get(), 1);
   }
 }
 
-void Worker::run(Commit& commit) {
+void Worker::run() {
   const Time start = std::chrono::steady_clock::now();
-  Result<> outcome = commit.run();
-  {
-    const std::lock_guard lock(mutex_);
-    outcome_ = std::move(outcome);
-    took_ = std::chrono::steady_clock::now() - start;
-  }
-  ::eventfd_write(finished_.get(), 1);
+  Result<> outcome = job_();
+  const std::lock_guard lock(mutex_);
+  outcome_ = std::move(outcome);
+  took_ = std::chrono::steady_clock::now() - start;
 }
 
 }  // namespace toruscast

@@ -1,50 +1,61 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <thread>
 
 #include "base/fd.h"
-#include "log/log.h"
+#include "base/result.h"
+#include "daemon/standby.h"
 #include "net/event_loop.h"
 
 namespace toruscast {
 
-// Runs commits, chores or signing on a thread of its own, one at a time, so that a node relays
-// meanwhile. Everything here is called from the loop's thread.
+// Runs jobs on a thread of its own, one at a time, so that a node relays meanwhile. Everything here
+// is called from the loop's thread. What a job uses must last until it is collected, or else
+// outlast the worker.
 class Worker {
  public:
+  using Job = std::function<Result<>()>;
+
   explicit Worker(EventLoop& loop);
   ~Worker();
 
-  void start(std::unique_ptr<Commit> commit);
-  // Like start(), but the caller then runs it on its own thread, with run_held().
-  void hold(std::unique_ptr<Commit> commit);
-  void run_held();
-  // From start() until collect().
-  bool busy() const { return commit_ != nullptr; }
-  // The commit has run, and has woken the loop. collect() will not wait.
-  bool done() const { return done_; }
+  void start(Job job);
+  // Like start(), but the loop is to run it on its own thread, with run_held().
+  void hold(Job job);
+  bool holds() const { return state_ == State::kHeld; }
+  // False if the job hung, and this thread has lost the loop. It then ends like a started one.
+  bool run_held(Standby& standby);
+
+  // From start() or hold() until collect().
+  bool busy() const { return state_ != State::kIdle; }
+  // The job has run, and the loop knows. collect() will not wait.
+  bool done() const { return state_ == State::kDone; }
   // Whether its end wakes the loop from a rest.
   void set_urgent(bool urgent) { loop_.set_urgent(finished_.get(), urgent); }
-  // Waits for the commit, and gives it back if it ran without error.
-  Result<std::unique_ptr<Commit>> collect();
+  // Waits for the job, and gives its outcome.
+  Result<> collect();
   // The recent mean of how long they have taken to run.
   Duration typical_time() const { return typical_time_; }
 
  private:
+  enum class State { kIdle, kHeld, kRunning, kDone };
+
   void work();
-  void run(Commit& commit);
+  void run();
+  void await_end();
 
   EventLoop& loop_;
   Fd finished_;  // an eventfd
-  std::unique_ptr<Commit> commit_;
-  bool done_ = false;
+  State state_ = State::kIdle;
   Duration typical_time_{};
+  Job job_;
 
   std::mutex mutex_;
   std::condition_variable wake_;
-  Commit* waiting_ = nullptr;
+  bool started_ = false;  // and not yet taken up by the thread
   Result<> outcome_;
   Duration took_{};
   bool closing_ = false;
