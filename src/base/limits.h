@@ -27,6 +27,13 @@ constexpr size_t kWindowEntries = 256;
 // Bytes of copies that a node keeps for one tree of one source, however much memory it is given.
 // It holds 20 ms of the highest rate. docs/windows.md has the rate that each window allows.
 constexpr size_t kMaxLaneBytes = 1 * MiB;
+// What a copy counts for in its lane, with its shard or without: the shard, and all that it takes
+// to keep a vote. Parent and child must count alike, so this is part of the protocol.
+constexpr size_t kVoteBytes = 216;
+constexpr size_t kLaneUnitBytes = 8;
+constexpr size_t lane_cost(size_t shard_bytes) {
+  return (shard_bytes + kVoteBytes + kLaneUnitBytes - 1) / kLaneUnitBytes * kLaneUnitBytes;
+}
 // Beyond Settings::tally_bytes, so that the spare trees of one source always have room at their
 // narrowest.
 constexpr size_t kSpareReserveBytes = 512 * KiB;

@@ -25,7 +25,7 @@ bool ChildProgress::has_room() const {
 }
 
 bool ChildProgress::has_room_for(size_t shard_bytes) {
-  cursor_bytes_ = shard_bytes;
+  cursor_bytes_ = lane_cost(shard_bytes);
   return has_room();
 }
 
@@ -33,8 +33,8 @@ void ChildProgress::sent(Index index, size_t shard_bytes, bool bare) {
   const bool replaces = index != cursor();
   Sent& sent = replaces ? sent_[index - next_] : sent_.emplace_back();
   outdated_ -= sent.outdated;
-  sent_bytes_ = sent_bytes_ - sent.shard_bytes + shard_bytes;
-  sent = {static_cast<uint32_t>(shard_bytes), false, bare};
+  sent_bytes_ = sent_bytes_ - sent.bytes() + lane_cost(shard_bytes);
+  sent = {static_cast<uint16_t>(lane_cost(shard_bytes) / kLaneUnitBytes), false, bare};
   cursor_bytes_ = 0;
 
   // A replacement that is larger makes the child drop copies from the far end of its lane.
@@ -44,7 +44,9 @@ void ChildProgress::sent(Index index, size_t shard_bytes, bool bare) {
 void ChildProgress::outdate(Index index) {
   if (index == cursor()) cursor_bytes_ = 0;
   if (index >= next_ && index - next_ < sent_.size()) {
-    outdated_ += !std::exchange(sent_[index - next_].outdated, true);
+    Sent& sent = sent_[index - next_];
+    outdated_ += !sent.outdated;
+    sent.outdated = true;
   }
 }
 
@@ -52,9 +54,9 @@ void ChildProgress::offer_shard(Index index) {
   if (!votes_only_ && index - next_ < sent_.size() && sent_[index - next_].bare) outdate(index);
 }
 
-std::optional<Index> ChildProgress::first_outdated() const {
-  if (outdated_ == 0) return std::nullopt;
-  return next_ + (std::ranges::find(sent_, true, &Sent::outdated) - sent_.begin());
+Index ChildProgress::find_outdated() const {
+  const auto is_outdated = [](const Sent& sent) { return sent.outdated; };
+  return next_ + (std::ranges::find_if(sent_, is_outdated) - sent_.begin());
 }
 
 void ChildProgress::rewind(Index index) {
@@ -64,7 +66,7 @@ void ChildProgress::rewind(Index index) {
 
 void ChildProgress::forget(SentList::iterator first, SentList::iterator last) {
   for (auto sent = first; sent != last; ++sent) {
-    sent_bytes_ -= sent->shard_bytes;
+    sent_bytes_ -= sent->bytes();
     outdated_ -= sent->outdated;
   }
   sent_.erase(first, last);

@@ -1,7 +1,6 @@
 // A parent's cursor into one child's window.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "wire/frames.h"
@@ -12,6 +11,9 @@ namespace toruscast {
 // The child's window is a claim: it decides what goes on that child's link, and nothing else.
 class ChildProgress {
  public:
+  // The most that it allocates.
+  static constexpr size_t kMostBytes = 2 * kWindowEntries;
+
   bool is_open() const { return lane_bytes_ > 0; }
   bool wants_shards() const { return is_open() && !votes_only_; }
   // A window never moves back while its link stays up. Closed and opened, it is sent again. If it
@@ -41,30 +43,35 @@ class ChildProgress {
   void outdate(Index index);
   // The vote for `index` stands, and its shard is now at hand.
   void offer_shard(Index index);
-  std::optional<Index> first_outdated() const;
-  Index due() const { return first_outdated().value_or(cursor()); }
+  // The first outdated copy, or else cursor().
+  Index due() const { return outdated_ > 0 ? find_outdated() : cursor(); }
   // Sends everything from `index` on again.
   void rewind(Index index);
 
  private:
   struct Sent {
-    uint32_t shard_bytes;
-    bool outdated;
-    bool bare;
+    uint16_t units : 14;  // of kLaneUnitBytes
+    bool outdated : 1;
+    bool bare : 1;
+
+    size_t bytes() const { return units * kLaneUnitBytes; }
   };
+  static_assert(lane_cost(kMaxEntryBytes) / kLaneUnitBytes < 1 << 14);
+  static_assert(kWindowEntries * sizeof(Sent) <= kMostBytes);
   using SentList = std::vector<Sent>;
 
+  Index find_outdated() const;
   void forget(SentList::iterator first, SentList::iterator last);
 
   Index next_{1};
   Index held_;
   Index closed_at_;  // the furthest cursor at which the window was closed
-  size_t lane_bytes_ = 0;
+  SentList sent_;    // from next_ on
+  uint32_t lane_bytes_ = 0;
+  uint32_t sent_bytes_ = 0;
+  uint32_t cursor_bytes_ = 0;
+  uint16_t outdated_ = 0;
   bool votes_only_ = false;
-  SentList sent_;  // from next_ on
-  size_t sent_bytes_ = 0;
-  size_t cursor_bytes_ = 0;
-  size_t outdated_ = 0;
 };
 
 }  // namespace toruscast

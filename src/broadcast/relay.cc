@@ -16,9 +16,10 @@ Relay::Relay(Context& context, Source source, Family family, NodeId root, const 
       source_(source),
       family_(family),
       routes_(routes),
-      undecided_(context.ports.size(), TokenBucket(kRelayBurstBytes, kRelayBytesPerS, context.now)),
       at_root_(root == context.settings.self),
-      root_port_(context.settings.port_to(root)) {}
+      root_port_(context.settings.port_to(root)) {
+  undecided_.fill(TokenBucket(kRelayBurstBytes, kRelayBytesPerS, context.now));
+}
 
 void Relay::outdate(Tree tree, Index index) {
   for (Port port : context_.ports) {
@@ -87,9 +88,9 @@ bool Relay::send_round(const Tally& tally) {
 }
 
 bool Relay::send_one(Port port, const Tally& tally) {
-  if (const auto outdated = child(port).first_outdated()) {
-    if (send(port, *outdated, tally)) return true;
-    child(port).rewind(*outdated);  // its replacement has been crowded out since
+  if (const Index outdated = child(port).due(); outdated < child(port).cursor()) {
+    if (send(port, outdated, tally)) return true;
+    child(port).rewind(outdated);  // its replacement has been crowded out since
   }
   const Index cursor = child(port).cursor();
   return child(port).has_room() && send(port, cursor, tally);
@@ -127,7 +128,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   }
   const Tally::Vote* vote = tally.find(tree, index);
   if (!vote || !may_pass_on(tree, *vote, tally)) return false;
-  const ByteSpan shard = wanted ? ByteSpan(vote->shard) : ByteSpan();
+  const ByteSpan shard = wanted ? vote->shard() : ByteSpan();
   return send_if_it_fits(vote->entry_bytes, !shard.empty(), [&] {
     return Copy{source_, index, vote->digest, vote->entry_bytes, shard, family_};
   });

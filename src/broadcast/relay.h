@@ -23,6 +23,7 @@ class Relay {
  public:
   Relay(Context& context, Source source, Family family, NodeId root, const Routes& routes);
 
+  std::optional<Port> root_port() const { return root_port_; }  // if the root is a neighbour
   ChildProgress& child(Port port) { return children_[port.value]; }
   const ChildProgress& child(Port port) const { return children_[port.value]; }
   // This node now has something else for `index` than it may have sent down `tree`.
@@ -55,9 +56,9 @@ class Relay {
   std::array<ChildProgress, kMaxLinks> children_;  // by port
   // Limits the undecided copies forwarded on each port. Without it, a Byzantine ancestor could make
   // this node forward replacements without end.
-  std::vector<TokenBucket> undecided_;
+  std::array<TokenBucket, kMaxLinks> undecided_;
   bool at_root_;
-  std::optional<Port> root_port_;  // if the root is a neighbour
+  std::optional<Port> root_port_;
   bool blocked_ = false;
 };
 

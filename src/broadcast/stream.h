@@ -51,7 +51,7 @@ class Stream {
   EntryPtr decide();
   // Logs the next entry. The source calls this itself, once it is committed.
   void accept(const EntryPtr& entry, Family by = kOwnFamily);
-  uint64_t decided_bytes() const { return own_.decided_bytes(); }  // of one tree's shards
+  uint64_t decided_bytes() const { return own_.decided_bytes(); }  // as one lane counts them
   void set_lane_bytes(size_t bytes);
   // At the source, which needs its own stream sent to it only while it recovers.
   void close_window();

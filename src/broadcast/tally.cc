@@ -2,28 +2,60 @@
 
 #include <algorithm>
 #include <bitset>
+#include <ranges>
 
 namespace toruscast {
 namespace {
 
-auto place_of(auto& votes, Index index) {
-  return std::ranges::lower_bound(votes, index, {}, &Tally::Vote::index);
+// The vector never keeps more places than this for each vote, besides its fixed part.
+constexpr size_t kPlacesPerVote = 3;
+constexpr size_t kMallocOverheadBytes = 24;
+static_assert(kPlacesPerVote * sizeof(Tally::Vote) + kMallocOverheadBytes <= kVoteBytes);
+
+auto place_of(auto& votes, Index index, Tree tree = {}) {
+  return std::ranges::partition_point(votes, [=](const Tally::Vote& vote) {
+    return vote.index < index || (vote.index == index && vote.tree < tree);
+  });
+}
+
+std::unique_ptr<uint8_t[]> keep(ByteSpan shard) {
+  if (shard.empty()) return nullptr;
+  auto data = std::make_unique_for_overwrite<uint8_t[]>(shard.size());
+  copy_bytes(shard, data.get());
+  return data;
 }
 
 }  // namespace
 
 Tally::Tally(size_t trees, size_t lane_bytes, Index next)
-    : lanes_(trees), lane_bytes_(lane_bytes), next_(next) {}
+    : next_(next), lane_bytes_(lane_bytes), majority_(trees / 2 + 1) {}
 
 void Tally::advance(Index next) {
   INVARIANT(next >= next_);
   next_ = next;
   news_ = true;
   starved_ = false;
-  for (Lane& lane : lanes_) {
-    const auto kept = place_of(lane.votes, next);
-    for (auto vote = lane.votes.begin(); vote != kept; ++vote) lane.bytes -= vote->lane_bytes;
-    lane.votes.erase(lane.votes.begin(), kept);
+  auto kept = votes_.begin();
+  for (; kept != votes_.end() && kept->index < next; ++kept) uncount(*kept);
+  votes_.erase(votes_.begin(), kept);
+  release_places();
+}
+
+void Tally::clear(Tree tree) {
+  lanes_[tree.value] = {};
+  std::erase_if(votes_, [tree](const Vote& vote) { return vote.tree == tree; });
+  release_places();
+}
+
+void Tally::uncount(const Vote& vote) {
+  Lane& lane = lanes_[vote.tree.value];
+  lane.bytes -= lane_cost(vote.shard_bytes);
+  if (lane.bytes == 0) lane.newest = {};
+}
+
+void Tally::release_places() {
+  if (votes_.capacity() > kPlacesPerVote * votes_.size() + kFixedBytes / sizeof(Vote)) {
+    votes_.shrink_to_fit();
   }
 }
 
@@ -39,62 +71,75 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder
   // A later copy replaces an earlier one. Otherwise the forgeries of a liar that has long been
   // repaired would block its tree for good.
   Lane& lane = lanes_[tree.value];
-  auto place = place_of(lane.votes, copy.index);
-  const bool replaces = place != lane.votes.end() && place->index == copy.index;
+  auto place = place_of(votes_, copy.index, tree);
+  const bool replaces = place != votes_.end() && place->index == copy.index && place->tree == tree;
   if (replaces) {
     const bool same = place->digest == copy.digest && place->entry_bytes == copy.entry_bytes &&
-                      (copy.shard.empty() || same_bytes(place->shard, copy.shard));
+                      (copy.shard.empty() || same_bytes(place->shard(), copy.shard));
     // A certified vote is final, so no copy replaces it.
     if (place->certified || (same && !certified)) return Verdict::kRepeated;
-    lane.bytes -= place->lane_bytes;
+    lane.bytes -= lane_cost(place->shard_bytes);
   } else {
-    place = lane.votes.emplace(place);
+    place = votes_.emplace(place);
   }
-  *place = {copy.index,
-            copy.digest,
-            copy.entry_bytes,
-            shard_bytes,
-            {copy.shard.begin(), copy.shard.end()},
-            certified};
-  lane.bytes += shard_bytes;
+  *place = {copy.index,  copy.digest, keep(copy.shard), copy.entry_bytes,
+            shard_bytes, tree,        certified,        /*proven=*/false};
+  lane.bytes += lane_cost(shard_bytes);
+  lane.newest = std::max(lane.newest, copy.index);
   news_ = news_ || copy.index == next_;
 
-  fit(lane);
-  if (find(tree, copy.index)) return Verdict::kCounted;
+  fit(tree);
+  if (copy.index <= lane.newest) return Verdict::kCounted;
   return replaces || narrowed_ ? Verdict::kCrowdedOut : Verdict::kRefused;
 }
 
 // The copies needed last go first. An honest parent counts alike, and will send them again.
-void Tally::fit(Lane& lane) const {
-  while (lane.bytes > lane_bytes_) {
-    lane.bytes -= lane.votes.back().lane_bytes;
-    lane.votes.pop_back();
+void Tally::fit(Tree tree) {
+  Lane& lane = lanes_[tree.value];
+  if (lane.bytes <= lane_bytes_) return;
+  lane.newest = {};
+  for (const Vote& vote : votes_ | std::views::reverse) {
+    if (vote.tree != tree) continue;
+    if (lane.bytes <= lane_bytes_) {
+      lane.newest = vote.index;
+      break;
+    }
+    uncount(vote);
   }
+  std::erase_if(votes_,
+                [&](const Vote& vote) { return vote.tree == tree && vote.index > lane.newest; });
+  release_places();
 }
 
 void Tally::set_lane_bytes(size_t bytes) {
   const bool narrower = bytes < std::exchange(lane_bytes_, bytes);
   if (!narrower) return;
   narrowed_ = true;
-  for (Lane& lane : lanes_) fit(lane);
+  for (Tree tree; tree.value < lanes_.size(); ++tree) fit(tree);
 }
 
-const Tally::Vote* Tally::find(Tree tree, Index index) const {
-  const auto& votes = lanes_[tree.value].votes;
-  const auto place = place_of(votes, index);
-  return place != votes.end() && place->index == index ? &*place : nullptr;
+const Tally::Vote* Tally::search(Tree tree, Index index) const {
+  const auto place = place_of(votes_, index, tree);
+  return place != votes_.end() && place->index == index && place->tree == tree ? &*place : nullptr;
 }
 
-std::optional<Index> Tally::newest(Tree tree) const {
-  const auto& votes = lanes_[tree.value].votes;
-  return votes.empty() ? std::nullopt : std::optional(votes.back().index);
+std::span<Tally::Vote> Tally::votes_for_next() {
+  const auto is_later = [this](const Vote& vote) { return vote.index > next_; };
+  return {votes_.begin(), std::ranges::find_if(votes_, is_later)};
+}
+
+std::array<const Tally::Vote*, kMaxLinks> Tally::next_votes() const {
+  std::array<const Vote*, kMaxLinks> by_tree{};
+  for (auto vote = votes_.begin(); vote != votes_.end() && vote->index == next_; ++vote) {
+    by_tree[vote->tree.value] = &*vote;
+  }
+  return by_tree;
 }
 
 size_t Tally::trees_for(Index index, const Digest& digest) const {
   size_t count = 0;
-  for (Tree tree; tree.value < lanes_.size(); ++tree) {
-    const Vote* vote = find(tree, index);
-    count += vote && vote->digest == digest;
+  for (auto vote = place_of(votes_, index); vote != votes_.end() && vote->index == index; ++vote) {
+    count += vote->digest == digest;
   }
   return count;
 }
@@ -102,39 +147,32 @@ size_t Tally::trees_for(Index index, const Digest& digest) const {
 EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held) {
   if (!std::exchange(news_, false)) return nullptr;
   starved_ = false;
-  const size_t trees = lanes_.size();
-  const size_t majority = trees / 2 + 1;
+  const std::span<Vote> votes = votes_for_next();
+  if (votes.size() < majority_) return nullptr;
 
-  std::array<const Vote*, kMaxLinks> votes{};
-  for (uint8_t tree = 0; tree < trees; ++tree) votes[tree] = find(Tree{tree}, next_);
-
-  for (const Vote* candidate : votes) {
-    if (candidate == nullptr) continue;
+  for (const Vote& candidate : votes) {
     Shards shards{};
     size_t agreeing = 0;
-    for (size_t tree = 0; tree < trees; ++tree) {
-      const Vote* vote = votes[tree];
-      if (vote && vote->digest == candidate->digest &&
-          vote->entry_bytes == candidate->entry_bytes) {
-        shards[tree] = vote->shard;
+    for (const Vote& vote : votes) {
+      if (vote.digest == candidate.digest && vote.entry_bytes == candidate.entry_bytes) {
+        shards[vote.tree.value] = vote.shard();
         ++agreeing;
       }
     }
-    if (agreeing >= majority) {
-      if (held && held->digest() == candidate->digest) return held;
-      EntryPtr entry = coder.rebuild(candidate->digest, candidate->entry_bytes, shards, suspects_);
-      starved_ = !entry;
-      return entry;
-    }
+    if (agreeing < majority_) continue;
+    if (held && held->digest() == candidate.digest) return held;
+    auto [entry, proven] =
+        coder.rebuild(candidate.digest, candidate.entry_bytes, shards, suspects_);
+    for (Vote& vote : votes) vote.proven = proven[vote.tree.value];
+    starved_ = !entry;
+    return std::move(entry);
   }
   return nullptr;
 }
 
 size_t Tally::open_tallies() const {
   std::bitset<kWindowEntries> open;
-  for (const Lane& lane : lanes_) {
-    for (const Vote& vote : lane.votes) open.set(vote.index - next_);
-  }
+  for (const Vote& vote : votes_) open.set(vote.index - next_);
   return open.count();
 }
 

@@ -1,6 +1,7 @@
 // The undecided copies of one family of a source's trees, and the majority rule.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -9,18 +10,25 @@
 
 namespace toruscast {
 
-// A fixed window of entries just past the log, with one lane for each tree. A lane has one place
-// for each index and a byte budget of its own, so a liar can crowd out only its own copies.
+// A fixed window of entries just past the log, with one lane for each tree. A lane has at most one
+// vote for each index and a byte budget of its own, so a liar can crowd out only its own copies.
 class Tally {
  public:
   struct Vote {
     Index index;
     Digest digest;
+    std::unique_ptr<uint8_t[]> shard_data;  // null for a bare vote
     uint32_t entry_bytes;
-    uint32_t lane_bytes;  // what it counts for in its lane, with its shard or without
-    Bytes shard;
-    bool certified = false;  // this node's own vote as an acceptor, and not a parent's copy
+    uint32_t shard_bytes;  // even for a bare vote, which keeps room for its shard
+    Tree tree;
+    bool certified;  // this node's own vote as an acceptor, and not a parent's copy
+    bool proven;     // an entry with this digest has been rebuilt from this very shard
+
+    ByteSpan shard() const { return {shard_data.get(), shard_data ? shard_bytes : 0}; }
   };
+
+  // What a tally may take beyond bytes(), however few votes it holds.
+  static constexpr size_t kFixedBytes = 32 * sizeof(Vote);
 
   enum class Verdict {
     kCounted,     // new, or in place of the tree's earlier copy
@@ -36,14 +44,22 @@ class Tally {
   Index next() const { return next_; }
   // Forgets every copy before `next`.
   void advance(Index next);
-  void clear(Tree tree) { lanes_[tree.value] = {}; }
+  void clear(Tree tree);
   size_t lane_bytes() const { return lane_bytes_; }
   void set_lane_bytes(size_t bytes);
 
   Verdict add(Tree tree, const Copy& copy, const ErasureCoder& coder, bool certified = false);
-  const Vote* find(Tree tree, Index index) const;
+  // The result is valid until the tally changes.
+  const Vote* find(Tree tree, Index index) const {
+    return index > lanes_[tree.value].newest ? nullptr : search(tree, index);
+  }
+  // The votes for next(), by tree. Null for a tree that is silent.
+  std::array<const Vote*, kMaxLinks> next_votes() const;
   // The highest index for which the tree has voted.
-  std::optional<Index> newest(Tree tree) const;
+  std::optional<Index> newest(Tree tree) const {
+    const Lane& lane = lanes_[tree.value];
+    return lane.bytes > 0 ? std::optional(lane.newest) : std::nullopt;
+  }
   // How many trees have voted for this entry.
   size_t trees_for(Index index, const Digest& digest) const;
 
@@ -57,24 +73,33 @@ class Tally {
   // Whether the tree's last copy to be judged was false. Its shards are then tried last.
   void suspect(Tree tree, bool was_false) { suspects_[tree.value] = was_false; }
 
+  bool empty() const { return votes_.empty(); }
   size_t open_tallies() const;
+  // What the votes count for in their lanes, which is at least the memory that they take.
   size_t bytes() const;
 
  private:
   struct Lane {
-    std::vector<Vote> votes;  // by index
     size_t bytes = 0;
+    Index newest;  // 0 while the lane is empty
   };
 
-  void fit(Lane& lane) const;
+  const Vote* search(Tree tree, Index index) const;
+  std::span<Vote> votes_for_next();
+  void fit(Tree tree);
+  void uncount(const Vote& vote);
+  void release_places();
 
-  std::vector<Lane> lanes_;  // by tree
-  size_t lane_bytes_;
-  bool narrowed_ = false;  // ever, so that a parent may not have heard yet
+  // By index, and then by tree. So all that decides an entry is side by side, and at the front.
+  std::vector<Vote> votes_;
   Index next_;
+  size_t lane_bytes_;
+  size_t majority_;
   TreeSet suspects_;
-  bool news_ = false;  // about next_
+  bool narrowed_ = false;  // ever, so that a parent may not have heard yet
+  bool news_ = false;      // about next_
   bool starved_ = false;
+  std::array<Lane, kMaxLinks> lanes_;  // by tree
 };
 
 }  // namespace toruscast

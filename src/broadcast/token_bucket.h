@@ -11,6 +11,7 @@ namespace toruscast {
 // RateLimit cannot earn.
 class TokenBucket {
  public:
+  TokenBucket() = default;
   TokenBucket(double most, double refill_per_s, Time now)
       : most_(most), refill_per_s_(refill_per_s), left_(most), refilled_at_(now) {}
 
@@ -25,9 +26,9 @@ class TokenBucket {
   void earn(double amount) { left_ = std::min(most_, left_ + amount); }
 
  private:
-  double most_;
-  double refill_per_s_;
-  double left_;
+  double most_ = 0;
+  double refill_per_s_ = 0;
+  double left_ = 0;
   Time refilled_at_;
 };
 

@@ -8,7 +8,6 @@ TreeFamily::TreeFamily(Context& context, Source source, Family family, NodeId ro
       source_(source),
       id_(family),
       routes_(routes_at(context.settings.shape, root, context.settings.self)),
-      root_port_(context.settings.port_to(root)),
       tally_(context.ports.size(), lane_bytes, context.store.next(source)),
       relay_(context, source, family, root, routes_) {}
 
@@ -42,7 +41,7 @@ bool TreeFamily::receive(Port port, const Copy& copy) {
 }
 
 bool TreeFamily::add_certified_vote(const Entry& entry) {
-  const Tree tree = routes_.in[root_port_->value];
+  const Tree tree = routes_.in[root_port()->value];
   return count(tree, copy_of(entry, id_, tree, context_), /*certified=*/true) ==
          Tally::Verdict::kCounted;
 }
@@ -51,31 +50,32 @@ Tally::Verdict TreeFamily::count(Tree tree, const Copy& copy, bool certified) {
   const Tally::Verdict verdict = tally_.add(tree, copy, context_.coder, certified);
   if (verdict == Tally::Verdict::kCounted) {
     relay_.outdate(tree, copy.index);
-    context_.tally_bytes_added += context_.coder.shard_bytes(copy.entry_bytes);
+    context_.tally_bytes_added += lane_cost(context_.coder.shard_bytes(copy.entry_bytes));
   }
   return verdict;
 }
 
 TreeFamily::Turnout TreeFamily::decided(const Entry& entry) {
   Turnout turnout;
+  const auto votes = tally_.next_votes();
   for (Port port : context_.ports) {
     const Tree tree = routes_.in[port.value];
-    const Tally::Vote* vote = tally_.find(tree, entry.index());
-    const bool was_true = vote && vote->digest == entry.digest() &&
-                          vote->entry_bytes == entry.bytes().size() &&
-                          (vote->shard.empty() ||
-                           context_.coder.is_shard_of(entry, tree, vote->shard, context_.scratch));
+    const Tally::Vote* vote = votes[tree.value];
+    const bool was_true =
+        vote && vote->digest == entry.digest() && vote->entry_bytes == entry.bytes().size() &&
+        (vote->proven || vote->shard().empty() ||
+         context_.coder.is_shard_of(entry, tree, vote->shard(), context_.scratch));
     if (vote) tally_.suspect(tree, !was_true);
-    turnout.silent[port.value] = !vote || vote->shard.empty();
+    turnout.silent[port.value] = !vote || vote->shard().empty();
     turnout.outvoted[port.value] = vote && !was_true;
     if (!was_true) {
       relay_.outdate(tree, entry.index());
-    } else if (vote->shard.empty()) {
+    } else if (vote->shard().empty()) {
       relay_.offer_shard(tree, entry.index());
     }
   }
   relay_.earn(entry);
-  decided_bytes_ += context_.coder.shard_bytes(entry.bytes().size());
+  decided_bytes_ += lane_cost(context_.coder.shard_bytes(entry.bytes().size()));
   tally_.advance(entry.index() + 1);
   return turnout;
 }
@@ -83,9 +83,10 @@ TreeFamily::Turnout TreeFamily::decided(const Entry& entry) {
 // What it has passed on of these entries may be false, and will not be judged.
 void TreeFamily::pass_gap(Index next) {
   for (Port port : context_.ports) {
-    for (Index index = tally_.next(); index < std::min(next, tally_.next() + kWindowEntries);
-         ++index) {
-      relay_.child(port).outdate(index);
+    ChildProgress& child = relay_.child(port);
+    const Index end = std::min({next, tally_.next() + kWindowEntries, child.cursor() + 1});
+    for (Index index = std::max(tally_.next(), child.next()); index < end; ++index) {
+      child.outdate(index);
     }
     parents_[port.value].is_waiting = true;
   }
@@ -105,8 +106,9 @@ bool TreeFamily::takes_votes_only(Port port) const {
 // largest shard. The widest lanes are those that may hold their source back, so they report sooner.
 size_t TreeFamily::unreported_limit() const {
   const size_t lane_bytes = tally_.lane_bytes();
-  return std::min(
-      {lane_bytes / 2, lane_bytes - context_.coder.shard_bytes(kMaxEntryBytes), kMaxLaneBytes / 4});
+  return std::min({lane_bytes / 2,
+                   lane_bytes - lane_cost(context_.coder.shard_bytes(kMaxEntryBytes)),
+                   kMaxLaneBytes / 4});
 }
 
 // A parent hears at once that shards are wanted, but only in passing that they are not. So a liar

@@ -15,7 +15,7 @@ class TreeFamily {
 
   Family id() const { return id_; }
   const Routes& routes() const { return routes_; }
-  std::optional<Port> root_port() const { return root_port_; }  // if the root is a neighbour
+  std::optional<Port> root_port() const { return relay_.root_port(); }
   const Tally& tally() const { return tally_; }
   Relay& relay() { return relay_; }
   const Relay& relay() const { return relay_; }
@@ -44,7 +44,7 @@ class TreeFamily {
   };
   // The entry at the start of the window has been decided, by whichever family.
   Turnout decided(const Entry& entry);
-  uint64_t decided_bytes() const { return decided_bytes_; }  // of one tree's shards
+  uint64_t decided_bytes() const { return decided_bytes_; }  // as one lane counts them
   // The stream goes on at `next`, past entries that will not be decided here.
   void pass_gap(Index next);
 
@@ -58,10 +58,10 @@ class TreeFamily {
 
  private:
   struct Parent {
-    bool open = false;
     Window told{};
     uint64_t decided_bytes = 0;  // at the time of `told`
-    bool is_waiting = false;     // for any news of the window
+    bool open = false;
+    bool is_waiting = false;  // for any news of the window
     bool must_start_over = false;
   };
 
@@ -73,7 +73,6 @@ class TreeFamily {
   const Source source_;
   const Family id_;
   const Routes routes_;
-  const std::optional<Port> root_port_;
   Tally tally_;
   Relay relay_;
   std::array<Parent, kMaxLinks> parents_;  // by port

@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kProgramBytes = 16 * MiB;
 
 // The sizes of private types, with what their containers add.
-constexpr size_t kCursorPlaceBytes = 8;
 constexpr size_t kIndexSlotBytes = 8;
 constexpr size_t kDeliveryMarkBytes = 24;
 constexpr size_t kDedupEntryBytes = 80;
@@ -27,7 +26,7 @@ constexpr size_t kIdEncodingBytes = 3 * kIdHistoryBytes;
 std::vector<MemoryBound> memory_bounds(const Settings& settings) {
   const size_t links = settings.shape.links();
   const size_t sources = settings.controllers.size();
-  const size_t places = sources * kMaxFamilies * links * kWindowEntries;
+  const size_t families = sources * kMaxFamilies;
   size_t own = 0;     // 1 on a controller
   size_t beside = 0;  // neighbouring controllers
   for (const Controller& controller : settings.controllers) {
@@ -45,9 +44,8 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings) {
 
   return {
       {"the program", kProgramBytes},
-      {"shards in the tallies", settings.tally_bytes + kSpareReserveBytes},
-      {"places for votes", places * sizeof(Tally::Vote)},
-      {"the children's cursors", places * kCursorPlaceBytes},
+      {"the tallies", settings.tally_bytes + kSpareReserveBytes + families * Tally::kFixedBytes},
+      {"the children's cursors", families * links * ChildProgress::kMostBytes},
       {"newest entries and backfill anchors", 2 * sources * kMaxEntryBytes},
       {"the log's index", kMaxIndexedEntries * kIndexSlotBytes},
       {"the log's cache and backlog", kLogCacheBytes + kLogBacklogBytes},

@@ -9,8 +9,8 @@
 
 namespace toruscast {
 
-// Raise it whenever a frame or an entry changes its layout.
-constexpr uint32_t kProtocolVersion = 3;
+// Raise it whenever a frame or an entry changes its layout or its meaning.
+constexpr uint32_t kProtocolVersion = 4;
 
 struct Hello {
   uint32_t protocol_version = kProtocolVersion;

@@ -9,6 +9,10 @@ namespace {
 
 using Inputs = std::array<const uint8_t*, kMaxLinks>;
 
+bool is_zeros(ByteSpan bytes) {
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
+
 // One shard as a weighted sum of `inputs` others.
 class Sum {
  public:
@@ -104,13 +108,13 @@ bool ErasureCoder::is_shard_of(const Entry& entry, Tree tree, ByteSpan shard,
   const ByteSpan rest = entry.bytes().subspan(row_of(tree) * size);
   const size_t unpadded = std::min(size, rest.size());
   return same_bytes(shard.first(unpadded), rest.first(unpadded)) &&
-         std::ranges::all_of(shard.subspan(unpadded), [](uint8_t byte) { return byte == 0; });
+         is_zeros(shard.subspan(unpadded));
 }
 
 // A liar may vote for the true digest and alter its shard, and a shard alone cannot be checked. So
 // majorities are tried until one hashes right: at most 15 of them with six trees, and usually one.
-EntryPtr ErasureCoder::rebuild(const Digest& digest, size_t entry_bytes, const Shards& shards,
-                               TreeSet suspects) const {
+ErasureCoder::Rebuilt ErasureCoder::rebuild(const Digest& digest, size_t entry_bytes,
+                                            const Shards& shards, TreeSet suspects) const {
   Shards rows;
   TreeSet silent;
   TreeSet suspect;
@@ -125,19 +129,29 @@ EntryPtr ErasureCoder::rebuild(const Digest& digest, size_t entry_bytes, const S
     for (const Decoder& decoder : code_.decoders) {
       if ((decoder.from & silent).any() || (decoder.from & suspect).any() != with_suspects)
         continue;
-      EntryPtr entry = Entry::decode(join(decoder, entry_bytes, rows));
-      if (entry && entry->digest() == digest && entry->body_matches()) return entry;
+      Bytes bytes = join(decoder, shard_bytes(entry_bytes), rows);
+      // The hash does not cover the padding, so a shard that is false only there still serves.
+      const bool is_exact = is_zeros(ByteSpan(bytes).subspan(entry_bytes));
+      bytes.resize(entry_bytes);
+      Rebuilt rebuilt{Entry::decode(std::move(bytes))};
+      if (!rebuilt.entry || rebuilt.entry->digest() != digest || !rebuilt.entry->body_matches()) {
+        continue;
+      }
+      for (Tree tree; is_exact && tree.value < trees_; ++tree) {
+        rebuilt.proven[tree.value] = decoder.from[row_of(tree)];
+      }
+      return rebuilt;
     }
   }
-  return nullptr;
+  return {};
 }
 
-Bytes ErasureCoder::join(const Decoder& decoder, size_t entry_bytes, const Shards& rows) const {
+// The data shards of this size, back to back.
+Bytes ErasureCoder::join(const Decoder& decoder, size_t size, const Shards& rows) const {
   Inputs chosen;
   for (size_t row = 0, count = 0; count < majority_; ++row) {
     if (decoder.from[row]) chosen[count++] = rows[row].data();
   }
-  const size_t size = shard_bytes(entry_bytes);
   Bytes bytes;
   bytes.reserve(majority_ * size);
   for (size_t i = 0; i < majority_; ++i) {
@@ -148,7 +162,6 @@ Bytes ErasureCoder::join(const Decoder& decoder, size_t entry_bytes, const Shard
       decoder.data[i](chosen, &bytes[i * size], size);
     }
   }
-  bytes.resize(entry_bytes);
   return bytes;
 }
 

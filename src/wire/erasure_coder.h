@@ -29,10 +29,14 @@ class ErasureCoder {
   // Whether cut() would give these bytes.
   bool is_shard_of(const Entry& entry, Tree tree, ByteSpan shard, Bytes& scratch) const;
 
+  struct Rebuilt {
+    EntryPtr entry;
+    TreeSet proven;  // trees whose shards went into it, and so need no is_shard_of()
+  };
   // The entry with this digest, its body checked, if a majority of the shards are true to it.
   // Each shard that is present has shard_bytes(entry_bytes) bytes. Suspects are tried last.
-  EntryPtr rebuild(const Digest& digest, size_t entry_bytes, const Shards& shards,
-                   TreeSet suspects = {}) const;
+  Rebuilt rebuild(const Digest& digest, size_t entry_bytes, const Shards& shards,
+                  TreeSet suspects = {}) const;
 
  private:
   struct Code;
@@ -40,7 +44,7 @@ class ErasureCoder {
   size_t row_of(Tree tree) const {
     return tree.value >= first_ ? tree.value - first_ : tree.value + trees_ - first_;
   }
-  Bytes join(const Decoder& decoder, size_t entry_bytes, const Shards& rows) const;
+  Bytes join(const Decoder& decoder, size_t size, const Shards& rows) const;
 
   const Code& code_;
   size_t trees_;

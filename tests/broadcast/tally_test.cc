@@ -1,6 +1,7 @@
 #include "broadcast/tally.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "broadcast/child_progress.h"
 #include "tests/wire/sample_entries.h"
@@ -78,6 +79,21 @@ TEST_F(TallyTest, ASprayFillsOnlyItsOwnLane) {
   EXPECT_EQ(invent(0, 1 + kWindowEntries, 1), Verdict::kRefused);
   say(truth, {4});
   EXPECT_EQ(decision(), truth->digest());
+}
+
+// The smallest votes cost the most beside their shards, and so does a tally that has been fuller.
+TEST_F(TallyTest, TakesNoMoreMemoryThanItsLanesAreChargedFor) {
+  constexpr size_t kKeptByMalloc = 16 * KiB;  // freed blocks that it still counts as in use
+  const size_t before = mallinfo2().uordblks + mallinfo2().hblkhd;
+  const auto taken = [&] { return mallinfo2().uordblks + mallinfo2().hblkhd - before; };
+  tally.set_lane_bytes(kMaxLaneBytes);
+  for (uint8_t tree = 0; tree < 6; ++tree) {
+    for (uint64_t index = 1; index <= kWindowEntries; ++index) invent(tree, index, 1);
+  }
+  ASSERT_EQ(tally.open_tallies(), kWindowEntries);
+  for (; !tally.empty(); tally.advance(tally.next() + 1)) {
+    ASSERT_LE(taken(), tally.bytes() + Tally::kFixedBytes + kKeptByMalloc) << tally.next().value;
+  }
 }
 
 // The parent never hears that the child dropped a copy. It has to know.

@@ -27,7 +27,10 @@ FUZZ(input) {
     true_shards += same_bytes(shard, right);
   }
 
-  const EntryPtr rebuilt = coder.rebuild(truth->digest(), claimed_bytes, shards);
+  const auto [rebuilt, proven] = coder.rebuild(truth->digest(), claimed_bytes, shards);
+  for (Tree tree; tree.value < trees; ++tree) {
+    INVARIANT(!proven[tree.value] || coder.is_shard_of(*truth, tree, shards[tree.value], scratch));
+  }
   INVARIANT(!rebuilt || same_bytes(rebuilt->bytes(), truth->bytes()));
   INVARIANT(rebuilt || true_shards <= trees / 2 || claimed_bytes != truth->bytes().size());
 }

@@ -2,7 +2,7 @@
 
 BUGS = {
     "majority-of-three": [
-        ("broadcast/tally.cc", "majority = trees / 2 + 1;", "majority = (trees + 1) / 2;"),
+        ("broadcast/tally.cc", "majority_(trees / 2 + 1)", "majority_((trees + 1) / 2)"),
         ("wire/erasure_coder.cc", "majority(trees / 2 + 1)", "majority((trees + 1) / 2)"),
     ],
     "commit-to-a-vanished-segment": [
@@ -90,13 +90,13 @@ BUGS = {
         ("wire/entry.cc", "stretch.size() > 2 * sizeof(Digest)", "stretch.size() >= 2 * sizeof(Digest)"),
     ],
     "no-replacement-of-copies": [
-        ("broadcast/tally.cc", "lane.bytes -= place->lane_bytes;", "return Verdict::kRepeated;"),
+        ("broadcast/tally.cc", "lane.bytes -= lane_cost(place->shard_bytes);", "return Verdict::kRepeated;"),
     ],
     "no-relaying-of-undecided-copies": [
         ("broadcast/relay.cc", "if (!vote || !may_pass_on(", "if (true || !may_pass_on("),
     ],
     "no-bound-on-a-lane": [
-        ("broadcast/tally.cc", "while (lane.bytes > lane_bytes_)", "while (false)"),
+        ("broadcast/tally.cc", "if (lane.bytes <= lane_bytes_) return;", "return;"),
     ],
     "ready-before-catching-up": [
         ("broadcast/head_tracker.cc", "const Index end = end_;", "const Index end;"),

@@ -19,7 +19,11 @@ EntryPtr rebuild(size_t trees, const Entry& entry, TreeSet honest, bool others_l
     if (!honest[tree]) held[tree][tree] ^= 1;
     if (honest[tree] || others_lie) shards[tree] = held[tree];
   }
-  return coder.rebuild(entry.digest(), entry.bytes().size(), shards, honest & TreeSet(0b101));
+  const auto [rebuilt, proven] =
+      coder.rebuild(entry.digest(), entry.bytes().size(), shards, honest & TreeSet(0b101));
+  EXPECT_EQ(proven & ~honest, TreeSet());
+  EXPECT_EQ(proven.count(), rebuilt ? trees / 2 + 1 : 0);
+  return rebuilt;
 }
 
 TEST(ErasureCoder, EveryMajorityRebuildsTheEntryAndNoMinorityDoes) {
@@ -38,6 +42,24 @@ TEST(ErasureCoder, EveryMajorityRebuildsTheEntryAndNoMinorityDoes) {
       }
     }
   }
+}
+
+// A relay that took such a shard for true would not heal it, and it could spoil another majority.
+TEST(ErasureCoder, AShardWithFalsePaddingRebuildsTheEntryButIsNotProven) {
+  const ErasureCoder coder(6);
+  SampleStream stream;
+  EntryPtr entry = stream.next(1000);
+  if (entry->bytes().size() % 4 == 0) entry = stream.next(1001);
+  Bytes scratch;
+  Shards shards{};
+  for (uint8_t tree = 0; tree < 4; ++tree) shards[tree] = coder.cut(*entry, Tree{tree}, scratch);
+  Bytes last(shards[3].begin(), shards[3].end());
+  last.back() ^= 1;
+  shards[3] = last;
+
+  const auto [rebuilt, proven] = coder.rebuild(entry->digest(), entry->bytes().size(), shards);
+  EXPECT_NE(rebuilt, nullptr);
+  EXPECT_FALSE(proven[3]);
 }
 
 }  // namespace
