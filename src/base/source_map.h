@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <bit>
 #include <map>
 #include <vector>
 
@@ -9,7 +9,8 @@
 namespace toruscast {
 
 // A value for each source, for tables that are asked far more often than they grow. Values never
-// move and are never removed. A lookup searches one short array, and so touches no other value.
+// move and are never removed. A lookup usually reads one slot of a hash table, and touches no
+// value.
 template <class T>
 class SourceMap {
  public:
@@ -18,17 +19,13 @@ class SourceMap {
   SourceMap& operator=(SourceMap&&) noexcept = default;
 
   // Null if the source has no value.
+  T* find(Source source) { return slots_.empty() ? nullptr : slots_[place_of(source)].value; }
   const T* find(Source source) const {
-    const size_t place = place_of(source);
-    return place < sources_.size() && sources_[place] == source ? addresses_[place] : nullptr;
+    return slots_.empty() ? nullptr : slots_[place_of(source)].value;
   }
   T& operator[](Source source) {
-    const size_t place = place_of(source);
-    if (place == sources_.size() || sources_[place] != source) {
-      sources_.insert(sources_.begin() + place, source);
-      addresses_.insert(addresses_.begin() + place, &values_[source]);
-    }
-    return *addresses_[place];
+    T* value = find(source);
+    return value ? *value : add(source);
   }
 
   // Pairs of a source and its value, in the order of the sources.
@@ -38,13 +35,31 @@ class SourceMap {
   auto end() const { return values_.end(); }
 
  private:
+  struct Slot {
+    Source source;
+    T* value = nullptr;
+  };
+
+  // The source's slot, or the free one where it belongs. Fibonacci hashing spreads the ids of
+  // controllers that stand at regular intervals.
   size_t place_of(Source source) const {
-    return std::lower_bound(sources_.begin(), sources_.end(), source) - sources_.begin();
+    const uint32_t hash = source.value * 0x9e3779b9;
+    size_t place = hash * slots_.size() >> 32;
+    while (slots_[place].value && slots_[place].source != source) {
+      place = (place + 1) & (slots_.size() - 1);
+    }
+    return place;
   }
 
+  [[gnu::noinline]] T& add(Source source) {
+    T& added = values_[source];
+    slots_.assign(std::bit_ceil(values_.size() * 3 / 2 + 1), {});
+    for (auto& [each, value] : values_) slots_[place_of(each)] = {each, &value};
+    return added;
+  }
+
+  std::vector<Slot> slots_;  // open addressing, with a power of two of them
   std::map<Source, T> values_;
-  std::vector<Source> sources_;  // sorted
-  std::vector<T*> addresses_;    // of their values
 };
 
 }  // namespace toruscast

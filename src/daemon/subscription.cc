@@ -41,7 +41,7 @@ size_t Subscription::queue_next_entry(const Core& core, ClientSocket& socket) {
   if (seq > cursor->next) position.gap += seq - cursor->next;
 
   Bytes scratch;
-  for (StoredMessage& message : entry->messages()) {
+  for (StoredMessage message : entry->messages()) {
     if (seq >= cursor->next && wants(message.topic)) {
       if (!with_data_) message.data = {};
       socket.queue(

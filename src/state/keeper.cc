@@ -89,7 +89,8 @@ std::optional<Bytes> Keeper::read(Source source, const Slot& slot) {
   const Row& row = found->second;
   if (auto value = shelf_.read({source, row.hash})) return value;
   if (const EntryPtr entry = row.logged ? log_->read(source, row.index) : nullptr) {
-    const StoredMessage message = entry->messages()[row.seq - entry->header().first_seq];
+    const StoredMessage message =
+        *std::ranges::next(entry->messages().begin(), row.seq - entry->header().first_seq);
     return encode_value({row.index, row.seq, message});
   }
   tables_.at(source).note_unreadable(slot);

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/result.h"
 
 namespace toruscast {
 
@@ -60,6 +61,26 @@ class BasicWriter {
 };
 
 using Writer = BasicWriter<Bytes>;
+
+// A sink for a few fields of bounded size, which allocates nothing.
+template <size_t kCapacity>
+class FixedBuffer {
+ public:
+  template <class... Fields>
+  explicit FixedBuffer(const Fields&... fields) {
+    BasicWriter{*this}(fields...);
+  }
+  void append(ByteSpan bytes) {
+    INVARIANT(bytes.size() <= kCapacity - size_);
+    copy_bytes(bytes, bytes_.data() + size_);
+    size_ += bytes.size();
+  }
+  ByteSpan bytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  size_t size_ = 0;
+  std::array<uint8_t, kCapacity> bytes_;
+};
 
 // How many bytes a Writer would append for these fields.
 template <class... Fields>

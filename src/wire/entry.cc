@@ -18,10 +18,8 @@ enum class Domain : uint8_t { kContent = 1, kSeal, kEntry };
 
 template <class... Fields>
 Digest hash_fields(Domain domain, const Fields&... fields) {
-  thread_local Bytes bytes;
-  bytes.clear();
-  Writer{bytes}(static_cast<uint8_t>(domain), fields...);
-  return sha256(bytes);
+  constexpr size_t kSealBytes = 1 + 2 * sizeof(uint32_t) + kMaxStretchBytes + kMaxSignatureBytes;
+  return sha256(FixedBuffer<kSealBytes>(static_cast<uint8_t>(domain), fields...).bytes());
 }
 
 // Leaves out `previous`, which depends on the signature if the entry before shares it.
@@ -191,7 +189,7 @@ EntryPtr Entry::seal(Header header, ByteSpan body, const ClusterId& cluster, con
 
 EntryPtr Entry::decode(Bytes bytes) {
   if (bytes.size() > kMaxEntryBytes) return nullptr;
-  std::shared_ptr<Entry> entry(new Entry);
+  const auto entry = std::make_shared<Entry>(Key());
   entry->bytes_ = std::move(bytes);
   entry->uncompressed_size_ = entry->bytes_.size();
 
@@ -217,29 +215,35 @@ EntryPtr Entry::decode(Bytes bytes) {
   return entry;
 }
 
-std::vector<StoredMessage> Entry::messages() const {
-  std::vector<StoredMessage> messages(header_.count);
-  Reader in(body_);
-  for (StoredMessage& message : messages) stored_message_fields(in, message);
-  return messages;
+MessageIterator& MessageIterator::operator++() {
+  if (--left_ == 0) return *this;
+  Reader in(rest_);
+  stored_message_fields(in, message_);
+  rest_ = in.rest();
+  return *this;
 }
 
-std::vector<IdRecord> Entry::id_records() const {
-  std::vector<IdRecord> records;
+void Entry::chain_ids(std::vector<IdRecord>* records) const {
   IdChain chain = header_.ids;
   Seq seq = header_.first_seq;
   for (const StoredMessage& message : messages()) {
     if (!message.publish_id.empty()) {
-      records.push_back(chain.extend(seq, hash_publish_id(message.topic, message.publish_id)));
+      const IdRecord record = chain.extend(seq, hash_publish_id(message.topic, message.publish_id));
+      if (records) records->push_back(record);
     }
     ++seq;
   }
   ids_after_ = chain;
+}
+
+std::vector<IdRecord> Entry::id_records() const {
+  std::vector<IdRecord> records;
+  chain_ids(&records);
   return records;
 }
 
 const IdChain& Entry::ids_after() const {
-  if (!ids_after_) id_records();
+  if (!ids_after_) chain_ids(nullptr);
   return *ids_after_;
 }
 

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "base/ids.h"
@@ -58,6 +59,25 @@ void append_message(Bytes& body, const MessageView& message);
 // nothing.
 void append_stamp(Bytes& body, ByteSpan stamp);
 
+// Parses the messages of a well-formed body as it goes.
+class MessageIterator {
+ public:
+  using value_type = StoredMessage;
+  using difference_type = std::ptrdiff_t;
+
+  MessageIterator(ByteSpan body, uint32_t count) : rest_(body), left_(count + 1) { ++*this; }
+
+  const StoredMessage& operator*() const { return message_; }
+  MessageIterator& operator++();
+  void operator++(int) { ++*this; }
+  bool operator==(std::default_sentinel_t) const { return left_ == 0; }
+
+ private:
+  ByteSpan rest_;
+  uint32_t left_;  // with message_
+  StoredMessage message_;
+};
+
 struct Header {
   Source source;
   Index index;
@@ -107,7 +127,13 @@ struct Draft {
 // the digest of the entry before the stretch, a hash of each header, and the signature over those.
 // So each can be checked alone. See docs/wire-format.md.
 class Entry {
+  struct Key {
+    explicit Key() = default;
+  };
+
  public:
+  explicit Entry(Key) {}  // for decode() alone
+
   // The most that a body may hold, besides a stamp, if its messages were not compressed.
   static const size_t kMaxBodyBytes;
   // The most that sealing adds to a body.
@@ -133,7 +159,9 @@ class Entry {
   // What bytes() would come to without compression: at most kMaxEntryBytes. Rates count this, so
   // that a small entry cannot buy a large amount of work.
   size_t uncompressed_size() const { return uncompressed_size_; }
-  std::vector<StoredMessage> messages() const;
+  auto messages() const {
+    return std::ranges::subrange(MessageIterator(body_, header_.count), std::default_sentinel);
+  }
   ByteSpan stamp() const { return stamp_; }
   // What its messages add to header().ids, and where that chain then ends.
   // The records can be larger than the entry, so they are hashed anew at each call.
@@ -155,7 +183,8 @@ class Entry {
   bool follows(const Entry* previous) const;
 
  private:
-  Entry() = default;
+  // Sets ids_after_.
+  void chain_ids(std::vector<IdRecord>* records) const;
 
   // What the signature is over: the digest before the stretch, and then each entry's content hash.
   ByteSpan signed_digests() const { return stretch_.empty() ? ByteSpan(alone_) : stretch_; }

@@ -1,5 +1,6 @@
 #include "wire/id_chain.h"
 
+#include "base/limits.h"
 #include "wire/codec.h"
 #include "wire/hash.h"
 
@@ -16,18 +17,15 @@ ShortDigest short_digest(ByteSpan bytes) {
 }  // namespace
 
 ShortDigest hash_publish_id(std::string_view topic, std::string_view id) {
-  Bytes bytes;
-  bytes.reserve(2 * sizeof(uint32_t) + topic.size() + id.size());
-  Writer{bytes}(topic, id);
-  return short_digest(bytes);
+  constexpr size_t kMostBytes = 2 * sizeof(uint32_t) + kMaxTopicBytes + kMaxPublishIdBytes;
+  return short_digest(FixedBuffer<kMostBytes>(topic, id).bytes());
 }
 
 ShortDigest IdRecord::digest() const {
-  Bytes bytes;
-  bytes.reserve(sizeof(IdRecord));
-  Writer out(bytes);
+  FixedBuffer<sizeof(IdRecord)> buffer;
+  BasicWriter out(buffer);
   id_record_fields(out, *this);
-  return short_digest(bytes);
+  return short_digest(buffer.bytes());
 }
 
 IdRecord IdChain::extend(Seq seq, const ShortDigest& id) {

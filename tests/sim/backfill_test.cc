@@ -201,7 +201,7 @@ struct BackfillTest : testing::Test {
 TEST_F(BackfillTest, TakesOnlyTheBytesThatTheNextEntryNames) {
   reply(0, node.seal(nullptr, 9)->bytes());  // with the controller's own signature
   Bytes altered(first->bytes().begin(), first->bytes().end());
-  altered[first->messages()[0].data.stored.data() - first->bytes().data()] ^= 1;
+  altered[(*first->messages().begin()).data.stored.data() - first->bytes().data()] ^= 1;
   reply(1, altered);
   EXPECT_THAT(holes(), ElementsAre(open));
   reply(2, first->bytes());
