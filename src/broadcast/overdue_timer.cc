@@ -9,9 +9,12 @@ namespace toruscast {
 // The timeout halves in kLongestTimeout, which just undoes one doubling in that time.
 void OverdueTimer::watch(Index index, Duration shortest_timeout, Time now) {
   if (watched_ || has_fired_) return;
-  const double halvings = std::chrono::duration<double>(now - since_) / kLongestTimeout;
-  timeout_ = std::max(std::min(shortest_timeout, kLongestTimeout),
-                      duration_cast<Duration>(timeout_ * std::exp2(-halvings)));
+  const Duration shortest = std::min(shortest_timeout, kLongestTimeout);
+  if (timeout_ > shortest) {
+    const double halvings = std::chrono::duration<double>(now - since_) / kLongestTimeout;
+    timeout_ = duration_cast<Duration>(timeout_ * std::exp2(-halvings));
+  }
+  timeout_ = std::max(shortest, timeout_);
   since_ = now;
   deadline_ = now + timeout_;
   watched_ = index;

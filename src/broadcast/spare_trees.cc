@@ -22,7 +22,7 @@ constexpr Duration kOnSparesFor = 1s;
 }  // namespace
 
 SpareTrees::SpareTrees(Context& context, const Controller& controller, const TreeFamily& own)
-    : context_(context), source_(controller.source), own_(own), timers_(context.ports.size()) {
+    : context_(context), source_(controller.source), own_(own) {
   const std::vector<NodeId> roots = family_roots(context.settings.shape, controller.node);
   for (Family family = kOwnFamily + 1; family.value < roots.size(); ++family) {
     families_.emplace_back(context, source_, family, roots[family.value]);
@@ -100,7 +100,8 @@ Time SpareTrees::open_lanes(Time not_before, Time now) {
 
   Time wake = Time::max();
   const bool waits_for_disk = context_.store.congested(source_);
-  for (OverdueTimer& timer : timers_) {
+  for (Port port : context_.ports) {
+    OverdueTimer& timer = timers_[port.value];
     if (waits_for_disk) timer.stop();
     if (now >= next_probe_) timer.hasten(kLongWait);
     if (const auto overdue = now < not_before ? std::nullopt : timer.fire(now)) {

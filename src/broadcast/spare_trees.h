@@ -50,7 +50,7 @@ class SpareTrees {
   Time lately_until_;
   Time next_probe_;
   // One for the copies that come on each port, so that a liar can make only its own slower.
-  std::vector<OverdueTimer> timers_;
+  std::array<OverdueTimer, kMaxLinks> timers_;
 };
 
 }  // namespace toruscast

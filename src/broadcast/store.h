@@ -91,6 +91,9 @@ class Store {
   // node's own source and for the neighbouring controllers.
   virtual IdHistory& id_history(Source) = 0;
 
+  // A hint that this source is about to be asked for and appended to.
+  virtual void prefetch(Source) const {}
+
   virtual Lsn written() const = 0;
   virtual Lsn durable() const = 0;
   // This source has used up its share of what may wait for the disk, so nothing more of it should

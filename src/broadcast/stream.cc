@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace toruscast {
 
 Stream::Stream(Context& context, const Controller& controller, StreamAgenda& agenda, Time now)
@@ -9,14 +11,13 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
       agenda_(agenda),
       controller_(controller),
       source_(controller.source),
-      source_port_(context.settings.port_to(controller.node)),
       own_(context, source(), kOwnFamily, controller.node, context.settings.least_lane_bytes()),
       spares_(context, controller, own_),
-      heads_(context.settings),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
-      backfill_(context, source(), routes(), is_own()),
-      started_(now) {
+      started_(now),
+      heads_(context.settings),
+      backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
 }
@@ -26,7 +27,7 @@ void Stream::link_down(Port port) {
   advertised_[port.value] = {};
   backfill_.link_down(port);
   // A dead source's last word stays true.
-  if (port != source_port_) heads_.forget(routes().in[port.value]);
+  if (port != source_port()) heads_.forget(routes().in[port.value]);
   spares_.link_down(port);
   for (const SpareFamily& spare : spares_.families()) {
     heads_.hear(spare.trees().id(), spare.trees().routes().in[port.value], {});
@@ -34,7 +35,18 @@ void Stream::link_down(Port port) {
   stir();
 }
 
+// At the first frame that will make for a step.
+void Stream::prefetch() const {
+  if (agenda_.counted) return;
+  toruscast::prefetch(this, reinterpret_cast<const char*>(&heads_) + 128);
+  own_.tally().prefetch();
+  toruscast::prefetch(controller_);
+  if (previous_) toruscast::prefetch(*previous_);
+  context_.store.prefetch(source_);
+}
+
 void Stream::receive(Port port, const Copy& copy) {
+  if (copy.index >= next()) prefetch();
   ++context_.port_status[port.value].copies;
   agenda_.counted |=
       copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
@@ -48,6 +60,7 @@ void Stream::receive(Port port, const Window& window) {
     spares_.receive(port, window);
     return stir();
   }
+  prefetch();
   ChildProgress& child = own_.relay().child(port);
   const std::pair before(child.is_open(), child.wants_shards());
   child.move_window(window);
@@ -57,7 +70,7 @@ void Stream::receive(Port port, const Window& window) {
 
 void Stream::receive(Port port, const RangeAdvert& extent) {
   const Index start = heads_.start(routes().in[port.value]);
-  if (port == source_port_) {
+  if (port == source_port()) {
     source_range_ = extent;
     source_range_->hearsay = 0;  // or it could have all six trees count as silent
   } else {
@@ -69,7 +82,7 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
     heads_.hear(trees.id(), trees.routes().in[port.value], extent.spares[trees.id().value - 1]);
   }
   agenda_.counted = true;
-  agenda_.stirred |= port == source_port_ || start != heads_.start(routes().in[port.value]);
+  agenda_.stirred |= port == source_port() || start != heads_.start(routes().in[port.value]);
 }
 
 void Stream::receive(Port port, const BackfillRequest& request) {
@@ -168,13 +181,13 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   spares_.decided(*entry, by, now - parity_.starved_since().value_or(now), now);
   parity_.decided(entry->index(), silent_data, false_data, now);
   context_.traffic.add(entry->bytes().size(), now);
-  if (source_port_) compare_with_staged(*entry);
+  if (source_port()) compare_with_staged(*entry);
   context_.store.append(entry);
   follow_store();
 }
 
 EntryPtr Stream::staged_next() const {
-  if (!source_port_) return nullptr;
+  if (!source_port()) return nullptr;
   const auto& staged = context_.store.staged(source());
   return staged.empty() ? nullptr : staged.front().entry;
 }

@@ -30,6 +30,7 @@ class Stream {
 
   const Controller& controller() const { return controller_; }
   Source source() const { return source_; }
+  std::optional<Port> source_port() const { return own_.root_port(); }  // if it is a neighbour
   Index next() const { return own_.tally().next(); }
   // The decided entry before next(). Null at the start of the stream, and after a gap.
   const EntryPtr& previous() const { return previous_; }
@@ -85,8 +86,9 @@ class Stream {
 
  private:
   bool is_own() const { return controller_.node == context_.settings.self; }
-  Tree source_tree() const { return routes().in[source_port_->value]; }
+  Tree source_tree() const { return routes().in[source_port()->value]; }
   const Routes& routes() const { return own_.routes(); }
+  void prefetch() const;
   EntryPtr decide_by(TreeFamily& family);
   Result<> check(const Entry& entry);
   EntryPtr staged_next() const;
@@ -111,30 +113,19 @@ class Stream {
   bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;
 
+  // Every entry touches the members from here to the start of `heads_`, so prefetch() asks for them.
   Context& context_;
   StreamAgenda& agenda_;
   const Controller& controller_;
   const Source source_;
-  const std::optional<Port> source_port_;  // if the source is a neighbour
   TreeFamily own_;
   ParityDemand parity_;
   SpareTrees spares_;
-  HeadTracker heads_;
   SourceLimiter limiter_;
-  Backfill backfill_;
   EntryPtr previous_;
   VerifiedSeal verified_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
 
-  struct Advertised {
-    RangeAdvert extent{.hearsay = HeadTracker::kUnknown};
-    struct {
-      int change = 0;  // the first, of the hearsay in the source's own tree
-      int spare_changes = 0;
-    } since_tick;
-    uint64_t hearsay_version = 0;  // when it last looked
-  };
-  std::array<Advertised, kMaxLinks> advertised_;  // by port
   bool window_open_ = true;
   // The last entry had come whole from the controller, so the next will probably need no shards.
   bool had_it_staged_ = false;
@@ -148,8 +139,20 @@ class Stream {
   bool behind_retention_ = false;
   bool may_skip_ = false;
   std::string objection_;  // to the majority's entry at next()
-  std::string alarm_;
   StreamStats stats_;
+  HeadTracker heads_;
+
+  struct Advertised {
+    RangeAdvert extent{.hearsay = HeadTracker::kUnknown};
+    struct {
+      int change = 0;  // the first, of the hearsay in the source's own tree
+      int spare_changes = 0;
+    } since_tick;
+    uint64_t hearsay_version = 0;  // when it last looked
+  };
+  std::array<Advertised, kMaxLinks> advertised_;  // by port
+  Backfill backfill_;
+  std::string alarm_;
 };
 
 }  // namespace toruscast

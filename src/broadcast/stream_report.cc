@@ -159,7 +159,7 @@ void Stream::weigh_source_range(Time now) {
 }
 
 void Stream::track_head(Time now) {
-  if (source_port_) weigh_source_range(now);
+  if (source_port()) weigh_source_range(now);
 
   if (!waiting_since_ && window_open_ && (heads_.head() >= next() || !own_.tally().empty())) {
     waiting_since_ = now;

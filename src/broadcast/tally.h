@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "wire/erasure_coder.h"
 #include "wire/frames.h"
 
@@ -73,6 +74,7 @@ class Tally {
   // Whether the tree's last copy to be judged was false. Its shards are then tried last.
   void suspect(Tree tree, bool was_false) { suspects_[tree.value] = was_false; }
 
+  void prefetch() const { toruscast::prefetch(votes_.data(), votes_.data() + std::min<size_t>(votes_.capacity(), 8)); }
   bool empty() const { return votes_.empty(); }
   size_t open_tallies() const;
   // What the votes count for in their lanes, which is at least the memory that they take.

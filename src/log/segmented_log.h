@@ -2,6 +2,7 @@
 // and chores for a SegmentManager.
 #pragma once
 
+#include "base/prefetch.h"
 #include "log/backlog.h"
 #include "log/entry_cache.h"
 #include "log/id_snapshots.h"
@@ -47,6 +48,8 @@ class SegmentedLog final : public Log {
   void stage(StagedEntry staged) override;
 
   IdHistory& id_history(Source source) override { return ids_.history(source); }
+
+  void prefetch(Source source) const override { toruscast::prefetch(stream(source)); }
 
   Lsn written() const override { return written_; }
   Lsn durable() const override { return durable_; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/source_map.h"
 #include "broadcast/window_allocator.h"
 #include "consensus/acceptor.h"
 #include "consensus/id_sync.h"
@@ -44,9 +45,9 @@ struct Node::Parts {
   bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
   Context context;
-  std::vector<Source> sources;                                 // in order
-  std::vector<StreamAgenda> agendas;                           // by source
-  std::vector<std::unique_ptr<Stream>> streams;                // by source
+  std::vector<StreamAgenda> agendas;  // in the order of `streams`
+  SourceMap<std::optional<Stream>> streams_by_source;
+  std::vector<Stream*> streams;  // in the order of their sources
   std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
   std::unique_ptr<Proposer> proposer;                          // if this node is one
   std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
@@ -72,6 +73,7 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
              context.settings.tally_bytes / context.ports.size(), now),
       next_tick(now),
       wake_at(now) {
+  std::vector<Source> sources;
   for (const Controller& controller : context.settings.controllers)
     sources.push_back(controller.source);
   std::ranges::sort(sources);
@@ -79,8 +81,9 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
   streams.resize(sources.size());
   for (const Controller& controller : context.settings.controllers) {
     const size_t place = std::ranges::lower_bound(sources, controller.source) - sources.begin();
-    streams[place] = std::make_unique<Stream>(context, controller, agendas[place], now);
-    Stream& stream = *streams[place];
+    Stream& stream =
+        streams_by_source[controller.source].emplace(context, controller, agendas[place], now);
+    streams[place] = &stream;
     if (controller.node == context.settings.self) {
       proposer = std::make_unique<Proposer>(context, stream, now);
     } else if (const auto port = context.settings.port_to(controller.node)) {
@@ -93,9 +96,8 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
 }
 
 Stream* Node::Parts::find(Source source) {
-  const auto found = std::ranges::lower_bound(sources, source);
-  return found != sources.end() && *found == source ? streams[found - sources.begin()].get()
-                                                    : nullptr;
+  std::optional<Stream>* found = streams_by_source.find(source);
+  return found ? &**found : nullptr;
 }
 
 template <class Kind>
@@ -280,7 +282,7 @@ void Node::relay(Time now) {
   }
   for (size_t i = 0; i < parts.streams.size(); ++i) {
     const size_t place = (parts.turn + i) % parts.streams.size();
-    if (parts.agendas[place].counted) parts.active.push_back(parts.streams[place].get());
+    if (parts.agendas[place].counted) parts.active.push_back(parts.streams[place]);
   }
   parts.send_rounds();
 }
