@@ -85,6 +85,17 @@ Time Acceptor::step() {
   return voted ? context_.now : wake;
 }
 
+Time Acceptor::idle_until() const {
+  if (!leader_ || !leader_->proposals.empty() || !leader_->unsynced.empty() ||
+      !leader_->queries.empty() || leader_->lock || candidate_.fetch || !context_.can_send(port_) ||
+      store_.durable_next(source_) != stream_.next() ||
+      (log_.highest() && log_.highest()->entry.index >= stream_.next())) {
+    return Time::min();
+  }
+  const Time progress_at = leader_->told_at + kProgressDelay;
+  return std::min(termination_.gossip_at(), progress_at > context_.now ? progress_at : Time::max());
+}
+
 void Acceptor::follow_leader() {
   auto& proposals = leader_->proposals;
   for (; !proposals.empty() && proposals.front()->index() < stream_.next(); proposals.pop_front()) {

@@ -27,6 +27,9 @@ class Acceptor {
 
   // Call it before the stream decides, and after. Returns when to call it again.
   Time step();
+  // Just after a step: until when another would do nothing, unless a frame comes for this acceptor,
+  // its link falls, or its stream takes a step.
+  Time idle_until() const;
   // The part of a step that puts committed entries into the tree. True if any vote is new.
   bool cast_votes() { return log_.cast_votes(); }
 

@@ -17,6 +17,7 @@ class Termination {
   void receive(Port via, const Detour& detour);
   // Returns when to call it again.
   Time step(bool has_leader);
+  Time gossip_at() const { return gossip_at_; }
 
  private:
   void receive(const Certificate& certificate);

@@ -36,6 +36,7 @@ struct Node::Parts {
   template <class Kind>
   bool route(Port port, const Kind& frame);
   bool route_detour(Port port, const Detour& detour);
+  Acceptor* wake_acceptor(Port port);
   Time step_acceptors();
   Time step_streams(Time now);
   void send_rounds();
@@ -49,6 +50,7 @@ struct Node::Parts {
   SourceMap<std::optional<Stream>> streams_by_source;
   std::vector<Stream*> streams;  // in the order of their sources
   std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
+  std::array<Time, kMaxLinks> acceptors_idle_until{};  // so that the idle are not even touched
   std::unique_ptr<Proposer> proposer;                          // if this node is one
   std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
 
@@ -110,8 +112,9 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     // While a controller is being added, a neighbour may ask for a source before this node has it.
     return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest>;
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
-    if (acceptors[port.value]) acceptors[port.value]->receive(frame);
-    return acceptors[port.value] != nullptr;
+    Acceptor* acceptor = wake_acceptor(port);
+    if (acceptor) acceptor->receive(frame);
+    return acceptor != nullptr;
   } else if constexpr (Receives<Recovery, Kind> || Receives<Replicator, Kind>) {
     if (!proposer) return false;
     if constexpr (Receives<Recovery, Kind>) {
@@ -139,14 +142,23 @@ bool Node::Parts::route_detour(Port port, const Detour& detour) {
   if (settings.shape.neighbour(controller.node, detour.to) != settings.self) {
     return forward(context, controller, port, detour);
   }
-  acceptors[settings.port_to(controller.node)->value]->termination().receive(port, detour);
+  wake_acceptor(*stream->source_port())->termination().receive(port, detour);
   return true;
+}
+
+// Null if there is no controller on this port.
+Acceptor* Node::Parts::wake_acceptor(Port port) {
+  acceptors_idle_until[port.value] = Time::min();
+  return acceptors[port.value].get();
 }
 
 Time Node::Parts::step_acceptors() {
   Time wake = Time::max();
-  for (auto& acceptor : acceptors) {
-    if (acceptor) wake = std::min(wake, acceptor->step());
+  for (Port port : context.ports) {
+    Acceptor* acceptor = acceptors[port.value].get();
+    if (!acceptor || context.now < acceptors_idle_until[port.value]) continue;
+    wake = std::min(wake, acceptor->step());
+    acceptors_idle_until[port.value] = acceptor->idle_until();
   }
   bound_tallies();
   return wake;
@@ -190,6 +202,7 @@ Time Node::Parts::step_streams(Time now) {
     share_lanes(place, now);
     stream.report(now, tick);
     active.push_back(&stream);
+    if (const auto port = stream.source_port()) wake_acceptor(*port);
   }
   ++turn;
   send_rounds();
@@ -229,7 +242,7 @@ void Node::link_up(Port port) {
 void Node::link_down(Port port) {
   parts_->context.port_status[port.value].up = false;
   for (auto& stream : parts_->streams) stream->link_down(port);
-  if (auto& acceptor = parts_->acceptors[port.value]) acceptor->link_down();
+  if (Acceptor* acceptor = parts_->wake_acceptor(port)) acceptor->link_down();
   if (parts_->proposer) parts_->proposer->link_down(port);
   for (IdSync& sync : parts_->id_syncs) sync.link_down(port);
 }
@@ -277,8 +290,9 @@ bool Node::force_recovery() {
 void Node::relay(Time now) {
   Parts& parts = *parts_;
   parts.context.now = now;
-  for (auto& acceptor : parts.acceptors) {
-    if (acceptor) acceptor->cast_votes();
+  for (Port port : parts.context.ports) {
+    Acceptor* acceptor = parts.acceptors[port.value].get();
+    if (acceptor && now >= parts.acceptors_idle_until[port.value]) acceptor->cast_votes();
   }
   for (size_t i = 0; i < parts.streams.size(); ++i) {
     const size_t place = (parts.turn + i) % parts.streams.size();
