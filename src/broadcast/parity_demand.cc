@@ -48,8 +48,14 @@ Time ParityDemand::update(bool is_starved, Index voted, Duration timeout, Time n
   return Time::max();
 }
 
-void ParityDemand::settle(Tree tree, Time now) {
-  if (std::exchange(owed_[tree.value], {}).since < now - timeout_) last_needed_ = now;
+void ParityDemand::note_window(Tree tree, Index next, Time now) {
+  Owed& owed = owed_[tree.value];
+  if (owed.index < next && owed.since >= now - timeout_) owed.passed = true;
+}
+
+void ParityDemand::settle(Tree tree, Index index, Time now) {
+  const Owed owed = std::exchange(owed_[tree.value], {});
+  if ((!owed.passed || index == owed.index) && owed.since < now - timeout_) last_needed_ = now;
 }
 
 // Parity goes only at a decision, so it is still there for the next entry of a quiet source.
@@ -59,12 +65,15 @@ void ParityDemand::decided(Index index, TreeSet silent, bool any_false, Time now
   if (!needed_) return;
 
   if (any_false || was_starved_for_long) last_needed_ = now;
+  bool is_in_doubt = false;
   for (size_t tree = 0; tree < kMaxLinks; ++tree) {
     Owed& owed = owed_[tree];
-    if (owed.since < now - timeout_) last_needed_ = now;
-    if (silent[tree] && owed.since == Time::max()) owed = {index, now};
+    const bool is_overdue = owed.since < now - timeout_;
+    is_in_doubt = is_in_doubt || is_overdue;
+    if (is_overdue && (!owed.passed || index > owed.index + 1)) last_needed_ = now;
+    if (silent[tree] && owed.since == Time::max()) owed = {index, now, false};
   }
-  needed_ = now < last_needed_ + hold_;
+  needed_ = is_in_doubt || now < last_needed_ + hold_;
 }
 
 Duration ParityTimeout::mean_at(Time now) const {

@@ -26,8 +26,10 @@ class ParityDemand {
 
   // A data tree's copy has come, even if too late to count.
   void note_copy(Tree tree, Index index, Time now) {
-    if (needed_ && index >= owed_[tree.value].index) settle(tree, now);
+    if (needed_ && index >= owed_[tree.value].index) settle(tree, index, now);
   }
+  // The tree's parent has been told that the window begins at `next`.
+  void note_window(Tree tree, Index next, Time now);
   // The entry has been decided. These data trees had sent nothing for it yet, and `any_false` says
   // that one had sent something else.
   void decided(Index index, TreeSet silent, bool any_false, Time now);
@@ -37,9 +39,12 @@ class ParityDemand {
   struct Owed {
     Index index;
     Time since = Time::max();
+    // The window passed it before it was late, so the parent may have left it out. The tree's copy
+    // of the next entry then does instead, however long that is in coming.
+    bool passed = false;
   };
 
-  void settle(Tree tree, Time now);
+  void settle(Tree tree, Index index, Time now);
 
   bool needed_ = false;
   std::optional<Time> starved_since_;

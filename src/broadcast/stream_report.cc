@@ -51,9 +51,11 @@ void Stream::report(Time now, bool tick) {
 // A parent that has trimmed the start of the window can send nothing, and hears as soon as it can
 // help again.
 void Stream::report_windows(Port port, bool tick) {
-  const Index start = heads_.start(routes().in[port.value]);
+  const Tree tree = routes().in[port.value];
+  const Index start = heads_.start(tree);
   const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
   if (has_room(port)) agenda_.news_for_tick |= !own_.report_window(port, urgent);
+  if (parity_.is_needed()) parity_.note_window(tree, own_.reported_next(port), context_.now);
   for (SpareFamily* spare : spares_.active()) {
     if (has_room(port)) agenda_.news_for_tick |= !spare->report_window(port, urgent);
   }

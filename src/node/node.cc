@@ -48,10 +48,10 @@ struct Node::Parts {
   Context context;
   std::vector<StreamAgenda> agendas;  // in the order of `streams`
   SourceMap<std::optional<Stream>> streams_by_source;
-  std::vector<Stream*> streams;  // in the order of their sources
+  std::vector<Stream*> streams;                                // in the order of their sources
   std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
   std::array<Time, kMaxLinks> acceptors_idle_until{};  // so that the idle are not even touched
-  std::unique_ptr<Proposer> proposer;                          // if this node is one
+  std::unique_ptr<Proposer> proposer;                  // if this node is one
   std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
 
   WindowAllocator shares;  // in the order of `streams`

@@ -68,7 +68,7 @@ BUGS = {
         ("broadcast/parity_demand.cc", "  needed_ = true;", ""),
     ],
     "parity-goes-although-a-tree-is-silent": [
-        ("broadcast/parity_demand.cc", "if (owed.since < now - timeout_) last_needed_ = now;", ""),
+        ("broadcast/parity_demand.cc", "is_overdue = owed.since < now - timeout_;", "is_overdue = false;"),
     ],
     "a-request-for-parity-is-not-passed-up": [
         ("broadcast/relay.cc", "&& child(port).wants_shards();", "&& false;"),
