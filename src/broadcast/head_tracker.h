@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "broadcast/settings.h"
 #include "wire/frames.h"
@@ -25,6 +26,7 @@ class HeadTracker {
   static constexpr uint8_t kUnknown = 32;
 
   explicit HeadTracker(const Settings& settings);
+  void prefetch() const { toruscast::prefetch(this, &ceilings_); }
 
   void hear(Tree tree, const RangeAdvert& extent);
   void forget(Tree tree);

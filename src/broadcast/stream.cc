@@ -38,7 +38,8 @@ void Stream::link_down(Port port) {
 // At the first frame that will make for a step.
 void Stream::prefetch() const {
   if (agenda_.counted) return;
-  toruscast::prefetch(this, reinterpret_cast<const char*>(&heads_) + 128);
+  toruscast::prefetch(this, &heads_);
+  heads_.prefetch();
   own_.tally().prefetch();
   toruscast::prefetch(controller_);
   if (previous_) toruscast::prefetch(*previous_);

@@ -113,7 +113,7 @@ class Stream {
   bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;
 
-  // Every entry touches the members from here to the start of `heads_`, so prefetch() asks for
+  // Every entry touches the members from here to `heads_`, so prefetch() asks for
   // them.
   Context& context_;
   StreamAgenda& agenda_;

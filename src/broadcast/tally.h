@@ -74,8 +74,9 @@ class Tally {
   // Whether the tree's last copy to be judged was false. Its shards are then tried last.
   void suspect(Tree tree, bool was_false) { suspects_[tree.value] = was_false; }
 
+  // The places of the next entry's votes.
   void prefetch() const {
-    toruscast::prefetch(votes_.data(), votes_.data() + std::min<size_t>(votes_.capacity(), 8));
+    toruscast::prefetch(votes_.data(), votes_.data() + std::min(votes_.capacity(), kMaxLinks));
   }
   bool empty() const { return votes_.empty(); }
   size_t open_tallies() const;

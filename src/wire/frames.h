@@ -25,7 +25,7 @@ struct Copy {
   auto fields() { return std::tie(source, family, index, digest, entry_bytes, shard); }
 };
 
-// Child to parent: send me entries from `next` on, up to `lane_bytes` of shards. 0 closes it.
+// Child to parent: send me entries from `next` on, up to `lane_bytes` by lane_cost(). 0 closes it.
 struct Window {
   Source source;
   Index next;
