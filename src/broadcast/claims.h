@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
 
 #include "base/limits.h"
 
@@ -17,10 +16,15 @@ class Claims {
 
   // The highest value that `count` of the claims reach, or zero if there are too few. With one
   // more than the fault budget, an honest claim is at least as high.
-  T reached_by(size_t count) {
-    if (count > size_) return T{};
-    std::sort(claims_.begin(), claims_.begin() + size_, std::greater<>());
-    return claims_[count - 1];
+  // For so few, counting is quicker than sorting, whose branches cannot be predicted.
+  T reached_by(size_t count) const {
+    T highest{};
+    for (size_t i = 0; i < size_; ++i) {
+      size_t reaching = 0;
+      for (size_t j = 0; j < size_; ++j) reaching += claims_[j] >= claims_[i];
+      highest = std::max(highest, reaching >= count ? claims_[i] : T{});
+    }
+    return highest;
   }
 
  private:

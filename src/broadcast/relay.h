@@ -35,6 +35,7 @@ class Relay {
   // Adds to what may be read and passed on.
   void earn(const Entry& decided);
 
+  bool has_news_for(Port port, const Tally& tally) const;
   // Sends at most one frame to each child, so that sources take turns on a link. False if it
   // sent nothing.
   bool send_round(const Tally& tally);
@@ -42,7 +43,6 @@ class Relay {
   bool is_blocked() const { return blocked_; }
 
  private:
-  bool has_news_for(Port port, const Tally& tally) const;
   bool can_afford(Port port, const Tally& tally);
   bool is_at_hand(Port port, const Tally& tally);
   bool may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const;

@@ -55,21 +55,23 @@ void Stream::receive(Port port, const Copy& copy) {
     parity_.note_copy(routes().in[port.value], copy.index, context_.now);
 }
 
-// Most windows only move on, and most extents only name a new head. Those take a short step.
+// Most windows only move on, past all that there is to send, and take no step. Most extents only
+// name a new head, and take a short one.
 void Stream::receive(Port port, const Window& window) {
   if (window.family != kOwnFamily) {
     spares_.receive(port, window);
     return stir();
   }
-  prefetch();
   ChildProgress& child = own_.relay().child(port);
   const std::pair before(child.is_open(), child.wants_shards());
   child.move_window(window);
-  agenda_.counted = true;
+  agenda_.counted |= own_.relay().has_news_for(port, own_.tally());
+  agenda_.news_for_tick = true;  // the child's extent depends on where it waits
   agenda_.stirred |= before != std::pair(child.is_open(), child.wants_shards());
 }
 
 void Stream::receive(Port port, const RangeAdvert& extent) {
+  prefetch();
   const Index start = heads_.start(routes().in[port.value]);
   if (port == source_port()) {
     source_range_ = extent;
