@@ -77,7 +77,7 @@ struct Settings {
   std::vector<Controller> controllers;
   // All undecided copies together. WindowAllocator divides it among the sources' own trees, and the
   // spares use what those leave empty.
-  size_t tally_bytes = 16 * MiB;
+  size_t tally_bytes = 12 * MiB;
   // How much of the log one neighbour may have read out at full speed: enough for all of it, twice.
   uint64_t replay_bytes = 16384 * MiB;
   // While it delivers more than this, a node takes parity shards only where it needs them.

@@ -13,7 +13,7 @@
 namespace toruscast {
 
 // Of `memory_bytes`, the part for all but the tallies: the program, its links, log and clients.
-constexpr uint64_t kFixedMemoryBytes = 48 * MiB;
+constexpr uint64_t kFixedMemoryBytes = 52 * MiB;
 constexpr uint64_t kMinMemoryBytes = kFixedMemoryBytes + 1 * MiB;
 
 struct ControllerConfig {

@@ -150,7 +150,7 @@ TEST(Config, SaysWhatToChangeInABadValue) {
       {"signing_key_file = \"key\"\n" + kRing, "is for controllers"},
       {"fault_budget = 1\n" + kRing, "`fault_budget` can be at most 0"},
       {"socket_mode = 660\n" + kRing, "such as 0o660"},
-      {"memory_bytes = 64\n" + kRing, "`memory_bytes` must be a whole number, 51380224 or more"},
+      {"memory_bytes = 64\n" + kRing, "`memory_bytes` must be a whole number, 55574528 or more"},
       {"skip_gaps = \"yes\"\n" + kRing, "must be true or false"},
       {kRing + "max_entries_per_s = 0", "`controller.max_entries_per_s` must be a whole number"},
       {"log = 1\n" + kRing, "must be a table, headed [log]"},

@@ -41,7 +41,7 @@ TEST_F(Provision, GivesEveryNodeWhatItNeedsToStart) {
     const Settings settings = make_settings(config(node)).value();
     EXPECT_EQ(settings.signer != nullptr, node == 0 || node == 4);
     EXPECT_EQ(settings.fault_budget, 1);
-    EXPECT_EQ(settings.tally_bytes, 52 * MiB);
+    EXPECT_EQ(settings.tally_bytes, 48 * MiB);
     EXPECT_EQ(make_mesh_options(config(node)).value().listen, fmt::format("host{}:7400", node));
   }
 }

@@ -16,9 +16,9 @@ size_t total_mib_at(NodeId self) {
 
 // A change to any bound belongs in that document too.
 TEST(MemoryBounds, AddUpToWhatDocsMemorySays) {
-  EXPECT_EQ(total_mib_at(NodeId(2)), 101u);  // a relay
-  EXPECT_EQ(total_mib_at(NodeId(1)), 126u);  // a controller's neighbour
-  EXPECT_EQ(total_mib_at(NodeId(0)), 150u);  // a controller
+  EXPECT_EQ(total_mib_at(NodeId(2)), 97u);  // a relay
+  EXPECT_EQ(total_mib_at(NodeId(1)), 122u);  // a controller's neighbour
+  EXPECT_EQ(total_mib_at(NodeId(0)), 146u);  // a controller
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ from evidence import BOUND_S, CALM_MESSAGES, by_node, deliveries, during, first_
 
 STALL_S = 3  # A node waits at most 2 s before it turns to the spares, and the lab calls a further second a stall.
 DETOUR_S = 0.2  # A slow box delays each way in and out by this much, so no message can have crossed it in that time.
-SET_ASIDE_BYTES = 48 << 20  # of memory_bytes, for all but the tallies
+SET_ASIDE_BYTES = 52 << 20  # of memory_bytes, for all but the tallies
 SPARE_RESERVE_BYTES = 512 << 10
 
 
