@@ -67,6 +67,14 @@ Result<> SegmentedLog::start(const Listing& listing, WallTime now) {
   for (auto& [source, stream] : streams_) stream.delivered = stream.frontier();
   grown_bytes_ = writer_->grown_bytes();
   kept_bytes_ = manager_->bytes();
+
+  // Damage may have taken pages of the index, and their slots must leave memory before it is
+  // needed.
+  for (const auto& [source, stream] : streams_) page_out_index(source);
+  if (pages_out_.empty()) return {};
+  std::unique_ptr<Commit> commit = begin_commit(now);
+  TRY(commit->run());
+  finish_commit(std::move(commit));
   return {};
 }
 
@@ -152,6 +160,9 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   frontiers_.clear();
   durable_ = finished.written;
   cache_.evict(durable_);
+  for (; !pages_out_.empty() && pages_out_.front().written <= durable_; pages_out_.pop_front()) {
+    streams_[pages_out_.front().source].held().release(pages_out_.front().first);
+  }
   finish_restorations();
   if (finished.begins) {
     carried_.clear();

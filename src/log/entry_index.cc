@@ -1,6 +1,7 @@
 #include "log/entry_index.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/limits.h"
 
@@ -15,56 +16,85 @@ constexpr size_t kNearSlots = 8;
 
 }  // namespace
 
+ByteSpan EntryIndex::Run::slot_bytes() const {
+  return {reinterpret_cast<const uint8_t*>(slots.data()), slots.size() * sizeof(Slot)};
+}
+
+bool EntryIndex::Run::can_take(const Run& next) const {
+  return end() == next.first && end_seq() == next.first_seq && segment == next.segment &&
+         !has_page() && !next.has_page() && entries + next.entries <= kMaxRunEntries &&
+         messages + next.messages < kMaxRunMessages;
+}
+
+void EntryIndex::Run::push(Slot slot, uint32_t count) {
+  ++entries;
+  slot.messages = messages += count;
+  slots.push_back(slot);
+}
+
 void EntryIndex::add(const EntryLabel& label, Location location) {
   const auto after = label.index > highest() ? runs_.cend() : run_for(label.index);
   if (after != runs_.end() && after->first <= label.index) return;
 
-  Run* run = after == runs_.begin() ? nullptr : &runs_[after - runs_.cbegin() - 1];
-  const bool extends = run && run->end() == label.index && run->segment == location.segment &&
-                       run->end_seq() == label.first_seq &&
-                       run->slots.back().messages < kMaxRunMessages;
-  if (!extends) {
-    if (run) run->slots.shrink_to_fit();
-    run = &*runs_.insert(after, Run{label.index, label.first_seq, location.segment});
+  auto run = runs_.begin() + (after - runs_.cbegin());
+  if (run != runs_.begin() &&
+      std::prev(run)->can_take({label.index, label.first_seq, location.segment, 1, label.count})) {
+    --run;
+  } else {
+    if (run != runs_.begin()) std::prev(run)->slots.shrink_to_fit();
+    run = runs_.insert(run, Run{label.index, label.first_seq, location.segment});
   }
-  const uint32_t messages = static_cast<uint32_t>(label.first_seq - run->first_seq) + label.count;
   const uint32_t sectors = (location.max_bytes + kSectorBytes - 1) / kSectorBytes;
-  run->slots.push_back({location.offset, messages, sectors});
+  run->push({location.offset, 0, sectors}, label.count);
+  ++unpaged_slots_;
+
+  // A hole is filled backwards, a few entries at a time, and must not leave a run for each step.
+  const auto next = std::next(run);
+  if (next == runs_.end() || !run->can_take(*next)) return;
+  run->slots.reserve(run->entries + next->entries);
+  uint32_t before = 0;
+  for (const Slot slot : next->slots) {
+    run->push(slot, slot.messages - before);
+    before = slot.messages;
+  }
+  runs_.erase(next);
 }
 
 void EntryIndex::drop_before(Index index) {
-  runs_.erase(runs_.begin(), run_for(index));
-  if (runs_.empty() || runs_.front().first >= index) return;
-  Run& run = runs_.front();
-  const auto kept = run.slots.begin() + (index - run.first);
-  const uint32_t dropped_messages = std::prev(kept)->messages;
-  run.slots.erase(run.slots.begin(), kept);
-  for (Slot& slot : run.slots) slot.messages -= dropped_messages;
-  run.first = index;
-  run.first_seq = run.first_seq + dropped_messages;
+  for (; !runs_.empty() && runs_.front().first < index; runs_.pop_front()) {
+    Run& run = runs_.front();
+    if (!run.has_page()) unpaged_slots_ -= run.entries;
+    if (run.end() <= index || run.slots.empty()) continue;
+
+    const uint32_t dropped = index - run.first;
+    uint32_t before = run.slots[dropped - 1].messages;
+    Run rest{index, run.first_seq + before, run.segment};
+    for (const Slot slot : std::span(run.slots).subspan(dropped)) {
+      rest.push(slot, slot.messages - before);
+      before = slot.messages;
+    }
+    unpaged_slots_ += rest.entries;
+    run = std::move(rest);
+    return;
+  }
 }
 
 std::optional<Location> EntryIndex::find(Index index) const {
   const auto run = run_for(index);
-  if (run == runs_.end() || run->first > index) return {};
+  if (run == runs_.end() || run->first > index || run->slots.empty()) return {};
   const Slot& slot = run->slots[index - run->first];
   return Location{run->segment, slot.offset, slot.sectors * kSectorBytes};
 }
 
 std::optional<Index> EntryIndex::find(Seq seq) const {
-  // A reader that keeps up wants one of the last few slots, and a search would touch many others.
-  if (!runs_.empty() && seq >= runs_.back().first_seq) {
-    const Run& last = runs_.back();
-    if (seq >= last.end_seq()) return {};
-    const size_t stop = last.slots.size() - std::min(last.slots.size(), kNearSlots);
-    for (size_t slot = last.slots.size() - 1; slot > stop; --slot) {
-      if (last.slots[slot - 1].messages <= seq - last.first_seq) return last.first + slot;
-    }
-  }
-  auto run = std::ranges::partition_point(runs_, [&](const Run& r) { return r.end_seq() <= seq; });
-  while (run != runs_.end() && run->slots.back().messages == 0) ++run;
-  if (run == runs_.end()) return {};
+  const auto run = run_for(seq);
+  if (run == runs_.end() || run->slots.empty()) return {};
   const uint64_t before = std::max(seq, run->first_seq) - run->first_seq;
+  // A reader that keeps up wants one of the last few slots, and a search would touch many others.
+  const size_t stop = run->entries - std::min<size_t>(run->entries, kNearSlots);
+  for (size_t slot = run->entries - 1; slot > stop; --slot) {
+    if (run->slots[slot - 1].messages <= before) return run->first + slot;
+  }
   const auto slot =
       std::ranges::partition_point(run->slots, [&](Slot s) { return s.messages <= before; });
   return run->first + (slot - run->slots.begin());
@@ -89,8 +119,8 @@ Index EntryIndex::highest_in_segments_before(SegmentNumber segment) const {
 }
 
 Seq EntryIndex::last_seq_before(Index index) const {
-  auto run = run_for(index);
-  if (run != runs_.end() && run->first < index) {
+  const auto run = run_for(index);
+  if (run != runs_.end() && run->first < index && !run->slots.empty()) {
     return run->first_seq + run->slots[index - run->first - 1].messages - 1;
   }
   return run == runs_.begin() ? Seq() : std::prev(run)->end_seq() - 1;
@@ -99,10 +129,79 @@ Seq EntryIndex::last_seq_before(Index index) const {
 Seq EntryIndex::first_seq_from(Index index) const {
   const auto run = run_for(index);
   if (run == runs_.end()) return {};
-  return run->first < index ? last_seq_before(index) + 1 : run->first_seq;
+  return run->first < index && !run->slots.empty() ? last_seq_before(index) + 1 : run->first_seq;
 }
 
-std::deque<EntryIndex::Run>::const_iterator EntryIndex::run_for(Index index) const {
+void EntryIndex::page_out(const std::function<Location(Index, ByteSpan)>& write) {
+  for (auto run = runs_.begin(); unpaged_slots_ > kMaxUnpagedSlots / 2; ++run) {
+    if (run->has_page()) continue;
+    run->page = write(run->first, run->slot_bytes());
+    unpaged_slots_ -= run->entries;
+  }
+}
+
+void EntryIndex::release(Index first) {
+  Run* run = run_beginning_at(first);
+  if (run && run->has_page()) run->slots = std::vector<Slot>();
+}
+
+void EntryIndex::adopt(const IndexPage& page, Location location) {
+  Run* run = run_beginning_at(page.first);
+  if (!run || run->has_page() || !same_bytes(run->slot_bytes(), page.slots)) return;
+  run->page = location;
+  unpaged_slots_ -= run->entries;
+  release(page.first);
+}
+
+std::optional<Location> EntryIndex::missing_page(Index index) const {
+  const auto run = run_for(index);
+  if (run == runs_.end() || run->first > index || !run->slots.empty()) return {};
+  return run->page;
+}
+
+std::optional<Location> EntryIndex::missing_page(Seq seq) const {
+  const auto run = run_for(seq);
+  if (run == runs_.end() || !run->slots.empty()) return {};
+  return run->page;
+}
+
+bool EntryIndex::load(const IndexPage& page, Location location) {
+  Run* run = run_beginning_at(page.first);
+  if (!run || run->page != location || page.slots.size() != run->entries * sizeof(Slot)) {
+    return false;
+  }
+  if (loaded_.size() == kMaxLoadedPages) {
+    release(loaded_.front());
+    loaded_.erase(loaded_.begin());
+  }
+  loaded_.push_back(page.first);
+  run->slots.resize(run->entries);
+  std::memcpy(run->slots.data(), page.slots.data(), page.slots.size());
+  return true;
+}
+
+size_t EntryIndex::slots_in_memory() const {
+  size_t slots = 0;
+  for (const Run& run : runs_) slots += run.slots.capacity();
+  return slots;
+}
+
+EntryIndex::Run* EntryIndex::run_beginning_at(Index first) {
+  const auto run = run_for(first);
+  return run != runs_.end() && run->first == first ? &runs_[run - runs_.cbegin()] : nullptr;
+}
+
+EntryIndex::Runs::const_iterator EntryIndex::run_for(Seq seq) const {
+  // A reader that keeps up wants the last run.
+  if (!runs_.empty() && seq >= runs_.back().first_seq) {
+    return seq < runs_.back().end_seq() ? std::prev(runs_.end()) : runs_.end();
+  }
+  auto run = std::ranges::partition_point(runs_, [&](const Run& r) { return r.end_seq() <= seq; });
+  while (run != runs_.end() && run->messages == 0) ++run;
+  return run;
+}
+
+EntryIndex::Runs::const_iterator EntryIndex::run_for(Index index) const {
   // Nearly every question is about the newest entries.
   if (!runs_.empty() && index >= runs_.back().first) {
     return index < runs_.back().end() ? std::prev(runs_.end()) : runs_.end();

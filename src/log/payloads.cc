@@ -74,6 +74,18 @@ std::optional<StagedReference> parse_reference(ByteSpan payload) {
   return reference;
 }
 
+Record index_page_record(const IndexPage& page) {
+  return make_record(RecordType::kIndexPage, {}, page.source, page.first, page.slots);
+}
+
+std::optional<IndexPage> parse_index_page(ByteSpan payload) {
+  Reader in(payload);
+  IndexPage page;
+  in(page.source, page.first, page.slots);
+  if (!in.done()) return {};
+  return page;
+}
+
 Record acceptor_state_record(Source source, const AcceptorState& acceptor) {
   return make_record(RecordType::kAcceptorState, {}, source, acceptor.promised, acceptor.nonce,
                      acceptor.forgot, acceptor.bid);

@@ -31,6 +31,13 @@ struct StagedReference {
   uint32_t offset = 0;
 };
 
+// The slots of one run of an EntryIndex.
+struct IndexPage {
+  Source source;
+  Index first;
+  ByteSpan slots;
+};
+
 // The entries from `from` up to `to`, which an operator gave up.
 struct Skip {
   Index from;
@@ -56,6 +63,7 @@ using Checkpoint = std::vector<StreamCheckpoint>;
 Record decided_record(EntryPtr entry);
 Record staged_record(const StagedEntry& staged);
 Record reference_record(StagedReference reference);
+Record index_page_record(const IndexPage& page);
 Record acceptor_state_record(Source source, const AcceptorState& acceptor);
 Record skip_record(Source source, Skip skip);
 Record checkpoint_record(const Checkpoint& checkpoint);
@@ -63,6 +71,7 @@ Record checkpoint_record(const Checkpoint& checkpoint);
 std::optional<Decided> parse_decided(ByteSpan payload);
 std::optional<StagedEntry> parse_staged(ByteSpan payload);
 std::optional<StagedReference> parse_reference(ByteSpan payload);
+std::optional<IndexPage> parse_index_page(ByteSpan payload);
 std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan payload);
 std::optional<std::pair<Source, Skip>> parse_skip(ByteSpan payload);
 std::optional<Checkpoint> parse_checkpoint(ByteSpan payload);

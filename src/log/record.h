@@ -12,7 +12,7 @@ namespace toruscast {
 
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
-constexpr uint32_t kLogFormatVersion = 5;
+constexpr uint32_t kLogFormatVersion = 6;
 
 constexpr uint64_t round_up_to_block(uint64_t bytes) {
   return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
@@ -46,7 +46,8 @@ enum class RecordType : uint8_t {
   kSkip,
   kCheckpoint,
   kSeal,
-  kReference
+  kReference,
+  kIndexPage
 };
 
 constexpr size_t kRecordFrameBytes = 16;

@@ -12,7 +12,7 @@ constexpr size_t kMaxFindings = 32;
 class Recovery {
  public:
   Recovery(Disk& disk, const LogOptions* options, WallTime now)
-      : disk_(disk), options_(options), now_(now) {}
+      : disk_(disk), reader_(disk), options_(options), now_(now) {}
 
   Result<Recovered> run() {
     auto listing = list_files(disk_);
@@ -155,6 +155,13 @@ class Recovery {
         return apply_staged(record, location, header.node);
       case RecordType::kReference:
         return apply_reference(record);
+      case RecordType::kIndexPage: {
+        const auto page = parse_index_page(record.payload);
+        if (page && out_.streams.find(page->source)) {
+          out_.streams[page->source].held().adopt(*page, location);
+        }
+        return page.has_value();
+      }
       case RecordType::kAcceptorState: {
         const auto acceptor = parse_acceptor_state(record.payload);
         if (acceptor) out_.streams[acceptor->first].set_acceptor_state(acceptor->second);
@@ -222,20 +229,27 @@ class Recovery {
     out_.all_in_doubt = false;
     for (auto& [source, stream] : out_.streams) stream.drop_staged();
     for (auto& [source, newest, facts] : *checkpoint) {
+      EntryIndex& held = out_.streams[source].held();
+      if (held.holds(facts.first - 1)) load_page_for(held, facts.first);
       out_.streams[source].restore(std::move(facts));
       checkpointed_newest_[source] = newest;
     }
     return true;
   }
 
+  void load_page_for(EntryIndex& held, Index index) {
+    if (const auto page = held.missing_page(index)) reader_.load_page(out_.segments, *page, held);
+  }
+
   Result<> load_newest_entries() {
-    SegmentReader reader(disk_);
     for (auto& [source, stream] : out_.streams) {
       const Index index = stream.held().highest();
       if (index < checkpointed_newest_[source]) out_.lost_newest.insert(source);
       EntryPtr newest;
-      if (const auto location = stream.held().find(index)) {
-        newest = reader.read(out_.segments, *location, source, index);
+      if (stream.held().holds(index)) {
+        load_page_for(stream.held(), index);
+        const auto location = stream.held().find(index);
+        if (location) newest = reader_.read(out_.segments, *location, source, index);
         if (!newest) {
           return fail(
               "entry {} of source {} could not be read a second time: check the disk, "
@@ -272,6 +286,7 @@ class Recovery {
   }
 
   Disk& disk_;
+  SegmentReader reader_;
   const LogOptions* options_;
   WallTime now_;
   Recovered out_;

@@ -7,7 +7,8 @@
 
 namespace toruscast {
 
-// The index is in memory, at eight bytes an entry. Past this the log trims, whatever its limits.
+// Past this the log trims, whatever its limits. That bounds the part of the index that is in
+// memory.
 constexpr uint64_t kMaxIndexedEntries = 2 * 1024 * 1024;
 
 class Retention {

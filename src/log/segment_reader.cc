@@ -36,14 +36,35 @@ EntryPtr SegmentReader::read(const Segments& segments, Location location, Source
   OpenFile* file = open(location.segment);
   if (!file) return nullptr;
   prefetch(*file, segments, location.offset);
-
-  if (buffer_.size() < location.max_bytes) buffer_.resize(location.max_bytes);
-  const auto got = file->file->read(location.offset, std::span(buffer_).first(location.max_bytes));
-  const ByteSpan bytes = ByteSpan(buffer_).first(got.value_or(0));
-  const auto record =
-      Framing(segment(segments, location.segment).salt).decode(bytes, location.offset);
+  const auto record = read_record(segments, *file, location);
   EntryPtr entry = record ? entry_in(*record) : nullptr;
   return entry && entry->source() == source && entry->index() == index ? entry : nullptr;
+}
+
+bool SegmentReader::load_page(const Segments& segments, Location location, EntryIndex& into) {
+  OpenFile* file = open(location.segment);
+  const auto record = file ? read_record(segments, *file, location) : std::nullopt;
+  if (!record || record->type != RecordType::kIndexPage) return false;
+  const auto page = parse_index_page(record->payload);
+  return page && into.load(*page, location);
+}
+
+std::optional<RecordView> SegmentReader::read_record(const Segments& segments, OpenFile& open,
+                                                     Location location) {
+  if (buffer_.size() < location.max_bytes) buffer_.resize(location.max_bytes);
+  const auto got = open.file->read(location.offset, std::span(buffer_).first(location.max_bytes));
+  const ByteSpan bytes = ByteSpan(buffer_).first(got.value_or(0));
+  return Framing(segment(segments, location.segment).salt).decode(bytes, location.offset);
+}
+
+bool SegmentReader::is_page_at_hand(Location location) {
+  OpenFile* open_file = open(location.segment);
+  if (!open_file) return true;
+  File& file = *open_file->file;
+  file.prefetch(location.offset, location.max_bytes);
+  return (file.is_cached(location.offset) &&
+          file.is_cached(location.offset + location.max_bytes - 1)) ||
+         ++misses_ % kMissesBeforeWaiting == 0;
 }
 
 bool SegmentReader::is_at_hand(const Segments& segments, Location location) {

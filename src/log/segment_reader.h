@@ -14,6 +14,10 @@ class SegmentReader {
   EntryPtr read(const Segments& segments, Location location, Source source, Index index);
   // False if read() would wait for the disk, which has then been asked.
   bool is_at_hand(const Segments& segments, Location location);
+  // The same two for a page of an index. Pages lie far from their entries, so nothing is read
+  // ahead.
+  bool load_page(const Segments& segments, Location location, EntryIndex& into);
+  bool is_page_at_hand(Location location);
   // While commits are slow, it asks the disk for little at a time.
   void give_way(bool to_commits) { giving_way_ = to_commits; }
   void close_before(SegmentNumber number);
@@ -26,6 +30,9 @@ class SegmentReader {
   };
 
   OpenFile* open(SegmentNumber number);
+  // The view lasts until the next call.
+  std::optional<RecordView> read_record(const Segments& segments, OpenFile& open,
+                                        Location location);
   void prefetch(OpenFile& open, const Segments& segments, uint32_t offset);
 
   Disk& disk_;

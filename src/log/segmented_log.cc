@@ -17,7 +17,8 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, 
       last_number_(recovered.last_number) {}
 
 EntryPtr SegmentedLog::read(Source source, Index index) {
-  const Place place = find(source, index);
+  Place place = find(source, index);
+  if (place.missing_page && load_page(source, *place.missing_page)) place = find(source, index);
   if (!place.on_disk) return place.in_memory;
   EntryPtr entry = reader_.read(segments_, *place.on_disk, source, index);
   if (!entry) needs_reopening_ = true;
@@ -25,7 +26,11 @@ EntryPtr SegmentedLog::read(Source source, Index index) {
 }
 
 bool SegmentedLog::is_at_hand(Source source, Index index) {
-  const Place place = find(source, index);
+  Place place = find(source, index);
+  if (place.missing_page) {
+    if (!reader_.is_page_at_hand(*place.missing_page)) return false;
+    if (load_page(source, *place.missing_page)) place = find(source, index);
+  }
   return !place.on_disk || reader_.is_at_hand(segments_, *place.on_disk);
 }
 
@@ -34,12 +39,27 @@ SegmentedLog::Place SegmentedLog::find(Source source, Index index) const {
   if (index < from.facts().first) return {};
   if (from.newest() && from.newest()->index() == index) return {from.newest()};
   if (EntryPtr cached = cache_.find(source, index)) return {std::move(cached)};
-  const auto location = from.held().find(index);
-  if (!location) return {};
+  if (!from.held().holds(index)) return {};
   for (const EntryPtr& entry : carried_) {
     if (entry->source() == source && entry->index() == index) return {entry};
   }
-  return {nullptr, location};
+  return {nullptr, from.held().find(index), from.held().missing_page(index)};
+}
+
+bool SegmentedLog::load_page(Source source, Location page) {
+  const bool loaded = reader_.load_page(segments_, page, streams_[source].held());
+  needs_reopening_ |= !loaded;
+  return loaded;
+}
+
+void SegmentedLog::page_out_index(Source source) {
+  EntryIndex& held = streams_[source].held();
+  if (!held.needs_paging()) return;
+  held.page_out([&](Index first, ByteSpan slots) {
+    const Location location = write(source, index_page_record({source, first, slots}));
+    pages_out_.push_back({source, first, written_});
+    return location;
+  });
 }
 
 EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
@@ -54,6 +74,7 @@ EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
     for (const auto& [source, seq] : cursors) {
       const LoggedStream& from = stream(source);
       if (seq > from.delivered.last_seq) continue;
+      if (const auto page = from.held().missing_page(seq)) load_page(source, *page);
       const auto index = from.held().find(seq);
       if (!index || *index >= from.delivered.next || from.has_open_hole_between(seq, *index))
         continue;
@@ -75,7 +96,8 @@ void SegmentedLog::append(EntryPtr entry) {
   to.set_newest(entry);
   ++segments_.back().entries;
   if (options_.on_append) options_.on_append(*entry);
-  cache_.add(std::move(entry), written_);
+  cache_.add(entry, written_);
+  page_out_index(entry->source());
 }
 
 // An entry that comes after a gap drops the staged entries in that gap. If the controller and its
@@ -120,6 +142,7 @@ void SegmentedLog::finish_restorations() {
       if (options_.on_append) options_.on_append(*entries[i]);
     }
     to.shorten_hole(entries.front()->index(), entries.back()->index() + 1);
+    page_out_index(entries.front()->source());
     restorations_.pop_front();
   }
 }

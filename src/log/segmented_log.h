@@ -78,8 +78,18 @@ class SegmentedLog final : public Log {
   struct Place {
     EntryPtr in_memory;
     std::optional<Location> on_disk;
+    std::optional<Location> missing_page;  // of the index, without which `on_disk` is not known
   };
   Place find(Source source, Index index) const;
+  bool load_page(Source source, Location page);
+  void page_out_index(Source source);
+
+  // A page of a source's index, on its way to the disk.
+  struct PageOut {
+    Source source;
+    Index first;
+    Lsn written;
+  };
 
   // Entries for a hole, on their way to the disk.
   struct Restoration {
@@ -125,6 +135,7 @@ class SegmentedLog final : public Log {
   StagedPlaces staged_places_;  // in the last segment
   EntryCache cache_;
   std::deque<Restoration> restorations_;
+  std::deque<PageOut> pages_out_;
   SegmentReader reader_;
   bool needs_reopening_ = false;
 

@@ -48,7 +48,7 @@ void LoggedStream::find_holes() {
       continue;
     }
     const Index to = std::min(skipped, held_.first_held(from).value_or(next_));
-    holes_.push_back({.from = from, .to = to, .lost = !held_.find(to)});
+    holes_.push_back({.from = from, .to = to, .lost = !held_.holds(to)});
     from = held_.first_missing(to);
   }
 }

@@ -17,6 +17,7 @@ class LoggedStream {
   bool has_open_hole_between(Seq seq, Index index) const;
   const StreamFacts& facts() const { return facts_; }
   const EntryIndex& held() const { return held_; }
+  EntryIndex& held() { return held_; }  // for its pages
   const EntryPtr& newest() const { return newest_; }
   const std::deque<StagedEntry>& staged() const { return staged_; }
 
