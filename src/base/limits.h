@@ -100,9 +100,10 @@ constexpr size_t kLinkQueueBytes = 512 * KiB;
 // Records waiting for the disk. Once a source has used up its share (log/backlog.h), a node decides
 // nothing more of it, but goes on relaying.
 constexpr size_t kLogBacklogBytes = 9 * MiB / 2;
-// The newest entries stay in memory, for children and subscribers that are only a little behind.
-// It outlasts two full commits, or a slow disk would be made slower by reading back what it wrote.
-constexpr size_t kLogCacheBytes = 2 * kLogBacklogBytes;
+// The backlog, each source's newest entry, and the cache together. The cache gives way to the other
+// two. It is for children and subscribers that are only a little behind, and it should outlast a
+// full commit, or a slow disk would be made slower by reading back what it wrote.
+constexpr size_t kLogMemoryBytes = kLogBacklogBytes + 3 * MiB;
 
 // One frame from a local client: the largest message, with room for its topic, key and id.
 constexpr size_t kMaxRequestBytes = 68 * KiB;

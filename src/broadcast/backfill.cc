@@ -51,6 +51,11 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
   if (!anchor_ || reply.last != neighbour.asked_for || !std::exchange(neighbour.owes_reply, false))
     return;
   if (reply.entries.empty() && reply.last == wanted()) neighbour.lacks_wanted = true;
+  // Replies for all sources may come together, and must not overfill the backlog.
+  if (!reply.entries.empty() && context_.store.congested(source_)) {
+    neighbour.asked_for = {};  // so that it is asked again as soon as there is room
+    return;
+  }
 
   std::vector<EntryPtr> found;
   Reader in(reply.entries);
@@ -59,9 +64,9 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
     in(bytes);
     if (index > wanted()) continue;  // a quicker neighbour has supplied it
     EntryPtr entry = Entry::decode_copy(bytes);
-    if (!entry || !entry->body_matches() || !anchor_->follows(entry.get())) break;
-    found.push_back(entry);
-    move_anchor(std::move(entry));
+    if (!entry || !entry->body_matches() || !follows(*anchor_, entry.get())) break;
+    move_anchor(entry);
+    found.push_back(std::move(entry));
   }
   std::ranges::reverse(found);
   if (!found.empty()) context_.store.restore(std::move(found));
@@ -92,15 +97,15 @@ void Backfill::choose_hole() {
   const std::vector<Hole>& holes = context_.store.holes(source_);
   const auto hole = std::ranges::find_if(holes, &Hole::is_open);
   if (hole == holes.end()) {
-    anchor_ = nullptr;
+    anchor_.reset();
   } else if (!anchor_ || hole->from != hole_from_) {
     hole_from_ = hole->from;
     move_anchor(context_.store.read(source_, hole->to));  // null until that entry is decided
   }
 }
 
-void Backfill::move_anchor(EntryPtr anchor) {
-  anchor_ = std::move(anchor);
+void Backfill::move_anchor(const EntryPtr& anchor) {
+  anchor_ = anchor ? std::optional(anchor->header()) : std::nullopt;
   out_of_reach_since_.reset();
   for (Neighbour& neighbour : neighbours_) neighbour.lacks_wanted = false;
 }
@@ -132,9 +137,9 @@ Time Backfill::consider_giving_up(Time now) {
   }
   // What has been fetched leaves the hole only once it is on disk.
   const std::vector<Hole>& holes = context_.store.holes(source_);
-  if (std::ranges::find_if(holes, &Hole::is_open)->to != anchor_->index()) return Time::max();
+  if (std::ranges::find_if(holes, &Hole::is_open)->to != anchor_->index) return Time::max();
   context_.store.give_up(source_, hole_from_);
-  anchor_ = nullptr;
+  anchor_.reset();
   return now;
 }
 

@@ -38,9 +38,9 @@ class Backfill {
   };
 
   // The entry that is needed next. Call it only while there is an anchor.
-  Index wanted() const { return anchor_->index() - 1; }
+  Index wanted() const { return anchor_->index - 1; }
   void choose_hole();
-  void move_anchor(EntryPtr anchor);
+  void move_anchor(const EntryPtr& anchor);
   Time ask(Port port, Time now);
   Time consider_giving_up(Time now);
   Time answer(Port port, Time now);
@@ -54,8 +54,8 @@ class Backfill {
   const bool at_source_;
   std::vector<Neighbour> neighbours_;  // by port
 
-  // The lowest entry known so far above the hole that is being filled, or null if none is.
-  EntryPtr anchor_;
+  // Of the lowest entry known so far above the hole that is being filled, if one is.
+  std::optional<Header> anchor_;
   Index hole_from_;
   // Since when so many neighbours have lacked wanted() that the others are no majority.
   std::optional<Time> out_of_reach_since_;

@@ -48,7 +48,7 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings) {
       {"the children's cursors", families * links * ChildProgress::kMostBytes},
       {"newest entries and backfill anchors", 2 * sources * kMaxEntryBytes},
       {"the log's index", kMaxIndexedEntries * kIndexSlotBytes},
-      {"the log's cache and backlog", kLogCacheBytes + kLogBacklogBytes},
+      {"the log's cache and backlog", kLogMemoryBytes},
       {"the write buffer", (commit_bytes / kHugePageBytes + 1) * kHugePageBytes},
       {"links", links * (Channel::kMaxQueuedBytes + kLinkQueueBytes + 4 * kMaxFrameBytes)},
       {"clients", kAllClientsBytes},

@@ -5,11 +5,6 @@
 #include "log/disk.h"
 
 namespace toruscast {
-namespace {
-
-constexpr size_t kHugePageBytes = 2 * MiB;
-
-}  // namespace
 
 std::span<uint8_t> BlockBuffer::take(size_t size) {
   taken_bytes_ += size;

@@ -11,6 +11,7 @@ namespace toruscast {
 // piece instead of one for each 4 KiB. A quiet log's stays small.
 class BlockBuffer {
  public:
+  static constexpr size_t kHugePageBytes = 2 * MiB;
   static constexpr uint64_t kBusy = 4 * MiB;  // having taken this much
 
   explicit BlockBuffer(uint64_t taken_bytes = 0) : taken_bytes_(taken_bytes) {}

@@ -32,6 +32,7 @@ struct SegmentedLog::PlannedCommit final : Commit {
 
   std::shared_ptr<SegmentWriter> writer;
   std::optional<SegmentFile> begins;
+  SegmentNumber segment;
   WriteBatch batch;
   Lsn written;  // what it makes durable
   WallTime synced_at;
@@ -95,6 +96,7 @@ Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now)
   TRY(writer_->append(cut_batch()));
   TRY(manager_->install(header.number));
   carried_.clear();
+  cache_.set_durable({header.number, pending_.start()});
   return manager_->tidy(header);
 }
 
@@ -104,6 +106,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   commit->writer = writer_;
   commit->written = written_;
   commit->begins = std::exchange(unopened_, {});
+  commit->segment = last_number_;
   commit->batch = cut_batch();
   for (const Source source : backlog_.begin_commit()) {
     const LoggedStream& moved = stream(source);
@@ -129,7 +132,7 @@ bool SegmentedLog::gather_batch(WallTime now) {
     return true;
   }
   // An opening repeats the staged entries. If they fill the backlog, no next entry can come.
-  if (pending_.size() >= kLogBacklogBytes) return true;
+  if (backlog_bytes() >= kLogBacklogBytes) return true;
   if (prepared_ && retention_.is_due(segments_, began_, now)) {
     roll(now);
     seal_at_ = now;
@@ -159,7 +162,6 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   }
   frontiers_.clear();
   durable_ = finished.written;
-  cache_.evict(durable_);
   for (; !pages_out_.empty() && pages_out_.front().written <= durable_; pages_out_.pop_front()) {
     streams_[pages_out_.front().source].held().release(pages_out_.front().first);
   }
@@ -172,6 +174,8 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   grown_bytes_ = writer_->grown_bytes();
   committed_bytes_ += std::exchange(in_flight_bytes_, 0);
   backlog_.finish_commit();
+  cache_.set_durable({finished.segment, finished.batch.end()});
+  shrink_cache();
   committing_ = false;
 }
 

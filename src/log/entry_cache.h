@@ -1,61 +1,86 @@
-// The entries that were appended last, and all that are not yet on disk.
+// The entries that were appended last, and all that cannot yet be read from the disk.
 #pragma once
 
 #include <algorithm>
 
-#include "base/limits.h"
 #include "base/source_map.h"
-#include "broadcast/store.h"
+#include "log/entry_index.h"
 
 namespace toruscast {
 
+// What an entry or a record takes in memory beside its bytes, with its places in the log's queues.
+constexpr size_t kRecordOverheadBytes = 640;
+static_assert(sizeof(Entry) + sizeof(Record) + 128 <= kRecordOverheadBytes);
+
 class EntryCache {
  public:
-  // A source's entries come in rising order of index.
-  void add(EntryPtr entry, Lsn written) {
+  // A source's entries come in rising order of index. `location` is where this one's bytes go.
+  void add(EntryPtr entry, Location location) {
     Recent& recent = by_source_[entry->source()];
-    bytes_ += cost(*entry);
-    order_.push_back({&recent, written});
-    recent.push_back({entry->index(), std::move(entry)});
+    // They leave in that order too, so none may count as durable before the one ahead of it.
+    recent.last_location = std::max(recent.last_location, location);
+    sort_in({&recent, recent.last_location, static_cast<uint32_t>(cost(*entry))});
+    recent.entries.push_back({entry->index(), std::move(entry)});
   }
 
-  void evict(Lsn durable) {
-    while (bytes_ > kLogCacheBytes && order_.front().written <= durable) {
-      Recent& recent = *order_.front().recent;
-      bytes_ -= cost(*recent.front().entry);
-      recent.pop_front();
-      order_.pop_front();
+  // All that lies before `end` can now be read from the disk.
+  void set_durable(Location end) {
+    durable_end_ = end;
+    sorting_.swap(unsynced_);
+    for (const Arrival& arrival : sorting_) sort_in(arrival);
+    sorting_.clear();
+  }
+
+  // Drops the oldest durable entries, until the rest of them take at most `bytes`.
+  void shrink_to(size_t bytes) {
+    for (; durable_bytes_ > bytes; durable_.pop_front()) {
+      durable_bytes_ -= durable_.front().bytes;
+      durable_.front().recent->entries.pop_front();
     }
   }
 
   EntryPtr find(Source source, Index index) const {
     const Recent* recent = by_source_.find(source);
-    if (!recent || recent->empty() || index > recent->back().index) return nullptr;
+    if (!recent || recent->entries.empty() || index > recent->entries.back().index) return nullptr;
+    const std::deque<Cached>& entries = recent->entries;
     // It is this far from the end, unless the stream has leapt since.
-    const uint64_t back = recent->back().index - index;
-    if (back < recent->size() && recent->rbegin()[back].index == index) {
-      return recent->rbegin()[back].entry;
+    const uint64_t back = entries.back().index - index;
+    if (back < entries.size() && entries.rbegin()[back].index == index) {
+      return entries.rbegin()[back].entry;
     }
-    const Cached& cached = *std::ranges::lower_bound(*recent, index, {}, &Cached::index);
+    const Cached& cached = *std::ranges::lower_bound(entries, index, {}, &Cached::index);
     return cached.index == index ? cached.entry : nullptr;
   }
+
+  static size_t cost(const Entry& entry) { return entry.bytes().size() + kRecordOverheadBytes; }
 
  private:
   struct Cached {
     Index index;
     EntryPtr entry;
   };
-  using Recent = std::deque<Cached>;
+  struct Recent {
+    std::deque<Cached> entries;
+    Location last_location;
+  };
   struct Arrival {
     Recent* recent;
-    Lsn written;
+    Location location;
+    uint32_t bytes;
   };
 
-  static size_t cost(const Entry& entry) { return entry.bytes().size() + sizeof entry; }
+  void sort_in(const Arrival& arrival) {
+    if (arrival.location >= durable_end_) return unsynced_.push_back(arrival);
+    durable_.push_back(arrival);
+    durable_bytes_ += arrival.bytes;
+  }
 
   SourceMap<Recent> by_source_;
-  std::deque<Arrival> order_;
-  size_t bytes_ = 0;
+  std::deque<Arrival> durable_;  // oldest first
+  std::deque<Arrival> unsynced_;
+  std::deque<Arrival> sorting_;  // kept, so that a commit allocates nothing
+  Location durable_end_;
+  size_t durable_bytes_ = 0;
 };
 
 }  // namespace toruscast

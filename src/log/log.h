@@ -75,7 +75,7 @@ class Log : public Store {
   // Changes nothing, and needs no config.
   static Result<std::unique_ptr<Log>> inspect(Disk& disk);
 
-  // All that waits to be written, as one write and one sync. Null if there is nothing, or while a
+  // All that waits to be written, as one group with one sync. Null if there is nothing, or while a
   // commit is under way. Call it at least once a second, for retention by age.
   virtual std::unique_ptr<Commit> begin_commit(WallTime now) = 0;
   // The commit ran without error. After an error the log must not be used again.

@@ -9,9 +9,12 @@ namespace toruscast {
 
 class SegmentWriter {
  public:
+  // A larger group is written in pieces. Only a checkpoint of 100,000 skips could be larger itself.
+  static constexpr size_t kMaxWriteBytes = BlockBuffer::kHugePageBytes;
+
   // Turns to a new segment. Its header goes out with the next group, which begins with its opening.
   void begin(SegmentFile next);
-  // One write and one sync.
+  // One write for each piece, and then one sync.
   Result<> append(const WriteBatch& batch);
 
   const SegmentFile& segment() const { return segment_; }

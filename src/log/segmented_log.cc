@@ -14,7 +14,11 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, 
       ids_(std::move(ids)),
       reader_(disk),
       segments_(std::move(recovered.segments)),
-      last_number_(recovered.last_number) {}
+      last_number_(recovered.last_number) {
+  for (const auto& [source, stream] : streams_) {
+    if (stream.newest()) newest_bytes_ += EntryCache::cost(*stream.newest());
+  }
+}
 
 EntryPtr SegmentedLog::read(Source source, Index index) {
   Place place = find(source, index);
@@ -92,11 +96,16 @@ void SegmentedLog::append(EntryPtr entry) {
   LoggedStream& to = streams_[entry->source()];
   INVARIANT(entry->index() == to.next());
   note_ids(*entry);
-  to.hold(EntryLabel::of(*entry), write_decided(entry));
+  const Location location = write_decided(entry);
+  to.hold(EntryLabel::of(*entry), location);
+  newest_bytes_ += EntryCache::cost(*entry);
+  if (to.newest()) newest_bytes_ -= EntryCache::cost(*to.newest());
   to.set_newest(entry);
+  staged_places_.keep_only(entry->source(), to.staged());
   ++segments_.back().entries;
   if (options_.on_append) options_.on_append(*entry);
-  cache_.add(entry, written_);
+  cache_.add(entry, location);
+  shrink_cache();
   page_out_index(entry->source());
 }
 
@@ -169,8 +178,9 @@ void SegmentedLog::set_acceptor_state(Source source, AcceptorState acceptor) {
 
 void SegmentedLog::stage(StagedEntry staged) {
   staged_places_.note(staged.entry, write(staged.entry->source(), staged_record(staged)));
-  LoggedStream& to = streams_[staged.entry->source()];
-  to.stage(std::move(staged));
+  const Source source = staged.entry->source();
+  streams_[source].stage(std::move(staged));
+  staged_places_.keep_only(source, streams_[source].staged());
 }
 
 std::vector<Source> SegmentedLog::sources() const {
@@ -212,8 +222,14 @@ uint64_t SegmentedLog::disk_bytes() const {
 Location SegmentedLog::write(Source source, Record record) {
   INVARIANT(writer_);
   ++written_;
-  backlog_.add(source, record.size());
-  return place(std::move(record));
+  backlog_.add(source, record.size() + kRecordOverheadBytes);
+  const Location location = place(std::move(record));
+  shrink_cache();
+  return location;
+}
+
+void SegmentedLog::shrink_cache() {
+  cache_.shrink_to(kLogMemoryBytes - std::min(kLogMemoryBytes, backlog_bytes() + newest_bytes_));
 }
 
 Location SegmentedLog::place(Record record) {

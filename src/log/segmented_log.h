@@ -54,7 +54,7 @@ class SegmentedLog final : public Log {
   Lsn written() const override { return written_; }
   Lsn durable() const override { return durable_; }
   bool congested(Source source) const override {
-    return backlog_.is_used_up(source, in_flight_bytes_ + pending_.size());
+    return backlog_.is_used_up(source, backlog_bytes());
   }
 
   std::unique_ptr<Commit> begin_commit(WallTime now) override;
@@ -106,6 +106,10 @@ class SegmentedLog final : public Log {
     const LoggedStream* found = streams_.find(source);
     return found ? *found : unknown_stream_;
   }
+  size_t backlog_bytes() const {
+    return in_flight_bytes_ + pending_.size() + (written_ - durable_) * kRecordOverheadBytes;
+  }
+  void shrink_cache();
   Location write(Source source, Record record);
   Location write_decided(const EntryPtr& entry);
   Location place(Record record);
@@ -134,6 +138,7 @@ class SegmentedLog final : public Log {
   IdSnapshots ids_;
   StagedPlaces staged_places_;  // in the last segment
   EntryCache cache_;
+  size_t newest_bytes_ = 0;  // of all streams
   std::deque<Restoration> restorations_;
   std::deque<PageOut> pages_out_;
   SegmentReader reader_;

@@ -15,6 +15,7 @@ class WriteBatch {
   uint32_t add(Record record) {
     const uint32_t offset = next_;
     next_ += record.size();
+    largest_ = std::max(largest_, record.size());
     if (empty()) records_.reserve(kUsualRecords);
     records_.push_back({offset, std::move(record)});
     return offset;
@@ -30,15 +31,27 @@ class WriteBatch {
   uint32_t end() const { return round_up_to_block(next_); }
   uint32_t size() const { return end() - start_; }
 
-  // Fills `out`, which is size() bytes.
-  void encode(const Framing& framing, std::span<uint8_t> out) const {
+  // The smallest buffer that encode() can work with.
+  size_t least_buffer_bytes() const { return round_up_to_block(largest_) + 2 * kBlockBytes; }
+
+  // Encodes the group into `buffer`, and calls `write(offset, bytes)` with whole blocks each time
+  // that is full. The first piece of an opening has both blocks of the headers.
+  Result<> encode(const Framing& framing, std::span<uint8_t> buffer, auto write) const {
+    uint32_t base = start_;  // the offset of the buffer's first byte
     uint32_t filled = 0;
     for (const auto& [offset, record] : records_) {
-      std::fill(&out[filled], &out[offset - start_], 0);
-      framing.encode(record, offset, start_, out.subspan(offset - start_));
-      filled = offset - start_ + record.size();
+      std::ranges::fill(buffer.subspan(filled, offset - base - filled), 0);
+      if (offset - base + record.size() > buffer.size()) {
+        const uint32_t whole = (offset - base) / kBlockBytes * kBlockBytes;
+        TRY(write(base, buffer.first(whole)));
+        copy_bytes(buffer.subspan(whole, offset - base - whole), buffer.data());
+        base += whole;
+      }
+      framing.encode(record, offset, start_, buffer.subspan(offset - base));
+      filled = offset - base + record.size();
     }
-    std::ranges::fill(out.subspan(filled), 0);
+    std::ranges::fill(buffer.subspan(filled, end() - base - filled), 0);
+    return write(base, buffer.first(end() - base));
   }
 
  private:
@@ -51,6 +64,7 @@ class WriteBatch {
 
   uint32_t start_ = 0;
   uint32_t next_ = 0;
+  size_t largest_ = 0;
   std::vector<Placed> records_;
 };
 

@@ -269,19 +269,19 @@ bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const 
   return is_named_by_seal() && verifier.verify(statement(cluster, signed_digests()), signature_);
 }
 
-bool Entry::follows(const Entry* previous) const {
+bool follows(const Header& header, const Entry* previous) {
   // A controller may begin a new chain of ids. It may not name ids that it never sent, which its
   // successor would wait for in vain.
-  const bool begins_ids = header_.ids.count == 0 && header_.ids.begins_after < header_.first_seq;
+  const bool begins_ids = header.ids.count == 0 && header.ids.begins_after < header.first_seq;
   if (previous == nullptr) {
-    return index() == Index{1} && header_.first_seq == Seq{1} && header_.previous == Digest{} &&
+    return header.index == Index{1} && header.first_seq == Seq{1} && header.previous == Digest{} &&
            begins_ids;
   }
-  const Header& before = previous->header_;
-  return source() == before.source && index() == before.index + 1 &&
-         header_.first_seq == before.next_seq() && header_.incarnation >= before.incarnation &&
-         header_.previous == previous->digest_ &&
-         (begins_ids || header_.ids == previous->ids_after());
+  const Header& before = previous->header();
+  return header.source == before.source && header.index == before.index + 1 &&
+         header.first_seq == before.next_seq() && header.incarnation >= before.incarnation &&
+         header.previous == previous->digest() &&
+         (begins_ids || header.ids == previous->ids_after());
 }
 
 }  // namespace toruscast

@@ -115,6 +115,9 @@ using EntryPtr = std::shared_ptr<const Entry>;
 // For an entry without messages that follows `previous`, or is the first if that is null.
 Header header_after(Source source, const Entry* previous, Incarnation incarnation);
 
+// Whether this header's entry comes right after `previous`, or is the first if that is null.
+bool follows(const Header& header, const Entry* previous);
+
 // An entry that is yet to be sealed. `body` is header.count appended messages, and perhaps a stamp.
 struct Draft {
   Header header;
@@ -179,8 +182,7 @@ class Entry {
   bool is_named_by_seal() const;
   // Whether it is named by its seal, and the seal's signature is good.
   bool signed_by(const ClusterId&, const Verifier&) const;
-  // Whether this comes right after `previous`, or is the first entry if `previous` is null.
-  bool follows(const Entry* previous) const;
+  bool follows(const Entry* previous) const { return toruscast::follows(header_, previous); }
 
  private:
   // Sets ids_after_.

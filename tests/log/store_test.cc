@@ -75,6 +75,87 @@ TEST_F(StoreTest, TwoSourcesThatFillTheirSharesOfTheBacklogLeaveRoomForOthers) {
   EXPECT_LE(std::reduce(written.begin(), written.end()), kLogBacklogBytes + kMaxEntryBytes);
 }
 
+// Counts the entries that only the log keeps alive.
+class LogMemory : public LogTest {
+ protected:
+  EntryPtr make(Source source, const EntryPtr& previous, char fill = 'x') {
+    EntryPtr entry = entry_after(source, previous, 1, data_bytes, fill);
+    made_.push_back(entry);
+    return entry;
+  }
+  void append(Source source) { log->append(make(source, log->newest(source))); }
+  size_t live_bytes() const {
+    size_t bytes = 0;
+    for (const auto& weak : made_) {
+      if (const EntryPtr entry = weak.lock()) bytes += entry->bytes().size() + sizeof(Entry);
+    }
+    return bytes;
+  }
+
+ private:
+  std::vector<std::weak_ptr<const Entry>> made_;
+};
+
+TEST_F(LogMemory, TheCacheGivesWayToTheBacklogAndTheNewestEntries) {
+  options.limits.segment_bytes = 64 * MiB;
+  reopen();
+  for (const size_t bytes : {kMaxDataBytes, size_t{1}}) {
+    data_bytes = kMaxDataBytes;
+    for (Source idle{100}; idle < Source(137); ++idle) append(idle);
+    data_bytes = bytes;
+    for (int round = 0; round < 3; ++round) {
+      commit();
+      for (Source source{10}; source < Source(13); ++source) {
+        while (!log->congested(source)) append(source);
+      }
+      EXPECT_LE(live_bytes(), kLogMemoryBytes);
+    }
+    EXPECT_GT(live_bytes(), kLogMemoryBytes * 3 / 4);
+    commit();
+  }
+}
+
+TEST_F(LogMemory, DecidedEntriesThatWereStagedLeaveWhileTheDiskHangs) {
+  options.limits.segment_bytes = 64 * MiB;
+  reopen();
+  data_bytes = kMaxDataBytes;
+  EntryPtr last;
+  for (size_t bytes = 0; bytes < kMaxProposedBytes; bytes += data_bytes) {
+    log->stage({last = make(kNear, last), true});
+    commit();
+  }
+  last = nullptr;
+  for (Source source : {Source(10), Source(11)}) {
+    while (!log->congested(source)) append(source);
+  }
+  while (!log->staged(kNear).empty()) log->append(log->staged(kNear).front().entry);
+  EXPECT_LE(live_bytes(), kLogMemoryBytes);
+  for (Index index{1}; index < log->next(kNear); ++index) EXPECT_TRUE(log->read(kNear, index));
+}
+
+TEST_F(LogMemory, AStagedChainThatIsDroppedIsFreed) {
+  options.limits.segment_bytes = 64 * MiB;
+  reopen();
+  EntryPtr last;
+  for (int i = 0; i < 50; ++i) log->stage({last = make(kNear, last), true});
+  log->stage({last = make(kNear, nullptr, 'y'), true});
+  commit();
+  EXPECT_EQ(live_bytes(), last->bytes().size() + sizeof(Entry));
+}
+
+TEST_F(StoreTest, ALargeCommitIsWrittenInPiecesAndSyncedOnce) {
+  options.limits.segment_bytes = 64 * MiB;
+  reopen();
+  data_bytes = 60 * KiB;
+  for (uint64_t index = 1; index <= 80; ++index) log->append(entry(kFar, index));
+  const uint64_t before = disk.changes();
+  commit();
+  EXPECT_EQ(disk.changes() - before, 3u + 1u);
+  disk.crash();
+  reopen();
+  for (uint64_t index = 1; index <= 80; ++index) EXPECT_TRUE(holds(kFar, index)) << index;
+}
+
 TEST_F(StoreTest, AnOpeningThatFillsTheBacklogIsCommittedAtOnce) {
   data_bytes = 60 * KiB;
   for (uint64_t index = 1; index * data_bytes < kLogBacklogBytes + MiB; ++index) {

@@ -131,7 +131,7 @@ BUGS = {
         ("broadcast/backfill.cc", "!at_source_) {", "false) {"),
     ],
     "backfill-takes-any-entry": [
-        ("broadcast/backfill.cc", "!anchor_->follows(entry.get())", "entry->index() != wanted()"),
+        ("broadcast/backfill.cc", "!follows(*anchor_, entry.get())", "entry->index() != wanted()"),
     ],
     "delivery-before-the-sync": [
         ("log/segmented_log.cc", "to.set_newest(entry);",
