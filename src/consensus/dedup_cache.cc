@@ -19,13 +19,15 @@ std::optional<Seq> lower_bound_of(std::string_view id) {
   return seq;
 }
 
-}  // namespace
-
-size_t DedupCache::KeyHash::operator()(const ShortDigest& key) const noexcept {
-  size_t hash;
+uint16_t hash_of(const ShortDigest& key) {
+  uint16_t hash;
   Reader{key}(hash);
   return hash;
 }
+
+}  // namespace
+
+const size_t DedupCache::kMaxBytes = kRememberedPublishIds * (sizeof(Known) + 2 * sizeof(Place));
 
 std::optional<std::string> DedupCache::obstacle() const {
   if (loaded_ || !history_.missing()) return std::nullopt;
@@ -43,9 +45,7 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
   if (id.empty()) return std::nullopt;
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
   if (!std::exchange(loaded_, true)) load();
-  if (const auto found = seqs_.find(hash_publish_id(message.topic, id)); found != seqs_.end()) {
-    return found->second;
-  }
+  if (const auto seq = look_up(hash_publish_id(message.topic, id))) return seq;
 
   const std::optional<Seq> bound = lower_bound_of(id);
   if (bound && *bound >= next_seq) {
@@ -74,13 +74,31 @@ void DedupCache::load() {
   }
 }
 
-void DedupCache::insert(const ShortDigest& key, Seq seq) {
-  if (!seqs_.emplace(key, seq).second) return;
-  oldest_first_.push_back(key);
-  if (oldest_first_.size() > kRememberedPublishIds) {
-    complete_after_ = seqs_.extract(oldest_first_.front()).mapped();
-    oldest_first_.pop_front();
+// A head that is out of date leads into some other chain, where the key is not found.
+std::optional<Seq> DedupCache::look_up(const ShortDigest& key) const {
+  if (ring_.empty()) return std::nullopt;
+  const auto age = [this](Place place) { return static_cast<Place>(newest_ - place); };
+  for (Place place = heads_[hash_of(key)];; place = older_[place]) {
+    if (ring_[place].key == key) return ring_[place].seq;
+    if (age(older_[place]) <= age(place)) return std::nullopt;
   }
+}
+
+void DedupCache::insert(const ShortDigest& key, Seq seq) {
+  if (look_up(key)) return;
+  if (ring_.empty()) {
+    ring_.reserve(kRememberedPublishIds);
+    older_.reserve(kRememberedPublishIds);
+    heads_.resize(kRememberedPublishIds);
+  }
+  if (++newest_ == ring_.size()) {
+    ring_.emplace_back();
+    older_.emplace_back();
+  } else {
+    complete_after_ = ring_[newest_].seq;
+  }
+  ring_[newest_] = {key, seq};
+  older_[newest_] = std::exchange(heads_[hash_of(key)], newest_);
 }
 
 }  // namespace toruscast

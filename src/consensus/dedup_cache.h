@@ -1,11 +1,11 @@
 // Tells a controller whether a publish is a retry.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
-#include <unordered_map>
+#include <vector>
 
+#include "base/limits.h"
 #include "consensus/id_history.h"
 #include "consensus/refusal.h"
 
@@ -15,6 +15,8 @@ namespace toruscast {
 // that is complete, so an id that it does not find is not among the latest kRememberedPublishIds.
 class DedupCache {
  public:
+  static const size_t kMaxBytes;
+
   explicit DedupCache(const IdHistory& history) : history_(history) {}
 
   // Says why no publish with an id can be judged, if that is so.
@@ -25,17 +27,27 @@ class DedupCache {
   void remember(const MessageView& message, Seq seq);
 
  private:
-  struct KeyHash {
-    size_t operator()(const ShortDigest& key) const noexcept;
+  // A place in the ring. Its arithmetic wraps just as the ring does.
+  using Place = uint16_t;
+  static_assert(kRememberedPublishIds == size_t{1} << 16);
+  struct Known {
+    ShortDigest key;
+    Seq seq;
   };
 
   void load();
+  std::optional<Seq> look_up(const ShortDigest& key) const;
   void insert(const ShortDigest& key, Seq seq);
 
   const IdHistory& history_;
   bool loaded_ = false;
-  std::unordered_map<ShortDigest, Seq, KeyHash> seqs_;
-  std::deque<ShortDigest> oldest_first_;
+  // Hash chains over a ring, as in zlib's match finder. Each chain runs from newer ids to older.
+  // Nothing is unlinked: a link to a place that has been overwritten leads to a newer id, and so
+  // ends the chain.
+  std::vector<Known> ring_;
+  std::vector<Place> older_;  // by place: the next in its chain
+  std::vector<Place> heads_;  // by hash
+  Place newest_ = UINT16_MAX;
   Seq complete_after_;  // the id of every later message is here
 };
 

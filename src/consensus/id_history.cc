@@ -1,7 +1,5 @@
 #include "consensus/id_history.h"
 
-#include <bit>
-
 #include "base/limits.h"
 
 namespace toruscast {
@@ -58,7 +56,10 @@ IdRecord IdHistory::record(uint64_t number) const {
 
 void IdHistory::put(uint64_t number, const IdRecord& record) {
   const size_t place = (number - 1) % kRememberedPublishIds;
-  if (place >= ring_.size()) ring_.resize(std::bit_ceil(place + 1));
+  if (place >= ring_.size()) {
+    ring_.reserve(kRememberedPublishIds);  // growing would hold two copies for a moment
+    ring_.resize(place + 1);
+  }
   ring_[place] = record;
 }
 

@@ -43,7 +43,7 @@ struct SegmentedLog::PlannedChore final : Commit {
   // Tidying comes first, because it may yield the spare.
   Result<> run() override {
     if (to_tidy) TRY(with_advice(manager->tidy(*to_tidy)));
-    TRY(with_advice(ids.write(*disk)));
+    if (ids) TRY(with_advice(ids->write(*disk)));
     if (to_prepare) {
       const auto keep = [this](SegmentFile file) { prepared = std::move(file); };
       TRY(with_advice(manager->prepare(*to_prepare).map(keep)));
@@ -54,7 +54,7 @@ struct SegmentedLog::PlannedChore final : Commit {
 
   std::shared_ptr<SegmentManager> manager;
   Disk* disk = nullptr;
-  IdSnapshots::Batch ids;
+  std::optional<IdSnapshots::Piece> ids;
   std::optional<SegmentHeader> to_tidy;
   std::optional<SegmentHeader> to_prepare;
   std::optional<SegmentFile> prepared;
@@ -85,7 +85,10 @@ Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now)
   TRY(manager_->write_spares(options_.limits.spare_bytes));
   // A disk that is too full for this must still be trimmed. The first chore then tries again.
   if (retention_.surplus(segments_, now) > 0) {
-    ids_.finish_saving(ids_.begin_saving(last_soon_trimmed(now)).write(disk_).has_value());
+    for (ids_.begin_saving(last_soon_trimmed(now)); ids_.is_saving();) {
+      const IdSnapshots::Piece piece = ids_.take_piece();
+      ids_.finish_piece(piece, piece.write(disk_).has_value());
+    }
   }
   SegmentHeader header = next_header(now);
   plan_opening(header, now);
@@ -186,15 +189,19 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   const bool wants_next =
       !unproven_ && !prepared_ &&
       (retention_.is_half_full(segments_.back()) || retention_.is_due(segments_, began_, now));
-  IdSnapshots::Batch ids = ids_.begin_saving(wants_next ? last_soon_trimmed(now) : std::nullopt);
-  if (!untidy_ && !wants_next && ids.histories.empty()) return nullptr;
+  if (!ids_.is_saving()) {
+    ids_.begin_saving(wants_next ? last_soon_trimmed(now) : std::nullopt);
+    saving_for_trim_ = wants_next;
+  }
+  if (!untidy_ && !wants_next && !ids_.is_saving()) return nullptr;
 
   auto chore = std::make_unique<PlannedChore>();
   chore->manager = manager_;
   chore->disk = &disk_;
-  chore->ids = std::move(ids);
+  if (ids_.is_saving()) chore->ids = ids_.take_piece();
   chore->to_tidy = std::exchange(untidy_, {});
-  if (wants_next) {
+  // The ids come first, or they would hold up the trim with which the next segment opens.
+  if (wants_next && saving_for_trim_ && !ids_.is_saving()) {
     chore->to_prepare = next_header(now);
     chore->to_prepare->prepared = true;
   }
@@ -205,7 +212,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
 void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   auto& finished = static_cast<PlannedChore&>(*chore);
   INVARIANT(doing_chore_ && finished.manager == manager_ && finished.succeeded);
-  ids_.finish_saving(true);
+  if (finished.ids) ids_.finish_piece(*finished.ids, true);
   if (finished.prepared) prepared_ = std::move(finished.prepared);
   kept_bytes_ = manager_->bytes();
   doing_chore_ = false;

@@ -7,64 +7,56 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kMaxFileBytes = kRememberedPublishIds * sizeof(IdRecord) + kBlockBytes;
+constexpr size_t kMaxFileBytes = kRememberedPublishIds * sizeof(IdRecord) +
+                                 kRememberedPublishIds / IdSnapshots::kPieceRecords * kBlockBytes;
 constexpr SegmentNumber kNoSegment{UINT32_MAX};
 
 std::string name_of(Source source) { return fmt::format("publish-ids-{}", source); }
 
-Bytes encode(const IdHistory& history) {
-  Bytes content;
-  Writer out(content);
-  out(history.first());
-  for (uint64_t number = history.first(); number <= history.chain().count; ++number) {
-    const IdRecord record = history.record(number);
-    id_record_fields(out, record);
-  }
-  Bytes bytes;
-  Writer{bytes}(sha256(content), ByteSpan(content));
-  bytes.resize(round_up_to_block(bytes.size()));
-  return bytes;
-}
+size_t piece_bytes(ByteSpan content) { return round_up_to_block(encoded_bytes(Digest{}, content)); }
 
 // Returns false if the bytes are damaged.
 bool decode_into(IdHistory& history, ByteSpan bytes) {
-  Digest checksum;
-  ByteSpan content;
-  Reader{bytes}(checksum, content);
-  if (sha256(content) != checksum) return false;
-  Reader in(content);
-  uint64_t number;
-  for (in(number); !in.rest().empty(); ++number) {
-    IdRecord record;
-    id_record_fields(in, record);
-    history.offer(number, record);
-  }
+  do {
+    Digest checksum;
+    ByteSpan content;
+    Reader{bytes}(checksum, content);
+    if (sha256(content) != checksum) return false;
+    Reader in(content);
+    uint64_t number;
+    for (in(number); !in.rest().empty(); ++number) {
+      IdRecord record;
+      id_record_fields(in, record);
+      history.offer(number, record);
+    }
+    bytes = bytes.subspan(std::min(bytes.size(), piece_bytes(content)));
+  } while (!bytes.empty());
   return true;
-}
-
-// A crash leaves the old file or the new one.
-Result<> replace_file(Disk& disk, const std::string& name, ByteSpan bytes) {
-  BlockBuffer buffer;
-  const std::span<uint8_t> blocks = buffer.take(bytes.size());
-  copy_bytes(bytes, blocks.data());
-  const std::string temporary = name + ".new";
-  std::ignore = disk.remove(temporary);  // a crash may have left one
-  const Result<> written = disk.create(temporary).and_then([&](const auto& file) {
-    return file->write(0, blocks).and_then([&] { return file->sync(); });
-  });
-  if (!written) std::ignore = disk.remove(temporary);  // the disk may be full
-  TRY(written);
-  TRY(disk.rename(temporary, name));
-  return disk.sync_directory();
 }
 
 }  // namespace
 
-Result<> IdSnapshots::Batch::write(Disk& disk) const {
-  for (const auto& [source, history] : histories) {
-    TRY(replace_file(disk, name_of(source), encode(history)));
-  }
-  return {};
+// A crash leaves the old file or the new one.
+Result<> IdSnapshots::Piece::write(Disk& disk) const {
+  Bytes bytes;
+  bytes.reserve(piece_bytes(content));
+  Writer{bytes}(sha256(content), ByteSpan(content));
+  bytes.resize(piece_bytes(content));
+  BlockBuffer buffer;
+  const std::span<uint8_t> blocks = buffer.take(bytes.size());
+  copy_bytes(bytes, blocks.data());
+
+  const std::string temporary = name_of(source) + ".new";
+  if (offset == 0) std::ignore = disk.remove(temporary);  // a crash may have left one
+  const Result<> written =
+      (offset == 0 ? disk.create(temporary) : disk.open(temporary)).and_then([&](const auto& file) {
+        return file->write(offset, blocks).and_then([&] { return file->sync(); });
+      });
+  if (!written) std::ignore = disk.remove(temporary);  // the disk may be full
+  TRY(written);
+  if (!is_last) return {};
+  TRY(disk.rename(temporary, name_of(source)));
+  return disk.sync_directory();
 }
 
 void IdSnapshots::add(const Entry& entry, SegmentNumber segment) {
@@ -103,23 +95,45 @@ bool IdSnapshots::needs(SegmentNumber segment) const {
 }
 
 // Fetched ids are saved once they are complete, or a liar could cause a write with each one.
-IdSnapshots::Batch IdSnapshots::begin_saving(std::optional<SegmentNumber> through) {
-  Batch batch;
+void IdSnapshots::begin_saving(std::optional<SegmentNumber> through) {
   for (auto& [source, tracked] : tracked_) {
     const bool incomplete = tracked.history.missing().has_value();
     const bool completed = std::exchange(tracked.was_incomplete, incomplete) && !incomplete;
     const bool due = through && tracked.unsaved_from.value_or(kNoSegment) <= *through;
     if (!std::exchange(tracked.only_in_memory, false) && !completed && !due) continue;
     tracked.saving_from = std::exchange(tracked.unsaved_from, {}).value_or(kNoSegment);
-    batch.histories.emplace_back(source, tracked.history);
+    saving_.push_back({source, 1, tracked.history.chain().count});
   }
-  return batch;
 }
 
-void IdSnapshots::finish_saving(bool succeeded) {
-  for (auto& [source, tracked] : tracked_) {
-    if (std::exchange(tracked.saving_from, {}) && !succeeded) tracked.only_in_memory = true;
+// The history may move on between pieces. What it drops meanwhile is no longer needed, and what it
+// gains is in `unsaved_from`. The hash chain tells at the next start which records are right.
+IdSnapshots::Piece IdSnapshots::take_piece() {
+  auto& [source, next, last, offset] = saving_.front();
+  const IdHistory& history = tracked_.at(source).history;
+  next = std::max(next, history.first());
+  last = std::min(last, history.chain().count);
+
+  Piece piece{source, offset};
+  piece.content.reserve(sizeof next + kPieceRecords * sizeof(IdRecord));
+  Writer out(piece.content);
+  out(next);
+  for (size_t count = 0; count < kPieceRecords && next <= last; ++count) {
+    const IdRecord record = history.record(next++);
+    id_record_fields(out, record);
   }
+  offset += piece_bytes(piece.content);
+  piece.is_last = next > last;
+  if (piece.is_last) saving_.pop_front();
+  return piece;
+}
+
+void IdSnapshots::finish_piece(const Piece& piece, bool succeeded) {
+  if (succeeded && !piece.is_last) return;
+  if (!piece.is_last) saving_.pop_front();
+  Tracked& tracked = tracked_.at(piece.source);
+  tracked.saving_from.reset();
+  tracked.only_in_memory |= !succeeded;
 }
 
 }  // namespace toruscast

@@ -2,6 +2,7 @@
 // that holds what the trimmed entries would be needed for.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "consensus/id_history.h"
@@ -12,10 +13,18 @@ namespace toruscast {
 // Owns an IdHistory for the node's own source and for each neighbouring controller.
 class IdSnapshots {
  public:
-  // Copies of the histories that are to be written. Another thread may write them.
-  struct Batch {
+  // A file is written a piece at a time, so that a history is never copied whole.
+  static constexpr size_t kPieceRecords = 2048;
+
+  // Another thread may write it. The last piece of a file puts the file in the place of the old
+  // one.
+  struct Piece {
     Result<> write(Disk& disk) const;
-    std::vector<std::pair<Source, IdHistory>> histories;
+
+    Source source;
+    uint64_t offset = 0;
+    Bytes content;
+    bool is_last = false;
   };
 
   void track(Source source) { tracked_[source]; }
@@ -32,22 +41,35 @@ class IdSnapshots {
 
   // Whether trimming this segment could take an id that is in no file.
   bool needs(SegmentNumber segment) const;
-  // Takes the histories with unsaved ids in the segments up to `through`, and those with ids that
-  // are in no segment at all. One batch is written at a time.
-  Batch begin_saving(std::optional<SegmentNumber> through);
-  // After a failure those histories are in the next batch, and meanwhile they hold no segment back.
-  void finish_saving(bool succeeded);
+  // Chooses the histories with unsaved ids in the segments up to `through`, and those with ids that
+  // are in no segment at all. Call it only while is_saving() is false.
+  void begin_saving(std::optional<SegmentNumber> through);
+  // Whether there is a next piece. Each is finished before the next is taken.
+  bool is_saving() const { return !saving_.empty(); }
+  Piece take_piece();
+  // After a failure that history is chosen again next time, and meanwhile it holds no segment back.
+  void finish_piece(const Piece& piece, bool succeeded);
 
  private:
   struct Tracked {
     IdHistory history;
-    std::optional<SegmentNumber> unsaved_from;  // the first segment with an id that no batch has
-    std::optional<SegmentNumber> saving_from;   // the same for the batch that is being written
+    std::optional<SegmentNumber>
+        unsaved_from;  // the first segment with an id that is not being saved
+    std::optional<SegmentNumber> saving_from;  // the same for the ids that are being saved
     bool was_incomplete = false;
-    bool only_in_memory = false;  // it has ids that are in no segment and no batch
+    bool only_in_memory = false;  // it has ids that are in no segment and not being saved
+  };
+
+  // What is still to be written of one file.
+  struct Saving {
+    Source source;
+    uint64_t next = 0;  // the numbers of records
+    uint64_t last = 0;
+    uint64_t offset = 0;
   };
 
   std::map<Source, Tracked> tracked_;
+  std::deque<Saving> saving_;
 };
 
 }  // namespace toruscast

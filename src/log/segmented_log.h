@@ -159,6 +159,7 @@ class SegmentedLog final : public Log {
   std::optional<SegmentHeader> untidy_;    // a chore is to trim what came before
   std::shared_ptr<SegmentManager> manager_;
   bool doing_chore_ = false;
+  bool saving_for_trim_ = false;  // the ids being saved include those that the next trim needs
 
   std::shared_ptr<SegmentWriter> writer_;  // shared with the commit, which may outlive the log
   WriteBatch pending_;

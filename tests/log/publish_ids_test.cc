@@ -130,6 +130,35 @@ TEST_F(PublishIdsTest, ARetryWithABoundIsNotFreshOnceLaterIdsHavePushedItOut) {
   EXPECT_EQ(cache.find(with_id("after:0:job"), seq + 2).error().kind, Refusal::kForgotten);
 }
 
+TEST_F(PublishIdsTest, ExactlyTheLatestAreFoundAfterManyTurnsOfTheRing) {
+  constexpr uint64_t kIds = 3 * kRememberedPublishIds + 1000;
+  DedupCache cache(log->id_history(kNear));
+  ASSERT_EQ(cache.find(with_id("1"), Seq(1)).value(), std::nullopt);
+  for (uint64_t n = 1; n <= kIds; ++n) cache.remember(with_id(std::to_string(n)), Seq(n));
+  for (uint64_t n = 1; n <= kIds; ++n) {
+    const auto expected = n + kRememberedPublishIds > kIds ? std::optional(Seq(n)) : std::nullopt;
+    ASSERT_EQ(cache.find(with_id(std::to_string(n)), Seq(kIds + 1)).value(), expected) << n;
+  }
+}
+
+TEST_F(PublishIdsTest, NoneIsLostThoughMoreComeWhileTheFileIsWritten) {
+  append(kRememberedPublishIds / 1024, 1024);
+  for (int step = 0; step < 200; ++step) {
+    log->append(next_entry(300));
+    for (const bool is_chore : {false, true}) {
+      auto work = is_chore ? log->begin_chore(now) : log->begin_commit(now);
+      if (!work) continue;
+      ASSERT_TRUE(work->run());
+      is_chore ? log->finish_chore(std::move(work)) : log->finish_commit(std::move(work));
+    }
+  }
+  disk.crash();
+  reopen();
+  ASSERT_GT(log->floor(kNear), Index(100));
+  const Seq oldest = last->header().next_seq() - kRememberedPublishIds;
+  EXPECT_EQ(find(std::to_string(oldest.value)).value(), oldest);
+}
+
 TEST_F(PublishIdsTest, AnEntryCannotNameIdsThatWereNeverSent) {
   const EntryPtr first = next_entry();
   const auto follows_with = [&](IdChain ids) {
