@@ -49,7 +49,7 @@ constexpr size_t kMaxProposedEntries = 2 * kWindowEntries;
 constexpr size_t kMaxProposedBytes = kMaxUnsettledBytes + MiB;
 // Of that, what a majority of the neighbours have already delivered.
 constexpr size_t kMaxSettledProposalBytes = 256 * KiB;
-// Entries that a restarted controller takes from one neighbour, on its own signature alone.
+// Entries that a restarted controller takes from its neighbours, on its own signature alone.
 constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
 constexpr size_t kMaxTailBytes = kMaxProposedBytes + MiB;
 // Unanswered questions about the other acceptors' locks. A controller has at most one for each.

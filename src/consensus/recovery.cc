@@ -10,6 +10,8 @@ constexpr Duration kFirstRound = 100ms;
 // The majority gets this long to decide a tail, before it is taken on the signature alone.
 constexpr Duration kMajorityFirst = 100ms;
 constexpr Duration kFetchAgain = 5s;
+// Long enough to ask twice, since a neighbour may need an entry that only another can send.
+constexpr Duration kTurn = 2 * kFetchAgain + 1s;
 // Slack: with a quorum in hand, it still waits a little for the rest.
 constexpr Duration kWaitForAll = 300ms;
 
@@ -80,34 +82,93 @@ void Recovery::receive(Port port, const Promise& promise) {
   neighbour.promised = promise.promised;
 }
 
+// The entry is offered to every chain, since there may be no room for the sender's own.
 void Recovery::receive(Port port, const Fetched& fetched) {
-  Neighbour& neighbour = neighbours_[port.value];
-  if (neighbour.fetched_at) extend(neighbour, Entry::decode_copy(fetched.entry));
+  if (!neighbours_[port.value].fetched_at) return;
+  const EntryPtr entry = Entry::decode_copy(fetched.entry);
+  if (!entry || !entry->body_matches()) return;
+  for (Neighbour& neighbour : neighbours_) extend(neighbour, entry);
+}
+
+EntryPtr Recovery::Neighbour::find(Index index) const {
+  const uint64_t place = chain.empty() ? 0 : index - chain.front()->index();
+  return place < chain.size() ? chain[place] : nullptr;
 }
 
 // The tip is signed, and each entry names the one before it, so these need no signature check.
-bool Recovery::extend(Neighbour& neighbour, const EntryPtr& entry) const {
+bool Recovery::extend(Neighbour& neighbour, EntryPtr entry) {
   auto& chain = neighbour.chain;
-  if (!entry || chain.empty() || chain.front()->index() <= stream_.next() ||
-      neighbour.chain_bytes + entry->bytes().size() > kMaxTailBytes || !entry->body_matches() ||
-      !chain.front()->follows(entry.get())) {
+  if (!entry || !neighbour.fetched_at || chain.empty() ||
+      chain.front()->index() <= stream_.next() || !chain.front()->follows(entry.get())) {
     return false;
   }
-  neighbour.chain_bytes += entry->bytes().size();
-  chain.push_front(entry);
+  const auto holder = std::ranges::find_if(neighbours_, [&](const Neighbour& other) {
+    const EntryPtr held = other.find(entry->index());
+    return held && held->digest() == entry->digest();
+  });
+  if (holder != neighbours_.end()) {
+    entry = holder->find(entry->index());
+  } else if (make_room(neighbour, entry->bytes().size())) {
+    fetched_bytes_ += entry->bytes().size();
+  } else {
+    return false;
+  }
+  chain.push_front(std::move(entry));
   return true;
 }
 
 // A neighbour may lack an entry below its own tip, after damage or a skip. The hash identifies the
 // entry, so it may come from any other neighbour's chain. False if none has it.
-bool Recovery::borrow_entry(Neighbour& neighbour) const {
-  if (!neighbour.fetched_at || neighbour.chain.empty()) return false;
+bool Recovery::borrow_entry(Neighbour& neighbour) {
+  if (neighbour.chain.empty()) return false;
   const Index wanted = neighbour.chain.front()->index() - 1;
-  return std::ranges::any_of(neighbours_, [&](const Neighbour& other) {
-    if (other.chain.empty()) return false;
-    const uint64_t place = wanted - other.chain.front()->index();
-    return place < other.chain.size() && extend(neighbour, other.chain[place]);
-  });
+  return std::ranges::any_of(
+      neighbours_, [&](const Neighbour& other) { return extend(neighbour, other.find(wanted)); });
+}
+
+// Cutting a chain back is safe: it is then as if those entries had not come yet. But the chains of
+// a quorum stay, or a liar could undo them during the wait for the rest.
+bool Recovery::make_room(Neighbour& neighbour, size_t bytes) {
+  if (fetched_bytes_ + bytes > kMaxTailBytes && &neighbour == &neighbours_[turn_] &&
+      !is_quorum([&](const Neighbour& n) { return n.granted && is_accounted_for(n); })) {
+    for (Neighbour& other : neighbours_) {
+      if (&other == &neighbour || other.chain.size() <= 1) continue;
+      other.chain = {other.chain.back()};
+      other.crowded_out = true;
+      fetched_bytes_ = count_fetched_bytes();
+    }
+  }
+  const bool has_room = fetched_bytes_ + bytes <= kMaxTailBytes;
+  neighbour.crowded_out |= !has_room;
+  return has_room;
+}
+
+size_t Recovery::count_fetched_bytes() const {
+  size_t bytes = 0;
+  for (auto neighbour = neighbours_.begin(); neighbour != neighbours_.end(); ++neighbour) {
+    for (size_t place = 0; place + 1 < neighbour->chain.size(); ++place) {
+      const EntryPtr& entry = neighbour->chain[place];
+      const auto has_it = [&](const Neighbour& other) {
+        return other.find(entry->index()) == entry;
+      };
+      if (std::none_of(neighbours_.begin(), neighbour, has_it)) bytes += entry->bytes().size();
+    }
+  }
+  return bytes;
+}
+
+// Turns go round by port, so a liar that withholds part of its chain costs one turn in each round.
+void Recovery::pass_turn(Time now) {
+  const auto lacks = [this](const Neighbour& n) { return n.granted && !is_accounted_for(n); };
+  if (std::ranges::none_of(neighbours_, lacks)) return;
+  if (lacks(neighbours_[turn_]) && !waited(turn_began_, kTurn, now)) return;
+  do {
+    turn_ = (turn_ + 1) % neighbours_.size();
+  } while (!lacks(neighbours_[turn_]));
+  turn_began_ = now;
+  wake_at_ = std::min(wake_at_, now + kTurn);
+  // It is then asked again at once.
+  if (std::exchange(neighbours_[turn_].crowded_out, false)) neighbours_[turn_].fetched_at.reset();
 }
 
 std::optional<Recovery::Outcome> Recovery::step(Time now) {
@@ -118,6 +179,8 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
     while (borrow_entry(neighbour)) continue;
     prune(neighbour);
   }
+  fetched_bytes_ = count_fetched_bytes();
+  pass_turn(now);
   for (Port port : context_.ports) ask(port, now);
 
   const auto counts = [&](const Neighbour& n) { return n.granted && is_accounted_for(n); };
@@ -187,10 +250,7 @@ void Recovery::ask(Port port, Time now) {
 // whatever a majority staged of such a chain lies before the fork.
 void Recovery::prune(Neighbour& neighbour) const {
   auto& chain = neighbour.chain;
-  while (!chain.empty() && chain.front()->index() < stream_.next()) {
-    neighbour.chain_bytes -= std::min(neighbour.chain_bytes, chain.front()->bytes().size());
-    chain.pop_front();
-  }
+  while (!chain.empty() && chain.front()->index() < stream_.next()) chain.pop_front();
   if (is_anchored() && !chain.empty() && chain.front()->index() == stream_.next() &&
       !is_complete(neighbour)) {
     chain.clear();

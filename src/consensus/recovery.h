@@ -41,9 +41,11 @@ class Recovery {
     bool granted = false;
     bool forgot = false;
     Incarnation promised;
-    std::deque<EntryPtr> chain;  // ends at its tip, and grows backwards as it is fetched
-    size_t chain_bytes = 0;
+    std::deque<EntryPtr> chain;      // ends at its tip, and grows backwards as it is fetched
     std::optional<Time> fetched_at;  // when it was last asked for the rest
+    bool crowded_out = false;        // the other chains have left no room for its own
+
+    EntryPtr find(Index index) const;
   };
 
   void begin_round(Incarnation incarnation, Time now);
@@ -51,8 +53,11 @@ class Recovery {
   Incarnation higher_bid() const;
   bool bid_is_known() const;
   void ask(Port port, Time now);
-  bool extend(Neighbour& neighbour, const EntryPtr& entry) const;
-  bool borrow_entry(Neighbour& neighbour) const;
+  bool extend(Neighbour& neighbour, EntryPtr entry);
+  bool borrow_entry(Neighbour& neighbour);
+  bool make_room(Neighbour& neighbour, size_t bytes);
+  size_t count_fetched_bytes() const;
+  void pass_turn(Time now);
   void prune(Neighbour& neighbour) const;
   bool is_anchored() const;
   bool lacks_earlier_epoch() const;
@@ -67,6 +72,13 @@ class Recovery {
   Context& context_;
   const Stream& stream_;
   std::vector<Neighbour> neighbours_;  // by port
+
+  // All chains together may hold kMaxTailBytes besides their tips, and an entry that several have
+  // counts once. That is enough for any one of them. So if they differ too much they take turns,
+  // and the neighbour whose turn it is may have the others cut back to their tips.
+  size_t fetched_bytes_ = 0;
+  size_t turn_ = 0;  // a port
+  Time turn_began_;
 
   Incarnation incarnation_;
   uint64_t nonce_;

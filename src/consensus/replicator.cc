@@ -28,6 +28,16 @@ Replicator::Replicator(Context& context, Stream& stream, Incarnation incarnation
 void Replicator::propose(EntryPtr entry) {
   proposal_bytes_ += entry->bytes().size();
   proposals_.push_back({std::move(entry), context_.now});
+  if (has_room_for_trimmed()) return;
+  for (; trimmed_.size() > 1 && !has_room_for_trimmed(); trimmed_.pop_front()) {
+    trimmed_bytes_ -= trimmed_.front()->bytes().size();
+  }
+  for (Follower& follower : followers_) follower.asked_for = {};
+}
+
+// Trimmed entries are of use only if an acceptor can stage both them and the proposals after them.
+bool Replicator::has_room_for_trimmed() const {
+  return trimmed_bytes_ + proposal_bytes_ <= kMaxProposedBytes;
 }
 
 Replicator::Proposal* Replicator::find(Index index) {
@@ -91,7 +101,7 @@ void Replicator::receive(Port port, const Disowned& disowned) {
 
 // The hash chain vouches for it. The body is checked first, since follows() hashes every id in it.
 void Replicator::receive(Port, const Fetched& fetched) {
-  if (trimmed_.empty() || trimmed_bytes_ + fetched.entry.size() > kMaxTailBytes) return;
+  if (trimmed_.empty() || !has_room_for_trimmed()) return;
   EntryPtr entry = Entry::decode_copy(fetched.entry);
   if (!entry || !entry->body_matches() || !trimmed_.front()->follows(entry.get())) return;
   trimmed_bytes_ += fetched.entry.size();
@@ -223,6 +233,8 @@ EntryPtr Replicator::fetch_trimmed(Index index) {
   }
   if (const Index held = trimmed_.front()->index(); index >= held) return trimmed_[index - held];
 
+  // While the log is congested, entries that have left `proposals_` may still be in memory.
+  if (!has_room_for_trimmed() || context_.store.congested(stream_.source())) return nullptr;
   const Index wanted = trimmed_.front()->index() - 1;
   for (Port port : context_.ports) {
     if (context_.can_send(port) &&

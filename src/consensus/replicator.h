@@ -82,6 +82,7 @@ class Replicator {
   void send_certificates(Port port);
   void resolve_lock(Port port);
   EntryPtr read(Index index);
+  bool has_room_for_trimmed() const;
   EntryPtr fetch_trimmed(Index index);
   bool send_proposal(Port port);
 
@@ -93,7 +94,8 @@ class Replicator {
   std::deque<Proposal> proposals_;
   size_t proposal_bytes_ = 0;
   // Entries that the log has trimmed and an acceptor lacks, up to one that the log still had.
-  // They stay once it has them, or a liar could have the others send them again and again.
+  // They stay once it has them, or a liar could have the others send them again and again. They
+  // give way only to proposals.
   std::deque<EntryPtr> trimmed_;
   size_t trimmed_bytes_ = 0;
   std::vector<Follower> followers_;   // by port
