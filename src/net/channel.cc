@@ -24,8 +24,7 @@ constexpr size_t kBytesPerUnit = 2 * KiB;
 constexpr size_t kBurstUnits = 8192;
 constexpr size_t kUnitsBeforeLastRead = 1024;
 
-// More than this is queued only behind a socket that is slow, where no thread can help. The limit
-// also keeps the batch in the pool and the next one together under twice the usual queue.
+// More than this is queued only behind a socket that is slow, where no thread can help.
 constexpr size_t kMaxPoolBatchBytes = kLinkQueueBytes + kMaxFrameBytes + KiB;
 // The pool does not wake the loop, which under such a load is about to turn anyway.
 constexpr Duration kPoolPollInterval = 500us;
@@ -65,7 +64,10 @@ void Channel::call(std::string server_name) {
 void Channel::answer(ByteSpan first_bytes) { take(first_bytes); }
 
 void Channel::queue(const Frame& frame) {
-  if (!can_queue()) return;
+  if (queued_bytes() + lent_bytes_ > kMaxQueuedBytes) {
+    close("the other end does not read what it asks for");
+  }
+  if (!is_open()) return;
   visit_fields(
       frame, [this](const auto&... fields) __attribute__((flatten)) {
         BasicWriter{tls_}(static_cast<uint32_t>(encoded_bytes(fields...)), fields...);
@@ -73,12 +75,7 @@ void Channel::queue(const Frame& frame) {
 }
 
 void Channel::queue_bytes(ByteSpan frame) {
-  if (can_queue()) BasicWriter{tls_}(frame);
-}
-
-bool Channel::can_queue() {
-  if (queued_bytes() > kMaxQueuedBytes) close("the other end does not read what it asks for");
-  return is_open();
+  if (is_open()) BasicWriter{tls_}(frame);
 }
 
 Time Channel::flush(Time now) {
@@ -121,6 +118,7 @@ bool Channel::write_in_pool(Time now) {
       !pool_->wants(queued_bytes(), now)) {
     return false;
   }
+  lent_bytes_ = queued_bytes();
   tls_.lend(lent_);
   pool_write_ = pool_->submit(std::packaged_task<void()>([this, socket = socket_.get()] {
     std::array<iovec, kSpansPerSend> spans;
@@ -136,6 +134,7 @@ void Channel::finish_pool_write() {
   pool_write_.get();
   note_sent(pool_sent_, lent_.queued_bytes() > 0);
   tls_.take_back(lent_);
+  lent_bytes_ = 0;
 }
 
 Channel::Sent Channel::send_spans(int socket, std::span<iovec> spans) {

@@ -18,8 +18,13 @@ namespace toruscast {
 // destroyed.
 class Channel {
  public:
-  // The protocol stops at kLinkQueueBytes. Past this, the peer asks for answers and reads none.
-  static constexpr size_t kMaxQueuedBytes = kLinkQueueBytes + 768 * KiB;
+  // The protocol stops at kLinkQueueBytes, or at this much with a batch that the pool is writing.
+  static constexpr size_t kMaxUnsentBytes = kLinkQueueBytes + 256 * KiB;
+  // The last frame may be of any size, and a few small ones do not wait for room. Past this, the
+  // peer asks for answers and reads none.
+  static constexpr size_t kMaxQueuedBytes = kMaxUnsentBytes + kMaxFrameBytes + 16 * KiB;
+  // With one more frame, one that is being received, and the TLS records that are partly filled.
+  static constexpr size_t kMostBytes = kMaxQueuedBytes + 2 * kMaxFrameBytes + 80 * KiB;
 
   // Is given heartbeats too, as empty frames. May close the channel, but not destroy it.
   using Receiver = std::function<void(ByteSpan frame)>;
@@ -34,9 +39,13 @@ class Channel {
   void answer(ByteSpan first_bytes);
 
   void queue(const Frame& frame);
+  // For greetings and heartbeats, which never follow a long queue. It is not held to any limit.
   void queue_bytes(ByteSpan frame);
   // Leaves out a batch that the pool is writing, so that the next can be queued meanwhile.
   size_t queued_bytes() const { return tls_.queued_bytes(); }
+  bool has_room() const {
+    return queued_bytes() < kLinkQueueBytes && queued_bytes() + lent_bytes_ < kMaxUnsentBytes;
+  }
 
   // Writes what is queued. Returns when to call again, if no event comes sooner.
   Time flush(Time now);
@@ -76,7 +85,6 @@ class Channel {
   bool write_in_pool(Time now);
   void finish_pool_write();
   void note_sent(Sent sent, bool has_more);
-  bool can_queue();
   bool check(const Result<>& outcome);
 
   EventLoop& loop_;
@@ -97,6 +105,7 @@ class Channel {
   std::future<void> pool_write_;
   TlsWriter lent_;
   Sent pool_sent_;
+  size_t lent_bytes_ = 0;  // as `lent_` had when it was handed over
 
   FrameDecoder decoder_;
   RateLimit read_limit_;

@@ -29,6 +29,7 @@ std::optional<ByteSpan> FrameDecoder::next(ByteSpan& input) {
 bool FrameDecoder::hold(ByteSpan& input, size_t up_to) {
   if (held_.size() >= up_to) return true;
   const size_t count = std::min(input.size(), up_to - held_.size());
+  held_.reserve(up_to);  // or it could double past the largest frame
   held_.insert(held_.end(), input.begin(), input.begin() + count);
   input = input.subspan(count);
   return held_.size() == up_to;

@@ -78,7 +78,7 @@ class TlsMesh final : public Mesh {
 
   bool has_room(Port port) const override {
     const Connection* connection = links_[port.value].current;
-    return connection && connection->channel->queued_bytes() < kLinkQueueBytes;
+    return connection && connection->channel->has_room();
   }
 
   void reset(Port port) override {
@@ -300,12 +300,12 @@ class TlsMesh final : public Mesh {
 
   Time flush(Connection& connection) {
     Channel& channel = *connection.channel;
-    const bool was_full = channel.queued_bytes() >= kLinkQueueBytes;
+    const bool was_full = !channel.has_room();
     const Time next = channel.flush(now_);
     if (std::exchange(connection.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
       connection.last_sent = now_;
     }
-    return was_full && channel.queued_bytes() < kLinkQueueBytes ? now_ : next;
+    return was_full && channel.has_room() ? now_ : next;
   }
 
   // All links share one tick, so an idle node sets one timer a second.

@@ -44,13 +44,13 @@ class PooledChannel : public testing::Test {
 
   // The sender queues all that it may, and the socket takes less than that at once.
   void turn(size_t frames) {
-    while (sent_ < frames && sender_->is_open() && sender_->queued_bytes() < kLinkQueueBytes) {
+    while (sent_ < frames && sender_->is_open() && sender_->has_room()) {
       sender_->queue_bytes(frame_number(sent_++));
     }
     const Time now = std::chrono::steady_clock::now();
     ASSERT_LT(now, give_up_);
     batches_in_pool_ += sender_->flush(now) != Time::max();
-    ASSERT_LT(sender_->queued_bytes(), 2 * (kLinkQueueBytes + kMaxFrameBytes + KiB));
+    ASSERT_LT(sender_->queued_bytes(), Channel::kMaxQueuedBytes);
     receiver_->flush(now);
     loop_.poll(now + 100us);
   }
