@@ -112,8 +112,8 @@ constexpr size_t kMaxReplyBytes = 16 * MiB;
 constexpr size_t kMaxClients = 256;
 // A client with this much unread gets nothing more, and nothing more is read from it.
 constexpr size_t kClientQueueBytes = 32 * KiB;
-// Requests and replies of all clients together.
-constexpr size_t kAllClientsBytes = 8 * MiB;
+// Requests and replies of all clients together, between turns. Past this, stalled ones are dropped.
+constexpr size_t kAllClientsBytes = 4 * MiB;
 // Publishes that one client may have admitted and not yet answered.
 constexpr size_t kMaxUnansweredPublishes = 4096;
 // For subscribers: over 20 s at 3,000 messages a second, even if each has a commit to itself.

@@ -29,11 +29,30 @@ Result<> ClientServer::listen(const std::filesystem::path& file, uint32_t mode) 
   return {};
 }
 
+void ClientServer::counting_memory(Session& session, auto work) {
+  const size_t before = session.memory_bytes();
+  work();
+  held_bytes_ = held_bytes_ + session.memory_bytes() - before;
+}
+
 Time ClientServer::serve(Time now) {
   Time wake = accept_clients(now);
-  for (const auto& session : sessions_) session->acknowledge();
+  // Each step begins with room, so that none can starve another.
+  const auto make_room = [&] {
+    if (!is_full()) return;
+    wake = now;
+    for (const auto& session : sessions_) session->socket().shrink_input();
+    keep_within_memory(now);
+  };
+  make_room();
+  for (const auto& session : sessions_) {
+    if (!is_full()) counting_memory(*session, [&] { session->acknowledge(); });
+  }
+  make_room();
   if (take_requests(now)) wake = now;
+  make_room();
   feed_subscribers(now);
+  if (is_full()) wake = now;
   for (const auto& session : sessions_) wake = std::min(wake, session->end_turn(now));
   std::erase_if(sessions_, [](const auto& session) { return session->finished(); });
   keep_within_memory(now);
@@ -87,9 +106,11 @@ void ClientServer::admit(Fd fd, Time now) {
 bool ClientServer::take_requests(Time now) {
   size_t taken = 0;
   std::optional<size_t> first_in_line;
-  for (size_t waiting = 0; waiting < sessions_.size() && taken < kRequestsPerTurn;) {
+  for (size_t waiting = 0; waiting < sessions_.size() && taken < kRequestsPerTurn && !is_full();) {
     const size_t place = next_to_ask_++ % sessions_.size();
-    const Session::Progress progress = sessions_[place]->take_request(now, !first_in_line);
+    Session& session = *sessions_[place];
+    Session::Progress progress{};
+    counting_memory(session, [&] { progress = session.take_request(now, !first_in_line); });
     if (progress == Session::Progress::kBusy) first_in_line = place;
     waiting = progress == Session::Progress::kTaken ? 0 : waiting + 1;
     taken += progress == Session::Progress::kTaken;
@@ -100,16 +121,17 @@ bool ClientServer::take_requests(Time now) {
 
 void ClientServer::feed_subscribers(Time now) {
   size_t read = 0;
-  for (size_t fed = 0; fed < sessions_.size() && read < kFeedBytesPerTurn; ++fed) {
-    read += sessions_[next_to_feed_++ % sessions_.size()]->feed(kFeedBytesPerSubscriber, now);
+  for (size_t fed = 0; fed < sessions_.size() && read < kFeedBytesPerTurn && !is_full(); ++fed) {
+    Session& session = *sessions_[next_to_feed_++ % sessions_.size()];
+    counting_memory(session, [&] { read += session.feed(kFeedBytesPerSubscriber, now); });
   }
 }
 
 void ClientServer::keep_within_memory(Time now) {
   while (true) {
-    size_t bytes = 0;
-    for (const auto& session : sessions_) bytes += session->memory_bytes();
-    if (bytes <= kAllClientsBytes) return;
+    held_bytes_ = 0;
+    for (const auto& session : sessions_) held_bytes_ += session->memory_bytes();
+    if (held_bytes_ <= kAllClientsBytes) return;
     evict_stalest([](const Session& session) { return session.memory_bytes() > 0; },
                   "too many clients are stalled, and this one for longest; connect again", now);
   }

@@ -8,6 +8,11 @@ namespace toruscast {
 // The local socket. It shares a bounded amount of memory, and of each turn, among its clients.
 class ClientServer {
  public:
+  // Within a turn, clients are served until they hold this much. The rest wait for the next turn.
+  static constexpr size_t kMaxBytesInTurn = kAllClientsBytes + 128 * KiB;
+  // The client that is served last adds a request, and the replies for one entry or one roll call.
+  static constexpr size_t kMostBytes = kMaxBytesInTurn + 384 * KiB;
+
   ClientServer(Core& core, EventLoop& loop)
       : core_(core), loop_(loop), policy_(core.config().grants) {}
   ~ClientServer();
@@ -24,6 +29,9 @@ class ClientServer {
  private:
   Time accept_clients(Time now);
   void admit(Fd fd, Time now);
+  // Runs `work`, and notes by how much the session's memory has changed.
+  void counting_memory(Session& session, auto work);
+  bool is_full() const { return held_bytes_ > kMaxBytesInTurn; }
   void feed_subscribers(Time now);
   void keep_within_memory(Time now);
   bool evict_stalest(bool (*candidate)(const Session&), std::string_view reason, Time now);
@@ -37,6 +45,7 @@ class ClientServer {
   std::optional<Time> accept_again_at_;
 
   std::vector<std::unique_ptr<Session>> sessions_;
+  size_t held_bytes_ = 0;  // by all of them
   size_t next_to_ask_ = 0;
   size_t next_to_feed_ = 0;
 };
