@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/options.h"
+#include "daemon/memory_bounds.h"
 #include "rollcall/reporter.h"
 
 namespace toruscast {
@@ -21,6 +22,7 @@ Result<> Core::open() {
   const Result<MeshOptions> mesh_options = make_mesh_options(config_);
   TRY(mesh_options);
   TRY(make_settings(config_).map([this](Settings made) { settings_ = std::move(made); }));
+  memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
 
   TRY(open_trace());
   TRY(open_log());

@@ -39,6 +39,7 @@ class Core {
   }
   const DeliveryTimes& delivery_times() const { return delivery_times_; }
   uint64_t payload_bytes_delivered() const { return payload_bytes_; }
+  size_t memory_bound_bytes() const { return memory_bound_bytes_; }
   // Goes up whenever the log may have more for a reader: by one for a commit, so that the log's
   // last_delivery() then tells all that has changed, and by more when the log is opened.
   uint64_t log_version() const { return log_version_; }
@@ -67,6 +68,7 @@ class Core {
   DeliveryTimes delivery_times_;
   uint64_t payload_bytes_ = 0;
   uint64_t log_version_ = 0;
+  size_t memory_bound_bytes_ = 0;
 };
 
 }  // namespace toruscast

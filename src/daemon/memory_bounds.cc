@@ -1,29 +1,68 @@
 #include "daemon/memory_bounds.h"
 
+#include "consensus/dedup_cache.h"
 #include "consensus/termination.h"
+#include "daemon/client_server.h"
+#include "log/entry_cache.h"
+#include "log/id_snapshots.h"
 #include "log/retention.h"
+#include "log/segment_writer.h"
 #include "net/channel.h"
-#include "rollcall/report.h"
+#include "rollcall/branch.h"
 
 namespace toruscast {
 namespace {
 
 // Measured, and not enforced: the resident size of an idle node that knows 40 controllers.
-constexpr size_t kProgramBytes = 16 * MiB;
+constexpr size_t kProgramBytes = 14 * MiB;
 
-// The sizes of private types, with what their containers add.
-constexpr size_t kIndexSlotBytes = 8;
+// The size of a private type, with what its containers add.
 constexpr size_t kDeliveryMarkBytes = 24;
-constexpr size_t kDedupEntryBytes = 80;
 
-constexpr size_t kHugePageBytes = 2 * MiB;
-constexpr size_t kIdHistoryBytes = kRememberedPublishIds * sizeof(IdRecord);
-// A snapshot is encoded, framed, and copied to an aligned buffer, one history at a time.
-constexpr size_t kIdEncodingBytes = 3 * kIdHistoryBytes;
+size_t index_bytes(size_t sources, const LogLimits& limits) {
+  const size_t runs =
+      kMaxIndexedEntries / EntryIndex::kMaxRunEntries + sources * Retention(limits).most_segments();
+  // Slots also stay until their page is durable, and meanwhile the backlog may fill.
+  const size_t slots = sources * (EntryIndex::kMaxUnpagedSlots +
+                                  (EntryIndex::kMaxLoadedPages + 1) * EntryIndex::kMaxRunEntries) +
+                       kLogBacklogBytes / kRecordOverheadBytes;
+  return std::min(runs, kMaxIndexedEntries) * EntryIndex::kRunBytes +
+         slots * EntryIndex::kSlotBytes;
+}
+
+// The cache takes what the other two leave. The backlog may be overrun by one backfill reply.
+size_t log_entries_bytes(size_t sources) {
+  return std::max(kLogMemoryBytes, kLogBacklogBytes + 4 * kMaxEntryBytes +
+                                       sources * (kMaxEntryBytes + kRecordOverheadBytes));
+}
+
+// A report for each node below this one, in each tree of each controller.
+size_t roll_call_bytes(const Settings& settings) {
+  size_t bytes = 0;
+  for (const Controller& controller : settings.controllers) {
+    for (Tree tree; tree.value < settings.shape.links(); ++tree) {
+      const rollcall::Subtree below({settings.shape, controller.node, tree}, settings.self);
+      bytes += below.nodes.size() * rollcall::Report::kBytes;
+    }
+    if (controller.node == settings.self) {
+      bytes += settings.shape.nodes() * kMaxLinks * sizeof(uint32_t);
+    }
+  }
+  return bytes;
+}
+
+// A controller recovers or leads, and takes no publish until the tail that it adopted is settled.
+size_t proposer_bytes(size_t links) {
+  const size_t recovering = kMaxTailBytes + links * kMaxEntryBytes;
+  // Proposals with trimmed entries; a stretch of drafts that waits; one that is being sealed,
+  // twice.
+  const size_t leading = kMaxProposedBytes + (2 + 3 * kMaxStretchEntries) * kMaxEntryBytes;
+  return std::max(recovering, leading + DedupCache::kMaxBytes);
+}
 
 }  // namespace
 
-std::vector<MemoryBound> memory_bounds(const Settings& settings) {
+std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits& limits) {
   const size_t links = settings.shape.links();
   const size_t sources = settings.controllers.size();
   const size_t families = sources * kMaxFamilies;
@@ -33,33 +72,26 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings) {
     own += controller.node == settings.self;
     beside += settings.port_to(controller.node).has_value();
   }
-
-  // The commit that opens a segment may repeat each source's newest entry, and all that is staged.
-  const size_t commit_bytes =
-      std::max(kLogBacklogBytes, sources * kMaxEntryBytes + beside * kMaxProposedBytes) +
-      kMaxEntryBytes;
-  const size_t report_bytes = settings.shape.nodes() * rollcall::Report::kBytes;
-  const size_t recovering_bytes = links * kMaxTailBytes;
-  const size_t leading_bytes = 2 * kMaxTailBytes + kRememberedPublishIds * kDedupEntryBytes;
+  // One piece of a file at a time is encoded, framed, and copied to an aligned buffer.
+  const size_t id_records = (own + beside) * kRememberedPublishIds +
+                            (own + beside > 0 ? 3 * IdSnapshots::kPieceRecords : 0);
 
   return {
       {"the program", kProgramBytes},
       {"the tallies", settings.tally_bytes + kSpareReserveBytes + families * Tally::kFixedBytes},
       {"the children's cursors", families * links * ChildProgress::kMostBytes},
-      {"newest entries and backfill anchors", 2 * sources * kMaxEntryBytes},
-      {"the log's index", kMaxIndexedEntries * kIndexSlotBytes},
-      {"the log's cache and backlog", kLogMemoryBytes},
-      {"the write buffer", (commit_bytes / kHugePageBytes + 1) * kHugePageBytes},
-      {"links", links * (Channel::kMaxQueuedBytes + kLinkQueueBytes + 4 * kMaxFrameBytes)},
-      {"clients", kAllClientsBytes},
+      {"the log's index", index_bytes(sources, limits)},
+      {"the log's backlog, newest entries and cache", log_entries_bytes(sources)},
+      {"the write buffer", SegmentWriter::kMaxWriteBytes},
+      {"links", links * Channel::kMostBytes},
+      {"clients", ClientServer::kMostBytes},
       {"delivery times", kRememberedDeliveryTimes * kDeliveryMarkBytes},
-      {"the roll call", (sources + own * (links + 1)) * report_bytes},
+      {"the roll call", roll_call_bytes(settings)},
       // After it connects anew, a lying controller may propose rivals of all that is staged.
       {"proposals and staged entries",
        beside * (2 * kMaxProposedBytes + Termination::kMaxTrailDigests * sizeof(Digest))},
-      {"publish ids and their snapshots",
-       (own + beside) * 2 * kIdHistoryBytes + (own + beside > 0 ? kIdEncodingBytes : 0)},
-      {"recovering or leading", own * std::max(recovering_bytes, leading_bytes)},
+      {"publish ids", id_records * sizeof(IdRecord)},
+      {"recovering or leading", own * proposer_bytes(links)},
   };
 }
 

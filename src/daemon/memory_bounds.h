@@ -2,6 +2,7 @@
 #pragma once
 
 #include "broadcast/settings.h"
+#include "log/log.h"
 
 namespace toruscast {
 
@@ -11,7 +12,7 @@ struct MemoryBound {
 };
 
 // Each is computed from the constant that enforces it. A part that this node lacks has 0 bytes.
-std::vector<MemoryBound> memory_bounds(const Settings& settings);
+std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits& limits);
 size_t total_bytes(const std::vector<MemoryBound>& bounds);
 
 }  // namespace toruscast

@@ -1,7 +1,5 @@
 #include "daemon/status_json.h"
 
-#include "daemon/memory_bounds.h"
-
 #include <nlohmann/json.hpp>
 
 namespace toruscast {
@@ -140,7 +138,7 @@ std::string status_json(const Core& core, Time now) {
                        {"links", links},
                        {"kept", describe(core.keeper())},
                        {"tally_bytes", status.tally_bytes},
-                       {"memory_bound_bytes", total_bytes(memory_bounds(core.settings()))},
+                       {"memory_bound_bytes", core.memory_bound_bytes()},
                        {"payload_bytes_delivered", core.payload_bytes_delivered()},
                        {"log",
                         {{"disk_bytes", core.log().disk_bytes()},

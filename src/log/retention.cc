@@ -59,6 +59,13 @@ size_t Retention::surplus(const Segments& segments, WallTime now) const {
   return count;
 }
 
+uint64_t Retention::most_segments() const {
+  const uint64_t indexed_bytes = kMaxIndexedEntries * (kMaxEntryBytes + 2 * kBlockBytes);
+  const uint64_t bytes =
+      std::min(limits_.retain_bytes ? limits_.retain_bytes : UINT64_MAX, indexed_bytes);
+  return bytes / segment_bytes_ + kSegmentsInLimit;
+}
+
 // docs/rate-limits.md explains each term.
 std::chrono::milliseconds Retention::least_time(SourceRate total) const {
   constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxIndexedEntries / kSegmentsInLimit;

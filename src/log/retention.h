@@ -28,6 +28,8 @@ class Retention {
   // How many of the oldest segments should go, now that a new one will follow these.
   size_t surplus(const Segments& segments, WallTime now) const;
 
+  // The most segments that it keeps, leaving out those that a restart or their age has cut short.
+  uint64_t most_segments() const;
   // How much history the log keeps even if its sources together always send at `total`.
   std::chrono::milliseconds least_time(SourceRate total) const;
 

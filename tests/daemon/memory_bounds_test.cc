@@ -11,14 +11,14 @@ size_t total_mib_at(NodeId self) {
   for (uint32_t node = 0; node < 4000; node += 100) {
     settings.controllers.push_back({Source(node), NodeId(node)});
   }
-  return total_bytes(memory_bounds(settings)) / MiB + 1;
+  return total_bytes(memory_bounds(settings, {})) / MiB + 1;
 }
 
 // A change to any bound belongs in that document too.
 TEST(MemoryBounds, AddUpToWhatDocsMemorySays) {
-  EXPECT_EQ(total_mib_at(NodeId(2)), 97u);  // a relay
-  EXPECT_EQ(total_mib_at(NodeId(1)), 122u);  // a controller's neighbour
-  EXPECT_EQ(total_mib_at(NodeId(0)), 146u);  // a controller
+  EXPECT_EQ(total_mib_at(NodeId(2)), 52u);  // a relay
+  EXPECT_EQ(total_mib_at(NodeId(1)), 65u);  // a controller's neighbour
+  EXPECT_EQ(total_mib_at(NodeId(0)), 65u);  // a controller
 }
 
 }  // namespace
