@@ -30,6 +30,16 @@ inline uint8_t* copy_bytes(ByteSpan from, uint8_t* to) {
   return std::copy_n(from.data(), from.size(), to);
 }
 
+// Moves bytes from the front of `input` to `held`, and says whether that now has `size` of them.
+inline bool fill_to(Bytes& held, size_t size, ByteSpan& input) {
+  if (held.size() >= size) return true;
+  const size_t count = std::min(input.size(), size - held.size());
+  held.reserve(size);  // or it could double past the largest size that is ever asked for
+  held.insert(held.end(), input.begin(), input.begin() + count);
+  input = input.subspan(count);
+  return held.size() == size;
+}
+
 inline std::string to_hex(ByteSpan bytes) {
   std::string hex;
   for (uint8_t byte : bytes) {

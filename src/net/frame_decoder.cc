@@ -19,20 +19,10 @@ std::optional<ByteSpan> FrameDecoder::next(ByteSpan& input) {
     }
   }
 
-  if (!hold(input, kLengthBytes)) return std::nullopt;
-  if (const auto end = frame_end(held_); !end || !hold(input, *end)) return std::nullopt;
+  if (!fill_to(held_, kLengthBytes, input)) return std::nullopt;
+  if (const auto end = frame_end(held_); !end || !fill_to(held_, *end, input)) return std::nullopt;
   held_was_returned_ = true;
   return ByteSpan(held_).subspan(kLengthBytes);
-}
-
-// True once that many bytes are held.
-bool FrameDecoder::hold(ByteSpan& input, size_t up_to) {
-  if (held_.size() >= up_to) return true;
-  const size_t count = std::min(input.size(), up_to - held_.size());
-  held_.reserve(up_to);  // or it could double past the largest frame
-  held_.insert(held_.end(), input.begin(), input.begin() + count);
-  input = input.subspan(count);
-  return held_.size() == up_to;
 }
 
 std::optional<size_t> FrameDecoder::frame_end(ByteSpan start) {

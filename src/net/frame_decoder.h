@@ -20,7 +20,6 @@ class FrameDecoder {
   void release_memory() { held_.shrink_to_fit(); }
 
  private:
-  bool hold(ByteSpan& input, size_t up_to);
   std::optional<size_t> frame_end(ByteSpan start);
 
   Bytes held_;

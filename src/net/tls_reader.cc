@@ -30,9 +30,9 @@ Result<TlsReader::Decrypted> TlsReader::decrypt(ByteSpan input, std::span<uint8_
       TRY(decrypt_record(record, plain, done));
       continue;
     }
-    if (!hold(input, tls::kHeaderBytes)) break;
+    if (!fill_to(partial_record_, tls::kHeaderBytes, input)) break;
     TRY(check_header(partial_record_.data()));
-    if (!hold(input, tls::record_bytes(partial_record_.data()))) break;
+    if (!fill_to(partial_record_, tls::record_bytes(partial_record_.data()), input)) break;
     TRY(decrypt_record(partial_record_, plain, done));
     partial_record_.clear();
   }
@@ -50,16 +50,6 @@ Result<> TlsReader::check_header(const uint8_t* header) {
     return refuse(tls::kBadRecordMac, "a record was too short");
   }
   return {};
-}
-
-// True once that many bytes are held.
-bool TlsReader::hold(ByteSpan& input, size_t up_to) {
-  if (partial_record_.size() >= up_to) return true;
-  const size_t count = std::min(input.size(), up_to - partial_record_.size());
-  partial_record_.reserve(tls::kMaxRecordBytes);
-  partial_record_.insert(partial_record_.end(), input.begin(), input.begin() + count);
-  input = input.subspan(count);
-  return partial_record_.size() == up_to;
 }
 
 // The next record's content overwrites this one's type and padding, so the data is contiguous.

@@ -30,7 +30,6 @@ class TlsReader {
 
  private:
   Result<> check_header(const uint8_t* header);
-  bool hold(ByteSpan& input, size_t up_to);
   Result<> decrypt_record(ByteSpan record, std::span<uint8_t> plain, Decrypted& done);
   Result<> take_handshake(ByteSpan content, Decrypted& done);
   tl::unexpected<std::string> refuse(std::optional<tls::Alert> alert, std::string_view reason);

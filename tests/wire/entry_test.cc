@@ -10,20 +10,6 @@
 namespace toruscast {
 namespace {
 
-TEST(Entry, NoFlippedBitGoesUnnoticed) {
-  SampleStream stream;
-  const EntryPtr entry = stream.next(20);
-  ASSERT_TRUE(entry->body_matches() && entry->signed_by(stream.cluster, *stream.verifier));
-  for (size_t bit = 0; bit < entry->bytes().size() * 8; ++bit) {
-    Bytes bytes(entry->bytes().begin(), entry->bytes().end());
-    bytes[bit / 8] ^= 1 << bit % 8;
-    const EntryPtr flipped = Entry::decode(bytes);
-    if (!flipped || !flipped->body_matches()) continue;
-    EXPECT_NE(flipped->digest(), entry->digest()) << bit;
-    EXPECT_FALSE(flipped->signed_by(stream.cluster, *stream.verifier)) << bit;
-  }
-}
-
 // Every cache and queue accounts for an entry by its bytes alone.
 TEST(Entry, KeepsNoMemoryForEachPublishId) {
   SampleStream stream;

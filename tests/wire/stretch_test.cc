@@ -67,7 +67,10 @@ TEST_F(Stretch, EachEntryVerifiesAloneAndFollowsTheOneBefore) {
 }
 
 TEST_F(Stretch, NoFlippedBitGoesUnnoticed) {
-  for (const EntryPtr& entry : seal(nullptr, 3)) {
+  std::vector<EntryPtr> entries = seal(nullptr, 3);
+  entries.push_back(SampleStream(stream).next(20));  // a stretch of one has a form of its own
+  for (const EntryPtr& entry : entries) {
+    ASSERT_TRUE(is_authentic(entry));
     for (size_t bit = 0; bit < entry->bytes().size() * 8; ++bit) {
       Bytes bytes(entry->bytes().begin(), entry->bytes().end());
       bytes[bit / 8] ^= 1 << bit % 8;
