@@ -35,6 +35,7 @@ the ones to quote.
 - [compression.md](compression.md): LZ4 with our own decoder, although zstd is smaller
 - [links.md](links.md): epoll, TLS over buffers, and what a write costs
 - [tls-records.md](tls-records.md): framing TLS records ourselves, and whose AES-GCM to call
+- [cost-of-an-entry.md](cost-of-an-entry.md): cold state, a smaller tally, and the allocators and flags that did not help
 - [sending-threads.md](sending-threads.md): why a fork and a join did not free a controller's main thread
 - [pacing.md](pacing.md): batching at each hop, or at the source
 - [when-links-are-written.md](when-links-are-written.md): why plain turns beat sweeps and trains, and what may interrupt one
