@@ -54,9 +54,9 @@ void SegmentedLog::add_checkpoint() {
 }
 
 // Looks half the log ahead, so that publish ids are saved seldom and yet before they hold up a
-// trim.
+// trim. A log that is still far from its limits saves none.
 std::optional<SegmentNumber> SegmentedLog::last_soon_trimmed(WallTime now) const {
-  if (segments_.empty()) return std::nullopt;
+  if (!retention_.is_half_used(segments_, now)) return std::nullopt;
   const size_t place = retention_.surplus(segments_, now) + segments_.size() / 2;
   return segments_[std::min(place, segments_.size() - 1)].number;
 }

@@ -40,12 +40,7 @@ bool Retention::is_due(const Segments& segments, WallTime began, WallTime now) c
 }
 
 size_t Retention::surplus(const Segments& segments, WallTime now) const {
-  uint64_t bytes = 2 * segment_bytes_;  // the new segment and a spare
-  uint64_t entries = 0;
-  for (const Segment& segment : segments) {
-    bytes += segment.bytes;
-    entries += segment.entries;
-  }
+  auto [bytes, entries] = usage(segments);
   size_t count = 0;
   for (const Segment& oldest : segments) {
     const bool too_much =
@@ -66,6 +61,15 @@ uint64_t Retention::most_segments() const {
   return bytes / segment_bytes_ + kSegmentsInLimit;
 }
 
+bool Retention::is_half_used(const Segments& segments, WallTime now) const {
+  if (segments.empty()) return false;
+  const auto [bytes, entries] = usage(segments);
+  const auto age_s = (now - segments.front().written) / 1s;
+  return (limits_.retain_bytes && 2 * bytes >= limits_.retain_bytes) ||
+         (limits_.retain_age > 0s && 2 * age_s >= limits_.retain_age.count()) ||
+         2 * entries >= kMaxIndexedEntries;
+}
+
 // docs/rate-limits.md explains each term.
 std::chrono::milliseconds Retention::least_time(SourceRate total) const {
   constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxIndexedEntries / kSegmentsInLimit;
@@ -79,6 +83,15 @@ std::chrono::milliseconds Retention::least_time(SourceRate total) const {
   auto time = std::chrono::floor<std::chrono::milliseconds>(seconds * 1.0s - SourceLimiter::kBurst);
   if (limits_.retain_age > 0s) time = std::min<std::chrono::milliseconds>(time, limits_.retain_age);
   return std::max(time, 0ms);
+}
+
+Retention::Usage Retention::usage(const Segments& segments) const {
+  Usage total{.bytes = 2 * segment_bytes_};  // the new segment and a spare
+  for (const Segment& segment : segments) {
+    total.bytes += segment.bytes;
+    total.entries += segment.entries;
+  }
+  return total;
 }
 
 bool Retention::expired(const Segment& segment, WallTime now) const {

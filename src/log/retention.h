@@ -27,6 +27,8 @@ class Retention {
   bool is_due(const Segments& segments, WallTime began, WallTime now) const;
   // How many of the oldest segments should go, now that a new one will follow these.
   size_t surplus(const Segments& segments, WallTime now) const;
+  // Whether the log has come half way to any of its limits.
+  bool is_half_used(const Segments& segments, WallTime now) const;
 
   // The most segments that it keeps, leaving out those that a restart or their age has cut short.
   uint64_t most_segments() const;
@@ -34,6 +36,11 @@ class Retention {
   std::chrono::milliseconds least_time(SourceRate total) const;
 
  private:
+  struct Usage {
+    uint64_t bytes = 0;
+    uint64_t entries = 0;
+  };
+  Usage usage(const Segments& segments) const;
   bool expired(const Segment& segment, WallTime now) const;
 
   LogLimits limits_;

@@ -54,6 +54,16 @@ TEST_F(PublishIdsTest, OutliveRetentionAndARestart) {
   EXPECT_EQ(find("11").value(), std::nullopt);
 }
 
+TEST_F(PublishIdsTest, AreSavedOnceTheLogIsHalfWayToItsLimitAndBeforeItTrims) {
+  options.limits.retain_bytes = 1 * MiB;
+  reopen();
+  while (log->disk_bytes() < 400 * KiB) append(1);
+  EXPECT_FALSE(disk.open("publish-ids-1"));
+  while (log->disk_bytes() < 600 * KiB) append(1);
+  EXPECT_TRUE(disk.open("publish-ids-1"));
+  EXPECT_EQ(log->floor(kNear), Index(1));
+}
+
 TEST_F(PublishIdsTest, OutliveAStartThatTrims) {
   options.limits.retain_bytes = 0;
   reopen();
