@@ -188,7 +188,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   // segments before it. So they stay as they are, and no file follows it.
   const bool wants_next =
       !unproven_ && !prepared_ &&
-      (retention_.is_half_full(segments_.back()) || retention_.is_due(segments_, began_, now));
+      (retention_.is_well_filled(segments_.back()) || retention_.is_due(segments_, began_, now));
   if (!ids_.is_saving()) {
     ids_.begin_saving(wants_next ? last_soon_trimmed(now) : std::nullopt);
     saving_for_trim_ = wants_next;

@@ -27,8 +27,10 @@ bool Retention::is_full(const Segment& last, uint32_t opening_bytes, uint32_t gr
   return last.bytes + group_bytes > room || last.entries >= kMaxIndexedEntries / kSegmentsInLimit;
 }
 
-bool Retention::is_half_full(const Segment& last) const {
-  return 2 * uint64_t{last.bytes} >= segment_bytes_ ||
+// All logs fill at the same rate, and those that share a device should not all prepare at once. So
+// the segment's salt, which is random, picks a point between a half and three quarters.
+bool Retention::is_well_filled(const Segment& last) const {
+  return last.bytes >= segment_bytes_ / 2 + last.salt % (segment_bytes_ / 4) ||
          2 * last.entries >= kMaxIndexedEntries / kSegmentsInLimit;
 }
 

@@ -22,7 +22,7 @@ class Retention {
   // `group_bytes`, should be closed.
   bool is_full(const Segment& last, uint32_t opening_bytes, uint32_t group_bytes) const;
   // Whether it is time to prepare the next one.
-  bool is_half_full(const Segment& last) const;
+  bool is_well_filled(const Segment& last) const;
   // Whether age calls for closing the last segment, which began at `began`.
   bool is_due(const Segments& segments, WallTime began, WallTime now) const;
   // How many of the oldest segments should go, now that a new one will follow these.
