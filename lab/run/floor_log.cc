@@ -41,7 +41,7 @@ Result<> FloorLog::create(const Path& file) {
     const ssize_t bytes = std::min(kCommitBytes, size - at);
     if (::pwrite(file_.get(), zeros, bytes, at) != bytes) return disk_error();
   }
-  memory_ = BlockBuffer(BlockBuffer::kBusy);
+  memory_ = BlockBuffer::huge();
   buffer_ = memory_.take(kCommitBytes).data();
   buffer_[0] = 0;  // so that the first commit does not wait for its page
   return {};

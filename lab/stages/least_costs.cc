@@ -123,7 +123,7 @@ Result<> measure_disk(const Path& folder, LeastCosts& costs) {
   TRY(disk);
   const auto file = (*disk)->create("probe");
   TRY(file);
-  BlockBuffer memory;
+  BlockBuffer memory = BlockBuffer::huge();
   const std::span<uint8_t> blocks = memory.take(kLarge);
   std::ranges::fill(blocks, 1);
   Result<> outcome;

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include "daemon/client_server.h"
+#include "daemon/committer.h"
 #include "daemon/core.h"
 #include "daemon/logging.h"
 #include "daemon/pacer.h"
@@ -23,9 +24,6 @@ using std::chrono::system_clock;
 constexpr Duration kLongestSleep = 1s;
 // Shorter than the longest sleep, so that an idle node checks each time it wakes.
 constexpr Duration kCheckFilesEvery = kLongestSleep / 2;
-// A commit that usually takes less than this runs on the loop's own thread, since handing it over
-// would cost about as much.
-constexpr Duration kQuickCommit = 300us;
 // A busy controller gathers messages for two of its turns, but for no longer than this: a stretch
 // must have room for all that a storm brings meanwhile.
 constexpr Duration kLongestSealSpacing = 3ms;
@@ -34,7 +32,7 @@ class Daemon {
  public:
   Daemon(const Config& config, const LinkLayerFactory& layer, Disk& disk, int stop_signals)
       : core_(config, layer, disk, loop_),
-        disk_worker_(loop_),
+        committer_(core_, loop_),
         sealer_(loop_),
         clients_(core_, loop_),
         pacer_(config.pace) {
@@ -58,18 +56,18 @@ class Daemon {
  private:
   // False if this thread has lost the loop to the other.
   Result<bool> loop() {
-    while (!stopping_ || disk_worker_.holds()) {
-      if (disk_worker_.holds()) {
-        wake_ = Time::min();
-        if (!disk_worker_.run_held(standby_)) return false;
-        TRY(finish_commit());
-        if (awaits_disk_) interrupt(steady_clock::now());
-      } else if (is_rest_interrupted()) {
-        if (disk_worker_.done()) TRY(finish_commit());
-        interrupt(steady_clock::now());
+    while (!stopping_ || committer_.holds()) {
+      const bool holds_job = committer_.holds();
+      const bool is_interrupted = !holds_job && is_rest_interrupted();
+      if (!holds_job && !is_interrupted) loop_.poll(wake_);
+      // A thread that takes the loop over begins with a turn.
+      const Time wake = std::exchange(wake_, Time::min());
+      if (Result<bool> kept = committer_.proceed(standby_); kept != true) return kept;
+      if (holds_job && committer_.busy()) {
+        wake_ = wake;
+      } else if (holds_job || is_interrupted) {
+        if (is_interrupted || awaits_disk_) interrupt(steady_clock::now());
       } else {
-        loop_.poll(wake_);
-        if (disk_worker_.done()) TRY(finish_commit());
         if (chore_worker_ && chore_worker_->done()) TRY(finish_chore());
         TRY(check_files(steady_clock::now()));
         if (core_.log().needs_reopening()) TRY(reopen());
@@ -123,33 +121,11 @@ class Daemon {
     const Time protocol = core_.step(now);
     const Urgency urgency = core_.node().take_urgency();
     // Before the links, so that the disk's thread works while they are written.
-    begin_commit(/*here=*/disk_worker_.typical_time() < kQuickCommit);
     awaits_disk_ = urgency.disk;
-    disk_worker_.set_urgent(awaits_disk_ || core_.log().written() != last_commit_);
+    const Time disk = committer_.step(awaits_disk_, now);
     const Time links = core_.mesh().step(now, to_write | urgency.to_write);
     core_.mesh().set_urgent(urgency.to_read);
-    return std::min({sealer, protocol, links});
-  }
-
-  // One at a time: what arrives meanwhile makes up the next.
-  void begin_commit(bool here) {
-    if (disk_worker_.busy()) return;
-    commit_ = core_.log().begin_commit(system_clock::now());
-    if (!commit_) return;
-    core_.trace({.event = TraceEvent::kCommitBegun});
-    last_commit_ = core_.log().written();
-    const auto job = [this] { return commit_->run(); };
-    here ? disk_worker_.hold(job) : disk_worker_.start(job);
-  }
-
-  // A failed sync is never retried: the kernel may have dropped the pages, and would report
-  // success.
-  Result<> finish_commit() {
-    if (!disk_worker_.busy()) return {};
-    const Result<> ran = disk_worker_.collect();
-    if (!ran) return fail("stopping, because the log cannot be written: {}", ran.error());
-    core_.finish_commit(std::move(commit_));
-    return {};
+    return std::min({sealer, protocol, disk, links});
   }
 
   // A node that has never filled half a segment, and keeps no state, does without the thread.
@@ -180,11 +156,7 @@ class Daemon {
   Result<> commit_everything() {
     TRY(core_.log().check_files());  // neither a repair nor a clean stop may hide the loss
     TRY(finish_chore());
-    do {
-      TRY(finish_commit());
-      begin_commit(/*here=*/false);
-    } while (disk_worker_.busy());
-    return {};
+    return committer_.drain();
   }
 
   // Repair is recovery's job, so this is a restart that the subscribers do not notice.
@@ -208,9 +180,8 @@ class Daemon {
 
   EventLoop loop_;
   Core core_;
-  std::unique_ptr<Commit> commit_;  // these two outlast the workers that run them
-  std::unique_ptr<Commit> chore_;
-  Worker disk_worker_;
+  Committer committer_;
+  std::unique_ptr<Commit> chore_;  // outlasts the worker that runs it
   std::optional<Worker> chore_worker_;
   Sealer sealer_;
   ClientServer clients_;
@@ -220,7 +191,6 @@ class Daemon {
   Time next_check_of_files_;
   Standby standby_;
   Time wake_;
-  Lsn last_commit_;           // what it covers
   bool awaits_disk_ = false;  // a controller waits for this node's commit
   bool stopping_ = false;
 };

@@ -40,6 +40,11 @@ bool Worker::run_held(Standby& standby) {
 
 void Worker::start(Job job) {
   hold(std::move(job));
+  hand_over();
+}
+
+void Worker::hand_over() {
+  INVARIANT(holds());
   state_ = State::kRunning;
   {
     const std::lock_guard lock(mutex_);
@@ -52,7 +57,6 @@ Result<> Worker::collect() {
   if (!done()) await_end();
   state_ = State::kIdle;
   const std::lock_guard lock(mutex_);
-  typical_time_ += (took_ - typical_time_) / 16;
   return std::move(outcome_);
 }
 

@@ -28,6 +28,8 @@ class Worker {
   bool holds() const { return state_ == State::kHeld; }
   // False if the job hung, and this thread has lost the loop. It then ends like a started one.
   bool run_held(Standby& standby);
+  // Starts the held job on the worker's thread after all.
+  void hand_over();
 
   // From start() or hold() until collect().
   bool busy() const { return state_ != State::kIdle; }
@@ -37,8 +39,8 @@ class Worker {
   void set_urgent(bool urgent) { loop_.set_urgent(finished_.get(), urgent); }
   // Waits for the job, and gives its outcome.
   Result<> collect();
-  // The recent mean of how long they have taken to run.
-  Duration typical_time() const { return typical_time_; }
+  // How long the job that was collected last took to run.
+  Duration took() const { return took_; }
 
  private:
   enum class State { kIdle, kHeld, kRunning, kDone };
@@ -50,7 +52,6 @@ class Worker {
   EventLoop& loop_;
   Fd finished_;  // an eventfd
   State state_ = State::kIdle;
-  Duration typical_time_{};
   Job job_;
 
   std::mutex mutex_;

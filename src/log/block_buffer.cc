@@ -6,9 +6,15 @@
 
 namespace toruscast {
 
+BlockBuffer BlockBuffer::huge() {
+  BlockBuffer buffer;
+  buffer.is_huge_ = true;
+  buffer.take(1)[0] = 0;
+  return buffer;
+}
+
 std::span<uint8_t> BlockBuffer::take(size_t size) {
-  taken_bytes_ += size;
-  const size_t unit = taken_bytes_ > kBusy ? kHugePageBytes : kBlockBytes;
+  const size_t unit = is_huge_ ? kHugePageBytes : kBlockBytes;
   const size_t needed = (std::max(size, size_t{1}) + unit - 1) / unit * unit;
   // What a burst needed is given back after it.
   if (capacity_ < needed || capacity_ > std::max(needed, kHugePageBytes)) {

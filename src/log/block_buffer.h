@@ -7,14 +7,14 @@
 
 namespace toruscast {
 
-// Memory that a file can be written from. A busy log's is a huge page, which the disk takes as one
-// piece instead of one for each 4 KiB. A quiet log's stays small.
+// Memory that a file can be written from. By default it is as small as it can be.
 class BlockBuffer {
  public:
   static constexpr size_t kHugePageBytes = 2 * MiB;
-  static constexpr uint64_t kBusy = 4 * MiB;  // having taken this much
 
-  explicit BlockBuffer(uint64_t taken_bytes = 0) : taken_bytes_(taken_bytes) {}
+  // In huge pages, which the disk takes as one piece instead of one for each 4 KiB. It touches the
+  // first of them, which can take milliseconds.
+  static BlockBuffer huge();
 
   // Not cleared, and valid until the next call.
   std::span<uint8_t> take(size_t size);
@@ -22,7 +22,7 @@ class BlockBuffer {
  private:
   std::unique_ptr<uint8_t, decltype(&std::free)> bytes_{nullptr, std::free};
   size_t capacity_ = 0;
-  uint64_t taken_bytes_;
+  bool is_huge_ = false;
 };
 
 }  // namespace toruscast

@@ -8,6 +8,8 @@ namespace {
 constexpr auto kSealAfter = 1s;
 // So much gathers for one commit only if the one before took long.
 constexpr size_t kSlowCommitBytes = 256 * KiB;
+// A log that has committed this much writes from a huge page. A quiet one saves the memory.
+constexpr uint64_t kBusyLogBytes = 4 * MiB;
 
 }  // namespace
 
@@ -19,10 +21,16 @@ Result<> with_advice(Result<> written) {
       written.error());
 }
 
-struct SegmentedLog::PlannedCommit final : Commit {
+struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
   Result<> run() override {
-    if (begins) writer->begin(*begins);
     TRY(with_advice(writer->append(batch)));
+    return confirm();
+  }
+
+  Overwrite* as_overwrite() override { return writer->only_overwrites(batch) ? this : nullptr; }
+  SyncedWrite encode() override { return writer->encode(batch); }
+
+  Result<> confirm() override {
     synced_at = std::chrono::system_clock::now();
     // After the sync, so that success proves that the file was still there with the group in it.
     TRY(check_in_place(writer->segment()));
@@ -31,7 +39,7 @@ struct SegmentedLog::PlannedCommit final : Commit {
   }
 
   std::shared_ptr<SegmentWriter> writer;
-  std::optional<SegmentFile> begins;
+  bool begins_segment = false;
   SegmentNumber segment;
   WriteBatch batch;
   Lsn written;  // what it makes durable
@@ -48,6 +56,7 @@ struct SegmentedLog::PlannedChore final : Commit {
       const auto keep = [this](SegmentFile file) { prepared = std::move(file); };
       TRY(with_advice(manager->prepare(*to_prepare).map(keep)));
     }
+    if (makes_buffer) buffer = BlockBuffer::huge();
     succeeded = true;
     return {};
   }
@@ -58,6 +67,8 @@ struct SegmentedLog::PlannedChore final : Commit {
   std::optional<SegmentHeader> to_tidy;
   std::optional<SegmentHeader> to_prepare;
   std::optional<SegmentFile> prepared;
+  bool makes_buffer = false;
+  std::optional<BlockBuffer> buffer;
   bool succeeded = false;
 };
 
@@ -108,7 +119,9 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   auto commit = std::make_unique<PlannedCommit>();
   commit->writer = writer_;
   commit->written = written_;
-  commit->begins = std::exchange(unopened_, {});
+  commit->begins_segment = unopened_.has_value();
+  if (unopened_) writer_->begin(*std::exchange(unopened_, {}));
+  if (huge_buffer_) writer_->set_buffer(*std::exchange(huge_buffer_, {}));
   commit->segment = last_number_;
   commit->batch = cut_batch();
   for (const Source source : backlog_.begin_commit()) {
@@ -169,7 +182,7 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
     streams_[pages_out_.front().source].held().release(pages_out_.front().first);
   }
   finish_restorations();
-  if (finished.begins) {
+  if (finished.begins_segment) {
     carried_.clear();
   } else if (unproven_ && !unopened_) {
     untidy_ = std::exchange(unproven_, {});
@@ -205,6 +218,8 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
     chore->to_prepare = next_header(now);
     chore->to_prepare->prepared = true;
   }
+  chore->makes_buffer =
+      committed_bytes_ > kBusyLogBytes && std::exchange(wants_huge_buffer_, false);
   doing_chore_ = true;
   return chore;
 }
@@ -213,6 +228,7 @@ void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   auto& finished = static_cast<PlannedChore&>(*chore);
   INVARIANT(doing_chore_ && finished.manager == manager_ && finished.succeeded);
   if (finished.ids) ids_.finish_piece(*finished.ids, true);
+  if (finished.buffer) huge_buffer_ = std::move(finished.buffer);
   if (finished.prepared) prepared_ = std::move(finished.prepared);
   kept_bytes_ = manager_->bytes();
   doing_chore_ = false;

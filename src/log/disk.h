@@ -13,6 +13,12 @@ namespace toruscast {
 // Writes start and end on a block, and come from memory that is aligned to one.
 constexpr size_t kBlockBytes = 4096;
 
+struct SyncedWrite {
+  int descriptor;
+  uint64_t offset;
+  ByteSpan bytes;
+};
+
 // One thread may read while another writes.
 class File {
  public:
@@ -29,6 +35,9 @@ class File {
   // Until sync() returns, a crash may keep any part of it.
   virtual Result<> write(uint64_t offset, ByteSpan bytes) = 0;
   virtual Result<> sync() = 0;
+  // For asynchronous I/O: a descriptor on which a write has been synced once it completes. -1 if
+  // there is none.
+  virtual int synced_descriptor() const { return -1; }
   virtual Result<> resize(uint64_t size) = 0;
   // Fails unless a process that started now would find this very file under `name`. Writes and
   // syncs do not tell: they go on succeeding after a file or its directory is removed or moved.

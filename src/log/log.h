@@ -36,12 +36,26 @@ struct LogOptions {
   std::optional<Source> own_source;
 };
 
+// A commit in two steps, with a write between them that the caller may make asynchronously.
+class Overwrite {
+ public:
+  // The bytes last as long as the commit.
+  virtual SyncedWrite encode() = 0;
+  // Once all of that write has succeeded.
+  virtual Result<> confirm() = 0;
+
+ protected:
+  ~Overwrite() = default;
+};
+
 // The disk's share of one group commit, or a chore. It may run on another thread while the log is
 // in use.
 class Commit {
  public:
   virtual ~Commit() = default;
   virtual Result<> run() = 0;
+  // An alternative to run(). Null unless the disk's whole work is one write to allocated blocks.
+  virtual Overwrite* as_overwrite() { return nullptr; }
 };
 
 // Tells the operator what to do about a write that has failed.

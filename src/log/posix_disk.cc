@@ -97,6 +97,8 @@ class PosixFile final : public File {
     return error;
   }
 
+  int synced_descriptor() const override { return resized_ ? -1 : direct_.get(); }
+
   Result<> resize(uint64_t size) override {
     resized_ = true;
     if (::ftruncate(fd_.get(), size) != 0) return os_error("resize", path_);

@@ -37,7 +37,7 @@ Result<> SegmentManager::adopt(const Listing& listing) {
 }
 
 Result<> SegmentManager::write_spares(uint64_t total_bytes) {
-  BlockBuffer buffer;
+  BlockBuffer buffer = total_bytes > 4 * MiB ? BlockBuffer::huge() : BlockBuffer();
   while (static_cast<uint64_t>(bytes_) < total_bytes) {
     const std::string name = spare_name(++last_spare_number_);
     const auto file = disk_.create(name);

@@ -14,14 +14,21 @@ class SegmentWriter {
 
   // Turns to a new segment. Its header goes out with the next group, which begins with its opening.
   void begin(SegmentFile next);
+  void set_buffer(BlockBuffer buffer) { buffer_ = std::move(buffer); }
   // One write for each piece, and then one sync.
   Result<> append(const WriteBatch& batch);
+  // Whether append() would do no more than one write, which allocates nothing in the file.
+  bool only_overwrites(const WriteBatch& batch) const;
+  // That write. Its bytes are valid until the next call.
+  SyncedWrite encode(const WriteBatch& batch);
 
   const SegmentFile& segment() const { return segment_; }
   // By how much its writes have made files longer.
   uint64_t grown_bytes() const { return grown_bytes_; }
 
  private:
+  Result<> for_each_piece(const WriteBatch& batch, auto write);
+
   SegmentFile segment_;
   uint64_t grown_bytes_ = 0;
   BlockBuffer buffer_;

@@ -161,7 +161,9 @@ class SegmentedLog final : public Log {
   bool doing_chore_ = false;
   bool saving_for_trim_ = false;  // the ids being saved include those that the next trim needs
 
-  std::shared_ptr<SegmentWriter> writer_;  // shared with the commit, which may outlive the log
+  std::shared_ptr<SegmentWriter> writer_;   // shared with the commit, which may outlive the log
+  std::optional<BlockBuffer> huge_buffer_;  // from a chore, on its way to the writer
+  bool wants_huge_buffer_ = true;
   WriteBatch pending_;
   Lsn written_;
   Lsn durable_;

@@ -1,7 +1,7 @@
 // With this library in LD_PRELOAD, a test can change how a running daemon's disk behaves. The file
 // that FAULTY_DISK names has two bytes. The test writes the first, which is a Mode. The library
-// sets the second when a write hangs: to 'l' if the write's thread has ever accepted a client, and
-// so runs the event loop, and otherwise to 'w'.
+// sets the second when a write hangs: to 'a' if it is asynchronous, to 'l' if the write's thread
+// has ever accepted a client, and so runs the event loop, and otherwise to 'w'.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -13,6 +13,8 @@
 #include <cstdlib>
 #include <random>
 
+#include "late_writes.h"
+
 namespace {
 
 enum Mode : char {
@@ -20,6 +22,8 @@ enum Mode : char {
   kStalling = 's',  // one write in 40 takes 2 to 50 ms, so the disk is often quick in between
   kHung = 'h',      // nothing is written until the mode changes
   kFailing = 'f',
+  kSteady = 'm',    // every write takes a millisecond
+  kBlocking = 'b',  // asynchronous writes hang even before they are accepted
 };
 
 struct Control {
@@ -37,15 +41,19 @@ Control& control() {
   return *static_cast<Control*>(mapped);
 }
 
-thread_local bool has_accepted = false;
+thread_local char this_thread = 'w';
+
+void hang_while(Mode mode) {
+  if (control().mode == mode && control().hung_on != 'l') control().hung_on = this_thread;
+  while (control().mode == mode) ::usleep(1'000);
+}
 
 // Takes as long as the disk would. False if the write then fails.
 bool wait_for_disk() {
   thread_local std::minstd_rand random(::gettid());
   if (control().mode == kStalling && random() % 40 == 0) ::usleep(2'000 + random() % 48'000);
-  if (control().mode == kHung && control().hung_on != 'l')
-    control().hung_on = has_accepted ? 'l' : 'w';
-  while (control().mode == kHung) ::usleep(1'000);
+  if (control().mode == kSteady) ::usleep(1'000);
+  hang_while(kHung);
   if (control().mode != kFailing) return true;
   errno = EIO;
   return false;
@@ -58,6 +66,13 @@ Function* next(const char* name) {
 
 }  // namespace
 
+void wait_for_file_system() { hang_while(kBlocking); }
+
+bool wait_for_device(int /*fd*/) {
+  this_thread = 'a';
+  return wait_for_disk();
+}
+
 extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   static const auto real = next<decltype(pwrite)>("pwrite");
   return wait_for_disk() ? real(fd, bytes, size, offset) : -1;
@@ -65,6 +80,6 @@ extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) 
 
 extern "C" int accept4(int fd, sockaddr* address, socklen_t* size, int flags) {
   static const auto real = next<decltype(accept4)>("accept4");
-  has_accepted = true;
+  this_thread = 'l';
   return real(fd, address, size, flags);
 }

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <string_view>
 
+#include "late_writes.h"
+
 namespace {
 
 void delay() {
@@ -14,8 +16,15 @@ void delay() {
 
 }  // namespace
 
-extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+void wait_for_file_system() {}
+
+bool wait_for_device(int fd) {
   if (::fcntl(fd, F_GETFL) & O_DSYNC) delay();
+  return true;
+}
+
+extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+  wait_for_device(fd);
   return ::syscall(SYS_pwrite64, fd, bytes, size, offset);
 }
 

@@ -1,15 +1,17 @@
-"""A quick disk hangs under a commit that the event loop runs itself. Another thread takes the loop over."""
+"""A disk hangs under a commit, and the node goes on relaying."""
 
 import os
 import signal
 import tempfile
 import unittest
 
-from faults import configure, stop
+from faults import configure, read_config, stop
 from harness import BIN, PATIENCE_S, ClusterTest, wait_until
 
 
 class HungDisk(ClusterTest):
+    """The disk was quick, so the event loop runs the commit itself. Another thread takes the loop over."""
+
     CONTROLLERS = (0,)
 
     def setUp(self):
@@ -17,21 +19,27 @@ class HungDisk(ClusterTest):
         # Node 8 has four neighbours and needs three. Without node 7 it depends on node 5.
         self.source, self.hung, self.dependent = self.nodes[0], self.nodes[5], self.nodes[8]
         stop([self.hung, self.nodes[7]])
-        # Only a quick disk is written from the loop, so this log is in memory.
-        configure(self.hung, data_dir=self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.configure_log()
         self.addCleanup(self.hung.reap)
         self.control = self.dir / "faulty-disk"
         self.control.write_bytes(b"q-")
+
+    def configure_log(self):
+        # Only a quick disk is written from the loop, so this log is in memory.
+        configure(self.hung, data_dir=self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+
+    def start_on_faulty_disk(self):
+        self.hung.start(env=os.environ | {"LD_PRELOAD": BIN / "libfaulty_disk.so", "FAULTY_DISK": self.control})
 
     def set_disk(self, mode):
         with open(self.control, "r+b") as control:
             control.write(mode + b"-")
 
-    def try_to_hang_the_loop(self):
+    def try_to_hang(self):
         """Returns the last seq that is on the disk, or None if the write was not the loop's own."""
         self.set_disk(b"q")
         # A new process, because one that has met a slow write leaves the next ones to its worker.
-        self.hung.start(env=os.environ | {"LD_PRELOAD": BIN / "libfaulty_disk.so", "FAULTY_DISK": self.control})
+        self.start_on_faulty_disk()
         synced = self.source.publish(b"quick")["seq"]
         self.hung.wait_delivered(0, synced)
         self.set_disk(b"h")
@@ -41,7 +49,7 @@ class HungDisk(ClusterTest):
 
     def hang(self):
         """Returns a seq that the node has relayed while its disk hangs."""
-        synced = wait_until(self.try_to_hang_the_loop, "the loop runs a commit itself")
+        synced = wait_until(self.try_to_hang, "the commit hangs where it is meant to")
         seq = self.source.publish(b"relayed")["seq"]
         self.dependent.wait_delivered(0, seq)
         self.assertEqual(self.hung.delivered(0), synced)
@@ -64,6 +72,36 @@ class HungDisk(ClusterTest):
         self.assertEqual(self.hung.by_hand.wait(PATIENCE_S), 1)
         self.assertRegex((self.hung.folder / "by-hand.log").read_text(),
                          "the log cannot be written: .*Input/output error.*If the disk")
+
+
+class HungAsynchronousWrite(HungDisk):
+    """The disk takes a while, and the log overwrites spares, so the commit is asynchronous."""
+
+    MODE, HANGS_ON = b"h", "a"
+
+    def configure_log(self):
+        try:
+            os.close(os.open(self.dir / "probe", os.O_CREAT | os.O_WRONLY | os.O_DIRECT))
+        except OSError:
+            self.skipTest("this file system has no direct I/O")
+        configure(self.hung, log=read_config(self.hung)["log"] | {"spare_bytes": 8 << 20})
+
+    def try_to_hang(self):
+        self.set_disk(b"m")
+        self.start_on_faulty_disk()
+        for _ in range(10):
+            synced = self.source.publish(b"steady")["seq"]
+            self.hung.wait_delivered(0, synced)
+        self.set_disk(self.MODE)
+        self.source.publish(b"hangs")
+        thread = wait_until(lambda: self.control.read_text()[1].strip("-"), "a write hangs")
+        return synced if thread == self.HANGS_ON else None
+
+
+class HungSubmission(HungAsynchronousWrite):
+    """The file system does not even accept the write, which the event loop submits itself."""
+
+    MODE, HANGS_ON = b"b", "l"
 
 
 if __name__ == "__main__":

@@ -99,8 +99,8 @@ class Node:
             control.write(mode[0].encode() + b"-")
 
     def disk_hangs_on(self):
-        """The thread whose write hangs: "loop", "worker" or None."""
-        return {"l": "loop", "w": "worker"}.get(self._disk_control.read_text()[1])
+        """Where a write hangs: "loop", "worker", "kernel" or None."""
+        return {"l": "loop", "w": "worker", "a": "kernel"}.get(self._disk_control.read_text()[1])
 
     def last_words(self):
         return (self.folder / "stderr.log").read_text().splitlines()[-1]
