@@ -46,7 +46,7 @@ the ones to quote.
 - [log-speed.md](log-speed.md): every commit is one write and one sync
 - [lanes.md](lanes.md): windows that follow the load
 - [windows.md](windows.md): windows for a storm at 24 hops, and why 27 machines collapsed
-- [memory-bound.md](memory-bound.md): what the bounds on memory add up to, and what 64 MiB would take
+- [memory-bound.md](memory-bound.md): how the bounds on memory came to add up to 64 MiB
 - [measuring-stages.md](measuring-stages.md): a trace for the time, and samples for the CPU
 - [scale.md](scale.md): running all 4,096 nodes
 

@@ -46,12 +46,12 @@ constexpr size_t kMaxUnsettledBytes = 4 * MiB;
 // What a controller may have proposed to one neighbour, past what that neighbour has decided. There
 // is room for all that is unsettled, and for the closing entries of many restarts.
 constexpr size_t kMaxProposedEntries = 2 * kWindowEntries;
-constexpr size_t kMaxProposedBytes = kMaxUnsettledBytes + MiB;
+constexpr size_t kMaxProposedBytes = kMaxUnsettledBytes + 512 * KiB;
 // Of that, what a majority of the neighbours have already delivered.
 constexpr size_t kMaxSettledProposalBytes = 256 * KiB;
 // Entries that a restarted controller takes from its neighbours, on its own signature alone.
 constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
-constexpr size_t kMaxTailBytes = kMaxProposedBytes + MiB;
+constexpr size_t kMaxTailBytes = kMaxProposedBytes + 3 * MiB / 2;
 // Unanswered questions about the other acceptors' locks. A controller has at most one for each.
 constexpr size_t kMaxQueries = 4 * kMaxLinks;
 // One acceptor's authenticator: 16 bytes for each key of each acceptor.

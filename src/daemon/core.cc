@@ -47,6 +47,10 @@ Result<> Core::open() {
 
   spdlog::info("node {} of {} ({}, epoch {}) listens at {}", config_.node, config_.cluster,
                config_.shape.to_string(), config_.epoch, config_.listen);
+  if (memory_bound_bytes_ > config_.memory_bytes) {
+    spdlog::info("this node's bounds on memory add up to {} MiB, which is more than `memory_bytes`",
+                 memory_bound_bytes_ / MiB + 1);
+  }
   return {};
 }
 

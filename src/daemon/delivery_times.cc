@@ -3,19 +3,24 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "base/result.h"
 
 namespace toruscast {
 
 void DeliveryTimes::note(Source source, Seq seq, WallTime now) {
-  if (!sources_.find(source)) sources_[source].forgotten = seq;
+  if (!sources_.find(source)) {
+    INVARIANT(numbered_.size() <= UINT16_MAX);
+    sources_[source] = {.forgotten = seq, .number = static_cast<uint16_t>(numbered_.size())};
+    numbered_.push_back(&sources_[source]);
+  }
   History& history = sources_[source];
-  auto& [forgotten, marks] = history;
+  auto& [forgotten, marks, number] = history;
   if (seq <= (marks.empty() ? forgotten : marks.back().last_seq)) return;
   marks.push_back({seq, static_cast<uint64_t>(now.time_since_epoch() / 1ns)});
-  oldest_first_.push_back(&history);
+  oldest_first_.push_back(number);
 
   if (oldest_first_.size() <= kRememberedDeliveryTimes) return;
-  History& oldest = *oldest_first_.front();
+  History& oldest = *numbered_[oldest_first_.front()];
   oldest.forgotten = oldest.marks.front().last_seq;
   oldest.marks.pop_front();
   oldest_first_.pop_front();

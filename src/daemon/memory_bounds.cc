@@ -3,6 +3,7 @@
 #include "consensus/dedup_cache.h"
 #include "consensus/termination.h"
 #include "daemon/client_server.h"
+#include "daemon/delivery_times.h"
 #include "log/entry_cache.h"
 #include "log/id_snapshots.h"
 #include "log/retention.h"
@@ -15,9 +16,6 @@ namespace {
 
 // Measured, and not enforced: the resident size of an idle node that knows 40 controllers.
 constexpr size_t kProgramBytes = 14 * MiB;
-
-// The size of a private type, with what its containers add.
-constexpr size_t kDeliveryMarkBytes = 24;
 
 size_t index_bytes(size_t sources, const LogLimits& limits) {
   const size_t runs =
@@ -54,8 +52,8 @@ size_t roll_call_bytes(const Settings& settings) {
 // A controller recovers or leads, and takes no publish until the tail that it adopted is settled.
 size_t proposer_bytes(size_t links) {
   const size_t recovering = kMaxTailBytes + links * kMaxEntryBytes;
-  // Proposals with trimmed entries; a stretch of drafts that waits; one that is being sealed,
-  // twice.
+  // It holds its proposals with the trimmed entries, and three stretches: drafts that wait, drafts
+  // that are being sealed, and the entries that those become.
   const size_t leading = kMaxProposedBytes + (2 + 3 * kMaxStretchEntries) * kMaxEntryBytes;
   return std::max(recovering, leading + DedupCache::kMaxBytes);
 }
@@ -85,7 +83,7 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
       {"the write buffer", SegmentWriter::kMaxWriteBytes},
       {"links", links * Channel::kMostBytes},
       {"clients", ClientServer::kMostBytes},
-      {"delivery times", kRememberedDeliveryTimes * kDeliveryMarkBytes},
+      {"delivery times", kRememberedDeliveryTimes * DeliveryTimes::kBytesPerMark},
       {"the roll call", roll_call_bytes(settings)},
       // After it connects anew, a lying controller may propose rivals of all that is staged.
       {"proposals and staged entries",

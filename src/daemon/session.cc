@@ -200,7 +200,8 @@ bool Session::finished() const {
 }
 
 size_t Session::memory_bytes() const {
-  return socket_.buffer_bytes() + unanswered_.size() * sizeof(Seq) + subscription_bytes_;
+  return socket_.buffer_bytes() + unanswered_.size() * sizeof(Seq) + subscription_bytes_ +
+         get_.memory_bytes();
 }
 
 }  // namespace toruscast

@@ -2,23 +2,32 @@
 
 #include <gtest/gtest.h>
 
+#include "config/config.h"
+
 namespace toruscast {
 namespace {
 
 // With 40 controllers on 16x16x16, of which no two share a neighbour.
-size_t total_mib_at(NodeId self) {
+size_t total_at(NodeId self) {
   Settings settings{.shape = *Shape::parse("16x16x16"), .self = self};
+  settings.tally_bytes = Config().memory_bytes - kFixedMemoryBytes;
   for (uint32_t node = 0; node < 4000; node += 100) {
     settings.controllers.push_back({Source(node), NodeId(node)});
   }
-  return total_bytes(memory_bounds(settings, {})) / MiB + 1;
+  return total_bytes(memory_bounds(settings, Config().log));
 }
 
 // A change to any bound belongs in that document too.
 TEST(MemoryBounds, AddUpToWhatDocsMemorySays) {
-  EXPECT_EQ(total_mib_at(NodeId(2)), 52u);  // a relay
-  EXPECT_EQ(total_mib_at(NodeId(1)), 65u);  // a controller's neighbour
-  EXPECT_EQ(total_mib_at(NodeId(0)), 65u);  // a controller
+  EXPECT_NEAR(double(total_at(NodeId(2))) / MiB, 50.7, 0.05);  // a relay
+  EXPECT_NEAR(double(total_at(NodeId(1))) / MiB, 63.0, 0.05);  // a controller's neighbour
+  EXPECT_NEAR(double(total_at(NodeId(0))) / MiB, 63.8, 0.05);  // a controller
+}
+
+TEST(MemoryBounds, FitTheDefaultMemoryBytesOnEveryNode) {
+  for (NodeId node; node.value < 4096; ++node) {
+    ASSERT_LE(total_at(node), Config().memory_bytes) << node.value;
+  }
 }
 
 }  // namespace
