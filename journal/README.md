@@ -44,6 +44,7 @@ the ones to quote.
 - [stretches.md](stretches.md): one signature for several entries, on a thread of its own
 - [shared-disk.md](shared-disk.md): chasing the tail into the disk
 - [log-speed.md](log-speed.md): every commit is one write and one sync
+- [commits-on-a-busy-disk.md](commits-on-a-busy-disk.md): asynchronous commits, spaced while the device has a queue
 - [lanes.md](lanes.md): windows that follow the load
 - [windows.md](windows.md): windows for a storm at 24 hops, and why 27 machines collapsed
 - [memory-bound.md](memory-bound.md): how the bounds on memory came to add up to 64 MiB
