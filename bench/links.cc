@@ -14,7 +14,7 @@
 #include <ctime>
 
 #include "net/mesh.h"
-#include "net/node_key.h"
+#include "wire/node_key.h"
 
 namespace toruscast {
 namespace {

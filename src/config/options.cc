@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "config/files.h"
-#include "net/node_key.h"
+#include "wire/node_key.h"
 
 namespace toruscast {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "config/config.h"
-#include "net/node_key.h"
+#include "wire/node_key.h"
 
 namespace toruscast {
 

@@ -8,9 +8,9 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "net/node_key.h"
 #include "net/tls_reader.h"
 #include "net/tls_writer.h"
+#include "wire/node_key.h"
 
 namespace toruscast {
 

@@ -2,7 +2,7 @@
 
 #include "net/hello.h"
 #include "net/mesh.h"
-#include "net/node_key.h"
+#include "wire/node_key.h"
 
 namespace toruscast {
 

@@ -4,7 +4,7 @@
 
 #include "config/files.h"
 #include "config/parts.h"
-#include "net/node_key.h"
+#include "wire/node_key.h"
 
 namespace toruscast {
 namespace {

@@ -1,7 +1,7 @@
 // Keys as text, and signatures. No text crashes a parser, and no made-up signature holds.
-#include "net/node_key.h"
 #include "tests/fuzz/choices.h"
 #include "wire/key_text.h"
+#include "wire/node_key.h"
 
 using namespace toruscast;
 

@@ -1,4 +1,4 @@
-#include "net/node_key.h"
+#include "wire/node_key.h"
 
 #include <sodium.h>
 
