@@ -145,10 +145,13 @@ void RogueController::plant(const Act& act, Port port, const Header& next) {
   below_.send(port, Accept{rival(act, next)->bytes()});
 }
 
-// Acceptors do not check signatures, so all six trees come to carry an entry that no node takes.
-void RogueController::jam(Port port, const Header& next) {
+// Acceptors do not check topics, so all six trees come to carry an entry that no node takes.
+void RogueController::jam(Port port, Header next) {
+  next.count = 1;
+  Bytes body;
+  append_message(body, {.topic = "not its own", .data = as_bytes("jam")});
   below_.send(port, Lead{next.incarnation, next.index});
-  below_.send(port, Accept{Entry::seal(next, {}, ClusterId{}, *settings_.signer)->bytes()});
+  below_.send(port, Accept{Entry::seal(next, body, settings_.cluster, *settings_.signer)->bytes()});
 }
 
 // It is the very forgery that the liars of its gang tell, if they have the key.

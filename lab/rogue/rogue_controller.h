@@ -25,7 +25,7 @@ class RogueController {
   void contest(const Act& act, Port port, const Frame& frame);
   bool poison(Port port, const Frame& frame);
   void plant(const Act& act, Port port, const Header& next);
-  void jam(Port port, const Header& next);
+  void jam(Port port, Header next);
   EntryPtr rival(const Act& act, Header header, uint64_t later_by = 0);
   void send_copy(Port port, const Entry& entry);
 

@@ -46,7 +46,7 @@ std::string describe_frame(ByteSpan bytes) {
       "Accept",    "Promise", "Fetched",         "Accepted",      "RollCall",    "RollAnswer",
       "Bid",       "Noted",   "RowsWanted",      "RowsSent",      "ValueWanted", "ValueSent",
       "IdsWanted", "IdsSent", "BackfillRequest", "BackfillReply", "Certificate", "Progress",
-      "Locked",    "Query",   "Disowned",        "Release",       "Detour"};
+      "Locked",    "Query",   "Disowned",        "Release",       "Detour",      "SealMacs"};
   std::optional<Frame> frame = decode_frame(bytes);
   if (!frame) return "garbage";
   if (const Detour* detour = std::get_if<Detour>(&*frame)) {

@@ -1,6 +1,7 @@
 #include "lab/sim/keys.h"
 
 #include "lab/sim/test_keys.h"
+#include "torus/shortest_paths.h"
 #include "wire/codec.h"
 
 namespace toruscast::lab {
@@ -27,6 +28,24 @@ class ToyKey final : public Signer, public Verifier {
   uint64_t secret_;
 };
 
+MacKey mac_key_of(NodeId controller, Generation generation, NodeId node) {
+  return mac_key_from(sha256(as_bytes(fmt::format("{}.{} to {}", controller, generation, node))));
+}
+
+void add_mac_keys(Settings& settings, Controller& controller) {
+  Generation generation;
+  for (ControllerKey& key : controller.keys) {
+    if (key.starts_after) ++generation;
+    key.mac_key = mac_key_of(controller.node, generation, settings.self);
+  }
+  if (controller.node != settings.self) return;
+  auto keys = std::make_shared<std::vector<MacKey>>();
+  for (NodeId node : shortest_path_preorder(settings.shape, controller.node)) {
+    keys->push_back(mac_key_of(controller.node, generation, node));
+  }
+  settings.mac_keys = std::move(keys);
+}
+
 }  // namespace
 
 KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation generation) {
@@ -40,7 +59,9 @@ KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation ge
 }
 
 void add_authenticators(Settings& settings) {
+  settings.mac_keys = nullptr;
   for (Controller& controller : settings.controllers) {
+    add_mac_keys(settings, controller);
     controller.authenticator = nullptr;
     if (!settings.port_to(controller.node)) continue;
     std::vector<std::vector<Digest>> keys;

@@ -14,8 +14,9 @@ struct KeyPair {
 // generations in a row never do.
 KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation generation);
 
-// Gives the node an authenticator for each controller beside it. The MACs are real, under keys that
-// follow from the two nodes' ids. A simulated liar uses only its own.
+// Gives the node an authenticator for each controller beside it, and the keys for the MACs of
+// seals. The MACs are real, under keys that follow from the two nodes' ids. A simulated liar uses
+// only its own.
 void add_authenticators(Settings& settings);
 
 }  // namespace toruscast::lab

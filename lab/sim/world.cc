@@ -129,6 +129,7 @@ void World::give_new_key(NodeId node, Source source) {
   std::vector<ControllerKey>& keys = config_of(source, node).keys;
   if (keys.back().verifier == new_keys_.at(source).verifier) keys.pop_back();
   keys.push_back(new_keys_.at(source));
+  add_authenticators(machine(node).settings());
 }
 
 void World::replace_controller(Source source) {

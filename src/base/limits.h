@@ -21,6 +21,8 @@ constexpr size_t kMaxStretchEntries = 16;
 // An entry has room for the largest message, or for as many smaller ones as fit.
 constexpr size_t kMaxEntryBytes = 68 * KiB;
 constexpr size_t kMaxFrameBytes = kMaxEntryBytes + 64;
+// On a larger torus, the MACs of a seal for half of the nodes would not fit in one frame.
+constexpr size_t kMaxNodesWithMacs = 16384;
 
 // Undecided entries that a node keeps for each source.
 constexpr size_t kWindowEntries = 256;

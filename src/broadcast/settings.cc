@@ -44,24 +44,33 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const 
   return has_signed(entry, cluster, none);
 }
 
-bool Controller::has_signed(const Entry& entry, const ClusterId& cluster,
-                            VerifiedSeal& last) const {
+bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
+                            const SealMac* mac) const {
   if (is_void(entry)) return false;
-  Generation generation;
-  for (const ControllerKey& key : keys) {
-    if (key.starts_after) ++generation;
-    if (generation != generation_of(entry.header().incarnation) ||
-        entry.header().last_seq() > key.last_seq) {
-      continue;
-    }
-    const bool is_verified =
-        last.verifier == key.verifier.get() && last.digest == entry.seal_digest();
-    if (is_verified ? entry.is_named_by_seal() : entry.signed_by(cluster, *key.verifier)) {
-      last = {entry.seal_digest(), key.verifier.get()};
+  const Digest& seal = entry.seal_digest();
+  const auto by_any_key = [&](auto vouches) {
+    Generation generation;
+    for (const ControllerKey& key : keys) {
+      if (key.starts_after) ++generation;
+      if (generation != generation_of(entry.header().incarnation) ||
+          entry.header().last_seq() > key.last_seq || !vouches(key)) {
+        continue;
+      }
+      last.digest = seal;
+      last.verifier = key.verifier.get();
       return true;
     }
-  }
-  return false;
+    return false;
+  };
+  const auto is_known = [&](const ControllerKey& key) {
+    return (last.verifier == key.verifier.get() && last.digest == seal) ||
+           (mac && key.mac_key && is_seal_mac(*mac, *key.mac_key, seal));
+  };
+  if (by_any_key(is_known)) return entry.is_named_by_seal();
+  return by_any_key([&](const ControllerKey& key) {
+    ++last.signature_checks;
+    return entry.signed_by(cluster, *key.verifier);
+  });
 }
 
 // Parity goes to the trees of the longest axis, one of which may take the long way round it.

@@ -9,6 +9,7 @@
 #include "torus/shape.h"
 #include "wire/authenticator.h"
 #include "wire/erasure_coder.h"
+#include "wire/seal_mac.h"
 
 namespace toruscast {
 
@@ -19,6 +20,7 @@ struct ControllerKey {
   // If set, this key and those listed after it are the next generation. They sign all that follows
   // this entry, the fence, and whatever the earlier keys signed past it is void.
   std::optional<EntryId> starts_after;
+  std::optional<MacKey> mac_key;  // what this node shares with the key's holder
 };
 
 // Takes no new message. The old ones stay valid, for a node that catches up on them.
@@ -44,6 +46,7 @@ struct SourceRate {
 struct VerifiedSeal {
   Digest digest{};
   const Verifier* verifier = nullptr;
+  uint64_t signature_checks = 0;  // so far, good or bad
 };
 
 struct Controller {
@@ -64,9 +67,11 @@ struct Controller {
   // Whether the entry is of another generation than its index, or a rival of a fence.
   bool is_void(const Entry& entry) const;
   bool has_signed(const Entry& entry, const ClusterId& cluster) const;
-  // The same, but it consults and updates `last`. Whether the key may sign this entry is still
-  // judged each time, since a key's term can end inside a stretch.
-  bool has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last) const;
+  // The same, but it consults and updates `last`, and takes a good `mac` in place of the signature.
+  // Whether the key may sign this entry is still judged each time, since a key's term can end
+  // inside a stretch.
+  bool has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
+                  const SealMac* mac = nullptr) const;
 };
 
 struct Settings {
@@ -87,6 +92,8 @@ struct Settings {
 
   // For a controller.
   std::shared_ptr<const Signer> signer;
+  // The key that it shares with each node, in the order of shortest_path_preorder(); or null.
+  std::shared_ptr<const std::vector<MacKey>> mac_keys;
   // A guess at an unused incarnation, such as the time. A bad guess costs a round trip.
   Incarnation first_incarnation{1};
   uint64_t nonce = 0;                         // random, and new at every start

@@ -50,6 +50,7 @@ struct SourceStatus {
   std::optional<Undecided> waiting_for;
   std::string alarm;  // evidence that the controller, or more than the budget, is compromised
 
+  uint64_t signature_checks = 0;  // at a decision, for want of a MAC
   bool on_spares = false;  // spare trees have lately decided its entries, or tell where it ends
 
   std::optional<Duration> idle_for;  // since the last entry, if this run has seen one

@@ -17,6 +17,7 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
                         : SourceLimiter::at_neighbour(controller.rate)),
       started_(now),
       heads_(context.settings),
+      macs_(context, controller),
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
@@ -156,7 +157,8 @@ Result<> Stream::check(const Entry& entry) {
     ++seq;
   }
   if (controller_.is_void(entry)) return fail("the key that signed it has been revoked");
-  if (!controller_.has_signed(entry, context_.settings.cluster, verified_)) {
+  if (!controller_.has_signed(entry, context_.settings.cluster, verified_,
+                              &macs_.mac_for(next()))) {
     return fail("it lacks the controller's signature");
   }
   return {};

@@ -3,6 +3,7 @@
 
 #include "broadcast/backfill.h"
 #include "broadcast/head_tracker.h"
+#include "broadcast/mac_tree.h"
 #include "broadcast/source_limiter.h"
 #include "broadcast/spare_trees.h"
 #include "broadcast/stream_stats.h"
@@ -34,12 +35,14 @@ class Stream {
   Index next() const { return own_.tally().next(); }
   // The decided entry before next(). Null at the start of the stream, and after a gap.
   const EntryPtr& previous() const { return previous_; }
+  MacTree& macs() { return macs_; }
   Relay& relay() { return own_.relay(); }
 
   void link_down(Port port);
   void receive(Port port, const Copy& copy);
   void receive(Port port, const Window& window);
   void receive(Port port, const RangeAdvert& extent);
+  void receive(Port port, const SealMacs& macs) { macs_.receive(port, macs, next()); }
   void receive(Port port, const BackfillRequest& request);
   void receive(Port port, const BackfillReply& reply);
   // At the controller's neighbour: `entry` is committed, and is this node's vote in the tree that
@@ -142,6 +145,7 @@ class Stream {
   std::string objection_;  // to the majority's entry at next()
   StreamStats stats_;
   HeadTracker heads_;
+  MacTree macs_;
 
   struct Advertised {
     RangeAdvert extent{.hearsay = HeadTracker::kUnknown};

@@ -22,6 +22,7 @@ SourceStatus Stream::status(Time now) const {
                                             : State::kCatchingUp,
       .waiting_for = undecided(now),
       .alarm = alarm_,
+      .signature_checks = verified_.signature_checks,
       .on_spares = window_open_ && (spares_.have_decided_lately(now) || heads_.is_on_spares()),
   };
   stats_.fill_in(status, now);

@@ -46,6 +46,7 @@ constexpr Field kOfLink[] = {
 constexpr Field kOfSource[] = {
     {"source_delivered_seq", "/delivered", "The source's last seq on disk."},
     {"source_lag_entries", "/lag_entries", "How far the source's trees are ahead."},
+    {"source_signature_checks_total", "/signature_checks", "Signatures checked for want of a MAC."},
     {"source_stuck_seconds", "/stuck_ms", "How long the source has been stuck, or 0.", 0.001},
 };
 constexpr Field kWorstOfSources[] = {

@@ -11,7 +11,7 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kMaxFileBytes = 1 * MiB;
+constexpr size_t kMaxFileBytes = 4 * MiB;  // a controller's config lists every node's key
 
 auto failed_to(std::string_view verb, const std::filesystem::path& file) {
   const std::string why = std::generic_category().message(errno);

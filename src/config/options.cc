@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "config/files.h"
+#include "torus/shortest_paths.h"
 #include "wire/node_key.h"
 
 namespace toruscast {
@@ -16,7 +18,15 @@ uint64_t random_number() {
   return number;
 }
 
-Result<Controller> make_controller(const ControllerConfig& config) {
+// The cluster is in it, so that a MAC is worthless in another.
+Result<MacKey> agree_mac_key(const Config& config, const NodeKeyBytes& my_secret,
+                             const NodeKeyBytes& their_public) {
+  return shared_key(my_secret, their_public, "toruscast seals of " + config.cluster)
+      .map(mac_key_from);
+}
+
+Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secret,
+                                   const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
   controller.resume_after = config.resume_after.value_or(Seq());
   controller.retired_topics = config.retired_topics;
@@ -26,18 +36,22 @@ Result<Controller> make_controller(const ControllerConfig& config) {
     if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());
     controller.keys.push_back({.verifier = *verifier, .starts_after = starts_after});
     if (last_seq) controller.keys.back().last_seq = *last_seq;
+    if (const auto exchange_key = public_exchange_key(public_key)) {
+      const Result<MacKey> mac_key = agree_mac_key(node, secret, *exchange_key);
+      if (!mac_key)
+        return fail("an exchange key of controller {}: {}", config.node, mac_key.error());
+      controller.keys.back().mac_key = *mac_key;
+    }
   }
   return controller;
 }
 
 // For a neighbour of the controller at `center`.
 Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& config,
+                                                                const NodeKeyBytes& secret,
                                                                 NodeId center) {
-  const Result<NodeKeyBytes> secret =
-      read_secret_key(config.node_key_file).and_then(parse_node_key);
-  if (!secret) return fail("{}: {}", config.node_key_file.string(), secret.error());
   auto public_keys = config.peer_keys;
-  public_keys[config.node] = {node_key_text(node_public_key(*secret))};
+  public_keys[config.node] = {node_key_text(node_public_key(secret))};
 
   std::vector<std::vector<Digest>> shared(config.shape.links());
   for (Port port; port.value < shared.size(); ++port) {
@@ -50,13 +64,37 @@ Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& co
     }
     for (const std::string& text : public_keys[peer]) {
       const Result<Digest> key = parse_node_key(text).and_then([&](const NodeKeyBytes& theirs) {
-        return shared_key(*secret, theirs, "toruscast acceptors");
+        return shared_key(secret, theirs, "toruscast acceptors");
       });
       if (!key) return fail("a public key of peer {}: {}", peer, key.error());
       shared[port.value].push_back(*key);
     }
   }
   return make_authenticator(shared);
+}
+
+// For a controller. A node that its config does not list gets a MAC under a key of zeros, which is
+// no MAC at all. One that is being given a new key gets MACs again once it uses that key.
+Result<std::shared_ptr<const std::vector<MacKey>>> load_mac_keys(const Config& config) {
+  constexpr size_t kThreads = 8;
+  if (config.shape.nodes() > kMaxNodesWithMacs) return nullptr;
+  const Result<NodeKeyBytes> secret =
+      read_secret_key(config.signing_key_file).map(secret_exchange_key);
+  TRY(secret);
+  const std::vector<NodeId> nodes = shortest_path_preorder(config.shape, config.node);
+  auto keys = std::make_shared<std::vector<MacKey>>(nodes.size());
+  TRY(in_parallel(nodes.size(), kThreads, [&](size_t place) -> Result<> {
+    const auto listed = config.peer_keys.find(nodes[place]);
+    if (listed == config.peer_keys.end() || listed->second.empty()) return {};
+    const Result<MacKey> key =
+        parse_node_key(listed->second.back()).and_then([&](const NodeKeyBytes& theirs) {
+          return agree_mac_key(config, *secret, theirs);
+        });
+    if (!key) return fail("a public key of peer {}: {}", nodes[place], key.error());
+    (*keys)[place] = *key;
+    return {};
+  }));
+  return keys;
 }
 
 // With any other key the controller would look well, and every node would drop what it sent.
@@ -101,12 +139,15 @@ Result<Settings> make_settings(const Config& config) {
       .first_incarnation = Incarnation(unix_time / 1ms),
       .nonce = random_number(),
   };
+  const Result<NodeKeyBytes> secret =
+      read_secret_key(config.node_key_file).and_then(parse_node_key);
+  if (!secret) return fail("{}: {}", config.node_key_file.string(), secret.error());
   for (const ControllerConfig& listed : config.controllers) {
-    const Result<Controller> controller = make_controller(listed);
+    const Result<Controller> controller = make_controller(config, *secret, listed);
     TRY(controller);
     settings.controllers.push_back(*controller);
     if (settings.port_to(listed.node)) {
-      const auto authenticator = load_authenticator(config, listed.node);
+      const auto authenticator = load_authenticator(config, *secret, listed.node);
       TRY(authenticator);
       settings.controllers.back().authenticator = *authenticator;
     }
@@ -120,6 +161,7 @@ Result<Settings> make_settings(const Config& config) {
     const auto signer = load_signer(config.signing_key_file, *controller);
     TRY(signer);
     settings.signer = *signer;
+    TRY(load_mac_keys(config).map([&](auto keys) { settings.mac_keys = std::move(keys); }));
   }
   TRY(check_settings(settings));
   return settings;

@@ -116,6 +116,9 @@ std::chrono::milliseconds Config::least_retention() const {
 
 std::set<NodeId> Config::peers() const {
   std::set<NodeId> found;
+  if (own_controller() && shape.nodes() <= kMaxNodesWithMacs) {
+    for (NodeId other; other.value < shape.nodes(); ++other) found.insert(found.end(), other);
+  }
   for (const ControllerConfig& controller : controllers) {
     if (!shape.port_to(node, controller.node)) continue;
     for (Port port; port.value < shape.links(); ++port)

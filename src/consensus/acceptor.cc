@@ -133,7 +133,8 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
   const StagedEntry* held = log_.find_staged(entry->index());
   if (held && held->entry->digest() == entry->digest() && (held->vouched || !vouched)) {
     entry = held->entry;  // to keep it in memory only once
-  } else if (is_locked_against(*entry) || store_.congested(source_) || !stream_.within_rate()) {
+  } else if (is_locked_against(*entry) || store_.congested(source_) || !stream_.within_rate() ||
+             !check_signature(*entry)) {
     return false;
   } else {
     stream_.charge(*entry);
@@ -143,6 +144,19 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
   // A controller that reads no answers must not fill the memory. The oldest are long decided.
   if (leader_->unsynced.size() > kMaxProposedEntries) leader_->unsynced.pop_front();
   return true;
+}
+
+// Other nodes may take a MAC in place of the signature. Without this check, a lying controller
+// could have an entry delivered where its MACs arrive, and refused everywhere else.
+bool Acceptor::check_signature(const Entry& entry) {
+  if (leader_->lacks_signature) return false;
+  if (stream_.controller().has_signed(entry, context_.settings.cluster, verified_)) return true;
+  leader_->lacks_signature = true;
+  stream_.raise_alarm(
+      fmt::format("the controller proposed entry {}, but it lacks the signature of a key that this "
+                  "node accepts",
+                  entry.index()));
+  return false;
 }
 
 bool Acceptor::is_locked_against(const Entry& entry) {

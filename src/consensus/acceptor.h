@@ -63,6 +63,7 @@ class Acceptor {
     size_t proposal_bytes = 0;
     size_t staged = 0;  // how many of them have been dealt with
     Index last_proposed;
+    bool lacks_signature = false;  // on a proposal, so nothing more is staged
 
     std::deque<Unsynced> unsynced;  // vouched for, and not yet answered
     Index answered;                 // the highest that it has said Accepted of
@@ -91,6 +92,7 @@ class Acceptor {
   // For a leader.
   void follow_leader();
   bool try_to_stage(EntryPtr& entry);
+  bool check_signature(const Entry& entry);
   bool is_locked_against(const Entry& entry);
   void send_accepted();
   void send_progress();
@@ -106,6 +108,7 @@ class Acceptor {
   Termination termination_;
   TokenBucket requests_;
   TokenBucket queries_;
+  VerifiedSeal verified_;
   Candidate candidate_;
   std::optional<Leader> leader_;
 };

@@ -106,8 +106,7 @@ std::unique_ptr<SealJob> Proposer::begin_seal() {
   }
   stretch.front().header.previous = last_sealed_;
   sealing_entries_ = stretch.size();
-  return std::make_unique<SealJob>(std::move(stretch), context_.settings.cluster,
-                                   context_.settings.signer);
+  return std::make_unique<SealJob>(std::move(stretch), context_.settings);
 }
 
 void Proposer::finish_seal(const SealJob& job) {
@@ -119,6 +118,7 @@ void Proposer::finish_seal(const SealJob& job) {
     stream_.charge(job.entries()[i]->bytes().size() - body_bytes, 0);
     propose(job.entries()[i]);
   }
+  if (!job.macs().empty()) stream_.macs().send(job.entries().front()->index(), job.macs());
   sealing_entries_ = 0;
 }
 

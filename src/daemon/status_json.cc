@@ -53,6 +53,7 @@ Json describe(const SourceStatus& source, const Shape& shape) {
           {"state", to_string(source.state)},
           {"activity", activity(source)},
           {"on_spares", source.on_spares},
+          {"signature_checks", source.signature_checks},
           {"idle_ms", source.idle_for ? Json(*source.idle_for / 1ms) : Json()},
           {"stuck_ms", source.stuck_for / 1ms},
           {"outvoted_lately", outvoted},

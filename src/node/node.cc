@@ -109,8 +109,9 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (Receives<Stream, Kind>) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
-    // While a controller is being added, a neighbour may ask for a source before this node has it.
-    return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest>;
+    // While a controller is being added, a neighbour may speak of a source before this node has it.
+    return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest> ||
+           std::is_same_v<Kind, SealMacs>;
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     Acceptor* acceptor = wake_acceptor(port);
     if (acceptor) acceptor->receive(frame);

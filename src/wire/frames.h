@@ -62,6 +62,15 @@ struct RangeAdvert {
   }
 };
 
+// Parent to child in the source's tree of shortest paths: the MACs of the seal whose stretch begins
+// at `index`, for the child's subtree in preorder.
+struct SealMacs {
+  Source source;
+  Index index;
+  ByteSpan macs;
+  auto fields() { return std::tie(source, index, macs); }
+};
+
 // To any neighbour: my log has a hole. Send me these entries, from `last` down.
 struct BackfillRequest {
   Source source;
@@ -277,7 +286,7 @@ using Frame =
     std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise, Fetched,
                  Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted,
                  ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply, Certificate,
-                 Progress, Locked, Query, Disowned, Release, Detour>;
+                 Progress, Locked, Query, Disowned, Release, Detour, SealMacs>;
 
 // Calls `function` with all that the frame is encoded from: its first byte, and then its fields.
 template <class Function>

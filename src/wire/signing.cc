@@ -1,5 +1,6 @@
 #include "wire/signing.h"
 
+#include "wire/codec.h"
 #include "wire/key_text.h"
 #include "wire/schemes.h"
 
@@ -25,7 +26,9 @@ Result<std::shared_ptr<const Key>> parse(std::string_view text, std::string_view
 SigningKeyPair generate_signing_key(Algorithm algorithm) {
   const Scheme& scheme = algorithm == Algorithm::kRsa ? kRsa : kEd25519;
   const KeyBytes key = scheme.generate();
-  return {key_to_text(scheme.name, key.secret_key), key_to_text(scheme.name, key.public_key)};
+  const std::string secret_key = key_to_text(scheme.name, key.secret_key);
+  return {secret_key, key_to_text(scheme.name, key.public_key) + ',' +
+                          node_key_text(node_public_key(secret_exchange_key(secret_key)))};
 }
 
 Result<std::shared_ptr<const Signer>> parse_signer(std::string_view secret_key) {
@@ -33,7 +36,24 @@ Result<std::shared_ptr<const Signer>> parse_signer(std::string_view secret_key) 
 }
 
 Result<std::shared_ptr<const Verifier>> parse_verifier(std::string_view public_key) {
-  return parse(public_key, "public signing key", &Scheme::verifier);
+  const size_t comma = public_key.find(',');
+  if (comma != public_key.npos && !public_exchange_key(public_key)) {
+    return fail("what follows its comma is not \"ed25519:\" and 32 bytes in base64");
+  }
+  return parse(public_key.substr(0, comma), "public signing key", &Scheme::verifier);
+}
+
+NodeKeyBytes secret_exchange_key(std::string_view secret_key) {
+  Bytes labelled;
+  Writer{labelled}(std::string_view("toruscast exchange key"), secret_key);
+  return sha256(labelled);
+}
+
+std::optional<NodeKeyBytes> public_exchange_key(std::string_view public_key) {
+  const size_t comma = public_key.find(',');
+  if (comma == public_key.npos) return std::nullopt;
+  const Result<NodeKeyBytes> key = parse_node_key(public_key.substr(comma + 1));
+  return key ? std::optional(*key) : std::nullopt;
 }
 
 }  // namespace toruscast

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "wire/node_key.h"
 
 namespace toruscast {
 
@@ -23,7 +25,8 @@ class Verifier {
   virtual bool verify(ByteSpan statement, ByteSpan signature) const = 0;
 };
 
-// Keys are one line of text, "algorithm:base64".
+// Keys are one line of text, "algorithm:base64". A public key may go on with a comma and the public
+// half of its exchange key.
 struct SigningKeyPair {
   std::string secret_key;
   std::string public_key;
@@ -36,5 +39,11 @@ enum class Algorithm { kRsa, kEd25519 };
 SigningKeyPair generate_signing_key(Algorithm algorithm = Algorithm::kRsa);
 Result<std::shared_ptr<const Signer>> parse_signer(std::string_view secret_key);
 Result<std::shared_ptr<const Verifier>> parse_verifier(std::string_view public_key);
+
+// The exchange key follows from the signing key. With it, the signing key's holder agrees a key for
+// MACs with each node. Its public half is part of the same text, so that nobody can replace a
+// signing key and leave its exchange key in force.
+NodeKeyBytes secret_exchange_key(std::string_view secret_key);
+std::optional<NodeKeyBytes> public_exchange_key(std::string_view public_key);
 
 }  // namespace toruscast

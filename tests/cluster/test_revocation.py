@@ -178,7 +178,7 @@ topics = ["launch"]
         self.poison()
         self.attack("jam")
         for node in self.rest:
-            wait_status(node, lambda status: "signature" in stream(status)["alarm"], "it objects")
+            wait_status(node, lambda status: "topic" in stream(status)["alarm"], "it objects")
         self.controller.stop()
 
         self.key("fence", "cn0", too_low)

@@ -303,8 +303,10 @@ class UnderTraffic(SiteTest):
         write_config(self.controller, config)
         before = stream(self.nodes[8].status())["last_entry"]
         self.controller.start()
-        status = wait_status(self.nodes[8], lambda status: "signature" in stream(status)["alarm"], "it objects")
-        self.assertEqual(stream(status)["last_entry"], before)
+        for acceptor in (1, 2, 3, 6):
+            wait_status(self.nodes[acceptor], lambda status: "signature" in stream(status)["alarm"], "it objects")
+        for node in self.nodes[1:]:
+            self.assertEqual(stream(node.status())["last_entry"], before)
         self.assertEqual(self.controller.status()["state"], "recovering")
 
     def test_adding_a_controller(self):

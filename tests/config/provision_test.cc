@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "config/options.h"
+#include "torus/shortest_paths.h"
 
 namespace toruscast {
 namespace {
@@ -44,6 +45,30 @@ TEST_F(Provision, GivesEveryNodeWhatItNeedsToStart) {
     EXPECT_EQ(settings.tally_bytes, 48 * MiB);
     EXPECT_EQ(make_mesh_options(config(node)).value().listen, fmt::format("host{}:7400", node));
   }
+}
+
+TEST_F(Provision, GivesEachNodeAndEachControllerAKeyThatNoOtherPairHas) {
+  std::set<MacKey> keys;
+  for (const size_t listed : {0, 1}) {
+    const NodeId controller = plan_.controllers[listed];
+    const auto own = make_settings(config(controller.value)).value().mac_keys;
+    const std::vector<NodeId> order = shortest_path_preorder(plan_.shape, controller);
+    for (size_t place = 1; place < order.size(); ++place) {
+      const Settings theirs = make_settings(config(order[place].value)).value();
+      EXPECT_EQ(theirs.controllers[listed].keys[0].mac_key, own->at(place));
+      keys.insert(own->at(place));
+    }
+  }
+  EXPECT_EQ(keys.size(), 2 * 8);
+}
+
+TEST_F(Provision, TakesNoMacsUnderAPublicKeyThatLacksItsExchangeKey) {
+  Config plain = config(1);
+  std::string& key = plain.controllers[0].keys[0].public_key;
+  key.erase(key.find(','));
+  EXPECT_FALSE(make_settings(plain).value().controllers[0].keys[0].mac_key);
+  key += ",ed25519:short";
+  EXPECT_FALSE(make_settings(plain));
 }
 
 TEST_F(Provision, TellsAllOfANodesNeighboursTheSameOfIt) {

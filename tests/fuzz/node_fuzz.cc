@@ -339,6 +339,9 @@ class Siege final : public Links {
                            choose_.near(uint8_t{0}),
                            choose_.rarely() ? index : Index(),
                            {claim(index), claim(index), claim(index)}};
+      case kKind<SealMacs>:  // of a size that suits a leaf, a row or a plane, or none
+        return SealMacs{source, index,
+                        bytes.first(std::min(bytes.size(), sizeof(SealMac) * choose_.below(10)))};
       case kKind<Bid>:
         return Bid{incarnation};
       case kKind<Noted>:

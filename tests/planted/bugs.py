@@ -80,8 +80,14 @@ BUGS = {
         ("broadcast/stream.cc", "if (!controller_.has_signed(",
          "if (false && !controller_.has_signed("),
     ],
+    "any-mac-is-good": [
+        ("broadcast/settings.cc", " && is_seal_mac(*mac, *key.mac_key, seal)", ""),
+    ],
+    "acceptors-check-no-signature": [
+        ("consensus/acceptor.cc", "if (leader_->lacks_signature) return false;", "return true;"),
+    ],
     "a-checked-seal-covers-any-entry": [
-        ("broadcast/settings.cc", "is_verified ? entry.is_named_by_seal() :", "is_verified ? true :"),
+        ("broadcast/settings.cc", "(is_known)) return entry.is_named_by_seal();", "(is_known)) return true;"),
     ],
     "a-checked-seal-holds-for-every-key": [
         ("broadcast/settings.cc", "last.verifier == key.verifier.get() && ", ""),
@@ -241,6 +247,8 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "any-mac-is-good": ("sim_test", "NodeWithMacs.Refuses*"),
+    "acceptors-check-no-signature": ("sim_test", "CompromisedController.CannotSplitTheNodesWithGoodMacs*"),
     "a-checked-seal-covers-any-entry": ("sim_test", "StretchAtANode.ASealThat*"),
     "a-checked-seal-holds-for-every-key": ("sim_test", "StretchAtANode.AKeysTerm*"),
     "a-stretch-of-one-may-be-spelt-out": ("wire_test", "Stretch.OfOneEntry*"),

@@ -1,6 +1,7 @@
 // A controller that an attacker owns. The test speaks for it, with its keys.
 #include "consensus/attestor.h"
 #include "tests/sim/scripted_world.h"
+#include "torus/shortest_paths.h"
 
 namespace toruscast::lab {
 namespace {
@@ -102,6 +103,26 @@ class CompromisedController : public ScriptedWorld {
   EntryPtr last;
   Incarnation incarnation;
 };
+
+// Some nodes would take the MAC, and the others would refuse the signature.
+TEST_F(CompromisedController, CannotSplitTheNodesWithGoodMacsForABadSignature) {
+  const Settings& settings = controller().settings();
+  const EntryPtr entry = Entry::seal(header_after(kSource, last.get(), incarnation), {},
+                                     cluster_id("another"), *settings.signer);
+  const Bytes macs = seal_macs(*settings.mac_keys, entry->seal_digest());
+  const auto [port, nodes] =
+      shortest_path_links(world.shape(), kController, kController).children.back();
+  tell({port.value},
+       SealMacs{kSource, entry->index(), ByteSpan(macs).last(nodes * sizeof(SealMac))});
+  tell(everybody, Lead{incarnation, last->index()});
+  tell(everybody, Accept{entry->bytes()});
+  tell(everybody, commit(entry));
+  copy(everybody, entry);
+  world.run_for(2s);
+  EXPECT_THAT(holders(entry), IsEmpty());
+  EXPECT_THAT(acceptor(0).status().sources[0].alarm, testing::HasSubstr("signature"));
+  expect_a_clean_start(Seq(1));
+}
 
 TEST_F(CompromisedController, CannotSplitTheNodesByReplacingItsCopies) {
   const EntryPtr a = sign("A"), b = sign("B");

@@ -44,6 +44,10 @@ TEST(Signing, AnRsaSignatureHasNoShorterOrLongerForm) {
   EXPECT_FALSE(verifier->verify(as_bytes(statement), signature));
 }
 
+Bytes rsa_der(std::string_view public_key) {
+  return key_from_text("rsa", public_key.substr(0, public_key.find(','))).value();
+}
+
 // Adds `addend` to `number`, both with the least significant byte first. False on overflow.
 bool add(auto&& number, const auto& addend) {
   unsigned carry = 0;
@@ -63,7 +67,7 @@ TEST(Signing, AnRsaSignaturePlusTheModulusIsNoSignature) {
   Bytes der;
   do {
     keys = generate_signing_key(Algorithm::kRsa);
-    der = *key_from_text("rsa", keys.public_key);
+    der = rsa_der(keys.public_key);
   } while (der[kModulusAt] >= 0xe0);
   const Bytes modulus(der.rend() - kModulusAt - 256, der.rend() - kModulusAt);
 
@@ -90,7 +94,7 @@ TEST(Signing, AnEd25519SignaturePlusTheGroupOrderIsNoSignature) {
 }
 
 TEST(Signing, RsaKeysHaveTheExponent65537AndNoSmallerOne) {
-  Bytes der = *key_from_text("rsa", generate_signing_key(Algorithm::kRsa).public_key);
+  Bytes der = rsa_der(generate_signing_key(Algorithm::kRsa).public_key);
   ASSERT_EQ(to_hex(ByteSpan(der).last(5)), "0203010001");
   der.resize(der.size() - 2);
   der[3] -= 2;  // the length of the whole key

@@ -1,0 +1,32 @@
+#include "broadcast/mac_tree.h"
+
+namespace toruscast {
+
+MacTree::MacTree(Context& context, const Controller& controller)
+    : context_(context),
+      source_(controller.source),
+      links_(shortest_path_links(context.settings.shape, controller.node, context.settings.self)) {}
+
+// A node passes on at most one frame for each entry of its window, so a liar cannot use it to flood
+// the links below.
+void MacTree::receive(Port port, const SealMacs& frame, Index next) {
+  if (port != links_.parent || frame.macs.size() != links_.nodes * sizeof(SealMac)) {
+    ++context_.port_status[port.value].bad_frames;
+    return;
+  }
+  if (frame.index <= last_ || frame.index < next || frame.index - next >= own_.size()) return;
+  last_ = frame.index;
+  copy_bytes(frame.macs.first(sizeof(SealMac)), own_[frame.index.value % own_.size()].data());
+  send(frame.index, frame.macs);
+}
+
+void MacTree::send(Index index, ByteSpan macs) {
+  size_t offset = sizeof(SealMac);
+  for (const auto& [port, nodes] : links_.children) {
+    const ByteSpan theirs = macs.subspan(offset, nodes * sizeof(SealMac));
+    offset += theirs.size();
+    if (context_.can_send(port)) context_.links.send(port, SealMacs{source_, index, theirs});
+  }
+}
+
+}  // namespace toruscast

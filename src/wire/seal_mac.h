@@ -1,0 +1,19 @@
+// A controller's MAC of a seal, for one node. It tells that node what the signature would, at a
+// thousandth of the cost, but proves nothing to anybody else. See docs/seal-macs.md.
+#pragma once
+
+#include "wire/hash.h"
+
+namespace toruscast {
+
+// Only one node and the holder of one signing key know it.
+using MacKey = std::array<uint8_t, 16>;
+using SealMac = std::array<uint8_t, 8>;
+
+MacKey mac_key_from(const Digest& shared_secret);
+SealMac seal_mac(const MacKey& key, const Digest& seal_digest);
+// One for each key, end to end.
+Bytes seal_macs(std::span<const MacKey> keys, const Digest& seal_digest);
+bool is_seal_mac(const SealMac& mac, const MacKey& key, const Digest& seal_digest);
+
+}  // namespace toruscast
