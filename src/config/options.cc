@@ -125,8 +125,13 @@ Result<std::shared_ptr<const Signer>> load_signer(const std::filesystem::path& f
 
 }  // namespace
 
+void renew(Settings& settings) {
+  settings.first_incarnation =
+      Incarnation(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  settings.nonce = random_number();
+}
+
 Result<Settings> make_settings(const Config& config) {
-  const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
   Settings settings{
       .shape = config.shape,
       .self = config.node,
@@ -136,9 +141,8 @@ Result<Settings> make_settings(const Config& config) {
       .replay_bytes = std::max(Settings().replay_bytes, 2 * config.log.retain_bytes),
       .full_parity_bytes_per_s = config.full_parity_bytes_per_s,
       .skip_gaps = config.skip_gaps,
-      .first_incarnation = Incarnation(unix_time / 1ms),
-      .nonce = random_number(),
   };
+  renew(settings);
   const Result<NodeKeyBytes> secret =
       read_secret_key(config.node_key_file).and_then(parse_node_key);
   if (!secret) return fail("{}: {}", config.node_key_file.string(), secret.error());

@@ -6,8 +6,10 @@
 
 namespace toruscast {
 
-// They have passed check_settings(). Each call gives a new nonce, and so is good for one start.
+// They have passed check_settings(). They are good for one start.
 Result<Settings> make_settings(const Config& config);
+// Makes them good for another, with a new nonce.
+void renew(Settings& settings);
 
 Result<MeshOptions> make_mesh_options(const Config& config);
 

@@ -21,7 +21,7 @@ Result<> Core::open() {
 
   const Result<MeshOptions> mesh_options = make_mesh_options(config_);
   TRY(mesh_options);
-  TRY(make_settings(config_).map([this](Settings made) { settings_ = std::move(made); }));
+  renew(settings_);
   memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
 
   TRY(open_trace());

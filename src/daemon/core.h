@@ -13,8 +13,13 @@ namespace toruscast {
 // The protocol with its log and its links. They start together, and start again together.
 class Core {
  public:
-  Core(const Config& config, const LinkLayerFactory& make_layer, Disk& disk, EventLoop& loop)
-      : config_(config), make_layer_(make_layer), disk_(disk), loop_(loop) {}
+  Core(const Config& config, Settings settings, const LinkLayerFactory& make_layer, Disk& disk,
+       EventLoop& loop)
+      : config_(config),
+        make_layer_(make_layer),
+        disk_(disk),
+        loop_(loop),
+        settings_(std::move(settings)) {}
 
   // Closes what was open, which must have no commit under way. References to the parts go stale.
   Result<> open();

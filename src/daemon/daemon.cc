@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "config/options.h"
 #include "daemon/client_server.h"
 #include "daemon/committer.h"
 #include "daemon/core.h"
@@ -30,8 +31,9 @@ constexpr Duration kLongestSealSpacing = 3ms;
 
 class Daemon {
  public:
-  Daemon(const Config& config, const LinkLayerFactory& layer, Disk& disk, int stop_signals)
-      : core_(config, layer, disk, loop_),
+  Daemon(const Config& config, Settings settings, const LinkLayerFactory& layer, Disk& disk,
+         int stop_signals)
+      : core_(config, std::move(settings), layer, disk, loop_),
         committer_(core_, loop_),
         sealer_(loop_),
         clients_(core_, loop_),
@@ -197,7 +199,7 @@ class Daemon {
 
 }  // namespace
 
-Result<> run_daemon(const Config& config, const LinkLayerFactory& layer) {
+Result<> run_daemon(Config config, const LinkLayerFactory& layer) {
   tame_allocator();
   ask_for_prompt_wake_ups();
   start_logging();
@@ -208,7 +210,10 @@ Result<> run_daemon(const Config& config, const LinkLayerFactory& layer) {
   TRY(disk);
   OwnedFile pid_file;
   if (!config.pid_file.empty()) TRY(write_pid_file(config.pid_file, pid_file));
-  return Daemon(config, layer, **disk, stop_signals->get()).run();
+  Result<Settings> settings = make_settings(config);
+  TRY(settings);
+  config.peer_keys.clear();  // a controller lists every node, and has now derived what it needs
+  return Daemon(config, std::move(*settings), layer, **disk, stop_signals->get()).run();
 }
 
 }  // namespace toruscast

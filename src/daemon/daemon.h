@@ -19,6 +19,6 @@ using LinkLayerFactory =
     std::function<std::unique_ptr<LinkLayer>(const Settings&, Store&, Mesh& below)>;
 
 // Runs a node until SIGTERM or SIGINT, or until its disk fails or its log vanishes.
-Result<> run_daemon(const Config& config, const LinkLayerFactory& layer = {});
+Result<> run_daemon(Config config, const LinkLayerFactory& layer = {});
 
 }  // namespace toruscast

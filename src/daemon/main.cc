@@ -12,7 +12,7 @@ toruscast::Result<> run(const std::vector<std::string_view>& arguments) {
   if (arguments.size() != 2 || arguments[0] != "--config") return toruscast::fail("{}", kUsage);
   const auto config = toruscast::load_config(arguments[1]);
   TRY(config);
-  return toruscast::run_daemon(*config);
+  return toruscast::run_daemon(std::move(*config));
 }
 
 }  // namespace

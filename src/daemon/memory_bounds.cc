@@ -78,6 +78,9 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
       {"the program", kProgramBytes},
       {"the tallies", settings.tally_bytes + kSpareReserveBytes + families * Tally::kFixedBytes},
       {"the children's cursors", families * links * ChildProgress::kMostBytes},
+      {"MACs and their keys",
+       sources * kWindowEntries * sizeof(SealMac) +
+           own * settings.shape.nodes() * (sizeof(MacKey) + sizeof(SealMac))},
       {"the log's index", index_bytes(sources, limits)},
       {"the log's backlog, newest entries and cache", log_entries_bytes(sources)},
       {"the write buffer", SegmentWriter::kMaxWriteBytes},
