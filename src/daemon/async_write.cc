@@ -43,6 +43,8 @@ Result<bool> AsyncWrite::collect() {
   io_event event{};
   while (::syscall(SYS_io_getevents, context_, 1L, 1L, &event, nullptr) != 1)
     INVARIANT(errno == EINTR);
+  // The kernel does not restart an asynchronous write that a signal has interrupted.
+  if (event.res == -EINTR) return false;
   if (event.res >= 0) return static_cast<uint64_t>(event.res) == event.data;
   return fail("cannot write the last segment: {}",
               std::generic_category().message(static_cast<int>(-event.res)));
