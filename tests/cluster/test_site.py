@@ -298,16 +298,32 @@ class UnderTraffic(SiteTest):
         self.controller.stop()
         signing_key.write_text(old_key)
         self.assert_fails(run("toruscastd", "--config", self.controller.config), "is revoked")
-        config = read_config(self.controller)
-        del config["controller"][0]["keys"][0]["last_seq"]
-        write_config(self.controller, config)
+        self.forget_revocation(self.controller)
         before = stream(self.nodes[8].status())["last_entry"]
         self.controller.start()
-        for acceptor in (1, 2, 3, 6):
-            wait_status(self.nodes[acceptor], lambda status: "signature" in stream(status)["alarm"], "it objects")
+        acceptors = [self.nodes[n] for n in (1, 2, 3, 6)]
+        for node in acceptors:
+            wait_status(node, lambda status: "signature" in stream(status)["alarm"], "it objects")
         for node in self.nodes[1:]:
             self.assertEqual(stream(node.status())["last_entry"], before)
         self.assertEqual(self.controller.status()["state"], "recovering")
+
+        # If the acceptors have missed the revocation too, all trees carry the entry, and its MACs are good.
+        self.controller.stop()
+        for node in acceptors:
+            node.stop()
+            self.forget_revocation(node)
+            node.start()
+        self.controller.start()
+        for node in (self.nodes[n] for n in (4, 5, 7, 8)):
+            status = wait_status(node, lambda status: "signature" in stream(status)["alarm"], "it objects")
+            self.assertEqual(stream(status)["last_entry"], before)
+
+    @staticmethod
+    def forget_revocation(node):
+        config = read_config(node)
+        del config["controller"][0]["keys"][0]["last_seq"]
+        write_config(node, config)
 
     def test_adding_a_controller(self):
         new = self.nodes[4]
