@@ -46,6 +46,7 @@ class Run {
     TRY(venue_.provision([&](Config& config) {
       config.log = logs->at(config.node);
       config.pace = scenario_.pace;
+      if (scenario_.full_parity) config.full_parity_bytes_per_s = SourceRate::kUnlimited;
       if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
       set_rates(config);
       cabling_.reroute(config);

@@ -292,6 +292,7 @@ void read_rates(Table& table, Scenario& scenario) {
 Scenario read_scenario(Table table, const Path& folder, const Overrides& overrides) {
   Scenario scenario;
   if (table.find("pace_us")) scenario.pace = RunTime(int64_t(table.number("pace_us", 0, 1e5)));
+  scenario.full_parity = overrides.full_parity;
   if (overrides.pace_us) scenario.pace = std::chrono::microseconds(*overrides.pace_us);
   scenario.shape = or_invalid(Shape::parse(table.get<std::string>("shape")), "shape");
   scenario.controllers = table.nodes("controllers", scenario.shape);

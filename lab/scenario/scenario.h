@@ -36,6 +36,7 @@ struct Scenario {
   LogLimits log{.segment_bytes = 0, .retain_bytes = 0};
 
   std::optional<std::chrono::microseconds> pace;  // of the daemons, if not their default
+  bool full_parity = false;                       // the daemons take every shard at any rate
 
   bool trims_logs() const { return log.retain_bytes != 0 || log.retain_age != 0s; }
   uint64_t payload_bytes() const;
@@ -64,6 +65,7 @@ struct Overrides {
   std::optional<uint64_t> seed;
   std::optional<uint32_t> pace_us;
   bool without_faults = false;
+  bool full_parity = false;
 };
 
 // `folder` is where a trace is looked for.

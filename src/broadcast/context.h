@@ -47,7 +47,7 @@ struct Context {
   Links& links;
   const ErasureCoder coder;
   TrafficMeter traffic;
-  ParityTimeout parity_timeout;
+  TypicalWait typical_wait;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
   Bytes scratch;                     // for ErasureCoder::cut
@@ -55,10 +55,7 @@ struct Context {
   std::vector<TokenBucket> replay;   // by port: for reading the log, across connections
   std::vector<TokenBucket> repeats;  // by port: for windows that were closed and opened again
   std::vector<TokenBucket> detours;  // by the port that a Detour came in on
-  // The recent mean, over all sources, of how long a majority of the votes has taken once more
-  // trees had spoken than there may be liars.
-  Duration typical_wait{};
-  size_t tally_bytes_added = 0;  // since the tallies were last added up
+  size_t tally_bytes_added = 0;      // since the tallies were last added up
   Urgency urgency;
   bool short_of_allowance = false;
   bool waiting_for_read = false;

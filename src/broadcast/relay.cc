@@ -111,7 +111,11 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   const auto send_if_it_fits = [&](size_t entry_bytes, bool with_shard, auto make_copy) {
     const size_t shard_bytes = context_.coder.shard_bytes(entry_bytes);
     if (index == child(port).cursor() && !child(port).has_room_for(shard_bytes)) return false;
-    if (!child(port).holds(index)) context_.links.send(port, make_copy());
+    if (!child(port).holds(index)) {
+      Copy copy = make_copy();
+      copy.tree_is_broken = broken_[tree.value];
+      context_.links.send(port, copy);
+    }
     const size_t cost = shard_bytes + kCostPerEntryBytes;
     if (index >= tally.next()) undecided_[port.value].spend(cost);
     if (child(port).is_repeating()) context_.repeats[port.value].spend(cost);

@@ -31,6 +31,8 @@ class Relay {
   // It now has the shard that goes with the vote that it may have sent.
   void offer_shard(Tree tree, Index index);
   bool has_child_that_wants_shards(Tree tree) const;
+  // Copies in these trees tell the children of a fault above. No tree has one above its root.
+  void set_broken(TreeSet trees) { broken_ = at_root_ ? TreeSet() : trees; }
 
   // Adds to what may be read and passed on.
   void earn(const Entry& decided);
@@ -57,6 +59,7 @@ class Relay {
   // Limits the undecided copies forwarded on each port. Without it, a Byzantine ancestor could make
   // this node forward replacements without end.
   std::array<TokenBucket, kMaxLinks> undecided_;
+  TreeSet broken_;
   bool at_root_;
   std::optional<Port> root_port_;
   bool blocked_ = false;

@@ -8,10 +8,6 @@ namespace toruscast {
 namespace {
 
 constexpr Duration kShortestTimeout = 10ms;
-// On an overloaded cluster everything is late, and spares would only add to the load. Each timer
-// would learn that by firing, so all of them also follow the node's typical wait.
-constexpr int kTypicalWaitsToTimeout = 8;
-constexpr int kSmoothing = 16;
 // A block that has grown slow by degrees, or during an overload, has been learned as the usual
 // wait. So however patient the timers are, a long wait tries the spares now and then.
 constexpr Duration kLongWait = 100ms;
@@ -67,8 +63,7 @@ void SpareTrees::decided(const Entry& entry, Family by, Duration starved, Time n
   for (Port port : context_.ports) waits.add(timers_[port.value].elapsed(now));
   const Duration wait =
       std::max(waits.reached_by(context_.settings.fault_budget + 1) - starved, Duration());
-  context_.typical_wait += (wait - context_.typical_wait) / kSmoothing;
-  context_.parity_timeout.note_wait_for_votes(wait, now);
+  context_.typical_wait.add(wait, now);
 
   for (OverdueTimer& timer : timers_) timer.advance(entry.index() + 1, by != kOwnFamily, now);
   std::erase_if(active_, [](const SpareFamily* spare) { return spare->is_idle(); });
@@ -90,8 +85,8 @@ void SpareTrees::close_all() {
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
 Time SpareTrees::open_lanes(Time not_before, Time now) {
   const Tally& tally = own_.tally();
-  const Duration timeout =
-      std::max(kShortestTimeout, kTypicalWaitsToTimeout * context_.typical_wait);
+  // Each timer would learn of an overload by firing, so all of them also follow the typical wait.
+  const Duration timeout = std::max(kShortestTimeout, context_.typical_wait.limit(now));
   for (Port port : context_.ports) {
     if (const auto newest = tally.newest(own_.routes().in[port.value])) {
       timers_[port.value].watch(*newest, timeout, now);

@@ -12,6 +12,7 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
       controller_(controller),
       source_(controller.source),
       own_(context, source(), kOwnFamily, controller.node, context.settings.least_lane_bytes()),
+      parity_(context.coder),
       spares_(context, controller, own_),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
@@ -52,8 +53,7 @@ void Stream::receive(Port port, const Copy& copy) {
   ++context_.port_status[port.value].copies;
   agenda_.counted |=
       copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
-  if (copy.family == kOwnFamily && !copy.shard.empty())
-    parity_.note_copy(routes().in[port.value], copy.index, context_.now);
+  if (copy.family == kOwnFamily) parity_.note_copy(routes().in[port.value], copy, context_.now);
 }
 
 // Most windows only move on, past all that there is to send, and take no step. Most extents only
@@ -170,23 +170,21 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   const bool may_be_left_over = controller_.generation() > Generation() &&
                                 next() > controller_.fence() &&
                                 next() - controller_.fence() <= kWindowEntries;
-  const auto [silent, outvoted] = own_.decided(*entry);
-  TreeSet silent_data;
-  bool false_data = false;
+  Turnout turnout = own_.decided(*entry);
   for (Port port : context_.ports) {
-    if (const Tree tree = routes().in[port.value]; !context_.coder.carries_parity(tree)) {
-      silent_data[tree.value] = silent[port.value];
-      false_data = false_data || outvoted[port.value];
-    }
-    if (!outvoted[port.value] || may_be_left_over) continue;
+    if (!turnout.outvoted[routes().in[port.value].value] || may_be_left_over) continue;
     ++context_.port_status[port.value].bad_copies;
     stats_.note_outvoted(port);
   }
+  if (source_port()) compare_with_staged(*entry);
+  if (had_it_staged_) {  // then the controller owes no copy of it
+    turnout.voted.set(source_tree().value);
+    turnout.with_shard.set(source_tree().value);
+  }
   const Time now = context_.now;
   spares_.decided(*entry, by, now - parity_.starved_since().value_or(now), now);
-  parity_.decided(entry->index(), silent_data, false_data, now);
+  parity_.decided(*entry, turnout, context_.typical_wait.parity_timeout(now), now);
   context_.traffic.add(entry->bytes().size(), now);
-  if (source_port()) compare_with_staged(*entry);
   context_.store.append(entry);
   follow_store();
 }

@@ -16,8 +16,10 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceAfterGap = 250ms;
 // How often between two ticks a child may be told only that a spare's hearsay has changed.
 constexpr int kMostSpareChangesPerTick = 8;
-// Parity is much cheaper than the spares, so they wait this many of its timeouts.
+// Parity is much cheaper than the spares, so they wait this many of its timeouts, and at least for
+// a request to go up a tree and the shards to come down.
 constexpr int kParityTimeoutsBeforeSpares = 4;
+constexpr Duration kParityRoundTrip = 32ms;
 
 }  // namespace
 
@@ -28,11 +30,11 @@ void Stream::report(Time now, bool tick) {
   stats_.date(now, next(), is_owed());
   const std::pair extent_basis(context_.store.floor(source()), heads_.hearsay_version());
   const bool extent_has_moved = std::exchange(floor_and_hearsay_, extent_basis) != extent_basis;
-  const TreeFamily::Declined declined = own_.declined();
+  const TreeSet wanted = parity_.wanted();
   if (window_open_) wake_by(spares_.open_lanes(mind_parity(now), now));
   const bool in_full = std::exchange(agenda_.stirred, false) || tick || woke || extent_has_moved;
   const bool windows_have_moved = std::exchange(windows_seen_at_, next()) != next() ||
-                                  declined != own_.declined() || !spares_.active().empty();
+                                  wanted != parity_.wanted() || !spares_.active().empty();
   agenda_.counted = context_.store.congested(source());  // then decide() has not looked
   agenda_.news_for_tick = !in_full;
   if (in_full) {
@@ -55,7 +57,7 @@ void Stream::report_windows(Port port, bool tick) {
   const Index start = heads_.start(tree);
   const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
   if (has_room(port)) agenda_.news_for_tick |= !own_.report_window(port, urgent);
-  if (parity_.is_needed()) parity_.note_window(tree, own_.reported_next(port), context_.now);
+  parity_.note_window(tree, own_.reported_next(port), context_.now);
   for (SpareFamily* spare : spares_.active()) {
     if (has_room(port)) agenda_.news_for_tick |= !spare->report_window(port, urgent);
   }
@@ -63,18 +65,28 @@ void Stream::report_windows(Port port, bool tick) {
 
 // Returns the time until which parity alone should be tried.
 Time Stream::mind_parity(Time now) {
-  const Duration timeout = context_.parity_timeout.at(now);
   const bool is_heavy = context_.traffic.is_heavy();
-  const bool is_starved = is_heavy && own_.tally().is_starved();
-  Claims<Index> newest;
-  for (Tree tree; is_starved && tree.value < context_.ports.size(); ++tree) {
-    newest.add(own_.tally().newest(tree).value_or(Index()));
+  Time spares_wait_until = now;
+  if (is_heavy && own_.tally().is_starved()) {
+    const auto votes = own_.tally().next_votes();
+    TreeSet with_shard;
+    Claims<Index> newest;
+    for (Tree tree; tree.value < context_.ports.size(); ++tree) {
+      with_shard[tree.value] = votes[tree.value] && !votes[tree.value]->shard().empty();
+      newest.add(own_.tally().newest(tree).value_or(Index()));
+    }
+    const Index voted = newest.reached_by(context_.settings.shape.majority());
+    const Duration timeout = context_.typical_wait.parity_timeout(now);
+    wake_by(parity_.starve(with_shard, voted, timeout, now));
+    spares_wait_until = *parity_.starved_since() +
+                        std::max(kParityTimeoutsBeforeSpares * timeout, kParityRoundTrip);
+  } else {
+    parity_.stop_starving();
   }
-  const Index voted = newest.reached_by(context_.settings.shape.majority());
-  wake_by(parity_.update(is_starved, voted, timeout, now));
-  using enum TreeFamily::Declined;
-  own_.decline(!is_heavy || parity_.is_needed() ? kNothing : had_it_staged_ ? kAll : kParity);
-  return is_starved ? *parity_.starved_since() + kParityTimeoutsBeforeSpares * timeout : now;
+  parity_.choose(is_heavy, had_it_staged_);
+  own_.take_shards_of(parity_.wanted());
+  relay().set_broken(parity_.broken());
+  return spares_wait_until;
 }
 
 // If not, it tries again at the next step.

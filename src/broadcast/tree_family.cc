@@ -55,7 +55,7 @@ Tally::Verdict TreeFamily::count(Tree tree, const Copy& copy, bool certified) {
   return verdict;
 }
 
-TreeFamily::Turnout TreeFamily::decided(const Entry& entry) {
+Turnout TreeFamily::decided(const Entry& entry) {
   Turnout turnout;
   const auto votes = tally_.next_votes();
   for (Port port : context_.ports) {
@@ -66,8 +66,9 @@ TreeFamily::Turnout TreeFamily::decided(const Entry& entry) {
         (vote->proven || vote->shard().empty() ||
          context_.coder.is_shard_of(entry, tree, vote->shard(), context_.scratch));
     if (vote) tally_.suspect(tree, !was_true);
-    turnout.silent[port.value] = !vote || vote->shard().empty();
-    turnout.outvoted[port.value] = vote && !was_true;
+    turnout.voted[tree.value] = vote != nullptr;
+    turnout.with_shard[tree.value] = vote && !vote->shard().empty();
+    turnout.outvoted[tree.value] = vote && !was_true;
     if (!was_true) {
       relay_.outdate(tree, entry.index());
     } else if (vote->shard().empty()) {
@@ -93,13 +94,11 @@ void TreeFamily::pass_gap(Index next) {
   tally_.advance(next);
 }
 
-// A demand for parity goes up the tree, so a node that needs it gets all that its six paths can
+// A demand for shards goes up the tree, so a node that needs them gets all that its six paths can
 // bring, and never waits for a node above it to decide.
 bool TreeFamily::takes_votes_only(Port port) const {
   const Tree tree = routes_.in[port.value];
-  const bool declines =
-      declined_ >= (context_.coder.carries_parity(tree) ? Declined::kParity : Declined::kAll);
-  return declines && !relay_.has_child_that_wants_shards(tree);
+  return !wanted_[tree.value] && !relay_.has_child_that_wants_shards(tree);
 }
 
 // The decided bytes that a parent need not hear of yet. What is left of the lane must hold the

@@ -24,10 +24,8 @@ class TreeFamily {
   bool is_open(Port port) const { return parents_[port.value].open; }
   void set_open(Port port, bool open);
   void set_lane_bytes(size_t bytes);
-  // The shards that this node itself can do without. It still takes those that a child wants.
-  enum class Declined { kNothing, kParity, kAll };
-  Declined declined() const { return declined_; }
-  void decline(Declined shards) { declined_ = shards; }
+  // The trees whose shards this node needs for itself. It also takes those that a child wants.
+  void take_shards_of(TreeSet trees) { wanted_ = trees; }
   void link_down(Port port);
 
   // These two return whether the tally has changed.
@@ -37,11 +35,6 @@ class TreeFamily {
   EntryPtr majority_entry(const EntryPtr& held) {
     return tally_.majority_entry(context_.coder, held);
   }
-  // What had come of an entry when it was decided, by port.
-  struct Turnout {
-    std::bitset<kMaxLinks> silent;
-    std::bitset<kMaxLinks> outvoted;
-  };
   // The entry at the start of the window has been decided, by whichever family.
   Turnout decided(const Entry& entry);
   uint64_t decided_bytes() const { return decided_bytes_; }  // as one lane counts them
@@ -77,7 +70,7 @@ class TreeFamily {
   Relay relay_;
   std::array<Parent, kMaxLinks> parents_;  // by port
   uint64_t decided_bytes_ = 0;
-  Declined declined_ = Declined::kNothing;
+  TreeSet wanted_ = TreeSet().set();
 };
 
 }  // namespace toruscast

@@ -79,7 +79,9 @@ ErasureCoder::ErasureCoder(size_t trees, Tree first_data_tree)
     : code_(Code::of(trees)),
       trees_(trees),
       majority_(code_.majority),
-      first_(first_data_tree.value) {}
+      first_(first_data_tree.value) {
+  for (size_t row = 0; row < majority_; ++row) data_trees_.set(tree_of(row).value);
+}
 
 ByteSpan ErasureCoder::cut(const Entry& entry, Tree tree, Bytes& scratch) const {
   const ByteSpan bytes = entry.bytes();

@@ -20,6 +20,11 @@ class ErasureCoder {
   // The data shards go to a majority of the trees, counted cyclically from `first_data_tree`.
   explicit ErasureCoder(size_t trees, Tree first_data_tree = {});
 
+  size_t trees() const { return trees_; }
+  size_t parity_trees() const { return trees_ - majority_; }
+  TreeSet data_trees() const { return data_trees_; }
+  // The tree that carries this row of the code. The data rows come first.
+  Tree tree_of(size_t row) const { return Tree(static_cast<uint8_t>((first_ + row) % trees_)); }
   bool carries_parity(Tree tree) const { return row_of(tree) >= majority_; }
 
   size_t shard_bytes(size_t entry_bytes) const { return (entry_bytes + majority_ - 1) / majority_; }
@@ -50,6 +55,7 @@ class ErasureCoder {
   size_t trees_;
   size_t majority_;
   size_t first_;
+  TreeSet data_trees_;
 };
 
 }  // namespace toruscast

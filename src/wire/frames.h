@@ -22,7 +22,11 @@ struct Copy {
   uint32_t entry_bytes = 0;
   ByteSpan shard;
   Family family = kOwnFamily;
-  auto fields() { return std::tie(source, family, index, digest, entry_bytes, shard); }
+  // This tree has a fault above me, so its true copies come only once somebody has healed it.
+  bool tree_is_broken = false;
+  auto fields() {
+    return std::tie(source, family, index, digest, entry_bytes, tree_is_broken, shard);
+  }
 };
 
 // Child to parent: send me entries from `next` on, up to `lane_bytes` by lane_cost(). 0 closes it.

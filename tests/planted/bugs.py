@@ -65,10 +65,13 @@ BUGS = {
         ("node/node.cc", "tally_bytes + kSpareReserveBytes;", "tally_bytes / 64;"),
     ],
     "parity-is-never-asked-for": [
-        ("broadcast/parity_demand.cc", "  needed_ = true;", ""),
+        ("broadcast/parity_demand.cc", "if (takes_all_) return Time::max();", "if (true) return Time::max();"),
     ],
     "parity-goes-although-a-tree-is-silent": [
-        ("broadcast/parity_demand.cc", "is_overdue = owed.since < now - timeout_;", "is_overdue = false;"),
+        ("broadcast/parity_demand.cc", "} else if (!owed) {", "} else if (credit(tree, now); true) {"),
+    ],
+    "healing-is-taken-for-recovery": [
+        ("broadcast/relay.cc", "copy.tree_is_broken = broken_[tree.value];", ""),
     ],
     "a-request-for-parity-is-not-passed-up": [
         ("broadcast/relay.cc", "&& child(port).wants_shards();", "&& false;"),
@@ -253,6 +256,7 @@ SCRIPTED = {
     "a-checked-seal-holds-for-every-key": ("sim_test", "StretchAtANode.AKeysTerm*"),
     "a-stretch-of-one-may-be-spelt-out": ("wire_test", "Stretch.OfOneEntry*"),
     "parity-goes-although-a-tree-is-silent": ("sim_test", "*ParityWithout*"),
+    "healing-is-taken-for-recovery": ("sim_test", "*ParityWithout*"),
     "a-request-for-parity-is-not-passed-up": ("sim_test", "*Parity*"),
     "bare-votes-never-get-their-shards": ("sim_test", "*Parity*"),
     "rates-count-compressed-bytes": ("sim_test", "Flood.CompressionBuys*"),

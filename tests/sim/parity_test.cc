@@ -1,6 +1,7 @@
 // Parity on demand: what it saves, and what a fault may cost. All times are simulated.
 #include "lab/sim/box.h"
 #include "tests/sim/scripted_world.h"
+#include "torus/trees.h"
 
 namespace toruscast::lab {
 namespace {
@@ -26,10 +27,16 @@ class Parity : public ScriptedWorld {
     deliver(100, 30ms);
   }
 
+  // On this shape the trees of the x axis carry parity.
+  bool is_parity_port(NodeId node, Port port) const {
+    return routes_at(world.shape(), kController, node).in[port.value].value < 2;
+  }
+
   void count_shards_at(NodeId node) {
-    world.machine(node).intercept({.on_receive = [this, node](Port, const Frame& frame) {
+    world.machine(node).intercept({.on_receive = [this, node](Port port, const Frame& frame) {
       const Copy* copy = std::get_if<Copy>(&frame);
       if (copy) (copy->shard.empty() ? bare_votes : shards)[node] += 1;
+      if (copy && !copy->shard.empty() && is_parity_port(node, port)) parity_shards[node] += 1;
       return true;
     }});
   }
@@ -37,6 +44,7 @@ class Parity : public ScriptedWorld {
   // Publishes messages one by one. Returns how many of them waited for a timeout somewhere.
   int deliver(int messages, Duration pause) {
     shards.clear();
+    parity_shards.clear();
     bare_votes.clear();
     int delayed = 0;
     for (int message = 0; message < messages; ++message) {
@@ -79,11 +87,12 @@ class Parity : public ScriptedWorld {
     }});
   }
 
-  // On this shape the trees of the x axis carry parity. These are the roots of two data trees.
+  // These are the roots of two data trees.
   const NodeId root_a = world.shape().node_at({0, 1, 0});
   const NodeId root_b = world.shape().node_at({0, 0, 1});
   std::vector<NodeId> healthy;
   std::map<NodeId, int> shards;
+  std::map<NodeId, int> parity_shards;
   std::map<NodeId, int> bare_votes;
   bool tampering = false;
 };
@@ -116,12 +125,24 @@ TEST_P(ParityWithout, TwoNodesCostsOneDelayAndNoSpares) {
   strike(root_b, GetParam());
   EXPECT_EQ(deliver(150, 20ms), 1);
   deliver(10, 20ms);
-  EXPECT_GT(nodes_with_parity(10), 0u);
-  EXPECT_LT(nodes_with_parity(10), healthy.size() / 2);
+  // Both parity trees stand in everywhere, so no node waits for healing or takes a fifth shard.
+  EXPECT_EQ(nodes_with_parity(10), 0u);
+  for (NodeId node : healthy) {
+    if (world.shape().port_to(node, kController)) continue;
+    EXPECT_EQ(parity_shards[node], 2 * 10) << node.value;
+  }
   EXPECT_EQ(world.ledger().spare_copies(), 0u);
 }
 
 INSTANTIATE_TEST_SUITE_P(, ParityWithout, testing::ValuesIn(kAbsences));
+
+TEST_F(Parity, OneTreeStandsInForOneLiar) {
+  tamper(root_a, [](Bytes& shard) { shard[0] ^= 1; });
+  EXPECT_EQ(deliver(50, 20ms), 1);
+  deliver(10, 20ms);
+  const NodeId far = world.shape().node_at({2, 2, 2});
+  EXPECT_EQ(parity_shards[far], 10);
+}
 
 TEST_F(Parity, AFaultCostsAQuietSourceOneDelay) {
   strike(root_a, Absence::kPaused);
