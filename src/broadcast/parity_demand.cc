@@ -19,18 +19,21 @@ constexpr Duration kLongestHold = 32s;
 constexpr Seconds kHalfLife = 8s;
 
 constexpr Duration kShortestTimeout = 4ms;
-// On a machine that is short of cores each hop takes milliseconds, and a wait for a core is no
-// fault.
-constexpr Duration kShortestTimeoutWithoutCores = 50ms;
 constexpr Duration kLongestTimeout = 200ms;
 constexpr int kWaitsToLimit = 8;
 constexpr int kSmoothing = 16;
 // The typical wait halves for each silence of this length.
 constexpr Duration kSilence = 50ms;
+constexpr Duration kBackoffHalfLife = 500ms;
 
 // Traffic is heavy from when the bucket holds this much of the light rate until it is empty.
 constexpr Seconds kHeavyLevel = 50ms;
 constexpr Seconds kBucketSize = 1s;
+
+Duration halved(Duration value, Duration age, Duration half_life) {
+  if (age < half_life) return value;
+  return Duration(value.count() >> std::min<int64_t>(age / half_life, 63));
+}
 
 uint64_t prefix_of(const Digest& digest) {
   uint64_t prefix = 0;
@@ -70,6 +73,7 @@ Time ParityDemand::starve(TreeSet with_shard, Index voted, Duration timeout, Tim
 
   const TreeSet culprits = wanted_ & ~with_shard;
   lengthen_hold(culprits, now);
+  request_ = {now, ~wanted_};
   // If no shard is missing, one is false. Should its tree never be found out, the hold applies.
   take_all(hold_);
   for (Tree tree; tree.value < coder_.trees(); ++tree) {
@@ -162,8 +166,17 @@ bool ParityDemand::judge_turnout(Tree tree, const Entry& entry, const Turnout& t
   return true;
 }
 
-void ParityDemand::decided(const Entry& entry, const Turnout& turnout, Duration timeout, Time now) {
-  timeout_ = timeout;
+void ParityDemand::decided(const Entry& entry, const Turnout& turnout, TypicalWait& typical,
+                           Time now) {
+  if (request_) {
+    // A healed copy is parity's work too, at a node above.
+    const bool has_helped = (turnout.with_shard & (request_->trees | broken_above_)).any();
+    const bool came_by_itself =
+        (turnout.with_shard | request_->trees).all() && !request_->trees.all();
+    if (came_by_itself && !has_helped) typical.note_request_in_vain(now - request_->sent_at, now);
+    request_.reset();
+  }
+  const Duration timeout = timeout_ = typical.parity_timeout(now);
   const bool was_starved_for_long = starved_since_ && now >= *starved_since_ + timeout;
   if (entry.index() >= watched_) starved_since_.reset();
   if (!is_watching()) {
@@ -181,23 +194,30 @@ void ParityDemand::decided(const Entry& entry, const Turnout& turnout, Duration 
   takes_all_ = !is_clear || now <= *takes_all_since_ + std::max(takes_all_for_, timeout);
 }
 
-Duration TypicalWait::mean(Time now) const {
-  const Duration silence = now - added_at_;
-  if (silence < kSilence) return mean_;
-  return Duration(mean_.count() >> std::min<int64_t>(silence / kSilence, 63));
-}
+Duration TypicalWait::mean(Time now) const { return halved(mean_, now - added_at_, kSilence); }
 
 void TypicalWait::add(Duration wait, Time now) {
   const Duration before = mean(now);
   mean_ = before + (std::min(wait, parity_timeout(now)) - before) / kSmoothing;
+  backoff_ = halved(backoff_, now - added_at_, kSilence);
   added_at_ = now;
 }
 
 Duration TypicalWait::limit(Time now) const { return kWaitsToLimit * mean(now); }
 
 Duration TypicalWait::parity_timeout(Time now) const {
-  const Duration shortest = is_short_of_cores_ ? kShortestTimeoutWithoutCores : kShortestTimeout;
-  return std::clamp(limit(now), shortest, kLongestTimeout);
+  const Duration backoff =
+      halved(halved(backoff_, now - added_at_, kSilence), now - backed_off_at_, kBackoffHalfLife);
+  return std::clamp(std::max(limit(now), backoff), kShortestTimeout, kLongestTimeout);
+}
+
+// The wait is shorter than a request's round trip on an honest path, so a liar cannot stretch it.
+// An overload brings many such waits and a pause only one, so each at most doubles the timeout.
+void TypicalWait::note_request_in_vain(Duration wait, Time now) {
+  if (wait <= kShortestTimeout) return;
+  const Duration timeout = parity_timeout(now);
+  backoff_ = std::clamp(kWaitsToLimit * wait, timeout, std::min(2 * timeout, kLongestTimeout));
+  backed_off_at_ = now;
 }
 
 void TrafficMeter::add(size_t entry_bytes, Time now) {

@@ -17,6 +17,30 @@ struct Turnout {
   TreeSet outvoted;  // its vote or its shard was false
 };
 
+// The recent mean, over all sources, of how long a majority of the votes has taken once more trees
+// had spoken than there may be liars. On an overloaded cluster everything is late, and parity or
+// spares would only add to the load, so their timeouts follow it. It takes many long waits to raise
+// it, and a silence lowers it, so that an outage does not slow the answer to the next fault.
+class TypicalWait {
+ public:
+  void add(Duration wait, Time now);
+  // An entry's usual shards came this long after a timeout, and still before any that were asked
+  // for. If that was long, then every hop is slow, and the parity timeout backs off.
+  void note_request_in_vain(Duration wait, Time now);
+  // A wait that is longer than this is unusual.
+  Duration limit(Time now) const;
+  // How long an entry that has its majority waits for shards.
+  Duration parity_timeout(Time now) const;
+
+ private:
+  Duration mean(Time now) const;
+
+  Duration mean_{};
+  Time added_at_;
+  Duration backoff_{};
+  Time backed_off_at_;
+};
+
 // Under heavy traffic a node takes shards from just enough trees, and only votes from the others.
 // Those are the data trees, with a parity tree in place of each that is false, silent or slow. If
 // an entry has its majority and still cannot be rebuilt, the node takes every shard until it knows
@@ -44,7 +68,10 @@ class ParityDemand {
   // that have brought one for it, and `voted` is the newest entry for which a majority has voted.
   // Returns when to call it again.
   Time starve(TreeSet with_shard, Index voted, Duration timeout, Time now);
-  void stop_starving() { starved_since_.reset(); }
+  void stop_starving() {
+    starved_since_.reset();
+    request_.reset();
+  }
   // Since when an entry that is still undecided has had its votes, while entries were starved.
   std::optional<Time> starved_since() const { return starved_since_; }
 
@@ -56,7 +83,7 @@ class ParityDemand {
   void note_window(Tree tree, Index next, Time now) {
     if (is_watching() && records_[tree.value].owed) forgive(*records_[tree.value].owed, next, now);
   }
-  void decided(const Entry& entry, const Turnout& turnout, Duration timeout, Time now);
+  void decided(const Entry& entry, const Turnout& turnout, TypicalWait& typical, Time now);
 
  private:
   // The oldest decided entry that a tree has yet to bring.
@@ -97,6 +124,12 @@ class ParityDemand {
   // The clock runs until this entry is decided, or a trickle of shards would never trip it.
   Index watched_;
   Duration timeout_{};
+  // For the other trees' shards, from a timeout until the next decision.
+  struct Request {
+    Time sent_at;
+    TreeSet trees;
+  };
+  std::optional<Request> request_;
 
   // It takes every shard for so long, from the first decision after it began to.
   Duration takes_all_for_{};
@@ -105,27 +138,6 @@ class ParityDemand {
   TreeSet culprits_;  // of the timeouts that have made the hold so long
   Time last_blamed_;
   std::array<Record, kMaxLinks> records_;  // by tree
-};
-
-// The recent mean, over all sources, of how long a majority of the votes has taken once more trees
-// had spoken than there may be liars. On an overloaded cluster everything is late, and parity or
-// spares would only add to the load, so their timeouts follow it. It takes many long waits to raise
-// it, and a silence lowers it, so that an outage does not slow the answer to the next fault.
-class TypicalWait {
- public:
-  void add(Duration wait, Time now);
-  void set_short_of_cores(bool is_short) { is_short_of_cores_ = is_short; }
-  // A wait that is longer than this is unusual.
-  Duration limit(Time now) const;
-  // How long an entry that has its majority waits for shards.
-  Duration parity_timeout(Time now) const;
-
- private:
-  Duration mean(Time now) const;
-
-  Duration mean_{};
-  Time added_at_;
-  bool is_short_of_cores_ = false;
 };
 
 // Tells whether a node's traffic is heavy enough for its bytes to matter. It is a leaky bucket, so

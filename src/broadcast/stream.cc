@@ -183,7 +183,7 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   }
   const Time now = context_.now;
   spares_.decided(*entry, by, now - parity_.starved_since().value_or(now), now);
-  parity_.decided(*entry, turnout, context_.typical_wait.parity_timeout(now), now);
+  parity_.decided(*entry, turnout, context_.typical_wait, now);
   context_.traffic.add(entry->bytes().size(), now);
   context_.store.append(entry);
   follow_store();

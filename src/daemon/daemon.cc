@@ -101,7 +101,6 @@ class Daemon {
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
     pacer_.begin_turn(now, process_cpu_time());
-    core_.node().set_short_of_cores(pacer_.is_short_of_cores());
     PortSet to_write = PortSet().set();
     // A busy node writes its links once a turn, and the next hop should not wait for the slow work.
     if (pacer_.next() > now) {

@@ -24,8 +24,6 @@ class Pacer {
   bool allow_interruption();
   // The rest has ended this much later than it was meant to.
   void note_lateness(Duration lateness);
-  // A process with a core to itself wakes within tens of microseconds.
-  bool is_short_of_cores() const { return typical_lateness_ > 500us; }
 
  private:
   std::optional<Duration> fixed_interval_;

@@ -302,10 +302,6 @@ void Node::relay(Time now) {
   parts.send_rounds();
 }
 
-void Node::set_short_of_cores(bool is_short) {
-  parts_->context.typical_wait.set_short_of_cores(is_short);
-}
-
 Urgency Node::take_urgency() {
   Urgency urgency = std::exchange(parts_->context.urgency, {});
   if (const Replicator* replicator = parts_->proposer ? parts_->proposer->replicator() : nullptr) {

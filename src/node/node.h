@@ -53,8 +53,6 @@ class Node final : public LinkListener {
   void relay(Time now);
   // What the last step has left that should not wait for a turn.
   Urgency take_urgency();
-  // Whether the process often has to wait for a core. It is then slower to suspect its trees.
-  void set_short_of_cores(bool is_short);
 
   Status status(Time now) const;
 

@@ -1,4 +1,5 @@
 // Parity on demand: what it saves, and what a fault may cost. All times are simulated.
+#include "broadcast/parity_demand.h"
 #include "lab/sim/box.h"
 #include "tests/sim/scripted_world.h"
 #include "torus/trees.h"
@@ -267,6 +268,23 @@ TEST_F(Parity, OneLongWaitDoesNotMakeANodeEndlesslyPatient) {
   const Seq last = world.ledger().last_seq(kSource);
   world.run_until([&] { return world.machine(node).delivered(kSource) == last; }, 60s);
   EXPECT_LE((world.clock().now() - start) / 1ms, 400);
+}
+
+TEST(ParityTimeout, BacksOffOnlyAfterManyLongRequestsInVainAndThenRecovers) {
+  Time now = Time() + 1h;
+  TypicalWait wait;
+  wait.add(0ms, now);
+  wait.note_request_in_vain(2ms, now);
+  EXPECT_EQ(wait.parity_timeout(now), kTimeout);
+  wait.note_request_in_vain(20s, now);
+  EXPECT_EQ(wait.parity_timeout(now), 2 * kTimeout);
+  for (int i = 0; i < 10; ++i) wait.note_request_in_vain(10ms, now);
+  EXPECT_EQ(wait.parity_timeout(now), 80ms);
+  for (int i = 0; i < 10; ++i) wait.note_request_in_vain(20s, now);
+  EXPECT_EQ(wait.parity_timeout(now), 200ms);
+  EXPECT_EQ(wait.parity_timeout(now + 300ms), kTimeout);  // after a silence
+  for (int i = 0; i < 300; ++i) wait.add(0ms, now += 10ms);
+  EXPECT_EQ(wait.parity_timeout(now), kTimeout);  // and under steady traffic
 }
 
 class ParityInLightTraffic : public Parity {
