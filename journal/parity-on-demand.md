@@ -39,9 +39,66 @@ the timeout thus held the whole cluster to its pace, and in the simulator all 78
 timeout had no ceiling, so after a pause of 20 s it was 10 s. A ceiling of 200 ms was not enough: in seed 4057 one long wait during an
 outage still made a node slow to answer the next fault. One wait now counts for no more than the timeout, and their mean halves every 50 ms.
 
-**What is left.**
+## Healing looked like recovery
+
+With its two faults `peak.toml` still had a ratio of 1.25, and its slowest messages waited for shards. We guessed that nodes kept
+relapsing, and logged every timeout of one run. After the first 200 ms of the faults there were only about 30 in six seconds, among 46 nodes and 40 sources.
+Most were for an entry with four shards, one of them spoiled.
+
+So few nodes relapsed. Our reading is that most lived on healing: a node above them had parity, decided, and sent the true shard within the timeout.
+That costs bytes twice over. The nodes that ask take both parity trees, and the healed shard as well, and a liar's false one before it.
+
+**A node now takes shards from four sound trees.** One parity tree stands in for each broken data tree, whose shards are declined. Timing alone cannot
+tell a healed tree from a sound one, and two nodes that each relied on the other's healing would stall. So each copy says whether its tree is broken above, in one byte.
+
+We compared the designs in the simulator, with the traffic and faults of `peak.toml` and turns of 1 ms. In the last column each node also pauses once a second, for 3 ms on average.
+The shards are given over the payload, and leave out what controllers send whole.
+
+| simulated, with two faults | shards | p99 | p99 with pauses |
+|---|--:|--:|--:|
+| full parity | 1.42 | 10.4 ms | 13.5 ms |
+| both parity trees on demand (6a8f695) | 1.10 | 11.6 ms | 16.0 ms |
+| one stand-in for each broken tree, whose shards are still taken | 1.09 | 10.9 ms | 15.5 ms |
+| the same, with those shards declined | 0.91 | 11.0 ms | 15.8 ms |
+| and a timeout of 4 ms instead of 8, which we chose | 0.91 | 11.0 ms | 15.0 ms |
+| 3 ms | 0.91 | 11.0 ms | 14.6 ms |
+
+What is left of the gap to full parity comes from pauses: with four trees, the nodes below a paused one wait for it, or for the timeout.
+A shorter timeout asks for parity more often. Without faults and with the pauses, 8, 4 and 3 ms take 0.88, 0.94 and 0.96 in shards.
+
+On a 32-vCPU AMD EPYC (Zen 5) VM the ratio with the two faults went from 1.25 or 1.26 to between 1.12 and 1.15. The calm ratio rose from 1.09 to 1.14, in one run.
+The host was too noisy to show a change in p99: one pair of runs gave 15.6 ms before and 14.8 ms after.
+
+## Overload
+
+Where every hop is slow, a tree that is two hops longer than the others looks broken. The wait for votes does not raise the timeout enough.
+On `deep.toml`, which is short of cores, a fixed timeout of 50 ms gave a ratio of 1.19 in place of 1.32, and the same p99.
+
+1. *Ask the pacer* whether the process wakes late, and then wait 50 ms (fdfb4c6). The ratio stayed at 1.34, and this says nothing of full links.
+2. *Back off after a request in vain,* much as TCP does after a spurious retransmission. If the missing shards come before the requested ones, the wait was
+   shorter than an honest round trip, so a liar cannot stretch it. We kept this. At first one such wait could raise the timeout to 200 ms, and seeds 1470 and 3672 were then too slow
+   to answer a fault. Each now at most doubles it, and a silence lowers it.
+
+`deep.toml` still has a ratio of 1.29, against 1.38 before. Presumably the requested shards often do come first there.
+
+## Where the links are the limit
+
+[This command](../bench/README.md#when-the-links-are-the-limit) caps the sum of all links at 16 Gbit/s, on the same VM. Each cell is one run of 6 s, and
+the host took up to 12 s of CPU time from the VM during a run.
+
+| p50, p99 in ms, and `wire_ratio` | calm | with two faults |
+|---|---|---|
+| full parity, which falls behind | 1,769, 3,729, 1.76 | 336, 4,534, 1.71 |
+| both parity trees on demand (6a8f695) | not run | 175, 438, 1.33 |
+| four sound trees, without backing off (fdfb4c6) | 262, 1,148, 1.36 | 9, 43, 1.16 |
+| with backing off (24281b3) | 11, 23, 1.16 | 13, 163, 1.19 |
+| the same again | 63, 671, 1.23 | 12, 411, 1.21 |
+
+Without backing off, the calm run collapsed into asking for parity. With it the cluster keeps up, but it still has spells of several hundred milliseconds.
+
+## What is left
 
 - A liar in a data tree can still delay each entry by just under the timeout, without anybody asking for parity.
-- Overload looks like a trickling tree, so an overloaded cluster asks for parity and adds to its load: `deep.toml` has a ratio of 1.3 to 1.4. A node
-  should give up parity that has not helped it.
-- We have not yet run this where the links really are the limit.
+- After a timeout a node takes all six shards for a moment. When many do so at once on nearly full links, that alone can fill them.
+- Each source learns of a new fault by itself, so a fault costs one delay for each source.
+- The cap was on the sum of the links. We have not capped single links.
