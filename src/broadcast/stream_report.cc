@@ -2,6 +2,7 @@
 // what it makes of their extents: whether it has caught up, or fallen behind retention.
 #include <algorithm>
 
+#include "base/knob.h"
 #include "broadcast/claims.h"
 #include "broadcast/stream.h"
 
@@ -73,7 +74,10 @@ Time Stream::mind_parity(Time now) {
   const Index voted = newest.reached_by(context_.settings.shape.majority());
   wake_by(parity_.update(is_starved, voted, timeout, now));
   using enum TreeFamily::Declined;
-  own_.decline(!is_heavy || parity_.is_needed() ? kNothing : had_it_staged_ ? kAll : kParity);
+  own_.decline(!is_heavy || parity_.is_needed() ? kNothing
+               : had_it_staged_                 ? kAll
+               : KNOB("FULL", 0)                ? kNothing
+                                                : kParity);
   return is_starved ? *parity_.starved_since() + kParityTimeoutsBeforeSpares * timeout : now;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "base/parallel.h"
 #include "config/files.h"
 #include "torus/shortest_paths.h"
@@ -77,7 +78,7 @@ Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& co
 // no MAC at all. One that is being given a new key gets MACs again once it uses that key.
 Result<std::shared_ptr<const std::vector<MacKey>>> load_mac_keys(const Config& config) {
   constexpr size_t kThreads = 8;
-  if (config.shape.nodes() > kMaxNodesWithMacs) return nullptr;
+  if (KNOB("NOMAC", 0) || config.shape.nodes() > kMaxNodesWithMacs) return nullptr;
   const Result<NodeKeyBytes> secret =
       read_secret_key(config.signing_key_file).map(secret_exchange_key);
   TRY(secret);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/knob.h"
 #include "base/parallel.h"
 #include "config/files.h"
 
@@ -133,8 +134,10 @@ Result<> provision_nodes(const ClusterPlan& plan, const ClusterKeys& keys,
 
 Result<> provision(const ClusterPlan& plan, const fs::path& nodes_dir) {
   TRY(check_plan(plan, nodes_dir));
-  return provision_nodes(plan, generate_keys(plan.shape, plan.controllers), nodes_of(plan.shape),
-                         true, nodes_dir);
+  return provision_nodes(plan,
+                         generate_keys(plan.shape, plan.controllers,
+                                       KNOB("ED", 0) ? Algorithm::kEd25519 : Algorithm::kRsa),
+                         nodes_of(plan.shape), true, nodes_dir);
 }
 
 }  // namespace toruscast

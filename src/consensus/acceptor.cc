@@ -2,6 +2,7 @@
 #include "consensus/acceptor.h"
 
 #include <algorithm>
+#include "base/knob.h"
 
 namespace toruscast {
 namespace {
@@ -80,6 +81,9 @@ Time Acceptor::step() {
   leader_ ? follow_leader() : serve_candidate();
   send_fetched();
   const bool voted = cast_votes();
+  if (KNOB("CERT", 0) && leader_ && leader_->answered > log_.committed().index)
+    context_.urgency.to_read.set(port_.value);
+  if (KNOB("CERT", 0) && voted) context_.urgency.to_write.set();
   const Time wake = termination_.step(leader_.has_value());
   if (leader_ && !leader_->unsynced.empty()) context_.urgency.disk = true;
   return voted ? context_.now : wake;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "base/knob.h"
 #include "config/options.h"
 #include "daemon/client_server.h"
 #include "daemon/committer.h"
@@ -118,7 +119,8 @@ class Daemon {
   // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.
   Time advance(Time now, PortSet to_write) {
     clients_.take_requests(now);
-    const Duration spacing = std::min(2 * pacer_.interval(), kLongestSealSpacing);
+    const Duration spacing =
+        std::min(KNOB("SEAL", 20) * pacer_.interval() / 10, kLongestSealSpacing);
     const Time sealer = sealer_.step(core_.node(), spacing, now);
     const Time protocol = core_.step(now);
     const Urgency urgency = core_.node().take_urgency();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 #include <utility>
+#include "base/knob.h"
 
 namespace toruscast {
 namespace {
@@ -24,7 +25,8 @@ constexpr int kMostInterruptions = 8;
 
 void Pacer::begin_turn(Time now, Duration cpu_time) {
   const Duration earned = (cpu_time - std::exchange(cpu_time_, cpu_time)) * kSharesOfACore;
-  const Duration limit = std::min(kHighestLimit, kUsualLimit + kLatenessFactor * typical_lateness_);
+  const Duration limit =
+      std::min(kHighestLimit, 1us * KNOB("LIMIT", 1000) + KNOB("LATE", 3) * typical_lateness_);
   interval_ =
       fixed_interval_.value_or(std::min(limit, interval_ + (earned - interval_) / kSmoothing));
   savings_ = std::clamp(savings_ + (now - std::exchange(last_turn_, now)) - interval_, -interval_,

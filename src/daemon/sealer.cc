@@ -1,4 +1,5 @@
 #include "daemon/sealer.h"
+#include "base/knob.h"
 
 namespace toruscast {
 
@@ -7,6 +8,12 @@ Time Sealer::step(Node& node, Duration spacing, Time now) {
   if (now < last_begun_ + spacing) return last_begun_ + spacing;
   std::unique_ptr<SealJob> job = node.begin_seal(now);
   if (!job) return Time::max();
+  if (KNOB("INLINE", 0) && job->drafts().size() == 1) {
+    job->run();
+    node.finish_seal(*job);
+    last_begun_ = now;
+    return Time::max();
+  }
   if (!worker_) worker_.emplace(loop_).set_urgent(true);
   worker_->start([sealing = job.get()] {
     sealing->run();
