@@ -15,6 +15,7 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
     status.log_findings = json.at("log").at("findings").size();
     for (const auto& source : json.at("sources")) {
       status.undecided += source.at("undecided").get<uint64_t>();
+      status.signature_checks += source.value("signature_checks", uint64_t{0});
       status.on_spares |= source.at("on_spares").get<bool>();
     }
     for (const auto& link : json.at("links")) {

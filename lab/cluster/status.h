@@ -21,6 +21,7 @@ struct NodeStatus {
   // Summed over its links.
   uint64_t bytes_received = 0;
   uint64_t spare_copies = 0;
+  uint64_t signature_checks = 0;
   uint64_t bad_copies = 0;
   uint64_t bad_frames = 0;
   uint64_t reconnects = 0;

@@ -5,14 +5,14 @@
 
 namespace toruscast {
 
-// Runs a controller's SealJobs on a thread of their own, so that no turn waits for a signature.
-// The thread starts with the first job, so the other nodes have none.
+// Runs a controller's SealJobs. Slow ones get a thread of their own, so that no turn waits for them.
+// That thread starts when it is first needed.
 class Sealer {
  public:
   explicit Sealer(EventLoop& loop) : loop_(loop) {}
 
   // Gives the node the job that has run, if there is one, and starts its next. Every entry costs
-  // every node a signature check, so jobs begin at least `spacing` apart. Returns when to call it
+  // every node some work, so jobs begin at least `spacing` apart. Returns when to call it
   // again.
   Time step(Node& node, Duration spacing, Time now);
   // Waits for the job that is running, and drops it. For a node that is about to be replaced.
@@ -20,11 +20,13 @@ class Sealer {
 
  private:
   std::unique_ptr<SealJob> collect();
+  void note(Duration took);
 
   EventLoop& loop_;
   std::unique_ptr<SealJob> job_;  // before the worker, which may be running it
   std::optional<Worker> worker_;
   Time last_begun_;
+  Duration typical_{};  // of a job
 };
 
 }  // namespace toruscast
