@@ -182,6 +182,7 @@ Json breakdown_json(const Breakdown& breakdown) {
                                                  {"decided_bytes", work.decided_bytes},
                                                  {"sealed", work.sealed},
                                                  {"sealed_bytes", work.sealed_bytes},
+                                                 {"accepted", work.accepted},
                                                  {"writes", work.writes},
                                                  {"written_bytes", work.written_bytes},
                                                  {"reads", work.reads},

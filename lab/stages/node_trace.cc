@@ -83,6 +83,7 @@ void NodeTrace::count(const TraceRecord& record) {
   add_if(TraceEvent::kSealed, work_.sealed, work_.sealed_bytes);
   add_if(TraceEvent::kLinkWritten, work_.writes, work_.written_bytes);
   add_if(TraceEvent::kLinkRead, work_.reads, work_.read_bytes);
+  work_.accepted += record.event == TraceEvent::kProposalRead;
   work_.commits += record.event == TraceEvent::kCommitBegun;
 }
 

@@ -13,6 +13,7 @@ namespace toruscast::lab {
 struct NodeWork {
   uint64_t decided = 0, decided_bytes = 0;
   uint64_t sealed = 0, sealed_bytes = 0;
+  uint64_t accepted = 0;  // proposals, whose signatures it must check
   uint64_t writes = 0, written_bytes = 0;
   uint64_t reads = 0, read_bytes = 0;  // all that one link gives in one turn is one read
   uint64_t commits = 0;

@@ -29,7 +29,7 @@ struct ClusterKeys {
   std::map<NodeId, SigningKeyPair> controllers;
 };
 ClusterKeys generate_keys(const Shape&, std::span<const NodeId> controllers,
-                          Algorithm = Algorithm::kRsa);
+                          Algorithm = kDefaultAlgorithm);
 // Without `first_boot` data/ is left as it is, and a node that finds none knows its disk is lost.
 Result<> provision_nodes(const ClusterPlan&, const ClusterKeys&, std::span<const NodeId> nodes,
                          bool first_boot, const std::filesystem::path& nodes_dir);

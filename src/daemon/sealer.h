@@ -5,8 +5,8 @@
 
 namespace toruscast {
 
-// Runs a controller's SealJobs. Slow ones get a thread of their own, so that no turn waits for them.
-// That thread starts when it is first needed.
+// Runs a controller's SealJobs. Slow ones get a thread of their own, so that no turn waits for
+// them. That thread starts when it is first needed.
 class Sealer {
  public:
   explicit Sealer(EventLoop& loop) : loop_(loop) {}

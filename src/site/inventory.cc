@@ -140,7 +140,7 @@ Result<Inventory> load_inventory(const std::filesystem::path& file) {
   if (top->has("signing_algorithm")) {
     const Result<Algorithm> algorithm = parse_algorithm(top->text("signing_algorithm"));
     if (!algorithm) top->reject("signing_algorithm", "is wrong: " + algorithm.error());
-    inventory.signing_algorithm = algorithm.value_or(Algorithm::kRsa);
+    inventory.signing_algorithm = algorithm.value_or(kDefaultAlgorithm);
   }
   if (const Result<> verdict = top->verdict(); !verdict) {
     return fail("{}: {}", file.string(), verdict.error());

@@ -17,7 +17,7 @@ struct Inventory {
   std::vector<std::string> hosts;      // by node
   std::vector<std::string> addresses;  // by node, each "host:port"
   std::vector<Rack> racks;
-  Algorithm signing_algorithm = Algorithm::kRsa;
+  Algorithm signing_algorithm = kDefaultAlgorithm;
 
   Result<NodeId> find(std::string_view host) const;
 };

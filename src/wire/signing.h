@@ -32,11 +32,12 @@ struct SigningKeyPair {
   std::string public_key;
 };
 
-// An entry is signed once and checked by every node, so the default is the scheme that is cheapest
-// to check. Ed25519 has the larger security margin, and costs each node several times as much.
+// Ed25519 is much quicker to sign, and has the larger security margin. RSA is three times quicker
+// to check, which matters only to nodes that get no MACs.
 enum class Algorithm { kRsa, kEd25519 };
+constexpr Algorithm kDefaultAlgorithm = Algorithm::kEd25519;
 
-SigningKeyPair generate_signing_key(Algorithm algorithm = Algorithm::kRsa);
+SigningKeyPair generate_signing_key(Algorithm algorithm = kDefaultAlgorithm);
 Result<std::shared_ptr<const Signer>> parse_signer(std::string_view secret_key);
 Result<std::shared_ptr<const Verifier>> parse_verifier(std::string_view public_key);
 

@@ -188,7 +188,7 @@ class Layout(ClusterTest):
     def init(self, racks):
         controllers = "".join(f'[[controller]]\nhost = "{host}"\ntopics = ["launch"]\n' for host in ["cn0", "cn21"])
         self.inventory.write_text('cluster = "halvard"\nshape = "4x4x4"\nhosts = "cn[0-63]"\n'
-                                  f'signing_algorithm = "ed25519"\n{racks}\n{controllers}')
+                                  f'{racks}\n{controllers}')
         return run("toruscast", "init", self.inventory)
 
     def warnings(self, racks):
@@ -287,9 +287,9 @@ class UnderTraffic(SiteTest):
     def test_rotating_a_signing_key(self):
         signing_key = self.controller.folder / "signing.key"
         old_key = signing_key.read_text()
-        self.roll(self.key("add", "cn0", "--signing", "--algorithm", "ed25519"))
+        self.roll(self.key("add", "cn0", "--signing", "--algorithm", "rsa"))
         self.roll(self.key("switch", "cn0", "--signing"))
-        self.assertEqual([old_key[:4], signing_key.read_text()[:8]], ["rsa:", "ed25519:"])
+        self.assertEqual([old_key[:8], signing_key.read_text()[:4]], ["ed25519:", "rsa:"])
         last_seq = self.controller.delivered(0)
         self.roll(self.key("revoke", "cn0", "--signing", "--last-seq", last_seq))
         self.replace(self.nodes[8])  # it needs the old key's messages too

@@ -9,7 +9,8 @@ import tempfile
 
 from node import heads_of
 
-INVENTORY = 'cluster = "keys"\nshape = "2"\nhosts = "n[0-1]"\n[[controller]]\nhost = "n0"\ntopics = ["none"]\n'
+INVENTORY = ('cluster = "keys"\nshape = "2"\nhosts = "n[0-1]"\nsigning_algorithm = "rsa"\n'
+             '[[controller]]\nhost = "n0"\ntopics = ["none"]\n')
 
 
 def roll(cluster, numbers):
