@@ -20,3 +20,26 @@ holds everywhere else. That way a revocation is also checked for order, durabili
 
 **Gaps** cannot be measured in a log that is itself being trimmed. One node therefore keeps everything, and its log is
 compared with what its neighbours still hold just after it has skipped.
+
+## MACs, asynchronous commits and the paged index
+
+All three change how a node works and not what it delivers, so the old checks would have passed without ever reaching them.
+The suite `data-path`, for one, has its logs in memory and never overwrites. So each new suite first has to show that it got there.
+
+- *Asynchronous commits.* No `status` field says how a commit ran, and the daemon's word would prove little. The preloaded library sees
+  the call, but replaces it with a thread of its own. So 24 of the 27 nodes run without the library, and the check watches the kernel's ring of completions move.
+  At first five of six hangs seemed to be on a worker's thread. The library kept only the last write that hung, which could be a chore's. With the commit's taking precedence, none of six was.
+  Seven rings also stood still just after a blackout. `spare_bytes` counts what the log already holds, so a restarted node may have nothing to overwrite. The documents had not said so, and now do.
+- *The index.* The check parses the segments as the format's page describes them. It thereby counts the pages, and damages them and nothing else.
+  Random rot would hardly ever hit one. The node then starts beside three paused neighbours, since otherwise a lost entry would be fetched again unnoticed.
+  With three controllers and 900 messages a second the suite held, but took 194 s on a busy machine. With two and 400 it gets as many entries behind, and takes 50 s.
+- *MACs.* The tree that carries them is not published, but its paths are shortest ones. So a node that has no fault on any shortest path must be spared the
+  checks, and some other node must not be. Nodes without a good key checked 100% of the entries, which shows that the counter counts.
+
+**Calm nodes checked more signatures than expected.** The limit of 5% was chosen before the first run, and 47 of 513 counts were over it, the worst at 15%.
+The wrong guess was that the machine was overloaded: on an idle one it was 26 of 312. The share grows with the distance from the controller, and
+falls to a quarter with `pace_us = 1`. A MAC has one path and can wait for a turn at each hop, while an entry needs only the quickest four of six.
+The limit was left as it was. [The numbers](../docs/independent-check.md#macs-asynchronous-commits-and-the-paged-index) are with the results.
+
+**The old suites needed no change.** The lab's `jam` now commits an entry on a forbidden topic, because acceptors refuse a bad signature, and `revocations` holds as it was.
+That left no episode with a badly signed proposal, so `macs` has a controller sign with a key that only its own config lists.

@@ -12,6 +12,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <random>
+#include <string_view>
 
 #include "late_writes.h"
 
@@ -43,8 +44,15 @@ Control& control() {
 
 thread_local char this_thread = 'w';
 
+// A chore's write may hang too, on a worker, and must not hide where the commit hangs.
+size_t rank(char hung_on) { return std::string_view("-wal").find(hung_on); }
+
 void hang_while(Mode mode) {
-  if (control().mode == mode && control().hung_on != 'l') control().hung_on = this_thread;
+  if (control().mode == mode) {
+    char known = control().hung_on;
+    while (rank(this_thread) > rank(known))
+      if (control().hung_on.compare_exchange_weak(known, this_thread)) break;
+  }
   while (control().mode == mode) ::usleep(1'000);
 }
 

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""Plays every suite once, most of them side by side. Its arguments, such as --bin, --dir and --seed, go to run.py."""
+"""Plays every suite once, most of them side by side. Its arguments, such as --bin, --dir, --disk and --seed, go to run.py."""
 
+import concurrent.futures
 import pathlib
 import subprocess
 import sys
-
-from cluster import in_parallel
 
 RUNS = [
     "--suite nodes --rate 400",
@@ -15,9 +14,12 @@ RUNS = [
     "--suite history --rate 600 --retain-mib 24",
     "--suite nodes --rate 400 --parity-on-demand",
     "--suite data-path --rate 300 --peak-mix --parity-on-demand",
+    "--suite index --controllers 2 --rate 400",
+    "--suite real-disk --rate 100 --peak-mix --retain-mib 24",
 ]
-# It has 216 nodes and judges how far they lag, so it runs after the others.
-ALONE = "--suite spares --shape 6x6x6 --controllers 2 --rate 40"
+SIDE_BY_SIDE = 7  # The last of the above begin as the shortest end.
+# These run after the others. One needs nodes that do not wait for a core. The other has 216, and judges how far they lag.
+ALONE = ["--suite macs --rate 300", "--suite spares --shape 6x6x6 --controllers 2 --rate 40"]
 
 
 def play(arguments):
@@ -28,7 +30,8 @@ def play(arguments):
 
 
 if __name__ == "__main__":
-    verdicts = [*in_parallel(play, RUNS), play(ALONE)]
-    for arguments, held in zip([*RUNS, ALONE], verdicts):
+    with concurrent.futures.ThreadPoolExecutor(SIDE_BY_SIDE) as pool:
+        verdicts = [*pool.map(play, RUNS), *map(play, ALONE)]
+    for arguments, held in zip(RUNS + ALONE, verdicts):
         print("held  " if held else "FAILED", arguments)
     sys.exit(0 if all(verdicts) else 1)

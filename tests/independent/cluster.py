@@ -49,6 +49,14 @@ def neighbours_of(shape, node):
     return sorted(found - {node})
 
 
+def distance(shape, one, other):
+    hops = 0
+    for side in map(int, shape.split("x")):
+        hops += min((one - other) % side, (other - one) % side)
+        one, other = one // side, other // side
+    return hops
+
+
 def in_parallel(function, items):
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
         return list(pool.map(function, items))

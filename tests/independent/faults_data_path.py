@@ -17,12 +17,15 @@ BURST_CONNECTIONS, BURST_MESSAGES = 4, 24
 class DataPathFaults(ControllerFaults):
     def __init__(self, cluster, rng):
         super().__init__(cluster, rng)
-        for node in cluster.nodes.values():
-            node.use_faulty_disk()
         source = self._source = rng.choice(cluster.controllers)
         self._far = [n for n in self.relays if n not in cluster.neighbours(source)]
         # The nodes whose disks will hang. Each gets a subscriber.
         self.hung = {"controller": source, "beside": self._relays_beside(source, 1)[0], "afar": rng.choice(self._far)}
+        for number in self._choose_faulty_disks():
+            cluster.nodes[number].use_faulty_disk()
+
+    def _choose_faulty_disks(self):
+        return self.cluster.nodes
 
     def deck(self):
         pairs = [("lie", "lie"), ("lie", "slow"), ("pause", "kill"), ("slow", "wipe"), ("mute", "behind")]
@@ -84,11 +87,11 @@ class DataPathFaults(ControllerFaults):
             self._expect_publishes(controller.id)
             self._send(controller.id, messages, lambda *_: None)
 
-    def hang(self, where, ending):
+    def hang(self, where, ending, mode="hung"):
         """A quick disk hangs. Two more nodes are paused, so that somebody depends on that node.
 
         Beside the controller, that is the controller, which needs its word. Afar it is a neighbour,
-        which needs what it relays.
+        which needs what it relays. Returns where the write hung.
         """
         node, claims = self.cluster.nodes[self.hung[where]], {}
         dependent = self._source if where == "beside" else None
@@ -97,10 +100,12 @@ class DataPathFaults(ControllerFaults):
         paused = [n for n in self._relays_beside(dependent, 3) if n != node.id][:2] if dependent is not None else []
         with self._held(dict.fromkeys(paused, "pause")):
             time.sleep(0.3)
-            node.set_disk("hung")
+            node.set_disk(mode)
             since = time.time()
             if not wait_until(node.disk_hangs_on):
                 raise RuntimeError("the daemon wrote nothing to its faulty disk")
+            if mode == "blocking":  # Writes that were not asynchronous went through until now.
+                since = time.time()
             unanswered = 0
             for _ in range(10):
                 unanswered += not node.status()
@@ -113,8 +118,10 @@ class DataPathFaults(ControllerFaults):
                 self._note("held", since=since, faulty=[node.id, *paused], down=paused, gagged=dependent)
             else:
                 claims = {"dependent": dependent, "source": self._source}
-            self._note("hung", since=since, node=node.id, thread=node.disk_hangs_on(), unanswered=unanswered, **claims)
+            thread = node.disk_hangs_on()
+            self._note("hung", since=since, node=node.id, thread=thread, unanswered=unanswered, **claims)
             self._end_hang(node, ending)
+        return thread
 
     def _end_hang(self, node, ending):
         if ending == "return":

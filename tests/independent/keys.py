@@ -25,6 +25,20 @@ def public_keys(folder):
     return [re.search(f'"{algorithm}:[^"]*"', text)[0] for algorithm in ("ed25519", "rsa")]
 
 
+def make_keys(scratch):
+    """Has `init` make a host, and returns its public keys. The secret ones are in hosts/n0."""
+    (scratch / "inventory.toml").write_text(INVENTORY)
+    subprocess.run(["toruscast", "init", scratch / "inventory.toml"], check=True, capture_output=True)
+    return public_keys(scratch)
+
+
+def new_signing_key():
+    """The text of its file, and its public key in quotes."""
+    with tempfile.TemporaryDirectory() as scratch:
+        _, public = make_keys(pathlib.Path(scratch))
+        return pathlib.Path(scratch, "hosts/n0/signing.key").read_text(), public
+
+
 def replace(cluster, controller):
     """Leaves the revoked signing key in the controller's folder, as revoked.key."""
     neighbours = [cluster.nodes[n] for n in cluster.neighbours(controller.id)]
@@ -34,9 +48,7 @@ def replace(cluster, controller):
     old = f'public_key = "{listed[-1]["public_key"]}"'
     with tempfile.TemporaryDirectory() as scratch:
         scratch = pathlib.Path(scratch)
-        (scratch / "inventory.toml").write_text(INVENTORY)
-        subprocess.run(["toruscast", "init", scratch / "inventory.toml"], check=True, capture_output=True)
-        new_node, new = public_keys(scratch)
+        new_node, new = make_keys(scratch)
         for node in neighbours:
             node.edit_config(old_node, f"{old_node}, {new_node}")
         for node in cluster.nodes.values():

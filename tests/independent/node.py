@@ -9,6 +9,7 @@ import os
 import pathlib
 import shutil
 import signal
+import struct
 import subprocess
 import threading
 import time
@@ -94,7 +95,7 @@ class Node:
         self._disk_control.write_bytes(b"q-")
 
     def set_disk(self, mode):
-        """`mode` is "quick", "stalling", "hung" or "failing"."""
+        """`mode` is "quick", "stalling", "hung", "blocking" (which hangs the call that submits a write) or "failing"."""
         with open(self._disk_control, "r+b") as control:
             control.write(mode[0].encode() + b"-")
 
@@ -102,8 +103,21 @@ class Node:
         """Where a write hangs: "loop", "worker", "kernel" or None."""
         return {"l": "loop", "w": "worker", "a": "kernel"}.get(self._disk_control.read_text()[1])
 
+    def aio_ring_tail(self):
+        """The kernel advances this whenever an asynchronous write completes. None if the daemon has no ring."""
+        process = pathlib.Path(f"/proc/{self.process.pid}")
+        for mapping in (process / "maps").read_text().splitlines():
+            if "[aio]" in mapping:
+                with open(process / "mem", "rb", buffering=0) as memory:
+                    memory.seek(int(mapping.split("-")[0], 16))
+                    return struct.unpack("4I", memory.read(16))[3]  # struct aio_ring: id, nr, head, tail
+        return None
+
+    def said(self):
+        return (self.folder / "stderr.log").read_text()
+
     def last_words(self):
-        return (self.folder / "stderr.log").read_text().splitlines()[-1]
+        return self.said().splitlines()[-1]
 
     def _spawn(self, *command):
         environment = dict(os.environ)
@@ -161,9 +175,10 @@ class Node:
         self._note("exit", signal=how.name, early=early, code=process.wait())
 
     def status(self):
-        since, forged_before = time.time(), self._forges_windows
+        since, forged_before, process = time.time(), self._forges_windows, self.process
         status = ask_status(self.socket)
         if status:
+            is_daemon = process and process is self.process and process.args[0] == "toruscastd"  # and not a rogue
             sources = status["sources"]
             self._note("status", since=since, state=status["state"], heads=heads_of(status),
                        waiting={s["source"]: s["waiting_for"]["seq"] for s in sources
@@ -175,7 +190,8 @@ class Node:
                        spare_copies=spare_copies_of(status), forges_windows=forged_before or self._forges_windows,
                        bad_copies=sum(link["bad_copies"] for link in status["links"]),
                        lost=[[s["source"], s["first_seq"], s["last_seq"]] for s in status["log"].get("lost", [])],
-                       peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"])
+                       peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"],
+                       bound_bytes=status.get("memory_bound_bytes") if is_daemon else None)
         return status
 
     def _peak_bytes(self):

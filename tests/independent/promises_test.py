@@ -8,12 +8,15 @@ import unittest
 import check
 import doctored
 import doctored_data_path
+import doctored_macs_and_log
 import doctored_spares
 import record
 from evidence import PROMISES, drop_hostile_claims, seq_of_fence
 from promises import missing_span
 
 
+# Each has a sound record of its own, for its own checks.
+SUITES = (doctored_spares, doctored_data_path, doctored_macs_and_log)
 MARKS = {"a": "a", "b": "b", "c": record.fingerprint("jobs", "job", "hash")}
 
 
@@ -170,16 +173,14 @@ class PromisesTest(unittest.TestCase):
     def test_a_sound_record_gives_every_check_evidence_and_passes(self):
         for promise in PROMISES:
             with self.subTest(promise.__name__):
-                last = next((own for own in (doctored_spares, doctored_data_path) if promise.__name__ in own.CHECKS), doctored)
+                last = next((own for own in SUITES if promise.__name__ in own.CHECKS), doctored)
                 verdicts = [judge(promise.__name__, make()) for make in (sound_record, trimmed_record, last.sound_record)]
                 self.assertTrue(any(count for count, _, _ in verdicts))
                 self.assertEqual([examples for _, _, examples in verdicts], [[], [], []])
 
     def test_each_doctored_record_fails(self):
         cases = [(sound_record, *case) for case in DOCTORINGS]
-        cases += [(doctored.sound_record, *case) for case in doctored.DOCTORINGS]
-        cases += [(doctored_spares.sound_record, *case) for case in doctored_spares.DOCTORINGS]
-        cases += [(doctored_data_path.sound_record, *case) for case in doctored_data_path.DOCTORINGS]
+        cases += [(own.sound_record, *case) for own in (doctored, *SUITES) for case in own.DOCTORINGS]
         for make, name, event, change in cases + [(trimmed_record, *case) for case in DOCTORINGS_WHEN_TRIMMED]:
             with self.subTest(name, event=event, change=change):
                 events = make()
@@ -190,8 +191,8 @@ class PromisesTest(unittest.TestCase):
                 self.assertTrue(judge(name, events)[2])
 
     def test_every_check_has_a_doctored_record(self):
-        self.assertEqual({name for name, _, _ in DOCTORINGS + doctored.DOCTORINGS} | doctored_spares.CHECKS
-                         | doctored_data_path.CHECKS, {p.__name__ for p in PROMISES})
+        self.assertEqual({name for name, _, _ in DOCTORINGS + doctored.DOCTORINGS}
+                         | {name for own in SUITES for name in own.CHECKS}, {p.__name__ for p in PROMISES})
 
     def test_damage_excuses_only_what_came_before_it(self):
         for after, excused in (("starved", True), ("send a", False)):

@@ -18,10 +18,14 @@ from faults import Faults
 from faults_controllers import ControllerFaults, Revocations
 from faults_data_path import DataPathFaults
 from faults_history import HistoryFaults
+from faults_index import IndexFaults
+from faults_macs import MacFaults
+from faults_real_disk import RealDiskFaults
 from faults_spares import SpareFaults
 
 SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revocations, "history": HistoryFaults,
-          "spares": SpareFaults, "data-path": DataPathFaults}
+          "spares": SpareFaults, "data-path": DataPathFaults, "macs": MacFaults, "real-disk": RealDiskFaults,
+          "index": IndexFaults}
 
 # The checks for which a suite, played once through, must give evidence.
 NEEDED = {
@@ -38,6 +42,12 @@ NEEDED = {
     "data-path": """parity_is_declined two_faults_stall_nothing outlives_its_controller controller_returns sent_once
         durable no_majority_no_ack hung_disk_shows_nothing hung_disk_stops_no_relay hung_disk_stops_no_status
         failed_write_stops""",
+    "macs": """macs_spare_checks no_mac_means_a_check forgers_raise_an_alarm acceptors_check_signatures
+        two_faults_stall_nothing no_majority_no_ack controller_returns""",
+    "real-disk": """commits_are_asynchronous durable sent_once two_faults_stall_nothing no_majority_no_ack
+        hung_disk_shows_nothing hung_disk_stops_no_relay hung_disk_stops_no_status failed_write_stops""",
+    "index": """index_is_paged far_readers_get_all damaged_pages_cost_no_entry two_faults_stall_nothing
+        resident_within_bounds bounds_fit_or_are_told""",
 }
 
 
@@ -45,6 +55,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", help="the folder of the programs, unless they are on PATH")
     parser.add_argument("--dir", help="where to make the run's folder, which is kept only on failure")
+    parser.add_argument("--disk", default="/var/tmp", help="the same for the suite real-disk; not a tmpfs")
     parser.add_argument("--keep-record", metavar="FOLDER", help="copy the record there, whatever the verdict")
     parser.add_argument("--suite", choices=SUITES, default="nodes", help="which episodes to play")
     parser.add_argument("--seed", type=int, default=1)
@@ -60,8 +71,8 @@ def parse_arguments():
     suite = SUITES[arguments.suite]
     if arguments.only and not (arguments.seconds and all(hasattr(suite, name) for name in arguments.only)):
         parser.error("--only needs --seconds, and names of the suite's episodes")
-    if arguments.suite != "nodes" and bool(arguments.retain_mib) != (arguments.suite == "history"):
-        parser.error("the suite history needs --retain-mib, and only the suite nodes may have it too")
+    if arguments.suite != "nodes" and bool(arguments.retain_mib) != (arguments.suite in ("history", "real-disk")):
+        parser.error("the suites history and real-disk need --retain-mib, and only the suite nodes may have it too")
     if arguments.suite == "data-path" and not (arguments.parity_on_demand and arguments.peak_mix):
         parser.error("the suite data-path needs --parity-on-demand, and --peak-mix so that nothing compresses")
     return arguments
@@ -95,8 +106,10 @@ def play(cluster, rng, arguments):
         watched -= {cluster.controllers[-1]}
     if arguments.suite == "history":
         watched = [faults.archive.id, *watched - {faults.archive.id}]
-    if arguments.suite == "data-path":
+    if arguments.suite in ("data-path", "real-disk"):
         watched |= set(faults.hung.values())
+    if arguments.suite == "index":
+        watched.add(faults.library.id)
     settled = cluster.settle()
     cluster.start_clients(arguments.rate, arguments.seed, watched, arguments.peak_mix, arguments.suite == "nodes")
     for episode, *details in episodes(faults, arguments.seconds, arguments.only):
@@ -119,11 +132,12 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     if arguments.bin:
         os.environ["PATH"] = os.path.abspath(arguments.bin) + os.pathsep + os.environ["PATH"]
-    folder = pathlib.Path(tempfile.mkdtemp(prefix="independent-", dir=arguments.dir)).resolve()
+    parent = arguments.disk if arguments.suite == "real-disk" else arguments.dir
+    folder = pathlib.Path(tempfile.mkdtemp(prefix="independent-", dir=parent)).resolve()
     print(f"Seed {arguments.seed}, in {folder}", flush=True)
     rng = random.Random(arguments.seed)
     controllers = rng.sample(range(clusters.size_of(arguments.shape)), arguments.controllers)
-    if arguments.suite in ("nodes", "spares", "data-path"):
+    if arguments.suite not in ("controllers", "revocations", "history"):
         clusters.create(folder / "cluster", arguments.shape, controllers, arguments.retain_mib << 20)
     else:
         folder.chmod(0o755)  # Other users must reach the sockets.

@@ -12,11 +12,14 @@ from node import ask_status, heads_of
 
 
 class Subscriber:
-    def __init__(self, folder, node, socket):
+    def __init__(self, folder, node, socket, after=None):
+        """Without `after`, it goes on where this node's last subscriber ended."""
         self._node, self._socket = node, socket
-        earlier = record.read([folder], f"subscriber-{node}")["deliver"]
-        self._position = {str(event["source"]): event["seq"] for event in earlier}
-        self._recorder = record.Recorder(folder, f"subscriber-{node}")
+        role = f"reader-{node}" if after else f"subscriber-{node}"
+        earlier = [] if after else record.read([folder], role)["deliver"]
+        self._position = {str(event["source"]): event["seq"] for event in earlier} | (after or {})
+        self.recorder = record.Recorder(folder, role)
+        self.sessions = []
         self._lock = threading.Lock()
         self._process, self._done = None, False
 
@@ -27,7 +30,8 @@ class Subscriber:
         for source, seq in after.items():
             command += ["--after", f"{source}:{seq}"]
         since = time.time()
-        self._recorder.note("subscribe", node=self._node, since=since, after=after)
+        self.sessions.append(since)
+        self.recorder.note("subscribe", node=self._node, since=since, after=after)
         with self._lock:
             if self._done:
                 return
@@ -40,8 +44,8 @@ class Subscriber:
     def _deliver(self, message, since):
         digest = hashlib.sha256(base64.b64decode(message["data"])).hexdigest()
         source, seq = message["source"], message["seq"]
-        self._recorder.note("deliver", node=self._node, since=since, source=source, seq=seq, gap=message.get("gap", 0),
-                            fingerprint=record.fingerprint(message["topic"], message["key"], digest))
+        self.recorder.note("deliver", node=self._node, since=since, source=source, seq=seq, gap=message.get("gap", 0),
+                           fingerprint=record.fingerprint(message["topic"], message["key"], digest))
         self._position[str(source)] = max(seq, self._position.get(str(source), 0))
 
     def _follow(self):
@@ -49,12 +53,13 @@ class Subscriber:
             self._session()
             time.sleep(0.1)
 
-    def run(self, stop):
+    def run(self, stop, heads=None):
         follower = threading.Thread(target=self._follow)
         follower.start()
         stop.wait()
-        status = ask_status(self._socket)
-        heads = heads_of(status) if status else {}
+        if not heads:
+            status = ask_status(self._socket)
+            heads = heads_of(status) if status else {}
         deadline = time.time() + 60
         while time.time() < deadline and any(self._position.get(s, 0) < heads[s] for s in heads):
             time.sleep(0.1)
@@ -67,3 +72,10 @@ class Subscriber:
 
 def run(stop, *arguments):
     Subscriber(*arguments).run(stop)
+
+
+def read_back(stop, folder, node, socket, after, heads):
+    """Reads from one place in the log to at least another."""
+    reader = Subscriber(folder, node, socket, after)
+    reader.run(stop, heads)
+    reader.recorder.note("read", node=node, after=after, heads=heads, sessions=reader.sessions)

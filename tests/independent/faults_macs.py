@@ -1,0 +1,141 @@
+"""Episodes for the MACs that stand in for signature checks. They are written as those in faults.py are."""
+
+import re
+import signal
+import time
+
+import keys
+from cluster import distance, in_parallel, wait_until
+from faults_controllers import ControllerFaults
+
+COUNTED_ENTRIES = 200  # of each source, at each node
+
+
+class MacFaults(ControllerFaults):
+    def __init__(self, cluster, rng):
+        super().__init__(cluster, rng)
+        self._controller = cluster.nodes[rng.choice(cluster.controllers)]
+        # Consensus needs the keys of acceptors, so only these nodes' keys serve for nothing but MACs.
+        self._far = [n for n in self.relays if not set(cluster.neighbours(n)) & set(cluster.controllers)]
+
+    def deck(self):
+        beside = self._relays_beside(self._controller.id, 6)
+        pairs = [("kill", "lie"), ("lie", "pause"), ("mute", "kill")]
+        deck = [(self.in_the_way, dict(zip(beside[2 * i:], kinds))) for i, kinds in enumerate(pairs)]
+        deck += [(self.wrong_peers,), (self.no_exchange_key, "some"), (self.no_exchange_key, "all")]
+        self.rng.shuffle(deck)
+        # The last three raise alarms, which stay and would excuse false ones in later episodes.
+        return [(self.calm,), *deck, (self.calm,), (self.unlisted_key,), (self.forgers, 4), (self.forgers, 6)]
+
+    def calm(self):
+        self._count()
+
+    def in_the_way(self, kinds):
+        """Two of a controller's neighbours pass on no MACs, or wrong ones."""
+        with self._held(kinds):
+            self._count(faulty=list(kinds))
+            self._show_progress(list(kinds))
+
+    def wrong_peers(self):
+        """A controller has another node's key for one node, and none for a second. A third lies meanwhile."""
+        stale, missing = self.rng.sample(self._far, 2)
+        text = self._controller.config_file.read_text()
+        tables = [re.search(rf"\[\[peer\]\].*\nnode = {n}\n.*\n", text)[0] for n in (stale, missing)]
+        edits = [(tables[0], tables[1].replace(f"node = {missing}\n", f"node = {stale}\n")),
+                 (tables[1], f"# Node {missing} is left out.\n")]
+        self._without_macs([self._controller], edits, [stale, missing])
+
+    def no_exchange_key(self, where):
+        """The controller's public key lacks its second part: on every node, or on three others."""
+        key = self._public_key()
+        others = [n for n in self.cluster.nodes if n != self._controller.id]
+        numbers = list(self.cluster.nodes) if where == "all" else self.rng.sample(others, 3)
+        self._without_macs([self.cluster.nodes[n] for n in numbers], [(f'"{key}"', f'"{key.split(",")[0]}"')], numbers)
+
+    def unlisted_key(self):
+        """A controller signs with a key that only its own config lists, and then gets the right one back."""
+        controller, key_file = self._controller, self._controller.folder / "signing.key"
+        acceptors = [self.cluster.nodes[n] for n in self.cluster.neighbours(controller.id)]
+        secret = key_file.read_text()
+        unlisted_secret, unlisted = keys.new_signing_key()
+        edit = (f'"{self._public_key()}"', f'"{self._public_key()}" }}, {{ public_key = {unlisted}')
+        self._note("attack", kinds={controller.id: "unlisted key"}, rogues=[], stolen=True)
+        controller.end()
+        since = time.time()
+        controller.edit_config(*edit)
+        key_file.write_text(unlisted_secret)
+        controller.start()
+        self._await_alarms(acceptors)
+        self._show_progress([controller.id])
+        self._note("held", since=since, faulty=[], down=[], gagged=controller.id)
+        self._note("missigned", since=since, acceptors=[node.id for node in acceptors])
+        controller.end()
+        controller.edit_config(*edit[::-1])
+        key_file.write_text(secret)
+        controller.start()
+        self._expect_publishes(controller.id)
+
+    def forgers(self, count):
+        """A majority of a node's neighbours tell one lie, without any signing key."""
+        victim = self.cluster.nodes[self.rng.choice(self._far)]
+        self._reconfigure([victim], [])  # A restart clears its alarms.
+        with self._held(dict.fromkeys(self._relays_beside(victim.id, count), "lie")):
+            since = time.time()
+            self._await_alarms([victim])
+            for _ in range(10):
+                time.sleep(0.1)
+                victim.status()
+            self._note("forged", since=since, node=victim.id)
+
+    def _public_key(self):
+        listed = next(c["keys"] for c in self._controller.config["controller"] if c["node"] == self._controller.id)
+        return listed[-1]["public_key"]
+
+    def _await_alarms(self, nodes):
+        wait_until(lambda: all(status and any(source["alarm"] for source in status["sources"])
+                               for status in in_parallel(lambda node: node.status(), nodes)))
+
+    def _without_macs(self, nodes, edits, deprived):
+        """With these edits in force, the `deprived` can have no good MAC from the controller."""
+        self._restart(nodes, edits)
+        self._count(deprived=deprived)
+        liar = self.rng.choice([n for n in self._relays_beside(self.rng.choice(deprived), 6) if n not in deprived]
+                               or self.relays)
+        with self._held({liar: "lie"}):
+            self._show_progress([liar])
+        self._restart(nodes, [edit[::-1] for edit in reversed(edits)])
+
+    def _restart(self, nodes, edits):
+        in_parallel(lambda node: node.end(signal.SIGTERM), nodes)
+        for node in nodes:
+            for edit in edits:
+                node.edit_config(*edit)
+            node.start()
+        self.cluster.settle()
+
+    def _count(self, faulty=(), deprived=()):
+        """Records how many entries each healthy node takes of each source, and how many signatures it checks."""
+        healthy = [n for n in self.cluster.nodes if n not in faulty]
+
+        def counters():
+            statuses = in_parallel(lambda n: self.cluster.nodes[n].status(), healthy)
+            return {(status["node"], s["source"]): (int(s["last_entry"].split(":")[0]), s["signature_checks"])
+                    for status in statuses for s in status["sources"] if s["node"] != status["node"]}
+
+        def enough():
+            time.sleep(0.5)
+            after.update(counters())
+            return all(after[pair][0] >= entries + COUNTED_ENTRIES for pair, (entries, _) in before.items())
+
+        def may_be_behind(node, source):
+            """The tree is not published, but its paths are shortest ones."""
+            shape = self.cluster.shape
+            return any(distance(shape, source, n) + distance(shape, n, node) == distance(shape, source, node) for n in faulty)
+
+        before, after = counters(), {}
+        wait_until(enough)
+        for (node, source), (entries, checks) in before.items():
+            macs = "none" if source == self._controller.id and node in deprived else (
+                "at risk" if may_be_behind(node, source) else "good")
+            self._note("counted", node=node, source=source, macs=macs,
+                       entries=after[node, source][0] - entries, checks=after[node, source][1] - checks)

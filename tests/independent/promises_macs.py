@@ -1,0 +1,61 @@
+"""The promises about MACs in place of signature checks. See promises.py."""
+
+from evidence import by_node, during, first_acks, promise, reaches
+
+FEW = 0.05  # of the entries
+MOST = 0.5  # Not all, because one check serves a whole stretch.
+UNSIGNED = "signature"  # Both alarms of the runbook have this word.
+
+
+def counted(record, macs):
+    return [count for count in record["counted"] if count["macs"] == macs]
+
+
+def describe(count):
+    return f"node {count['node']} checked {count['checks']} signatures for {count['entries']} entries of {count['source']}"
+
+
+@promise
+def macs_spare_checks(record):
+    """A node with the right keys, and with no fault on a shortest path to it, checks almost no signatures."""
+    for count in counted(record, "good"):
+        yield None if count["checks"] < FEW * count["entries"] else f"{describe(count)} by {count['t']}"
+
+
+@promise
+def no_mac_means_a_check(record):
+    """A node whose key is stale or missing checks signatures, and so does somebody behind a dead or lying node."""
+    def checks(count):
+        return count["checks"] > MOST * count["entries"] > 0
+
+    for count in counted(record, "none"):
+        yield None if checks(count) else f"{describe(count)} by {count['t']}"
+    if at_risk := counted(record, "at risk"):
+        yield None if any(map(checks, at_risk)) else "no node behind a fault checked signatures"
+
+
+@promise
+def forgers_raise_an_alarm(record):
+    """A node whose majority lies without the signing key delivers nothing new, and says what the entry lacks."""
+    for attack in record["forged"]:
+        node = attack["node"]
+        statuses = by_node(during(record["status"], attack))[node]
+        for ack in first_acks(record, attack):
+            taken = any(reaches(status, {ack["source"]: ack["seq"]}) for status in statuses)
+            yield f"node {node} delivered {ack['source']}:{ack['seq']} among forgers" if taken else None
+        alarmed = any(UNSIGNED in alarm for status in statuses for alarm in status["alarms"])
+        yield None if alarmed else f"node {node} raised no alarm by {attack['t']}"
+
+
+@promise
+def acceptors_check_signatures(record):
+    """Each acceptor refuses a proposal under a key that it does not list, and says so. No other node sees it."""
+    for attack in record["missigned"]:
+        statuses = by_node(during(record["status"], attack))
+        for node in {*statuses, *attack["acceptors"]}:
+            alarms = {alarm for status in statuses[node] for alarm in status["alarms"]}
+            if node in attack["acceptors"]:
+                right = any("proposed" in alarm and UNSIGNED in alarm for alarm in alarms)
+            else:
+                right = not alarms
+            yield None if right else f"node {node} had the alarms {sorted(alarms)} by {attack['t']}"
