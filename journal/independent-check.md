@@ -37,8 +37,9 @@ The suite `data-path`, for one, has its logs in memory and never overwrites. So 
   checks, and some other node must not be. Nodes without a good key checked 100% of the entries, which shows that the counter counts.
 
 **Calm nodes checked more signatures than expected.** The limit of 5% was chosen before the first run, and 47 of 513 counts were over it, the worst at 15%.
-The wrong guess was that the machine was overloaded: on an idle one it was 26 of 312. The share grows with the distance from the controller, and
-falls to a quarter with `pace_us = 1`. A MAC has one path and can wait for a turn at each hop, while an entry needs only the quickest four of six.
+The first guess was that the machine was overloaded, but with the other tests stopped it was still 26 of 312. Minutes later the same daemons had none over the limit, so the
+machine's state does matter. In every run the share grew with the distance from the controller, and in alternating runs it fell to a third with `pace_us = 1`.
+The likely cause is that a MAC has one path and can wait for a turn at each hop, while an entry needs only the quickest four of six.
 The limit was left as it was. [The numbers](../docs/independent-check.md#macs-asynchronous-commits-and-the-paged-index) are with the results.
 
 **The old suites needed no change.** The lab's `jam` now commits an entry on a forbidden topic, because acceptors refuse a bad signature, and `revocations` holds as it was.
