@@ -102,7 +102,7 @@ class TorusWithMacs : public ScriptedWorld {
  protected:
   TorusWithMacs() : ScriptedWorld("5x5x3") {}
 
-  // The nodes that check a signature for most of twenty messages.
+  // The nodes that check a signature for any of twenty messages. Those must check most of them.
   std::vector<uint32_t> nodes_that_check() {
     const auto checks = [](Machine& machine) {
       return machine.status().sources[0].signature_checks;
@@ -115,8 +115,11 @@ class TorusWithMacs : public ScriptedWorld {
     publish(20);
     world.run_for(500ms);
     EXPECT_THAT(nodes_not_at(last), IsEmpty());
-    return nodes_where(
-        [&](Machine& machine) { return checks(machine) > before[machine.id()] + 10; });
+    return nodes_where([&](Machine& machine) {
+      const uint64_t checked = checks(machine) - before[machine.id()];
+      EXPECT_TRUE(checked == 0 || checked > 10) << machine.id().value << " checked " << checked;
+      return checked > 0;
+    });
   }
 };
 
