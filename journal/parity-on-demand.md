@@ -96,9 +96,27 @@ the host took up to 12 s of CPU time from the VM during a run.
 
 Without backing off, the calm run collapsed into asking for parity. With it the cluster keeps up, but it still has spells of several hundred milliseconds.
 
+## One source could stretch every timeout
+
+A review from an attacker's side found that the typical wait, which all sources share, is in the hands of any one controller. In the simulator a controller that delayed
+three of its links raised the cost of a paused node, for another source, from 6 ms to 210 ms. A second liar then held that source's shards back by 100 ms without ever being
+blamed. With lanes of about 50 KiB and 200 messages of 10 KiB a second, the source fell behind by 80 messages a second for as long as the attack lasted.
+
+Three remedies stopped that attack. We compared them in the calm run under the cap above, which either keeps up (a median of about 10 ms) or collapses (150 ms or more).
+
+| the timeout follows | runs that collapsed |
+|---|---|
+| all sources, as before | 1 of 5 |
+| each source alone | 3 of 3 |
+| each source alone, with a shared backoff that takes the word of three sources | 4 of 4 |
+| all sources, but at most eight times that of the source alone | 1 of 3 |
+
+One source by itself seems to learn of an overload too late, so we kept the last. It limits the attack and does not end it. The runs are too few to show that it costs nothing.
+
 ## What is left
 
-- A liar in a data tree can still delay each entry by just under the timeout, without anybody asking for parity.
+- A liar in a data tree can still delay each entry by just under the timeout, without anybody asking for parity. With a compromised controller's help that is 32 ms, which holds a source to one lane in that time.
+- Any request in vain that took over 4 ms renews the backoff at its present length. Where a round trip takes longer than that, a liar might keep an overload's backoff alive.
 - After a timeout a node takes all six shards for a moment. When many do so at once on nearly full links, that alone can fill them.
 - Each source learns of a new fault by itself, so a fault costs one delay for each source.
 - The cap was on the sum of the links. We have not capped single links.

@@ -47,7 +47,7 @@ struct Context {
   Links& links;
   const ErasureCoder coder;
   TrafficMeter traffic;
-  TypicalWait typical_wait;
+  TypicalWait typical_wait;  // over all sources
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
   Bytes scratch;                     // for ErasureCoder::cut

@@ -20,6 +20,7 @@ constexpr Seconds kHalfLife = 8s;
 
 constexpr Duration kShortestTimeout = 4ms;
 constexpr Duration kLongestTimeout = 200ms;
+constexpr int kMostTimesOwnTimeout = 8;
 constexpr int kWaitsToLimit = 8;
 constexpr int kSmoothing = 16;
 // The typical wait halves for each silence of this length.
@@ -166,18 +167,29 @@ bool ParityDemand::judge_turnout(Tree tree, const Entry& entry, const Turnout& t
   return true;
 }
 
-void ParityDemand::decided(const Entry& entry, const Turnout& turnout, TypicalWait& typical,
-                           Time now) {
+// All sources together learn of an overload sooner than each would. But a compromised controller
+// can stretch its own waits at will, and a liar could then hold back the shards of every other
+// source.
+Duration ParityDemand::timeout(Time now) const {
+  return std::min(of_all_sources_.parity_timeout(now),
+                  kMostTimesOwnTimeout * of_this_source_.parity_timeout(now));
+}
+
+void ParityDemand::decided(const Entry& entry, const Turnout& turnout, Duration wait, Time now) {
+  of_this_source_.add(wait, now);
   if (request_) {
     // A healed copy is parity's work too, at a node above.
     const bool has_helped = (turnout.with_shard & (request_->trees | broken_above_)).any();
     const bool came_by_itself =
         (turnout.with_shard | request_->trees).all() && !request_->trees.all();
-    if (came_by_itself && !has_helped) typical.note_request_in_vain(now - request_->sent_at, now);
+    if (came_by_itself && !has_helped) {
+      of_all_sources_.note_request_in_vain(now - request_->sent_at, now);
+      of_this_source_.note_request_in_vain(now - request_->sent_at, now);
+    }
     request_.reset();
   }
-  const Duration timeout = timeout_ = typical.parity_timeout(now);
-  const bool was_starved_for_long = starved_since_ && now >= *starved_since_ + timeout;
+  timeout_ = timeout(now);
+  const bool was_starved_for_long = starved_since_ && now >= *starved_since_ + timeout_;
   if (entry.index() >= watched_) starved_since_.reset();
   if (!is_watching()) {
     if (turnout.outvoted.none()) return;
@@ -191,7 +203,7 @@ void ParityDemand::decided(const Entry& entry, const Turnout& turnout, TypicalWa
   if (!takes_all_) return;
   // It takes a timeout to see that a stand-in is silent too.
   if (!takes_all_since_ || was_starved_for_long) takes_all_since_ = now;
-  takes_all_ = !is_clear || now <= *takes_all_since_ + std::max(takes_all_for_, timeout);
+  takes_all_ = !is_clear || now <= *takes_all_since_ + std::max(takes_all_for_, timeout_);
 }
 
 Duration TypicalWait::mean(Time now) const { return halved(mean_, now - added_at_, kSilence); }

@@ -17,7 +17,7 @@ struct Turnout {
   TreeSet outvoted;  // its vote or its shard was false
 };
 
-// The recent mean, over all sources, of how long a majority of the votes has taken once more trees
+// The recent mean of how long a majority of the votes has taken once more trees
 // had spoken than there may be liars. On an overloaded cluster everything is late, and parity or
 // spares would only add to the load, so their timeouts follow it. It takes many long waits to raise
 // it, and a silence lowers it, so that an outage does not slow the answer to the next fault.
@@ -55,7 +55,8 @@ class TypicalWait {
 // stand-in, so the node sees it recover without relying on it.
 class ParityDemand {
  public:
-  explicit ParityDemand(const ErasureCoder& coder) : coder_(coder) {}
+  ParityDemand(const ErasureCoder& coder, TypicalWait& of_all_sources)
+      : coder_(coder), of_all_sources_(of_all_sources) {}
 
   // The trees whose shards this node needs for itself.
   TreeSet wanted() const { return wanted_; }
@@ -83,7 +84,10 @@ class ParityDemand {
   void note_window(Tree tree, Index next, Time now) {
     if (is_watching() && records_[tree.value].owed) forgive(*records_[tree.value].owed, next, now);
   }
-  void decided(const Entry& entry, const Turnout& turnout, TypicalWait& typical, Time now);
+  // `wait` is how long its majority of votes took.
+  void decided(const Entry& entry, const Turnout& turnout, Duration wait, Time now);
+  // How long an entry that has its majority waits for shards.
+  Duration timeout(Time now) const;
 
  private:
   // The oldest decided entry that a tree has yet to bring.
@@ -115,6 +119,8 @@ class ParityDemand {
   void lengthen_hold(TreeSet culprits, Time now);
 
   const ErasureCoder& coder_;
+  TypicalWait& of_all_sources_;
+  TypicalWait of_this_source_;
   TreeSet wanted_ = TreeSet().set();
   TreeSet distrusted_;    // broken, or on probation
   TreeSet broken_here_;   // by what this node has seen

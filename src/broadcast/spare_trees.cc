@@ -57,7 +57,7 @@ void SpareTrees::link_down(Port port) {
   for (SpareFamily& spare : families_) spare.link_down(port);
 }
 
-void SpareTrees::decided(const Entry& entry, Family by, Duration starved, Time now) {
+Duration SpareTrees::decided(const Entry& entry, Family by, Duration starved, Time now) {
   if (by != kOwnFamily) lately_until_ = now + kOnSparesFor;
   Claims<Duration> waits;
   for (Port port : context_.ports) waits.add(timers_[port.value].elapsed(now));
@@ -70,6 +70,7 @@ void SpareTrees::decided(const Entry& entry, Family by, Duration starved, Time n
   for (SpareFamily* spare : active_) {
     spare->decided(entry, spare->trees().id() == by, own_.tally().lane_bytes(), now);
   }
+  return wait;
 }
 
 void SpareTrees::pass_gap(Index next, Time now) {

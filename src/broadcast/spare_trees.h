@@ -24,8 +24,8 @@ class SpareTrees {
   void link_down(Port port);
 
   // `by` is the family whose majority decided the entry. It had been `starved` of shards for so
-  // long.
-  void decided(const Entry& entry, Family by, Duration starved, Time now);
+  // long. Returns how long it had waited for votes.
+  Duration decided(const Entry& entry, Family by, Duration starved, Time now);
   void pass_gap(Index next, Time now);
   void close_all();
 

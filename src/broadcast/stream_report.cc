@@ -76,7 +76,7 @@ Time Stream::mind_parity(Time now) {
       newest.add(own_.tally().newest(tree).value_or(Index()));
     }
     const Index voted = newest.reached_by(context_.settings.shape.majority());
-    const Duration timeout = context_.typical_wait.parity_timeout(now);
+    const Duration timeout = parity_.timeout(now);
     wake_by(parity_.starve(with_shard, voted, timeout, now));
     spares_wait_until = *parity_.starved_since() +
                         std::max(kParityTimeoutsBeforeSpares * timeout, kParityRoundTrip);

@@ -70,6 +70,9 @@ BUGS = {
     "parity-goes-although-a-tree-is-silent": [
         ("broadcast/parity_demand.cc", "} else if (!owed) {", "} else if (credit(tree, now); true) {"),
     ],
+    "one-source-stretches-every-timeout": [
+        ("broadcast/parity_demand.cc", "kMostTimesOwnTimeout = 8;", "kMostTimesOwnTimeout = 50;"),
+    ],
     "healing-is-taken-for-recovery": [
         ("broadcast/relay.cc", "copy.tree_is_broken = broken_[tree.value];", ""),
     ],
@@ -256,6 +259,7 @@ SCRIPTED = {
     "a-checked-seal-holds-for-every-key": ("sim_test", "StretchAtANode.AKeysTerm*"),
     "a-stretch-of-one-may-be-spelt-out": ("wire_test", "Stretch.OfOneEntry*"),
     "parity-goes-although-a-tree-is-silent": ("sim_test", "*ParityWithout*"),
+    "one-source-stretches-every-timeout": ("sim_test", "*ParityBesideASlowController*"),
     "healing-is-taken-for-recovery": ("sim_test", "*ParityWithout*"),
     "a-request-for-parity-is-not-passed-up": ("sim_test", "*Parity*"),
     "bare-votes-never-get-their-shards": ("sim_test", "*Parity*"),

@@ -1,4 +1,6 @@
 // Parity on demand: what it saves, and what a fault may cost. All times are simulated.
+#include <random>
+
 #include "broadcast/parity_demand.h"
 #include "lab/sim/box.h"
 #include "tests/sim/scripted_world.h"
@@ -74,13 +76,19 @@ class Parity : public ScriptedWorld {
   }
 
   // The node votes for the truth, and does this to each shard.
-  void tamper(NodeId node, std::function<void(Bytes&)> change) {
+  void tamper(NodeId node, const std::function<void(Bytes&)>& change) {
+    rewrite(node, [=](Copy&, Bytes& shard) {
+      if (!shard.empty()) change(shard);
+    });
+  }
+
+  void rewrite(NodeId node, std::function<void(Copy&, Bytes& shard)> change) {
     std::erase(healthy, node);
     world.machine(node).intercept({.on_send = [=, this](Port port, const Frame& frame) {
       if (tampering || !std::holds_alternative<Copy>(frame)) return true;
       Copy copy = std::get<Copy>(frame);
       Bytes shard(copy.shard.begin(), copy.shard.end());
-      if (!shard.empty()) change(shard);
+      change(copy, shard);
       copy.shard = shard;
       tampering = true;
       world.machine(node).inject(port, copy);
@@ -179,6 +187,20 @@ TEST_F(Parity, ALiarThatMostlyBehavesCausesFewDelays) {
   EXPECT_LE(delayed, 4);
 }
 
+// One liar is the root of a data tree, and the other of the tree that would stand in for it.
+class ParityBesideFalseWarnings : public Parity {
+ protected:
+  const std::array<NodeId, 2> liars{root_a, world.shape().node_at({1, 0, 0})};
+  std::mt19937 random{1};
+};
+
+TEST_F(ParityBesideFalseWarnings, ThatComeAndGoDelayNobody) {
+  for (NodeId liar : liars) {
+    rewrite(liar, [this](Copy& copy, Bytes&) { copy.tree_is_broken = random() % 32 == 0; });
+  }
+  EXPECT_EQ(deliver(200, 20ms), 0);
+}
+
 TEST_F(Parity, CatchingUpTakesFourShards) {
   const NodeId node = world.shape().node_at({2, 2, 2});
   strike(node, Absence::kDead);
@@ -245,6 +267,16 @@ TEST_F(ParityBesideASlowTree, OneThatGrowsSlowerByDegreesDelaysNobodyForLong) {
   EXPECT_LE(worst_lag(1000), 20u);
 }
 
+// It lets its copies go in bursts, each a little later than the one before.
+TEST_F(ParityBesideASlowTree, OneThatSendsEverRarerBurstsDelaysNobodyForLong) {
+  const Time start = world.clock().now();
+  hold_back(root_a, [&](Time last) {
+    const Time now = world.clock().now();
+    return last > now ? last : now + 1ms + (now - start) / 20;
+  });
+  EXPECT_LE(worst_lag(1000), 20u);
+}
+
 // A pause between the third vote and the fourth looks like one very long wait for votes.
 TEST_F(Parity, OneLongWaitDoesNotMakeANodeEndlesslyPatient) {
   const NodeId node = world.shape().node_at({2, 2, 2});
@@ -286,6 +318,68 @@ TEST(ParityTimeout, BacksOffOnlyAfterManyLongRequestsInVainAndThenRecovers) {
   for (int i = 0; i < 300; ++i) wait.add(0ms, now += 10ms);
   EXPECT_EQ(wait.parity_timeout(now), kTimeout);  // and under steady traffic
 }
+
+// A compromised controller delays three of its links, so its own fourth vote is always late. A liar
+// in a data tree of an honest source then holds that source's copies back. The lanes are about as
+// wide as with 40 sources and the default memory.
+class ParityBesideASlowController : public ScriptedWorld, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr NodeId kCompromised{52};
+  static constexpr Source kSlowSource{52};
+
+  ParityBesideASlowController()
+      : ScriptedWorld({.shape = *Shape::parse("5x4x4"),
+                       .controllers = {kController, kCompromised},
+                       .tally_bytes = 600 * KiB,
+                       .full_parity_bytes_per_s = 0}) {}
+
+  void hold_back(Duration delay) {
+    world.machine(liar).intercept({.on_send = [=, this](Port port, const Frame& frame) {
+      const Copy* copy = std::get_if<Copy>(&frame);
+      if (releasing || !copy || copy->source != kSource) return true;
+      Bytes bytes;
+      encode_frame(frame, bytes);
+      world.clock().after(delay, [=, this] {
+        releasing = true;
+        world.machine(liar).inject(port, *decode_frame(bytes));
+        releasing = false;
+      });
+      return false;
+    }});
+  }
+
+  void publish_slow_source(int messages, bool and_honest_one) {
+    for (; messages > 0; --messages) {
+      world.publish(kSlowSource, 256);
+      if (and_honest_one) world.publish(kSource, 10 * KiB);
+      world.run_for(5ms);
+    }
+  }
+
+  const NodeId liar = world.shape().node_at({0, 1, 0});
+  bool releasing = false;
+};
+
+TEST_P(ParityBesideASlowController, ALiarHoldsNoOtherSourceFarBehind) {
+  for (int message = 0; message < 100; ++message) {
+    world.publish(kSource, 256);
+    world.run_for(30ms);
+  }
+  for (Port port; port.value < 3; ++port) world.network().set_extra_delay(kCompromised, port, 60ms);
+  publish_slow_source(200, /*and_honest_one=*/false);
+  hold_back(GetParam() * 1ms);
+  const Seq last = world.ledger().last_seq(kSource) + 150;
+  publish_slow_source(150, /*and_honest_one=*/true);
+  const auto is_far_behind = [&](Machine& machine) {
+    const bool is_healthy = machine.id() != liar && machine.id() != kCompromised;
+    return is_healthy && last - machine.delivered(kSource) > 10;
+  };
+  EXPECT_THAT(nodes_where(is_far_behind), testing::IsEmpty());
+}
+
+// The liar's delay in milliseconds: just under the longest timeout that the two can cause, and over
+// it.
+INSTANTIATE_TEST_SUITE_P(, ParityBesideASlowController, testing::Values(30, 100));
 
 class ParityInLightTraffic : public Parity {
  protected:
