@@ -225,6 +225,8 @@ class Layout(ClusterTest):
 
 
 class UnderTraffic(SiteTest):
+    ROTATION = ["ed25519", "rsa"]  # the algorithms of the first signing key and of the second
+
     def setUp(self):
         super().setUp()
         for node in self.nodes:
@@ -287,9 +289,9 @@ class UnderTraffic(SiteTest):
     def test_rotating_a_signing_key(self):
         signing_key = self.controller.folder / "signing.key"
         old_key = signing_key.read_text()
-        self.roll(self.key("add", "cn0", "--signing", "--algorithm", "rsa"))
+        self.roll(self.key("add", "cn0", "--signing", "--algorithm", self.ROTATION[1]))
         self.roll(self.key("switch", "cn0", "--signing"))
-        self.assertEqual([old_key[:8], signing_key.read_text()[:4]], ["ed25519:", "rsa:"])
+        self.assertEqual([key.split(":")[0] for key in (old_key, signing_key.read_text())], self.ROTATION)
         last_seq = self.controller.delivered(0)
         self.roll(self.key("revoke", "cn0", "--signing", "--last-seq", last_seq))
         self.replace(self.nodes[8])  # it needs the old key's messages too
@@ -307,6 +309,9 @@ class UnderTraffic(SiteTest):
         for node in self.nodes[1:]:
             self.assertEqual(stream(node.status())["last_entry"], before)
         self.assertEqual(self.controller.status()["state"], "recovering")
+        others = [self.nodes[n] for n in (4, 5, 7, 8)]
+        for node in others:  # An alarm stays, so one from now would satisfy the check below.
+            self.assertFalse(stream(node.status())["alarm"])
 
         # If the acceptors have missed the revocation too, all trees carry the entry, and its MACs are good.
         self.controller.stop()
@@ -315,7 +320,7 @@ class UnderTraffic(SiteTest):
             self.forget_revocation(node)
             node.start()
         self.controller.start()
-        for node in (self.nodes[n] for n in (4, 5, 7, 8)):
+        for node in others:
             status = wait_status(node, lambda status: "signature" in stream(status)["alarm"], "it objects")
             self.assertEqual(stream(status)["last_entry"], before)
 
@@ -361,6 +366,16 @@ class UnderTraffic(SiteTest):
         self.change("init", self.inventory)
         self.roll([node])
         self.assert_nothing_lost({(0, seq): b"old"})
+
+
+class FromRsa(UnderTraffic):
+    """A site that began with RSA keys moves to the default."""
+
+    INVENTORY = 'signing_algorithm = "rsa"' + INVENTORY
+    ROTATION = ["rsa", "ed25519"]
+    test_replacing_nodes_and_rotating_a_node_key = None
+    test_adding_a_controller = None
+    test_retiring_a_topic = None
 
 
 if __name__ == "__main__":
