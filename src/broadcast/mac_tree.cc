@@ -1,6 +1,12 @@
 #include "broadcast/mac_tree.h"
 
 namespace toruscast {
+namespace {
+
+// MACs that come this many entries too late for a node may still be in time for those below it.
+constexpr uint64_t kMostLate = kMaxStretchEntries;
+
+}  // namespace
 
 MacTree::MacTree(Context& context, const Controller& controller)
     : context_(context),
@@ -14,7 +20,8 @@ void MacTree::receive(Port port, const SealMacs& frame, Index next) {
     ++context_.port_status[port.value].bad_frames;
     return;
   }
-  if (frame.index <= last_ || frame.index < next || frame.index - next >= own_.size()) return;
+  if (frame.index <= last_ || frame.index >= next + own_.size() || frame.index + kMostLate < next)
+    return;
   last_ = frame.index;
   copy_bytes(frame.macs.first(sizeof(SealMac)), own_[frame.index.value % own_.size()].data());
   send(frame.index, frame.macs);

@@ -33,9 +33,9 @@ struct SigningKeyPair {
 };
 
 // Ed25519 is much quicker to sign, and has the larger security margin. RSA is three times quicker
-// to check, which matters only to nodes that get no MACs.
+// to check. It is the default because a node that catches up gets no MACs, and checks every seal.
 enum class Algorithm { kRsa, kEd25519 };
-constexpr Algorithm kDefaultAlgorithm = Algorithm::kEd25519;
+constexpr Algorithm kDefaultAlgorithm = Algorithm::kRsa;
 
 SigningKeyPair generate_signing_key(Algorithm algorithm = kDefaultAlgorithm);
 Result<std::shared_ptr<const Signer>> parse_signer(std::string_view secret_key);

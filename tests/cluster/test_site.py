@@ -188,7 +188,7 @@ class Layout(ClusterTest):
     def init(self, racks):
         controllers = "".join(f'[[controller]]\nhost = "{host}"\ntopics = ["launch"]\n' for host in ["cn0", "cn21"])
         self.inventory.write_text('cluster = "halvard"\nshape = "4x4x4"\nhosts = "cn[0-63]"\n'
-                                  f'{racks}\n{controllers}')
+                                  f'signing_algorithm = "ed25519"\n{racks}\n{controllers}')
         return run("toruscast", "init", self.inventory)
 
     def warnings(self, racks):
@@ -225,7 +225,7 @@ class Layout(ClusterTest):
 
 
 class UnderTraffic(SiteTest):
-    ROTATION = ["ed25519", "rsa"]  # the algorithms of the first signing key and of the second
+    ROTATION = ["rsa", "ed25519"]  # the algorithms of the first signing key and of the second
 
     def setUp(self):
         super().setUp()
@@ -368,11 +368,11 @@ class UnderTraffic(SiteTest):
         self.assert_nothing_lost({(0, seq): b"old"})
 
 
-class FromRsa(UnderTraffic):
-    """A site that began with RSA keys moves to the default."""
+class FromEd25519(UnderTraffic):
+    """A site that began with Ed25519 keys moves to the default."""
 
-    INVENTORY = 'signing_algorithm = "rsa"' + INVENTORY
-    ROTATION = ["rsa", "ed25519"]
+    INVENTORY = 'signing_algorithm = "ed25519"' + INVENTORY
+    ROTATION = ["ed25519", "rsa"]
     test_replacing_nodes_and_rotating_a_node_key = None
     test_adding_a_controller = None
     test_retiring_a_topic = None

@@ -17,6 +17,9 @@ static void parse(std::string_view text) {
 
 // A real key with a few of its bytes changed.
 static std::string spoilt(std::string_view text, fuzz::Choices& choose) {
+  if (const size_t comma = text.find(','); comma != text.npos) {
+    return spoilt(text.substr(0, comma), choose) + ',' + spoilt(text.substr(comma + 1), choose);
+  }
   const std::string_view algorithm = text.substr(0, text.find(':'));
   Bytes key = choose.near(*key_from_text(algorithm, text));
   choose.scribble(key);
