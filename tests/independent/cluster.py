@@ -222,10 +222,13 @@ class Cluster:
             return False
         return True
 
-    def finish(self):
+    def finish_clients(self):
         self.subscribers.finish()
         self.appliers.finish()
         self.convergers.finish()
+
+    def finish(self):
+        self.finish_clients()
         self._ending.set()
         in_parallel(lambda node: node.end(signal.SIGTERM), self.nodes.values())
         in_parallel(lambda node: node.dump("final"), self.nodes.values())

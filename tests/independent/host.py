@@ -49,7 +49,9 @@ def serve(arguments):
         # Hosts do not talk to each other, so each stays for as long as another might need it.
         time.sleep(max(0, arguments.until + BOUND_S - time.time()))
         cluster.fetch_state(numbers)
-        time.sleep(max(0, arguments.until + 2 * BOUND_S - time.time()))  # A node without links refuses `get`.
+        cluster.finish_clients()
+        # A node without links refuses `get` and holds `apply` back, so no host stops before the others' clients.
+        time.sleep(max(0, arguments.until + 2 * BOUND_S - time.time()))
         cluster.finish()
     finally:
         cluster.kill()
