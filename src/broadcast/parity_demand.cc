@@ -20,6 +20,10 @@ constexpr Seconds kHalfLife = 8s;
 
 constexpr Duration kShortestTimeout = 4ms;
 constexpr Duration kLongestTimeout = 200ms;
+// A source whose entries are nearly all full is sending a storm. Its trees then differ by more than
+// the shortest timeout, and parity would add half to a load that already fills the cores.
+constexpr int64_t kStormEntryBytes = 56 * KiB;
+constexpr Duration kShortestTimeoutInStorm = 16ms;
 constexpr int kMostTimesOwnTimeout = 8;
 constexpr int kWaitsToLimit = 8;
 constexpr int kSmoothing = 16;
@@ -171,12 +175,15 @@ bool ParityDemand::judge_turnout(Tree tree, const Entry& entry, const Turnout& t
 // can stretch its own waits at will, and a liar could then hold back the shards of every other
 // source.
 Duration ParityDemand::timeout(Time now) const {
-  return std::min(of_all_sources_.parity_timeout(now),
-                  kMostTimesOwnTimeout * of_this_source_.parity_timeout(now));
+  const Duration timeout = std::min(of_all_sources_.parity_timeout(now),
+                                    kMostTimesOwnTimeout * of_this_source_.parity_timeout(now));
+  return mean_entry_bytes_ < kStormEntryBytes ? timeout
+                                              : std::max(timeout, kShortestTimeoutInStorm);
 }
 
 void ParityDemand::decided(const Entry& entry, const Turnout& turnout, Duration wait, Time now) {
   of_this_source_.add(wait, now);
+  mean_entry_bytes_ += (std::ssize(entry.bytes()) - mean_entry_bytes_) / kSmoothing;
   if (request_) {
     // A healed copy is parity's work too, at a node above.
     const bool has_helped = (turnout.with_shard & (request_->trees | broken_above_)).any();

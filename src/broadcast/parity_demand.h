@@ -121,6 +121,7 @@ class ParityDemand {
   const ErasureCoder& coder_;
   TypicalWait& of_all_sources_;
   TypicalWait of_this_source_;
+  int64_t mean_entry_bytes_ = 0;
   TreeSet wanted_ = TreeSet().set();
   TreeSet distrusted_;    // broken, or on probation
   TreeSet broken_here_;   // by what this node has seen

@@ -132,8 +132,14 @@ void ClientServer::keep_within_memory(Time now) {
     held_bytes_ = 0;
     for (const auto& session : sessions_) held_bytes_ += session->memory_bytes();
     if (held_bytes_ <= kAllClientsBytes) return;
+    if (evict_stalest([](const Session& session) { return session.is_stalled(); },
+                      "too many clients are stalled, and this one for longest; connect again",
+                      now)) {
+      continue;
+    }
     evict_stalest([](const Session& session) { return session.memory_bytes() > 0; },
-                  "too many clients are stalled, and this one for longest; connect again", now);
+                  "too many large requests are waiting, and this one for longest; connect again",
+                  now);
   }
 }
 

@@ -21,6 +21,7 @@ class ClientSocket {
   bool receive(size_t wanted, Time now);
   // At the end of a turn: gives back the room that receive() took and input() does not fill.
   void shrink_input();
+  bool may_have_more_input() const { return readable_; }
   bool input_ended() const { return input_ended_; }
 
   void queue(const Reply& reply);

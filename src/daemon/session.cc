@@ -199,6 +199,11 @@ bool Session::finished() const {
   return socket_.gone() || ((leaving_ || asks_no_more) && socket_.flushed());
 }
 
+bool Session::is_stalled() const {
+  return !socket_.flushed() ||
+         (starved_ && !socket_.input().empty() && !socket_.may_have_more_input());
+}
+
 size_t Session::memory_bytes() const {
   return socket_.buffer_bytes() + unanswered_.size() * sizeof(Seq) + subscription_bytes_ +
          get_.memory_bytes();

@@ -39,6 +39,8 @@ class Session {
   bool finished() const;
   bool has_spoken() const { return has_spoken_; }
   size_t memory_bytes() const;
+  // It has sent half a request, or does not read its replies. One that waits for the node is not.
+  bool is_stalled() const;
   ClientSocket& socket() { return socket_; }
 
  private:

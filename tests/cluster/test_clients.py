@@ -238,6 +238,20 @@ class SlowAndGreedyClients(ClusterTest):
         self.assertIn(b"stalled", stalled[0].expect(raw.GOODBYE))
         self.assertEqual(self.nodes[0].publish(bytes(LARGEST))["seq"], 1)
 
+    def test_a_publisher_that_waits_for_the_node_is_not_taken_for_a_stalled_one(self):
+        self.nodes[0].publish(b"the controller leads")
+        for node in self.nodes[1:]:
+            node.stop()
+        publisher = self.enterContext(RawClient(self.nodes[0]))
+        publisher.send(raw.publish_frame(bytes(LARGEST)))
+        stalled = [self.enterContext(RawClient(self.nodes[0])) for _ in range(200)]
+        for client in stalled:
+            client.send(raw.publish_frame(bytes(LARGEST))[:-1])
+        self.assertIn(b"stalled", stalled[0].expect(raw.GOODBYE))
+        for node in self.nodes[1:]:
+            node.start()
+        publisher.expect(raw.ACKNOWLEDGED)
+
 
 class Retries(ClusterTest):
     def test_an_id_is_sent_once_across_a_restart_and_a_lost_disk(self):

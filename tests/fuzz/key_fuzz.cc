@@ -27,10 +27,12 @@ static std::string spoilt(std::string_view text, fuzz::Choices& choose) {
 }
 
 FUZZ(input) {
-  static const SigningKeyPair keys = generate_signing_key();
-  static const auto verifier = *parse_verifier(keys.public_key);
+  static const std::array pairs{generate_signing_key(Algorithm::kRsa),
+                                generate_signing_key(Algorithm::kEd25519)};
   parse(as_text(input));
-  INVARIANT(!verifier->verify(as_bytes("statement"), input));
   fuzz::Choices choose(input);
-  parse(spoilt(choose.rarely() ? keys.secret_key : keys.public_key, choose));
+  for (const SigningKeyPair& keys : pairs) {
+    INVARIANT(!(*parse_verifier(keys.public_key))->verify(as_bytes("statement"), input));
+    parse(spoilt(choose.rarely() ? keys.secret_key : keys.public_key, choose));
+  }
 }
