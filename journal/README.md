@@ -41,6 +41,7 @@ the ones to quote.
 - [when-links-are-written.md](when-links-are-written.md): why plain turns beat sweeps and trains, and what may interrupt one
 - [parity-on-demand.md](parity-on-demand.md): four shards and six votes
 - [signatures.md](signatures.md): why RSA, and why still SHA-256
+- [seal-macs.md](seal-macs.md): a MAC for each node in place of the signature check, and why Ed25519 still lost
 - [stretches.md](stretches.md): one signature for several entries, on a thread of its own
 - [shared-disk.md](shared-disk.md): chasing the tail into the disk
 - [log-speed.md](log-speed.md): every commit is one write and one sync

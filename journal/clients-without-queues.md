@@ -27,3 +27,6 @@ then passed, which was misleading: libFuzzer with UBSan reached `__builtin_unrea
 to reach. Refusing all but ASCII would have cured it, at the cost of comments and paths in other
 languages. `src/config/toml.h` corrects that one function instead. After that, 1.97 million inputs in
 41 s found nothing.
+
+**A publisher that waits is not stalled.** When the clients' memory ran out, the node dropped the one that had been silent for longest. That could be a publisher that was only waiting for its
+acknowledgement. With the budget halved to 4 MiB, a test met this by chance. A client that has sent half a request, or does not read, now goes first.

@@ -1,5 +1,7 @@
 # Adding up the bounds on memory
 
+The totals here are from before [the MACs](seal-macs.md), which add 0.1 to 0.2 MiB.
+
 **The problem.** A node had stayed near 64 MiB in every run, but [nobody had added up its bounds](lanes.md). We wanted the
 sum to be 64 MiB. When we first added them, after cutting a link's queue from 5 MiB to 1.25 and passing backfill replies on at once,
 they came to 121 MiB for a relay, 146 beside a controller and 170 on one. They now come to 50.7, 63.0 and 63.8.

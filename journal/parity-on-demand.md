@@ -120,3 +120,17 @@ One source by itself seems to learn of an overload too late, so we kept the last
 - After a timeout a node takes all six shards for a moment. When many do so at once on nearly full links, that alone can fill them.
 - Each source learns of a new fault by itself, so a fault costs one delay for each source.
 - The cap was on the sum of the links. We have not capped single links.
+
+## The short timeout hurt the storm
+
+We had cut the timeout from 8 to 4 ms without running `storm.toml`. There the trees differ by more than that, so nodes asked for parity on a machine that was already short of cores. These are three
+rounds on a 32-vCPU AMD EPYC (family 25) VM, the first of them on a very busy host.
+
+| shortest timeout | p99, ms | `wire_ratio` |
+|---|---|--:|
+| 4 ms | 2,569, 924, 448 | 1.20 |
+| 16 ms | 2,791, 394, 189 | 1.00 |
+| 100 ms | 1,107, 346, 270 | 1.00 |
+| 914da7b, which had 8 ms | 828, 1,028, 303 | 1.13 |
+
+A source whose entries are nearly all full now gets 16 ms. A cache that is 6 MiB larger helped in two rounds and hurt in the third, and the bound on memory has no room for it.

@@ -43,6 +43,8 @@ liar could vote true while it spoilt only the signature's shard, which would cos
 each set of shards tried. We check the length instead, as RFC 8017 asks, and test the other known second forms
 (plus the modulus; plus Ed25519's group order), which both libraries already refused.
 
+Most nodes now check [a MAC](seal-macs.md) instead, and a controller's neighbours do check what they stage. The next paragraph is from before that.
+
 **Where it is checked.** Once, after the majority, the window and the hash. A spray of ids
 therefore costs no checks at all. A controller's neighbours do not check what they stage: the link
 already tells them who sent it.
