@@ -32,6 +32,14 @@ void EntryIndex::Run::push(Slot slot, uint32_t count) {
   slots.push_back(slot);
 }
 
+void EntryIndex::Run::append(const Run& other, uint32_t from) {
+  uint32_t before = from == 0 ? 0 : other.slots[from - 1].messages;
+  for (const Slot slot : std::span(other.slots).subspan(from)) {
+    push(slot, slot.messages - before);
+    before = slot.messages;
+  }
+}
+
 void EntryIndex::add(const EntryLabel& label, Location location) {
   const auto after = label.index > highest() ? runs_.cend() : run_for(label.index);
   if (after != runs_.end() && after->first <= label.index) return;
@@ -52,11 +60,7 @@ void EntryIndex::add(const EntryLabel& label, Location location) {
   const auto next = std::next(run);
   if (next == runs_.end() || !run->can_take(*next)) return;
   run->slots.reserve(run->entries + next->entries);
-  uint32_t before = 0;
-  for (const Slot slot : next->slots) {
-    run->push(slot, slot.messages - before);
-    before = slot.messages;
-  }
+  run->append(*next, 0);
   runs_.erase(next);
 }
 
@@ -67,12 +71,8 @@ void EntryIndex::drop_before(Index index) {
     if (run.end() <= index || run.slots.empty()) continue;
 
     const uint32_t dropped = index - run.first;
-    uint32_t before = run.slots[dropped - 1].messages;
-    Run rest{index, run.first_seq + before, run.segment};
-    for (const Slot slot : std::span(run.slots).subspan(dropped)) {
-      rest.push(slot, slot.messages - before);
-      before = slot.messages;
-    }
+    Run rest{index, run.first_seq + run.slots[dropped - 1].messages, run.segment};
+    rest.append(run, dropped);
     unpaged_slots_ += rest.entries;
     run = std::move(rest);
     return;

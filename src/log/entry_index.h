@@ -86,6 +86,8 @@ class EntryIndex {
     // Whether these entries could be added at its end.
     bool can_take(const Run& next) const;
     void push(Slot slot, uint32_t count);
+    // Adds the other run's slots, from its place `from` on.
+    void append(const Run& other, uint32_t from);
   };
   static_assert(sizeof(Slot) == kSlotBytes && sizeof(Run) <= kRunBytes);
   using Runs = std::deque<Run>;
