@@ -50,19 +50,23 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
 Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& config,
                                                                 const NodeKeyBytes& secret,
                                                                 NodeId center) {
-  auto public_keys = config.peer_keys;
-  public_keys[config.node] = {node_key_text(node_public_key(secret))};
+  const auto public_keys_of = [&](NodeId node) -> std::vector<std::string> {
+    if (node == config.node) return {node_key_text(node_public_key(secret))};
+    const auto listed = config.peer_keys.find(node);
+    return listed == config.peer_keys.end() ? std::vector<std::string>() : listed->second;
+  };
 
   std::vector<std::vector<Digest>> shared(config.shape.links());
   for (Port port; port.value < shared.size(); ++port) {
     const NodeId peer = config.shape.neighbour(center, port);
-    if (public_keys[peer].empty()) {
+    const std::vector<std::string> public_keys = public_keys_of(peer);
+    if (public_keys.empty()) {
       return fail(
           "add a [[peer]] with the public_keys of node {}, which is another neighbour of "
           "controller {}",
           peer, center);
     }
-    for (const std::string& text : public_keys[peer]) {
+    for (const std::string& text : public_keys) {
       const Result<Digest> key = parse_node_key(text).and_then([&](const NodeKeyBytes& theirs) {
         return shared_key(secret, theirs, "toruscast acceptors");
       });
