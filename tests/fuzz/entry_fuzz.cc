@@ -16,6 +16,7 @@ static bool is_authentic(Bytes bytes) {
     data_bytes += message.data.size();
     append_stored(body, stored);
   }
+  append_stamp(body, entry->stamp());
   INVARIANT(data_bytes < entry->uncompressed_size() &&
             entry->uncompressed_size() <= kMaxEntryBytes);
   INVARIANT(as_text(entry->bytes()).ends_with(as_text(body)));
