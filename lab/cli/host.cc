@@ -14,6 +14,7 @@ struct Options {
   std::string dir;
   std::string summary;
   bool excuse_silence = false;
+  bool floor = false;
 };
 
 Result<> host(const Options& options) {
@@ -25,8 +26,9 @@ Result<> host(const Options& options) {
   const Result<ClusterKeys> keys =
       load_keys(options.keys, {scenario->shape, scenario->controllers});
   TRY(keys);
-  const Result<Summary> summary = run_host(*scenario, {*roster, *keys, options.excuse_silence},
-                                           Folder(options.dir), options.scenario.for_run());
+  const Membership membership{*roster, *keys, options.excuse_silence, options.floor};
+  const Result<Summary> summary =
+      run_host(*scenario, membership, Folder(options.dir), options.scenario.for_run());
   TRY(summary);
   return save_summary(*summary, *scenario, options.summary);
 }
@@ -47,6 +49,10 @@ Action define_host(CLI::App& command) {
   command.add_option("--summary", options->summary, "The file to write, for `merge`")->required();
   command.add_flag("--excuse-silence", options->excuse_silence,
                    "Count this machine as partitioned while it cannot hear the first");
+  command
+      .add_flag("--floor", options->floor,
+                "Play the floor: one copy down one tree, with no cryptography or vote")
+      ->excludes("--excuse-silence");
   return [options] { return host(*options); };
 }
 

@@ -16,7 +16,7 @@ void ScenarioOptions::add_to(CLI::App& command) {
   command.add_option("--duration-s", overrides.duration_s, "Another length of load")
       ->check(seconds);
   command.add_option("--seed", overrides.seed, "Other arrival times and sizes");
-  command.add_option("--pace-us", overrides.pace_us, "Another pace_us for the daemons");
+  command.add_option("--pace-us", overrides.pace_us, "Another pace_us for the nodes");
   command.add_flag("--full-parity", overrides.full_parity, "Take every shard at any rate");
   command.add_flag("--without-faults", overrides.without_faults, "Leave out every fault");
 }

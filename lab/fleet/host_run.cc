@@ -4,6 +4,7 @@
 
 #include "config/files.h"
 #include "lab/fleet/beacon.h"
+#include "lab/fleet/floor_run.h"
 #include "wire/hash.h"
 
 namespace toruscast::lab {
@@ -139,9 +140,9 @@ Result<Summary> run_host(const Scenario& scenario, const Membership& membership,
   const Result<Fd> lock = folder.lock();
   TRY(lock);
   // All that the machines must agree on follows from what they were all given.
-  const Digest secret = sha256(as_bytes(
-      fmt::format("{} {} {} {}", membership.keys.nodes[0].secret_key, traffic_digest(scenario),
-                  membership.roster.hosts(), scenario.pace.value_or(-1us).count())));
+  const Digest secret = sha256(as_bytes(fmt::format(
+      "{} {} {} {} {}", membership.keys.nodes[0].secret_key, traffic_digest(scenario),
+      membership.roster.hosts(), scenario.pace.value_or(-1us).count(), membership.floor)));
   Payloads::Seed seed;
   uint64_t run_id = 0;
   std::memcpy(seed.data(), secret.data(), seed.size());
@@ -152,7 +153,9 @@ Result<Summary> run_host(const Scenario& scenario, const Membership& membership,
   options.say(fmt::format("looking for the other {} hosts", membership.roster.hosts() - 1));
   TRY(machine.join());
   if (machine.is_rejoining()) options.say("the run is under way; rejoining it");
-  const Result<Waits> waits = play_at(machine, scenario, folder, options, books);
+  const Result<Waits> waits =
+      membership.floor ? play_floor_at(machine, membership.roster, scenario, folder, options, books)
+                       : play_at(machine, scenario, folder, options, books);
   TRY(waits);
   return machine.summarise(*waits);
 }

@@ -13,6 +13,7 @@ struct Membership {
   // For partitions that are made outside the lab: this machine's nodes count as under a fault while
   // it cannot hear the first host.
   bool excuse_silence = false;
+  bool floor = false;  // play the floor, and start no daemons
 };
 
 // If the run is under way, this machine rejoins it with whatever the folder still holds.

@@ -29,8 +29,10 @@ Merger::Merger(const Scenario& scenario)
 Result<> Merger::add(const Summary& summary) {
   if (places_.empty()) {
     run_ = summary.run;
+    report_.floor = summary.report.floor;
     report_.hosts.resize(summary.hosts);
   }
+  if (summary.report.floor != report_.floor) return fail("a floor and a run cannot be merged");
   if (summary.run != run_ || summary.place >= report_.hosts.size()) {
     return fail("it is of another run");
   }

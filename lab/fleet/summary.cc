@@ -83,6 +83,7 @@ Waits::Partial unpack_waits(const Json& json, size_t messages) {
 
 // The fields of a report that JSON takes as they are.
 void each_plain_field(auto& report, auto visit) {
+  visit("floor", report.floor);
   visit("problems", report.problems);
   visit("wrong", report.wrong.counts);
   visit("wrong_examples", report.wrong.examples);

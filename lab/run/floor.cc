@@ -14,8 +14,6 @@
 namespace toruscast::lab {
 namespace {
 
-constexpr size_t kPoolBytes = MiB;
-
 // One node, which has each message in hand the moment it is due.
 struct Writer {
   Writer(const Scenario& scenario, NodeId id, ByteSpan pool)
@@ -59,18 +57,6 @@ Result<> write_all(const Scenario& scenario, const RunClock& clock, Writer& writ
     if (durable > scenario.duration + scenario.longest_drain) break;
   }
   return {};
-}
-
-// With no network there is nothing to catch up on.
-Outages planned_outages(const Scenario& scenario) {
-  Outages outages;
-  for (const Fault& fault : scenario.faults) {
-    for (NodeId node : fault.nodes) {
-      outages[node].push_back({fault.during.from, fault.during.until, fault.during.until});
-    }
-  }
-  for (auto& [node, its_outages] : outages) std::ranges::sort(its_outages, {}, &Outage::from);
-  return outages;
 }
 
 void play(const Scenario& scenario, const RunOptions& options, std::deque<Writer>& writers,
@@ -123,6 +109,17 @@ Result<> check(const Scenario& scenario, std::deque<Writer>& writers, Report& re
 
 }  // namespace
 
+Outages planned_outages(const Scenario& scenario) {
+  Outages outages;
+  for (const Fault& fault : scenario.faults) {
+    for (NodeId node : fault.nodes) {
+      outages[node].push_back({fault.during.from, fault.during.until, fault.during.until});
+    }
+  }
+  for (auto& [node, its_outages] : outages) std::ranges::sort(its_outages, {}, &Outage::from);
+  return outages;
+}
+
 Result<Report> run_floor(const Scenario& scenario, const Folder& folder,
                          const RunOptions& options) {
   const Result<Fd> lock = folder.lock();
@@ -135,7 +132,7 @@ Result<Report> run_floor(const Scenario& scenario, const Folder& folder,
                        .disk_bytes = nodes * FloorLog::bytes_for(scenario.messages)},
                       folder.root()));
 
-  Bytes pool(kPoolBytes);
+  Bytes pool(FloorLog::kPoolBytes);
   Payloads().fill(0, pool);
   std::deque<Writer> writers;
   for (NodeId node : all_nodes(scenario.shape)) writers.emplace_back(scenario, node, pool);
@@ -148,7 +145,8 @@ Result<Report> run_floor(const Scenario& scenario, const Folder& folder,
   settle_disk(folder.root());
 
   options.say(fmt::format("writing for {:.1f} s", to_seconds(scenario.duration)));
-  Report report{.nodes = nodes,
+  Report report{.floor = true,
+                .nodes = nodes,
                 .acknowledged = scenario.messages.size(),
                 .payload_bytes = nodes * scenario.payload_bytes()};
   play(scenario, options, writers, report);

@@ -23,22 +23,23 @@ tl::unexpected<std::string> disk_error() {
 
 }  // namespace
 
-uint64_t FloorLog::bytes_for(std::span<const Planned> messages) {
+uint64_t FloorLog::bytes_for(std::span<const Planned> messages, uint64_t ring_bytes) {
   uint64_t total = 0;
   for (const Planned& message : messages)
     total += whole_blocks(sizeof(RecordHeader) + message.bytes);
-  return total;
+  if (ring_bytes == 0) return total;
+  return std::min(total, std::max<uint64_t>(whole_blocks(ring_bytes), kCommitBytes));
 }
 
-Result<> FloorLog::create(const Path& file) {
+Result<> FloorLog::create(const Path& file, uint64_t ring_bytes) {
   file_ = Fd(::open(file.c_str(), O_RDWR | O_CREAT | O_DSYNC | O_CLOEXEC, 0644));
   if (!file_) return disk_error();
   ::fcntl(file_.get(), F_SETFL, O_DIRECT);  // where the file system has it
 
   alignas(kBlockBytes) static uint8_t zeros[kCommitBytes];
-  const uint64_t size = bytes_for(messages_);
-  for (uint64_t at = 0; at < size; at += kCommitBytes) {
-    const ssize_t bytes = std::min(kCommitBytes, size - at);
+  file_bytes_ = bytes_for(messages_, ring_bytes);
+  for (uint64_t at = 0; at < file_bytes_; at += kCommitBytes) {
+    const ssize_t bytes = std::min(kCommitBytes, file_bytes_ - at);
     if (::pwrite(file_.get(), zeros, bytes, at) != bytes) return disk_error();
   }
   memory_ = BlockBuffer::huge();
@@ -63,28 +64,27 @@ bool FloorLog::add(size_t message, ByteSpan data) {
 Result<> FloorLog::commit() {
   const ssize_t bytes = whole_blocks(buffered_);
   std::memset(buffer_ + buffered_, 0, bytes - buffered_);
-  if (::pwrite(file_.get(), buffer_, bytes, end_) != bytes) return disk_error();
+  if (const ssize_t room = file_bytes_ - end_ % file_bytes_; room < bytes) end_ += room;
+  if (::pwrite(file_.get(), buffer_, bytes, end_ % file_bytes_) != bytes) return disk_error();
+  commits_.push_back({end_, std::exchange(buffered_, 0)});
   end_ += bytes;
-  commit_bytes_.push_back(std::exchange(buffered_, 0));
+  bytes_committed_ += bytes;
+  while (commits_.front().position + file_bytes_ < end_) commits_.pop_front();
   return {};
 }
 
 Result<FloorLog::Found> FloorLog::read_back() {
   Found found;
-  uint64_t at = 0;
-  for (size_t next = 0; next < commit_bytes_.size();) {
-    // As many commits as fit, in one read.
-    size_t last = next;
-    ssize_t bytes = 0;
-    while (last < commit_bytes_.size() &&
-           bytes + whole_blocks(commit_bytes_[last]) <= kCommitBytes) {
-      bytes += whole_blocks(commit_bytes_[last++]);
+  Commit buffered{};  // the part of the file that was read last, which holds many commits
+  for (const auto& [position, bytes] : commits_) {
+    if (position + bytes > buffered.position + buffered.bytes) {
+      const uint64_t offset = position % file_bytes_;
+      buffered = {position, std::min(kCommitBytes, file_bytes_ - offset)};
+      if (::pread(file_.get(), buffer_, buffered.bytes, offset) != ssize_t(buffered.bytes)) {
+        return disk_error();
+      }
     }
-    if (::pread(file_.get(), buffer_, bytes, at) != bytes) return disk_error();
-    at += bytes;
-    for (size_t offset = 0; next < last; offset += whole_blocks(commit_bytes_[next++])) {
-      check_commit({buffer_ + offset, commit_bytes_[next]}, found);
-    }
+    check_commit({buffer_ + (position - buffered.position), bytes}, found);
   }
   return found;
 }

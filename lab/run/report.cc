@@ -135,6 +135,7 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"catch_up", catch_ups(report.outages)},
                {"evidence", report.evidence},
                {"problems", report.problems}};
+  if (report.floor) json["floor"] = true;
   if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);
   if (report.stages) json["stages"] = breakdown_json(*report.stages);
   if (scenario.bursting) {
@@ -175,6 +176,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
   const auto line = [&](std::string_view label, const std::string& value) {
     text += fmt::format("{:<15}{}\n", label, value);
   };
+  if (report.floor) line("measured", "the floor, and not toruscast");
   line("messages",
        fmt::format("{} published, {} acknowledged", scenario.messages.size(), report.acknowledged));
   line("logs", fmt::format("{} checked: {} wrong, {} missing", report.logs_checked,

@@ -12,6 +12,7 @@ namespace toruscast::lab {
 // Everything in it is a sum, a maximum or a list, until it is printed.
 struct Report {
   std::vector<std::string> problems;  // none if every promise held
+  bool floor = false;                 // it is of the floor, and not of toruscast
 
   size_t nodes = 0;
   size_t acknowledged = 0;

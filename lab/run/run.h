@@ -21,4 +21,7 @@ Result<Report> run_scenario(const Scenario&, const Folder&, const RunOptions&);
 // The same traffic written to the same disk by a thread for each node, with no network.
 Result<Report> run_floor(const Scenario&, const Folder&, const RunOptions&);
 
+// When a floor leaves each node out of its figures. Its nodes have nothing to catch up on.
+Outages planned_outages(const Scenario&);
+
 }  // namespace toruscast::lab

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 
 LAB = None
@@ -34,6 +35,18 @@ at_s = 0.5
 for_s = 1.0
 links = [[0, 18]]
 """
+# About 10 MB for each node, so that its log wraps twice.
+MORE_THAN_THE_LOGS_HOLD = """
+shape = "3x3x3"
+controllers = [0, 13, 26]
+[traffic]
+per_s = 300
+mean_kb = 33
+duration_s = 1
+[log]
+retain_mib = 4
+segment_mib = 1
+"""
 HOSTS = 3  # each has one plane of nine nodes, and one controller
 
 
@@ -47,17 +60,17 @@ class Fleet(unittest.TestCase):
         self.scenario = self.root / "scenario.toml"
         self.running = {}
 
-    def begin(self, scenario):
+    def begin(self, scenario, *options):
         self.scenario.write_text(scenario)
         subprocess.run([LAB, "keys", self.scenario, "--out", self.root / "keys"], check=True)
         for place in range(HOSTS):
-            self.start(place)
+            self.start(place, *options)
 
-    def start(self, place):
+    def start(self, place, *options):
         host = subprocess.Popen(
             [LAB, "host", self.scenario, "--hosts", self.hosts, "--index", str(place),
              "--keys", self.root / "keys", "--dir", self.root / str(place),
-             "--summary", self.summary(place)], stderr=subprocess.PIPE, text=True)
+             "--summary", self.summary(place), *options], stderr=subprocess.PIPE, text=True)
         self.addCleanup(host.stderr.close)
         self.addCleanup(host.wait)
         self.addCleanup(host.kill)
@@ -134,6 +147,45 @@ class Fleet(unittest.TestCase):
         self.assertEqual(self.merge_altered(2, shorten_logs)["missing"], 2 * 9)
         self.assertIn("two_contents", self.merge_altered(2, shift_seqs)["wrong_by_kind"])
         self.assertIn("refused_but_delivered", self.merge_altered(2, see_another_attempt)["wrong_by_kind"])
+
+    def test_the_floor_carries_one_copy_to_every_log_and_is_not_merged_with_a_run(self):
+        self.begin(MORE_THAN_THE_LOGS_HOLD + LIAR_AND_CUT, "--floor")
+        self.finish()
+        report = self.merge()
+        self.assert_whole(report)
+        self.assertTrue(report["floor"])
+        self.assertEqual(report["acknowledged"], report["published"])
+        self.assertEqual(report["last_node_ms"]["messages"], report["published"])
+        self.assertIsNotNone(report["last_node_ms"]["max"])
+        self.assertAlmostEqual(report["wire_ratio"], 26 / 27, places=2)
+        self.assertGreater(report["cpu_cores"]["mean"], 0)
+
+        summary = json.loads(self.summary(1).read_text())
+        summary["report"]["floor"] = False
+        self.summary(1).write_text(json.dumps(summary))
+        mixed = subprocess.run([LAB, "merge", self.scenario, *map(self.summary, range(HOSTS))],
+                               capture_output=True, text=True)
+        self.assertIn("a floor and a run cannot be merged", mixed.stderr)
+
+    def pause_floor(self, place, drain_s):
+        """From before the load, which is more than the sockets to that machine can hold."""
+        self.begin(f"drain_s = {drain_s}" + MORE_THAN_THE_LOGS_HOLD.replace("300", "1000"), "--floor")
+        next(line for line in self.running[place].stderr if "relaying" in line)
+        self.running[place].send_signal(signal.SIGSTOP)
+
+    def test_the_floor_loses_nothing_to_full_sockets(self):
+        self.pause_floor(1, drain_s=60)
+        time.sleep(3.5)  # the countdown and the load
+        self.running[1].send_signal(signal.SIGCONT)
+        self.finish()
+        self.assert_whole(self.merge())
+
+    def test_the_floor_counts_what_a_machine_has_missed(self):
+        self.pause_floor(1, drain_s=1)
+        self.running[0].wait()
+        self.running[1].send_signal(signal.SIGCONT)
+        self.finish()
+        self.assertGreater(self.merge()["missing"], 0)
 
     def lose_and_rejoin(self, place, scenario, keep_disk):
         self.begin(scenario.format(seconds=8))
