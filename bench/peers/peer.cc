@@ -67,10 +67,9 @@ void tally_waits(const Peer& peer, const Scenario& scenario, RunTime ended, Repo
       std::ranges::sort(report.outages[node], {}, &Outage::from);
     }
   }
-  Waits waits(scenario.messages, report.nodes, report.outages, ended);
+  Waits waits(scenario.messages, report.outages, ended);
   for (NodeId node : all_nodes(scenario.shape)) waits.add(node, peer.arrivals(node));
-  report.waits = waits.per_message();
-  report.stalled_nodes = waits.stalled_nodes();
+  report.set_waits(waits);
 }
 
 // A message counts as acknowledged once some node has it on disk.

@@ -5,16 +5,19 @@ namespace {
 
 constexpr RunTime kStall = 1s;
 
+size_t divide_up(size_t count, size_t by) { return (count + by - 1) / by; }
+
 }  // namespace
 
-Waits::Waits(std::span<const Planned> messages, size_t cluster_nodes, Outages outages,
-             RunTime run_end)
+Waits::Waits(std::span<const Planned> messages, Outages outages, RunTime run_end)
     : messages_(messages),
       outages_(std::move(outages)),
       run_end_(run_end),
-      kept_(1 + cluster_nodes / 1000),
-      slowest_(messages.size() * kept_, kNobody),
-      excused_(messages.size()) {}
+      all_{.slowest = std::vector(messages.size(), kNoWait),
+           .excused = std::vector<bool>(messages.size())},
+      slowest_hosts_(messages.size()) {
+  all_.sample.stride = std::max<size_t>(divide_up(messages.size(), WaitSample::kMostMessages), 1);
+}
 
 const Outage* Waits::first_outage(NodeId node, Interval during) const {
   const auto outages = outages_.find(node);
@@ -26,6 +29,9 @@ const Outage* Waits::first_outage(NodeId node, Interval during) const {
 }
 
 void Waits::add(NodeId node, const Arrivals& arrivals, RunTime since) {
+  const size_t stride = all_.sample.stride;
+  std::vector<RunTime>& sampled = all_.sample.by_node[node];
+  sampled.assign(divide_up(messages_.size(), stride), kNoWait);
   bool stalled = false;
   for (size_t i = 0; i < messages_.size(); ++i) {
     if (messages_[i].due < since) continue;
@@ -35,46 +41,48 @@ void Waits::add(NodeId node, const Arrivals& arrivals, RunTime since) {
       waiting.until = own->from;  // a fault does not excuse the wait before it
     }
     if (first_outage(NodeId(messages_[i].source.value), waiting)) {
-      excused_[i] = true;
+      all_.excused[i] = true;
       continue;
     }
     stalled |= std::min(waiting.until, run_end_) - waiting.from > kStall;
-    keep(i, waiting.until == kNever ? kNever : waiting.until - waiting.from);
+    const RunTime wait = waiting.until == kNever ? kNever : waiting.until - waiting.from;
+    all_.slowest[i] = std::max(all_.slowest[i], wait);
+    if (i % stride == 0) sampled[i / stride] = wait;
+    if (wait > all_.longest.wait) all_.longest = {wait, node, i};
   }
-  stalled_nodes_ += stalled;
+  all_.stalled_nodes += stalled;
 }
 
-Result<> Waits::add(const Partial& partial) {
-  if (partial.slowest.size() != slowest_.size() || partial.excused.size() != excused_.size()) {
+Result<> Waits::add(const Partial& partial, uint32_t host) {
+  const size_t count = messages_.size();
+  const auto is_whole = [&](const auto& its) {
+    return its.second.size() == divide_up(count, all_.sample.stride);
+  };
+  if (partial.slowest.size() != count || partial.excused.size() != count ||
+      (partial.longest.wait != kNoWait && partial.longest.message >= count) ||
+      !std::ranges::all_of(partial.sample.by_node, is_whole)) {
     return fail("its waits are of other messages");
   }
-  for (size_t i = 0; i < slowest_.size(); ++i) keep(i / kept_, partial.slowest[i]);
-  for (size_t i = 0; i < excused_.size(); ++i) excused_[i] = excused_[i] || partial.excused[i];
-  stalled_nodes_ += partial.stalled_nodes;
-  return {};
-}
-
-void Waits::keep(size_t message, RunTime wait) {
-  for (RunTime& kept : std::span(slowest_).subspan(message * kept_, kept_)) {
-    if (wait > kept) std::swap(wait, kept);
+  for (size_t i = 0; i < count; ++i) {
+    if (partial.excused[i]) all_.excused[i] = true;
+    if (partial.slowest[i] == kNoWait || partial.slowest[i] < all_.slowest[i]) continue;
+    if (partial.slowest[i] > all_.slowest[i]) slowest_hosts_[i].clear();
+    all_.slowest[i] = partial.slowest[i];
+    slowest_hosts_[i].push_back(host);
   }
+  all_.sample.by_node.insert(partial.sample.by_node.begin(), partial.sample.by_node.end());
+  if (partial.longest.wait > all_.longest.wait) all_.longest = partial.longest;
+  all_.stalled_nodes += partial.stalled_nodes;
+  return {};
 }
 
 std::vector<Waits::Wait> Waits::per_message() const {
   std::vector<Wait> waits;
   for (size_t i = 0; i < messages_.size(); ++i) {
-    const RunTime last = slowest_[i * kept_];
-    const RunTime most = slowest_[(i + 1) * kept_ - 1];
-    if (!excused_[i] && last != kNobody) waits.push_back({i, last, most == kNobody ? last : most});
+    if (all_.excused[i] || all_.slowest[i] == kNoWait) continue;
+    waits.push_back({i, all_.slowest[i], slowest_hosts_[i]});
   }
   return waits;
-}
-
-Percentiles percentiles(std::vector<RunTime> times) {
-  if (times.empty()) return {kNever, kNever, kNever};
-  std::ranges::sort(times);
-  const auto rank = [&](size_t percent) { return times[(times.size() * percent + 99) / 100 - 1]; };
-  return {rank(50), rank(99), rank(100)};
 }
 
 }  // namespace toruscast::lab

@@ -1,8 +1,13 @@
 #include "lab/cli/scenario_command.h"
 #include "lab/fleet/merger.h"
+#include "lab/host/parallel.h"
 
 namespace toruscast::lab {
 namespace {
+
+// Summaries are read this many at a time, which bounds the memory. They are added in the order
+// given, so that a disagreement is always charged to the same host.
+constexpr size_t kBatch = 16;
 
 struct Options {
   ScenarioOptions scenario;
@@ -13,15 +18,23 @@ struct Options {
 Result<> merge(const Options& options) {
   const Result<Scenario> scenario = options.scenario.load();
   TRY(scenario);
-  Merger merger(*scenario);
-  for (const std::string& file : options.summaries) {
-    const Result<Summary> summary = load_summary(file, *scenario);
-    TRY(summary);
-    if (const Result<> added = merger.add(*summary); !added) {
-      return fail("{}: {}", file, added.error());
+  const RunTime from = from_seconds(options.scenario.from_s);
+  Merger merger(*scenario, from);
+  for (std::span files(options.summaries); !files.empty();) {
+    std::vector<Summary> batch(std::min(files.size(), kBatch));
+    TRY(in_parallel(batch.size(), [&](size_t i) {
+      return load_summary(files[i], *scenario).map([&](Summary read) {
+        batch[i] = std::move(read);
+      });
+    }));
+    for (size_t i = 0; i < batch.size(); ++i) {
+      if (const Result<> added = merger.add(batch[i]); !added) {
+        return fail("{}: {}", files[i], added.error());
+      }
     }
+    files = files.subspan(batch.size());
   }
-  return options.report.give(merger.finish(), *scenario, from_seconds(options.scenario.from_s));
+  return options.report.give(merger.finish(), *scenario, from);
 }
 
 }  // namespace

@@ -27,8 +27,7 @@ class FloorRun {
     play();
     TRY(in_parallel(ids_.size(), [&](size_t i) { return nodes_.at(ids_[i]).stop(); }));
     options_.say(fmt::format("reading {} logs back", ids_.size()));
-    Waits waits(scenario_.messages, scenario_.shape.nodes(), planned_outages(scenario_),
-                clock_.now());
+    Waits waits(scenario_.messages, planned_outages(scenario_), clock_.now());
     for (const auto& [id, node] : nodes_) {
       waits.add(id, node.arrivals());
       account_for(id, node);

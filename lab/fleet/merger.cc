@@ -7,21 +7,17 @@ namespace toruscast::lab {
 namespace {
 
 template <class T>
-void append(std::vector<T>& all, const std::vector<T>& more) {
-  all.insert(all.end(), more.begin(), more.end());
-}
-
-template <class T>
 void raise(T& most, T other) {
   most = std::max(most, other);
 }
 
 }  // namespace
 
-Merger::Merger(const Scenario& scenario)
+Merger::Merger(const Scenario& scenario, RunTime from)
     : scenario_(scenario),
+      from_(from),
       ledger_(scenario.messages),
-      waits_(scenario.messages, scenario.shape.nodes(), {}, kNever),
+      waits_(scenario.messages, {}, kNever),
       report_{.nodes = scenario.shape.nodes()} {
   for (size_t i = 0; i < scenario.messages.size(); ++i) ledger_.disown(i);
 }
@@ -41,12 +37,37 @@ Result<> Merger::add(const Summary& summary) {
     ledger_.absorb(i, summary.records[i], summary.first_node);
   }
   add_report(summary.report, summary.place);
-  return waits_.add(summary.waits);
+  TRY(waits_.add(summary.waits, summary.place));
+  for (const auto& [node, waits] : summary.waits.sample.by_node)
+    report_.host_of[node] = summary.place;
+  report_.hosts[summary.place].figures.merge(figures_of_nodes(summary));
+  return {};
+}
+
+std::map<std::string, double> Merger::figures_of_nodes(const Summary& summary) const {
+  const Report& part = summary.report;
+  std::map<std::string, double> figures = {{"node_rss_mib", double(part.max_rss_bytes) / MiB}};
+  for (const auto& [node, cores] : part.cpu_cores) {
+    figures["node_cores"] += cores / part.cpu_cores.size();
+  }
+  if (part.payload_bytes > 0) figures["wire_ratio"] = double(part.link_bytes) / part.payload_bytes;
+
+  std::vector<RunTime> times;
+  for (size_t i = 0; i < scenario_.messages.size(); ++i) {
+    const RunTime wait = summary.waits.slowest[i];
+    const bool counts = wait != kNoWait && !summary.waits.excused[i];
+    if (counts && scenario_.messages[i].due >= from_) times.push_back(wait);
+  }
+  if (times.empty()) return figures;
+  const auto ms = [](RunTime time) { return time == kNever ? INFINITY : time.count() / 1e3; };
+  const auto [p50, p99, max] = percentiles(std::move(times));
+  figures.insert({{"wait_p50_ms", ms(p50)}, {"wait_p99_ms", ms(p99)}, {"wait_max_ms", ms(max)}});
+  return figures;
 }
 
 void Merger::add_report(const Report& part, size_t place) {
-  append(report_.problems, part.problems);
-  append(report_.cpu_cores, part.cpu_cores);
+  report_.problems.insert(report_.problems.end(), part.problems.begin(), part.problems.end());
+  report_.cpu_cores.insert(part.cpu_cores.begin(), part.cpu_cores.end());
   ledger_.add_charges(part.wrong);
   report_.logs_checked += part.logs_checked;
   report_.link_bytes += part.link_bytes;
@@ -87,7 +108,7 @@ Report Merger::finish() {
   report_.missing = count_missing(health);
   report_.distinct_logs = report_.endings.size();
   judge(scenario_, ledger_, health, waits_, report_);
-  return report_;
+  return std::move(report_);
 }
 
 }  // namespace toruscast::lab

@@ -9,18 +9,21 @@ namespace toruscast::lab {
 
 class Merger {
  public:
-  explicit Merger(const Scenario& scenario);
+  // Each host's own latency is of the messages due from `from` on.
+  Merger(const Scenario& scenario, RunTime from);
 
   // In any order.
   Result<> add(const Summary& summary);
-  // A machine without a summary is a problem in the report.
+  // Call it once. A machine without a summary is a problem in the report.
   Report finish();
 
  private:
   void add_report(const Report& part, size_t place);
+  std::map<std::string, double> figures_of_nodes(const Summary& summary) const;
   uint64_t count_missing(const Health& health) const;
 
   const Scenario& scenario_;
+  RunTime from_;
   std::string run_;
   std::set<size_t> places_;
   Ledger ledger_;

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lab/fleet/wait_codec.h"
 #include "wire/hash.h"
 
 namespace toruscast::lab {
@@ -9,9 +10,6 @@ namespace {
 
 using Json = nlohmann::json;
 using Record = Ledger::Record;
-
-constexpr RunTime kWaitUnit = 100us;
-constexpr int64_t kNeverCode = -1, kNobodyCode = -2;
 
 std::vector<size_t> messages_by_source(const Scenario& scenario) {
   std::vector<size_t> order(scenario.messages.size());
@@ -27,10 +25,10 @@ Record following(Record record) {
 
 // A source's messages mostly share one fate and take one seq after another, so a million records
 // make a few runs: [length, the first's seq, attempt, owned, acknowledged].
-Json pack_records(const std::vector<Record>& records, const Scenario& scenario) {
+Json pack_records(const std::vector<Record>& records, const std::vector<size_t>& order) {
   std::vector<std::pair<size_t, Record>> runs;
   Record expected;
-  for (size_t message : messages_by_source(scenario)) {
+  for (size_t message : order) {
     if (runs.empty() || records[message] != expected) runs.emplace_back(0, records[message]);
     ++runs.back().first;
     expected = following(records[message]);
@@ -42,8 +40,7 @@ Json pack_records(const std::vector<Record>& records, const Scenario& scenario) 
   return json;
 }
 
-std::vector<Record> unpack_records(const Json& runs, const Scenario& scenario) {
-  const std::vector<size_t> order = messages_by_source(scenario);
+std::vector<Record> unpack_records(const Json& runs, const std::vector<size_t>& order) {
   std::vector<Record> records(order.size());
   size_t next = 0;
   for (const Json& run : runs) {
@@ -55,29 +52,52 @@ std::vector<Record> unpack_records(const Json& runs, const Scenario& scenario) {
   return records;
 }
 
-Json pack_waits(const Waits::Partial& waits) {
-  std::vector<int64_t> slowest;
-  for (RunTime wait : waits.slowest) {
-    slowest.push_back(wait == kNever           ? kNeverCode
-                      : wait == Waits::kNobody ? kNobodyCode
-                                               : (wait + kWaitUnit - 1us) / kWaitUnit);
+// Neighbouring values are alike if the slowest waits go source by source, and the sample goes
+// message by message.
+Json pack_waits(const Waits::Partial& waits, const std::vector<size_t>& order) {
+  std::vector<RunTime> slowest, sample;
+  for (size_t message : order) slowest.push_back(waits.slowest[message]);
+  std::vector<uint32_t> nodes;
+  for (const auto& [node, its_waits] : waits.sample.by_node) nodes.push_back(node.value);
+  for (size_t i = 0; i * waits.sample.stride < order.size(); ++i) {
+    for (const auto& [node, its_waits] : waits.sample.by_node) sample.push_back(its_waits[i]);
   }
-  std::vector<size_t> excused;
-  for (size_t i = 0; i < waits.excused.size(); ++i) {
-    if (waits.excused[i]) excused.push_back(i);
+  std::vector<std::pair<size_t, size_t>> excused_ranges;  // of places in `order`
+  for (size_t i = 0; i < order.size(); ++i) {
+    if (!waits.excused[order[i]]) continue;
+    if (excused_ranges.empty() || excused_ranges.back().second != i)
+      excused_ranges.emplace_back(i, i);
+    ++excused_ranges.back().second;
   }
-  return {{"slowest", slowest}, {"excused", excused}, {"stalled_nodes", waits.stalled_nodes}};
+  const Waits::Longest& longest = waits.longest;
+  return {{"slowest", encode_waits(slowest)},
+          {"nodes", nodes},
+          {"sample", encode_waits(sample)},
+          {"excused", excused_ranges},
+          {"longest", {longest.wait.count(), longest.node.value, longest.message}},
+          {"stalled_nodes", waits.stalled_nodes}};
 }
 
-Waits::Partial unpack_waits(const Json& json, size_t messages) {
-  Waits::Partial waits{.excused = std::vector<bool>(messages),
+Result<Waits::Partial> unpack_waits(const Json& json, const std::vector<size_t>& order) {
+  const auto slowest = decode_waits(json.at("slowest").get<std::string>());
+  const auto sample = decode_waits(json.at("sample").get<std::string>());
+  TRY(slowest);
+  TRY(sample);
+  const Json& longest = json.at("longest");
+  Waits::Partial waits{.slowest = std::vector<RunTime>(order.size()),
+                       .excused = std::vector<bool>(order.size()),
+                       .longest = {RunTime(longest.at(0).get<int64_t>()),
+                                   NodeId(longest.at(1).get<uint32_t>()), longest.at(2)},
                        .stalled_nodes = json.at("stalled_nodes")};
-  for (int64_t code : json.at("slowest")) {
-    waits.slowest.push_back(code == kNeverCode    ? kNever
-                            : code == kNobodyCode ? Waits::kNobody
-                                                  : code * kWaitUnit);
+  for (size_t i = 0; i < order.size(); ++i) waits.slowest[order[i]] = slowest->at(i);
+  const std::vector<uint32_t> nodes = json.at("nodes");
+  for (size_t place = 0; place < nodes.size(); ++place) {
+    std::vector<RunTime>& its_waits = waits.sample.by_node[NodeId(nodes[place])];
+    for (size_t i = place; i < sample->size(); i += nodes.size()) its_waits.push_back((*sample)[i]);
   }
-  for (size_t message : json.at("excused")) waits.excused.at(message) = true;
+  for (const Json& range : json.at("excused")) {
+    for (size_t i = range.at(0), end = range.at(1); i < end; ++i) waits.excused[order.at(i)] = true;
+  }
   return waits;
 }
 
@@ -88,7 +108,6 @@ void each_plain_field(auto& report, auto visit) {
   visit("wrong", report.wrong.counts);
   visit("wrong_examples", report.wrong.examples);
   visit("logs_checked", report.logs_checked);
-  visit("cpu_cores", report.cpu_cores);
   visit("max_rss_bytes", report.max_rss_bytes);
   visit("max_pss_bytes", report.max_pss_bytes);
   visit("idle_pss_bytes", report.idle_pss_bytes);
@@ -98,14 +117,18 @@ void each_plain_field(auto& report, auto visit) {
   visit("evidence", report.evidence);
   visit("use", report.hosts.at(0).figures);
   visit("node_rss_mib", report.hosts.at(0).rss_mib);
+  visit("processor", report.hosts.at(0).processor);
 }
 
 Json pack_report(const Report& report) {
   Json json = {{"bring_up_us", report.bring_up.count()},
                {"drain_us", report.drain.count()},
+               {"cpu_cores", Json::array()},
                {"endings", Json::array()},
                {"outages", Json::array()}};
   each_plain_field(report, [&](const char* name, const auto& field) { json[name] = field; });
+  for (const auto& [node, cores] : report.cpu_cores)
+    json["cpu_cores"].push_back({node.value, cores});
   for (const auto& [heads, logs] : report.endings) {
     Json seqs = Json::array();
     for (const auto& [source, seq] : heads) seqs.push_back({source.value, seq.value});
@@ -126,6 +149,9 @@ Report unpack_report(const Json& json) {
                 .drain = time(json.at("drain_us")),
                 .hosts = {HostUse()}};
   each_plain_field(report, [&](const char* name, auto& field) { json.at(name).get_to(field); });
+  for (const Json& cores : json.at("cpu_cores")) {
+    report.cpu_cores[NodeId(cores.at(0).get<uint32_t>())] = cores.at(1);
+  }
   for (const Json& ending : json.at("endings")) {
     Heads heads;
     for (const Json& head : ending.at("heads")) {
@@ -155,14 +181,15 @@ std::string traffic_digest(const Scenario& scenario) {
 }
 
 Result<> save_summary(const Summary& summary, const Scenario& scenario, const Path& file) {
+  const std::vector<size_t> order = messages_by_source(scenario);
   const Json json = {{"run", summary.run},
                      {"traffic", summary.traffic},
                      {"place", summary.place},
                      {"hosts", summary.hosts},
                      {"first_node", summary.first_node.value},
                      {"report", pack_report(summary.report)},
-                     {"waits", pack_waits(summary.waits)},
-                     {"records", pack_records(summary.records, scenario)}};
+                     {"waits", pack_waits(summary.waits, order)},
+                     {"records", pack_records(summary.records, order)}};
   return replace_file(file, json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
 }
 
@@ -175,14 +202,17 @@ Result<Summary> load_summary(const Path& file, const Scenario& scenario) {
       return fail("{} is of other traffic; give `merge` the scenario and options that `host` had",
                   file.string());
     }
+    const std::vector<size_t> order = messages_by_source(scenario);
+    Result<Waits::Partial> waits = unpack_waits(json.at("waits"), order);
+    if (!waits) return fail("{} is not a summary: {}", file.string(), waits.error());
     return Summary{json.at("run"),
                    json.at("traffic"),
                    json.at("place"),
                    json.at("hosts"),
                    NodeId(json.at("first_node").get<uint32_t>()),
                    unpack_report(json.at("report")),
-                   unpack_waits(json.at("waits"), scenario.messages.size()),
-                   unpack_records(json.at("records"), scenario)};
+                   std::move(*waits),
+                   unpack_records(json.at("records"), order)};
   } catch (const std::exception& error) {
     return fail("{} is not a summary: {}", file.string(), error.what());
   }

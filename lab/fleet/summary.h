@@ -20,7 +20,7 @@ struct Summary {
 // Tells scenarios apart whose shape, messages or faults differ.
 std::string traffic_digest(const Scenario&);
 
-// As JSON. Waits are rounded up to 0.1 ms.
+// As JSON. Waits are rounded up as encode_waits() says.
 Result<> save_summary(const Summary&, const Scenario&, const Path& file);
 Result<Summary> load_summary(const Path& file, const Scenario&);
 

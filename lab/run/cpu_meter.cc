@@ -29,13 +29,7 @@ CpuMeter::CpuMeter(const Scenario& scenario, const std::vector<NodeId>& nodes, R
   });
 }
 
-std::vector<double> CpuMeter::cores() {
-  std::vector<double> all;
-  for (const auto& [node, cores] : cores_by_node()) all.push_back(cores);
-  return all;
-}
-
-const std::map<NodeId, double>& CpuMeter::cores_by_node() {
+const std::map<NodeId, double>& CpuMeter::cores() {
   if (thread_.joinable()) thread_.join();
   return cores_;
 }

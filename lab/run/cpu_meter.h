@@ -19,8 +19,7 @@ class CpuMeter {
            Reader);
 
   // Waits for the end of the load.
-  std::vector<double> cores();
-  const std::map<NodeId, double>& cores_by_node();
+  const std::map<NodeId, double>& cores();
 
  private:
   std::map<NodeId, double> cores_;

@@ -82,10 +82,9 @@ void play(const Scenario& scenario, const RunOptions& options, std::deque<Writer
   report.max_rss_bytes = peak_rss_bytes(::getpid()) / writers.size();
   report.max_pss_bytes = pss_bytes(::getpid()) / writers.size();
 
-  Waits waits(scenario.messages, writers.size(), planned_outages(scenario), clock.now());
+  Waits waits(scenario.messages, planned_outages(scenario), clock.now());
   for (const Writer& writer : writers) waits.add(writer.node, writer.arrivals);
-  report.waits = waits.per_message();
-  report.stalled_nodes = waits.stalled_nodes();
+  report.set_waits(waits);
 }
 
 Result<> check(const Scenario& scenario, std::deque<Writer>& writers, Report& report) {

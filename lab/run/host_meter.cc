@@ -26,12 +26,24 @@ std::vector<double> numbers_in(const std::string& line) {
   return numbers;
 }
 
+// The rest of the line after the first `label` in the file.
+std::optional<std::string> text_after(std::string_view label, const Path& file) {
+  const std::string text = read_file(file).value_or("");
+  const size_t found = text.find(label);
+  if (found == text.npos) return std::nullopt;
+  const size_t from = found + label.size();
+  return text.substr(from, text.find('\n', from) - from);
+}
+
 // Idle time is exact on a tickless kernel, while the busy columns are sampled.
 void read_processors(Counters& counters) {
   const auto ticks = numbers_in(read_file("/proc/stat").value_or("cpu").substr(3));
   counters["idle_s"] = (ticks[3] + ticks[4]) / ::sysconf(_SC_CLK_TCK);
   counters["stolen_s"] = ticks[7] / ::sysconf(_SC_CLK_TCK);
   counters["lab_s"] = to_seconds(cpu_time(::getpid()).value_or(0s));
+  if (const auto micros = text_after("total=", "/proc/pressure/cpu")) {
+    counters["pressure_s"] = numbers_in(*micros)[0] / 1e6;
+  }
 }
 
 void read_network(Counters& counters) {
@@ -43,7 +55,9 @@ void read_network(Counters& counters) {
   for (std::string line; std::getline(lines, line);) {
     const size_t colon = line.find(':');
     if (colon == line.npos || line.substr(0, colon).ends_with(" lo")) continue;
-    counters["sent " + line.substr(0, colon)] = numbers_in(line.substr(colon + 1))[8];
+    const std::vector<double> columns = numbers_in(line.substr(colon + 1));
+    counters["received " + line.substr(0, colon)] = columns[0];
+    counters["sent " + line.substr(0, colon)] = columns[8];
   }
 }
 
@@ -83,26 +97,35 @@ Counters read_counters(const Path& disk) {
 
 std::map<std::string, double> figures_between(Counters first, Counters last, double seconds) {
   const auto rate = [&](const std::string& name) { return (last[name] - first[name]) / seconds; };
-  double sent = 0;  // of the busiest interface, because a tunnel's bytes pass through two
-  for (const auto& [name, total] : last) {
-    if (name.starts_with("sent ")) sent = std::max(sent, rate(name));
-  }
+  // Not the sum of the interfaces, because a tunnel's bytes pass through two.
+  const auto busiest = [&](std::string_view direction) {
+    double most = 0;
+    for (const auto& [name, total] : last) {
+      if (name.starts_with(direction)) most = std::max(most, rate(name));
+    }
+    return most;
+  };
   const double cores = ::sysconf(_SC_NPROCESSORS_ONLN);
-  return {{"cores", cores},
-          {"busy_cores", cores - rate("idle_s")},
-          {"stolen_cores", rate("stolen_s")},
-          {"lab_cores", rate("lab_s")},
-          {"sent_mb_s", sent / 1e6},
-          {"tcp_resent_s", rate("resent")},
-          {"disk_mb_s", rate("written") / 1e6},
-          {"disk_writes_s", rate("writes")},
-          {"disk_write_ms", rate("writing_ms") / std::max(rate("writes"), 1.0)}};
+  std::map<std::string, double> figures = {
+      {"cores", cores},
+      {"busy_cores", cores - rate("idle_s")},
+      {"stolen_cores", rate("stolen_s")},
+      {"lab_cores", rate("lab_s")},
+      {"sent_mb_s", busiest("sent ") / 1e6},
+      {"received_mb_s", busiest("received ") / 1e6},
+      {"tcp_resent_s", rate("resent")},
+      {"disk_mb_s", rate("written") / 1e6},
+      {"disk_writes_s", rate("writes")},
+      {"disk_write_ms", rate("writing_ms") / std::max(rate("writes"), 1.0)}};
+  if (last.contains("pressure_s")) figures["cpu_pressure"] = rate("pressure_s");
+  return figures;
 }
 
 }  // namespace
 
 HostMeter::HostMeter(Interval window, const RunClock& clock, Path disk,
                      std::function<uint64_t()> node_rss_bytes) {
+  use_.processor = text_after("model name\t: ", "/proc/cpuinfo").value_or("");
   thread_ = std::jthread([=, this, &clock](std::stop_token stop) {
     if (window.from >= window.until || !clock.sleep_until(window.from, stop)) return;
     const RunTime began = clock.now();

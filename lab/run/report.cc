@@ -2,68 +2,43 @@
 
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <set>
+
+#include "lab/run/latency_report.h"
 
 namespace toruscast::lab {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Wait = Waits::Wait;
+
+// The text names no more catch-ups, or hosts of the tail, than this.
+constexpr size_t kMostShown = 8;
 
 double rounded(double value) { return std::round(value * 1e4) / 1e4; }
-Json milliseconds(RunTime time) { return time == kNever ? Json() : Json(time.count() / 1e3); }
 
-Json figures_of(std::vector<RunTime> times) {
-  const size_t count = times.size();
-  const auto [p50, p99, max] = percentiles(std::move(times));
-  return {{"p50", milliseconds(p50)},
-          {"p99", milliseconds(p99)},
-          {"max", milliseconds(max)},
-          {"messages", count}};
+Json mean_and_max(const std::vector<double>& values) {
+  if (values.empty()) return {{"mean", nullptr}, {"max", nullptr}};
+  return {{"mean", rounded(std::reduce(values.begin(), values.end()) / values.size())},
+          {"max", rounded(std::ranges::max(values))}};
 }
 
-Json latency(const Report& report, const Scenario& scenario, RunTime from, RunTime Wait::*figure,
-             std::optional<Source> except = {}) {
-  std::vector<RunTime> times;
-  for (const Wait& wait : report.waits) {
-    const Planned& message = scenario.messages[wait.message];
-    if (message.due >= from && message.source != except) times.push_back(wait.*figure);
+Json cpu(const Report& report, const Scenario& scenario) {
+  std::vector<double> all, controllers, others;
+  for (const auto& [node, cores] : report.cpu_cores) {
+    all.push_back(cores);
+    (std::ranges::count(scenario.controllers, node) > 0 ? controllers : others).push_back(cores);
   }
-  return figures_of(std::move(times));
+  Json json = mean_and_max(all);
+  json.update({{"controllers", mean_and_max(controllers)}, {"others", mean_and_max(others)}});
+  return json;
 }
 
-// The phase in which the message was due, unless a fault began while it was on its way. Otherwise
-// the first victims of a fault would count as calm.
-size_t phase_of(const std::vector<Phase>& phases, RunTime due, RunTime wait) {
-  size_t found = 0;
-  for (size_t i = 0; i < phases.size() && phases[i].during.from - due <= wait; ++i) {
-    if (phases[i].during.from <= due) found = i;
-    if (phases[i].during.from > due && phases[i].fault_begins) return i;
-  }
-  return found;
+RunTime time_to_catch_up(const Outage& outage) {
+  return outage.caught_up == kNever ? kNever : std::max(outage.caught_up - outage.fault_ended, 1us);
 }
 
-Json latency_by_phase(const Report& report, const Scenario& scenario, RunTime from) {
-  const std::vector<Phase> phases = scenario.phases();
-  std::map<size_t, std::vector<RunTime>> times;
-  for (const Wait& wait : report.waits) {
-    const RunTime due = scenario.messages[wait.message].due;
-    if (due >= from) times[phase_of(phases, due, wait.last_node)].push_back(wait.last_node);
-  }
-  Json list = Json::array();
-  for (size_t i = 0; i < phases.size(); ++i) {
-    if (phases[i].during.until <= from) continue;
-    list.push_back({{"what", phases[i].what},
-                    {"from_s", to_seconds(std::max(phases[i].during.from, from))},
-                    {"until_s", to_seconds(phases[i].during.until)}});
-    list.back().update(figures_of(std::move(times[i])));
-  }
-  return list;
-}
-
-Json cpu(const std::vector<double>& cores) {
-  if (cores.empty()) return {{"mean", nullptr}, {"max", nullptr}};
-  return {{"mean", rounded(std::reduce(cores.begin(), cores.end()) / cores.size())},
-          {"max", rounded(std::ranges::max(cores))}};
+double rate_of_catching_up(const Outage& outage) {
+  return std::round(outage.messages_caught_up / to_seconds(time_to_catch_up(outage)));
 }
 
 Json catch_ups(const Outages& outages) {
@@ -71,34 +46,69 @@ Json catch_ups(const Outages& outages) {
   for (const auto& [node, its_outages] : outages) {
     for (const Outage& outage : its_outages) {
       if (outage.fault_ended == kNever) continue;
-      const bool done = outage.caught_up != kNever;
-      const RunTime took = done ? std::max(outage.caught_up - outage.fault_ended, 1us) : kNever;
-      list.push_back(
-          {{"node", node.value},
-           {"fault_ended_s", to_seconds(outage.fault_ended)},
-           {"ms", milliseconds(took)},
-           {"messages", outage.messages_caught_up},
-           {"per_s", done ? std::round(outage.messages_caught_up / to_seconds(took)) : 0}});
+      list.push_back({{"node", node.value},
+                      {"fault_ended_s", to_seconds(outage.fault_ended)},
+                      {"ms", milliseconds(time_to_catch_up(outage))},
+                      {"messages", outage.messages_caught_up},
+                      {"per_s", rate_of_catching_up(outage)}});
     }
   }
   return list;
 }
 
-// For each figure, its mean and its largest value among the hosts, and which host that is.
-Json hosts(const std::vector<HostUse>& uses) {
-  Json json = {{"count", uses.size()}};
-  std::map<std::string, double> named;
-  for (const HostUse& use : uses) named.insert(use.figures.begin(), use.figures.end());
-  for (const auto& [name, unused] : named) {
-    double sum = 0, max = 0;
-    size_t busiest = 0;
-    for (const HostUse& use : uses) {
-      const double figure = use.figures.contains(name) ? use.figures.at(name) : 0;
-      sum += figure;
-      if (figure > max) std::tie(max, busiest) = std::pair(figure, &use - uses.data());
+// Faults that end within a second of the first of them make one group, as a machine's nodes do.
+Json catch_up_groups(const Report& report) {
+  std::multimap<RunTime, std::pair<NodeId, Outage>> ended;
+  for (const auto& [node, outages] : report.outages) {
+    for (const Outage& outage : outages) {
+      if (outage.fault_ended != kNever) ended.emplace(outage.fault_ended, std::pair(node, outage));
     }
-    json[name] = {{"mean", rounded(sum / uses.size())}, {"max", rounded(max)}, {"host", busiest}};
   }
+  Json list = Json::array();
+  for (auto next = ended.begin(); next != ended.end();) {
+    const RunTime first = next->first;
+    std::set<uint32_t> hosts;
+    std::vector<RunTime> times;
+    std::vector<double> rates;
+    for (; next != ended.end() && next->first < first + 1s; ++next) {
+      const auto& [node, outage] = next->second;
+      if (report.host_of.contains(node)) hosts.insert(report.host_of.at(node));
+      times.push_back(time_to_catch_up(outage));
+      rates.push_back(rate_of_catching_up(outage));
+    }
+    std::ranges::sort(rates);
+    const Percentiles took = percentiles(times);
+    list.push_back({{"fault_ended_s", to_seconds(first)},
+                    {"nodes", times.size()},
+                    {"hosts", hosts},
+                    {"never", std::ranges::count(times, kNever)},
+                    {"ms", {{"p50", milliseconds(took.p50)}, {"max", milliseconds(took.max)}}},
+                    {"per_s", {{"min", rates.front()}, {"p50", rates[(rates.size() - 1) / 2]}}}});
+  }
+  return list;
+}
+
+// Its mean and its largest value among the hosts that have it, which host that is, and every value.
+Json host_figure(const std::vector<HostUse>& uses, const std::string& name) {
+  std::vector<double> values, by_host;
+  for (const HostUse& use : uses) {
+    if (use.figures.contains(name)) values.push_back(use.figures.at(name));
+    by_host.push_back(use.figures.contains(name) ? rounded(values.back()) : NAN);
+  }
+  Json json = mean_and_max(values);
+  json["host"] = std::ranges::find(by_host, json["max"].get<double>()) - by_host.begin();
+  json["by_host"] = by_host;
+  return json;
+}
+
+Json hosts(const std::vector<HostUse>& uses) {
+  Json json = {{"count", uses.size()}, {"processors", Json::object()}};
+  std::map<std::string, double> named;
+  for (const HostUse& use : uses) {
+    named.insert(use.figures.begin(), use.figures.end());
+    if (!use.processor.empty()) json["processors"][use.processor].push_back(&use - uses.data());
+  }
+  for (const auto& [name, unused] : named) json[name] = host_figure(uses, name);
   std::vector<double> rss;
   for (const HostUse& use : uses) {
     rss.resize(std::max(rss.size(), use.rss_mib.size()));
@@ -110,19 +120,18 @@ Json hosts(const std::vector<HostUse>& uses) {
 }
 
 Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
+  const Json latency = latency_json(report, scenario, from);
   Json json = {{"ok", report.ok()},
                {"published", scenario.messages.size()},
                {"acknowledged", report.acknowledged},
                {"wrong", report.wrong.total()},
                {"missing", report.missing},
                {"stalled_nodes", report.stalled_nodes},
-               {"last_node_ms", latency(report, scenario, from, &Wait::last_node)},
-               {"cpu_cores", cpu(report.cpu_cores)},
+               {"last_node_ms", latency["last_node_ms"]},
+               {"cpu_cores", cpu(report, scenario)},
                {"rss_mib", {{"max", rounded(double(report.max_rss_bytes) / MiB)}}},
                {"wire_ratio", rounded(double(report.link_bytes) / report.payload_bytes)},
                {"log_ratio", rounded(double(report.log_bytes) / report.payload_bytes)},
-               {"most_nodes_ms", latency(report, scenario, from, &Wait::most_nodes)},
-               {"phases", latency_by_phase(report, scenario, from)},
                {"pss_mib",
                 {{"max", rounded(double(report.max_pss_bytes) / MiB)},
                  {"idle", rounded(double(report.idle_pss_bytes) / MiB)}}},
@@ -133,15 +142,13 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"bring_up_s", to_seconds(report.bring_up)},
                {"drain_s", to_seconds(report.drain)},
                {"catch_up", catch_ups(report.outages)},
+               {"catch_up_groups", catch_up_groups(report)},
                {"evidence", report.evidence},
                {"problems", report.problems}};
   if (report.floor) json["floor"] = true;
+  json.update(latency);
   if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);
   if (report.stages) json["stages"] = breakdown_json(*report.stages);
-  if (scenario.bursting) {
-    json["others_last_node_ms"] =
-        latency(report, scenario, from, &Wait::last_node, scenario.bursting);
-  }
   for (size_t kind = 0; kind < kWrongNames.size(); ++kind) {
     if (const uint64_t count = report.wrong.counts[kind])
       json["wrong_by_kind"][kWrongNames[kind]] = count;
@@ -164,7 +171,65 @@ std::string show_latency(const Json& figures) {
                      show_ms(figures["max"]));
 }
 
+std::string labelled(std::string_view label, const std::string& value) {
+  return fmt::format("{:<15}{}\n", label, value);
+}
+
+std::string hosts_text(const Json& json) {
+  std::string text;
+  for (const auto& [key, label] :
+       {std::pair("last", "tail ends on"), {"began", "tail begins on"}}) {
+    std::vector<std::string> named;
+    for (const Json& each : json["tail"][key]["hosts"]) {
+      if (named.size() == kMostShown) break;
+      named.push_back(
+          fmt::format("{} ({:.0f}%)", show(each["host"]), 100 * each["share"].get<double>()));
+    }
+    if (!named.empty()) text += labelled(label, fmt::format("host {}", fmt::join(named, ", ")));
+  }
+  for (const auto& [model, hosts] : json["hosts"]["processors"].items()) {
+    text += labelled("processors", fmt::format("{} on {} hosts", model, hosts.size()));
+  }
+  for (const auto& [name, figure] : json["hosts"].items()) {
+    if (!figure.contains("by_host")) continue;
+    text +=
+        labelled("a host", fmt::format("{} {} (at most {}, on host {})", name, show(figure["mean"]),
+                                       show(figure["max"]), show(figure["host"])));
+  }
+  return text;
+}
+
+std::string catch_up_text(const Json& json) {
+  std::string text;
+  if (json["catch_up"].size() <= kMostShown) {
+    for (const Json& each : json["catch_up"]) {
+      text += labelled("caught up", fmt::format("node {}: {} messages, {}", show(each["node"]),
+                                                show(each["messages"]), show_ms(each["ms"])));
+    }
+    return text;
+  }
+  const Json& groups = json["catch_up_groups"];
+  for (size_t i = 0; i < std::min(groups.size(), kMostShown); ++i) {
+    const Json& group = groups[i];
+    text += labelled(
+        "caught up",
+        fmt::format("{} nodes from {} s: p50 {}, max {}, at least {:.0f} msg/s",
+                    show(group["nodes"]), show(group["fault_ended_s"]), show_ms(group["ms"]["p50"]),
+                    show_ms(group["ms"]["max"]), group["per_s"]["min"].get<double>()));
+  }
+  if (groups.size() <= kMostShown) return text;
+  return text + labelled("caught up", fmt::format("{} more groups; --json has them all",
+                                                  groups.size() - kMostShown));
+}
+
 }  // namespace
+
+void Report::set_waits(const Waits& all) {
+  waits = all.per_message();
+  sample = all.partial().sample;
+  longest_wait = all.partial().longest;
+  stalled_nodes = all.partial().stalled_nodes;
+}
 
 std::string to_json(const Report& report, const Scenario& scenario, RunTime from) {
   return build_json(report, scenario, from).dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -174,7 +239,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
   const Json json = build_json(report, scenario, from);
   std::string text;
   const auto line = [&](std::string_view label, const std::string& value) {
-    text += fmt::format("{:<15}{}\n", label, value);
+    text += labelled(label, value);
   };
   if (report.floor) line("measured", "the floor, and not toruscast");
   line("messages",
@@ -189,23 +254,19 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
         fmt::format("{}: {} ({} messages)", phase["what"].get<std::string>(), show_latency(phase),
                     show(phase["messages"])));
   }
+  line("99% of nodes", show_latency(json["most_nodes_ms"]));
+  if (const Json& longest = json["longest_wait"]; !longest.is_null()) {
+    line("longest wait", fmt::format("{}, on node {} from {} s", show_ms(longest["ms"]),
+                                     show(longest["node"]), show(longest["due_s"])));
+  }
   line("stalled nodes", std::to_string(report.stalled_nodes));
   line("a node",
        fmt::format("{} cores (at most {}), at most {} MiB", show(json["cpu_cores"]["mean"]),
                    show(json["cpu_cores"]["max"]), show(json["rss_mib"]["max"])));
   if (report.payload_bytes > 0) line("wire ratio", show(json["wire_ratio"]));
   if (report.log_bytes > 0) line("log ratio", show(json["log_ratio"]));
-  if (report.hosts.size() > 1) {
-    for (const auto& [name, figure] : json["hosts"].items()) {
-      if (!figure.is_object()) continue;
-      line("a host", fmt::format("{} {} (at most {}, on host {})", name, show(figure["mean"]),
-                                 show(figure["max"]), show(figure["host"])));
-    }
-  }
-  for (const Json& catch_up : json["catch_up"]) {
-    line("caught up", fmt::format("node {}: {} messages, {}", show(catch_up["node"]),
-                                  show(catch_up["messages"]), show_ms(catch_up["ms"])));
-  }
+  if (report.hosts.size() > 1) text += hosts_text(json);
+  text += catch_up_text(json);
   for (const auto& [name, count] : report.evidence) {
     if (count != 0) line("evidence", fmt::format("{} {}", name, count));
   }
@@ -217,7 +278,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
 std::string timeline_csv(const Report& report, const Scenario& scenario) {
   constexpr RunTime kSlice = 100ms;
   std::map<int64_t, std::vector<RunTime>> slices;
-  for (const Wait& wait : report.waits) {
+  for (const Waits::Wait& wait : report.waits) {
     slices[scenario.messages[wait.message].due / kSlice].push_back(wait.last_node);
   }
   const auto ms = [](RunTime time) { return time == kNever ? INFINITY : time.count() / 1e3; };

@@ -24,12 +24,14 @@ struct Report {
   std::map<Heads, size_t> endings;  // how many of their logs end there
 
   std::vector<Waits::Wait> waits;
+  WaitSample sample;
+  Waits::Longest longest_wait;
   size_t stalled_nodes = 0;
   Outages outages;
   RunTime bring_up{};
   RunTime drain{};
 
-  std::vector<double> cpu_cores;  // of each healthy node
+  std::map<NodeId, double> cpu_cores;  // of each healthy node
   uint64_t max_rss_bytes = 0;
   uint64_t max_pss_bytes = 0;
   uint64_t idle_pss_bytes = 0;  // the most among a sample of the nodes, before the load
@@ -37,12 +39,14 @@ struct Report {
   uint64_t log_bytes = 0;
   uint64_t payload_bytes = 0;
   std::vector<HostUse> hosts;
+  std::map<NodeId, uint32_t> host_of;  // only after a merge
 
   // Signs that the faults were felt: what the nodes counted, and what the lab did.
   std::map<std::string, uint64_t> evidence;
 
   std::optional<Breakdown> stages;
 
+  void set_waits(const Waits& all);
   bool ok() const { return problems.empty(); }
 };
 

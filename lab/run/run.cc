@@ -31,7 +31,7 @@ class Run {
     if (options_.stages) TRY(break_down_stages());
     options_.say(fmt::format("checking {} logs against what was sent", cluster_.nodes().size()));
     check_logs(scenario_, cluster_, watcher_, health_, ledger_, payloads_, report_);
-    Waits waits(scenario_.messages, scenario_.shape.nodes(), report_.outages, ended_);
+    Waits waits(scenario_.messages, report_.outages, ended_);
     for (NodeId node : cluster_.nodes()) waits.add(node, watcher_.arrivals(node), joined_);
     return waits;
   }
@@ -108,7 +108,6 @@ class Run {
       tick();
     }
     report_.cpu_cores = meter.cores();
-    cores_by_node_ = meter.cores_by_node();
     report_.hosts = {host_meter.use()};
     drain();
     meet(Milestone::kDrained);
@@ -186,7 +185,7 @@ class Run {
   Result<> break_down_stages() {
     options_.say("reading the traces, and timing the bare operations");
     return break_down(scenario_, folder_, ledger_, clock_, options_.from).map([&](Breakdown made) {
-      made.cores = cores_by_node_;
+      made.cores = report_.cpu_cores;
       report_.stages = std::move(made);
     });
   }
@@ -214,7 +213,6 @@ class Run {
   RunTime joined_{};
   RunTime ended_{};
   size_t nodes_on_spares_ = 0;
-  std::map<NodeId, double> cores_by_node_;
   Bites bites_;
   Narrator narrator_{scenario_, options_.say};
   Cabling cabling_{scenario_.shape, venue_.addresses()};

@@ -145,8 +145,7 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
 
 void judge(const Scenario& scenario, const Ledger& ledger, const Health& health, const Waits& waits,
            Report& report) {
-  report.waits = waits.per_message();
-  report.stalled_nodes = waits.stalled_nodes();
+  report.set_waits(waits);
   report.acknowledged = ledger.acknowledged();
   report.wrong = ledger.charges();
   size_t turned_away = 0;

@@ -1,0 +1,219 @@
+#include "lab/run/latency_report.h"
+
+#include <nlohmann/json.hpp>
+
+namespace toruscast::lab {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Wait = Waits::Wait;
+using Selection = std::vector<const Wait*>;
+
+constexpr size_t kMostHostsNamed = 16;
+
+Selection select(const Selection& waits, auto wanted) {
+  Selection selected;
+  std::ranges::copy_if(waits, std::back_inserter(selected),
+                       [&](const Wait* wait) { return wanted(*wait); });
+  return selected;
+}
+
+std::vector<RunTime> last_node_times(const Selection& waits) {
+  std::vector<RunTime> times;
+  for (const Wait* wait : waits) times.push_back(wait->last_node);
+  return times;
+}
+
+// Those at or above this percentile of the time to the last node.
+Selection slowest(const Selection& waits, size_t percent) {
+  if (waits.empty()) return {};
+  std::vector<RunTime> times = last_node_times(waits);
+  std::ranges::sort(times);
+  const RunTime least = times[(times.size() * percent + 99) / 100 - 1];
+  return select(waits, [&](const Wait& wait) { return wait.last_node >= least; });
+}
+
+Json figures_of(std::vector<RunTime> times) {
+  const size_t count = times.size();
+  const auto [p50, p99, max] = percentiles(std::move(times));
+  return {{"p50", milliseconds(p50)},
+          {"p99", milliseconds(p99)},
+          {"max", milliseconds(max)},
+          {"messages", count}};
+}
+
+// The phase in which the message was due, unless a fault began while it was on its way. Otherwise
+// the first victims of a fault would count as calm.
+size_t phase_of(const std::vector<Phase>& phases, RunTime due, RunTime wait) {
+  size_t found = 0;
+  for (size_t i = 0; i < phases.size() && phases[i].during.from - due <= wait; ++i) {
+    if (phases[i].during.from <= due) found = i;
+    if (phases[i].during.from > due && phases[i].fault_begins) return i;
+  }
+  return found;
+}
+
+Json latency_by_phase(const Report& report, const Scenario& scenario, RunTime from) {
+  const std::vector<Phase> phases = scenario.phases();
+  std::map<size_t, std::vector<RunTime>> times;
+  for (const Wait& wait : report.waits) {
+    const RunTime due = scenario.messages[wait.message].due;
+    if (due >= from) times[phase_of(phases, due, wait.last_node)].push_back(wait.last_node);
+  }
+  Json list = Json::array();
+  for (size_t i = 0; i < phases.size(); ++i) {
+    if (phases[i].during.until <= from) continue;
+    list.push_back({{"what", phases[i].what},
+                    {"from_s", to_seconds(std::max(phases[i].during.from, from))},
+                    {"until_s", to_seconds(phases[i].during.until)}});
+    list.back().update(figures_of(std::move(times[i])));
+  }
+  return list;
+}
+
+// A backlog shows as latency that rises from second to second, and as fewer messages completed than
+// came due. The list goes on past the load until the last message is complete.
+Json by_second(const Selection& waits, const Scenario& scenario) {
+  struct Second {
+    std::vector<RunTime> due;
+    size_t completed = 0;
+    uint64_t completed_bytes = 0;
+  };
+  std::vector<Second> seconds(std::chrono::ceil<std::chrono::seconds>(scenario.duration).count());
+  const auto second_of = [&](RunTime at) -> Second& {
+    seconds.resize(std::max<size_t>(seconds.size(), at / 1s + 1));
+    return seconds[at / 1s];
+  };
+  for (const Wait* wait : waits) {
+    const Planned& message = scenario.messages[wait->message];
+    second_of(message.due).due.push_back(wait->last_node);
+    if (wait->last_node == kNever) continue;
+    Second& complete = second_of(message.due + wait->last_node);
+    ++complete.completed;
+    complete.completed_bytes += message.bytes;
+  }
+  Json list = Json::array();
+  for (Second& second : seconds) {
+    Json row = {{"s", list.size()}};
+    row.update(figures_of(std::move(second.due)));
+    row.update({{"completed", second.completed}, {"completed_bytes", second.completed_bytes}});
+    list.push_back(row);
+  }
+  return list;
+}
+
+NodeId controller_of(const Wait& wait, const Scenario& scenario) {
+  return NodeId(scenario.messages[wait.message].source.value);
+}
+
+struct AtDistance {
+  size_t count = 0;
+  Percentiles wait;
+};
+
+std::vector<AtDistance> by_hops(const Selection& sampled, const Report& report,
+                                const Scenario& scenario) {
+  std::vector<std::vector<RunTime>> times;
+  for (const Wait* wait : sampled) {
+    for (const auto& [node, time] : report.sample.waits_for(wait->message)) {
+      const size_t hops = hops_between(scenario.shape, controller_of(*wait, scenario), node);
+      times.resize(std::max(times.size(), hops + 1));
+      times[hops].push_back(time);
+    }
+  }
+  std::vector<AtDistance> distances;
+  for (auto& some : times) distances.push_back({some.size(), percentiles(std::move(some))});
+  return distances;
+}
+
+Json hops_json(const std::vector<AtDistance>& distances) {
+  Json list = Json::array();
+  for (const auto& [count, wait] : distances) {
+    list.push_back({{"hops", list.size()},
+                    {"p50", milliseconds(wait.p50)},
+                    {"p99", milliseconds(wait.p99)},
+                    {"waits", count}});
+  }
+  return list;
+}
+
+// Each message is divided equally among the hosts that `blame` gives for it.
+Json shares_of_hosts(const Selection& waits, auto blame) {
+  std::map<uint32_t, double> shares;
+  for (const Wait* wait : waits) {
+    const std::vector<uint32_t> hosts = blame(*wait);
+    for (uint32_t host : hosts) shares[host] += 1.0 / hosts.size() / waits.size();
+  }
+  std::vector<std::pair<uint32_t, double>> ranked(shares.begin(), shares.end());
+  std::ranges::stable_sort(ranked, std::greater(), &std::pair<uint32_t, double>::second);
+  ranked.resize(std::min(ranked.size(), kMostHostsNamed));
+  Json list = Json::array();
+  for (const auto& [host, share] : ranked) {
+    list.push_back({{"host", host}, {"share", std::round(share * 1e3) / 1e3}});
+  }
+  return {{"messages", waits.size()}, {"hosts_in_all", shares.size()}, {"hosts", list}};
+}
+
+Json tail(const Selection& counted, const Selection& sampled,
+          const std::vector<AtDistance>& distances, const Report& report,
+          const Scenario& scenario) {
+  std::vector<RunTime> usual;
+  for (const AtDistance& distance : distances) usual.push_back(distance.wait.p50);
+  const auto first_late_hosts = [&](const Wait& wait) {
+    std::vector<uint32_t> hosts;
+    for (NodeId node : report.sample.first_late_nodes(wait.message, scenario.shape,
+                                                      controller_of(wait, scenario), usual)) {
+      hosts.push_back(report.host_of.at(node));
+    }
+    return hosts;
+  };
+  // The slowest hundredth of the sample would be only 15 messages.
+  return {{"last", shares_of_hosts(slowest(counted, 99), std::mem_fn(&Wait::hosts))},
+          {"began", shares_of_hosts(slowest(sampled, 95), first_late_hosts)}};
+}
+
+Json longest_wait(const Report& report, const Scenario& scenario) {
+  const auto& [wait, node, message] = report.longest_wait;
+  if (wait == kNoWait) return nullptr;
+  return {{"ms", milliseconds(wait)},
+          {"node", node.value},
+          {"host", report.host_of.contains(node) ? report.host_of.at(node) : 0},
+          {"source", scenario.messages[message].source.value},
+          {"due_s", to_seconds(scenario.messages[message].due)}};
+}
+
+}  // namespace
+
+Json milliseconds(RunTime time) { return time == kNever ? Json() : Json(time.count() / 1e3); }
+
+Json latency_json(const Report& report, const Scenario& scenario, RunTime from) {
+  Selection all;
+  for (const Wait& wait : report.waits) all.push_back(&wait);
+  const auto counts = [&](const Wait& wait) { return scenario.messages[wait.message].due >= from; };
+  const Selection counted = select(all, counts);
+  const Selection sampled =
+      select(counted, [&](const Wait& wait) { return report.sample.has(wait.message); });
+  std::vector<RunTime> most_nodes;
+  for (const Wait* wait : sampled) most_nodes.push_back(report.sample.most_nodes(wait->message));
+  const std::vector<AtDistance> distances = by_hops(sampled, report, scenario);
+
+  Json json = {{"last_node_ms", figures_of(last_node_times(counted))},
+               {"most_nodes_ms", figures_of(std::move(most_nodes))},
+               {"longest_wait", longest_wait(report, scenario)},
+               {"phases", latency_by_phase(report, scenario, from)},
+               {"by_hops", hops_json(distances)},
+               {"by_second", by_second(all, scenario)}};
+  if (report.hosts.size() > 1) json["tail"] = tail(counted, sampled, distances, report, scenario);
+  if (!scenario.bursting) return json;
+  for (const bool bursting : {true, false}) {
+    const std::string whose = bursting ? "bursting" : "others";
+    const Selection theirs = select(all, [&](const Wait& wait) {
+      return (scenario.messages[wait.message].source == scenario.bursting) == bursting;
+    });
+    json[whose + "_last_node_ms"] = figures_of(last_node_times(select(theirs, counts)));
+    json[whose + "_by_second"] = by_second(theirs, scenario);
+  }
+  return json;
+}
+
+}  // namespace toruscast::lab

@@ -1,0 +1,16 @@
+// The parts of a report that follow from the waits. docs/lab.md defines each figure.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "lab/run/report.h"
+
+namespace toruscast::lab {
+
+// null for kNever.
+nlohmann::ordered_json milliseconds(RunTime time);
+
+// An object of fields for the report's top level, about the messages due from `from` on.
+nlohmann::ordered_json latency_json(const Report&, const Scenario&, RunTime from);
+
+}  // namespace toruscast::lab
