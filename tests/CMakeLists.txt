@@ -42,6 +42,8 @@ toruscast_unit_tests(daemon toruscast_daemon)
 
 toruscast_unit_tests(lab toruscast_lab_fleet)
 target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")
+add_test(NAME scale_tables COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/scale_tables_test.py)
+set_tests_properties(scale_tables PROPERTIES LABELS unit)
 
 add_test(NAME alerts_lint COMMAND promtool check rules --lint-fatal ${PROJECT_SOURCE_DIR}/packaging/prometheus/alerts.yml)
 add_test(NAME alerts COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts/alerts_test.yml)
