@@ -132,6 +132,8 @@ void Beacon::receive() {
   }
   bulletin_.read(notices);
   Peer& peer = peers_[header.sender];
+  // A host that had finished and now speaks of a beginning is in a later run like this one.
+  if (peer.reached == Milestone::kSurveyed && header.reached < Milestone::kReady) return;
   peer.reached = header.reached;
   if (started_ && header.taking_part) peer.heard = clock_.now();
   keeps_time() ? answer(header, sender) : follow(header, arrived);

@@ -7,8 +7,10 @@
 #include <climits>
 #include <cstring>
 
+#include <numeric>
 #include "daemon/process.h"
 #include "lab/host/resources.h"
+
 #include "torus/shortest_paths.h"
 
 namespace toruscast::lab {
@@ -17,10 +19,31 @@ namespace {
 constexpr size_t kChunkBytes = 256 * KiB;
 constexpr RunTime kLongestWait = 50ms;  // so that a request to stop is noticed
 
+// The tree of shortest paths of a torus in which `last_axis` has changed places with the last.
+std::vector<Port> children_of(const Shape& shape, NodeId root, NodeId node, size_t last_axis) {
+  std::vector<uint8_t> axes(shape.axes());
+  std::iota(axes.begin(), axes.end(), 0);
+  std::swap(axes[last_axis], axes.back());
+  std::vector<uint32_t> sides;
+  for (uint8_t axis : axes) sides.push_back(shape.side(axis));
+  const Shape turned = *Shape::parse(fmt::format("{}", fmt::join(sides, "x")));
+  const auto turn = [&](NodeId id) {
+    Coordinates at = shape.coordinates(id);
+    std::swap(at[last_axis], at[axes.size() - 1]);
+    return turned.node_at(at);
+  };
+  std::vector<Port> ports;
+  for (const auto& child : shortest_path_links(turned, turn(root), turn(node)).children) {
+    const Direction direction = turned.direction(child.port);
+    ports.push_back(shape.port({axes[direction.axis], direction.sign}));
+  }
+  return ports;
+}
+
 }  // namespace
 
-FloorNode::FloorNode(const Scenario& scenario, NodeId node, FloorLinks sockets, FloorLog& log,
-                     const RunClock& clock)
+FloorNode::FloorNode(const Scenario& scenario, NodeId node, size_t last_axis, FloorLinks sockets,
+                     FloorLog& log, const RunClock& clock)
     : scenario_(scenario),
       log_(log),
       clock_(clock),
@@ -29,9 +52,7 @@ FloorNode::FloorNode(const Scenario& scenario, NodeId node, FloorLinks sockets, 
   for (size_t port = 0; port < links_.size(); ++port)
     links_[port].socket = std::move(sockets[port]);
   for (NodeId root : scenario.controllers) {
-    for (const auto& child : shortest_path_links(scenario.shape, root, node).children) {
-      children_[Source(root.value)].push_back(child.port);
-    }
+    children_[Source(root.value)] = children_of(scenario.shape, root, node, last_axis);
   }
   for (size_t i = 0; i < scenario.messages.size(); ++i) {
     if (scenario.messages[i].source.value == node.value) unpublished_.push_back(i);

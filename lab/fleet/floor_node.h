@@ -17,8 +17,8 @@ namespace toruscast::lab {
 // return its queues are bounded only by the run's traffic.
 class FloorNode {
  public:
-  // The log must have been created.
-  FloorNode(const Scenario&, NodeId, FloorLinks, FloorLog&, const RunClock&);
+  // The log must have been created. Every path takes its steps along `last_axis` last.
+  FloorNode(const Scenario&, NodeId, size_t last_axis, FloorLinks, FloorLog&, const RunClock&);
 
   // These may be called while it runs.
   size_t durable_messages() const { return durable_messages_; }

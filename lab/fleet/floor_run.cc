@@ -60,7 +60,8 @@ class FloorRun {
     TRY(links);
     for (size_t i = 0; i < count; ++i) {
       const NodeId id = ids_[i];
-      nodes_.try_emplace(id, scenario_, id, std::move((*links)[i]), logs_.at(id), clock_);
+      nodes_.try_emplace(id, scenario_, id, roster_.least_cut_axis(), std::move((*links)[i]),
+                         logs_.at(id), clock_);
     }
     report_.bring_up = std::chrono::ceil<RunTime>(std::chrono::steady_clock::now() - began);
     return venue_.start_clock();

@@ -24,6 +24,17 @@ Result<sockaddr_in> resolve(const std::string& host) {
   return address;
 }
 
+size_t find_least_cut_axis(const Shape& shape, const std::vector<NodeId>& block) {
+  std::vector<size_t> leaving(shape.axes());
+  for (NodeId node : block) {
+    for (Port port; port.value < shape.links(); ++port) {
+      leaving[shape.direction(port).axis] +=
+          !std::ranges::binary_search(block, shape.neighbour(node, port));
+    }
+  }
+  return std::ranges::min_element(leaving) - leaving.begin();
+}
+
 }  // namespace
 
 Result<Roster> Roster::make(const Shape& shape, const std::vector<std::string>& hosts,
@@ -34,6 +45,7 @@ Result<Roster> Roster::make(const Shape& shape, const std::vector<std::string>& 
   Roster roster;
   roster.own_place_ = own_place;
   roster.blocks_ = std::move(*blocks);
+  roster.least_cut_axis_ = find_least_cut_axis(shape, roster.blocks_.front());
   std::vector<std::string> addresses(shape.nodes());
   for (size_t host = 0; host < hosts.size(); ++host) {
     const Result<sockaddr_in> address = resolve(hosts[host]);

@@ -19,6 +19,8 @@ class Roster {
   size_t own_place() const { return own_place_; }
   const std::vector<NodeId>& own_nodes() const { return blocks_[own_place_]; }
   bool has_here(NodeId node) const { return std::ranges::binary_search(own_nodes(), node); }
+  // The axis along which the fewest links lead from one machine to another.
+  size_t least_cut_axis() const { return least_cut_axis_; }
 
   const Addresses& addresses() const { return addresses_; }
   const sockaddr_in& lab_address(size_t host) const { return hosts_[host]; }
@@ -32,6 +34,7 @@ class Roster {
 
  private:
   size_t own_place_ = 0;
+  size_t least_cut_axis_ = 0;
   bool on_loopback_ = true;
   std::vector<sockaddr_in> hosts_;
   std::vector<std::vector<NodeId>> blocks_;
