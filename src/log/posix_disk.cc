@@ -36,11 +36,16 @@ std::optional<FileIdentity> identity_of(int fd, const char* path) {
 // drops the cached pages under a direct write when it completes, so reads see no stale ones.
 class PosixFile final : public File {
  public:
-  PosixFile(fs::path path, Fd fd, FileIdentity identity)
+  PosixFile(fs::path path, Fd fd, FileIdentity identity, Access access)
       : path_(std::move(path)),
         directory_(path_.parent_path() / ""),
         fd_(std::move(fd)),
-        identity_(identity) {}
+        identity_(identity),
+        access_(access) {}
+
+  ~PosixFile() override {
+    if (dropped_until_ > 0) ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
 
   Result<uint64_t> size() override {
     struct stat status;
@@ -56,6 +61,7 @@ class PosixFile final : public File {
       if (got < 0 && errno != EINTR) return os_error("read", path_);
       if (got > 0) done += got;
     }
+    if (access_ == Access::kReadOnly) drop_cache_behind(offset + done);
     return done;
   }
 
@@ -116,8 +122,17 @@ class PosixFile final : public File {
   }
 
  private:
+  // A tool that goes through a whole log should not fill the machine's memory with it.
+  void drop_cache_behind(uint64_t offset) {
+    constexpr uint64_t kStep = 2 * MiB;
+    const uint64_t until = (std::max(offset, kStep) / kStep - 1) * kStep;
+    if (until > std::exchange(dropped_until_, until)) {
+      ::posix_fadvise(fd_.get(), 0, until, POSIX_FADV_DONTNEED);
+    }
+  }
+
   void open_direct() {
-    if ((::fcntl(fd_.get(), F_GETFL) & O_ACCMODE) == O_RDONLY) return;
+    if (access_ == Access::kReadOnly) return;
     direct_ = Fd(::open(path_.c_str(), O_WRONLY | O_DIRECT | O_DSYNC | O_CLOEXEC));
   }
 
@@ -125,6 +140,8 @@ class PosixFile final : public File {
   std::string directory_;  // with its last slash
   Fd fd_;
   FileIdentity identity_;
+  Access access_;
+  uint64_t dropped_until_ = 0;
   Fd direct_;
   bool tried_direct_ = false;
   bool resized_ = false;
@@ -177,7 +194,7 @@ class PosixDisk final : public Disk {
     if (!fd) return os_error("open", path_ / name);
     const auto identity = identity_of(fd.get(), "");
     if (!identity) return os_error("examine", path_ / name);
-    return std::make_shared<PosixFile>(path_ / name, std::move(fd), *identity);
+    return std::make_shared<PosixFile>(path_ / name, std::move(fd), *identity, access_);
   }
 
   Result<> check_writable() const {
