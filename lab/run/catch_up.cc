@@ -6,11 +6,7 @@ namespace toruscast::lab {
 namespace {
 
 // Longer on a large torus, where even a healthy node is further behind its controllers.
-RunTime short_lap(const Shape& shape) {
-  size_t diameter = 0;
-  for (size_t axis = 0; axis < shape.axes(); ++axis) diameter += shape.side(axis) / 2;
-  return std::max<RunTime>(100ms, 16ms * diameter);
-}
+RunTime short_lap(const Shape& shape) { return std::max<RunTime>(100ms, 16ms * shape.diameter()); }
 
 }  // namespace
 

@@ -46,7 +46,8 @@ std::string describe_frame(ByteSpan bytes) {
       "Accept",    "Promise", "Fetched",         "Accepted",      "RollCall",    "RollAnswer",
       "Bid",       "Noted",   "RowsWanted",      "RowsSent",      "ValueWanted", "ValueSent",
       "IdsWanted", "IdsSent", "BackfillRequest", "BackfillReply", "Certificate", "Progress",
-      "Locked",    "Query",   "Disowned",        "Release",       "Detour",      "SealMacs"};
+      "Locked",    "Query",   "Disowned",        "Release",       "Detour",      "SealMacs",
+      "Ping",      "Pong"};
   std::optional<Frame> frame = decode_frame(bytes);
   if (!frame) return "garbage";
   if (const Detour* detour = std::get_if<Detour>(&*frame)) {

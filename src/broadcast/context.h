@@ -4,6 +4,7 @@
 
 #include "broadcast/links.h"
 #include "broadcast/parity_demand.h"
+#include "broadcast/round_trips.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
 #include "broadcast/store.h"
@@ -47,7 +48,7 @@ struct Context {
   Links& links;
   const ErasureCoder coder;
   TrafficMeter traffic;
-  TypicalWait typical_wait;  // over all sources
+  RoundTrips round_trips{*this};
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
   Bytes scratch;                     // for ErasureCoder::cut

@@ -29,7 +29,6 @@ class OverdueTimer {
   // Cuts the present wait short, if it is to be longer than this.
   void hasten(Duration at_most) { deadline_ = std::min(deadline_, since_ + at_most); }
 
-  Duration elapsed(Time now) const { return watched_ ? now - since_ : Duration(); }
   Time deadline() const { return watched_ ? deadline_ : Time::max(); }
   // The entry that is overdue, once.
   std::optional<Index> fire(Time now);

@@ -18,27 +18,9 @@ constexpr Duration kShortestHold = 150ms;
 constexpr Duration kLongestHold = 32s;
 constexpr Seconds kHalfLife = 8s;
 
-constexpr Duration kShortestTimeout = 4ms;
-constexpr Duration kLongestTimeout = 200ms;
-// A source whose entries are nearly all full is sending a storm. Its trees then differ by more than
-// the shortest timeout, and parity would add half to a load that already fills the cores.
-constexpr int64_t kStormEntryBytes = 56 * KiB;
-constexpr Duration kShortestTimeoutInStorm = 16ms;
-constexpr int kMostTimesOwnTimeout = 8;
-constexpr int kWaitsToLimit = 8;
-constexpr int kSmoothing = 16;
-// The typical wait halves for each silence of this length.
-constexpr Duration kSilence = 50ms;
-constexpr Duration kBackoffHalfLife = 500ms;
-
 // Traffic is heavy from when the bucket holds this much of the light rate until it is empty.
 constexpr Seconds kHeavyLevel = 50ms;
 constexpr Seconds kBucketSize = 1s;
-
-Duration halved(Duration value, Duration age, Duration half_life) {
-  if (age < half_life) return value;
-  return Duration(value.count() >> std::min<int64_t>(age / half_life, 63));
-}
 
 uint64_t prefix_of(const Digest& digest) {
   uint64_t prefix = 0;
@@ -78,7 +60,6 @@ Time ParityDemand::starve(TreeSet with_shard, Index voted, Duration timeout, Tim
 
   const TreeSet culprits = wanted_ & ~with_shard;
   lengthen_hold(culprits, now);
-  request_ = {now, ~wanted_};
   // If no shard is missing, one is false. Should its tree never be found out, the hold applies.
   take_all(hold_);
   for (Tree tree; tree.value < coder_.trees(); ++tree) {
@@ -171,31 +152,8 @@ bool ParityDemand::judge_turnout(Tree tree, const Entry& entry, const Turnout& t
   return true;
 }
 
-// All sources together learn of an overload sooner than each would. But a compromised controller
-// can stretch its own waits at will, and a liar could then hold back the shards of every other
-// source.
-Duration ParityDemand::timeout(Time now) const {
-  const Duration timeout = std::min(of_all_sources_.parity_timeout(now),
-                                    kMostTimesOwnTimeout * of_this_source_.parity_timeout(now));
-  return mean_entry_bytes_ < kStormEntryBytes ? timeout
-                                              : std::max(timeout, kShortestTimeoutInStorm);
-}
-
-void ParityDemand::decided(const Entry& entry, const Turnout& turnout, Duration wait, Time now) {
-  of_this_source_.add(wait, now);
-  mean_entry_bytes_ += (std::ssize(entry.bytes()) - mean_entry_bytes_) / kSmoothing;
-  if (request_) {
-    // A healed copy is parity's work too, at a node above.
-    const bool has_helped = (turnout.with_shard & (request_->trees | broken_above_)).any();
-    const bool came_by_itself =
-        (turnout.with_shard | request_->trees).all() && !request_->trees.all();
-    if (came_by_itself && !has_helped) {
-      of_all_sources_.note_request_in_vain(now - request_->sent_at, now);
-      of_this_source_.note_request_in_vain(now - request_->sent_at, now);
-    }
-    request_.reset();
-  }
-  timeout_ = timeout(now);
+void ParityDemand::decided(const Entry& entry, const Turnout& turnout, Duration timeout, Time now) {
+  timeout_ = timeout;
   const bool was_starved_for_long = starved_since_ && now >= *starved_since_ + timeout_;
   if (entry.index() >= watched_) starved_since_.reset();
   if (!is_watching()) {
@@ -211,32 +169,6 @@ void ParityDemand::decided(const Entry& entry, const Turnout& turnout, Duration 
   // It takes a timeout to see that a stand-in is silent too.
   if (!takes_all_since_ || was_starved_for_long) takes_all_since_ = now;
   takes_all_ = !is_clear || now <= *takes_all_since_ + std::max(takes_all_for_, timeout_);
-}
-
-Duration TypicalWait::mean(Time now) const { return halved(mean_, now - added_at_, kSilence); }
-
-void TypicalWait::add(Duration wait, Time now) {
-  const Duration before = mean(now);
-  mean_ = before + (std::min(wait, parity_timeout(now)) - before) / kSmoothing;
-  backoff_ = halved(backoff_, now - added_at_, kSilence);
-  added_at_ = now;
-}
-
-Duration TypicalWait::limit(Time now) const { return kWaitsToLimit * mean(now); }
-
-Duration TypicalWait::parity_timeout(Time now) const {
-  const Duration backoff =
-      halved(halved(backoff_, now - added_at_, kSilence), now - backed_off_at_, kBackoffHalfLife);
-  return std::clamp(std::max(limit(now), backoff), kShortestTimeout, kLongestTimeout);
-}
-
-// The wait is shorter than a request's round trip on an honest path, so a liar cannot stretch it.
-// An overload brings many such waits and a pause only one, so each at most doubles the timeout.
-void TypicalWait::note_request_in_vain(Duration wait, Time now) {
-  if (wait <= kShortestTimeout) return;
-  const Duration timeout = parity_timeout(now);
-  backoff_ = std::clamp(kWaitsToLimit * wait, timeout, std::min(2 * timeout, kLongestTimeout));
-  backed_off_at_ = now;
 }
 
 void TrafficMeter::add(size_t entry_bytes, Time now) {

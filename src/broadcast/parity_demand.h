@@ -17,30 +17,6 @@ struct Turnout {
   TreeSet outvoted;  // its vote or its shard was false
 };
 
-// The recent mean of how long a majority of the votes has taken once more trees
-// had spoken than there may be liars. On an overloaded cluster everything is late, and parity or
-// spares would only add to the load, so their timeouts follow it. It takes many long waits to raise
-// it, and a silence lowers it, so that an outage does not slow the answer to the next fault.
-class TypicalWait {
- public:
-  void add(Duration wait, Time now);
-  // An entry's usual shards came this long after a timeout, and still before any that were asked
-  // for. If that was long, then every hop is slow, and the parity timeout backs off.
-  void note_request_in_vain(Duration wait, Time now);
-  // A wait that is longer than this is unusual.
-  Duration limit(Time now) const;
-  // How long an entry that has its majority waits for shards.
-  Duration parity_timeout(Time now) const;
-
- private:
-  Duration mean(Time now) const;
-
-  Duration mean_{};
-  Time added_at_;
-  Duration backoff_{};
-  Time backed_off_at_;
-};
-
 // Under heavy traffic a node takes shards from just enough trees, and only votes from the others.
 // Those are the data trees, with a parity tree in place of each that is false, silent or slow. If
 // an entry has its majority and still cannot be rebuilt, the node takes every shard until it knows
@@ -55,8 +31,7 @@ class TypicalWait {
 // stand-in, so the node sees it recover without relying on it.
 class ParityDemand {
  public:
-  ParityDemand(const ErasureCoder& coder, TypicalWait& of_all_sources)
-      : coder_(coder), of_all_sources_(of_all_sources) {}
+  explicit ParityDemand(const ErasureCoder& coder) : coder_(coder) {}
 
   // The trees whose shards this node needs for itself.
   TreeSet wanted() const { return wanted_; }
@@ -69,10 +44,7 @@ class ParityDemand {
   // that have brought one for it, and `voted` is the newest entry for which a majority has voted.
   // Returns when to call it again.
   Time starve(TreeSet with_shard, Index voted, Duration timeout, Time now);
-  void stop_starving() {
-    starved_since_.reset();
-    request_.reset();
-  }
+  void stop_starving() { starved_since_.reset(); }
   // Since when an entry that is still undecided has had its votes, while entries were starved.
   std::optional<Time> starved_since() const { return starved_since_; }
 
@@ -84,10 +56,7 @@ class ParityDemand {
   void note_window(Tree tree, Index next, Time now) {
     if (is_watching() && records_[tree.value].owed) forgive(*records_[tree.value].owed, next, now);
   }
-  // `wait` is how long its majority of votes took.
-  void decided(const Entry& entry, const Turnout& turnout, Duration wait, Time now);
-  // How long an entry that has its majority waits for shards.
-  Duration timeout(Time now) const;
+  void decided(const Entry& entry, const Turnout& turnout, Duration timeout, Time now);
 
  private:
   // The oldest decided entry that a tree has yet to bring.
@@ -119,9 +88,6 @@ class ParityDemand {
   void lengthen_hold(TreeSet culprits, Time now);
 
   const ErasureCoder& coder_;
-  TypicalWait& of_all_sources_;
-  TypicalWait of_this_source_;
-  int64_t mean_entry_bytes_ = 0;
   TreeSet wanted_ = TreeSet().set();
   TreeSet distrusted_;    // broken, or on probation
   TreeSet broken_here_;   // by what this node has seen
@@ -131,12 +97,6 @@ class ParityDemand {
   // The clock runs until this entry is decided, or a trickle of shards would never trip it.
   Index watched_;
   Duration timeout_{};
-  // For the other trees' shards, from a timeout until the next decision.
-  struct Request {
-    Time sent_at;
-    TreeSet trees;
-  };
-  std::optional<Request> request_;
 
   // It takes every shard for so long, from the first decision after it began to.
   Duration takes_all_for_{};

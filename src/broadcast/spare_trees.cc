@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "broadcast/claims.h"
-
 namespace toruscast {
 namespace {
 
-constexpr Duration kShortestTimeout = 10ms;
 // A block that has grown slow by degrees, or during an overload, has been learned as the usual
 // wait. So however patient the timers are, a long wait tries the spares now and then.
 constexpr Duration kLongWait = 100ms;
@@ -57,20 +54,13 @@ void SpareTrees::link_down(Port port) {
   for (SpareFamily& spare : families_) spare.link_down(port);
 }
 
-Duration SpareTrees::decided(const Entry& entry, Family by, Duration starved, Time now) {
+void SpareTrees::decided(const Entry& entry, Family by, Time now) {
   if (by != kOwnFamily) lately_until_ = now + kOnSparesFor;
-  Claims<Duration> waits;
-  for (Port port : context_.ports) waits.add(timers_[port.value].elapsed(now));
-  const Duration wait =
-      std::max(waits.reached_by(context_.settings.fault_budget + 1) - starved, Duration());
-  context_.typical_wait.add(wait, now);
-
   for (OverdueTimer& timer : timers_) timer.advance(entry.index() + 1, by != kOwnFamily, now);
   std::erase_if(active_, [](const SpareFamily* spare) { return spare->is_idle(); });
   for (SpareFamily* spare : active_) {
     spare->decided(entry, spare->trees().id() == by, own_.tally().lane_bytes(), now);
   }
-  return wait;
 }
 
 void SpareTrees::pass_gap(Index next, Time now) {
@@ -86,8 +76,8 @@ void SpareTrees::close_all() {
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
 Time SpareTrees::open_lanes(Time not_before, Time now) {
   const Tally& tally = own_.tally();
-  // Each timer would learn of an overload by firing, so all of them also follow the typical wait.
-  const Duration timeout = std::max(kShortestTimeout, context_.typical_wait.limit(now));
+  // Each timer would learn of an overload by firing, so all of them also follow the round trips.
+  const Duration timeout = context_.round_trips.spare_timeout();
   for (Port port : context_.ports) {
     if (const auto newest = tally.newest(own_.routes().in[port.value])) {
       timers_[port.value].watch(*newest, timeout, now);
@@ -99,7 +89,7 @@ Time SpareTrees::open_lanes(Time not_before, Time now) {
   for (Port port : context_.ports) {
     OverdueTimer& timer = timers_[port.value];
     if (waits_for_disk) timer.stop();
-    if (now >= next_probe_) timer.hasten(kLongWait);
+    if (now >= next_probe_) timer.hasten(std::max(kLongWait, timeout));
     if (const auto overdue = now < not_before ? std::nullopt : timer.fire(now)) {
       next_probe_ = now + kProbeInterval;
       for (SpareFamily& spare : families_) {

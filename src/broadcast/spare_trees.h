@@ -23,9 +23,8 @@ class SpareTrees {
   void receive(Port port, const Window& window);
   void link_down(Port port);
 
-  // `by` is the family whose majority decided the entry. It had been `starved` of shards for so
-  // long. Returns how long it had waited for votes.
-  Duration decided(const Entry& entry, Family by, Duration starved, Time now);
+  // `by` is the family whose majority decided the entry.
+  void decided(const Entry& entry, Family by, Time now);
   void pass_gap(Index next, Time now);
   void close_all();
 

@@ -78,6 +78,8 @@ struct Status {
   std::vector<SourceStatus> sources;
   std::vector<PortStatus> ports;
   size_t tally_bytes = 0;
+  Duration round_trip{};  // to its neighbours, as RoundTrips has it
+  Duration queueing{};
   std::vector<NodeId> locked_neighbours;  // of a controller: they cannot yet stage its chain
 
   // Of equally bad states, the first reason stays.

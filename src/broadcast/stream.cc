@@ -12,7 +12,7 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
       controller_(controller),
       source_(controller.source),
       own_(context, source(), kOwnFamily, controller.node, context.settings.least_lane_bytes()),
-      parity_(context.coder, context.typical_wait),
+      parity_(context.coder),
       spares_(context, controller, own_),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
@@ -182,9 +182,9 @@ void Stream::accept(const EntryPtr& entry, Family by) {
     turnout.with_shard.set(source_tree().value);
   }
   const Time now = context_.now;
-  const Duration starved = now - parity_.starved_since().value_or(now);
-  const Duration wait_for_votes = spares_.decided(*entry, by, starved, now);
-  parity_.decided(*entry, turnout, wait_for_votes, now);
+  spares_.decided(*entry, by, now);
+  parity_.decided(*entry, turnout, context_.round_trips.parity_timeout(), now);
+  context_.round_trips.note_entry();
   context_.traffic.add(entry->bytes().size(), now);
   context_.store.append(entry);
   follow_store();

@@ -16,9 +16,8 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceAfterGap = 250ms;
 // How often between two ticks a child may be told only that a spare's hearsay has changed.
 constexpr int kMostSpareChangesPerTick = 8;
-// Parity is much cheaper than the spares, so they wait this many of its timeouts, and at least for
-// a request to go up a tree and the shards to come down.
-constexpr int kParityTimeoutsBeforeSpares = 4;
+// Parity is much cheaper than the spares, so they wait at least for a request to go up a tree and
+// the shards to come down.
 constexpr Duration kParityRoundTrip = 32ms;
 
 }  // namespace
@@ -76,10 +75,10 @@ Time Stream::mind_parity(Time now) {
       newest.add(own_.tally().newest(tree).value_or(Index()));
     }
     const Index voted = newest.reached_by(context_.settings.shape.majority());
-    const Duration timeout = parity_.timeout(now);
-    wake_by(parity_.starve(with_shard, voted, timeout, now));
-    spares_wait_until = *parity_.starved_since() +
-                        std::max(kParityTimeoutsBeforeSpares * timeout, kParityRoundTrip);
+    const RoundTrips& round_trips = context_.round_trips;
+    wake_by(parity_.starve(with_shard, voted, round_trips.parity_timeout(), now));
+    spares_wait_until =
+        *parity_.starved_since() + std::max(round_trips.spare_timeout(), kParityRoundTrip);
   } else {
     parity_.stop_starving();
   }

@@ -25,9 +25,6 @@ using std::chrono::system_clock;
 constexpr Duration kLongestSleep = 1s;
 // Shorter than the longest sleep, so that an idle node checks each time it wakes.
 constexpr Duration kCheckFilesEvery = kLongestSleep / 2;
-// A busy controller gathers messages for two of its turns, but for no longer than this: a stretch
-// must have room for all that a storm brings meanwhile.
-constexpr Duration kLongestSealSpacing = 3ms;
 
 class Daemon {
  public:
@@ -100,6 +97,7 @@ class Daemon {
 
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
+    pacer_.note_load(now, core_.node().round_trips().queueing(), core_.log().committed_bytes());
     pacer_.begin_turn(now, process_cpu_time());
     PortSet to_write = PortSet().set();
     // A busy node writes its links once a turn, and the next hop should not wait for the slow work.
@@ -118,8 +116,7 @@ class Daemon {
   // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.
   Time advance(Time now, PortSet to_write) {
     clients_.take_requests(now);
-    const Duration spacing = std::min(2 * pacer_.interval(), kLongestSealSpacing);
-    const Time sealer = sealer_.step(core_.node(), spacing, now);
+    const Time sealer = sealer_.step(core_.node(), pacer_.seal_spacing(), now);
     const Time protocol = core_.step(now);
     const Urgency urgency = core_.node().take_urgency();
     // Before the links, so that the disk's thread works while they are written.

@@ -139,6 +139,8 @@ std::string status_json(const Core& core, Time now) {
                        {"links", links},
                        {"kept", describe(core.keeper())},
                        {"tally_bytes", status.tally_bytes},
+                       {"round_trip_us", status.round_trip / 1us},
+                       {"queueing_us", status.queueing / 1us},
                        {"memory_bound_bytes", core.memory_bound_bytes()},
                        {"payload_bytes_delivered", core.payload_bytes_delivered()},
                        {"log",

@@ -106,6 +106,9 @@ template <class Kind>
 bool Node::Parts::route(Port port, const Kind& frame) {
   if constexpr (std::is_same_v<Kind, Detour>) {
     return route_detour(port, frame);
+  } else if constexpr (Receives<RoundTrips, Kind>) {
+    context.round_trips.receive(port, frame);
+    return true;
   } else if constexpr (Receives<Stream, Kind>) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
@@ -242,6 +245,7 @@ void Node::link_up(Port port) {
 
 void Node::link_down(Port port) {
   parts_->context.port_status[port.value].up = false;
+  parts_->context.round_trips.link_down(port);
   for (auto& stream : parts_->streams) stream->link_down(port);
   if (Acceptor* acceptor = parts_->wake_acceptor(port)) acceptor->link_down();
   if (parts_->proposer) parts_->proposer->link_down(port);
@@ -291,6 +295,7 @@ bool Node::force_recovery() {
 void Node::relay(Time now) {
   Parts& parts = *parts_;
   parts.context.now = now;
+  parts.context.round_trips.step();
   for (Port port : parts.context.ports) {
     Acceptor* acceptor = parts.acceptors[port.value].get();
     if (acceptor && now >= parts.acceptors_idle_until[port.value]) acceptor->cast_votes();
@@ -301,6 +306,8 @@ void Node::relay(Time now) {
   }
   parts.send_rounds();
 }
+
+const RoundTrips& Node::round_trips() const { return parts_->context.round_trips; }
 
 Urgency Node::take_urgency() {
   Urgency urgency = std::exchange(parts_->context.urgency, {});
@@ -317,6 +324,7 @@ Time Node::step(Time now) {
     for (auto& stream : parts.streams) stream->doubt(now);
   }
   parts.date_bad_frames(now);
+  parts.context.round_trips.step();
 
   parts.step_acceptors();
   Time wake = now + kLongestRest;
@@ -334,6 +342,8 @@ Time Node::step(Time now) {
 Status Node::status(Time now) const {
   const Parts& parts = *parts_;
   Status status{.state = State::kReady};
+  status.round_trip = parts.context.round_trips.round_trip();
+  status.queueing = parts.context.round_trips.queueing();
   status.paused = parts.has_overslept(now);
   if (status.paused) status.worsen(State::kCatchingUp, "this node has been paused");
   for (const auto& stream : parts.streams) {

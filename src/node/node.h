@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "broadcast/links.h"
+#include "broadcast/round_trips.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
 #include "broadcast/store.h"
@@ -53,6 +54,7 @@ class Node final : public LinkListener {
   void relay(Time now);
   // What the last step has left that should not wait for a turn.
   Urgency take_urgency();
+  const RoundTrips& round_trips() const;
 
   Status status(Time now) const;
 

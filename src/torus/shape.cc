@@ -41,6 +41,12 @@ uint32_t Shape::nodes() const {
   return nodes;
 }
 
+uint32_t Shape::diameter() const {
+  uint32_t hops = 0;
+  for (uint32_t side : sides_) hops += side / 2;
+  return hops;
+}
+
 Coordinates Shape::coordinates(NodeId node) const {
   Coordinates coordinates{};
   uint32_t rest = node.value;

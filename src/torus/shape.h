@@ -35,6 +35,7 @@ class Shape {
   size_t axes() const { return axes_; }
   uint32_t side(size_t axis) const { return sides_[axis]; }  // 1 beyond axes()
   uint32_t nodes() const;
+  uint32_t diameter() const;  // the hops to the farthest node
   Coordinates coordinates(NodeId node) const;
   NodeId node_at(const Coordinates& coordinates) const;
 

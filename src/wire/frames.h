@@ -75,6 +75,20 @@ struct SealMacs {
   auto fields() { return std::tie(source, index, macs); }
 };
 
+// To any neighbour: answer with a Pong of this number. Round trips around me take so long, and
+// spend so much of that in queues.
+struct Ping {
+  uint32_t number = 0;
+  uint32_t round_trip_us = 0;
+  uint32_t queueing_us = 0;
+  auto fields() { return std::tie(number, round_trip_us, queueing_us); }
+};
+
+struct Pong {
+  uint32_t number = 0;
+  auto fields() { return std::tie(number); }
+};
+
 // To any neighbour: my log has a hole. Send me these entries, from `last` down.
 struct BackfillRequest {
   Source source;
@@ -290,7 +304,7 @@ using Frame =
     std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise, Fetched,
                  Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted,
                  ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply, Certificate,
-                 Progress, Locked, Query, Disowned, Release, Detour, SealMacs>;
+                 Progress, Locked, Query, Disowned, Release, Detour, SealMacs, Ping, Pong>;
 
 // Calls `function` with all that the frame is encoded from: its first byte, and then its fields.
 template <class Function>

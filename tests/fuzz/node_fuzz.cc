@@ -342,6 +342,11 @@ class Siege final : public Links {
       case kKind<SealMacs>:  // of a size that suits a leaf, a row or a plane, or none
         return SealMacs{source, index,
                         bytes.first(std::min(bytes.size(), sizeof(SealMac) * choose_.below(10)))};
+      case kKind<Ping>:
+        return Ping{choose_.near(uint32_t{1}), choose_.near(uint32_t{0}),
+                    choose_.near(uint32_t{0})};
+      case kKind<Pong>:
+        return Pong{choose_.near(uint32_t{1})};
       case kKind<Bid>:
         return Bid{incarnation};
       case kKind<Noted>:

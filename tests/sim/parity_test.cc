@@ -302,23 +302,6 @@ TEST_F(Parity, OneLongWaitDoesNotMakeANodeEndlesslyPatient) {
   EXPECT_LE((world.clock().now() - start) / 1ms, 400);
 }
 
-TEST(ParityTimeout, BacksOffOnlyAfterManyLongRequestsInVainAndThenRecovers) {
-  Time now = Time() + 1h;
-  TypicalWait wait;
-  wait.add(0ms, now);
-  wait.note_request_in_vain(2ms, now);
-  EXPECT_EQ(wait.parity_timeout(now), kTimeout);
-  wait.note_request_in_vain(20s, now);
-  EXPECT_EQ(wait.parity_timeout(now), 2 * kTimeout);
-  for (int i = 0; i < 10; ++i) wait.note_request_in_vain(10ms, now);
-  EXPECT_EQ(wait.parity_timeout(now), 80ms);
-  for (int i = 0; i < 10; ++i) wait.note_request_in_vain(20s, now);
-  EXPECT_EQ(wait.parity_timeout(now), 200ms);
-  EXPECT_EQ(wait.parity_timeout(now + 300ms), kTimeout);  // after a silence
-  for (int i = 0; i < 300; ++i) wait.add(0ms, now += 10ms);
-  EXPECT_EQ(wait.parity_timeout(now), kTimeout);  // and under steady traffic
-}
-
 // A compromised controller delays three of its links, so its own fourth vote is always late. A liar
 // in a data tree of an honest source then holds that source's copies back. The lanes are about as
 // wide as with 40 sources and the default memory.
