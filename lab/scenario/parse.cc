@@ -214,13 +214,14 @@ Fault read_fault(Table table, const Scenario& scenario) {
   return fault;
 }
 
-Burst read_burst(Table table, const Scenario& scenario) {
+Burst read_burst(Table table, const Scenario& scenario, double mean_kb) {
   const NodeId node(table.get<uint32_t>("source"));
   if (std::ranges::count(scenario.controllers, node) == 0) {
     table.reject("source", "must be a controller");
   }
-  const Burst burst{Source(node.value), table.number("factor", 1, 100, 3), table.seconds("at_s", 0),
-                    table.seconds("every_s"), table.seconds("for_s")};
+  const Burst burst{Source(node.value),       table.number("factor", 1, 100, 3),
+                    table.seconds("at_s", 0), table.seconds("every_s"),
+                    table.seconds("for_s"),   table.number("mean_kb", 2, 64, mean_kb)};
   if (burst.every <= burst.length) table.reject("every_s", "must be more than for_s");
   return burst;
 }
@@ -233,7 +234,7 @@ void read_traffic(Table table, const Overrides& overrides, Scenario& scenario) {
   model.mean_kb = overrides.mean_kb.value_or(table.number("mean_kb", 2, 64, 10));
   model.seed = overrides.seed.value_or(table.get<int64_t>("seed", 1));
   if (const toml::node* burst = table.find("burst")) {
-    model.burst = read_burst(Table(*burst, "[traffic.burst]"), scenario);
+    model.burst = read_burst(Table(*burst, "[traffic.burst]"), scenario, model.mean_kb);
     scenario.bursting = model.burst->source;
   }
   scenario.messages = generate_traffic(model, scenario.controllers);

@@ -56,18 +56,19 @@ std::vector<double> cumulative_shares(size_t controllers) {
 // Uses no standard distribution: they differ between libraries, and a benchmark's traffic must not.
 class Generator {
  public:
-  explicit Generator(const TrafficModel& model) : random_(model.seed), sizes_(model.mean_kb) {}
+  explicit Generator(const TrafficModel& model) : random_(model.seed) {}
 
   double uniform() { return (random_() >> 11) * 0x1p-53; }
 
-  void add_poisson(double per_s, Interval during, auto pick_source) {
+  void add_poisson(double per_s, double mean_kb, Interval during, auto pick_source) {
     if (per_s <= 0) return;
+    const PowerLaw sizes(mean_kb);
     for (double at_s = to_seconds(during.from);;) {
       at_s -= std::log(1 - uniform()) / per_s;
       if (at_s >= to_seconds(during.until)) return;
       messages_.push_back({from_seconds(at_s), pick_source(),
                            std::string(kTopics[random_() % kTopics.size()]),
-                           fmt::format("key-{}", random_() % 1000), sizes_.bytes_at(uniform())});
+                           fmt::format("key-{}", random_() % 1000), sizes.bytes_at(uniform())});
     }
   }
 
@@ -78,7 +79,6 @@ class Generator {
 
  private:
   std::mt19937_64 random_;
-  PowerLaw sizes_;
   std::vector<Planned> messages_;
 };
 
@@ -128,13 +128,13 @@ std::vector<Planned> generate_traffic(const TrafficModel& model,
                                       std::span<const NodeId> controllers) {
   Generator generator(model);
   const std::vector<double> shares = cumulative_shares(controllers.size());
-  generator.add_poisson(model.per_s, {0s, model.duration}, [&] {
+  generator.add_poisson(model.per_s, model.mean_kb, {0s, model.duration}, [&] {
     const auto share = std::ranges::lower_bound(shares, generator.uniform() * shares.back());
     return Source(controllers[share - shares.begin()].value);
   });
   if (const std::optional<Burst>& burst = model.burst) {
     for (RunTime at = burst->first_at; at < model.duration; at += burst->every) {
-      generator.add_poisson(model.per_s * (burst->factor - 1),
+      generator.add_poisson(model.per_s * (burst->factor - 1), burst->mean_kb,
                             {at, std::min(at + burst->length, model.duration)},
                             [&] { return burst->source; });
     }

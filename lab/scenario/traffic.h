@@ -33,6 +33,7 @@ struct Burst {
   RunTime first_at{};
   RunTime every{};
   RunTime length{};
+  double mean_kb = 10;  // of the extra messages
 };
 
 // Poisson arrivals. The first controller sends a quarter, and each later one less than the last.

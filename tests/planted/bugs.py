@@ -39,7 +39,8 @@ BUGS = {
         ("broadcast/spare_family.cc", "open(port, asked);", "open_all(asked, now);"),
     ],
     "spares-open-without-a-wait": [
-        ("broadcast/spare_trees.cc", "kShortestTimeout = 10ms;", "kShortestTimeout = 10us;"),
+        ("broadcast/round_trips.cc", "std::clamp(across_ * 6, kShortestSpareTimeout,",
+         "std::clamp<Duration>(across_ / 1000, kShortestSpareTimeout / 1000,"),
     ],
     "spares-close-although-they-help": [
         ("broadcast/spare_family.cc", "for_itself_.note_entry(won, now);",
@@ -70,8 +71,8 @@ BUGS = {
     "parity-goes-although-a-tree-is-silent": [
         ("broadcast/parity_demand.cc", "} else if (!owed) {", "} else if (credit(tree, now); true) {"),
     ],
-    "one-source-stretches-every-timeout": [
-        ("broadcast/parity_demand.cc", "kMostTimesOwnTimeout = 8;", "kMostTimesOwnTimeout = 50;"),
+    "one-neighbour-stretches-every-timeout": [
+        ("broadcast/round_trips.cc", "rank = context_.settings.fault_budget + 1;", "rank = 1;"),
     ],
     "healing-is-taken-for-recovery": [
         ("broadcast/relay.cc", "copy.tree_is_broken = broken_[tree.value];", ""),
