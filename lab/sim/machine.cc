@@ -47,6 +47,8 @@ Machine::~Machine() = default;
 
 Status Machine::status() const { return process_->node.status(clock_.now()); }
 
+const RoundTrips& Machine::round_trips() const { return process_->node.round_trips(); }
+
 const Store& Machine::store() const { return *process_->log; }
 
 Seq Machine::delivered(Source source) const {

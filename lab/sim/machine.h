@@ -28,8 +28,9 @@ class Machine final : public Host {
 
   NodeId id() const { return settings_.self; }
   bool running() const { return process_ != nullptr; }
-  // These two are for a node that is running.
+  // These three are for a node that is running.
   Status status() const;
+  const RoundTrips& round_trips() const;
   const Store& store() const;
   // What subscribers have been shown, unless it has since come back without it.
   Seq delivered(Source source) const;

@@ -43,6 +43,7 @@ void RoundTrips::receive(Port port, const Ping& ping) {
   Link& link = links_[port.value];
   link.to_answer = ping.number;
   link.told = {lessened(ping.round_trip_us), lessened(ping.queueing_us)};
+  link.told_at = context_.now;
 }
 
 void RoundTrips::receive(Port port, const Pong& pong) {
@@ -85,7 +86,9 @@ void RoundTrips::sum_up() {
   Claims<Duration> round_trips;
   Claims<Duration> queueing;
   for (Port port : context_.ports) {
-    const Link& link = links_[port.value];
+    Link& link = links_[port.value];
+    // A neighbour that is stuck sends no pings, and would never take its figures back.
+    if (context_.now > link.told_at + kLull) link.told = {};
     round_trips.add(std::max(link.smoothed, link.told.round_trip));
     queueing.add(std::max(link.smoothed - std::min(link.least, link.smoothed), link.told.queueing));
   }

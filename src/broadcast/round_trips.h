@@ -49,6 +49,7 @@ class RoundTrips {
     Duration smoothed{};
     Duration least = Duration::max();
     Figures told;
+    Time told_at;
   };
 
   void sum_up();

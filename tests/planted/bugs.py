@@ -74,6 +74,20 @@ BUGS = {
     "one-neighbour-stretches-every-timeout": [
         ("broadcast/round_trips.cc", "rank = context_.settings.fault_budget + 1;", "rank = 1;"),
     ],
+    "two-neighbours-stretch-every-timeout": [
+        ("broadcast/round_trips.cc", "settings.fault_budget + 1;", "settings.fault_budget;"),
+    ],
+    "a-pause-counts-as-a-round-trip": [
+        ("broadcast/round_trips.cc", "kMostTimesEstimate = 4;", "kMostTimesEstimate = 1000;"),
+    ],
+    "parity-ignores-the-round-trip": [
+        ("broadcast/round_trips.cc", "kShortestParityTimeout, kLongestParityTimeout",
+         "kShortestParityTimeout, kShortestParityTimeout"),
+    ],
+    "spares-ignore-the-round-trip": [
+        ("broadcast/round_trips.cc", "kShortestSpareTimeout, kLongestSpareTimeout",
+         "kShortestSpareTimeout, kShortestSpareTimeout"),
+    ],
     "healing-is-taken-for-recovery": [
         ("broadcast/relay.cc", "copy.tree_is_broken = broken_[tree.value];", ""),
     ],
@@ -260,7 +274,11 @@ SCRIPTED = {
     "a-checked-seal-holds-for-every-key": ("sim_test", "StretchAtANode.AKeysTerm*"),
     "a-stretch-of-one-may-be-spelt-out": ("wire_test", "Stretch.OfOneEntry*"),
     "parity-goes-although-a-tree-is-silent": ("sim_test", "*ParityWithout*"),
-    "one-source-stretches-every-timeout": ("sim_test", "*ParityBesideASlowController*"),
+    "one-neighbour-stretches-every-timeout": ("sim_test", "*ParityBesideASlowController*"),
+    "two-neighbours-stretch-every-timeout": ("sim_test", "RoundTrip.IsNotRaisedByTwoLiars*"),
+    "a-pause-counts-as-a-round-trip": ("sim_test", "*RoundTripAcrossAPause*"),
+    "parity-ignores-the-round-trip": ("sim_test", "JitteryNetwork.CausesLittle*"),
+    "spares-ignore-the-round-trip": ("sim_test", "JitteryNetwork.OpensNo*"),
     "healing-is-taken-for-recovery": ("sim_test", "*ParityWithout*"),
     "a-request-for-parity-is-not-passed-up": ("sim_test", "*Parity*"),
     "bare-votes-never-get-their-shards": ("sim_test", "*Parity*"),

@@ -353,16 +353,20 @@ TEST_P(ParityBesideASlowController, ALiarHoldsNoOtherSourceFarBehind) {
   hold_back(GetParam() * 1ms);
   const Seq last = world.ledger().last_seq(kSource) + 150;
   publish_slow_source(150, /*and_honest_one=*/true);
+  const auto is_healthy = [&](NodeId node) { return node != liar && node != kCompromised; };
   const auto is_far_behind = [&](Machine& machine) {
-    const bool is_healthy = machine.id() != liar && machine.id() != kCompromised;
-    return is_healthy && last - machine.delivered(kSource) > 10;
+    return is_healthy(machine.id()) && last - machine.delivered(kSource) > 1;
+  };
+  const auto has_longer_timeout = [&](Machine& machine) {
+    return is_healthy(machine.id()) && machine.round_trips().parity_timeout() > kTimeout;
   };
   EXPECT_THAT(nodes_where(is_far_behind), testing::IsEmpty());
+  EXPECT_THAT(nodes_where(has_longer_timeout), testing::IsEmpty());
 }
 
-// The liar's delay in milliseconds: just under the longest timeout that the two can cause, and over
-// it.
-INSTANTIATE_TEST_SUITE_P(, ParityBesideASlowController, testing::Values(30, 100));
+// The liar's delay in milliseconds: under the timeout, and from just over it to over the
+// controller's own delay.
+INSTANTIATE_TEST_SUITE_P(, ParityBesideASlowController, testing::Values(3, 12, 30, 100));
 
 class ParityInLightTraffic : public Parity {
  protected:
