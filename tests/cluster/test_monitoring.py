@@ -158,6 +158,8 @@ class Metrics(ClusterTest):
         subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
         plain = self.nodes[0].command("metrics").decode()
         self.assertNotIn("source=", plain)
+        for name in ("round_trip", "queueing"):
+            self.assertRegex(plain, rf"\ntoruscast_{name}_seconds \d")
         for name in re.findall(r"toruscast_\w+", RULES.read_text()):
             self.assertRegex(plain, rf"\n{name}[ {{]")
 
