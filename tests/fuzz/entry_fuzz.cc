@@ -16,6 +16,7 @@ static bool is_authentic(Bytes bytes) {
     data_bytes += message.data.size();
     append_stored(body, stored);
   }
+  INVARIANT(entry->stamp().size() <= kMaxStampBytes);
   append_stamp(body, entry->stamp());
   INVARIANT(data_bytes < entry->uncompressed_size() &&
             entry->uncompressed_size() <= kMaxEntryBytes);

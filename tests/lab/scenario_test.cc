@@ -66,6 +66,21 @@ TEST(Traffic, ABurstTriplesTheRateFromOneController) {
   EXPECT_NEAR(others, 2250, 150);
 }
 
+TEST(Traffic, ABurstHasTheUsualSizesUnlessItIsGivenItsOwn) {
+  const auto with_burst = [](std::string sizes) {
+    return parse_scenario(
+        "shape = '4x4x4'\ncontrollers = [0]\n"
+        "traffic = {per_s = 2000, duration_s = 2, mean_kb = 4, "
+        "burst = {source = 0, factor = 3, at_s = 1, for_s = 1, every_s = 4" +
+        sizes + "}}");
+  };
+  EXPECT_NEAR(mean_kb(with_burst("").value()), 4, 0.3);
+  // Half of all the messages are the burst's.
+  const Scenario storm = with_burst(", mean_kb = 64").value();
+  EXPECT_NEAR(mean_kb(storm), (4 + 64) / 2, 1.5);
+  EXPECT_THAT(with_burst(", mean_kb = 65").error(), HasSubstr("mean_kb"));
+}
+
 TEST(Trace, NamesTheLineThatIsWrong) {
   const NodeId controllers[] = {NodeId(3)};
   const std::string start = "at_us,source,topic,key,bytes\r\n10,3,launch,\"a,b\",100\r\n";

@@ -25,6 +25,13 @@ TEST(Shape, NumbersNodesWithXFastest) {
   EXPECT_EQ(shape.neighbour(NodeId(0), Port(3)), shape.node_at({0, 4, 0}));
 }
 
+TEST(Shape, TheDiameterIsHalfWayRoundEachAxis) {
+  EXPECT_EQ(Shape::parse("1")->diameter(), 0u);
+  EXPECT_EQ(Shape::parse("2x1x3")->diameter(), 2u);
+  EXPECT_EQ(Shape::parse("2x3x4x5")->diameter(), 6u);
+  EXPECT_EQ(Shape::parse("16x16x16")->diameter(), 24u);
+}
+
 TEST(Shape, ShortSidesHaveFewerPorts) {
   const Shape shape = *Shape::parse("2x1x3");
   ASSERT_EQ(shape.links(), 3u);

@@ -18,6 +18,21 @@ TEST(Frames, AreLaidOutAsDocumented) {
             "01");
 }
 
+TEST(Frames, PingAndPongAreLaidOutAsDocumented) {
+  Bytes bytes;
+  encode_frame(Ping{.number = 1, .round_trip_us = 0x0302, .queueing_us = 4}, bytes);
+  EXPECT_EQ(to_hex(bytes),
+            "1f"
+            "01000000"
+            "02030000"
+            "04000000");
+  bytes.clear();
+  encode_frame(Pong{5}, bytes);
+  EXPECT_EQ(to_hex(bytes),
+            "20"
+            "05000000");
+}
+
 TEST(Frames, DecodeOnlyAtTheirExactLength) {
   const Bytes shard{1, 2, 3};
   Bytes bytes;
