@@ -93,3 +93,7 @@ On the overloaded `bench/deep.toml`, `wire_ratio` was 1.51, where 5244d55 had 1.
 The rack's figures flatter the spares. Each message wakes 216 processes on 32 cores, so calm latency is mostly the wait for a core, and an
 outage frees some. A phase has about 240 messages. At three times the rate (d3d67ea, one run) the outages again had the calm p99, but it
 was up to 3.7 times that while the boxes caught up, with most cores busy.
+
+## Later
+
+The node's share of the timeout no longer comes from the mean wait for votes. It follows [measured round trips](round-trips.md).

@@ -134,3 +134,7 @@ rounds on a 32-vCPU AMD EPYC (family 25) VM, the first of them on a very busy ho
 | 914da7b, which had 8 ms | 828, 1,028, 303 | 1.13 |
 
 A source whose entries are nearly all full now gets 16 ms. A cache that is 6 MiB larger helped in two rounds and hurt in the third, and the bound on memory has no room for it.
+
+## Later
+
+The estimate from waits for votes, its backing off and the 16 ms for storms have all gone. The timeout now follows [measured round trips](round-trips.md).
