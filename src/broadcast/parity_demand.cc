@@ -21,6 +21,8 @@ constexpr Seconds kHalfLife = 8s;
 // Traffic is heavy from when the bucket holds this much of the light rate until it is empty.
 constexpr Seconds kHeavyLevel = 50ms;
 constexpr Seconds kBucketSize = 1s;
+constexpr Duration kCongestedQueueing = 4ms;
+constexpr size_t kWeightWhenCongested = 4;
 
 uint64_t prefix_of(const Digest& digest) {
   uint64_t prefix = 0;
@@ -171,7 +173,8 @@ void ParityDemand::decided(const Entry& entry, const Turnout& turnout, Duration 
   takes_all_ = !is_clear || now <= *takes_all_since_ + std::max(takes_all_for_, timeout_);
 }
 
-void TrafficMeter::add(size_t entry_bytes, Time now) {
+void TrafficMeter::add(size_t entry_bytes, Duration queueing, Time now) {
+  if (queueing >= kCongestedQueueing) entry_bytes *= kWeightWhenCongested;
   const double leaked = leak_per_s_ * Seconds(now - std::exchange(measured_at_, now)).count();
   if (leaked > level_) heavy_ = false;
   level_ = std::min(std::max(level_ - leaked, 0.0) + static_cast<double>(entry_bytes),

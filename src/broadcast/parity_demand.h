@@ -108,12 +108,13 @@ class ParityDemand {
 };
 
 // Tells whether a node's traffic is heavy enough for its bytes to matter. It is a leaky bucket, so
-// it reacts at once to a storm and does not flap.
+// it reacts at once to a storm and does not flap. Where the links queue, bytes matter at a lower
+// rate.
 class TrafficMeter {
  public:
   explicit TrafficMeter(uint64_t light_bytes_per_s) : leak_per_s_(light_bytes_per_s) {}
 
-  void add(size_t entry_bytes, Time now);
+  void add(size_t entry_bytes, Duration queueing, Time now);
   bool is_heavy() const { return heavy_; }
 
  private:

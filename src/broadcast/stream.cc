@@ -185,7 +185,7 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   spares_.decided(*entry, by, now);
   parity_.decided(*entry, turnout, context_.round_trips.parity_timeout(), now);
   context_.round_trips.note_entry();
-  context_.traffic.add(entry->bytes().size(), now);
+  context_.traffic.add(entry->bytes().size(), context_.round_trips.queueing(), now);
   context_.store.append(entry);
   follow_store();
 }
