@@ -21,7 +21,7 @@ constexpr Duration kLongestRoundTrip = 1s;
 // The estimate keeps near the slower round trips. One alone, such as that across a pause of this
 // node, can do little: it counts for at most a multiple of the estimate.
 constexpr int kRising = 4;
-constexpr int kFalling = 16;
+constexpr Duration kFallingTime = 16 * kPingEvery;
 constexpr int kMostTimesEstimate = 4;
 // The least round trip rises towards the others over this many pings, in case the link has changed.
 constexpr int kMemoryOfLeast = 8192;
@@ -60,7 +60,7 @@ void RoundTrips::step() {
   const bool is_due = entries_ >= kEntriesPerPing && now >= last_pings_ + kPingEvery;
   if (is_due) {
     entries_ = 0;
-    last_pings_ = now;
+    falling_ = std::max<int64_t>(2, kFallingTime / (now - std::exchange(last_pings_, now)));
     sum_up();
   }
   for (Port port : context_.ports) {
@@ -70,7 +70,7 @@ void RoundTrips::step() {
       link.least = took < link.least ? took : link.least + (took - link.least) / kMemoryOfLeast;
       const Duration counted = std::min(
           {took, kMostTimesEstimate * std::max<Duration>(link.smoothed, 1ms), kLongestRoundTrip});
-      link.smoothed += (counted - link.smoothed) / (counted > link.smoothed ? kRising : kFalling);
+      link.smoothed += (counted - link.smoothed) / (counted > link.smoothed ? kRising : falling_);
     }
     if (!(link.to_answer || (is_due && !link.pinged_at)) || !context_.can_send(port)) continue;
     if (link.to_answer)

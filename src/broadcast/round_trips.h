@@ -29,6 +29,8 @@ class RoundTrips {
   void step();
 
   Duration round_trip() const { return slowest_.round_trip; }
+  // To the far side of the torus and back.
+  Duration across() const { return across_; }
   // The part of a round trip that is spent in queues.
   Duration queueing() const { return slowest_.queueing; }
   // How long an entry that has its majority waits for shards, before the node asks for parity.
@@ -58,8 +60,9 @@ class RoundTrips {
   std::array<Link, kMaxLinks> links_;
   size_t entries_ = 0;  // since the last pings
   Time last_pings_;
+  int64_t falling_ = 2;  // a quicker round trip moves the estimate by one part in so many
   Figures slowest_;
-  Duration across_{};  // to the far side of the torus and back
+  Duration across_{};
 };
 
 }  // namespace toruscast

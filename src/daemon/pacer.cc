@@ -4,7 +4,7 @@
 #include <ctime>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/bytes.h"
 
 namespace toruscast {
 namespace {
@@ -15,7 +15,8 @@ constexpr int kSharesOfACore = 4;
 constexpr Duration kUsualLimit = 1ms;
 constexpr Duration kHighestLimit = 4ms;
 constexpr int kLatenessFactor = 3;
-constexpr Duration kLongestForQueues = 5ms;
+// A link or a subscriber takes only a few times this much in one turn.
+constexpr int64_t kMostBytesPerRest = 128 * KiB;
 // A stretch must have room for all that a storm brings in this time.
 constexpr Duration kUsualSealSpacing = 3ms;
 constexpr Duration kMostSavings = 32ms;
@@ -27,15 +28,15 @@ constexpr int kMostInterruptions = 8;
 
 }  // namespace
 
-// Rests are part of the queueing themselves, so only a fraction of it may become a rest. And a link
-// takes only so much in one turn, so a storm leaves the rests short however it queues.
+// Rests are part of the queueing themselves, so only a fraction of it may become a rest. A storm
+// leaves the rests short however it queues.
 void Pacer::note_load(Time now, Duration queueing, uint64_t bytes) {
   const auto added = static_cast<int64_t>(bytes - std::min(bytes, bytes_));
   bytes_ = bytes;
   bytes_per_turn_ += (added - bytes_per_turn_) / kSmoothing;
   time_per_turn_ += (std::min<Duration>(now - last_turn_, 1s) - time_per_turn_) / kSmoothing;
-  const Duration half_full = time_per_turn_ * int64_t{kLinkQueueBytes / 2} / (bytes_per_turn_ + 1);
-  for_queues_ = std::min({queueing * 3 / 5, half_full, kLongestForQueues});
+  const Duration for_bytes = time_per_turn_ * kMostBytesPerRest / (bytes_per_turn_ + 1);
+  for_queues_ = std::min({queueing * 3 / 5, for_bytes, kHighestLimit});
 }
 
 void Pacer::begin_turn(Time now, Duration cpu_time) {

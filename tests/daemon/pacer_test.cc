@@ -73,19 +73,19 @@ class PacerUnderLoad : public testing::Test {
 TEST_F(PacerUnderLoad, RestsLongerWhileThereAreQueuesUpToABound) {
   EXPECT_NEAR(rest_us(0ms), kRestForCpu / 1us, 1);
   EXPECT_EQ(rest_us(5ms), 3000);
-  EXPECT_EQ(rest_us(1s), 5000);
+  EXPECT_EQ(rest_us(1s), 4000);
   EXPECT_NEAR(rest_us(0ms), kRestForCpu / 1us, 1);
 }
 
-TEST_F(PacerUnderLoad, RestsOnlyUntilAStormHasHalfFilledALink) {
+TEST_F(PacerUnderLoad, RestsOnlyUntilAStormHasFilledAQuarterOfALink) {
   constexpr uint64_t kBytesPerUs = 400;
-  EXPECT_NEAR(rest_us(1s, kBytesPerUs), kLinkQueueBytes / 2 / kBytesPerUs, 5);
+  EXPECT_NEAR(rest_us(1s, kBytesPerUs), kLinkQueueBytes / 4 / kBytesPerUs, 5);
   EXPECT_LE(pacer.seal_spacing(), 3ms);
 }
 
 // A ping waits for a turn at each end, which is one rest in all, or at times two.
 TEST_F(PacerUnderLoad, ComesBackFromLongRestsThatAreTheOnlyCauseOfTheQueues) {
-  ASSERT_EQ(rest_us(1s), 5000);
+  ASSERT_EQ(rest_us(1s), 4000);
   EXPECT_NEAR(rest_us([](Duration last) { return last * 3 / 2; }, 10), kRestForCpu / 1us, 1);
 }
 
@@ -103,7 +103,7 @@ TEST_F(PacerUnderLoad, GathersMessagesForTwoRests) {
   rest_us(0ms);
   EXPECT_NEAR(pacer.seal_spacing() / 1us, 2 * kRestForCpu / 1us, 1);
   rest_us(1s);
-  EXPECT_EQ(pacer.seal_spacing(), 10ms);
+  EXPECT_EQ(pacer.seal_spacing(), 8ms);
 }
 
 TEST_F(PacerUnderLoad, KeepsToAFixedIntervalWhateverTheQueues) {
