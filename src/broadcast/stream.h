@@ -55,6 +55,8 @@ class Stream {
   EntryPtr decide();
   // Logs the next entry. The source calls this itself, once it is committed.
   void accept(const EntryPtr& entry, Family by = kOwnFamily);
+  // Whether honest trees, and not only liars, have brought much that is still undecided.
+  bool is_crowded() const { return own_.tally().crowded_lanes() > context_.settings.fault_budget; }
   uint64_t decided_bytes() const { return own_.decided_bytes(); }  // as one lane counts them
   void set_lane_bytes(size_t bytes);
   // At the source, which needs its own stream sent to it only while it recovers.

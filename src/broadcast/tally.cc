@@ -170,6 +170,11 @@ EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held) 
   return nullptr;
 }
 
+size_t Tally::crowded_lanes() const {
+  return std::ranges::count_if(lanes_,
+                               [this](const Lane& lane) { return lane.bytes > lane_bytes_ / 3; });
+}
+
 size_t Tally::open_tallies() const {
   std::bitset<kWindowEntries> open;
   for (const Vote& vote : votes_) open.set(vote.index - next_);

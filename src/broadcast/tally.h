@@ -80,6 +80,8 @@ class Tally {
   }
   bool empty() const { return votes_.empty(); }
   size_t open_tallies() const;
+  // The lanes that are more than a third full.
+  size_t crowded_lanes() const;
   // What the votes count for in their lanes, which is at least the memory that they take.
   size_t bytes() const;
 

@@ -102,12 +102,11 @@ bool TreeFamily::takes_votes_only(Port port) const {
 }
 
 // The decided bytes that a parent need not hear of yet. What is left of the lane must hold the
-// largest shard. The widest lanes are those that may hold their source back, so they report sooner.
+// largest shard.
 size_t TreeFamily::unreported_limit() const {
   const size_t lane_bytes = tally_.lane_bytes();
-  return std::min({lane_bytes / 2,
-                   lane_bytes - lane_cost(context_.coder.shard_bytes(kMaxEntryBytes)),
-                   kMaxLaneBytes / 4});
+  return std::min(lane_bytes / 8,
+                  lane_bytes - lane_cost(context_.coder.shard_bytes(kMaxEntryBytes)));
 }
 
 // A parent hears at once that shards are wanted, but only in passing that they are not. So a liar

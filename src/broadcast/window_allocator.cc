@@ -1,6 +1,7 @@
 #include "broadcast/window_allocator.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/limits.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 // Several round trips, staging included. A lane that lasts less may be holding its source back.
 constexpr Duration kQuickLap = 100ms;
+// Crowded time still counts, or a compromised controller could stall its stream and keep its share.
+constexpr int kCrowdedSlowdown = 8;
 // Narrowing a lane has its copies sent again, so it is done only for a much busier source.
 constexpr int kMuchSlower = 4;
 // A lane that is too narrow takes a round trip for a lap, whatever the source would send. So the
@@ -19,24 +22,31 @@ constexpr int64_t kMostGrowth = 8;
 }  // namespace
 
 WindowAllocator::WindowAllocator(size_t sources, size_t least_bytes, size_t total_bytes, Time now)
-    : shares_(sources, Share{.bytes = least_bytes, .lap_began = now}),
+    : shares_(sources, Share{.bytes = least_bytes, .noted_at = now}),
       least_bytes_(least_bytes),
       spare_bytes_(total_bytes - std::min(total_bytes, sources * least_bytes)) {}
 
-std::optional<size_t> WindowAllocator::note(size_t source, uint64_t decided_bytes, Time now) {
+Duration WindowAllocator::Share::present_lap(Time now) const {
+  return lap_when_noted + (now - noted_at) / (is_crowded ? kCrowdedSlowdown : 1);
+}
+
+std::vector<size_t> WindowAllocator::note(size_t source, Usage usage, Duration across, Time now) {
   Share& share = shares_[source];
-  if (decided_bytes - share.lap_began_bytes < share.bytes) return std::nullopt;
-  share.last_lap = now - share.lap_began;
-  share.lap_began = now;
-  share.lap_began_bytes = decided_bytes;
+  share.lap_when_noted = share.present_lap(now);
+  share.noted_at = now;
+  share.is_crowded = usage.is_crowded;
+  if (usage.decided_bytes - share.lap_began_bytes < share.bytes) return {};
+  const Duration lap = share.last_lap = std::exchange(share.lap_when_noted, {});
+  share.lap_began_bytes = usage.decided_bytes;
+  if (lap >= std::max(kQuickLap, across)) return {};
 
-  const size_t growth = std::clamp(kQuickLap / (share.last_lap + 1us), kLeastGrowth, kMostGrowth);
+  const size_t growth = std::clamp(kQuickLap / (lap + 1us), kLeastGrowth, kMostGrowth);
   const size_t wanted = std::min(growth * share.bytes, kMaxLaneBytes) - share.bytes;
-  if (share.last_lap >= kQuickLap || wanted == 0) return std::nullopt;
-
-  const auto giver =
-      spare_bytes_ < wanted ? slowest(kMuchSlower * share.last_lap, now) : std::nullopt;
-  if (giver) {
+  std::vector<size_t> givers;
+  while (spare_bytes_ < wanted) {
+    const std::optional<size_t> giver = slowest(kMuchSlower * lap, now);
+    if (!giver || std::ranges::count(givers, *giver) > 0) break;
+    givers.push_back(*giver);
     Share& from = shares_[*giver];
     const size_t given = from.bytes - std::max(least_bytes_, from.bytes / 2);
     from.bytes -= given;
@@ -46,7 +56,7 @@ std::optional<size_t> WindowAllocator::note(size_t source, uint64_t decided_byte
   const size_t taken = std::min(wanted, spare_bytes_);
   spare_bytes_ -= taken;
   share.bytes += taken;
-  return giver;
+  return givers;
 }
 
 // Of those that have something to give.
@@ -54,7 +64,7 @@ std::optional<size_t> WindowAllocator::slowest(Duration slower_than, Time now) c
   std::optional<size_t> found;
   for (size_t source = 0; source < shares_.size(); ++source) {
     const Share& share = shares_[source];
-    const Duration lap = std::max(share.last_lap, now - share.lap_began);
+    const Duration lap = std::max(share.last_lap, share.present_lap(now));
     if (share.bytes > least_bytes_ && lap > slower_than) {
       found = source;
       slower_than = lap;

@@ -8,9 +8,11 @@
 
 namespace toruscast {
 
-// A source can send one lane's worth in each round trip, so a busy source needs wider lanes than a
-// quiet one. Each has a least share for good, and the rest goes to those that get through theirs
-// fastest. Only decided entries count, so a liar has no say.
+// A source can send one lane's worth in each loop, so a busy source needs wider lanes than a quiet
+// one. Each has a least share for good, and the rest goes to those that get through theirs fastest.
+//
+// A source that its lanes hold back looks slow, and so does one that a fault has stalled. Both have
+// lanes that are crowded with undecided copies, so the time for which that is so counts for little.
 class WindowAllocator {
  public:
   // The shares never add up to more than `total_bytes`.
@@ -18,16 +20,25 @@ class WindowAllocator {
 
   size_t bytes(size_t source) const { return shares_[source].bytes; }
 
-  // `source` has now decided this many bytes of shards in all. Its share may grow. Returns the
-  // source whose share shrank to make room, if one did.
-  std::optional<size_t> note(size_t source, uint64_t decided_bytes, Time now);
+  struct Usage {
+    uint64_t decided_bytes = 0;  // of shards, in all
+    bool is_crowded = false;
+  };
+  // The source's share may grow. A loop may take as long as a round trip `across` the torus.
+  // Returns the sources whose shares shrank to make room.
+  std::vector<size_t> note(size_t source, Usage usage, Duration across, Time now);
 
  private:
+  // A lap is the time that a source takes to get through one lane.
   struct Share {
     size_t bytes;
     uint64_t lap_began_bytes = 0;
-    Time lap_began;
-    Duration last_lap = Duration::max();  // the time that it took to get through one lane
+    Time noted_at;
+    Duration lap_when_noted{};
+    bool is_crowded = false;
+    Duration last_lap = Duration::max();
+
+    Duration present_lap(Time now) const;
   };
 
   std::optional<size_t> slowest(Duration slower_than, Time now) const;

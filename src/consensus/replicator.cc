@@ -5,7 +5,8 @@
 namespace toruscast {
 namespace {
 
-// The neighbours count as slow while a proposal has been unsettled for this long.
+// The neighbours count as slow while a proposal has been unsettled for this long, and for twice
+// a round trip across the torus: beside two faults, their trees may lead all the way round it.
 constexpr Duration kSlowToSettle = 100ms;
 
 }  // namespace
@@ -117,7 +118,8 @@ Index Replicator::reached_by_majority(Index Progress::*field) const {
 }
 
 bool Replicator::has_room_for(size_t entries, size_t bytes) const {
-  const bool is_slow = context_.now > proposals_.front().proposed_at + kSlowToSettle;
+  const Duration usual = std::max(kSlowToSettle, 2 * context_.round_trips.across());
+  const bool is_slow = context_.now > proposals_.front().proposed_at + usual;
   const size_t most_bytes = is_slow ? kUsualUnsettledBytes : kMaxUnsettledBytes;
   return proposals_.size() + entries < kWindowEntries && proposal_bytes_ + bytes <= most_bytes;
 }

@@ -170,11 +170,13 @@ Time Node::Parts::step_acceptors() {
 
 void Node::Parts::share_lanes(size_t place, Time now) {
   if (proposer && proposer->source() == streams[place]->source()) return;  // it needs no lanes
-  if (const auto giver = shares.note(place, streams[place]->decided_bytes(), now)) {
-    streams[*giver]->set_lane_bytes(shares.bytes(*giver));
+  Stream& stream = *streams[place];
+  const WindowAllocator::Usage usage{stream.decided_bytes(), stream.is_crowded()};
+  for (size_t giver : shares.note(place, usage, context.round_trips.across(), now)) {
+    streams[giver]->set_lane_bytes(shares.bytes(giver));
     wake_again = true;
   }
-  streams[place]->set_lane_bytes(shares.bytes(place));
+  stream.set_lane_bytes(shares.bytes(place));
 }
 
 // The sources' own lanes are sure of their shares, but are mostly empty. The spares use that room,

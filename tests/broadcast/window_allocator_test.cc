@@ -18,7 +18,8 @@ struct LaneSharesTest : testing::Test {
       now += 1ms;
       size_t total = 0;
       for (size_t source = 0; source < kSources; ++source) {
-        narrowings += shares.note(source, decided[source] += bytes_per_ms(source), now).has_value();
+        decided[source] += bytes_per_ms(source);
+        narrowings += shares.note(source, {decided[source], crowded == source}, across, now).size();
       }
       for (size_t source = 0; source < kSources; ++source) {
         ASSERT_GE(shares.bytes(source), kLeast);
@@ -32,6 +33,8 @@ struct LaneSharesTest : testing::Test {
   WindowAllocator shares{kSources, kLeast, kTotal, now};
   std::array<uint64_t, kSources> decided{};
   size_t narrowings = 0;
+  std::optional<size_t> crowded;
+  Duration across{};
 };
 
 TEST_F(LaneSharesTest, ABusySourceGetsWideLanesAndCostsTheOthersNothing) {
@@ -49,6 +52,32 @@ TEST_F(LaneSharesTest, TheSpareMemoryFollowsTheLoadAndThenStays) {
   EXPECT_GT(std::exchange(narrowings, 0), 0u);
   run(later);
   EXPECT_EQ(narrowings, 0u);
+}
+
+// Source 7 would send more, but gets one lane through in each 250 ms.
+TEST_F(LaneSharesTest, ASourceThatALongLoopHoldsBackGetsWiderLanes) {
+  const auto held_back = [this](size_t source) { return source == 7 ? shares.bytes(7) / 250 : 0; };
+  run(held_back);
+  EXPECT_EQ(shares.bytes(7), kLeast);
+  crowded = 7;
+  run(held_back);
+  EXPECT_EQ(shares.bytes(7), kMaxLaneBytes);
+}
+
+TEST_F(LaneSharesTest, SlowHopsMakeALongerLapCountAsQuick) {
+  across = 300ms;
+  run([](size_t source) { return source == 7 ? KiB : 0; });
+  EXPECT_EQ(shares.bytes(7), 8 * kLeast);  // the first that lasts over 300 ms
+}
+
+TEST_F(LaneSharesTest, AStalledSourceKeepsItsLanesButNotForEver) {
+  const auto others = [](size_t source) { return source >= 20 ? KiB : 0; };
+  run([](size_t source) { return source == 7 ? 32 * KiB : 0; });
+  crowded = 7;
+  run(others);
+  EXPECT_EQ(shares.bytes(7), kMaxLaneBytes);
+  for (int second = 0; second < 5; ++second) run(others);
+  EXPECT_LT(shares.bytes(7), kMaxLaneBytes);
 }
 
 }  // namespace
