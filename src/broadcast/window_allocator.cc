@@ -44,7 +44,7 @@ std::vector<size_t> WindowAllocator::note(size_t source, Usage usage, Duration a
   const size_t wanted = std::min(growth * share.bytes, kMaxLaneBytes) - share.bytes;
   std::vector<size_t> givers;
   while (spare_bytes_ < wanted) {
-    const std::optional<size_t> giver = slowest(kMuchSlower * lap, now);
+    const std::optional<size_t> giver = find_giver(lap, share.bytes + wanted, now);
     if (!giver || std::ranges::count(givers, *giver) > 0) break;
     givers.push_back(*giver);
     Share& from = shares_[*giver];
@@ -59,13 +59,17 @@ std::vector<size_t> WindowAllocator::note(size_t source, Usage usage, Duration a
   return givers;
 }
 
-// Of those that have something to give.
-std::optional<size_t> WindowAllocator::slowest(Duration slower_than, Time now) const {
+// The slowest of those that can halve their lanes. A source that would then be short itself gives
+// only down to the taker's width, or a storm would take all from a source that is merely busy.
+std::optional<size_t> WindowAllocator::find_giver(Duration taker_lap, size_t taker_bytes,
+                                                  Time now) const {
   std::optional<size_t> found;
+  Duration slower_than = kMuchSlower * taker_lap;
   for (size_t source = 0; source < shares_.size(); ++source) {
     const Share& share = shares_[source];
     const Duration lap = std::max(share.last_lap, share.present_lap(now));
-    if (share.bytes > least_bytes_ && lap > slower_than) {
+    const bool can_give = lap / 2 >= kQuickLap || share.bytes / 2 >= taker_bytes;
+    if (share.bytes > least_bytes_ && can_give && lap > slower_than) {
       found = source;
       slower_than = lap;
     }

@@ -41,7 +41,7 @@ class WindowAllocator {
     Duration present_lap(Time now) const;
   };
 
-  std::optional<size_t> slowest(Duration slower_than, Time now) const;
+  std::optional<size_t> find_giver(Duration taker_lap, size_t taker_bytes, Time now) const;
 
   std::vector<Share> shares_;
   size_t least_bytes_;

@@ -54,6 +54,12 @@ TEST_F(LaneSharesTest, TheSpareMemoryFollowsTheLoadAndThenStays) {
   EXPECT_EQ(narrowings, 0u);
 }
 
+TEST_F(LaneSharesTest, StormsLeaveABusySourceTheLanesThatItNeeds) {
+  run([](size_t source) { return source == 0 ? 3 * KiB : 0; });
+  run([](size_t source) { return source == 0 ? 3 * KiB : source < 3 ? 64 * KiB : 0; });
+  EXPECT_GE(shares.bytes(0), 100 * 3 * KiB);
+}
+
 // Source 7 would send more, but gets one lane through in each 250 ms.
 TEST_F(LaneSharesTest, ASourceThatALongLoopHoldsBackGetsWiderLanes) {
   const auto held_back = [this](size_t source) { return source == 7 ? shares.bytes(7) / 250 : 0; };
