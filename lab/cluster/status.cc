@@ -14,6 +14,8 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
     status.log_bytes_committed = json.at("log").value("committed_bytes", uint64_t{0});
     status.log_findings = json.at("log").at("findings").size();
     for (const auto& source : json.at("sources")) {
+      status.delivered[Source(source.at("source").get<uint32_t>())] =
+          Seq(source.at("delivered").get<uint64_t>());
       status.undecided += source.at("undecided").get<uint64_t>();
       status.signature_checks += source.value("signature_checks", uint64_t{0});
       status.on_spares |= source.at("on_spares").get<bool>();

@@ -1,6 +1,7 @@
 // The parts of a node's status that the lab reads.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/ids.h"
@@ -14,6 +15,7 @@ struct NodeStatus {
   std::string reason;
   uint64_t payload_bytes_delivered = 0;
   uint64_t log_bytes_committed = 0;
+  std::map<Source, Seq> delivered;
   uint64_t undecided = 0;
   bool on_spares = false;          // for any source
   uint64_t log_findings = 0;       // damage, or an empty disk, that it met when it started

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "lab/cluster/status.h"
 #include "lab/host/parallel.h"
 
 namespace toruscast::lab {
@@ -21,9 +22,17 @@ Watcher::Watcher(const Scenario& scenario, const Cluster& cluster, Ledger& ledge
   }
 }
 
-Result<> Watcher::start() {
+Result<> Watcher::start(bool is_rejoining) {
   const std::vector<NodeId>& nodes = cluster_.nodes();
-  TRY(in_parallel(nodes.size(), [&](size_t i) { return subscribe(posts_.at(nodes[i])); }));
+  TRY(in_parallel(nodes.size(), [&](size_t i) -> Result<> {
+    Post& post = posts_.at(nodes[i]);
+    if (is_rejoining) {
+      const Result<NodeStatus> status = ask_status(cluster_.folder().socket(post.node), 5s);
+      TRY(status);
+      post.heads = post.first_heads = status->delivered;
+    }
+    return subscribe(post);
+  }));
 
   const auto launch = [&](std::vector<Post*> posts) {
     threads_.emplace_back([this, posts](std::stop_token stop) { patrol(posts, stop); });

@@ -18,13 +18,15 @@ class Watcher {
  public:
   Watcher(const Scenario&, const Cluster&, Ledger&, const RunClock&);
 
-  // Subscribes everywhere, and collects until stop().
-  Result<> start();
+  // Subscribes everywhere, and collects until stop(). On a machine that is rejoining the run it
+  // begins where the logs end, since to read them out again would slow the nodes' catching up.
+  Result<> start(bool is_rejoining);
   void stop();
 
   bool watches(NodeId node) const { return posts_.contains(node); }
   // What the node has shown its subscriber from its present disk.
   Heads heads(NodeId node) const;
+  const Heads& first_heads(NodeId node) const { return posts_.at(node).first_heads; }
   bool has_reached(NodeId node, const Heads& target) const;
   uint64_t deliveries() const { return deliveries_; }
   const Arrivals& arrivals(NodeId node) const { return posts_.at(node).arrivals; }  // after stop()
@@ -39,6 +41,7 @@ class Watcher {
     Arrivals arrivals;
     mutable std::mutex mutex;
     Heads heads;
+    Heads first_heads;
   };
 
   void patrol(const std::vector<Post*>& posts, std::stop_token stop);

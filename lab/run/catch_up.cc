@@ -64,6 +64,7 @@ bool CatchUp::finished_lap(NodeId node, const Chase& chase) const {
 uint64_t CatchUp::held_by(NodeId node) const {
   uint64_t messages = 0;
   for (const auto& [source, seq] : watcher_.heads(node)) messages += seq.value;
+  for (const auto& [source, seq] : watcher_.first_heads(node)) messages -= seq.value;
   return messages;
 }
 

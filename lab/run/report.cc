@@ -38,6 +38,7 @@ RunTime time_to_catch_up(const Outage& outage) {
 }
 
 double rate_of_catching_up(const Outage& outage) {
+  if (outage.caught_up == kNever) return 0;
   return std::round(outage.messages_caught_up / to_seconds(time_to_catch_up(outage)));
 }
 

@@ -85,7 +85,7 @@ class Run {
   Result<> play() {
     TRY(venue_.start_clock());
     joined_ = std::max(clock_.now(), 0us);
-    TRY(watcher_.start());
+    TRY(watcher_.start(venue_.is_rejoining()));
     TRY(injector_.start());
     for (NodeId controller : scenario_.controllers) {
       if (!std::ranges::binary_search(cluster_.nodes(), controller)) continue;
