@@ -100,14 +100,12 @@ void RoundTrips::sum_up() {
 // A request may have to cross the torus and its answer to come back. To ask much sooner than that
 // saves little time, and where all is slow, it adds to the load that is the cause.
 Duration RoundTrips::parity_timeout() const {
-  return std::max(std::clamp(across_ * 3 / 2, kShortestParityTimeout, kLongestParityTimeout),
-                  across_ / 2);
+  return std::clamp(across_ * 3 / 2, kShortestParityTimeout, kLongestParityTimeout);
 }
 
 // Parity adds half to an entry's bytes, and the spares add four and a half times as much.
 Duration RoundTrips::spare_timeout() const {
-  return std::max(std::clamp(across_ * 6, kShortestSpareTimeout, kLongestSpareTimeout),
-                  across_ * 2);
+  return std::clamp(across_ * 6, kShortestSpareTimeout, kLongestSpareTimeout);
 }
 
 }  // namespace toruscast
