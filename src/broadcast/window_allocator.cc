@@ -44,7 +44,7 @@ std::vector<size_t> WindowAllocator::note(size_t source, Usage usage, Duration a
   const size_t wanted = std::min(growth * share.bytes, kMaxLaneBytes) - share.bytes;
   std::vector<size_t> givers;
   while (spare_bytes_ < wanted) {
-    const std::optional<size_t> giver = find_giver(lap, share.bytes + wanted, now);
+    const std::optional<size_t> giver = find_giver(lap, share.bytes, now);
     if (!giver || std::ranges::count(givers, *giver) > 0) break;
     givers.push_back(*giver);
     Share& from = shares_[*giver];
@@ -60,7 +60,8 @@ std::vector<size_t> WindowAllocator::note(size_t source, Usage usage, Duration a
 }
 
 // The slowest of those that can halve their lanes. A source that would then be short itself gives
-// only down to the taker's width, or a storm would take all from a source that is merely busy.
+// only down to twice the taker's present width, or a storm would take all from a source that is
+// merely busy. Judged by the width that it wants, the quickest taker would get nothing.
 std::optional<size_t> WindowAllocator::find_giver(Duration taker_lap, size_t taker_bytes,
                                                   Time now) const {
   std::optional<size_t> found;
@@ -68,7 +69,7 @@ std::optional<size_t> WindowAllocator::find_giver(Duration taker_lap, size_t tak
   for (size_t source = 0; source < shares_.size(); ++source) {
     const Share& share = shares_[source];
     const Duration lap = std::max(share.last_lap, share.present_lap(now));
-    const bool can_give = lap / 2 >= kQuickLap || share.bytes / 2 >= taker_bytes;
+    const bool can_give = lap / 2 >= kQuickLap || share.bytes / 2 >= 2 * taker_bytes;
     if (share.bytes > least_bytes_ && can_give && lap > slower_than) {
       found = source;
       slower_than = lap;

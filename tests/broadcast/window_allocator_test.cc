@@ -60,6 +60,14 @@ TEST_F(LaneSharesTest, StormsLeaveABusySourceTheLanesThatItNeeds) {
   EXPECT_GE(shares.bytes(0), 100 * 3 * KiB);
 }
 
+// The busy sources hold all the spare memory, in lanes that last under 200 ms.
+TEST_F(LaneSharesTest, BusySourcesDoNotKeepAStormAtItsLeastShare) {
+  const auto busy = [](size_t source) { return source < 4 ? 3 * KiB : 0; };
+  run(busy);
+  run([&](size_t source) { return source == 7 ? 64 * KiB : busy(source); });
+  EXPECT_GE(shares.bytes(7), 4 * kLeast);
+}
+
 // Source 7 would send more, but gets one lane through in each 250 ms.
 TEST_F(LaneSharesTest, ASourceThatALongLoopHoldsBackGetsWiderLanes) {
   const auto held_back = [this](size_t source) { return source == 7 ? shares.bytes(7) / 250 : 0; };
