@@ -51,6 +51,8 @@ the ones to quote.
 - [memory-bound.md](memory-bound.md): how the bounds on memory came to add up to 64 MiB
 - [measuring-stages.md](measuring-stages.md): a trace for the time, and samples for the CPU
 - [scale.md](scale.md): running all 4,096 nodes
+- [round-trips.md](round-trips.md): how parity and spares brought crowded machines down, and timeouts that follow the round trip
+- [lanes-for-slow-hops.md](lanes-for-slow-hops.md): a source that its lanes held back looked like a quiet one
 - [fleet-report.md](fleet-report.md): a report that names the machines behind the tail, from small summaries
 - [floor-for-many-machines.md](floor-for-many-machines.md): the least that any broadcast could do on the same machines, and whether it should rest
 

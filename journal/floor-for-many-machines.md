@@ -41,3 +41,11 @@ With the logs in memory the guess was wrong: the cores were not all busy, and a 
 length at each hop. On a disk that 18 logs share, a rest of 200 µs was the best, though one run
 cannot tell that from the noise of the disk. We did not find the cause of the one p99 of 33 ms. The
 best rest may depend on the machines, so it stays an option, with none by default.
+
+## On real machines
+
+**Our first floor was slower than the product.** On 8 machines it fell 3 to 5 s behind. Its paths took their last steps along z, the axis that was cut most, so each
+machine sent 220 MB/s. They now end along the axis that is cut least. That gives 27 MB/s and a p99 of 14 ms there, and 140 MB/s on 64 machines at the peak.
+
+**On 64 machines it is still no floor.** It fell seconds behind at rates that the product held. We suspected its allocator, and then the congestion control, and
+[changing either did not help](../bench/SCALE.md). The sockets showed the cause: a few tunnels lost packets and had 4 MB waiting, and one tree has no way round them.

@@ -1,7 +1,7 @@
 # Lanes that follow the load, and a memory bound that was not one
 
 **The problem.** On 27 separate machines, one controller's 25 MB/s was at some limit that fell as the
-round trip grew ([the figures](../bench/SCALE.md)). That suggested a window, and made us do this sum.
+round trip grew (the figures are in `git show bca68e1:bench/SCALE.md`). That suggested a window, and made us do this sum.
 Memory was split evenly among the sources, and a source can send only one lane's worth before its
 neighbours have staged it, decided it and said so. With 40 controllers that was 400 KB in about five
 hops and a sync. The busiest controller needs thirteen times the others' mean, and a hundred times

@@ -1,7 +1,7 @@
 # Running the whole machine
 
 **The problem.** Only the simulator had been to 4,096 nodes. The figures are in
-[bench/SCALE.md](../bench/SCALE.md); this is how they were got.
+`git show bca68e1:bench/SCALE.md`; this is how they were got.
 
 ## The lab on several machines
 

@@ -2,7 +2,7 @@
 
 ## The collapse
 
-**The problem.** With sizes uniform in 2 to 64 KB, 27 machines [held at a round trip of 0.8 ms](../bench/SCALE.md), and built a
+**The problem.** With sizes uniform in 2 to 64 KB, 27 machines held at a round trip of 0.8 ms, and built a
 backlog at 1.3 and at 4 ms. The busiest controller publishes 26 MB/s there, and sends 265.
 
 We ran `bench/fleet/27.toml` for 10 s on two more hires of 27 shared 8-core VMs, whose speed differs by up to 2x. Their own
