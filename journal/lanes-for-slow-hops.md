@@ -1,6 +1,6 @@
 # Lanes for slow hops
 
-**The problem.** On 1,024 nodes the busiest controller's messages were 17 s late at every machine, while the others' were on time. Slow machines could explain that, but so could a window.
+**The problem.** On 1,024 nodes the busiest controller's messages were 17 s late at every machine, while most others took a fraction of a second. Slow machines could explain that, but so could a window.
 We had written that no loop spans the torus. With two faults beside a controller that is false: some of its neighbours then need the tree that leads round a whole ring.
 
 `bench/slow-hops.toml` shows it on one machine, with a ring of 16 and hops of 12 ms, and with bandwidth to spare. Each row is one run on a 32-vCPU AMD EPYC (Zen 5) VM.

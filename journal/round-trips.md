@@ -28,8 +28,8 @@ So the spares did most of the harm. Longer rests made it *quicker*, presumably b
 3. *Ask the kernel for TCP's round trip.* Not built: it leaves out the wait for a core, and the simulator has no TCP.
 4. *Ping the neighbours,* and take the third slowest link. We built this (cd8dc41). It replaced the estimate of option 1 with its three patches, and with it the controller's attack.
 
-A request for parity may have to cross the torus and come back, so the timeouts are multiples of that time. With half of it for parity and twice it for the spares, latency ranged from 49 / 159 to 138 / 868,
-with a ratio of 1.4 to 1.6. With 1.5 and 6 times, and rests that follow the queueing, it was 50 / 354 at a ratio of 1.13. We kept those.
+A request for parity may have to cross the torus and come back, so the timeouts are multiples of that time. With half of it for parity and twice it for the spares, latency ranged from 49 / 159 to 93 / 579,
+with a ratio of 1.4 to 1.5. With 1.5 and 6 times, and rests that follow the queueing, it was 50 / 354 at a ratio of 1.13. We kept those.
 
 **Rests.** We also tried resting longer by how late the process wakes. That gave 54 / 266 beside 59 / 499 for queueing, which is within the noise. But one busy machine wakes nearly as late (80 µs against 130), so
 it would have slowed that case. A fixed 4 ms gave 51 / 379.
@@ -39,6 +39,7 @@ that gave 126 / 280 and 112 MB/s, against 135 / 435.
 
 **Timeouts without bounds** (65fbe4a, removed). Past the machines' capacity the spares still open, and the cluster falls further behind than 5244d55 does. Letting the timeouts grow cut the spare copies from 25 to 15 million
 at the peak, with no better latency. At 2,000 msg/s one pair of runs favoured it, and three more did not. It would also make every outage cost more. This overload is not solved.
+In the report `replaced-3000`, the three slowest machines have a `wire_ratio` of 2, so about half of what they receive is of no use. The next thing to try is that a node which is behind takes four shards and no spares.
 
 ## Wrong guesses
 
