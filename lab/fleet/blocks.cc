@@ -8,16 +8,14 @@ namespace {
 
 // The links that leave a block, all blocks together, if each axis is cut into so many slices. Among
 // equal cuts, the best has the most of them along the axis whose trees carry parity, and so carry
-// little: the last of the longest.
+// little.
 std::pair<uint64_t, uint64_t> crossings(const Shape& shape, const Coordinates& slices) {
   std::array<uint64_t, kMaxAxes> links{};
-  size_t parity_axis = 0;
   for (size_t axis = 0; axis < kMaxAxes; ++axis) {
     if (slices[axis] > 1) links[axis] = uint64_t(slices[axis]) * shape.nodes() / shape.side(axis);
-    if (shape.side(axis) >= shape.side(parity_axis)) parity_axis = axis;
   }
   const uint64_t all = std::reduce(links.begin(), links.end());
-  return {all, all - links[parity_axis]};
+  return {all, all - links[shape.longest_axis()]};
 }
 
 // The best way to cut the axes from `axis` on into `blocks`, the earlier ones being as in `slices`.

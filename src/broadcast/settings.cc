@@ -75,9 +75,7 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, Verifi
 
 // Parity goes to the trees of the longest axis, one of which may take the long way round it.
 ErasureCoder Settings::coder() const {
-  const auto side = [this](Port port) { return shape.side(shape.direction(port).axis); };
-  Port last;
-  for (Port port; port.value < shape.links(); ++port) last = side(port) >= side(last) ? port : last;
+  const Port last = shape.port({shape.longest_axis(), -1});
   return ErasureCoder(shape.links(), Tree(static_cast<uint8_t>((last.value + 1) % shape.links())));
 }
 

@@ -47,6 +47,14 @@ uint32_t Shape::diameter() const {
   return hops;
 }
 
+uint8_t Shape::longest_axis() const {
+  uint8_t longest = 0;
+  for (uint8_t axis = 0; axis < axes_; ++axis) {
+    if (sides_[axis] >= sides_[longest]) longest = axis;
+  }
+  return longest;
+}
+
 Coordinates Shape::coordinates(NodeId node) const {
   Coordinates coordinates{};
   uint32_t rest = node.value;

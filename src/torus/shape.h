@@ -35,7 +35,8 @@ class Shape {
   size_t axes() const { return axes_; }
   uint32_t side(size_t axis) const { return sides_[axis]; }  // 1 beyond axes()
   uint32_t nodes() const;
-  uint32_t diameter() const;  // the hops to the farthest node
+  uint32_t diameter() const;     // the hops to the farthest node
+  uint8_t longest_axis() const;  // the last, among equals
   Coordinates coordinates(NodeId node) const;
   NodeId node_at(const Coordinates& coordinates) const;
 
