@@ -54,3 +54,16 @@ a skip, and now recognises it by a leap too.
 
 The check that no gap is wider than it must be found nothing in 2,000 seeds of the old code, because a
 skip seldom met a stall. With an episode that arranges this, it failed at seed 92.
+
+## Consent that ended too soon
+
+At 4be225a, seed 491 took the whole bound of 5 s to catch up. One node stood still for exactly a second, which looked
+like a lost wake-up, and was none. The node had skipped to the very entry that its parents had last named as their head,
+while they were racing on and trimming. Deciding that entry counted as catching up, which ended the consent to skip. The
+second was the wait for the acceptors' gossip, which brought one more entry and so began the node's patience anew, before it
+could ask the operator again. Now a node doubts its heads after a gap as it does after a pause, for 300 ms. It also no
+longer says `ready` in that moment. Keeping the consent while any tree names a higher floor would have let one liar keep it for ever.
+
+With that one line, the seed takes 2.5 s at the same commit. The simulator looks for the end of a catch-up, and gives the
+operator's consent, at intervals that grow by a quarter, so its figures come in steps: 2.5, 3.1, 3.9, 4.8 s. Seed 287 then
+went from 2.5 to 4.8. There four nodes lose a race with their parents' trimming, which they had won, and wait for a consent of their own.

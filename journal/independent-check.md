@@ -45,7 +45,7 @@ The limit was left as it was. [The numbers](../docs/independent-check.md#macs-as
 *A looser check was proposed, and its second reader refused it.* It allowed 5% over all nodes together, and half for each node and source. The reasons were that a late MAC costs
 only CPU, and that the share depends on scheduling. Both are true. But every record that passes the old check passes that one, so it is not as strict, and its total depends on scheduling too.
 It would also hide that the share grows with the distance. In one calm run on 11x3x3, with 99 daemons on 32 vCPUs, it was 0.1, 1.0, 2.5, 4.5, 5.5, 7.8 and 11.3% at one to seven hops, and 4.6% in all.
-On 16x16x16 the mean distance is twelve hops. So `macs_spare_checks` stays as it is, and still fails in some runs.
+On 16x16x16 the mean distance is twelve hops. So `macs_spare_checks` stayed as it was, until it was [replaced](checks-that-failed-at-random.md).
 The simulator's test had allowed a node to check half of the entries. It has no scheduling to allow for, so it now allows none. It fails if one node loses every fifth MAC.
 
 **The old suites needed no change.** The lab's `jam` now commits an entry on a forbidden topic, because acceptors refuse a bad signature, and `revocations` holds as it was.

@@ -111,7 +111,7 @@ CPU turns into waiting at every hop.
 - **Every start seals a closing entry, and waits until the trees have delivered it.** That is what keeps a rack
   that came back from a backup from acknowledging a second message under a used seq.
 - **A neighbour that lost its disk passes on the controller's copies unconfirmed.** Otherwise a reimaged rack around
-  a running controller would have no second tree to confirm them.
+  a running controller would have no second tree to confirm them. This [let a controller split the nodes](mended-faults.md), and is gone.
 - **A neighbour that is behind gets a narrow window of proposals.** At first it got the full 3 MiB, and the independent
   check took a node beside four controllers to 70.3 MiB. It reached 52.7 afterwards.
 - **Only first-hand claims confirm where a stream ends.** In two of 40,000 seeds a repaired liar's last claim confirmed

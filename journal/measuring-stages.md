@@ -21,6 +21,14 @@ callers, which are unwound from DWARF tables. That is dear, so only five nodes a
   machine. No core was ever idle in it. The loop now rests before each trip.
 - ISA-L's assembly has no unwind tables, so its samples had no callers and fell under `other`. Encoding and
   decoding cannot be told apart there, and share the stage `erasure code`.
+- We attached perf as soon as the daemons had written their pids. On four cores shared with 12 busy loops and
+  two other runs, 16 of 42 runs of the test failed. perf attached up to 1.3 s after the measured window had begun.
+  It also never saw a thread that began while it was attaching, and the loop can move to such a thread.
+  Each node now waits in a shell until perf has answered, and 42 of 42 runs passed under that load.
+- With that wait, perf knew of two mappings of libc, the shell's and the daemon's, and in some processes could
+  not unwind. `other` rose from 2% to 14%. It is now told to ignore what was mapped before it attached.
+- On two crowded cores perf now and then lost samples, with buffers of 8 MiB and of 32 MiB. They are now 64 MiB
+  for each core. With those the test passed 10 of 10 runs in which perf was stopped throughout, and with 8 MiB none of 3.
 
 **How we know that it is right.** The median of the stages' sum must be that of `last_node_ms`, which comes
 from the subscribers. The tests delay the controller's links, a far node's links and every disk, and look for

@@ -45,6 +45,25 @@ It also showed that **a Release is rarely needed.** The four that disown an entr
 commit the closing entry themselves, unless one of them is locked too. With one liar, taking Releases out
 changes nothing until the third restart. So random tests will seldom depend on one.
 
+## Amnesiacs
+
+[Half a voice and a nonce](mended-faults.md#half-a-voice-and-a-nonce) were attacked on paper and in the model while they were being built.
+
+- **No count of entries can end amnesia.** We had asked only whether 1,024 covers what the lost disk had vouched for. But the disk also held a promise, and an
+  acceptor disowns entries at any distance ahead. `only-lost-locks-count` splits with one liar and one acceptor that had vouched for nothing.
+- **The bound is a sum.** Two amnesiacs do what one liar does. So it is three amnesiacs on six links, and one wherever a lying controller may have no accomplice.
+  Eight links were only reasoned about, since the model has room for six acceptors.
+- **"One at a time" is not enough.** A marked statement outlives the amnesia. Two reimages add up unless every healthy acceptor has decided the entry in between.
+- **It cost a promise.** `progress-with-dead-and-wiped` had held, and failed under the new rule. A locked acceptor that hears three whole statements and a half cannot tell
+  a dead neighbour from a slow one that helped to commit its entry. A Release of seven halves restores the promise (`seven-halves-free-a-restart`), and still withstands two
+  amnesiacs. But it splits with a liar and one amnesiac (`release-by-seven-halves`). We kept eight, because an operator can end a stall and cannot undo a split. The check now
+  excuses a wait only if there is an amnesiac and another acceptor is locked on an abandoned entry. Its old form is the limit `locked-with-dead-and-wiped`.
+- **What the model cannot see.** It makes each statement at once. The first code chose the mark when it sent the statement, so a controller that stopped reading
+  until the index was decided got a whole statement for the loser. Reading the code found that, and `HeldEntry.GetsNoWholeStatementForTheLoserFromAReimagedNeighbour` guards it.
+
+With amnesiacs that stage and promise like the others, three of them had not finished after 5.6 million states. But an amnesiac can be wiped again and again, so it may as well
+make every marked statement at once and keep no disk. That search ends after 0.5 million. Only amnesiacs remember what they have decided, since the nonce's argument rests on it.
+
 ## Wrong guesses
 
 All three false alarms were the model's own.

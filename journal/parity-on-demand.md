@@ -1,5 +1,7 @@
 # Parity only where it is needed
 
+This design has been replaced by [pulling](flow-control.md).
+
 **The problem.** Six shards carry an entry one and a half times, and 1,024 nodes [fell behind](scale.md) at a rate where
 their machines' links seemed to be the limit. Four shards are enough while nothing is wrong.
 

@@ -50,6 +50,32 @@ Unused, it costs nothing that shows. Calling without a break may cost some laten
 busy with other work, and these runs cannot settle how much. Two earlier tries at that comparison
 gave medians from 10 to 166 ms while calling, and from 21 to 36 ms while not.
 
+## A majority for confirmations
+
+At first three versions of a report confirmed that a node had a message. That is enough for two liars. But the independent check played three, and `publish --wait`
+[confirmed a paused node](../docs/independent-check.md#a-check-that-failed-with-three-liars). Past the budget the system should stall and not give a false answer, so a confirmation now takes four of the six.
+
+| option | |
+|---|---|
+| A majority of the trees | Chosen. It is one line, and two faults always leave four paths. |
+| A MAC on each report, under the key of the [seal MACs](../docs/seal-macs.md) | One path would then be enough. But that key follows from the controller's signing key, which these liars had. And those MACs are optional, so a second rule would still be needed. |
+| A MAC under a key that the two nodes' own keys give | It would stand against these liars, and confirm more nodes beside an outage than three versions did. It needs a new key on the wire and a longer report. Not built. |
+
+The price is paid beside an outage. These are the healthy nodes of 16x16x16 that have too few unbroken paths to the controller, computed from the trees for 200 random placements of each outage.
+
+| what is off | three versions: mean nodes | placements with any | four versions: mean nodes | placements with any |
+|---|--:|--:|--:|--:|
+| 3 nodes | 0.0 | 0% | 0.0 | 0.5% |
+| 10 nodes | 0.0 | 1% | 3.4 | 32.5% |
+| 40 nodes | 11.8 | 78.5% | 107.7 | 100% |
+| a bar of 4x2x2 | 0.8 | 9% | 6.7 | 20.5% |
+| a block of 4x4x4 | 6.0 | 21% | 33.3 | 37% |
+| a ring | 7.2 | 4% | 82.1 | 89% |
+| a plane | 890.9 | 88.5% | 890.9 | 88.5% |
+
+So a wait for a count of nodes seldom loses much, although the worst ring hid 2,032. A wait for every live node by name now times out beside most dead rings.
+The survey for `torus` and `check` keeps to three versions, because an operator needs it most when much is broken.
+
 ## What went wrong
 
 A report was declared as 28 bytes, and its fields come to 29. Honest nodes overran by a byte and got

@@ -1,5 +1,7 @@
 # Sending on other threads
 
+This decision stands. The threads have since been [shown to gain a quarter](flow-control.md#the-sending-threads) from end to end.
+
 **The problem.** In `bench/storm.toml` a controller must encrypt and send 1.2 GB a second. With nothing else to do, one
 thread spent 66 to 93% of its time on that.
 

@@ -19,7 +19,7 @@ from typing import NamedTuple
 __all__ = ["Error", "Refused", "Unknown", "Delivery", "Publisher", "Subscriber", "status"]
 
 _GREETING = b"TCC1"
-_PUBLISH, _SUBSCRIBE, _ASK_STATUS = 1, 2, 3
+_PUBLISH, _SUBSCRIBE, _ASK_STATUS, _LIMIT_WAIT = 1, 2, 3, 11
 _ACKNOWLEDGED, _REFUSED, _UNKNOWN, _DONE, _DELIVERY, _STATUS, _GOODBYE = range(1, 8)
 _MAX_REPLY_BYTES = 16 << 20
 
@@ -139,8 +139,12 @@ class _Connection:
 
 
 class Publisher(_Connection):
-    def __init__(self, path=None):
+    """With `max_wait`, a publish that is not admitted within so many seconds raises Refused."""
+
+    def __init__(self, path=None, *, max_wait=None):
         super().__init__(path)
+        if max_wait is not None:
+            self._ask(_LIMIT_WAIT, struct.pack("<I", round(max_wait * 1000)), _DONE, timeout=30)
 
     def publish(self, topic, key, data, *, id="", expires_unix_ms=0, timeout=None):
         """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown."""

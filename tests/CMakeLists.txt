@@ -17,17 +17,22 @@ toruscast_unit_tests(log toruscast_lab_disk)
 toruscast_unit_tests(state toruscast_state toruscast_lab_disk)
 
 toruscast_unit_tests(sim toruscast_lab_sim)
-# Under the sanitizers this program takes minutes, so it runs as eight shards. `sim` is the first.
-set_tests_properties(sim PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=0")
-foreach(shard RANGE 1 7)
+# Under the sanitizers this program takes minutes, so it runs as 24 shards. `sim` is the first.
+set_tests_properties(sim PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=24;GTEST_SHARD_INDEX=0")
+foreach(shard RANGE 1 23)
   add_test(NAME sim_shard_${shard} COMMAND sim_test)
   set_tests_properties(sim_shard_${shard} PROPERTIES LABELS unit
-                       ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=24;GTEST_SHARD_INDEX=${shard}")
 endforeach()
 add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
+add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
+                                       --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
+set_tests_properties(sim_failed_seeds PROPERTIES LABELS sim PROCESSORS 2)
 add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
-set_tests_properties(sim_seeds sim_pairs sim_full_size PROPERTIES LABELS sim RUN_SERIAL ON)
+set_tests_properties(sim_seeds sim_pairs PROPERTIES LABELS sim RUN_SERIAL ON)
+# It has one thread but takes 4 GB, so on a machine of up to eight cores it runs alone.
+set_tests_properties(sim_full_size PROPERTIES LABELS sim PROCESSORS 8)
 add_test(NAME planted_bugs_fit COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --fit)
 set_tests_properties(planted_bugs_fit PROPERTIES LABELS unit)
 

@@ -40,7 +40,10 @@ struct Answer {
 
 class Publisher {
  public:
-  explicit Publisher(const std::string& socket);
+  // With `max_wait`, a message that the controller has not admitted within that time is kRefused,
+  // instead of blocking for as long as the cluster pushes back.
+  explicit Publisher(const std::string& socket,
+                     std::optional<std::chrono::milliseconds> max_wait = std::nullopt);
   ~Publisher();
 
   Answer publish(const Message& message);

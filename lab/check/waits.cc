@@ -13,6 +13,7 @@ Waits::Waits(std::span<const Planned> messages, Outages outages, RunTime run_end
     : messages_(messages),
       outages_(std::move(outages)),
       run_end_(run_end),
+      left_out_(messages.size()),
       all_{.slowest = std::vector(messages.size(), kNoWait),
            .excused = std::vector<bool>(messages.size())},
       slowest_hosts_(messages.size()) {
@@ -34,7 +35,7 @@ void Waits::add(NodeId node, const Arrivals& arrivals, RunTime since) {
   sampled.assign(divide_up(messages_.size(), stride), kNoWait);
   bool stalled = false;
   for (size_t i = 0; i < messages_.size(); ++i) {
-    if (messages_[i].due < since) continue;
+    if (messages_[i].due < since || left_out_[i]) continue;
     Interval waiting{messages_[i].due, std::max(arrivals.at(i), messages_[i].due)};
     if (const Outage* own = first_outage(node, waiting)) {
       if (own->from <= waiting.from) continue;

@@ -24,6 +24,9 @@ class Waits {
 
   Waits(std::span<const Planned> messages, Outages outages, RunTime run_end);
 
+  // No node waits for this message. Call it before any node is added.
+  void leave_out(size_t message) { left_out_[message] = true; }
+
   // Of the messages due from `since` on.
   void add(NodeId node, const Arrivals& arrivals, RunTime since = {});
 
@@ -47,6 +50,7 @@ class Waits {
   std::span<const Planned> messages_;
   Outages outages_;
   RunTime run_end_;
+  std::vector<bool> left_out_;  // by message
   Partial all_;
   std::vector<std::vector<uint32_t>> slowest_hosts_;  // by message
 };

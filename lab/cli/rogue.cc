@@ -12,25 +12,34 @@ constexpr Duration kLookForSignal = 20ms;
 
 std::atomic<bool> plan_changed = false;
 
-Result<Plan> load_plan_now(const std::filesystem::path& file) {
-  return load_plan(file, std::chrono::steady_clock::now(), std::chrono::system_clock::now());
+Result<Plan> load_plan_now(const std::filesystem::path& file, bool is_controller) {
+  Result<Plan> plan =
+      load_plan(file, std::chrono::steady_clock::now(), std::chrono::system_clock::now());
+  if (plan && !is_controller && std::ranges::count(*plan, Act::kFrameFlood, &Act::kind) > 0) {
+    return fail("{} has a frame-flood, which only a controller can send, and this node is not one",
+                file.string());
+  }
+  return plan;
 }
 
 // A rogue that reads its plan again on SIGUSR1.
 class PlannedRogue final : public LinkLayer {
  public:
-  PlannedRogue(const Settings& settings, Store& store, Mesh& mesh, std::filesystem::path file)
+  PlannedRogue(const Settings& settings, Store& store, Mesh& mesh, std::filesystem::path file,
+               bool is_controller)
       : rogue_(settings, store, mesh, [&mesh](Port port) { mesh.reset(port); }),
-        file_(std::move(file)) {
+        file_(std::move(file)),
+        is_controller_(is_controller) {
     plan_changed = true;
   }
 
   void send(Port port, const Frame& frame) override { rogue_.send(port, frame); }
   bool has_room(Port port) const override { return rogue_.has_room(port); }
+  void attach(Node& node) override { rogue_.attach(node); }
 
   Time step(Time now) override {
     if (plan_changed.exchange(false)) {
-      if (auto plan = load_plan_now(file_)) {
+      if (auto plan = load_plan_now(file_, is_controller_)) {
         rogue_.set_plan(std::move(*plan));
       } else {
         fmt::print(stderr, "keeping the old plan: {}\n", plan.error());
@@ -42,15 +51,17 @@ class PlannedRogue final : public LinkLayer {
  private:
   Rogue rogue_;
   const std::filesystem::path file_;
+  const bool is_controller_;
 };
 
 Result<> run_rogue(const std::string& config_file, const std::string& plan_file) {
   std::signal(SIGUSR1, [](int) { plan_changed = true; });
   const Result<Config> config = load_config(config_file);
   TRY(config);
-  TRY(load_plan_now(plan_file));
+  const bool is_controller = config->own_controller() != nullptr;
+  TRY(load_plan_now(plan_file, is_controller));
   return run_daemon(*config, [&](const Settings& settings, Store& store, Mesh& mesh) {
-    return std::make_unique<PlannedRogue>(settings, store, mesh, plan_file);
+    return std::make_unique<PlannedRogue>(settings, store, mesh, plan_file, is_controller);
   });
 }
 

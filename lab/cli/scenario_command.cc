@@ -17,7 +17,8 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->check(seconds);
   command.add_option("--seed", overrides.seed, "Other arrival times and sizes");
   command.add_option("--pace-us", overrides.pace_us, "Another pace_us for the nodes");
-  command.add_flag("--full-parity", overrides.full_parity, "Take every shard at any rate");
+  command.add_flag("--prefer-pull", overrides.prefer_pull,
+                   "Pull entries even while the links have room");
   command.add_flag("--without-faults", overrides.without_faults, "Leave out every fault");
 }
 
@@ -39,7 +40,8 @@ Result<> ReportOptions::give(const Report& report, const Scenario& scenario, Run
   return {};
 }
 
-Action define_scenario_command(CLI::App& command, Runner runner) {
+Action define_scenario_command(CLI::App& command, Runner runner,
+                               std::function<Result<>(const Scenario&)> prepare) {
   auto what = std::make_shared<ScenarioOptions>();
   auto how = std::make_shared<ReportOptions>();
   auto dir = std::make_shared<std::string>();
@@ -48,9 +50,10 @@ Action define_scenario_command(CLI::App& command, Runner runner) {
   command.add_option("--dir", *dir, "For the nodes; an earlier lab cluster there is removed")
       ->required();
   return [=]() -> Result<> {
-    take_children_along_when_interrupted();
     const Result<Scenario> scenario = what->load();
     TRY(scenario);
+    if (prepare) TRY(prepare(*scenario));
+    take_children_along_when_interrupted();
     const Result<Report> report = runner(*scenario, Folder(*dir), what->for_run());
     TRY(report);
     return how->give(*report, *scenario, from_seconds(what->from_s));

@@ -27,6 +27,8 @@ struct ReportOptions {
 
 using Runner = std::function<Result<Report>(const Scenario&, const Folder&, const RunOptions&)>;
 
-Action define_scenario_command(CLI::App& command, Runner runner);
+// `prepare` is called while the process still has only one thread.
+Action define_scenario_command(CLI::App& command, Runner runner,
+                               std::function<Result<>(const Scenario&)> prepare = {});
 
 }  // namespace toruscast::lab

@@ -3,7 +3,9 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <mutex>
+#include <sstream>
 #include <thread>
 
 #include "lab/cli/commands.h"
@@ -15,6 +17,7 @@ namespace {
 struct Options {
   uint64_t first = 0;
   uint64_t count = 0;
+  std::string seeds_file;
   unsigned jobs = std::thread::hardware_concurrency();
   bool pairs = false;
   bool full_size = false;
@@ -26,10 +29,12 @@ struct Totals {
   uint64_t runs = 0;
   uint64_t stranded = 0;
   uint64_t excused = 0;
-  uint64_t reimaged = 0;
+  uint64_t seeded = 0;
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
   uint64_t boxes_lost = 0;
+  uint64_t overloads = 0;
+  uint64_t overloads_with_backlog = 0;
   uint64_t runs_on_spares = 0;
   uint64_t spare_decisions = 0;
   uint64_t runs_with_stretches = 0;
@@ -44,10 +49,12 @@ struct Totals {
     ++runs;
     stranded += outcome.stranded;
     excused += outcome.excused;
-    reimaged += outcome.reimaged;
+    seeded += outcome.seeded;
     controllers_lost += outcome.controllers_lost;
     controllers_compromised += outcome.controllers_compromised;
     boxes_lost += outcome.boxes_lost;
+    overloads += outcome.overloads;
+    overloads_with_backlog += outcome.overloads_with_backlog;
     runs_on_spares += outcome.spare_decisions > 0;
     spare_decisions += outcome.spare_decisions;
     runs_with_stretches += outcome.stretches.sealed > 0;
@@ -72,15 +79,32 @@ void name_the_seed(int signal) {
   std::raise(signal);
 }
 
-// Seeds are handed out in order, so the lowest that fails is found however many jobs there are.
-Totals run_all(const Options& options) {
+// One seed to a line. A '#' begins a comment.
+Result<std::vector<uint64_t>> read_seeds(const std::string& path) {
+  std::ifstream file(path);
+  std::vector<uint64_t> seeds;
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream text(line.substr(0, line.find('#')));
+    if ((text >> std::ws).eof()) continue;
+    if (!(text >> seeds.emplace_back()) || !(text >> std::ws).eof()) {
+      return fail("{} has a line that is not a seed: {}", path, line);
+    }
+  }
+  if (seeds.empty()) return fail("{} lists no seeds", path);
+  return seeds;
+}
+
+// Runs the `listed` seeds, or else the range in `options`. Seeds are handed out in order, so the
+// first that fails is found however many jobs there are.
+Totals run_all(const Options& options, const std::vector<uint64_t>& listed) {
   const auto run = options.pairs ? run_pair : options.full_size ? run_full_size : run_storm;
-  std::atomic<uint64_t> next = options.first;
-  const uint64_t end = options.first + options.count;
+  std::atomic<uint64_t> next = 0;
+  const uint64_t end = listed.empty() ? options.count : listed.size();
   std::mutex mutex;
   Totals totals;
   const auto work = [&] {
-    for (uint64_t seed = next++; seed < end; seed = next++) {
+    for (uint64_t place = next++; place < end; place = next++) {
+      const uint64_t seed = listed.empty() ? options.first + place : listed[place];
       last_words = fmt::format("seed {}: aborted\n", seed);
       const Outcome outcome = run(seed, options.trace);
       if (!outcome.violation.empty() && !options.keep_going) next = end;
@@ -98,21 +122,26 @@ Result<> simulate(Options options) {
   if (options.pairs && options.first + options.count > kPairs) {
     return fail("there are {} pairs, numbered from 0", kPairs);
   }
+  const auto listed =
+      options.seeds_file.empty() ? std::vector<uint64_t>() : read_seeds(options.seeds_file);
+  if (!listed) return fail("{}", listed.error());
   std::signal(SIGABRT, name_the_seed);
   std::signal(SIGSEGV, name_the_seed);
-  const Totals totals = run_all(options);
+  const Totals totals = run_all(options, *listed);
   for (const auto& [seed, outcome] : totals.failures) {
     fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
   }
   fmt::print(
-      "{} runs, {} failed, {} stranded and {} excused by retention, {} needed a liar reimaged; "
+      "{} runs, {} failed, {} stranded and {} excused by retention, {} needed a liar seeded; "
       "{} messages acknowledged, {} frames\n",
-      totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.reimaged,
+      totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.seeded,
       totals.acknowledged, totals.frames);
   fmt::print("{} controllers died for good, and {} were compromised and replaced\n",
              totals.controllers_lost, totals.controllers_compromised);
   fmt::print("{} boxes were taken out; {} runs needed spare trees, for {} decisions\n",
              totals.boxes_lost, totals.runs_on_spares, totals.spare_decisions);
+  fmt::print("{} runs met overload, and {} of them had a backlog when it ended\n", totals.overloads,
+             totals.overloads_with_backlog);
   fmt::print(
       "{} runs sealed {} stretches of several entries, and {} were decided only in part; "
       "{} controllers died while sealing\n",
@@ -135,6 +164,9 @@ Action define_sim(CLI::App& command) {
   command.add_option("--jobs", options->jobs, "Threads (one for each core)");
   auto* pairs = command.add_flag("--pairs", options->pairs,
                                  "Every pair of faulty nodes and cables on 3x3x3, a seed each");
+  command.add_option("--seeds-from", options->seeds_file, "Run the seeds that this file lists")
+      ->check(CLI::ExistingFile)
+      ->excludes(seed, seeds, pairs);
   command.add_flag("--full-size", options->full_size, "16x16x16 with 40 sources")->excludes(pairs);
   command.add_flag("--trace", options->trace, "Print every event")->needs(seed);
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");

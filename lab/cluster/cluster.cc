@@ -45,8 +45,12 @@ Result<> stop_processes(const std::vector<pid_t>& pids) {
   return {};
 }
 
-Cluster::Cluster(Folder folder, std::vector<NodeId> nodes, Lifetime lifetime)
-    : folder_(std::move(folder)), nodes_(std::move(nodes)), lifetime_(lifetime) {
+Cluster::Cluster(Folder folder, std::vector<NodeId> nodes, Lifetime lifetime,
+                 std::string before_start)
+    : folder_(std::move(folder)),
+      nodes_(std::move(nodes)),
+      lifetime_(lifetime),
+      before_start_(std::move(before_start)) {
   for (NodeId node : nodes_) processes_[node];
 }
 
@@ -110,6 +114,10 @@ Result<> Cluster::start(NodeId node) {
   if (!process.rogue_plan.empty())
     command = {this_program(), "rogue", "--plan", process.rogue_plan};
   command.insert(command.end(), {"--config", folder_.config(node)});
+  if (!before_start_.empty()) {
+    command.insert(command.begin(),
+                   {"/bin/sh", "-c", before_start_ + "\nexec \"$@\"", std::to_string(node.value)});
+  }
   const Result<pid_t> child = spawn(command, folder_.output(node), lifetime_);
   TRY(child);
   process.pid = *child;

@@ -19,7 +19,9 @@ Result<> stop_processes(const std::vector<pid_t>& pids);
 // Safe to use from several threads.
 class Cluster {
  public:
-  Cluster(Folder folder, std::vector<NodeId> nodes, Lifetime lifetime);
+  // `before_start` is a shell command, which runs in each process that is about to become a node.
+  Cluster(Folder folder, std::vector<NodeId> nodes, Lifetime lifetime,
+          std::string before_start = "");
   // Kills the nodes that it started and that still run, unless they were released.
   ~Cluster();
 
@@ -62,6 +64,7 @@ class Cluster {
   Folder folder_;
   std::vector<NodeId> nodes_;
   Lifetime lifetime_;
+  std::string before_start_;
   std::map<NodeId, Process> processes_;
 };
 

@@ -27,6 +27,7 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
       status.spare_copies += link.at("spare_copies").get<uint64_t>();
       status.bad_copies += link.at("bad_copies").get<uint64_t>();
       status.bad_frames += link.at("bad_frames").get<uint64_t>();
+      status.overdrafts += link.value("overdrafts", uint64_t{0});
       status.reconnects += std::max<uint64_t>(link.at("connects").get<uint64_t>(), 1) - 1;
     }
     return status;

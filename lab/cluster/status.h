@@ -27,6 +27,7 @@ struct NodeStatus {
   uint64_t bad_copies = 0;
   uint64_t bad_frames = 0;
   uint64_t reconnects = 0;
+  uint64_t overdrafts = 0;
 
   bool ready() const { return state == "ready"; }
 };

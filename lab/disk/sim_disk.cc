@@ -11,8 +11,11 @@ constexpr size_t kSectorBytes = SimDisk::kSectorBytes;
 using SectorBytes = std::array<uint8_t, kSectorBytes>;
 constexpr SectorBytes kZeros{};
 
-SimDisk::Sector make_sector(const uint8_t* bytes) {
+SimDisk::Sector make_sector(const uint8_t* bytes, const SectorPool* pool = nullptr) {
   if (std::memcmp(bytes, kZeros.data(), kSectorBytes) == 0) return nullptr;
+  if (const uint8_t* shared = pool ? pool->find({bytes, kSectorBytes}) : nullptr) {
+    return {SimDisk::Sector(), reinterpret_cast<const SectorBytes*>(shared)};  // owns nothing
+  }
   auto sector = std::make_shared<SectorBytes>();
   std::memcpy(sector->data(), bytes, kSectorBytes);
   return sector;
@@ -31,9 +34,17 @@ class SimDisk::SimFile final : public File {
 
   Result<uint64_t> size() override { return inode_->content.size; }
 
+  bool is_cached(uint64_t) override { return !disk_.cold_; }
+
   Result<size_t> read(uint64_t offset, std::span<uint8_t> into) override {
+    disk_.cold_reads_ += disk_.cold_;
     const Content& content = inode_->content;
     const size_t size = std::min(into.size(), content.size - std::min(offset, content.size));
+    const auto bad = inode_->bad_blocks.lower_bound(offset / kBlockBytes);
+    if (bad != inode_->bad_blocks.end() && *bad * kBlockBytes < offset + size) {
+      return fail("Input/output error");
+    }
+    disk_.bytes_read_ += size;
     for (size_t done = 0; done < size;) {
       const Sector& sector = content.sectors[(offset + done) / kSectorBytes];
       const size_t within = (offset + done) % kSectorBytes;
@@ -54,8 +65,8 @@ class SimDisk::SimFile final : public File {
     set_size(content, std::max(content.size, end));
     for (uint64_t at = offset; at + kSectorBytes <= end; at += kSectorBytes) {
       Sector& sector = content.sectors[at / kSectorBytes];
-      inode_->overwritten.try_emplace(at / kSectorBytes, sector);
-      sector = make_sector(&bytes[at - offset]);
+      inode_->overwritten.emplace_back(at / kSectorBytes, std::move(sector));
+      sector = make_sector(&bytes[at - offset], disk_.pool_);
     }
     if (end < wanted) return fail("No space left on device");
     return {};
@@ -76,7 +87,7 @@ class SimDisk::SimFile final : public File {
     TRY(disk_.admit_change());
     Content& content = inode_->content;
     for (size_t i = size / kSectorBytes; i < content.sectors.size(); ++i) {
-      inode_->overwritten.try_emplace(i, content.sectors[i]);
+      inode_->overwritten.emplace_back(i, content.sectors[i]);
     }
     set_size(content, size);
     return {};
@@ -90,9 +101,8 @@ class SimDisk::SimFile final : public File {
 
  private:
   uint64_t largest_size() const {
-    if (!disk_.capacity_) return UINT64_MAX;
-    const uint64_t free = *disk_.capacity_ - std::min(*disk_.capacity_, disk_.used_bytes());
-    return inode_->content.size + free / kBlockBytes * kBlockBytes;
+    const auto free = disk_.free_bytes();
+    return free ? inode_->content.size + *free / kBlockBytes * kBlockBytes : UINT64_MAX;
   }
 
   SimDisk& disk_;
@@ -100,12 +110,14 @@ class SimDisk::SimFile final : public File {
 };
 
 Result<std::vector<std::string>> SimDisk::list() {
+  if (out_of_descriptors_) return fail("Too many open files");
   std::vector<std::string> names;
   for (const auto& [name, inode] : directory_) names.push_back(name);
   return names;
 }
 
 Result<std::shared_ptr<File>> SimDisk::open(const std::string& name) {
+  if (out_of_descriptors_) return fail("{}: Too many open files", name);
   const auto found = directory_.find(name);
   if (found == directory_.end()) return fail("{}: No such file or directory", name);
   return std::make_shared<SimFile>(*this, found->second);
@@ -132,6 +144,11 @@ Result<> SimDisk::sync_directory() {
   synced_directory_ = directory_;
   unsynced_namings_.clear();
   return {};
+}
+
+std::optional<uint64_t> SimDisk::free_bytes() {
+  if (!capacity_) return std::nullopt;
+  return *capacity_ - std::min(*capacity_, used_bytes());
 }
 
 void SimDisk::revive() {
@@ -167,6 +184,10 @@ bool SimDisk::flip_random_bit() {
   const auto [name, sector] = written[random_() % written.size()];
   flip_bit(*name, sector * kSectorBytes * 8 + random_() % (kSectorBytes * 8));
   return true;
+}
+
+void SimDisk::spoil_block(const std::string& name, uint64_t block) {
+  directory_.at(name)->bad_blocks.insert(block);
 }
 
 void SimDisk::lose_file(const std::string& name) {
@@ -230,7 +251,8 @@ void SimDisk::tear(Inode& inode) {
 
   const uint64_t written_size = inode.content.size;
   if (lost()) set_size(inode.content, inode.synced_size);
-  for (const auto& [i, old] : inode.overwritten) {
+  const std::map<size_t, Sector> on_medium(inode.overwritten.begin(), inode.overwritten.end());
+  for (const auto& [i, old] : on_medium) {
     const bool cut_off = i * kSectorBytes >= written_size;
     if (i < inode.content.sectors.size() && (cut_off || lost())) inode.content.sectors[i] = old;
   }

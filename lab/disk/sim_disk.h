@@ -5,7 +5,9 @@
 #include <map>
 #include <optional>
 #include <random>
+#include <set>
 
+#include "lab/disk/sector_pool.h"
 #include "log/disk.h"
 
 namespace toruscast {
@@ -31,6 +33,7 @@ class SimDisk final : public Disk {
   Result<> rename(const std::string& from, const std::string& to) override;
   Result<> remove(const std::string& name) override;
   Result<> sync_directory() override;
+  std::optional<uint64_t> free_bytes() override;
 
   // Lets this many more changes (writes, syncs, resizes, directory changes) through, and fails all
   // after them: the process died there. Follow it with crash() or revive().
@@ -44,9 +47,20 @@ class SimDisk final : public Disk {
   // Writes fail that would take the files past this many bytes in all.
   void set_capacity(std::optional<uint64_t> bytes) { capacity_ = bytes; }
 
+  // From now on, sectors that the pool holds take no memory. It must outlive the disk.
+  void share_sectors(const SectorPool& pool) { pool_ = &pool; }
+
+  // While the disk is cold nothing is cached, and each read counts as one that had to wait.
+  void set_cold(bool cold) { cold_ = cold; }
+  uint64_t cold_reads() const { return cold_reads_; }
+
   void flip_bit(const std::string& name, uint64_t bit);
   // In a sector that is not all zeros. False if there is none.
   bool flip_random_bit();
+  // Every read fails that touches this block, as on a medium with a bad sector.
+  void spoil_block(const std::string& name, uint64_t block);
+  // Meanwhile no file can be opened, nor the directory listed.
+  void set_out_of_descriptors(bool out) { out_of_descriptors_ = out; }
   void lose_file(const std::string& name);
   bool lose_random_file();
 
@@ -56,6 +70,7 @@ class SimDisk final : public Disk {
   void wipe() { restore({}); }
 
   uint64_t used_bytes() const;
+  uint64_t bytes_read() const { return bytes_read_; }
   // How many changes have been let through.
   uint64_t changes() const { return changes_; }
 
@@ -64,7 +79,10 @@ class SimDisk final : public Disk {
   struct Inode {
     Content content;
     uint64_t synced_size = 0;
-    std::map<size_t, Sector> overwritten;  // what the medium holds where `content` is unsynced
+    std::set<uint64_t> bad_blocks;
+    // What the medium holds where `content` is unsynced. A sector's first entry is the one that
+    // counts.
+    std::vector<std::pair<size_t, Sector>> overwritten;
   };
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
   struct Naming {
@@ -78,13 +96,18 @@ class SimDisk final : public Disk {
   static void apply(const Naming& naming, Directory& directory);
 
   std::mt19937_64 random_;
+  const SectorPool* pool_ = nullptr;
   Directory directory_;
   Directory synced_directory_;
   std::vector<Naming> unsynced_namings_;
   std::optional<uint64_t> changes_left_;
   std::optional<uint64_t> capacity_;
   bool sync_fails_ = false;
+  bool cold_ = false;
+  uint64_t cold_reads_ = 0;
+  bool out_of_descriptors_ = false;
   uint64_t changes_ = 0;
+  uint64_t bytes_read_ = 0;
 };
 
 }  // namespace toruscast

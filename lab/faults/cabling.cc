@@ -1,5 +1,7 @@
 #include "lab/faults/cabling.h"
 
+#include "lab/faults/shaper.h"
+
 namespace toruscast::lab {
 namespace {
 
@@ -28,26 +30,34 @@ size_t Cabling::proxies_for(const Scenario& scenario) { return faults_by_cable(s
 
 Result<> Cabling::open(const Scenario& scenario, std::span<const NodeId> sorted_nodes,
                        const RunClock& clock, Bites& bites) {
+  shaped_ = scenario.has_caps();
   const Source victim(scenario.controllers.front().value);
   for (const auto& [cable, faults] : faults_by_cable(scenario)) {
     const auto [node, port] = dialling_end(shape_, cable);
     if (!std::ranges::binary_search(sorted_nodes, node)) continue;
-    auto proxy = Proxy::open(addresses_.of(shape_.neighbour(node, port)),
-                             Tamperer(faults, victim, bites), clock);
+    auto proxy = Proxy::open(target_of(node, port), Tamperer(faults, victim, bites), clock);
     TRY(proxy);
     proxies_[{node, port}] = std::move(*proxy);
   }
   return {};
 }
 
+std::string Cabling::target_of(NodeId node, Port port) const {
+  return shaped_ ? shaped_dial_address(shape_, node, port)
+                 : addresses_.of(shape_.neighbour(node, port));
+}
+
 void Cabling::reroute(Config& config) const {
+  if (shaped_) config.listen = shaped_listen_address(config.node);
   for (Port port; port.value < shape_.links(); ++port) {
+    if (shaped_) config.neighbours[port.value].address = target_of(config.node, port);
     const auto proxy = proxies_.find({config.node, port});
     if (proxy != proxies_.end()) config.neighbours[port.value].address = proxy->second->address();
   }
 }
 
 void Cabling::restore(Config& config) const {
+  if (shaped_) config.listen = addresses_.of(config.node);
   for (Port port; port.value < shape_.links(); ++port) {
     config.neighbours[port.value].address = addresses_.of(shape_.neighbour(config.node, port));
   }

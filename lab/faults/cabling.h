@@ -1,4 +1,5 @@
-// Puts a proxy into each cable that a scenario will disturb. The others stay direct.
+// Puts a proxy into each cable that a scenario will disturb. The others stay direct. If the
+// scenario has a cap, every cable also gets the address by which the shaper knows it.
 #pragma once
 
 #include <map>
@@ -24,7 +25,10 @@ class Cabling {
   void restore(Config& config) const;
 
  private:
+  std::string target_of(NodeId node, Port port) const;
+
   Shape shape_;
+  bool shaped_ = false;
   Addresses addresses_;
   std::map<std::pair<NodeId, Port>, std::unique_ptr<Proxy>> proxies_;  // by the end that dials
 };

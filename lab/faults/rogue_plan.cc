@@ -52,7 +52,9 @@ std::string rogue_plan(const Scenario& scenario, NodeId node, const Folder& fold
          {"gang", scenario.gang(*fault)},
          {"favoured", favoured_ports(scenario, node)},
          {"per_s", uint64_t(fault->per_s)},
+         {"delay_us", fault->delay / 1us},
          {"ahead", fault->ahead},
+         {"form", fault->form},
          {"into_spares", fault->into_spares},
          {"stolen_keys", keys}});
   }

@@ -137,6 +137,7 @@ Result<Summary> run_host(const Scenario& scenario, const Membership& membership,
         "the logs of several machines cannot be compared on a controller that floods or "
         "equivocates; use `run` for it");
   }
+  if (scenario.has_caps()) return fail("a cap needs all nodes on one machine; use `run` for it");
   const Result<Fd> lock = folder.lock();
   TRY(lock);
   // All that the machines must agree on follows from what they were all given.

@@ -7,9 +7,13 @@ constexpr RunTime kRetryAfter = 50ms;
 
 }  // namespace
 
-Feed::Feed(Source source, Path socket, Ledger& ledger, const Payloads& payloads,
-           const RunClock& clock)
-    : socket_(std::move(socket)), ledger_(ledger), payloads_(payloads), clock_(clock) {
+Feed::Feed(Source source, Path socket, const Scenario& scenario, Ledger& ledger,
+           const Payloads& payloads, const RunClock& clock)
+    : socket_(std::move(socket)),
+      scenario_(scenario),
+      ledger_(ledger),
+      payloads_(payloads),
+      clock_(clock) {
   for (size_t i = 0; i < ledger.messages().size(); ++i) {
     if (ledger.messages()[i].source == source && ledger.owns(i)) open_.insert(open_.end(), i);
   }
@@ -48,6 +52,11 @@ void Feed::send_on(client::Publisher& publisher, bool probe_first, std::stop_tok
   std::unique_lock lock(mutex_);
   for (auto next = open_.begin(); next != open_.end();) {
     const size_t index = *next;
+    if (!ledger_.was_sent(index) &&
+        clock_.now() >= scenario_.abandoned_at(ledger_.messages()[index])) {
+      next = open_.erase(next);
+      continue;
+    }
     lock.unlock();
     client::Message message = compose(index);
     lock.lock();
@@ -77,7 +86,7 @@ void Feed::take_answers(client::Publisher& publisher, std::stop_token sender_don
     lock.lock();
     in_flight_.pop_front();
     if (answer.outcome == client::Answer::kAcknowledged) {
-      ledger_.note_acknowledged(index, Source(answer.source), Seq(answer.seq));
+      ledger_.note_acknowledged(index, Source(answer.source), Seq(answer.seq), clock_.now());
       open_.erase(index);
     } else {
       answer.outcome == client::Answer::kRefused ? ledger_.note_refused(index)

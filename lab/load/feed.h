@@ -8,6 +8,7 @@
 #include "lab/host/files.h"
 #include "lab/load/ledger.h"
 #include "lab/load/payloads.h"
+#include "lab/scenario/scenario.h"
 #include "toruscast/client.h"
 
 namespace toruscast::lab {
@@ -16,7 +17,7 @@ namespace toruscast::lab {
 // acknowledged. It runs from construction to destruction.
 class Feed {
  public:
-  Feed(Source source, Path socket, Ledger&, const Payloads&, const RunClock&);
+  Feed(Source source, Path socket, const Scenario&, Ledger&, const Payloads&, const RunClock&);
 
   // When the oldest message without an acknowledgement was due, or kNever.
   RunTime oldest_open() const;
@@ -30,6 +31,7 @@ class Feed {
   client::Message compose(size_t message) const;
 
   const Path socket_;
+  const Scenario& scenario_;
   Ledger& ledger_;
   const Payloads& payloads_;
   const RunClock& clock_;

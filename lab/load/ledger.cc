@@ -54,7 +54,8 @@ void Ledger::note_refused(size_t message) {
 
 void Ledger::note_unknown(size_t message) { fates_[message].in_doubt = true; }
 
-void Ledger::note_acknowledged(size_t message, Source source, Seq seq) {
+void Ledger::note_acknowledged(size_t message, Source source, Seq seq, RunTime at) {
+  fates_[message].acknowledged_at = at;
   const Source publisher = messages_[message].source;
   if (const std::optional<Wrong> wrong = bind(message, source, seq)) {
     accuse(*wrong, NodeId(publisher.value), source, seq);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/bytes.h"
+#include "lab/rogue/flood_forms.h"
 #include "lab/scenario/traffic.h"
 #include "wire/hash.h"
 
@@ -39,16 +40,18 @@ class Ledger {
   std::string send(size_t message);
   void note_refused(size_t message);
   void note_unknown(size_t message);
-  void note_acknowledged(size_t message, Source source, Seq seq);
+  void note_acknowledged(size_t message, Source source, Seq seq, RunTime at = kNever);
 
   // Which message has this publish id, or what is wrong with seeing it there.
   tl::expected<size_t, Wrong> identify(std::string_view publish_id, Source source, Seq seq);
 
-  // A compromised controller may sign messages that were not planned, which have no publish id.
-  // They are not wrong, but every log must have the same message at each of its seqs.
+  // A compromised controller may sign messages that were not planned, which have no publish id, or
+  // one that is marked as invented. They are not wrong, but every log must have the same message at
+  // each of its seqs.
   bool is_compromised(Source source) const;
   bool is_unplanned(std::string_view publish_id, Source source) const {
-    return publish_id.empty() && is_compromised(source);
+    return (publish_id.empty() || publish_id.starts_with(kInventedIdPrefix)) &&
+           is_compromised(source);
   }
   // False if another log had a message with another fingerprint there.
   bool agrees(Source source, Seq seq, const Digest& fingerprint);
@@ -76,6 +79,8 @@ class Ledger {
 
   bool was_sent(size_t message) const { return fates_[message].ever_sent; }
   bool is_acknowledged(size_t message) const { return fates_[message].acknowledged; }
+  // kNever unless this process saw the acknowledgement.
+  RunTime acknowledged_at(size_t message) const { return fates_[message].acknowledged_at; }
   Seq seq_of(size_t message) const { return Seq(fates_[message].seq); }
   size_t acknowledged() const { return acknowledged_; }
   Heads acknowledged_heads() const;
@@ -98,6 +103,7 @@ class Ledger {
     std::atomic<bool> ever_sent = false;
     std::atomic<bool> in_doubt = false;  // an earlier send with the present id may be delivered
     std::atomic<bool> acknowledged = false;
+    std::atomic<RunTime> acknowledged_at = kNever;
     std::atomic<uint64_t> seq = 0;
   };
   struct Stream {

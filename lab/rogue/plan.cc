@@ -24,11 +24,16 @@ Result<StolenKeys> load_keys(const json& files) {
 }
 
 Result<Act> parse_act(const json& text, Time unix_epoch) {
-  static const std::map<std::string, Act::Kind> kKinds = {
-      {"lie", Act::kLie},       {"spray", Act::kSpray},
-      {"mute", Act::kMute},     {"equivocate", Act::kEquivocate},
-      {"poison", Act::kPoison}, {"plant", Act::kPlant},
-      {"jam", Act::kJam},       {"ask-spares", Act::kAskSpares}};
+  static const std::map<std::string, Act::Kind> kKinds = {{"lie", Act::kLie},
+                                                          {"spray", Act::kSpray},
+                                                          {"mute", Act::kMute},
+                                                          {"equivocate", Act::kEquivocate},
+                                                          {"poison", Act::kPoison},
+                                                          {"plant", Act::kPlant},
+                                                          {"jam", Act::kJam},
+                                                          {"ask-spares", Act::kAskSpares},
+                                                          {"late-shards", Act::kLateShards},
+                                                          {"frame-flood", Act::kFrameFlood}};
   const auto kind = kKinds.find(text.at("kind"));
   if (kind == kKinds.end()) return fail("{} is no kind of act", text.at("kind").dump());
 
@@ -39,9 +44,11 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
   Act act{.kind = kind->second};
   if (given("from_unix_ns")) act.from = time("from_unix_ns");
   if (given("until_unix_ns")) act.until = time("until_unix_ns");
+  if (given("form")) act.form = text["form"];
   if (given("gang")) act.gang = text["gang"];
   if (given("per_s")) act.per_s = text["per_s"];
   if (given("ahead")) act.ahead = text["ahead"];
+  if (given("delay_us")) act.delay = 1us * text["delay_us"].get<int64_t>();
   if (given("into_spares")) act.into_spares = text["into_spares"];
   for (const uint8_t port : text.value("favoured", std::vector<uint8_t>())) {
     act.favoured.emplace_back(port);

@@ -18,11 +18,13 @@ using StolenKeys = std::map<Source, std::shared_ptr<const Signer>>;
 
 struct Act {
   enum Kind {
-    kLie,        // rewrites every copy, roll call report and shard of state that it passes on
-    kSpray,      // invents ids, inside and outside the window
-    kMute,       // keeps its links alive and says nothing on them
-    kAskSpares,  // keeps every spare of every source open at all its neighbours
+    kLie,         // rewrites every copy, roll call report and shard of state that it passes on
+    kSpray,       // invents ids, inside and outside the window
+    kMute,        // keeps its links alive and says nothing on them
+    kAskSpares,   // keeps every spare of every source open at all its neighbours
+    kLateShards,  // votes at once, and sends each shard after a delay
     // Only a controller can do these.
+    kFrameFlood,  // sends one kind of frame in its dearest form, as fast as its links take it
     kEquivocate,  // shows its neighbours two values for each entry
     kPoison,      // has one entry delivered with a false state stamp and publish id, and stops
     kPlant,       // after kPoison: leaves a staged entry and the highest bids for its successor
@@ -35,11 +37,13 @@ struct Act {
   uint64_t per_s = 0;        // ids that it invents, or times that it closes and reopens the spares
   uint64_t ahead = 0;        // it calls overdue the entry that lies this far past its next one
   bool into_spares = false;  // it sprays into every family, whether the lanes are open or not
+  Duration delay{};          // of its shards
   StolenKeys stolen_keys;
   uint64_t signs_one_in = 1;        // of the whole entries that a sprayer invents
   PortSet ports = PortSet().set();  // one port makes it a faulty cable, not a faulty node
   // An equivocator shows the true value to the first of these, and its rival to the last.
   std::vector<Port> favoured;
+  std::string form;  // of a frame flood: one of kFloodForms
 
   bool active(Time now) const { return from <= now && now < until; }
 };
@@ -47,7 +51,8 @@ struct Act {
 using Plan = std::vector<Act>;
 
 // Reads {"acts": [{"kind", "from_unix_ns", "until_unix_ns", "gang", "per_s", "ahead",
-// "into_spares", "stolen_keys", "favoured"}]}. `now` and `wall_now` are the same instant.
+// "into_spares", "delay_us", "stolen_keys", "favoured", "form"}]}. `now` and `wall_now` are the
+// same instant.
 Result<Plan> load_plan(const std::filesystem::path& file, Time now, WallTime wall_now);
 
 }  // namespace toruscast::lab

@@ -57,12 +57,17 @@ const Act* Rogue::acting(Act::Kind kind, Port port) const {
 
 void Rogue::send(Port port, const Frame& frame) {
   if (acting(Act::kMute, port)) return;
+  if (flood_ && acting(Act::kFrameFlood, port) && flood_->withholds(frame)) return;
   // The node inside would close or narrow what the rogue has opened.
   const auto* window = std::get_if<Window>(&frame);
   if (window && window->family != kOwnFamily && acting(Act::kAskSpares, port)) return;
   for (const Act::Kind kind : {Act::kEquivocate, Act::kPoison, Act::kPlant, Act::kJam}) {
     const Act* act = own_ ? acting(kind, port) : nullptr;
     if (act && own_->intercept(*act, port, frame, stepped_at_)) return;
+  }
+  if (const Copy* copy = std::get_if<Copy>(&frame); copy && !copy->shard.empty()) {
+    if (const Act* late = acting(Act::kLateShards, port))
+      return hold_shard_back(*late, port, *copy);
   }
   const Act* act = acting(Act::kLie, port);
   if (const Copy* copy = std::get_if<Copy>(&frame); act && copy) return lie(*act, port, *copy);
@@ -85,9 +90,15 @@ void Rogue::send(Port port, const Frame& frame) {
 Time Rogue::step(Time now) {
   if (now >= change_at_) change_acts(now);
   const Duration elapsed = std::min(now - std::exchange(stepped_at_, now), kLongestSprayBurst);
-  Time next = change_at_;
+  Time next = std::min(change_at_, send_late_shards(now));
   for (const Act& act : acting_) {
     if (act.kind == Act::kAskSpares) next = std::min(next, ask_spares(act, now));
+    // The node inside steps after the rogue, and may hand it a shard before it sleeps.
+    if (act.kind == Act::kLateShards) next = std::min(next, now + act.delay);
+    if (act.kind == Act::kFrameFlood) {
+      if (!flood_) flood_.emplace(act.form, settings_, store_, *node_, below_, reset_link_, now);
+      next = std::min(next, flood_->step(now));
+    }
     if (act.kind != Act::kSpray) continue;
     spray(act, elapsed);
     next = std::min(next, now + std::max(kSprayTick, Duration(1s) / int64_t(act.per_s + 1)));
@@ -122,8 +133,26 @@ void Rogue::change_acts(Time now) {
       for (Trees& trees : stream.families) trees.owed[port.value].clear();
       stream.forgeries.clear();
     }
+    std::erase_if(late_shards_, [&](const auto& late) { return late.second.port == port; });
     reset_link_(port);
   }
+}
+
+void Rogue::hold_shard_back(const Act& act, Port port, Copy copy) {
+  const ByteSpan shard = std::exchange(copy.shard, {});
+  late_shards_.emplace(stepped_at_ + act.delay,
+                       LateShard{port, copy, {shard.begin(), shard.end()}});
+  below_.send(port, copy);
+}
+
+Time Rogue::send_late_shards(Time now) {
+  while (!late_shards_.empty() && late_shards_.begin()->first <= now) {
+    auto& [port, copy, shard] = late_shards_.begin()->second;
+    copy.shard = shard;
+    below_.send(port, copy);
+    late_shards_.erase(late_shards_.begin());
+  }
+  return late_shards_.empty() ? Time::max() : late_shards_.begin()->first;
 }
 
 void Rogue::lie(const Act& act, Port port, const Copy& copy) {

@@ -6,6 +6,7 @@
 
 #include "broadcast/store.h"
 #include "daemon/daemon.h"
+#include "lab/rogue/frame_flood.h"
 #include "lab/rogue/plan.h"
 #include "lab/rogue/rogue_controller.h"
 #include "torus/trees.h"
@@ -25,6 +26,7 @@ class Rogue final : public LinkLayer {
 
   void send(Port port, const Frame& frame) override;
   bool has_room(Port port) const override { return below_.has_room(port); }
+  void attach(Node& node) override { node_ = &node; }
   Time step(Time now) override;
 
  private:
@@ -40,12 +42,19 @@ class Rogue final : public LinkLayer {
     std::map<Index, EntryPtr> forgeries;  // made once, and sent on every link and in every family
     Index spares_asked_at;                // this node's next entry when it last asked for them
   };
+  struct LateShard {
+    Port port;
+    Copy copy;  // without its shard
+    Bytes shard;
+  };
 
   const Act* acting(Act::Kind kind, Port port) const;
   void change_acts(Time now);
   void lie(const Act& act, Port port, const Copy& copy);
   void pay_lies(const Act& act, Stream& stream, Port port);
   EntryPtr forgery(const Act& act, Stream& stream, Index index);
+  void hold_shard_back(const Act& act, Port port, Copy copy);
+  Time send_late_shards(Time now);
   void spray(const Act& act, Duration elapsed);
   void invent(const Act& act, Port port);
   Time ask_spares(const Act& act, Time now);
@@ -59,9 +68,12 @@ class Rogue final : public LinkLayer {
   const ErasureCoder coder_;
   std::map<Source, Stream> streams_;
   std::optional<RogueController> own_;  // if this node is a controller
+  Node* node_ = nullptr;
+  std::optional<FrameFlood> flood_;  // from a flood's start on
 
   Plan plan_;
   Plan acting_;
+  std::multimap<Time, LateShard> late_shards_;  // by when each is to be sent
   Time change_at_ = Time::min();
   Time stepped_at_{};
   Time ask_again_at_{};

@@ -11,6 +11,12 @@ using Selection = std::vector<const Wait*>;
 
 constexpr size_t kMostHostsNamed = 16;
 
+Selection select_all(const std::vector<Wait>& waits) {
+  Selection all;
+  for (const Wait& wait : waits) all.push_back(&wait);
+  return all;
+}
+
 Selection select(const Selection& waits, auto wanted) {
   Selection selected;
   std::ranges::copy_if(waits, std::back_inserter(selected),
@@ -102,6 +108,85 @@ Json by_second(const Selection& waits, const Scenario& scenario) {
   return list;
 }
 
+// When the last node had the message.
+RunTime completed_at(const Wait& wait, const Scenario& scenario) {
+  return wait.last_node == kNever ? kNever : scenario.messages[wait.message].due + wait.last_node;
+}
+
+// Of the messages acknowledged from `from` on: behind a long backlog, all were due much earlier.
+// A node may have a message before its publisher has the acknowledgement. That counts as no time.
+Json ack_to_last_node(const Selection& waits, const Report& report, const Scenario& scenario,
+                      RunTime from) {
+  std::vector<RunTime> times;
+  for (const Wait* wait : waits) {
+    if (wait->message >= report.acknowledged_at.size()) continue;
+    const RunTime acknowledged = report.acknowledged_at[wait->message];
+    if (acknowledged == kNever || acknowledged < from) continue;
+    const RunTime completed = completed_at(*wait, scenario);
+    times.push_back(completed == kNever ? kNever : std::max(completed - acknowledged, 0us));
+  }
+  return figures_of(std::move(times));
+}
+
+Json bytes_per_s(uint64_t bytes, RunTime time) {
+  return time > 0us ? Json(std::llround(bytes / to_seconds(time))) : Json();
+}
+
+// The steady rate is of all that was completed from `from` until the load ended, whenever it was
+// due. The overall rate also counts the time that it took to work off the backlog.
+Json goodput(const Selection& waits, const Scenario& scenario, RunTime from) {
+  const Interval steady{from, scenario.duration};
+  uint64_t all_bytes = 0, steady_bytes = 0;
+  RunTime end = scenario.duration;
+  for (const Wait* wait : waits) {
+    const RunTime completed = completed_at(*wait, scenario);
+    if (completed == kNever) continue;
+    const uint32_t bytes = scenario.messages[wait->message].bytes;
+    all_bytes += bytes;
+    if (steady.contains(completed)) steady_bytes += bytes;
+    end = std::max(end, completed);
+  }
+  return {{"overall", bytes_per_s(all_bytes, end)},
+          {"steady", bytes_per_s(steady_bytes, steady.until - steady.from)}};
+}
+
+Selection due_from(const Selection& waits, const Scenario& scenario, RunTime from) {
+  return select(waits,
+                [&](const Wait& wait) { return scenario.messages[wait.message].due >= from; });
+}
+
+// The figures that the report gives for all messages at all nodes, and again for parts of them.
+Json headline(const Selection& waits, const Report& report, const Scenario& scenario,
+              RunTime from) {
+  return {{"last_node_ms", figures_of(last_node_times(due_from(waits, scenario, from)))},
+          {"ack_to_last_node_ms", ack_to_last_node(waits, report, scenario, from)},
+          {"goodput_bytes_per_s", goodput(waits, scenario, from)}};
+}
+
+Json by_source(const Selection& waits, const Report& report, const Scenario& scenario,
+               RunTime from) {
+  std::map<Source, Selection> sources;
+  for (const Wait* wait : waits) sources[scenario.messages[wait->message].source].push_back(wait);
+  Json list = Json::array();
+  for (const auto& [source, its_waits] : sources) {
+    list.push_back({{"source", source.value}});
+    list.back().update(headline(its_waits, report, scenario, from));
+  }
+  return list;
+}
+
+Json capped_nodes(const Report& report, const Scenario& scenario, RunTime from) {
+  uint64_t least = UINT64_MAX, most = 0;
+  for (const auto& [node, bytes] : report.steady_bytes_of_capped) {
+    least = std::min(least, bytes);
+    most = std::max(most, bytes);
+  }
+  Json json = headline(select_all(report.capped_waits), report, scenario, from);
+  json["node_goodput_bytes_per_s"] = {{"min", bytes_per_s(least, scenario.duration - from)},
+                                      {"max", bytes_per_s(most, scenario.duration - from)}};
+  return json;
+}
+
 NodeId controller_of(const Wait& wait, const Scenario& scenario) {
   return NodeId(scenario.messages[wait.message].source.value);
 }
@@ -187,30 +272,34 @@ Json longest_wait(const Report& report, const Scenario& scenario) {
 Json milliseconds(RunTime time) { return time == kNever ? Json() : Json(time.count() / 1e3); }
 
 Json latency_json(const Report& report, const Scenario& scenario, RunTime from) {
-  Selection all;
-  for (const Wait& wait : report.waits) all.push_back(&wait);
-  const auto counts = [&](const Wait& wait) { return scenario.messages[wait.message].due >= from; };
-  const Selection counted = select(all, counts);
+  const Selection all = select_all(report.waits);
+  const Selection counted = due_from(all, scenario, from);
   const Selection sampled =
       select(counted, [&](const Wait& wait) { return report.sample.has(wait.message); });
   std::vector<RunTime> most_nodes;
   for (const Wait* wait : sampled) most_nodes.push_back(report.sample.most_nodes(wait->message));
   const std::vector<AtDistance> distances = by_hops(sampled, report, scenario);
 
-  Json json = {{"last_node_ms", figures_of(last_node_times(counted))},
+  Json json = headline(all, report, scenario, from);
+  json.update({{"offered_bytes_per_s", bytes_per_s(scenario.payload_bytes(), scenario.duration)},
                {"most_nodes_ms", figures_of(std::move(most_nodes))},
                {"longest_wait", longest_wait(report, scenario)},
                {"phases", latency_by_phase(report, scenario, from)},
                {"by_hops", hops_json(distances)},
-               {"by_second", by_second(all, scenario)}};
+               {"by_second", by_second(all, scenario)},
+               {"by_source", by_source(all, report, scenario, from)}});
   if (report.hosts.size() > 1) json["tail"] = tail(counted, sampled, distances, report, scenario);
+  if (!report.steady_bytes_of_capped.empty()) json["capped"] = capped_nodes(report, scenario, from);
+  if (!report.uncapped_waits.empty()) {
+    json["uncapped"] = headline(select_all(report.uncapped_waits), report, scenario, from);
+  }
   if (!scenario.bursting) return json;
   for (const bool bursting : {true, false}) {
     const std::string whose = bursting ? "bursting" : "others";
     const Selection theirs = select(all, [&](const Wait& wait) {
       return (scenario.messages[wait.message].source == scenario.bursting) == bursting;
     });
-    json[whose + "_last_node_ms"] = figures_of(last_node_times(select(theirs, counts)));
+    json[whose + "_last_node_ms"] = figures_of(last_node_times(due_from(theirs, scenario, from)));
     json[whose + "_by_second"] = by_second(theirs, scenario);
   }
   return json;

@@ -7,11 +7,15 @@ namespace {
 
 std::string victims(const Fault& fault) {
   std::vector<std::string> names;
-  for (NodeId node : fault.nodes) names.push_back(std::to_string(node.value));
-  if (fault.is_on_links()) {
-    for (const auto& [a, b] : fault.cables) names.push_back(fmt::format("{}-{}", a, b));
+  const bool is_cap = fault.kind == Fault::kCap;
+  for (NodeId node : is_cap ? fault.capped_nodes : fault.nodes)
+    names.push_back(std::to_string(node.value));
+  const std::string_view noun = names.empty() ? "link" : "node";
+  if (names.empty()) {
+    for (const auto& [a, b] : is_cap ? fault.capped_cables : fault.cables) {
+      names.push_back(fmt::format("{}-{}", a, b));
+    }
   }
-  const std::string_view noun = fault.is_on_links() ? "link" : "node";
   if (names.size() > 8) return fmt::format("{} {}s", names.size(), noun);
   return fmt::format("{}{} {}", noun, names.size() > 1 ? "s" : "", fmt::join(names, ", "));
 }

@@ -172,6 +172,16 @@ std::string show_latency(const Json& figures) {
                      show_ms(figures["max"]));
 }
 
+std::string show_rate(const Json& bytes_per_s) {
+  return bytes_per_s.is_null() ? "none"
+                               : fmt::format("{:.3g} MB/s", bytes_per_s.get<double>() / 1e6);
+}
+
+std::string show_goodput(const Json& goodput) {
+  return fmt::format("{} overall, {} steady", show_rate(goodput["overall"]),
+                     show_rate(goodput["steady"]));
+}
+
 std::string labelled(std::string_view label, const std::string& value) {
   return fmt::format("{:<15}{}\n", label, value);
 }
@@ -245,15 +255,28 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
   if (report.floor) line("measured", "the floor, and not toruscast");
   line("messages",
        fmt::format("{} published, {} acknowledged", scenario.messages.size(), report.acknowledged));
+  if (report.unsent > 0) line("never sent", std::to_string(report.unsent));
   line("logs", fmt::format("{} checked: {} wrong, {} missing", report.logs_checked,
                            report.wrong.total(), report.missing));
   line("last node", show_latency(json["last_node_ms"]));
   if (scenario.bursting) line("  of others", show_latency(json["others_last_node_ms"]));
+  if (json.contains("uncapped"))
+    line("  without cap", show_latency(json["uncapped"]["last_node_ms"]));
   for (const Json& phase : scenario.faults.empty() ? Json::array() : json["phases"]) {
     line(
         fmt::format("  {:g}-{:g} s", phase["from_s"].get<double>(), phase["until_s"].get<double>()),
         fmt::format("{}: {} ({} messages)", phase["what"].get<std::string>(), show_latency(phase),
                     show(phase["messages"])));
+  }
+  if (json["ack_to_last_node_ms"]["messages"] > 0) {
+    line("after the ack", show_latency(json["ack_to_last_node_ms"]));
+  }
+  line("goodput", fmt::format("{}, of {} offered", show_goodput(json["goodput_bytes_per_s"]),
+                              show_rate(json["offered_bytes_per_s"])));
+  if (json.contains("capped")) {
+    const Json& each = json["capped"]["node_goodput_bytes_per_s"];
+    line("  with a cap",
+         fmt::format("each node {} to {} steady", show_rate(each["min"]), show_rate(each["max"])));
   }
   line("99% of nodes", show_latency(json["most_nodes_ms"]));
   if (const Json& longest = json["longest_wait"]; !longest.is_null()) {

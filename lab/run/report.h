@@ -24,6 +24,11 @@ struct Report {
   std::map<Heads, size_t> endings;  // how many of their logs end there
 
   std::vector<Waits::Wait> waits;
+  // If nodes have a cap: the waits of those alone and of the rest, and the payload that each of
+  // them delivered from the start of the measurement to the end of the load.
+  std::vector<Waits::Wait> capped_waits, uncapped_waits;
+  std::map<NodeId, uint64_t> steady_bytes_of_capped;
+  std::vector<RunTime> acknowledged_at;  // by message; kNever or absent where it is not known
   WaitSample sample;
   Waits::Longest longest_wait;
   size_t stalled_nodes = 0;

@@ -4,6 +4,7 @@
 
 #include "lab/faults/cabling.h"
 #include "lab/faults/injector.h"
+#include "lab/faults/shaper.h"
 #include "lab/host/parallel.h"
 #include "lab/load/flooder.h"
 #include "lab/run/catch_up.h"
@@ -31,22 +32,47 @@ class Run {
     if (options_.stages) TRY(break_down_stages());
     options_.say(fmt::format("checking {} logs against what was sent", cluster_.nodes().size()));
     check_logs(scenario_, cluster_, watcher_, health_, ledger_, payloads_, report_);
-    Waits waits(scenario_.messages, report_.outages, ended_);
-    for (NodeId node : cluster_.nodes()) waits.add(node, watcher_.arrivals(node), joined_);
-    return waits;
+    set_capped_nodes_apart();
+    return waits_of(cluster_.nodes());
   }
 
  private:
+  Waits waits_of(std::span<const NodeId> nodes) const {
+    Waits waits(scenario_.messages, report_.outages, ended_);
+    for (size_t i = 0; i < scenario_.messages.size(); ++i) {
+      if (scenario_.abandons_backlog && !ledger_.was_sent(i)) waits.leave_out(i);
+    }
+    for (NodeId node : nodes) waits.add(node, watcher_.arrivals(node), joined_);
+    return waits;
+  }
+
+  void set_capped_nodes_apart() {
+    const std::set<NodeId> capped = scenario_.capped_nodes();
+    if (capped.empty()) return;
+    std::vector<NodeId> others = cluster_.nodes();
+    std::erase_if(others, [&](NodeId node) { return capped.contains(node); });
+    report_.uncapped_waits = waits_of(others).per_message();
+    report_.capped_waits = waits_of(std::vector(capped.begin(), capped.end())).per_message();
+    const Interval steady{options_.from, scenario_.duration};
+    for (NodeId node : capped) {
+      uint64_t& bytes = report_.steady_bytes_of_capped[node];
+      for (size_t i = 0; i < scenario_.messages.size(); ++i) {
+        if (steady.contains(watcher_.arrivals(node).at(i))) bytes += scenario_.messages[i].bytes;
+      }
+    }
+  }
+
   Result<> bring_up() {
     const Time began = std::chrono::steady_clock::now();
     const auto logs = size_run(scenario_, cluster_.nodes(), venue_.is_rejoining(), folder_.root());
     TRY(logs);
     options_.say(fmt::format("starting {} nodes", cluster_.nodes().size()));
+    TRY(shaper_.install());
     TRY(cabling_.open(scenario_, cluster_.nodes(), clock_, bites_));
     TRY(venue_.provision([&](Config& config) {
       config.log = logs->at(config.node);
       config.pace = scenario_.pace;
-      if (scenario_.full_parity) config.full_parity_bytes_per_s = SourceRate::kUnlimited;
+      config.prefer_pull = scenario_.prefer_pull;
       if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
       set_rates(config);
       cabling_.reroute(config);
@@ -75,7 +101,7 @@ class Run {
 
   void start_flooders(NodeId controller) {
     for (const Fault* fault : scenario_.faults_on(controller)) {
-      if (!fault->floods()) continue;
+      if (fault->kind != Fault::kFlood) continue;
       flooders_.emplace_back(Source(controller.value), folder_.socket(controller),
                              fault->message_bytes, scenario_.rates.at(controller),
                              scenario_.before_drain(fault->during), ledger_, clock_);
@@ -83,6 +109,7 @@ class Run {
   }
 
   Result<> play() {
+    TRY(shaper_.follow(0us));  // before the clock starts, since `tc` may be slow
     TRY(venue_.start_clock());
     joined_ = std::max(clock_.now(), 0us);
     TRY(watcher_.start(venue_.is_rejoining()));
@@ -90,7 +117,8 @@ class Run {
     for (NodeId controller : scenario_.controllers) {
       if (!std::ranges::binary_search(cluster_.nodes(), controller)) continue;
       const Source source(controller.value);
-      feeds_.try_emplace(source, source, folder_.socket(controller), ledger_, payloads_, clock_);
+      feeds_.try_emplace(source, source, folder_.socket(controller), scenario_, ledger_, payloads_,
+                         clock_);
       start_flooders(controller);
     }
     const RunTime from = std::max(options_.from, joined_);
@@ -105,8 +133,10 @@ class Run {
     const RunTime last_event = scenario_.last_event();
     while (clock_.now() < last_event || !injector_.finished()) {
       TRY(injector_.outcome());
+      TRY(shaper_.follow(clock_.now()));
       tick();
     }
+    TRY(shaper_.follow(clock_.now()));
     report_.cpu_cores = meter.cores();
     report_.hosts = {host_meter.use()};
     drain();
@@ -215,8 +245,9 @@ class Run {
   size_t nodes_on_spares_ = 0;
   Bites bites_;
   Narrator narrator_{scenario_, options_.say};
+  Shaper shaper_{scenario_};
   Cabling cabling_{scenario_.shape, venue_.addresses()};
-  Cluster cluster_{folder_, venue_.nodes(), Lifetime::kTied};
+  Cluster cluster_{folder_, venue_.nodes(), Lifetime::kTied, options_.before_start};
   Watcher watcher_{scenario_, cluster_, ledger_, clock_};
   Injector injector_{scenario_, cluster_, health_, bites_, clock_};
   Feeds feeds_;

@@ -12,7 +12,8 @@ struct RunOptions {
   RunTime from{};  // CPU is measured from here on
   // Told what is happening, a line at a time.
   std::function<void(const std::string&)> say;
-  bool stages = false;  // trace the nodes, and report where the time went
+  bool stages = false;       // trace the nodes, and report where the time went
+  std::string before_start;  // see Cluster
 };
 
 // An error means that the run could not be made. A broken promise is in the report.

@@ -63,13 +63,16 @@ Result<std::map<NodeId, LogLimits>> size_run(const Scenario& scenario,
   const uint64_t payload = scenario.payload_bytes() + flood_bytes(scenario);
   std::map<NodeId, LogLimits> logs;
   uint64_t total = 0;
+  // A run that abandons its backlog may write only a small part of what it offers.
+  const bool is_size_known = !scenario.abandons_backlog;
   for (NodeId node : nodes) {
     const uint64_t bytes = log_bytes(scenario, payload, counts, node);
-    total += bytes;
+    if (is_size_known) total += bytes;
     LogLimits& log = logs[node] = scenario.log;
     if (log.segment_bytes == 0)
       log.segment_bytes = std::clamp(std::bit_floor(bytes / 8), MiB, 64 * MiB);
-    if (!rejoining && !scenario.strikes(node, &Fault::kills)) log.spare_bytes = bytes;
+    if (is_size_known && !rejoining && !scenario.strikes(node, &Fault::kills))
+      log.spare_bytes = bytes;
   }
   Needs needs = needs_of(scenario, nodes.size(), logs.begin()->second, total);
   if (rejoining) needs.disk_bytes = 0;  // it had the room, and its logs have taken some

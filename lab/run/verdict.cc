@@ -100,6 +100,7 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
     report.evidence["spare_copies"] += status.spare_copies;
     report.evidence["bad_copies"] += status.bad_copies;
     report.evidence["bad_frames"] += status.bad_frames;
+    report.evidence["overdrafts"] += status.overdrafts;
     report.evidence["reconnects"] += status.reconnects;
     report.evidence["log_findings"] += status.log_findings;
     report.evidence["links_down"] += status.links_down.size();
@@ -151,6 +152,8 @@ void judge(const Scenario& scenario, const Ledger& ledger, const Health& health,
   size_t turned_away = 0;
   for (size_t i = 0; i < scenario.messages.size(); ++i) {
     report.unsent += !ledger.was_sent(i);
+    report.acknowledged_at.push_back(ledger.acknowledged_at(i));
+    if (scenario.abandons_backlog && !ledger.was_sent(i)) continue;
     turned_away += ledger.owns(i) && !ledger.is_acknowledged(i) &&
                    !health.under_fault(NodeId(scenario.messages[i].source.value));
   }

@@ -24,10 +24,13 @@ struct Fault {
     kSpray,
     kMute,
     kAskSpares,
+    kLateShards,
+    kFrameFlood,
     kEquivocate,
     kPartition,
     kSlow,
     kFlood,
+    kCap,
     kCut,
     kDrop,
     kCorrupt,
@@ -35,8 +38,9 @@ struct Fault {
     kForge,
   };
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"pause", "kill", "wipe", "rollback", "rot", "lie", "spray", "mute", "ask-spares",
-       "equivocate", "partition", "slow", "flood", "cut", "drop", "corrupt", "delay", "forge"});
+      {"pause", "kill",       "wipe",        "rollback",    "rot",        "lie",       "spray",
+       "mute",  "ask-spares", "late-shards", "frame-flood", "equivocate", "partition", "slow",
+       "flood", "cap",        "cut",         "drop",        "corrupt",    "delay",     "forge"});
 
   Kind kind = kPause;
   Interval during;
@@ -45,11 +49,18 @@ struct Fault {
   RunTime snapshot_at{};      // rollback
   double per_s = 0;           // spray, forge, ask-spares
   double percent = 0;         // drop, corrupt
-  RunTime delay{};            // delay, slow
+  RunTime delay{};            // delay, slow, late-shards
   size_t message_bytes = 0;   // flood
   uint64_t ahead = 0;         // ask-spares
   bool into_spares = false;   // spray
+  std::string form;           // frame-flood
   bool stolen_key = false;    // of the rogues
+
+  // A cap leaves `nodes` and `cables` empty, since what it limits stays healthy and needs no proxy.
+  // It has one of these instead, sorted.
+  std::vector<NodeId> capped_nodes;
+  std::vector<Cable> capped_cables;
+  double mbit = 0;
 
   std::string_view name() const { return kNames[kind]; }
   bool kills() const { return kind >= kKill && kind <= kRot; }
@@ -57,7 +68,8 @@ struct Fault {
   bool is_rogue() const { return kind >= kLie && kind <= kEquivocate; }
   bool equivocates() const { return kind == kEquivocate; }
   bool delays() const { return kind == kDelay || kind == kSlow; }
-  bool floods() const { return kind == kFlood; }
+  // Its controller sends whatever it likes, as fast as its neighbours let it.
+  bool floods() const { return kind == kFlood || kind == kFrameFlood; }
   bool is_on_links() const { return kind >= kCut; }
 };
 

@@ -3,6 +3,7 @@
 
 #include "config/toml.h"
 #include "lab/host/files.h"
+#include "lab/rogue/flood_forms.h"
 #include "lab/scenario/scenario.h"
 
 namespace toruscast::lab {
@@ -167,6 +168,26 @@ void require_controllers(const Table& table, std::span<const NodeId> nodes,
   }
 }
 
+void read_cap(Table& table, const Shape& shape, Fault& fault) {
+  fault.mbit = table.number("mbit", 0.1, 100'000);
+  fault.capped_nodes = std::exchange(fault.nodes, {});
+  fault.capped_cables = std::exchange(fault.cables, {});
+  if (!table.get<bool>("each_link", false)) return;
+  if (fault.capped_nodes.empty()) table.reject("each_link", "cannot stand beside `links`");
+  fault.capped_cables = cables_touching(std::exchange(fault.capped_nodes, {}), shape);
+}
+
+// A packet passes through one queue, which is either its link's or its receiver's.
+void reject_nested_caps(const Scenario& scenario) {
+  const std::set<NodeId> capped = scenario.capped_nodes();
+  for (const Fault& fault : scenario.faults) {
+    for (const auto& [a, b] : fault.capped_cables) {
+      if (!capped.contains(a) && !capped.contains(b)) continue;
+      throw Invalid{fmt::format("link {}-{} and one of its nodes cannot both have a cap", a, b)};
+    }
+  }
+}
+
 Fault read_fault(Table table, const Scenario& scenario) {
   const Shape& shape = scenario.shape;
   const auto name = std::ranges::find(Fault::kNames, table.get<std::string>("kind"));
@@ -176,7 +197,7 @@ Fault read_fault(Table table, const Scenario& scenario) {
   Fault fault{.kind = Fault::Kind(name - Fault::kNames.begin())};
   fault.during.from = table.seconds("at_s", 0);
   if (table.find("for_s")) fault.during.until = fault.during.from + table.seconds("for_s");
-  if (fault.is_on_links()) {
+  if (fault.is_on_links() || (fault.kind == Fault::kCap && table.find("links"))) {
     fault.cables = read_cables(table, shape);
   } else if (const toml::node* box = table.find("box")) {
     if (table.find("nodes")) table.reject("box", "cannot stand beside `nodes`");
@@ -186,6 +207,7 @@ Fault read_fault(Table table, const Scenario& scenario) {
     std::ranges::sort(fault.nodes);
   }
 
+  if (fault.kind == Fault::kCap) read_cap(table, shape, fault);
   if (fault.is_rogue()) fault.stolen_key = table.get<bool>("stolen_key", false);
   if (fault.kind == Fault::kPartition) fault.cables = cables_leaving(fault.nodes, shape);
   if (fault.kind == Fault::kSlow) fault.cables = cables_touching(fault.nodes, shape);
@@ -199,6 +221,8 @@ Fault read_fault(Table table, const Scenario& scenario) {
   }
   if (fault.kind == Fault::kForge) fault.per_s = table.number("per_s", 0.1, 1e5, 10);
   if (fault.delays()) fault.delay = from_seconds(table.number("ms", 0, 60'000) / 1e3);
+  if (fault.kind == Fault::kLateShards)
+    fault.delay = from_seconds(table.number("ms", 0.1, 60'000) / 1e3);
   if (fault.kind == Fault::kDrop || fault.kind == Fault::kCorrupt) {
     fault.percent = table.number("percent", 0, 100);
   }
@@ -207,6 +231,12 @@ Fault read_fault(Table table, const Scenario& scenario) {
     require_controllers(table, fault.nodes, scenario);
     fault.message_bytes = table.number("bytes", 0, kMaxDataBytes, kMaxDataBytes);
   }
+  if (fault.kind == Fault::kFrameFlood) {
+    fault.form = table.get<std::string>("form");
+    if (std::ranges::count(kFloodForms, fault.form) == 0) {
+      table.reject("form", fmt::format("must be one of {}", fmt::join(kFloodForms, ", ")));
+    }
+  }
   if (fault.kind == Fault::kRollback) {
     fault.snapshot_at = table.seconds("snapshot_at_s");
     if (fault.snapshot_at > fault.during.from) table.reject("snapshot_at_s", "is after at_s");
@@ -214,16 +244,35 @@ Fault read_fault(Table table, const Scenario& scenario) {
   return fault;
 }
 
-Burst read_burst(Table table, const Scenario& scenario, double mean_kb) {
+Source read_source(Table& table, const Scenario& scenario) {
   const NodeId node(table.get<uint32_t>("source"));
   if (std::ranges::count(scenario.controllers, node) == 0) {
     table.reject("source", "must be a controller");
   }
-  const Burst burst{Source(node.value),       table.number("factor", 1, 100, 3),
-                    table.seconds("at_s", 0), table.seconds("every_s"),
-                    table.seconds("for_s"),   table.number("mean_kb", 2, 64, mean_kb)};
+  return Source(node.value);
+}
+
+QuietSource read_quiet_source(Table table, const Scenario& scenario) {
+  if (scenario.controllers.size() == 1) table.reject("source", "is the only controller");
+  return {read_source(table, scenario), table.number("per_s", 0, 1e6),
+          uint32_t(table.number("bytes", 0, 2 * KiB))};
+}
+
+Burst read_burst(Table table, const Scenario& scenario, double mean_kb) {
+  const Burst burst{read_source(table, scenario), table.number("factor", 1, 100, 3),
+                    table.seconds("at_s", 0),     table.seconds("every_s"),
+                    table.seconds("for_s"),       table.number("mean_kb", 2, 64, mean_kb)};
   if (burst.every <= burst.length) table.reject("every_s", "must be more than for_s");
   return burst;
+}
+
+std::vector<double> read_steps(Table& table) {
+  std::vector<double> steps;
+  for (const toml::node& item : table.list("steps")) {
+    steps.push_back(item.value_or(-1.0));
+    if (!(steps.back() >= 0 && steps.back() <= 100)) table.reject("steps", "must hold 0 to 100");
+  }
+  return steps;
 }
 
 void read_traffic(Table table, const Overrides& overrides, Scenario& scenario) {
@@ -236,7 +285,12 @@ void read_traffic(Table table, const Overrides& overrides, Scenario& scenario) {
   if (const toml::node* burst = table.find("burst")) {
     model.burst = read_burst(Table(*burst, "[traffic.burst]"), scenario, model.mean_kb);
     scenario.bursting = model.burst->source;
+    scenario.burst = model.burst;
   }
+  if (const toml::node* quiet = table.find("quiet")) {
+    model.quiet = read_quiet_source(Table(*quiet, "[traffic.quiet]"), scenario);
+  }
+  if (table.find("steps")) model.steps = read_steps(table);
   scenario.messages = generate_traffic(model, scenario.controllers);
   scenario.duration = model.duration;
 }
@@ -293,7 +347,7 @@ void read_rates(Table& table, Scenario& scenario) {
 Scenario read_scenario(Table table, const Path& folder, const Overrides& overrides) {
   Scenario scenario;
   if (table.find("pace_us")) scenario.pace = RunTime(int64_t(table.number("pace_us", 0, 1e5)));
-  scenario.full_parity = overrides.full_parity;
+  scenario.prefer_pull = overrides.prefer_pull;
   if (overrides.pace_us) scenario.pace = std::chrono::microseconds(*overrides.pace_us);
   scenario.shape = or_invalid(Shape::parse(table.get<std::string>("shape")), "shape");
   scenario.controllers = table.nodes("controllers", scenario.shape);
@@ -304,6 +358,10 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
     table.reject("expect", R"(must be "all-delivered" or "safe-only")");
   }
   scenario.longest_drain = from_seconds(table.number("drain_s", 0, 600, 60));
+  scenario.abandons_backlog = table.get<bool>("abandon_backlog", false);
+  if (scenario.abandons_backlog) {
+    scenario.abandons_after = table.seconds("abandon_after_s", to_seconds(kLongestRun));
+  }
 
   const toml::node* traffic = table.find("traffic");
   if (!traffic == !table.find("trace")) throw Invalid{"give either `trace` or a [traffic] table"};
@@ -321,6 +379,7 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
       scenario.faults.push_back(read_fault(Table(fault, name), scenario));
     }
   }
+  reject_nested_caps(scenario);
   read_rates(table, scenario);
   if (overrides.without_faults) scenario.faults.clear();
   if (scenario.last_event() > kLongestRun) throw Invalid{"a run may last an hour at most"};

@@ -23,6 +23,17 @@ bool Scenario::strikes(NodeId node, bool (Fault::*sort)() const) const {
   return std::ranges::any_of(faults_on(node), sort);
 }
 
+bool Scenario::has_caps() const {
+  return std::ranges::count(faults, Fault::kCap, &Fault::kind) > 0;
+}
+
+std::set<NodeId> Scenario::capped_nodes() const {
+  std::set<NodeId> nodes;
+  for (const Fault& fault : faults)
+    nodes.insert(fault.capped_nodes.begin(), fault.capped_nodes.end());
+  return nodes;
+}
+
 std::vector<Source> Scenario::compromised() const {
   std::vector<Source> sources;
   for (NodeId node : controllers) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "broadcast/settings.h"
 #include "lab/scenario/fault.h"
@@ -27,7 +28,12 @@ struct Scenario {
   std::vector<NodeId> controllers;
   std::vector<Planned> messages;
   RunTime duration{};  // of the load
+  // Messages that no controller has taken when the load ends are never sent. So a run that offers
+  // more than its controllers accept still ends soon.
+  bool abandons_backlog = false;
+  RunTime abandons_after = kLongestRun;  // then it also abandons a message that is this late
   std::optional<Source> bursting;
+  std::optional<Burst> burst;
   std::map<NodeId, SourceRate> rates;  // of the controllers that do not have the default
   std::vector<Fault> faults;
   bool safe_only = false;
@@ -36,13 +42,20 @@ struct Scenario {
   LogLimits log{.segment_bytes = 0, .retain_bytes = 0};
 
   std::optional<std::chrono::microseconds> pace;  // of the daemons, if not their default
-  bool full_parity = false;                       // the daemons take every shard at any rate
+  bool prefer_pull = false;  // the daemons pull entries even while their links have room
 
   bool trims_logs() const { return log.retain_bytes != 0 || log.retain_age != 0s; }
   uint64_t payload_bytes() const;
   std::vector<const Fault*> faults_on(NodeId node) const;
   // Whether some fault of this sort ever strikes the node.
   bool strikes(NodeId node, bool (Fault::*sort)() const) const;
+  // From then on the message is not sent for the first time.
+  RunTime abandoned_at(const Planned& message) const {
+    return abandons_backlog ? std::min(duration, message.due + abandons_after) : kNever;
+  }
+  bool has_caps() const;
+  // Those that ever have a cap over all their links together.
+  std::set<NodeId> capped_nodes() const;
   // The sources whose controllers will sign messages that are not among `messages`.
   std::vector<Source> compromised() const;
   // Rogues of one gang tell the same lie. An equivocator joins the first liars that have its key
@@ -65,7 +78,7 @@ struct Overrides {
   std::optional<uint64_t> seed;
   std::optional<uint32_t> pace_us;
   bool without_faults = false;
-  bool full_parity = false;
+  bool prefer_pull = false;
 };
 
 // `folder` is where a trace is looked for.

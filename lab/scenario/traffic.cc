@@ -127,17 +127,29 @@ Result<Planned> parse_row(std::string_view row, std::span<const NodeId> controll
 std::vector<Planned> generate_traffic(const TrafficModel& model,
                                       std::span<const NodeId> controllers) {
   Generator generator(model);
-  const std::vector<double> shares = cumulative_shares(controllers.size());
-  generator.add_poisson(model.per_s, model.mean_kb, {0s, model.duration}, [&] {
+  std::vector<NodeId> busy(controllers.begin(), controllers.end());
+  if (model.quiet) std::erase(busy, NodeId(model.quiet->source.value));
+  const std::vector<double> shares = cumulative_shares(busy.size());
+  const auto pick_source = [&] {
     const auto share = std::ranges::lower_bound(shares, generator.uniform() * shares.back());
-    return Source(controllers[share - shares.begin()].value);
-  });
+    return Source(busy[share - shares.begin()].value);
+  };
+  const int64_t steps = std::ssize(model.steps);
+  for (int64_t step = 0; step < steps; ++step) {
+    generator.add_poisson(model.per_s * model.steps[step], model.mean_kb,
+                          {model.duration * step / steps, model.duration * (step + 1) / steps},
+                          pick_source);
+  }
   if (const std::optional<Burst>& burst = model.burst) {
     for (RunTime at = burst->first_at; at < model.duration; at += burst->every) {
       generator.add_poisson(model.per_s * (burst->factor - 1), burst->mean_kb,
                             {at, std::min(at + burst->length, model.duration)},
                             [&] { return burst->source; });
     }
+  }
+  if (const std::optional<QuietSource>& quiet = model.quiet) {
+    generator.add_poisson(quiet->per_s, double(quiet->bytes) / KiB, {0s, model.duration},
+                          [&] { return quiet->source; });
   }
   return generator.finish();
 }

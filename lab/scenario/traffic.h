@@ -36,6 +36,13 @@ struct Burst {
   double mean_kb = 10;  // of the extra messages
 };
 
+// A controller that takes no share of the usual traffic, and sends messages of one size instead.
+struct QuietSource {
+  Source source;
+  double per_s = 0;
+  uint32_t bytes = 0;
+};
+
 // Poisson arrivals. The first controller sends a quarter, and each later one less than the last.
 struct TrafficModel {
   double per_s = 0;
@@ -44,6 +51,9 @@ struct TrafficModel {
   double mean_kb = 10;
   uint64_t seed = 1;
   std::optional<Burst> burst;
+  std::optional<QuietSource> quiet;
+  // The duration is cut into equal steps, and in each the usual rate is multiplied by one of these.
+  std::vector<double> steps = {1};
 };
 
 std::vector<Planned> generate_traffic(const TrafficModel&, std::span<const NodeId> controllers);

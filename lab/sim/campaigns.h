@@ -18,11 +18,13 @@ struct Outcome {
   std::string violation;  // empty if every promise held
   bool stranded = false;  // it ended at the known limit of retention: see docs/testing.md
   bool excused = false;   // a stream met a limit of retention while faults lasted
-  bool reimaged = false;  // a restart waited until a neighbour that had lied was reimaged
+  bool seeded = false;    // a restart waited until a neighbour that had lied was seeded
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
   uint64_t boxes_lost = 0;
-  uint64_t spare_decisions = 0;  // by nodes whose own trees had not carried a majority
+  uint64_t overloads = 0;
+  uint64_t overloads_with_backlog = 0;  // some node was still behind when the limit was lifted
+  uint64_t spare_decisions = 0;         // by nodes whose own trees had not carried a majority
   StretchCounts stretches;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;

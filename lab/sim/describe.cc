@@ -40,14 +40,18 @@ std::string describe(const Entry& entry) {
                      header.first_seq, header.count, brief(entry.digest()));
 }
 
-std::string describe_frame(ByteSpan bytes) {
+const char* frame_name(size_t kind) {
   static constexpr const char* kNames[] = {
       "Copy",      "Window",  "RangeAdvert",     "Prepare",       "Fetch",       "Lead",
       "Accept",    "Promise", "Fetched",         "Accepted",      "RollCall",    "RollAnswer",
       "Bid",       "Noted",   "RowsWanted",      "RowsSent",      "ValueWanted", "ValueSent",
       "IdsWanted", "IdsSent", "BackfillRequest", "BackfillReply", "Certificate", "Progress",
       "Locked",    "Query",   "Disowned",        "Release",       "Detour",      "SealMacs",
-      "Ping",      "Pong"};
+      "Ping",      "Pong",    "Retract",         "Pull",          "Pulled"};
+  return kind < std::size(kNames) ? kNames[kind] : "Frame";
+}
+
+std::string describe_frame(ByteSpan bytes) {
   std::optional<Frame> frame = decode_frame(bytes);
   if (!frame) return "garbage";
   if (const Detour* detour = std::get_if<Detour>(&*frame)) {
@@ -58,7 +62,7 @@ std::string describe_frame(ByteSpan bytes) {
     return fmt::format("Window {} {} {} {} overdue {}", window->source, field(window->family),
                        window->next, window->lane_bytes, window->overdue);
   }
-  std::string text = frame->index() < std::size(kNames) ? kNames[frame->index()] : "Frame";
+  std::string text = frame_name(frame->index());
   const auto add = [&](const auto&... values) { ((text += " " + field(values)), ...); };
   std::visit([&](auto& kind) { std::apply(add, kind.fields()); }, *frame);
   return text;

@@ -15,11 +15,21 @@ MessageView Message::view() const {
           .data = data};
 }
 
+const SectorPool& content_pool() {
+  static const SectorPool pool(2 * kMaxDataBytes);
+  return pool;
+}
+
 MessageId SimLedger::offer(Source source, size_t bytes, bool has_publish_id, Content content) {
   const MessageId id = offers_.size();
   Random random(id);
   Bytes data(bytes);
-  for (uint8_t& byte : data) byte = static_cast<uint8_t>(random.next());
+  if (content == Content::kPooled) {
+    std::ranges::copy(content_pool().bytes().subspan(random.below(kMaxDataBytes), bytes),
+                      data.begin());
+  } else {
+    for (uint8_t& byte : data) byte = static_cast<uint8_t>(random.next());
+  }
   if (content == Content::kCompressible) {
     const size_t line = random.between(1, 40);
     for (size_t i = 0; i < bytes; ++i) {
@@ -95,6 +105,7 @@ void SimLedger::shown_to_subscriber(NodeId node, const Entry& shown) {
 
 void SimLedger::acknowledged(Source source, MessageId id, Seq seq) {
   ++acknowledgements_;
+  offers_[id].acknowledged_at = clock_.now();
   clock_.trace("source {} acknowledges message {} as seq {}", source, id, seq);
   if (offers_[id].seq != seq) {
     violate("false acknowledgement: source {} gave message {} seq {}, but it is seq {}", source, id,

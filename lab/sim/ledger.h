@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "lab/disk/sector_pool.h"
 #include "lab/sim/clock.h"
 #include "lab/sim/supply_tracker.h"
 #include "wire/entry.h"
@@ -13,7 +14,9 @@ namespace toruscast::lab {
 
 using MessageId = uint64_t;
 
-enum class Content : uint8_t { kRandom, kCompressible };
+// Pooled content is random too, but is cut from content_pool().
+enum class Content : uint8_t { kRandom, kCompressible, kPooled };
+const SectorPool& content_pool();
 
 // A message's contents follow from its id, its size and its kind of content.
 struct Message {
@@ -38,6 +41,7 @@ class SimLedger {
   MessageId offer(Source source, size_t bytes, bool has_publish_id,
                   Content content = Content::kRandom);
   const Message& message(MessageId id) const { return offers_[id].message; }
+  std::optional<Time> acknowledged_at(MessageId id) const { return offers_[id].acknowledged_at; }
 
   void decided(NodeId node, const EntryPtr& entry);
   void shown_to_subscriber(NodeId node, const Entry& entry);
@@ -102,6 +106,7 @@ class SimLedger {
     Source source;
     Message message;
     Seq seq;  // 0 until it is decided
+    std::optional<Time> acknowledged_at;
   };
   struct Stream {
     std::map<Index, EntryPtr> decided;

@@ -1,34 +1,8 @@
 #include "lab/sim/machine.h"
 
-#include "lab/rogue/rogue.h"
-#include "lab/sim/trickster.h"
-#include "lab/sim/witness.h"
+#include "lab/sim/machine_process.h"
 
 namespace toruscast::lab {
-
-// A frame goes from the node past the witness, the rogue if there is one, and the trickster.
-struct Machine::Process {
-  Process(Machine& machine, std::unique_ptr<Log> opened)
-      : log(std::move(opened)),
-        trickster(machine.settings_, *log, machine.network_, machine.ledger_, machine.interceptor_),
-        witness(machine.settings_, *log, trickster, machine.ledger_, machine.clock_),
-        node(machine.settings_, witness, witness, machine.clock_.now()) {}
-
-  std::unique_ptr<Log> log;
-  Trickster trickster;
-  std::unique_ptr<Rogue> rogue;
-  Witness witness;
-  Node node;
-
-  std::unique_ptr<Commit> commit;
-  Time commit_due = Time::max();  // until it has run
-  std::unique_ptr<Commit> chore;  // until it has run
-  std::unique_ptr<SealJob> seal;  // until it has run
-  std::vector<Cursor> subscriber;
-  bool paused = false;
-  bool awake = false;
-  Time timer = Time::max();
-};
 
 Machine::Machine(Settings settings, MachineOptions options, Clock& clock, Network& network,
                  SimLedger& ledger, uint64_t seed)
@@ -40,16 +14,24 @@ Machine::Machine(Settings settings, MachineOptions options, Clock& clock, Networ
       random_(seed),
       disk_(seed) {
   INVARIANT(Log::found(disk_, settings_.cluster, id(), clock_.wall()));
+  set_costs(options_.costs);
   if (settings_.signer) publisher_.emplace(Source(id().value), ledger_);
 }
 
 Machine::~Machine() = default;
 
-Status Machine::status() const { return process_->node.status(clock_.now()); }
+Status Machine::status() const { return process_->node().status(clock_.now()); }
 
-const RoundTrips& Machine::round_trips() const { return process_->node.round_trips(); }
+const RoundTrips& Machine::round_trips() const { return process_->node().round_trips(); }
 
-const Store& Machine::store() const { return *process_->log; }
+const Store& Machine::store() const { return process_->log; }
+
+rollcall::Clerk& Machine::clerk() {
+  wake();
+  return process_->assembly->clerk();
+}
+
+const state::Keeper& Machine::keeper() const { return process_->assembly->keeper(); }
 
 Seq Machine::delivered(Source source) const {
   const auto found = delivered_.find(source);
@@ -64,13 +46,13 @@ void Machine::publish(MessageId id) {
 void Machine::skip_gaps() {
   if (!process_) return;
   process_->witness.allow_skipping();
-  process_->node.skip_gaps();
+  process_->node().skip_gaps();
   wake();
 }
 
 bool Machine::force_recovery() {
   wake();
-  return process_->node.force_recovery();
+  return process_->node().force_recovery();
 }
 
 void Machine::start() {
@@ -87,16 +69,18 @@ void Machine::start() {
   if (publisher_) options.own_source = Source(id().value);
   options.on_entry = [&](const Entry& entry) { ledger_.shown_to_subscriber(id(), entry); };
   const bool newly_blank = disk_.used_bytes() == 0;
-  auto log = Log::open(disk_, std::move(options), clock_.wall());
-  if (!log) return fail(log.error());
-  check_recovery(**log);
+  auto assembly = std::make_unique<Assembly>(settings_, disk_, options_.assembly);
+  const Result<> opened = assembly->open_log(std::move(options), clock_.wall());
+  if (!opened) return fail(opened.error());
+  check_recovery(assembly->log());
 
   // The controller's clock is seldom of any help.
   settings_.first_incarnation =
       Incarnation(newly_blank || random_.one_in(2) ? 1 : random_.between(1, life_));
   settings_.nonce = random_.next();
-  process_ = std::make_unique<Process>(*this, std::move(*log));
-  ledger_.supply().started(id(), *process_->log);
+  settings_.retain_bytes = options_.log.retain_bytes;
+  process_ = std::make_unique<Process>(*this, std::move(assembly));
+  ledger_.supply().started(id(), process_->log);
   for (const Controller& controller : settings_.controllers) {
     process_->subscriber.push_back({controller.source});
   }
@@ -124,7 +108,7 @@ void Machine::check_recovery(const Log& log) {
 void Machine::check_readiness() {
   for (const Controller& controller : settings_.controllers) {
     const Source source = controller.source;
-    const Index next = process_->log->next(source);
+    const Index next = process_->log.next(source);
     if (next > ledger_.everywhere(source)) continue;
     if (status().state != State::kReady) return;
     ledger_.violate("falsely ready: n{} lacks entry {} of source {}, which every node once had",
@@ -173,6 +157,16 @@ void Machine::set_paused(bool paused) {
   wake();
 }
 
+void Machine::set_costs(CpuCosts costs) {
+  costs_ = costs;
+  network_.set_polled(id(), has_costs());
+  // Work that was begun at the old costs ends at once.
+  busy_until_ = {};
+  if (process_ && process_->turn_due != Time::max()) {
+    schedule<&Machine::finish_turn>(process_->turn_due = clock_.now());
+  }
+}
+
 SimDisk& Machine::damage_disk() {
   newly_damaged_ = ever_damaged_ = true;
   return disk_;
@@ -204,7 +198,7 @@ void Machine::set_plan(Plan plan) {
   if (!process_) return;
   if (!process_->rogue) {
     if (plan_.empty()) return;
-    process_->rogue = std::make_unique<Rogue>(settings_, *process_->log, process_->trickster,
+    process_->rogue = std::make_unique<Rogue>(settings_, process_->log, process_->trickster,
                                               [this](Port port) { network_.reset(id(), port); });
     process_->witness.set_links(*process_->rogue);
   }
@@ -224,6 +218,7 @@ void Machine::repair() {
   disk_.revive();
   disk_.set_capacity(std::nullopt);
   extra_sync_time_ = {};
+  set_costs(options_.costs);
   if (process_ && process_->commit_due != Time::max()) {
     schedule<&Machine::run_commit>(process_->commit_due = clock_.now() + options_.sync_time);
   }
@@ -252,12 +247,12 @@ void Machine::audit() {
 }
 
 void Machine::link_up(Port port) {
-  process_->node.link_up(port);
+  process_->assembly->listener().link_up(port);
   wake();
 }
 
 void Machine::link_down(Port port) {
-  process_->node.link_down(port);
+  process_->assembly->listener().link_down(port);
   wake();
 }
 
@@ -268,109 +263,13 @@ void Machine::receive(Port port, ByteSpan frame) {
   }
   process_->trickster.received(port, frame);
   process_->witness.received(port, frame);
-  process_->node.receive(port, frame);
-  wake();
-}
-
-template <void (Machine::*method)()>
-void Machine::schedule(Time when) {
-  clock_.at(when, [this, life = life_] {
-    if (life == life_) (this->*method)();
-  });
-}
-
-void Machine::wake() {
-  if (!process_ || std::exchange(process_->awake, true)) return;
-  schedule<&Machine::step>(next_turn());
-}
-
-// After a rest, the turns that it would have taken meanwhile have left it at any phase.
-Time Machine::next_turn() {
-  const Time now = clock_.now();
-  if (options_.pace == 0s) return now + random_.spread(2us, 30us);
-  last_turn_ += options_.pace;
-  if (last_turn_ < now) last_turn_ = now + Duration(random_.below(options_.pace.count()));
-  return last_turn_;
-}
-
-void Machine::timer_fired() {
-  if (process_->timer > clock_.now()) return;
-  process_->timer = Time::max();
-  wake();
-}
-
-void Machine::step() {
-  Process& process = *process_;
-  process.awake = false;
-  if (process.paused) return;
-  if (process.log->needs_reopening()) return fail("a read met damage");
-
-  if (interceptor_.before_step) interceptor_.before_step();
-  const Time now = clock_.now();
-  Time next = process.rogue ? process.rogue->step(now) : Time::max();
-  if (publisher_) publisher_->offer_to(process.node);
-  begin_seal();
-  if (id().value % 3 != 0) process.node.relay(now);  // as a busy daemon does
-  next = std::min(next, process.node.step(now));
-  if (publisher_) {
-    if (publisher_->offer_to(process.node)) wake();
-    publisher_->collect_answers(process.log->delivered(*process.node.own_source()));
-  }
-  if (ever_damaged_) check_readiness();
-  if (next < process.timer) schedule<&Machine::timer_fired>(process.timer = next);
-
-  begin_chore();
-  if (process.commit || !(process.commit = process.log->begin_commit(clock_.wall()))) return;
-  const Duration sync = options_.sync_time + extra_sync_time_;
-  process.commit_due = now + sync + Duration(random_.below(sync.count() + 1));
-  schedule<&Machine::run_commit>(process.commit_due);
-}
-
-void Machine::begin_seal() {
-  std::unique_ptr<SealJob> job = process_->node.begin_seal(clock_.now());
-  if (!job) return;
-  process_->seal = std::move(job);
-  schedule<&Machine::finish_seal>(clock_.now() +
-                                  random_.spread(options_.seal_time / 50, options_.seal_time));
-}
-
-void Machine::finish_seal() {
-  const std::unique_ptr<SealJob> job = std::move(process_->seal);
-  job->run();
-  ledger_.sealed(job->entries().size());
-  process_->node.finish_seal(*job);
-  wake();
-}
-
-void Machine::run_commit() {
-  if (process_->commit_due > clock_.now()) return;
-  process_->commit_due = Time::max();
-  if (const Result<> ran = process_->commit->run(); !ran) return fail(ran.error());
-  schedule<&Machine::finish_commit>(clock_.now() + 5us);
-}
-
-void Machine::finish_commit() {
-  process_->log->finish_commit(std::move(process_->commit));
-  show_subscriber();
-  wake();
-}
-
-// Slow enough that several commits pass it.
-void Machine::begin_chore() {
-  if (process_->chore || !(process_->chore = process_->log->begin_chore(clock_.wall()))) return;
-  schedule<&Machine::run_chore>(clock_.now() + random_.spread(5us, 50 * options_.sync_time));
-}
-
-void Machine::run_chore() {
-  std::unique_ptr<Commit> chore = std::move(process_->chore);
-  if (const Result<> ran = chore->run(); !ran) return fail(ran.error());
-  process_->log->finish_chore(std::move(chore));
+  process_->assembly->listener().receive(port, frame);
   wake();
 }
 
 // A subscriber that starts again from the beginning at every start, and so reads the disk too.
 void Machine::show_subscriber() {
-  Log& log = *process_->log;
+  Log& log = process_->log;
   while (const EntryPtr entry = log.read_next(process_->subscriber)) {
     const Header& header = entry->header();
     ledger_.shown_to_subscriber(id(), *entry);

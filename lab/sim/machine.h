@@ -1,13 +1,12 @@
-// One simulated node: a disk, and a process that runs the daemon's own Node and Log on it.
+// One simulated node: a disk, and a process that runs the daemon's own Assembly on it.
 #pragma once
 
+#include "assembly/assembly.h"
 #include "lab/disk/sim_disk.h"
 #include "lab/rogue/plan.h"
 #include "lab/sim/interceptor.h"
 #include "lab/sim/network.h"
 #include "lab/sim/publisher.h"
-#include "log/log.h"
-#include "node/node.h"
 
 namespace toruscast::lab {
 
@@ -18,6 +17,10 @@ struct MachineOptions {
   Duration restart_delay = 20ms;  // after the process has stopped by itself
   // If set, the node is as busy as at peak whatever it has to do: it takes a turn only this often.
   Duration pace{};
+  Duration pace_jitter{};  // each turn comes up to this much earlier or later than that
+  // By default work takes no time. With costs, the node also rests when its pacer says so.
+  CpuCosts costs;
+  AssemblyOptions assembly;
 };
 
 class Machine final : public Host {
@@ -28,10 +31,13 @@ class Machine final : public Host {
 
   NodeId id() const { return settings_.self; }
   bool running() const { return process_ != nullptr; }
-  // These three are for a node that is running.
+  // These are for a node that is running.
   Status status() const;
   const RoundTrips& round_trips() const;
   const Store& store() const;
+  const state::Keeper& keeper() const;
+  // The node takes a step afterwards, so a round that is asked for begins.
+  rollcall::Clerk& clerk();
   // What subscribers have been shown, unless it has since come back without it.
   Seq delivered(Source source) const;
   // Null unless the node is a controller.
@@ -52,6 +58,12 @@ class Machine final : public Host {
   // For those that do.
   SimDisk& damage_disk();
   void set_extra_sync_time(Duration extra) { extra_sync_time_ = extra; }
+
+  // The cores on which its costs are paid. Until this is called it has one to itself.
+  void set_cpu(std::shared_ptr<Cpu> cpu) { cpu_ = std::move(cpu); }
+  // Until repair().
+  void set_costs(CpuCosts costs);
+  Duration cpu_time() const { return cpu_time_; }
 
   // From the next start on.
   void set_log_limits(LogLimits limits) { options_.log = limits; }
@@ -81,15 +93,23 @@ class Machine final : public Host {
   void link_down(Port port) override;
   void receive(Port port, ByteSpan frame) override;
   void drained() override { wake(); }
+  void readable() override { wake(); }
 
   // Runs the method later, unless the process has died by then.
   template <void (Machine::*method)()>
   void schedule(Time when);
   void wake();
   Time next_turn();
+  void set_timer(Time when);
   void timer_fired();
+  bool has_costs() const { return costs_ != CpuCosts(); }
+  bool may_begin_step();
+  PortSet ports_to_read() const;
+  Time spend(Duration work);
+  void begin_turn();
+  void finish_turn();
   void step();
-  void begin_seal();
+  Time begin_seal();
   void finish_seal();
   void run_commit();
   void finish_commit();
@@ -113,6 +133,10 @@ class Machine final : public Host {
   uint64_t life_ = 0;  // counts starts and stops
   Duration extra_sync_time_{};
   Time last_turn_{};
+  CpuCosts costs_;
+  std::shared_ptr<Cpu> cpu_ = std::make_shared<Cpu>(1);
+  Duration cpu_time_{};
+  Time busy_until_{};
   Interceptor interceptor_;
   Plan plan_;
   uint64_t tricks_ = 0;

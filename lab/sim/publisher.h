@@ -14,6 +14,8 @@ class Publisher {
   Publisher(Source source, SimLedger& ledger) : source_(source), ledger_(ledger) {}
 
   void add(MessageId id) { waiting_.push_back(id); }
+  // Gives up the messages that the node has not taken yet.
+  void abandon_waiting() { waiting_.clear(); }
   size_t waiting() const { return waiting_.size(); }
   bool idle() const { return waiting_.empty() && admitted_.empty(); }
 

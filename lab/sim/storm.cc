@@ -42,9 +42,15 @@ WorldOptions pick_world(Random& random) {
   }
   if (random.one_in(8))
     options.algorithm = random.one_in(3) ? Algorithm::kEd25519 : Algorithm::kRsa;
-  // All traffic counts as heavy, or its bursts do, or none does. The choice draws no number, so
-  // that each seed keeps its faults.
-  if (options.seed % 3 < 2) options.full_parity_bytes_per_s = options.seed % 3 * 20 * KiB;
+  // These choices draw no number, so that each seed keeps its faults. Few seeds fill a link, so the
+  // nodes of every third one pull entries anyway.
+  options.prefer_pull = options.seed % 3 == 0;
+  // In some, every message is also kept as state.
+  if (options.seed / 3 % 8 == 0) options.machine.assembly.state_topics = {"routes"};
+  // A start scans all of the log, or its last few segments, or the very last. And the scrub runs
+  // all the time, or too seldom to matter.
+  if (options.seed % 5 < 3) options.machine.log.scanned_bytes = options.seed % 5 * 32 * KiB;
+  if (options.seed % 2 == 0) options.machine.log.scrub_interval = 0s;
   return options;
 }
 
@@ -85,6 +91,7 @@ Outcome Storm::run() {
   // A storm must leave no hidden fault behind that would eat into the budget.
   calm(leave_some_faults());
   if (trims()) outrun_a_node();
+  if (random_.one_in(4)) overload();
   return conclude(world_, outcome_);
 }
 
@@ -169,13 +176,19 @@ bool Storm::must_move(Source source, const std::vector<NodeId>& faulty) {
   if (std::ranges::count(faulty, controller)) return false;
   size_t absent = 0;
   size_t forgetful = 0;
+  size_t count_half = 0;
   for (NodeId node : world_.neighbours(controller)) {
     absent += std::ranges::count(faulty, node);
     forgetful += budget_.has_forgotten(node);
+    Machine& acceptor = world_.machine(node);
+    count_half += !std::ranges::count(faulty, node) && budget_.has_forgotten(node) &&
+                  acceptor.running() && acceptor.store().acceptor_state(source).forgot;
   }
+  // A neighbour that has lost its disk is half a fault until the stream has moved without it.
+  const Shape& shape = world_.shape();
+  if (absent > 0 && 2 * (absent + shape.majority()) + count_half > 2 * shape.links()) return false;
   // A controller without its history has to be sent it, like anybody else.
   if (budget_.has_forgotten(controller) && forgetful > 0) return false;
-  const Shape& shape = world_.shape();
   const size_t spare = shape.majority() - 1 - shape.max_fault_budget();
   if (absent == 0 || absent + forgetful <= spare) return true;
   Machine& machine = world_.machine(controller);
@@ -224,7 +237,7 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
                             bound / 1ms, faulty, left);
   }
   for (const auto& [source, liar] : locked) {
-    reimage(liar);
+    seed(liar, source, nodes);
     sources.push_back(source);
   }
   if (!locked.empty() && world_.violation().empty()) await(what, nodes, sources, bound, slowest);
@@ -242,7 +255,13 @@ std::optional<NodeId> Storm::locked_liar(Source source, const std::vector<NodeId
   std::erase_if(stuck, [&](NodeId node) {
     return !std::ranges::count(live, node) || can_be_released(source, node, live);
   });
-  if (live.size() - stuck.size() >= world_.shape().majority()) return {};
+  size_t halves = 0;
+  for (NodeId node : live) {
+    if (std::ranges::count(stuck, node)) continue;
+    const bool forgot = world_.machine(node).store().acceptor_state(source).forgot;
+    halves += budget_.has_forgotten(node) && forgot ? 1 : 2;
+  }
+  if (halves >= 2 * world_.shape().majority()) return {};
   for (NodeId node : stuck) {
     if ((budget_.is_armed(node) || budget_.has_forgotten(node)) && budget_.forget(node))
       return node;
@@ -252,28 +271,35 @@ std::optional<NodeId> Storm::locked_liar(Source source, const std::vector<NodeId
 
 // Whether enough of `live` can disown each entry that the node has vouched for.
 bool Storm::can_be_released(Source source, NodeId node, const std::vector<NodeId>& live) {
-  const auto vouchers = [&](const EntryPtr& entry) {
-    return std::ranges::count_if(live, [&](NodeId other) {
-      return std::ranges::any_of(world_.machine(other).store().staged(source),
-                                 [&](const StagedEntry& staged) {
-                                   return staged.vouched && staged.entry->id() == entry->id();
-                                 });
-    });
+  const auto halves = [&](const EntryPtr& entry) {
+    size_t sum = 0;
+    for (NodeId other : live) {
+      const Store& store = world_.machine(other).store();
+      const auto is_lock = [&](const StagedEntry& staged) {
+        return staged.vouched && staged.entry->id() == entry->id();
+      };
+      if (std::ranges::any_of(store.staged(source), is_lock)) continue;
+      sum += budget_.has_forgotten(other) && store.acceptor_state(source).forgot ? 1 : 2;
+    }
+    return sum;
   };
   Machine& machine = world_.machine(node);
   return std::ranges::all_of(machine.store().staged(source), [&](const StagedEntry& staged) {
-    return !staged.vouched ||
-           live.size() - vouchers(staged.entry) >= machine.settings().release_quorum();
+    return !staged.vouched || halves(staged.entry) >= 2 * machine.settings().release_quorum();
   });
 }
 
-// As the controller's status asks.
-void Storm::reimage(NodeId node) {
-  world_.clock().trace("the operator reimages n{}", node);
+// As the controller's status asks. The donor is no neighbour, so it has no locks of its own.
+void Storm::seed(NodeId node, Source source, const std::vector<NodeId>& healthy) {
+  const auto donor = std::ranges::find_if(healthy, [&](NodeId other) {
+    return other.value != source.value && !world_.shape().port_to(NodeId(source.value), other);
+  });
+  if (donor == healthy.end()) return;
+  world_.clock().trace("the operator seeds n{} from n{}", node, *donor);
   world_.machine(node).lose_power();
-  world_.machine(node).damage_disk().wipe();
+  world_.machine(node).damage_disk().restore(world_.machine(*donor).disk().snapshot());
   world_.machine(node).start();
-  outcome_.reimaged = true;
+  outcome_.seeded = true;
 }
 
 // To a node that is behind, a neighbour that has trimmed what it needs is one more fault. That

@@ -38,6 +38,9 @@ class Storm {
   bool is_bystander(NodeId node) const;  // neither a controller nor an acceptor
   void expect_delivery_despite(const std::vector<NodeId>& faulty, bool is_steady);
 
+  // In overload.cc.
+  void overload();
+
   // What must follow.
   void calm(const std::vector<NodeId>& faulty);
   bool must_move(Source source, const std::vector<NodeId>& faulty);
@@ -45,7 +48,7 @@ class Storm {
              Duration bound, Duration& slowest);
   std::optional<NodeId> locked_liar(Source source, const std::vector<NodeId>& healthy);
   bool can_be_released(Source source, NodeId node, const std::vector<NodeId>& live);
-  void reimage(NodeId node);
+  void seed(NodeId node, Source source, const std::vector<NodeId>& healthy);
   bool is_outrun(Source source, const std::vector<NodeId>& healthy);
   bool is_stranded(Source source, const std::vector<NodeId>& healthy);
   void consent_to_gaps(const std::vector<NodeId>& nodes);

@@ -82,6 +82,7 @@ void Trickster::send(Port port, const Frame& frame) {
   if (plays(kFalseGossip) && random_.one_in(8)) gossip_falsely(port);
   if (plays(kEarlyCopies) && random_.one_in(4)) vote_early(port);
   if (plays(kFalseOverdue) && random_.one_in(4)) ask_falsely(port);
+  if (plays(kFalseWindow) && random_.one_in(8)) pull_falsely(port);
   if (plays(kPoseAsController) && random_.one_in(8)) pose_as_controller(port);
 }
 
@@ -192,8 +193,38 @@ void Trickster::twist(Port port, Window window) {
     window.lane_bytes = random_.pick(std::array<uint32_t, 4>{0, 1, window.lane_bytes, ~0u});
     window.overdue = false_index(window.overdue);
     window.votes_only = random_.one_in(2);
+    window.pulling = !window.votes_only;
   }
   put(port, window);
+}
+
+// It asks for an entry, and sends one that was not asked for.
+void Trickster::pull_falsely(Port port) {
+  const Source source = random_.pick(settings_.controllers).source;
+  const auto any_offset = [&] { return static_cast<uint32_t>(random_.spread(1, UINT32_MAX) - 1); };
+  put(port, Pull{source, false_index(store_.next(source) - 1), any_offset(), any_offset()});
+  if (const EntryPtr entry = any_proposal(source)) {
+    put(port, Pulled{source, entry->index(), 0, entry->bytes()});
+  }
+}
+
+// It sends a rival entry, a spoilt piece, only the start of the piece, or nothing.
+void Trickster::twist(Port port, Pulled pulled) {
+  if (!plays(kFalseFetched)) return put(port, pulled);
+  const EntryPtr truth = ledger_.entry(pulled.source, pulled.index);
+  const EntryPtr other = truth ? rival(pulled.source, pulled.index, truth->digest()) : nullptr;
+  Bytes piece(pulled.piece.begin(), pulled.piece.end());
+  random_.one_in(2) ? void(piece[random_.below(piece.size())] ^= 1)
+                    : piece.resize(random_.below(piece.size()));
+  pulled.piece = other ? other->bytes() : ByteSpan(piece);
+  if (!random_.one_in(4)) put(port, pulled);
+}
+
+void Trickster::twist(Port port, Pong pong) {
+  if (plays(kFalseWindow) && random_.one_in(2)) {
+    pong = {pong.number + static_cast<uint32_t>(random_.below(4)), ~0u};
+  }
+  put(port, pong);
 }
 
 // Never of the own family, where a false window would keep the node itself from deciding.
@@ -212,10 +243,12 @@ void Trickster::twist(Port port, RangeAdvert extent) {
     extent.floor = false_index(extent.floor);
     extent.head = false_index(extent.head);
     extent.hearsay = random_.pick(std::array<uint8_t, 4>{0, 0, extent.hearsay, 255});
+    extent.delay = extent.head.value % 2 ? 0 : extent.head.value % 37;
     for (HeadClaim& claim : extent.spares) {
       claim = {false_index(claim.head),
                random_.pick(std::array<uint8_t, 4>{0, 1, claim.hearsay, 255})};
     }
+    if (random_.one_in(4)) put(port, Retract{extent.source, extent.head, any_family()});
   }
   put(port, extent);
 }

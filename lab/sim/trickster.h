@@ -38,14 +38,14 @@ class Trickster final : public Links {
 
  private:
   enum Trick {
-    kWithhold,  // drops some frames
-    kShun,      // says nothing to some neighbours
-    kGarble,    // flips a bit, cuts a frame short, or sends it out of the wrong port
-    kFalseWindow,
+    kWithhold,     // drops some frames
+    kShun,         // says nothing to some neighbours
+    kGarble,       // flips a bit, cuts a frame short, or sends it out of the wrong port
+    kFalseWindow,  // also lies about pulls, backlog and credit
     kFalseExtent,
     kFalsePromise,  // grants anything, and shows a tip of its choice
     kFalseStaged,   // confirms at once what it never stores
-    kFalseFetched,
+    kFalseFetched,  // also answers pulls falsely
     kReplayCopies,  // votes for a dead incarnation's entry where it can
     kEarlyCopies,   // votes for proposals that its tree has not carried
     kFlood,         // fills its lane with large inventions
@@ -70,6 +70,7 @@ class Trickster final : public Links {
   void garble(Port port, const Frame& frame);
   void vote_for(Port port, const Entry& entry, Family family = kOwnFamily);
   void ask_falsely(Port port);
+  void pull_falsely(Port port);
   void flood(Port port, Copy copy);
   void vote_early(Port port);
   void pose_as_controller(Port port);
@@ -84,6 +85,8 @@ class Trickster final : public Links {
 
   void twist(Port port, Copy copy);
   void twist(Port port, Window window);
+  void twist(Port port, Pulled pulled);
+  void twist(Port port, Pong pong);
   void twist(Port port, RangeAdvert extent);
   void twist(Port port, Promise promise);
   void twist(Port port, Fetched fetched);

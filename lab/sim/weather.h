@@ -30,6 +30,8 @@ class Weather {
   // A box of nodes, less its controllers, goes out: by default until the next clear().
   std::vector<NodeId> take_out_a_box(Absence absence, std::optional<Duration> outage = {});
   NodeId any_spare_root();
+  // Until the next clear(), the cards, links or cores of some or all nodes can take only this much.
+  void limit_capacity(uint64_t bytes_per_s);
 
  private:
   using Fault = void (Weather::*)();

@@ -83,8 +83,7 @@ void Witness::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame)) {
     check_relay(port, *copy);
     if (copy->family != kOwnFamily) ledger_.sent_spare_copy();
-    if (copy->family == kOwnFamily && own_trees_.contains({copy->source, port}) &&
-        !store_.acceptor_state(copy->source).forgot) {
+    if (copy->family == kOwnFamily && own_trees_.contains({copy->source, port})) {
       ledger_.voted(settings_.self, copy->source, {copy->index, copy->digest});
     }
   }
@@ -190,10 +189,12 @@ void Witness::skip_to(Source source, Index index) {
   if (!ledger_.entry(source, index - 1)) {
     ledger_.violate("n{} skipped to {}/{}, past the stream's end", settings_.self, source, index);
   }
-  // A hole that no entry follows goes with the skip.
+  // A hole that no entry follows goes with the skip. A node that must skip at all may go on to the
+  // present, except in its own stream.
   const std::vector<Hole>& holes = store_.holes(source);
   const Index next = store_.next(source);
-  check_gap(source, !holes.empty() && holes.back().to == next ? holes.back().from : next, index);
+  const Index from = !holes.empty() && holes.back().to == next ? holes.back().from : next;
+  check_gap(source, from, controller(source)->node == settings_.self ? index : next + 1);
   store_.skip_to(source, index);
 }
 

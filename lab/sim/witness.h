@@ -34,6 +34,7 @@ class Witness final : public Store, public Links {
 
   Index next(Source source) const override { return store_.next(source); }
   Index high_water_mark(Source source) const override { return store_.high_water_mark(source); }
+  uint64_t damage_events() const override { return store_.damage_events(); }
   const std::vector<Hole>& holes(Source source) const override { return store_.holes(source); }
   Index floor(Source source) const override { return store_.floor(source); }
   // The simulated disk reads at once, so this pretends that it sometimes does not.
@@ -56,6 +57,7 @@ class Witness final : public Store, public Links {
   IdHistory& id_history(Source source) override { return store_.id_history(source); }
   Lsn written() const override { return store_.written(); }
   Lsn durable() const override { return store_.durable(); }
+  double retention_used() const override { return store_.retention_used(); }
   bool congested(Source source) const override { return store_.congested(source); }
 
  private:

@@ -18,7 +18,7 @@ World::World(WorldOptions options)
                     .cluster = cluster_id(kCluster),
                     .fault_budget = shape().max_fault_budget(),
                     .tally_bytes = options_.tally_bytes,
-                    .full_parity_bytes_per_s = options_.full_parity_bytes_per_s,
+                    .prefer_pull = options_.prefer_pull,
                     .skip_gaps = options_.skip_gaps};
   for (NodeId node : options_.controllers) {
     const KeyPair key = make_key(options_.algorithm, node, Generation());
@@ -26,6 +26,7 @@ World::World(WorldOptions options)
     settings.controllers.push_back({Source(node.value), node, {"routes"}, {{key.verifier}}});
   }
   Random random(options_.seed);
+  std::shared_ptr<Cpu> cpu;
   for (NodeId node : nodes()) {
     const auto key = signing_keys_.find(Source(node.value));
     settings.self = node;
@@ -33,6 +34,8 @@ World::World(WorldOptions options)
     add_authenticators(settings);
     machines_.push_back(std::make_unique<Machine>(settings, options_.machine, clock_, network_,
                                                   ledger_, random.next()));
+    if (node.value % options_.nodes_per_computer == 0) cpu = std::make_shared<Cpu>(options_.cores);
+    machines_.back()->set_cpu(cpu);
     machines_.back()->start();
   }
 }
@@ -65,8 +68,10 @@ Duration World::round_trip() const {
   return 2 * (options_.network.delay + options_.network.jitter + options_.machine.sync_time);
 }
 
-void World::publish(Source source, size_t bytes, bool with_publish_id, Content content) {
-  controller(source).publish(ledger_.offer(source, bytes, with_publish_id, content));
+MessageId World::publish(Source source, size_t bytes, bool with_publish_id, Content content) {
+  const MessageId id = ledger_.offer(source, bytes, with_publish_id, content);
+  controller(source).publish(id);
+  return id;
 }
 
 EntryPtr World::sign(Source source, const EntryPtr& previous, Incarnation incarnation,

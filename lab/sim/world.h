@@ -19,8 +19,11 @@ struct WorldOptions {
   uint64_t seed = 1;
   NetworkOptions network;
   MachineOptions machine;
+  // If work has a cost: so many nodes with consecutive ids share so many cores.
+  size_t nodes_per_computer = 1;
+  double cores = 1;
   size_t tally_bytes = Settings().tally_bytes;
-  uint64_t full_parity_bytes_per_s = Settings().full_parity_bytes_per_s;
+  bool prefer_pull = false;
   bool skip_gaps = false;
   std::optional<Algorithm> algorithm;  // of the signatures; by default, a keyed checksum
   bool trace = false;                  // every event, to standard output
@@ -48,8 +51,8 @@ class World {
   Machine& controller(Source source) { return machine(NodeId(source.value)); }
 
   // The controller's client keeps the message until the controller takes it.
-  void publish(Source source, size_t bytes = 64, bool with_publish_id = true,
-               Content content = Content::kRandom);
+  MessageId publish(Source source, size_t bytes = 64, bool with_publish_id = true,
+                    Content content = Content::kRandom);
 
   // An entry with one message, as whoever holds the controller's key could make it.
   EntryPtr sign(Source source, const EntryPtr& previous, Incarnation incarnation,

@@ -36,8 +36,9 @@ NodeSet Faults::all() const {
   return all;
 }
 
-Rehearsal::Rehearsal(const StallModel& model)
-    : model_(model), world_({.shape = model.shape(), .controllers = {kModelSource}}) {}
+Rehearsal::Rehearsal(const StallModel& model, bool prefer_pull)
+    : model_(model),
+      world_({.shape = model.shape(), .controllers = {kModelSource}, .prefer_pull = prefer_pull}) {}
 
 Result<> Rehearsal::confirm(const Faults& faults) {
   const Forecast forecast = model_.first_entry(outage_of(model_.shape(), faults.all()));
@@ -57,7 +58,7 @@ Result<> Rehearsal::play(const Faults& faults, const NodeSet& expected, size_t e
   const Seq last = world_.ledger().last_seq(kSource) + entries;
   TRY(publish_first(faults));
   for (size_t entry = 1; entry < entries; ++entry) {
-    world_.publish(kSource);
+    publish();
     world_.run_for(kBetweenEntries);
   }
   world_.run_for(kDeliveryBound);
@@ -80,11 +81,14 @@ Result<> Rehearsal::play(const Faults& faults, const NodeSet& expected, size_t e
   return settle();
 }
 
+// The shards of a small message travel with every vote, so no node would pull it.
+void Rehearsal::publish() { world_.publish(kSource, world_.options().prefer_pull ? 1 * KiB : 64); }
+
 Result<> Rehearsal::publish_first(const Faults& faults) {
   const NodeSet excused = model_.first_entry(outage_of(model_.shape(), faults.all())).stalled;
   const Seq seq = world_.ledger().last_seq(kSource) + 1;
   const Time start = world_.clock().now();
-  world_.publish(kSource);
+  publish();
   const bool arrives = world_.run_until(
       [&] { return std::ranges::includes(excused, lacking(faults, seq)); }, kDeliveryBound);
   if (!world_.violation().empty()) return fail("{}", world_.violation());

@@ -17,7 +17,7 @@ struct Faults {
 
 class Rehearsal {
  public:
-  explicit Rehearsal(const StallModel& model);
+  explicit Rehearsal(const StallModel& model, bool prefer_pull = false);
 
   // Publishes a few entries under these faults. It is an error if:
   // - other nodes stall than the model says, or any delivers a wrong message;
@@ -31,10 +31,12 @@ class Rehearsal {
 
   // The longest that the first message of an outage has taken to reach all who could have it.
   Duration slowest() const { return slowest_; }
+  uint64_t pulls() { return world_.network().sent<Pull>(); }
 
  private:
   Result<> play(const Faults& faults, const NodeSet& expected, size_t entries);
   void impose(const Faults& faults);
+  void publish();
   Result<> publish_first(const Faults& faults);
   // The healthy nodes, the source aside, that have not delivered this much.
   NodeSet lacking(const Faults& faults, Seq seq);

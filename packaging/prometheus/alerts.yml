@@ -17,6 +17,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot decide a message"
 
+      - alert: ToruscastDiskHung
+        expr: toruscast_disk_wait_seconds > 10
+        labels: {severity: critical}
+        annotations:
+          summary: "the disk of {{ $labels.instance }} does not finish its writes"
+
       - alert: ToruscastAlarm
         expr: toruscast_alarms > 0
         labels: {severity: critical}
@@ -48,6 +54,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is behind the cluster"
+
+      - alert: ToruscastFallingBehind
+        expr: toruscast_retention_left_seconds > 0 < 3600
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "retention will pass {{ $labels.instance }} in {{ $value | humanizeDuration }}"
 
       - alert: ToruscastBudgetSpent
         expr: toruscast_budget_left <= 0 and toruscast_budget_left < toruscast_fault_budget
@@ -88,3 +101,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "the log of {{ $labels.instance }} has holes that are not yet filled"
+
+      - alert: ToruscastDiskTooSmall
+        expr: toruscast_log_limited_by_disk == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for as much history as it should keep"
+
+      - alert: ToruscastStateMissing
+        expr: toruscast_state_missing > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks part of the current state"
+
+      - alert: ToruscastHeldBack
+        expr: rate(toruscast_held_back_seconds_total[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "the publishers on {{ $labels.instance }} mostly wait for slow nodes"

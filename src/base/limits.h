@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace toruscast {
 
@@ -18,8 +19,12 @@ constexpr size_t kMaxStampBytes = 1024;
 // Entries under one signature. As many again may wait at a controller while those are signed.
 constexpr size_t kMaxStretchEntries = 16;
 
-// An entry has room for the largest message, or for as many smaller ones as fit.
+// An entry has room for the largest message, or for as many smaller ones as fit by their
+// counted size.
 constexpr size_t kMaxEntryBytes = 68 * KiB;
+// A message counts as at least this much, towards its source's rate and towards an entry's room.
+// Hashing its id and its key, and handing it to a subscriber, cost about as much as so many bytes.
+constexpr size_t kLeastMessageBytes = 1 * KiB;
 constexpr size_t kMaxFrameBytes = kMaxEntryBytes + 64;
 // On a larger torus, the MACs of a seal for half of the nodes would not fit in one frame.
 constexpr size_t kMaxNodesWithMacs = 16384;
@@ -39,8 +44,8 @@ constexpr size_t lane_cost(size_t shard_bytes) {
 // Beyond Settings::tally_bytes, so that the spare trees of one source always have room at their
 // narrowest.
 constexpr size_t kSpareReserveBytes = 512 * KiB;
-// The default of `full_parity_bytes_per_s`: about half of what 3,000 orders a second come to.
-constexpr size_t kDefaultFullParityBytesPerS = 20'000'000;
+// Entries of one source that a node may have asked its neighbours for, and not yet decided.
+constexpr size_t kMaxPulls = 64;
 // Messages that a controller has admitted, and that too few of its neighbours have delivered.
 // The smaller bound applies while they are slow: more would then only be a longer queue.
 constexpr size_t kUsualUnsettledBytes = 2 * MiB;
@@ -56,9 +61,10 @@ constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
 constexpr size_t kMaxTailBytes = kMaxProposedBytes + 3 * MiB / 2;
 // Unanswered questions about the other acceptors' locks. A controller has at most one for each.
 constexpr size_t kMaxQueries = 4 * kMaxLinks;
-// One acceptor's authenticator: 16 bytes for each key of each acceptor.
+// One acceptor's authenticator: a byte that says whether it has lost its disk, and 16 bytes for
+// each key of each acceptor.
 constexpr size_t kMaxKeysPerNode = 4;
-constexpr size_t kMaxProofBytes = 16 * kMaxKeysPerNode * kMaxLinks;
+constexpr size_t kMaxProofBytes = 1 + 16 * kMaxKeysPerNode * kMaxLinks;
 // How many of a controller's latest publish ids it and its neighbours keep, at 40 bytes each.
 constexpr size_t kRememberedPublishIds = 65536;
 constexpr size_t kIdsPerFrame = 1024;
@@ -66,12 +72,17 @@ constexpr size_t kIdsPerFrame = 1024;
 // Allowances. Once a neighbour has had Settings::replay_bytes of the log read out, it gets this
 // much and a multiple of the live traffic, so that it can still catch up.
 constexpr size_t kReplayBytesPerS = 4 * MiB;
+// What one neighbour may have read out of the log in one step, beyond the entries that the step has
+// decided, and how long that share takes to come back. It is about a third of a millisecond's work.
+constexpr size_t kReadShareBytes = 1 * MiB;
+constexpr Duration kReadShareInterval = 1ms;
+// An entry that is on its way from the disk, or waits for a share, is tried this often.
+constexpr Duration kReadWait = 500us;
+// The system calls and hashes of one read take as long as reading this much more.
+constexpr size_t kCostPerReadBytes = 8 * KiB;
 // Undecided copies passed on to one child, for one source, beyond what decided entries have earned.
 constexpr size_t kRelayBurstBytes = 2 * kMaxLaneBytes;
 constexpr size_t kRelayBytesPerS = 256 * KiB;
-// Copies sent again to one child, for all sources, because it closed a window and opened it again.
-constexpr size_t kRepeatBurstBytes = 4 * kMaxLaneBytes;
-constexpr size_t kRepeatBytesPerS = 2 * MiB;
 // A decided entry earns this many times its own cost. However small, it costs this many bytes more.
 constexpr size_t kEarnedPerCost = 3;
 constexpr size_t kCostPerEntryBytes = 1 * KiB;
@@ -96,6 +107,9 @@ constexpr size_t kMaxUnsavedStateBytes = 2 * MiB;
 // What one neighbour may have read out at once. After that it gets kReplayBytesPerS.
 constexpr size_t kStateBurstBytes = 64 * MiB;
 
+// The highest weight that a controller may have on the links. The lowest is 1.
+constexpr uint32_t kMostWeight = 100;
+
 // Frames waiting for one link's socket. It is also the most that a turn sends on a link, and a
 // controller's storm needs 400 KB in 2 ms.
 constexpr size_t kLinkQueueBytes = 512 * KiB;
@@ -111,14 +125,21 @@ constexpr size_t kLogMemoryBytes = kLogBacklogBytes + 3 * MiB;
 constexpr size_t kMaxRequestBytes = 68 * KiB;
 // One frame to a local client. Only a status comes near it.
 constexpr size_t kMaxReplyBytes = 16 * MiB;
-constexpr size_t kMaxClients = 256;
-// A client with this much unread gets nothing more, and nothing more is read from it.
+constexpr size_t kMaxClients = 1024;
+// Descriptors that clients may never take: 32 for callers that have not yet shaken hands, 20 for
+// links and handshakes, 33 for old segments that are being read, and the rest for the segments
+// that are being written, the state's files, the listeners, the loop and its threads.
+constexpr size_t kReservedDescriptors = 112;
+// A node does not start under a limit on open files that leaves room for fewer.
+constexpr size_t kFewestClients = 16;
+// Replies to one client are gathered up to this size, and then written.
 constexpr size_t kClientQueueBytes = 32 * KiB;
-// Requests and replies of all clients together, between turns. Past this, stalled ones are dropped.
-constexpr size_t kAllClientsBytes = 4 * MiB;
+// The large requests that are being read or admitted, and whatever else all clients together hold
+// beyond their fixed parts. A request that does not fit waits in its socket.
+constexpr size_t kAllClientsBytes = 3 * MiB / 2;
 // Publishes that one client may have admitted and not yet answered.
 constexpr size_t kMaxUnansweredPublishes = 4096;
-// For subscribers: over 20 s at 3,000 messages a second, even if each has a commit to itself.
-constexpr size_t kRememberedDeliveryTimes = 65536;
+// For subscribers: over 15 s at 3,000 messages a second, even if each has a commit to itself.
+constexpr size_t kRememberedDeliveryTimes = 46'000;
 
 }  // namespace toruscast

@@ -69,7 +69,9 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
     found.push_back(std::move(entry));
   }
   std::ranges::reverse(found);
-  if (!found.empty()) context_.store.restore(std::move(found));
+  if (found.empty()) return;
+  context_.store.restore(std::move(found));
+  restored_at_ = context_.store.written();
 }
 
 bool Backfill::is_busy() const {
@@ -98,7 +100,12 @@ void Backfill::choose_hole() {
   const auto hole = std::ranges::find_if(holes, &Hole::is_open);
   if (hole == holes.end()) {
     anchor_.reset();
-  } else if (!anchor_ || hole->from != hole_from_) {
+    return;
+  }
+  // Once all that was fetched is on disk, the hole ends at the anchor, unless damage has widened
+  // it.
+  const bool is_settled = context_.store.durable() >= restored_at_;
+  if (!anchor_ || hole->from != hole_from_ || (is_settled && hole->to != anchor_->index)) {
     hole_from_ = hole->from;
     move_anchor(context_.store.read(source_, hole->to));  // null until that entry is decided
   }
@@ -145,17 +152,14 @@ Time Backfill::consider_giving_up(Time now) {
 
 Time Backfill::answer(Port port, Time now) {
   std::optional<BackfillRequest>& wants = neighbours_[port.value].wants;
-  if (!wants || !context_.can_send(port) || !context_.can_afford(context_.replay[port.value])) {
-    return Time::max();
-  }
+  if (!wants || !context_.links.has_room_for_repair(port)) return Time::max();
   Bytes entries;
   for (Index index = wants->last; index >= wants->first; index = index - 1) {
-    if (!context_.store.is_at_hand(source_, index)) {
+    if (!context_.may_read_for(port, source_, index)) {
       if (!entries.empty()) break;
-      context_.waiting_for_read = true;
       return Time::max();
     }
-    const EntryPtr entry = find_for(port, index);
+    const EntryPtr entry = context_.charge_read(port, find(index));
     if (!entry) break;
     if (entries.size() + sizeof(uint32_t) + entry->bytes().size() > kMaxReplyEntriesBytes) break;
     Writer{entries}(entry->bytes());
@@ -191,13 +195,11 @@ Time Backfill::forward(Port port, Time now) {
 }
 
 // A staged entry will do as well as a decided one, since the asker checks its hash.
-EntryPtr Backfill::find_for(Port port, Index index) {
-  if (index < context_.store.next(source_)) return context_.read_for(port, source_, index);
+EntryPtr Backfill::find(Index index) {
+  if (index < context_.store.next(source_)) return context_.store.read(source_, index);
   const auto& staged = context_.store.staged(source_);
   const uint64_t place = staged.empty() ? 0 : index - staged.front().entry->index();
-  if (place >= staged.size()) return nullptr;
-  context_.replay[port.value].spend(staged[place].entry->bytes().size() + kCostPerEntryBytes);
-  return staged[place].entry;
+  return place < staged.size() ? staged[place].entry : nullptr;
 }
 
 }  // namespace toruscast

@@ -46,7 +46,7 @@ class Backfill {
   Time answer(Port port, Time now);
   bool is_in_open_hole(Index index) const;
   Time forward(Port port, Time now);
-  EntryPtr find_for(Port port, Index index);
+  EntryPtr find(Index index);
 
   Context& context_;
   const Source source_;
@@ -57,6 +57,7 @@ class Backfill {
   // Of the lowest entry known so far above the hole that is being filled, if one is.
   std::optional<Header> anchor_;
   Index hole_from_;
+  Lsn restored_at_;  // when fetched entries were last given to the store
   // Since when so many neighbours have lacked wanted() that the others are no majority.
   std::optional<Time> out_of_reach_since_;
 };

@@ -12,12 +12,11 @@ void ChildProgress::move_window(const Window& window) {
   forget(sent_.begin(), sent_.begin() + std::min<uint64_t>(window.next - next_, sent_.size()));
   next_ = window.next;
   lane_bytes_ = window.lane_bytes;
+  pulling_ = window.pulling;
   if (std::exchange(votes_only_, window.votes_only) && !votes_only_) {
     for (Index index = next_; index < cursor(); ++index) offer_shard(index);
   }
-  if (is_open()) return;
-  closed_at_ = std::max(closed_at_, cursor());
-  rewind(next_);
+  if (!is_open()) rewind(next_);
 }
 
 bool ChildProgress::has_room() const {
@@ -36,6 +35,7 @@ void ChildProgress::sent(Index index, size_t shard_bytes, bool bare) {
   sent_bytes_ = sent_bytes_ - sent.bytes() + lane_cost(shard_bytes);
   sent = {static_cast<uint16_t>(lane_cost(shard_bytes) / kLaneUnitBytes), false, bare};
   cursor_bytes_ = 0;
+  sent_end_ = std::max(sent_end_, index + 1);
 
   // A replacement that is larger makes the child drop copies from the far end of its lane.
   while (replaces && sent_bytes_ > lane_bytes_) forget(sent_.end() - 1, sent_.end());
@@ -62,6 +62,13 @@ Index ChildProgress::find_outdated() const {
 void ChildProgress::rewind(Index index) {
   const uint64_t kept = index < next_ ? 0 : std::min<uint64_t>(index - next_, sent_.size());
   forget(sent_.begin() + kept, sent_.end());
+}
+
+void ChildProgress::retract(Index from) {
+  if (from >= sent_end_) return;
+  sent_end_ = from;
+  retract_from_ = std::min(retract_from_, from);
+  rewind(from);
 }
 
 void ChildProgress::forget(SentList::iterator first, SentList::iterator last) {

@@ -1,6 +1,7 @@
 // A parent's cursor into one child's window.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "wire/frames.h"
@@ -16,6 +17,7 @@ class ChildProgress {
 
   bool is_open() const { return lane_bytes_ > 0; }
   bool wants_shards() const { return is_open() && !votes_only_; }
+  bool is_pulling() const { return pulling_; }
   // A window never moves back while its link stays up. Closed and opened, it is sent again. If it
   // asks for shards again, the votes that went without theirs are outdated.
   void move_window(const Window& window);
@@ -24,8 +26,6 @@ class ChildProgress {
   Index next() const { return next_; }
   // The first index that has not been sent.
   Index cursor() const { return next_ + sent_.size(); }
-  // The copy at cursor() had been sent before the child closed its window.
-  bool is_repeating() const { return cursor() < closed_at_; }
   // Whether the copy at cursor() fits, as far as its size is known.
   bool has_room() const;
   // Remembers the size, so that the copy is not read again only to find that it does not fit.
@@ -47,6 +47,10 @@ class ChildProgress {
   Index due() const { return outdated_ > 0 ? find_outdated() : cursor(); }
   // Sends everything from `index` on again.
   void rewind(Index index);
+  // The same, and the child must first be told to forget what it was sent, if anything.
+  void retract(Index from);
+  bool owes_retraction() const { return retract_from_ != kNoRetraction; }
+  Index take_retraction() { return std::exchange(retract_from_, kNoRetraction); }
 
  private:
   struct Sent {
@@ -59,19 +63,24 @@ class ChildProgress {
   static_assert(lane_cost(kMaxEntryBytes) / kLaneUnitBytes < 1 << 14);
   static_assert(kWindowEntries * sizeof(Sent) <= kMostBytes);
   using SentList = std::vector<Sent>;
+  static constexpr Index kNoRetraction{UINT64_MAX};
 
   Index find_outdated() const;
   void forget(SentList::iterator first, SentList::iterator last);
 
   Index next_{1};
   Index held_;
-  Index closed_at_;  // the furthest cursor at which the window was closed
-  SentList sent_;    // from next_ on
+  // No copy from here on has been sent, or else it has been retracted. This may be past the cursor,
+  // since the child, or a node below it, may keep a copy that the cursor has been moved back over.
+  Index sent_end_;
+  Index retract_from_ = kNoRetraction;
+  SentList sent_;  // from next_ on
   uint32_t lane_bytes_ = 0;
   uint32_t sent_bytes_ = 0;
   uint32_t cursor_bytes_ = 0;
   uint16_t outdated_ = 0;
   bool votes_only_ = false;
+  bool pulling_ = false;
 };
 
 }  // namespace toruscast

@@ -2,13 +2,12 @@
 
 #include <array>
 
-#include "broadcast/links.h"
-#include "broadcast/parity_demand.h"
+#include "broadcast/link_scheduler.h"
+#include "broadcast/read_budget.h"
 #include "broadcast/round_trips.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
 #include "broadcast/store.h"
-#include "broadcast/token_bucket.h"
 #include "wire/erasure_coder.h"
 
 namespace toruscast {
@@ -18,49 +17,59 @@ struct Context {
   Context(Settings node_settings, Store& node_store, Links& node_links, Time start)
       : settings(std::move(node_settings)),
         store(node_store),
-        links(node_links),
+        links(node_links, settings.shape.links(), settings.fault_budget),
         coder(settings.coder()),
-        traffic(settings.full_parity_bytes_per_s),
         now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
-    replay.assign(ports.size(), TokenBucket(settings.replay_bytes, kReplayBytesPerS, now));
-    repeats.assign(ports.size(), TokenBucket(kRepeatBurstBytes, kRepeatBytesPerS, now));
-    detours.assign(ports.size(), TokenBucket(kDetourBurstBytes, kDetourBytesPerS, now));
+    reads.assign(ports.size(), ReadBudget(settings.replay_bytes, now));
+    detours.assign(ports.size(), RateLimit::per_second(kDetourBytesPerS, kDetourBurstBytes));
   }
 
-  bool can_send(Port port) const { return port_status[port.value].up && links.has_room(port); }
+  bool is_congested() const { return links.is_congested(now); }
+  bool can_send(Port port) const { return links.has_room(port); }
 
-  // If not, there will be another step soon.
-  bool can_afford(TokenBucket& allowance) {
-    if (allowance.has_some(now)) return true;
-    short_of_allowance = true;
-    return false;
+  // These four say whether some work may be done now. If not, a step follows when it may.
+  bool has_come(Time time) {
+    if (time > now) retry_at = std::min(retry_at, time);
+    return time <= now;
+  }
+  bool can_afford(const RateLimit& limit) { return has_come(limit.available_at()); }
+  bool has_budget(Port port) { return has_come(reads[port.value].available_at()); }
+  // A read on a neighbour's behalf must not wait for the disk, or all the others would wait too.
+  bool may_read_for(Port port, Source source, Index index) {
+    return has_budget(port) && (store.is_at_hand(source, index) || has_come(now + kReadWait));
   }
 
-  EntryPtr read_for(Port port, Source source, Index index) {
-    EntryPtr entry = store.read(source, index);
-    if (entry) replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
+  // Charges the neighbour for an entry that has been read on its behalf, unless it is null.
+  EntryPtr charge_read(Port port, EntryPtr entry) {
+    if (entry) reads[port.value].spend(entry->bytes().size());
     return entry;
   }
 
   const Settings settings;
   Store& store;
-  Links& links;
+  LinkScheduler links;
   const ErasureCoder coder;
-  TrafficMeter traffic;
   RoundTrips round_trips{*this};
+  // How long each neighbour has lately taken to answer a pull, for any source.
+  std::array<Duration, kMaxLinks> pull_times{};  // by port
+  Time pulling_until;                            // for any source
+  // The source that the others wait for: see LagBalancer.
+  struct FurthestBehind {
+    Source source;
+    uint32_t weight = 0;
+    Duration lag{};
+    Time until;
+  } furthest_behind;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
-  Bytes scratch;                     // for ErasureCoder::cut
-  Time now;                          // of this step
-  std::vector<TokenBucket> replay;   // by port: for reading the log, across connections
-  std::vector<TokenBucket> repeats;  // by port: for windows that were closed and opened again
-  std::vector<TokenBucket> detours;  // by the port that a Detour came in on
-  size_t tally_bytes_added = 0;      // since the tallies were last added up
+  Bytes scratch;                   // for ErasureCoder::cut
+  Time now;                        // of this step
+  std::vector<ReadBudget> reads;   // by port, across connections
+  std::vector<RateLimit> detours;  // by the port that a Detour came in on
+  size_t tally_bytes_added = 0;    // since the tallies were last added up
   Urgency urgency;
-  bool short_of_allowance = false;
-  bool waiting_for_read = false;
-  Time rate_allows_at = Time::max();  // the earliest that a source in debt may go on
+  Time retry_at = Time::max();  // for work that waits for a limit or for the disk
 };
 
 }  // namespace toruscast

@@ -9,8 +9,7 @@ namespace {
 
 // The first trees to speak may be the liars, so the rest get a moment.
 constexpr Duration kSettle = 300ms;
-// Every node is a little behind now and then. This long without drawing level is catching up.
-constexpr Duration kMostLag = 1s;
+constexpr uint8_t kLateDelay = HeadTracker::kMostLag / HeadTracker::kDelayUnit;
 
 }  // namespace
 
@@ -18,7 +17,6 @@ HeadTracker::HeadTracker(const Settings& settings)
     : trees_(settings.shape.links()),
       majority_(settings.shape.majority()),
       fault_budget_(settings.fault_budget) {
-  for (FamilyClaims& family : heard_) family.fill({.hearsay = kUnknown});
   ceilings_.fill(end_);
 }
 
@@ -27,18 +25,31 @@ void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
   highest_start_ = {};
   for (Tree each; each.value < trees_; ++each)
     highest_start_ = std::max(highest_start_, start(each));
-  hear(kOwnFamily, tree, {extent.head, extent.hearsay});
+  hear(kOwnFamily, tree, {extent.head, extent.hearsay, extent.delay});
 }
 
 void HeadTracker::forget(Tree tree) { hear(tree, {.hearsay = kUnknown}); }
 
 // The head of a tree that has gone quiet stays, since a stream does not shrink.
 void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) {
-  HeadClaim& heard = heard_[family.value][tree.value];
+  const Heard& heard = heard_[family.value][tree.value];
   if (claim.hearsay >= kUnknown) claim = {heard.head, kUnknown};
-  if (heard == claim) return;
+  revise(family, tree, {claim.head, claim.hearsay, claim.delay, heard.link_delay});
+}
 
-  if (std::exchange(heard, claim).hearsay != claim.hearsay) {
+void HeadTracker::set_link_delay(Family family, Tree tree, uint8_t delay) {
+  Heard claim = heard_[family.value][tree.value];
+  claim.link_delay = delay;
+  revise(family, tree, claim);
+}
+
+void HeadTracker::revise(Family family, Tree tree, Heard claim) {
+  claim.delay = std::min<int>(claim.told_delay + claim.link_delay, kLateDelay);
+  claim.hearsay = std::max<uint8_t>(claim.told_hearsay, claim.delay == kLateDelay ? kLate : 0);
+  const Heard before = std::exchange(heard_[family.value][tree.value], claim);
+  if (before == claim) return;
+
+  if (before.hearsay != claim.hearsay) {
     ++hearsay_changes_;
     best_ = kOwnFamily;
     for (Family other; other.value < kMaxFamilies; ++other) {
@@ -46,6 +57,7 @@ void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) {
     }
     hearsay_ = hearsay(best_);
   }
+  if (before.hearsay != claim.hearsay || before.delay != claim.delay) delay_ = delay(best_);
   head_ = is_on_spares() ? std::max(head(kOwnFamily), head(best_)) : head(kOwnFamily);
   ceilings_[family.value] = ceiling(family);
   end_ = std::max(head_, std::ranges::min(ceilings_));
@@ -58,19 +70,26 @@ RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) c
     if (start.floor > own.head + 1) own.floor = start.floor;
     own.hole_end = start.hole_end;
   }
-  const HeadClaim& parent = heard_[kOwnFamily.value][tree.value];
-  own.head = std::max(own.head, parent.hearsay < kUnknown ? parent.head : head());
-  own.hearsay = std::min<uint8_t>(parent.hearsay, hearsay_ + 1);
+  const Heard& parent = heard_[kOwnFamily.value][tree.value];
+  if (parent.hearsay < kUnknown) own.head = std::max(own.head, parent.head);
+  if (parent.hearsay >= kLate) own.head = std::max(own.head, head());
+  // A patch tells the child that the stream ends there. A node that is behind may say so only if a
+  // majority do, since head() alone may be the word of liars that claim too little.
+  const bool can_patch = caught_up_ || own.head >= end_;
+  own.hearsay = std::min<uint8_t>(parent.hearsay, can_patch ? hearsay_ + 1 : kUnknown);
+  if (own.hearsay < kLate) own.delay = own.hearsay < parent.hearsay ? delay_ : parent.delay;
   return own;
 }
 
 // No spare leads to the source. So a node patches one only with what it has logged itself: a head
 // that it had merely heard of could go round from family to family for ever.
 HeadClaim HeadTracker::pass_on(Family spare, Tree tree, Index own_head) const {
-  const HeadClaim& parent = heard_[spare.value][tree.value];
-  const uint8_t hearsay = std::min<uint8_t>(parent.hearsay, caught_up_ ? hearsay_ + 1 : kUnknown);
-  if (hearsay >= kUnknown) return {};
-  return {parent.hearsay < kUnknown ? std::max(own_head, parent.head) : own_head, hearsay};
+  const Heard& parent = heard_[spare.value][tree.value];
+  const uint8_t patched = caught_up_ ? hearsay_ + 1 : kUnknown;
+  const uint8_t hearsay = std::min(parent.hearsay, patched);
+  if (hearsay >= kLate) return {};
+  return {parent.hearsay < kLate ? std::max(own_head, parent.head) : own_head, hearsay,
+          hearsay < parent.hearsay ? delay_ : parent.delay};
 }
 
 uint8_t HeadTracker::hearsay(Family family) const {
@@ -79,6 +98,17 @@ uint8_t HeadTracker::hearsay(Family family) const {
     freshness.add(kUnknown - heard_[family.value][tree].hearsay);
   }
   return kUnknown - freshness.reached_by(majority_);
+}
+
+// A majority of the trees are at least this quick, so the fault budget's liars can neither raise it
+// above every honest tree's delay, nor lower it below all of them.
+uint8_t HeadTracker::delay(Family family) const {
+  Claims<uint8_t> speed;
+  for (size_t tree = 0; tree < trees_; ++tree) {
+    const Heard& claim = heard_[family.value][tree];
+    if (claim.hearsay < kLate) speed.add(kLateDelay - claim.delay);
+  }
+  return kLateDelay - speed.reached_by(majority_);
 }
 
 Index HeadTracker::head(Family family) const {
@@ -91,7 +121,7 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
   if (count == 0) return Index(UINT64_MAX);
   Claims<Index> heads;
   for (Tree other; other.value < trees_; ++other) {
-    const HeadClaim& claim = heard_[kOwnFamily.value][other.value];
+    const Heard& claim = heard_[kOwnFamily.value][other.value];
     if (other != tree && claim.hearsay == 0) heads.add(claim.head);
   }
   return heads.reached_by(count);
@@ -101,8 +131,8 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
 Index HeadTracker::ceiling(Family family) const {
   Claims<Index> heads;
   for (size_t tree = 0; tree < trees_; ++tree) {
-    const HeadClaim& claim = heard_[family.value][tree];
-    heads.add(claim.hearsay < kUnknown ? claim.head : Index{UINT64_MAX});
+    const Heard& claim = heard_[family.value][tree];
+    heads.add(claim.hearsay < kLate ? claim.head : Index{UINT64_MAX});
   }
   return heads.reached_by(trees_ - majority_ + 1);
 }
@@ -147,8 +177,10 @@ Time HeadTracker::update(Index next, Time now) {
     return Time::max();
   }
   if (!behind_since_) behind_since_ = now;
-  if (now >= *behind_since_ + kMostLag || end - next >= kWindowEntries) caught_up_ = false;
-  return caught_up_ ? *behind_since_ + kMostLag : Time::max();
+  // Every node is a little behind now and then. The news was already old when it came.
+  const Time deadline = *behind_since_ + kMostLag - delay_ * kDelayUnit;
+  if (now >= deadline || end - next >= kWindowEntries) caught_up_ = false;
+  return caught_up_ ? deadline : Time::max();
 }
 
 void HeadTracker::doubt(Time now) {

@@ -19,17 +19,32 @@ namespace toruscast {
 //
 // Spare trees carry heads too, which begin at nodes that have caught up. A node goes by the family
 // with the least hearsay, which without an outage is the source's own.
+//
+// A claim waits in the same queues as the entries, so a node behind slow links would hear nothing
+// of what it lacks. Each claim therefore adds up the delays of the links that it has crossed. One
+// whose delay comes to kMostLag is late: it still tells of heads and floors, but for catching up
+// its tree counts as silent.
 class HeadTracker {
  public:
-  // This much hearsay is worth nothing. The worst box that the model finds needs 12 patches, and
-  // with a fifth of the nodes dead at random, 17 have been seen.
-  static constexpr uint8_t kUnknown = 32;
+  // With this much hearsay a claim no longer shows that a node has caught up. The worst box that
+  // the model finds needs 12 patches, and with a fifth of the nodes dead at random, 17 have been
+  // seen. A claim that is late gets this much at once.
+  static constexpr uint8_t kLate = 32;
+  // With this much it says nothing at all.
+  static constexpr uint8_t kUnknown = kLate + 1;
+  // A node that may be this far behind the source has not caught up.
+  static constexpr Duration kMostLag = 1s;
+  // Delays are counted in whole units, so that a healthy link has none and causes no news.
+  static constexpr Duration kDelayUnit = 32ms;
+  static uint8_t to_delay(Duration time) { return std::min(time, kMostLag) / kDelayUnit; }
 
   explicit HeadTracker(const Settings& settings);
   void prefetch() const { toruscast::prefetch(this, &ceilings_); }
 
   void hear(Tree tree, const RangeAdvert& extent);
   void forget(Tree tree);
+  // The tree says that it no longer keeps anything before this.
+  Index floor(Tree tree) const { return starts_[tree.value].floor; }
   // The tree says that it can supply nothing before this for now.
   Index start(Tree tree) const {
     return std::max(starts_[tree.value].floor, starts_[tree.value].hole_end);
@@ -38,10 +53,14 @@ class HeadTracker {
   RangeAdvert pass_on(Tree tree, RangeAdvert own, Index child_next) const;
 
   void hear(Family family, Tree tree, HeadClaim claim);
+  // Sets the delay of the link on which this tree comes in.
+  void set_link_delay(Family family, Tree tree, uint8_t delay);
   HeadClaim pass_on(Family spare, Tree tree, Index own_head) const;
 
   // Whether a majority of some family's trees are heard from.
-  bool in_touch() const { return hearsay_ < kUnknown; }
+  bool in_touch() const { return hearsay_ < kLate; }
+  // A majority are heard from, but too late.
+  bool is_late() const { return hearsay_ == kLate; }
   bool is_on_spares() const { return best_ != kOwnFamily; }
   // It moves whenever the hearsay that this node passes on may have.
   uint64_t hearsay_version() const { return 2 * hearsay_changes_ + caught_up_; }
@@ -64,13 +83,26 @@ class HeadTracker {
   void doubt(Time now);
 
  private:
-  using FamilyClaims = std::array<HeadClaim, kMaxLinks>;  // by tree
+  struct Heard {
+    Index head;
+    uint8_t told_hearsay = kUnknown;
+    uint8_t told_delay = 0;
+    uint8_t link_delay = 0;
+    // These two include the link's delay.
+    uint8_t hearsay = kUnknown;
+    uint8_t delay = 0;
+
+    bool operator==(const Heard&) const = default;
+  };
+  using FamilyClaims = std::array<Heard, kMaxLinks>;  // by tree
   struct Start {
     Index floor;
     Index hole_end;
   };
 
+  void revise(Family family, Tree tree, Heard claim);
   uint8_t hearsay(Family family) const;
+  uint8_t delay(Family family) const;
   Index head(Family family) const;
   // A majority of the trees say that the stream ends no later than this.
   Index ceiling(Family family) const;
@@ -81,6 +113,7 @@ class HeadTracker {
   Index highest_start_;
   Family best_ = kOwnFamily;
   uint8_t hearsay_ = kUnknown;  // of the best family
+  uint8_t delay_ = 0;           // likewise
   bool caught_up_ = false;
   uint64_t hearsay_changes_ = 1;
   std::optional<Time> settled_at_;  // when the stragglers have had their time to speak

@@ -26,6 +26,9 @@ class Links {
   virtual void send(Port port, const Frame& frame) = 0;
   // False while the link's queue is full. The protocol then sends nothing, and keeps its place.
   virtual bool has_room(Port port) const = 0;
+  // The same for a large answer about old history, state or publish ids, which may also have to
+  // wait for the link's credit. A step follows when that returns.
+  virtual bool has_room_for_repair(Port port) { return has_room(port); }
 };
 
 // The way in.

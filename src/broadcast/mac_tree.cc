@@ -1,28 +1,23 @@
 #include "broadcast/mac_tree.h"
 
 namespace toruscast {
-namespace {
-
-// MACs that come this many entries too late for a node may still be in time for those below it.
-constexpr uint64_t kMostLate = kMaxStretchEntries;
-
-}  // namespace
 
 MacTree::MacTree(Context& context, const Controller& controller)
     : context_(context),
       source_(controller.source),
       links_(shortest_path_links(context.settings.shape, controller.node, context.settings.self)) {}
 
-// A node passes on at most one frame for each entry of its window, so a liar cannot use it to flood
-// the links below.
+// A node passes on at most one frame for each entry within a window of `next`, so a liar cannot use
+// it to flood the links below. MACs that are too late here may still be in time further down.
 void MacTree::receive(Port port, const SealMacs& frame, Index next) {
   if (port != links_.parent || frame.macs.size() != links_.nodes * sizeof(SealMac)) {
     ++context_.port_status[port.value].bad_frames;
     return;
   }
-  if (frame.index <= last_ || frame.index >= next + own_.size() || frame.index + kMostLate < next)
+  if (frame.index <= last_ || frame.index >= next + own_.size() || frame.index + own_.size() < next)
     return;
   last_ = frame.index;
+  late_ += frame.index < next;
   copy_bytes(frame.macs.first(sizeof(SealMac)), own_[frame.index.value % own_.size()].data());
   send(frame.index, frame.macs);
 }

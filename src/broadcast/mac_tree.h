@@ -20,12 +20,17 @@ class MacTree {
   void send(Index index, ByteSpan macs);
   // What came for the stretch that begins with this entry, or else some other bytes.
   const SealMac& mac_for(Index index) const { return own_[index.value % own_.size()]; }
+  // The highest entry for which a MAC has come.
+  Index last() const { return last_; }
+  // How many MACs have come after their entries were decided.
+  uint64_t late() const { return late_; }
 
  private:
   Context& context_;
   const Source source_;
   const ShortestPathLinks links_;
   Index last_;  // the highest that has been passed on
+  uint64_t late_ = 0;
   std::array<SealMac, kWindowEntries> own_{};
 };
 

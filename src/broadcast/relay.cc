@@ -18,7 +18,7 @@ Relay::Relay(Context& context, Source source, Family family, NodeId root, const 
       routes_(routes),
       at_root_(root == context.settings.self),
       root_port_(context.settings.port_to(root)) {
-  undecided_.fill(TokenBucket(kRelayBurstBytes, kRelayBytesPerS, context.now));
+  undecided_.fill(RateLimit::per_second(kRelayBytesPerS, kRelayBurstBytes));
 }
 
 void Relay::outdate(Tree tree, Index index) {
@@ -33,10 +33,10 @@ void Relay::offer_shard(Tree tree, Index index) {
   }
 }
 
-bool Relay::has_child_that_wants_shards(Tree tree) const {
-  return std::ranges::any_of(context_.ports, [&](Port port) {
-    return routes_.out[port.value] == tree && child(port).wants_shards();
-  });
+void Relay::retract(Tree tree, Index from) {
+  for (Port port : context_.ports) {
+    if (routes_.out[port.value] == tree) child(port).retract(from);
+  }
 }
 
 void Relay::earn(const Entry& decided) {
@@ -45,46 +45,38 @@ void Relay::earn(const Entry& decided) {
   for (Port port : context_.ports) {
     // The families share one allowance for each link, and a spare adds only what it costs.
     const size_t times = family_ == kOwnFamily ? kEarnedPerCost : child(port).is_open();
-    context_.replay[port.value].earn(times * (entry_bytes + kCostPerEntryBytes));
-    undecided_[port.value].earn(kEarnedPerCost * (shard_bytes + kCostPerEntryBytes));
+    context_.reads[port.value].earn(entry_bytes, times);
+    undecided_[port.value].refund(kEarnedPerCost * (shard_bytes + kCostPerEntryBytes));
   }
 }
 
-// Whether the allowances cover the child's next copy.
+// Whether the budgets cover the child's next copy, and it can be had without waiting for the disk.
 bool Relay::can_afford(Port port, const Tally& tally) {
-  const bool is_decided = child(port).due() < tally.next();
-  return context_.can_afford(is_decided ? context_.replay[port.value] : undecided_[port.value]) &&
-         (!child(port).is_repeating() || context_.can_afford(context_.repeats[port.value]));
-}
-
-// A node that waited for its disk on one child's behalf would keep all the others waiting too.
-bool Relay::is_at_hand(Port port, const Tally& tally) {
-  const Index index = child(port).due();
-  const bool would_read =
-      index < tally.next() && (index < child(port).cursor() || child(port).has_room());
-  if (!would_read || context_.store.is_at_hand(source_, index)) return true;
-  context_.waiting_for_read = true;
-  return false;
-}
-
-bool Relay::has_news_for(Port port, const Tally& tally) const {
   const ChildProgress& progress = child(port);
-  return progress.is_open() && (progress.due() < std::max(tally.next(), progress.cursor()) ||
-                                tally.find(routes_.out[port.value], progress.cursor()));
+  const Index index = progress.due();
+  if (index >= tally.next()) return context_.can_afford(undecided_[port.value]);
+  const bool would_read = index < progress.cursor() || progress.has_room();
+  return !would_read || context_.may_read_for(port, source_, index);
 }
 
-bool Relay::send_round(const Tally& tally) {
-  blocked_ = false;
-  bool sent = false;
-  for (Port port : context_.ports) {
-    if (!has_news_for(port, tally)) continue;
-    if (!context_.can_send(port) || !can_afford(port, tally) || !is_at_hand(port, tally)) {
-      blocked_ = true;
-    } else if (send_one(port, tally)) {
-      sent = true;
-    }
+bool Relay::has_next(Port port, const Tally& tally) const {
+  const ChildProgress& progress = child(port);
+  if (progress.owes_retraction()) return true;
+  const Index cursor = progress.cursor();
+  return progress.is_open() &&
+         (progress.due() < cursor ||
+          (progress.has_room() &&
+           (cursor < tally.next() || tally.find(routes_.out[port.value], cursor))));
+}
+
+Sending Relay::send_next(Port port, const Tally& tally) {
+  if (!has_next(port, tally)) return Sending::kNothing;
+  if (child(port).owes_retraction()) {
+    context_.links.send(port, Retract{source_, child(port).take_retraction(), family_});
+    return Sending::kSent;
   }
-  return sent;
+  if (!can_afford(port, tally)) return Sending::kLater;
+  return send_one(port, tally) ? Sending::kSent : Sending::kNothing;
 }
 
 bool Relay::send_one(Port port, const Tally& tally) {
@@ -96,14 +88,21 @@ bool Relay::send_one(Port port, const Tally& tally) {
   return child(port).has_room() && send(port, cursor, tally);
 }
 
-// A recovering source is sent copies too, but no tree leads through it. A neighbour that has lost
-// its disk already counts as a fault, so it need not wait for other trees.
+// A recovering source is sent copies too, but no tree leads through it.
 bool Relay::may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const {
   if (at_root_) return false;
   return family_ != kOwnFamily || !root_port_ || tree != routes_.in[root_port_->value] ||
          vote.certified ||
-         tally.trees_for(vote.index, vote.digest) > context_.settings.confirmations() ||
-         context_.store.acceptor_state(source_).forgot;
+         tally.trees_for(vote.index, vote.digest) > context_.settings.confirmations();
+}
+
+// A controller's neighbour gets each entry whole, so it needs only the vote from its parent.
+ByteSpan Relay::shard_for(const Tally::Vote& vote) {
+  const StagedEntry* staged =
+      vote.shard().empty() ? context_.store.find_staged(source_, vote.index) : nullptr;
+  const bool matches = staged && staged->entry->digest() == vote.digest &&
+                       staged->entry->bytes().size() == vote.entry_bytes;
+  return matches ? context_.coder.cut(*staged->entry, vote.tree, context_.scratch) : vote.shard();
 }
 
 bool Relay::send(Port port, Index index, const Tally& tally) {
@@ -111,28 +110,27 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   const auto send_if_it_fits = [&](size_t entry_bytes, bool with_shard, auto make_copy) {
     const size_t shard_bytes = context_.coder.shard_bytes(entry_bytes);
     if (index == child(port).cursor() && !child(port).has_room_for(shard_bytes)) return false;
-    if (!child(port).holds(index)) {
-      Copy copy = make_copy();
-      copy.tree_is_broken = broken_[tree.value];
-      context_.links.send(port, copy);
-    }
-    const size_t cost = shard_bytes + kCostPerEntryBytes;
-    if (index >= tally.next()) undecided_[port.value].spend(cost);
-    if (child(port).is_repeating()) context_.repeats[port.value].spend(cost);
+    if (!child(port).holds(index)) context_.links.send(port, make_copy());
+    if (index >= tally.next())
+      undecided_[port.value].spend(shard_bytes + kCostPerEntryBytes, context_.now);
     child(port).sent(index, shard_bytes, /*bare=*/!with_shard);
     return true;
   };
 
-  const bool wanted = child(port).wants_shards();
+  // A small order then never waits for a pull or a timer, whatever state the child is in.
+  const auto is_wanted = [&](size_t entry_bytes) {
+    return child(port).wants_shards() || context_.coder.shard_bytes(entry_bytes) <= kVoteBytes;
+  };
   if (index < tally.next()) {
-    const EntryPtr entry = context_.read_for(port, source_, index);
+    const EntryPtr entry = context_.charge_read(port, context_.store.read(source_, index));
+    const bool wanted = entry && is_wanted(entry->bytes().size());
     return entry && send_if_it_fits(entry->bytes().size(), wanted, [&] {
              return copy_of(*entry, family_, tree, context_, wanted);
            });
   }
   const Tally::Vote* vote = tally.find(tree, index);
   if (!vote || !may_pass_on(tree, *vote, tally)) return false;
-  const ByteSpan shard = wanted ? vote->shard() : ByteSpan();
+  const ByteSpan shard = is_wanted(vote->entry_bytes) ? shard_for(*vote) : ByteSpan();
   return send_if_it_fits(vote->entry_bytes, !shard.empty(), [&] {
     return Copy{source_, index, vote->digest, vote->entry_bytes, shard, family_};
   });

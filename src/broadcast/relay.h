@@ -8,6 +8,12 @@
 
 namespace toruscast {
 
+enum class Sending {
+  kNothing,
+  kSent,
+  kLater,  // a frame waits for a budget or for a read, and there will be another step soon
+};
+
 // For each index in a child's window it sends the best that this node has:
 //
 //   decided      its own shard of the entry, whatever its parent in that tree said. This heals the
@@ -15,7 +21,7 @@ namespace toruscast {
 //   undecided    its parent's copy, as it came. That is no vote of this node's, and without it
 //                the nodes would all wait for each other.
 //
-// A child that asks for votes only is sent either of these without its shard.
+// A child that asks for votes only is sent either of these without its shard, unless that is tiny.
 //
 // The source may lie too. So where the parent is the source, an undecided copy goes on only if it
 // is this node's own certified vote, or once other trees confirm it. See docs/consensus.md.
@@ -30,24 +36,20 @@ class Relay {
   void outdate(Tree tree, Index index);
   // It now has the shard that goes with the vote that it may have sent.
   void offer_shard(Tree tree, Index index);
-  bool has_child_that_wants_shards(Tree tree) const;
-  // Copies in these trees tell the children of a fault above. No tree has one above its root.
-  void set_broken(TreeSet trees) { broken_ = at_root_ ? TreeSet() : trees; }
+  // This node no longer stands by what it may have sent down `tree`, from this index on.
+  void retract(Tree tree, Index from);
 
   // Adds to what may be read and passed on.
   void earn(const Entry& decided);
 
-  bool has_news_for(Port port, const Tally& tally) const;
-  // Sends at most one frame to each child, so that sources take turns on a link. False if it
-  // sent nothing.
-  bool send_round(const Tally& tally);
-  // Whether the last round left something that waits only for room on a link, or an allowance.
-  bool is_blocked() const { return blocked_; }
+  // As in Flow.
+  bool has_next(Port port, const Tally& tally) const;
+  Sending send_next(Port port, const Tally& tally);
 
  private:
   bool can_afford(Port port, const Tally& tally);
-  bool is_at_hand(Port port, const Tally& tally);
   bool may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const;
+  ByteSpan shard_for(const Tally::Vote& vote);
   bool send_one(Port port, const Tally& tally);
   bool send(Port port, Index index, const Tally& tally);
 
@@ -58,11 +60,9 @@ class Relay {
   std::array<ChildProgress, kMaxLinks> children_;  // by port
   // Limits the undecided copies forwarded on each port. Without it, a Byzantine ancestor could make
   // this node forward replacements without end.
-  std::array<TokenBucket, kMaxLinks> undecided_;
-  TreeSet broken_;
+  std::array<RateLimit, kMaxLinks> undecided_;
   bool at_root_;
   std::optional<Port> root_port_;
-  bool blocked_ = false;
 };
 
 Copy copy_of(const Entry& entry, Family family, Tree tree, Context& context,

@@ -5,18 +5,25 @@
 
 #include "broadcast/claims.h"
 #include "broadcast/context.h"
+#include "broadcast/head_tracker.h"
 
 namespace toruscast {
 namespace {
 
 using std::chrono::microseconds;
 
-// Pings then ride along with other frames, and an idle node sends none.
+// Pings then ride along with other frames.
 constexpr Duration kPingEvery = 20ms;
 constexpr size_t kEntriesPerPing = 4;
 // What was measured before such a lull says nothing of the queues now.
 constexpr Duration kLull = 1s;
 constexpr Duration kLongestRoundTrip = 1s;
+// A node that decides little must learn of a slow link too, since that may be the reason. So it
+// pings a link this often while copies come in on it, and until it is quick again.
+constexpr Duration kProbeEvery = 250ms;
+// Every other link is pinged this often, so that the next entry does not meet unknown delays.
+constexpr Duration kIdleProbeEvery = 1s;
+constexpr Duration kLongestSilence = 2s;
 
 // The estimate keeps near the slower round trips. One alone, such as that across a pause of this
 // node, can do little: it counts for at most a multiple of the estimate.
@@ -26,8 +33,6 @@ constexpr int kMostTimesEstimate = 4;
 // The least round trip rises towards the others over this many pings, in case the link has changed.
 constexpr int kMemoryOfLeast = 8192;
 
-constexpr Duration kShortestParityTimeout = 4ms;
-constexpr Duration kLongestParityTimeout = 200ms;
 constexpr Duration kShortestSpareTimeout = 10ms;
 constexpr Duration kLongestSpareTimeout = 400ms;
 
@@ -35,6 +40,12 @@ uint32_t to_microseconds(Duration time) { return static_cast<uint32_t>(time / 1u
 
 Duration lessened(uint32_t told_us) {
   return std::min<Duration>(microseconds(told_us), kLongestRoundTrip) * 3 / 4;
+}
+
+// A node pings all its idle links together, so that it wakes once. Each node has its own phase.
+Time next_idle_probe(Time after, uint64_t nonce) {
+  const Duration phase(nonce % kIdleProbeEvery.count());
+  return after + kIdleProbeEvery - (after.time_since_epoch() + phase) % kIdleProbeEvery;
 }
 
 }  // namespace
@@ -46,9 +57,9 @@ void RoundTrips::receive(Port port, const Ping& ping) {
   link.told_at = context_.now;
 }
 
-void RoundTrips::receive(Port port, const Pong& pong) {
-  Link& link = links_[port.value];
-  if (pong.number == link.number) link.answered = true;
+Ping RoundTrips::figures() const {
+  return {.round_trip_us = to_microseconds(slowest_.round_trip),
+          .queueing_us = to_microseconds(slowest_.queueing)};
 }
 
 void RoundTrips::step() {
@@ -63,23 +74,62 @@ void RoundTrips::step() {
     falling_ = std::max<int64_t>(2, kFallingTime / (now - std::exchange(last_pings_, now)));
     sum_up();
   }
+  wake_at_ = Time::max();
   for (Port port : context_.ports) {
     Link& link = links_[port.value];
-    if (std::exchange(link.answered, false) && link.pinged_at) {
-      const Duration took = now - *std::exchange(link.pinged_at, std::nullopt);
-      link.least = took < link.least ? took : link.least + (took - link.least) / kMemoryOfLeast;
-      const Duration counted = std::min(
-          {took, kMostTimesEstimate * std::max<Duration>(link.smoothed, 1ms), kLongestRoundTrip});
-      link.smoothed += (counted - link.smoothed) / (counted > link.smoothed ? kRising : falling_);
+    if (link.pinged_at && context_.links.credit(port).is_acknowledged(link.number)) {
+      link.last_round_trip = now - *std::exchange(link.pinged_at, std::nullopt);
+      if (!link.is_probe) smooth(link, link.last_round_trip);
     }
-    if (!(link.to_answer || (is_due && !link.pinged_at)) || !context_.can_send(port)) continue;
-    if (link.to_answer)
-      context_.links.send(port, Pong{*std::exchange(link.to_answer, std::nullopt)});
-    if (!is_due || link.pinged_at) continue;
-    link.pinged_at = now;
-    context_.links.send(port, Ping{++link.number, to_microseconds(slowest_.round_trip),
-                                   to_microseconds(slowest_.queueing)});
+    const bool wants_ping = update_delay(port) || (is_due && !link.pinged_at);
+    if (!(link.to_answer || wants_ping) || !context_.can_send(port)) continue;
+    if (link.to_answer) context_.links.pong(port, *std::exchange(link.to_answer, std::nullopt));
+    if (wants_ping) ping(port, /*is_probe=*/!is_due);
   }
+}
+
+// The answer to a later ping also answers an earlier one, which goes on being timed.
+void RoundTrips::ping(Port port, bool is_probe) {
+  Link& link = links_[port.value];
+  link.probe_at = context_.now + (link.pinged_at ? HeadTracker::kMostLag : kProbeEvery);
+  link.copies_at_ping = context_.port_status[port.value].copies;
+  wake_at_ = std::min(wake_at_, link.probe_at);
+  const uint32_t number = context_.links.ping(port, figures(), context_.now);
+  if (link.pinged_at) return;
+  link.pinged_at = context_.now;
+  link.is_probe = is_probe;
+  link.number = number;
+}
+
+void RoundTrips::smooth(Link& link, Duration took) const {
+  link.least = took < link.least ? took : link.least + (took - link.least) / kMemoryOfLeast;
+  const Duration counted = std::min(
+      {took, kMostTimesEstimate * std::max<Duration>(link.smoothed, 1ms), kLongestRoundTrip});
+  link.smoothed += (counted - link.smoothed) / (counted > link.smoothed ? kRising : falling_);
+}
+
+// Returns whether the link needs a ping.
+bool RoundTrips::update_delay(Port port) {
+  const Time now = context_.now;
+  Link& link = links_[port.value];
+  const Time idle_probe_at = next_idle_probe(link.probe_at, context_.settings.nonce);
+  // A ping that finds no room on its link is waiting too.
+  const bool is_blocked = now > idle_probe_at && link.number > 0 && !context_.can_send(port);
+  const Duration waited = now - link.pinged_at.value_or(is_blocked ? idle_probe_at : now);
+  // On a slow link each ping follows the last answer, and all since the ping before is in doubt.
+  link.delay = link.last_round_trip > kProbeEvery ? link.last_round_trip + waited
+                                                  : std::max(link.last_round_trip, waited);
+
+  if (link.pinged_at) {
+    if (link.delay < HeadTracker::kMostLag) wake_at_ = std::min(wake_at_, now + kProbeEvery);
+    // A neighbour that has swallowed one ping must not count as slow for good.
+    return waited >= kLongestSilence && now >= link.probe_at;
+  }
+  const bool is_in_doubt = link.delay >= HeadTracker::kDelayUnit ||
+                           link.copies_at_ping != context_.port_status[port.value].copies;
+  const Time due = is_in_doubt ? link.probe_at : idle_probe_at;
+  if (now < due) wake_at_ = std::min(wake_at_, due);
+  return now >= due;
 }
 
 void RoundTrips::sum_up() {
@@ -90,20 +140,16 @@ void RoundTrips::sum_up() {
     // A neighbour that is stuck sends no pings, and would never take its figures back.
     if (context_.now > link.told_at + kLull) link.told = {};
     round_trips.add(std::max(link.smoothed, link.told.round_trip));
-    queueing.add(std::max(link.smoothed - std::min(link.least, link.smoothed), link.told.queueing));
+    const Duration extra = link.smoothed - std::min(link.least, link.smoothed);
+    queueing.add(std::max(extra - context_.links.credit(port).queueing(), link.told.queueing));
   }
   const size_t rank = context_.settings.fault_budget + 1;
   slowest_ = {round_trips.reached_by(rank), queueing.reached_by(rank)};
   across_ = slowest_.round_trip * context_.settings.shape.diameter();
 }
 
-// A request may have to cross the torus and its answer to come back. To ask much sooner than that
-// saves little time, and where all is slow, it adds to the load that is the cause.
-Duration RoundTrips::parity_timeout() const {
-  return std::clamp(across_ * 3 / 2, kShortestParityTimeout, kLongestParityTimeout);
-}
-
-// Parity adds half to an entry's bytes, and the spares add four and a half times as much.
+// The spares add four and a half times an entry's bytes, so they are opened only well after the
+// time that it takes to cross the torus.
 Duration RoundTrips::spare_timeout() const {
   return std::clamp(across_ * 6, kShortestSpareTimeout, kLongestSpareTimeout);
 }

@@ -22,19 +22,25 @@ class RoundTrips {
   explicit RoundTrips(Context& context) : context_(context) {}
 
   void receive(Port port, const Ping& ping);
-  void receive(Port port, const Pong& pong);
+  // What this node's pings tell its neighbours.
+  Ping figures() const;
   void link_down(Port port) { links_[port.value] = {}; }
   void note_entry() { ++entries_; }
   // Answers pings, and sends its own when they are due.
   void step();
+  // When to step again, so that delay() notices an answer that does not come.
+  Time wake_at() const { return wake_at_; }
+
+  // How long a frame may now take to come in on this link: the last round trip, or the wait for the
+  // next if that is longer. An idle link is measured once a second. Only that
+  // neighbour and that cable have a say in it.
+  Duration delay(Port port) const { return links_[port.value].delay; }
 
   Duration round_trip() const { return slowest_.round_trip; }
   // To the far side of the torus and back.
   Duration across() const { return across_; }
-  // The part of a round trip that is spent in queues.
+  // The part of a round trip that is spent waiting for the nodes, and not for a full link.
   Duration queueing() const { return slowest_.queueing; }
-  // How long an entry that has its majority waits for shards, before the node asks for parity.
-  Duration parity_timeout() const;
   // The least that a copy waits for its majority, before the node opens the spare trees.
   Duration spare_timeout() const;
 
@@ -45,21 +51,30 @@ class RoundTrips {
   };
   struct Link {
     std::optional<Time> pinged_at;  // until it is answered
-    bool answered = false;          // it is timed at the next step, which knows the time
     std::optional<uint32_t> to_answer;
     uint32_t number = 0;  // of the last ping
     Duration smoothed{};
     Duration least = Duration::max();
     Figures told;
     Time told_at;
+
+    Duration delay{};
+    Duration last_round_trip{};
+    Time probe_at;          // from then on it may be pinged for the sake of delay()
+    bool is_probe = false;  // the last ping was for delay() alone, and does not move the estimate
+    uint64_t copies_at_ping = 0;
   };
 
   void sum_up();
+  void ping(Port port, bool is_probe);
+  void smooth(Link& link, Duration took) const;
+  bool update_delay(Port port);
 
   Context& context_;
   std::array<Link, kMaxLinks> links_;
   size_t entries_ = 0;  // since the last pings
   Time last_pings_;
+  Time wake_at_ = Time::max();
   int64_t falling_ = 2;  // a quicker round trip moves the estimate by one part in so many
   Figures slowest_;
   Duration across_{};

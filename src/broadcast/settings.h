@@ -40,6 +40,9 @@ struct SourceRate {
 
   uint64_t bytes_per_s = 220'000'000;
   uint64_t entries_per_s = 4000;
+  // Back-pressure never holds the source below this. One of the largest messages a second is
+  // enough for urgent orders, and 40 controllers then need only a tenth of a node's usual traffic.
+  uint64_t guaranteed_bytes_per_s = kMaxDataBytes;
 };
 
 // The last seal whose signature was found good, so that the rest of its stretch needs no check.
@@ -59,6 +62,7 @@ struct Controller {
   std::vector<RetiredTopic> retired_topics;
   SourceRate rate;
   std::shared_ptr<const Authenticator> authenticator;  // only on the controller's neighbours
+  uint32_t weight = 1;                                 // its share of a link that is full
 
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;
@@ -85,8 +89,10 @@ struct Settings {
   size_t tally_bytes = 12 * MiB;
   // How much of the log one neighbour may have read out at full speed: enough for all of it, twice.
   uint64_t replay_bytes = 16384 * MiB;
-  // While it delivers more than this, a node takes parity shards only where it needs them.
-  uint64_t full_parity_bytes_per_s = kDefaultFullParityBytesPerS;
+  uint64_t retain_bytes = 0;  // of the log, or 0 if it has no such limit
+  // Pull entries even while the links have room for every shard. That saves a third of the bytes,
+  // but adds two crossings of a link to each hop, and a fault then costs a timeout.
+  bool prefer_pull = false;
   // Skip what the neighbours no longer keep, without waiting for an operator to say so.
   bool skip_gaps = false;
 

@@ -34,7 +34,8 @@ SpareFamily::SpareFamily(Context& context, Source source, Family family, NodeId 
 
 bool SpareFamily::is_idle() const {
   return std::ranges::none_of(context_.ports, [this](Port port) {
-    return trees_.relay().child(port).is_open() || trees_.is_open(port) ||
+    const ChildProgress& child = trees_.relay().child(port);
+    return child.is_open() || child.owes_retraction() || trees_.is_open(port) ||
            trees_.is_reported_open(port);
   });
 }

@@ -43,6 +43,13 @@ bool SpareTrees::receive(Port port, const Copy& copy) {
   return spare && spare->trees().receive(port, copy);
 }
 
+void SpareTrees::receive(Port port, const Retract& retract) {
+  if (SpareFamily* spare = find(port, retract.family)) {
+    spare->trees().retract(port, retract.from);
+    if (!spare->is_idle()) activate(*spare);
+  }
+}
+
 void SpareTrees::receive(Port port, const Window& window) {
   if (SpareFamily* spare = find(port, window.family)) {
     activate(*spare);
@@ -51,7 +58,10 @@ void SpareTrees::receive(Port port, const Window& window) {
 }
 
 void SpareTrees::link_down(Port port) {
-  for (SpareFamily& spare : families_) spare.link_down(port);
+  for (SpareFamily& spare : families_) {
+    spare.link_down(port);
+    if (!spare.is_idle()) activate(spare);
+  }
 }
 
 void SpareTrees::decided(const Entry& entry, Family by, Time now) {
@@ -74,7 +84,7 @@ void SpareTrees::close_all() {
 }
 
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
-Time SpareTrees::open_lanes(Time not_before, Time now) {
+Time SpareTrees::open_lanes(bool awaits_bytes, Time now) {
   const Tally& tally = own_.tally();
   // Each timer would learn of an overload by firing, so all of them also follow the round trips.
   const Duration timeout = context_.round_trips.spare_timeout();
@@ -88,30 +98,19 @@ Time SpareTrees::open_lanes(Time not_before, Time now) {
   const bool waits_for_disk = context_.store.congested(source_);
   for (Port port : context_.ports) {
     OverdueTimer& timer = timers_[port.value];
-    if (waits_for_disk) timer.stop();
+    if (waits_for_disk || awaits_bytes) timer.stop();
     if (now >= next_probe_) timer.hasten(std::max(kLongWait, timeout));
-    if (const auto overdue = now < not_before ? std::nullopt : timer.fire(now)) {
+    if (const auto overdue = timer.fire(now)) {
       next_probe_ = now + kProbeInterval;
       for (SpareFamily& spare : families_) {
         activate(spare);
         spare.open_all(*overdue, now);
       }
     }
-    wake = std::min(wake, std::max(timer.deadline(), not_before));
+    wake = std::min(wake, timer.deadline());
   }
   for (SpareFamily* spare : active_) wake = std::min(wake, spare->serve_children(now));
   return wake;
-}
-
-bool SpareTrees::send_round() {
-  bool sent = false;
-  for (SpareFamily* spare : active_) sent |= spare->trees().send_round();
-  return sent;
-}
-
-bool SpareTrees::is_blocked() const {
-  return std::ranges::any_of(
-      active_, [](const SpareFamily* spare) { return spare->trees().relay().is_blocked(); });
 }
 
 size_t SpareTrees::tally_bytes() const {

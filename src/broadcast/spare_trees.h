@@ -20,6 +20,7 @@ class SpareTrees {
 
   // Returns whether a tally has changed.
   bool receive(Port port, const Copy& copy);
+  void receive(Port port, const Retract& retract);
   void receive(Port port, const Window& window);
   void link_down(Port port);
 
@@ -28,11 +29,9 @@ class SpareTrees {
   void pass_gap(Index next, Time now);
   void close_all();
 
-  // Opens the lanes that this node or its children need, but none for its own sake until
-  // `not_before`. Returns when to call it again.
-  Time open_lanes(Time not_before, Time now);
-  bool send_round();
-  bool is_blocked() const;
+  // Opens the lanes that this node or its children need. Spares bring more votes, so it opens none
+  // for its own sake while it only `awaits_bytes`. Returns when to call it again.
+  Time open_lanes(bool awaits_bytes, Time now);
 
   bool have_decided_lately(Time now) const { return now < lately_until_; }
   size_t tally_bytes() const;

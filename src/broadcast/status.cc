@@ -24,6 +24,10 @@ std::string SourceStatus::obstacle() const {
         "on without it",
         delivered, source);
   }
+  if (news_is_late) {
+    return fmt::format("news of source {} takes over a second to get here, through slow links",
+                       source);
+  }
   if (lag_entries > 0) return fmt::format("{} entries behind source {}", lag_entries, source);
   return fmt::format("too few trees of source {} have been heard from", source);
 }
@@ -32,6 +36,16 @@ void Status::worsen(State to, std::string why) {
   if (to <= state) return;
   state = to;
   reason = std::move(why);
+}
+
+std::optional<Duration> Status::retention_left() const {
+  std::optional<Duration> least;
+  for (const SourceStatus& source : sources) {
+    if (source.retention_left && (!least || source.retention_left < least)) {
+      least = source.retention_left;
+    }
+  }
+  return least;
 }
 
 std::string Status::headline() const {

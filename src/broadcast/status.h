@@ -16,6 +16,9 @@ namespace toruscast {
 // How long a bad copy or a bad frame is held against a link.
 constexpr Duration kLately = 5min;
 
+// A disk that has not finished a write for this long is taken to hang, and not just to be busy.
+constexpr Duration kDiskHung = 5s;
+
 // From best to worst.
 enum class State {
   kReady,
@@ -46,12 +49,21 @@ struct SourceStatus {
   EntryId last_entry;    // the newest that is decided
   size_t undecided = 0;  // open tallies
   uint64_t lag_entries = 0;
+  // While the lag grows: about how long until the neighbours have trimmed what this node lacks.
+  std::optional<Duration> retention_left;
   State state = State::kReady;
   std::optional<Undecided> waiting_for;
   std::string alarm;  // evidence that the controller, or more than the budget, is compromised
 
+  // This node is a neighbour of the controller, and has lost what it promised and staged for it.
+  bool forgot = false;
+
   uint64_t signature_checks = 0;  // at a decision, for want of a MAC
+  uint64_t late_macs = 0;         // that came after their entries were decided
+  Index last_mac;                 // the highest entry for which one has come
   bool on_spares = false;  // spare trees have lately decided its entries, or tell where it ends
+
+  bool news_is_late = false;  // slow links keep it from knowing where the stream ends
 
   std::optional<Duration> idle_for;  // since the last entry, if this run has seen one
   Duration stuck_for{};              // on an entry that is known to exist; 0 unless that is long
@@ -77,6 +89,7 @@ struct Status {
   bool paused = false;  // so recently that `sources` do not show it yet
   std::vector<SourceStatus> sources;
   std::vector<PortStatus> ports;
+  Duration disk_wait{};  // for how long a write has been waiting for the disk
   size_t tally_bytes = 0;
   Duration round_trip{};  // to its neighbours, as RoundTrips has it
   Duration queueing{};
@@ -84,7 +97,9 @@ struct Status {
 
   // Of equally bad states, the first reason stays.
   void worsen(State to, std::string why);
-  std::string headline() const;  // "catching-up: 3 entries behind source 0"
+  bool disk_hangs() const { return disk_wait >= kDiskHung; }
+  std::optional<Duration> retention_left() const;  // the least of any source
+  std::string headline() const;                    // "catching-up: 3 entries behind source 0"
 };
 
 }  // namespace toruscast

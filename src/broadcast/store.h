@@ -21,6 +21,8 @@ struct AcceptorState {
   // The disk was lost or damaged, so this node may have promised or staged more than it knows.
   bool forgot = false;
   Incarnation bid;  // nothing lower will be promised
+  // If it forgot: the stream's next index when it first caught up afterwards, or 0 until then.
+  Index rejoined_at;
   bool operator==(const AcceptorState&) const = default;
 };
 
@@ -54,7 +56,7 @@ class Store {
   // Everything from floor() up to next() is held, or is in an open hole. It is 1 until something is
   // trimmed, skipped or lost.
   virtual Index floor(Source) const = 0;
-  // Null if it is not held, or turns out damaged.
+  // Null if it is not held. An entry that turns out damaged is null too, and becomes a hole.
   virtual EntryPtr read(Source, Index) = 0;
   // False if read() would wait for the disk. The entry is then on its way: ask again soon.
   virtual bool is_at_hand(Source, Index) = 0;
@@ -72,6 +74,8 @@ class Store {
   virtual void skip_to(Source, Index) = 0;
 
   virtual const std::vector<Hole>& holes(Source) const = 0;  // in order
+  // Goes up whenever damage is found while the log is in use, which may have opened a hole.
+  virtual uint64_t damage_events() const = 0;
   // Moves next() on to `index`, and leaves an open hole.
   virtual void leap_to(Source, Index) = 0;
   // Writes the last entries of an open hole, which come in order. They count once they are on disk.
@@ -83,6 +87,11 @@ class Store {
   virtual void set_acceptor_state(Source, AcceptorState) = 0;
   // The undecided chain. It follows newest(), or begins where a skip ended.
   virtual const std::deque<StagedEntry>& staged(Source) const = 0;
+  const StagedEntry* find_staged(Source source, Index index) const {
+    const auto& entries = staged(source);
+    const uint64_t place = entries.empty() ? 0 : index - entries.front().entry->index();
+    return place < entries.size() ? &entries[place] : nullptr;
+  }
   // Drops the staged entries from this one's index on, and adds it. If it does not follow what
   // remains, as after a skip, it begins a new chain.
   virtual void stage(StagedEntry) = 0;
@@ -93,6 +102,9 @@ class Store {
 
   // A hint that this source is about to be asked for and appended to.
   virtual void prefetch(Source) const {}
+
+  // How far the log has come towards the nearest of its limits. At about 1 it trims.
+  virtual double retention_used() const = 0;
 
   virtual Lsn written() const = 0;
   virtual Lsn durable() const = 0;

@@ -7,18 +7,21 @@
 namespace toruscast {
 
 Stream::Stream(Context& context, const Controller& controller, StreamAgenda& agenda, Time now)
-    : context_(context),
+    : Flow(controller.weight),
+      context_(context),
       agenda_(agenda),
       controller_(controller),
       source_(controller.source),
       own_(context, source(), kOwnFamily, controller.node, context.settings.least_lane_bytes()),
-      parity_(context.coder),
       spares_(context, controller, own_),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
       started_(now),
+      lag_balancer_(context, controller),
       heads_(context.settings),
       macs_(context, controller),
+      puller_(context, source(), own_, spares_),
+      pull_server_(context, source()),
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
@@ -28,6 +31,8 @@ void Stream::link_down(Port port) {
   own_.link_down(port);
   advertised_[port.value] = {};
   backfill_.link_down(port);
+  puller_.link_down(port);
+  pull_server_.link_down(port);
   // A dead source's last word stays true.
   if (port != source_port()) heads_.forget(routes().in[port.value]);
   spares_.link_down(port);
@@ -35,6 +40,17 @@ void Stream::link_down(Port port) {
     heads_.hear(spare.trees().id(), spare.trees().routes().in[port.value], {});
   }
   stir();
+}
+
+// The source's own links do not count. It acknowledges nothing that its neighbours lack, and a
+// controller that is paused or withholds its answers must not make every node unready.
+void Stream::set_link_delay(Port port, uint8_t delay) {
+  if (port == source_port()) return;
+  heads_.set_link_delay(kOwnFamily, routes().in[port.value], delay);
+  for (const SpareFamily& spare : spares_.families()) {
+    heads_.set_link_delay(spare.trees().id(), spare.trees().routes().in[port.value], delay);
+  }
+  agenda_.counted = true;
 }
 
 // At the first frame that will make for a step.
@@ -53,7 +69,23 @@ void Stream::receive(Port port, const Copy& copy) {
   ++context_.port_status[port.value].copies;
   agenda_.counted |=
       copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
-  if (copy.family == kOwnFamily) parity_.note_copy(routes().in[port.value], copy, context_.now);
+}
+
+void Stream::receive(Port port, const Pull& pull) {
+  pull_server_.receive(port, pull);
+  agenda_.counted = true;
+}
+
+void Stream::receive(Port port, const Pulled& pulled) {
+  if (!puller_.receive(port, pulled)) return;
+  own_.reconsider();
+  for (SpareFamily* spare : spares_.active()) spare->trees().reconsider();
+  agenda_.counted = true;
+}
+
+void Stream::receive(Port port, const Retract& retract) {
+  retract.family == kOwnFamily ? own_.retract(port, retract.from) : spares_.receive(port, retract);
+  stir();
 }
 
 // Most windows only move on, past all that there is to send, and take no step. Most extents only
@@ -64,11 +96,12 @@ void Stream::receive(Port port, const Window& window) {
     return stir();
   }
   ChildProgress& child = own_.relay().child(port);
-  const std::pair before(child.is_open(), child.wants_shards());
+  const std::tuple before(child.is_open(), child.wants_shards(), child.is_pulling());
   child.move_window(window);
-  agenda_.counted |= own_.relay().has_news_for(port, own_.tally());
+  agenda_.counted |= own_.has_next(port) || puller_.is_starved();
   agenda_.news_for_tick = true;  // the child's extent depends on where it waits
-  agenda_.stirred |= before != std::pair(child.is_open(), child.wants_shards());
+  agenda_.stirred |=
+      before != std::tuple(child.is_open(), child.wants_shards(), child.is_pulling());
 }
 
 void Stream::receive(Port port, const RangeAdvert& extent) {
@@ -76,7 +109,8 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
   const Index start = heads_.start(routes().in[port.value]);
   if (port == source_port()) {
     source_range_ = extent;
-    source_range_->hearsay = 0;  // or it could have all six trees count as silent
+    // Or it could have all six trees count as silent.
+    source_range_->hearsay = source_range_->delay = 0;
   } else {
     heads_.hear(routes().in[port.value], extent);
   }
@@ -85,8 +119,15 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
     const TreeFamily& trees = spare.trees();
     heads_.hear(trees.id(), trees.routes().in[port.value], extent.spares[trees.id().value - 1]);
   }
+  // A healthy node trails a parent by far less than it has decided since the last tick. Once it
+  // has lagged for long, its children know that.
+  Index highest = extent.head;
+  for (const HeadClaim& spare : extent.spares) highest = std::max(highest, spare.head);
+  heard_of_lag_ |= highest >= next() && highest - next() >= next() - next_at_tick_ &&
+                   lag_balancer_.lag() < HeadTracker::kMostLag;
   agenda_.counted = true;
-  agenda_.stirred |= port == source_port() || start != heads_.start(routes().in[port.value]);
+  agenda_.stirred |=
+      heard_of_lag_ || port == source_port() || start != heads_.start(routes().in[port.value]);
 }
 
 void Stream::receive(Port port, const BackfillRequest& request) {
@@ -109,16 +150,40 @@ bool Stream::has_voted(Index index) const {
   return index < next() || (vote && vote->certified);
 }
 
+bool Stream::has_next(Port port) const {
+  return own_.has_next(port) || pull_server_.has_next(port) ||
+         std::ranges::any_of(spares_.active(), [port](const SpareFamily* spare) {
+           return spare->trees().has_next(port);
+         });
+}
+
 // The source's own trees go first, so a spare wins only where they really fall short.
-bool Stream::send_round() {
-  if (own_.send_round() || spares_.send_round()) return true;
-  agenda_.blocked = own_.relay().is_blocked() || spares_.is_blocked();
-  return false;
+bool Stream::send_next(Port port) {
+  const auto was_sent = [this](Sending outcome) {
+    agenda_.blocked |= outcome == Sending::kLater;
+    return outcome == Sending::kSent;
+  };
+  return was_sent(own_.send_next(port)) ||
+         std::ranges::any_of(
+             spares_.active(),
+             [&](SpareFamily* spare) { return was_sent(spare->trees().send_next(port)); }) ||
+         was_sent(pull_server_.send_next(port, relay().child(port).next()));
 }
 
 EntryPtr Stream::decide() {
   if (context_.store.congested(source())) return nullptr;
+  // A controller needs its neighbours, so they never keep it waiting. And an entry whose bytes are
+  // being pulled is seen through, or the wait would count against its suppliers.
+  yields_ = !is_own() && !source_port() && !own_.tally().is_starved() && lag_balancer_.must_wait();
+  if (yields_) return nullptr;
   EntryPtr entry = decide_by(own_);
+  // A compromised controller can do this alone: its neighbours confirm only a plain copy's digest.
+  if (own_.tally().false_shards() > context_.settings.fault_budget) {
+    alarm_ = fmt::format(
+        "a majority of the trees agreed on entry {}, but {} or more brought false "
+        "shards of it",
+        next(), own_.tally().false_shards());
+  }
   for (size_t i = 0; !entry && i < spares_.active().size(); ++i) {
     entry = decide_by(spares_.active()[i]->trees());
   }
@@ -126,7 +191,8 @@ EntryPtr Stream::decide() {
 }
 
 EntryPtr Stream::decide_by(TreeFamily& family) {
-  const EntryPtr entry = family.majority_entry(staged_next());
+  const EntryPtr pulled = puller_.next_entry();
+  const EntryPtr entry = family.majority_entry(pulled ? pulled : staged_next());
   if (!entry) return nullptr;
   if (const Result<> checked = check(*entry); !checked) {
     objection_ = checked.error();
@@ -170,24 +236,21 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   const bool may_be_left_over = controller_.generation() > Generation() &&
                                 next() > controller_.fence() &&
                                 next() - controller_.fence() <= kWindowEntries;
-  Turnout turnout = own_.decided(*entry);
+  const TreeSet outvoted = own_.decided(*entry);
   for (Port port : context_.ports) {
-    if (!turnout.outvoted[routes().in[port.value].value] || may_be_left_over) continue;
+    if (!outvoted[routes().in[port.value].value] || may_be_left_over) continue;
     ++context_.port_status[port.value].bad_copies;
     stats_.note_outvoted(port);
   }
   if (source_port()) compare_with_staged(*entry);
-  if (had_it_staged_) {  // then the controller owes no copy of it
-    turnout.voted.set(source_tree().value);
-    turnout.with_shard.set(source_tree().value);
-  }
-  const Time now = context_.now;
-  spares_.decided(*entry, by, now);
-  parity_.decided(*entry, turnout, context_.round_trips.parity_timeout(), now);
+  spares_.decided(*entry, by, context_.now);
   context_.round_trips.note_entry();
-  context_.traffic.add(entry->bytes().size(), context_.round_trips.queueing(), now);
+  const uint64_t nonce = entry->header().rejoin_nonce;
+  has_decided_own_nonce_ |= nonce != 0 && nonce == context_.settings.nonce;
+  if (entry->header().backlogged) puller_.fall_behind();
   context_.store.append(entry);
   follow_store();
+  lag_balancer_.note_decided(*entry, is_outpaced());
 }
 
 EntryPtr Stream::staged_next() const {
@@ -215,19 +278,16 @@ void Stream::report_equivocation(const Entry& entry) {
                        entry.header().first_seq, entry.header().incarnation);
 }
 
-bool Stream::within_rate() {
-  if (limiter_.paid_at() <= context_.now) return true;
-  context_.rate_allows_at = std::min(context_.rate_allows_at, limiter_.paid_at());
-  return false;
-}
-
 // The store moves on by more than one entry only over a gap.
 void Stream::follow_store() {
   if (const Index stored = context_.store.next(source()); stored != next()) {
     own_.pass_gap(stored);
     spares_.pass_gap(stored, context_.now);
+    lag_balancer_.note_gap();
+    stats_.note_lag(context_.now, 0);
     stir();
   }
+  puller_.advance();
   const bool has_previous = next() > context_.store.floor(source());
   previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;
   waiting_since_.reset();
@@ -236,7 +296,7 @@ void Stream::follow_store() {
 }
 
 void Stream::set_lane_bytes(size_t bytes) {
-  agenda_.stirred |= bytes < own_.tally().lane_bytes();
+  agenda_.stirred |= bytes != own_.tally().lane_bytes();
   own_.set_lane_bytes(bytes);
 }
 

@@ -3,7 +3,10 @@
 
 #include "broadcast/backfill.h"
 #include "broadcast/head_tracker.h"
+#include "broadcast/lag_balancer.h"
 #include "broadcast/mac_tree.h"
+#include "broadcast/pull_server.h"
+#include "broadcast/puller.h"
 #include "broadcast/source_limiter.h"
 #include "broadcast/spare_trees.h"
 #include "broadcast/stream_stats.h"
@@ -15,7 +18,7 @@ namespace toruscast {
 struct StreamAgenda {
   bool counted = false;  // a copy, or an entry: the common case, which takes only a short step
   bool stirred = true;   // anything else
-  bool blocked = false;  // it waits for room on a link, an allowance or a read
+  bool blocked = false;  // it waits for an allowance or a read
   bool news_for_tick = false;
   Time wake_at = Time::max();
 
@@ -24,7 +27,7 @@ struct StreamAgenda {
   }
 };
 
-class Stream {
+class Stream final : public Flow {
  public:
   Stream(Context& context, const Controller& controller, StreamAgenda& agenda, Time now);
   Stream(const Stream&) = delete;
@@ -35,12 +38,23 @@ class Stream {
   Index next() const { return own_.tally().next(); }
   // The decided entry before next(). Null at the start of the stream, and after a gap.
   const EntryPtr& previous() const { return previous_; }
+  // Whether a majority of the trees say that the stream ends about where this node is.
+  bool is_caught_up() const { return heads_.caught_up(); }
+  // Whether it has decided an entry that must have been sealed after this node started.
+  bool has_decided_own_nonce() const { return has_decided_own_nonce_; }
+  // Whether this node pulls all its entries, as every node does while the controller is held back.
+  bool is_pulled() const { return puller_.is_behind(); }
   MacTree& macs() { return macs_; }
   Relay& relay() { return own_.relay(); }
 
   void link_down(Port port);
+  // In the units of HeadTracker.
+  void set_link_delay(Port port, uint8_t delay);
   void receive(Port port, const Copy& copy);
+  void receive(Port port, const Retract& retract);
   void receive(Port port, const Window& window);
+  void receive(Port port, const Pull& pull);
+  void receive(Port port, const Pulled& pulled);
   void receive(Port port, const RangeAdvert& extent);
   void receive(Port port, const SealMacs& macs) { macs_.receive(port, macs, next()); }
   void receive(Port port, const BackfillRequest& request);
@@ -55,8 +69,6 @@ class Stream {
   EntryPtr decide();
   // Logs the next entry. The source calls this itself, once it is committed.
   void accept(const EntryPtr& entry, Family by = kOwnFamily);
-  // Whether honest trees, and not only liars, have brought much that is still undecided.
-  bool is_crowded() const { return own_.tally().crowded_lanes() > context_.settings.fault_budget; }
   uint64_t decided_bytes() const { return own_.decided_bytes(); }  // as one lane counts them
   void set_lane_bytes(size_t bytes);
   // At the source, which needs its own stream sent to it only while it recovers.
@@ -66,8 +78,8 @@ class Stream {
 
   // The source's rate, at its controller and at its neighbours. Ask before sealing or staging an
   // entry, and charge it afterwards. If the answer is no, a step follows when it would be yes.
-  bool within_rate();
-  void charge(const Entry& entry) { charge(entry.uncompressed_size(), 1); }
+  bool within_rate() { return context_.has_come(limiter_.paid_at()); }
+  void charge(const Entry& entry) { charge(entry.counted_size(), 1); }
   void charge(size_t bytes, size_t entries) { limiter_.charge(bytes, context_.now, entries); }
 
   // False if it is not behind retention.
@@ -76,16 +88,18 @@ class Stream {
   void report_equivocation(const Entry& entry);
   void doubt(Time now);
 
-  // A step is: decide() while it can, report(), then send_round() while it can.
+  // A step is: decide() while it can, report(), and then have the scheduler wake it.
   void stir() { agenda_.stirred = true; }
   // Tells the neighbours of its window and extent: at once if they wait for it, else on a `tick`.
   void report(Time now, bool tick);
-  bool send_round();
+  bool has_next(Port port) const override;
+  bool send_next(Port port) override;
 
   // It has decided an entry that a revocation has since made void, so nothing valid follows its
   // log.
   bool is_past_fence() const;
-  SourceStatus status(Time now) const;
+  // While `disk_lags`, entries that are decided but not yet on disk count as lacking.
+  SourceStatus status(Time now, bool disk_lags) const;
   size_t tally_bytes() const { return own_.tally().bytes() + spare_bytes(); }
   size_t spare_bytes() const { return spares_.tally_bytes(); }
 
@@ -101,11 +115,13 @@ class Stream {
   void follow_store();
 
   // In stream_report.cc.
-  Time mind_parity(Time now);
+  bool is_outpaced() const;
+  bool choose_demand();
   void weigh_source_range(Time now);
   void track_head(Time now);
   void mind_retention(Time now);
-  bool may_leap_to(Index index) const;
+  bool is_left_behind() const;
+  Index skip_target() const;
   void resume_after_gap(Time now);
   void wake_by(Time time) { agenda_.wake_at = std::min(agenda_.wake_at, time); }
   bool has_room(Port port);
@@ -115,6 +131,8 @@ class Stream {
 
   // In stream_status.cc.
   bool is_owed() const;
+  uint64_t lag_entries() const;
+  std::optional<Duration> retention_left(Time now) const;
   bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;
 
@@ -125,7 +143,6 @@ class Stream {
   const Controller& controller_;
   const Source source_;
   TreeFamily own_;
-  ParityDemand parity_;
   SpareTrees spares_;
   SourceLimiter limiter_;
   EntryPtr previous_;
@@ -135,25 +152,33 @@ class Stream {
   bool window_open_ = true;
   // The last entry had come whole from the controller, so the next will probably need no shards.
   bool had_it_staged_ = false;
+  std::pair<TreeSet, bool> demand_{TreeSet().set(), false};  // and whether it is pulling
+  bool has_decided_own_nonce_ = false;
   // What the extents depend on, as of the last look at them.
   std::pair<Index, uint64_t> floor_and_hearsay_;
   Index windows_seen_at_;
+  Index next_at_tick_;
+  bool heard_of_lag_ = false;  // since the last report, a tree has named a head far past the log
 
   const Time started_;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
   Lsn caught_up_at_;
   bool behind_retention_ = false;
   bool may_skip_ = false;
+  bool yields_ = false;  // at the last try it decided nothing, in favour of a source further behind
+  LagBalancer lag_balancer_;
   std::string objection_;  // to the majority's entry at next()
   StreamStats stats_;
   HeadTracker heads_;
   MacTree macs_;
+  Puller puller_;
+  PullServer pull_server_;
 
   struct Advertised {
     RangeAdvert extent{.hearsay = HeadTracker::kUnknown};
     struct {
       int change = 0;  // the first, of the hearsay in the source's own tree
-      int spare_changes = 0;
+      int other_changes = 0;
     } since_tick;
     uint64_t hearsay_version = 0;  // when it last looked
   };

@@ -10,31 +10,37 @@ namespace {
 
 // A neighbour of a source that is down speaks for its tree after this long, if it kept its disk.
 constexpr Duration kSourceGrace = 1s;
-// Before it is called behind retention, a stream has waited this long for one entry.
+// Trees that lack an entry may yet get it, so a stream waits this long before it does without them.
 constexpr Duration kPatience = 1s;
-// If it has only just passed a gap, it waits this long before it leaps further.
-constexpr Duration kPatienceAfterGap = 250ms;
+// A node that keeps up draws level with the heads that it hears of sooner than this.
+constexpr Duration kOutpacedLag = 150ms;
+// A node that is two ticks behind need not hear of each entry as its neighbours decide it.
+constexpr Duration kLagPastTicks = 400ms;
 // How often between two ticks a child may be told only that a spare's hearsay has changed.
 constexpr int kMostSpareChangesPerTick = 8;
-// Parity is much cheaper than the spares, so they wait at least for a request to go up a tree and
-// the shards to come down.
-constexpr Duration kParityRoundTrip = 32ms;
+// How often it may be told a head that this node is far from reaching. News comes once a tick.
+constexpr int kMostHeadChangesPerTick = 2;
 
 }  // namespace
 
 // Most steps follow a copy, and then there is nothing to tell unless an entry has been decided.
 void Stream::report(Time now, bool tick) {
   const bool woke = now >= std::exchange(agenda_.wake_at, Time::max());
+  agenda_.blocked = false;
   track_head(now);
   stats_.date(now, next(), is_owed());
+  stats_.note_lag(now, heads_.caught_up() ? 0 : lag_entries());
+  lag_balancer_.track(next(), heads_.head());
   const std::pair extent_basis(context_.store.floor(source()), heads_.hearsay_version());
   const bool extent_has_moved = std::exchange(floor_and_hearsay_, extent_basis) != extent_basis;
-  const TreeSet wanted = parity_.wanted();
-  if (window_open_) wake_by(spares_.open_lanes(mind_parity(now), now));
+  if (is_outpaced()) puller_.fall_behind();
+  wake_by(puller_.step());
+  const bool demand_has_changed = choose_demand();
+  if (window_open_) wake_by(spares_.open_lanes(yields_ || puller_.awaits_bytes(), now));
   const bool in_full = std::exchange(agenda_.stirred, false) || tick || woke || extent_has_moved;
   const bool windows_have_moved = std::exchange(windows_seen_at_, next()) != next() ||
-                                  wanted != parity_.wanted() || !spares_.active().empty();
-  agenda_.counted = context_.store.congested(source());  // then decide() has not looked
+                                  demand_has_changed || !spares_.active().empty();
+  agenda_.counted = yields_ || context_.store.congested(source());  // then decide() has not looked
   agenda_.news_for_tick = !in_full;
   if (in_full) {
     wake_by(backfill_.step(now));
@@ -47,6 +53,8 @@ void Stream::report(Time now, bool tick) {
     report_windows(port, tick);
     if (in_full && has_room(port)) report_range(port, tick);
   }
+  heard_of_lag_ = false;
+  if (tick) next_at_tick_ = next();
 }
 
 // A parent that has trimmed the start of the window can send nothing, and hears as soon as it can
@@ -56,36 +64,28 @@ void Stream::report_windows(Port port, bool tick) {
   const Index start = heads_.start(tree);
   const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
   if (has_room(port)) agenda_.news_for_tick |= !own_.report_window(port, urgent);
-  parity_.note_window(tree, own_.reported_next(port), context_.now);
+  // A node that is short of room may open the spares in vain, so it takes only their votes.
+  const TreeSet for_spares = demand_.first.all() ? demand_.first : TreeSet();
   for (SpareFamily* spare : spares_.active()) {
+    spare->trees().set_demand(for_spares, /*is_pulling=*/false);
     if (has_room(port)) agenda_.news_for_tick |= !spare->report_window(port, urgent);
   }
 }
 
-// Returns the time until which parity alone should be tried.
-Time Stream::mind_parity(Time now) {
-  const bool is_heavy = context_.traffic.is_heavy();
-  Time spares_wait_until = now;
-  if (is_heavy && own_.tally().is_starved()) {
-    const auto votes = own_.tally().next_votes();
-    TreeSet with_shard;
-    Claims<Index> newest;
-    for (Tree tree; tree.value < context_.ports.size(); ++tree) {
-      with_shard[tree.value] = votes[tree.value] && !votes[tree.value]->shard().empty();
-      newest.add(own_.tally().newest(tree).value_or(Index()));
-    }
-    const Index voted = newest.reached_by(context_.settings.shape.majority());
-    const RoundTrips& round_trips = context_.round_trips;
-    wake_by(parity_.starve(with_shard, voted, round_trips.parity_timeout(), now));
-    spares_wait_until =
-        *parity_.starved_since() + std::max(round_trips.spare_timeout(), kParityRoundTrip);
-  } else {
-    parity_.stop_starving();
-  }
-  parity_.choose(is_heavy, had_it_staged_);
-  own_.take_shards_of(parity_.wanted());
-  relay().set_broken(parity_.broken());
-  return spares_wait_until;
+// Its links are full, and it has lagged for a while behind more neighbours than may lie.
+bool Stream::is_outpaced() const {
+  return lag_balancer_.lag() > kOutpacedLag && context_.is_congested() && puller_.trails_by(1);
+}
+
+// Returns whether the parents must hear of it.
+bool Stream::choose_demand() {
+  const bool needs_news = !is_outpaced() || lag_balancer_.lag() < kLagPastTicks;
+  // The neighbours may have skipped too, and then none of them has the entry for a pull.
+  const bool is_after_gap = !previous_ && next() > Index{1};
+  const std::pair demand(is_after_gap ? TreeSet().set() : puller_.wanted_shards(had_it_staged_),
+                         puller_.is_pulling() && needs_news);
+  own_.set_demand(demand.first, demand.second);
+  return std::exchange(demand_, demand) != demand;
 }
 
 // If not, it tries again at the next step.
@@ -98,7 +98,8 @@ bool Stream::has_room(Port port) {
 // Most news waits for a tick. This node's trimming does not, nor does a change of hearsay, which
 // nodes that are cut off must count up along whole paths before they stop being ready. A liar's
 // chatter soon ends: between two ticks, the hearsay of the source's own tree moves one way only,
-// and that of the spares a few times.
+// and that of the spares a few times. Nor does a head that shows this node to lag: the nodes below
+// lag too, and would otherwise learn of it only a tick later for each hop.
 void Stream::report_range(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
   if (!relay().child(port).is_open() || (is_own() && window_open_)) return;
@@ -110,7 +111,7 @@ void Stream::report_range(Port port, bool tick) {
       std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
   const bool has_news =
       std::exchange(version, heads_.hearsay_version()) != heads_.hearsay_version();
-  if (!tick && !outran_child && !has_news) return;
+  if (!tick && !outran_child && !has_news && !heard_of_lag_) return;
 
   RangeAdvert extent = range_for(port);
   const int change = extent.hearsay - told.hearsay;
@@ -121,10 +122,15 @@ void Stream::report_range(Port port, bool tick) {
     }
     if (!tick && since_tick.change == 0) since_tick.change = change;
     told = extent;
-  } else if (since_tick.spare_changes < kMostSpareChangesPerTick &&
+  } else if (heard_of_lag_ && change == 0 && extent.hearsay < HeadTracker::kUnknown &&
+             since_tick.other_changes < kMostHeadChangesPerTick &&
+             (extent.head != told.head || extent.spares != told.spares)) {
+    ++since_tick.other_changes;
+    told = extent;
+  } else if (since_tick.other_changes < kMostSpareChangesPerTick &&
              !std::ranges::equal(extent.spares, told.spares, {}, &HeadClaim::hearsay,
                                  &HeadClaim::hearsay)) {
-    ++since_tick.spare_changes;
+    ++since_tick.other_changes;
     told.source = source();
     told.spares = extent.spares;
   } else {
@@ -151,22 +157,26 @@ RangeAdvert Stream::range_for(Port port) const {
 
 // The source is the parent in all six trees, so one false claim of its own would be believed
 // everywhere. Its neighbour takes only as much of the claim as its own log or other trees bear out.
+// The exception is a neighbour that has lost its disk and has not caught up since. Its own log says
+// nothing of the stream, and a rack of such nodes would tell each other that the stream is empty.
 void Stream::weigh_source_range(Time now) {
-  const bool forgot = context_.store.acceptor_state(source()).forgot;
+  const AcceptorState acceptor = context_.store.acceptor_state(source());
+  const bool trusts_own_log = !acceptor.forgot || acceptor.rejoined_at != Index();
   if (source_range_) {
     RangeAdvert range = *source_range_;
-    if (!forgot) {
+    if (trusts_own_log) {
       const Index confirmed = heads_.head_without(source_tree(), context_.settings.confirmations());
       range.head = std::min(range.head, std::max(next() - 1, confirmed));
-      // What rests on other trees must not confirm them in turn, or it would outlast its origin.
-      range.hearsay = range.head >= next();
       range.floor = std::min(range.floor, range.head + 1);
       range.hole_end = std::min(range.hole_end, range.head + 1);
     }
+    // What rests on the word of others must not confirm them in turn, or it would outlast its
+    // origin.
+    range.hearsay = range.head >= next();
     heads_.hear(source_tree(), range);
-  } else if (!forgot && now >= started_ + kSourceGrace) {
+  } else if (trusts_own_log && now >= started_ + kSourceGrace) {
     heads_.hear(source_tree(), RangeAdvert{source()});
-  } else if (!forgot) {
+  } else if (trusts_own_log) {
     wake_by(started_ + kSourceGrace);
   }
 }
@@ -193,11 +203,9 @@ void Stream::mind_retention(Time now) {
   const Index nearest = heads_.nearest_start_after(next());
   if (!window_open_ || !waiting_since_ || nearest == next()) return;
 
-  const bool after_gap = may_skip_ && !previous_;
-  const Time stuck_at = *waiting_since_ + (after_gap ? kPatienceAfterGap : kPatience);
-  const bool stuck = now >= stuck_at;
+  const Time stuck_at = *waiting_since_ + kPatience;
+  const bool stuck = now >= stuck_at || is_left_behind();
   if (!stuck) wake_by(stuck_at);
-  const Index reachable = heads_.first_within_reach();
   const Index on_offer = heads_.first_on_offer();
   const Index high_water_mark = context_.store.high_water_mark(source());
   behind_retention_ = stuck && on_offer > high_water_mark;
@@ -205,30 +213,44 @@ void Stream::mind_retention(Time now) {
   // its own stream, which nobody else could continue.
   may_skip_ = may_skip_ || (behind_retention_ && (context_.settings.skip_gaps || is_own()));
 
-  if (may_skip_ && reachable > high_water_mark) {
-    context_.store.skip_to(source(), reachable);
+  // A node may leap over entries that it had delivered before damage took them. While it skips, it
+  // may also leap to where one more tree can take part, because a dead parent and two that have
+  // skipped a little further would stop it for good.
+  const Index leap_target = std::max(nearest, on_offer);
+  if (may_skip_ && heads_.first_within_reach() > high_water_mark) {
+    context_.store.skip_to(source(), skip_target());
     resume_after_gap(now);
-  } else if (const Index target = std::max(nearest, on_offer); stuck && may_leap_to(target)) {
-    context_.store.leap_to(source(), target);
+  } else if (stuck && (may_skip_ || leap_target <= high_water_mark)) {
+    context_.store.leap_to(source(), leap_target);
     resume_after_gap(now);
   }
 }
 
-// A node may leap over entries that it had delivered before damage took them. While it skips, it
-// may also leap to where one more tree can take part, because a dead parent and two that have
-// trimmed a little further would stop it for good. That floor may be a liar's, and the neighbours
-// go on trimming during the backfill, so such a leap must be short.
-bool Stream::may_leap_to(Index index) const {
-  // Leaps in a row count as one, or a liar could lead it on step by step.
-  const std::vector<Hole>& holes = context_.store.holes(source());
-  const Index from = !holes.empty() && holes.back().to == next() ? holes.back().from : next();
-  const uint64_t longest = std::max<uint64_t>(kWindowEntries, (heads_.head() - from) / 4);
-  return index <= context_.store.high_water_mark(source()) ||
-         (may_skip_ && index - from <= longest);
+// So many neighbours have gone past the next entry, and no longer keep it, that the others are no
+// majority. Waiting cannot change that.
+bool Stream::is_left_behind() const {
+  const size_t gone = std::ranges::count_if(context_.ports, [this](Port port) {
+    return own_.relay().child(port).next() > next() &&
+           heads_.floor(routes().in[port.value]) > next();
+  });
+  return context_.ports.size() - gone < context_.settings.shape.majority();
 }
 
+// A node skips to the present, since the oldest entry on offer is the next to be trimmed. There are
+// two exceptions. A controller gives up no more of its own stream than it must, because its
+// neighbours may need those entries from it. And a node that has decided nothing since its last
+// skip goes only as far as its trees have, or nodes that skip together would overtake each other
+// for as long as the stream moves.
+Index Stream::skip_target() const {
+  const bool has_just_skipped = next() > Index{1} && next() == context_.store.floor(source());
+  return is_own() || has_just_skipped ? heads_.first_within_reach() : heads_.head();
+}
+
+// The heads that the parents have named may be a tick old, and the gap may end right at them. If
+// reaching them counted as catching up, the consent to skip would end while the floors still move.
 void Stream::resume_after_gap(Time now) {
   follow_store();
+  heads_.doubt(now);
   wake_by(now);
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "broadcast/status.h"
 
@@ -23,6 +24,21 @@ class StreamStats {
     }
   }
 
+  // At each step, with 0 while the stream counts as caught up.
+  void note_lag(Time now, uint64_t entries) {
+    if (entries == 0) {
+      older_lag_ = newer_lag_ = std::nullopt;
+    } else if (!newer_lag_ || now >= newer_lag_->at + kTrendPeriod) {
+      older_lag_ = std::exchange(newer_lag_, Lag{now, entries});
+    }
+  }
+
+  // In entries, over the last one or two periods. It is 0 until the lag has lasted for one.
+  double lag_growth_per_s(Time now, uint64_t entries) const {
+    if (!older_lag_) return 0;
+    return (1.0 * entries - older_lag_->entries) / ((now - older_lag_->at) / 1.0s);
+  }
+
   void fill_in(SourceStatus& status, Time now) const {
     if (moved_at_) status.idle_for = now - *moved_at_;
     if (owed_since_ && now - *owed_since_ >= kStuck) status.stuck_for = now - *owed_since_;
@@ -33,10 +49,18 @@ class StreamStats {
 
  private:
   static constexpr Duration kStuck = 2s;
+  static constexpr Duration kTrendPeriod = 3s;
+
+  struct Lag {
+    Time at;
+    uint64_t entries;
+  };
 
   std::optional<Index> next_;
   std::optional<Time> moved_at_;
   std::optional<Time> owed_since_;
+  std::optional<Lag> older_lag_;
+  std::optional<Lag> newer_lag_;
   std::bitset<kMaxLinks> undated_;
   std::array<Time, kMaxLinks> outvoted_until_{};
 };

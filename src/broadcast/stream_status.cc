@@ -4,10 +4,17 @@
 #include "broadcast/stream.h"
 
 namespace toruscast {
+namespace {
 
-SourceStatus Stream::status(Time now) const {
+// It keeps the forecast for a lag that hardly grows within the range of a Duration.
+constexpr Duration kLongestForecast = 24h * 365;
+
+}  // namespace
+
+SourceStatus Stream::status(Time now, bool disk_lags) const {
+  const uint64_t unwritten =
+      disk_lags ? next() - std::min(next(), context_.store.durable_next(source())) : 0;
   const bool caught_up = heads_.caught_up() && context_.store.durable() >= caught_up_at_;
-  const Index head = heads_.head();
   const EntryPtr newest = context_.store.newest(source());
   SourceStatus status{
       .source = source(),
@@ -15,15 +22,21 @@ SourceStatus Stream::status(Time now) const {
       .delivered = context_.store.delivered(source()),
       .last_entry = newest ? newest->id() : EntryId{},
       .undecided = own_.tally().open_tallies(),
-      .lag_entries = window_open_ && head >= next() ? head - next() + 1 : 0,
+      .lag_entries = unwritten + lag_entries(),
+      .retention_left = retention_left(now),
       .state = is_past_fence()              ? State::kForked
                : behind_retention_          ? State::kBehindRetention
+               : unwritten > 0              ? State::kCatchingUp
                : caught_up || !window_open_ ? State::kReady
                                             : State::kCatchingUp,
       .waiting_for = undecided(now),
       .alarm = alarm_,
+      .forgot = source_port() && context_.store.acceptor_state(source()).forgot,
       .signature_checks = verified_.signature_checks,
+      .late_macs = macs_.late(),
+      .last_mac = macs_.last(),
       .on_spares = window_open_ && (spares_.have_decided_lately(now) || heads_.is_on_spares()),
+      .news_is_late = heads_.is_late(),
   };
   stats_.fill_in(status, now);
   return status;
@@ -34,7 +47,28 @@ bool Stream::is_past_fence() const {
   return newest && controller_.is_void(*newest);
 }
 
-bool Stream::is_owed() const { return window_open_ && waiting_since_ && next_is_credible(); }
+uint64_t Stream::lag_entries() const {
+  return window_open_ && heads_.head() >= next() ? heads_.head() - next() + 1 : 0;
+}
+
+// The time until the lag has grown to all that the trees keep. Until they begin to trim, they are
+// taken to have room for as much as this node's own log.
+std::optional<Duration> Stream::retention_left(Time now) const {
+  if (behind_retention_) return Duration();
+  const double growth_per_s = stats_.lag_growth_per_s(now, lag_entries());
+  if (growth_per_s <= 0) return std::nullopt;
+  const Index floor = std::clamp(heads_.first_within_reach(), Index{1}, next());
+  double margin = next() - floor;
+  if (const double used = context_.store.retention_used(); floor == Index{1} && used > 0) {
+    margin = std::max(margin, (next() - context_.store.floor(source())) / used - lag_entries());
+  }
+  return std::chrono::duration_cast<Duration>(
+      std::min<std::chrono::duration<double>>(margin / growth_per_s * 1s, kLongestForecast));
+}
+
+bool Stream::is_owed() const {
+  return window_open_ && waiting_since_ && !yields_ && next_is_credible();
+}
 
 // More trees speak of the next entry than the fault budget, so it is no liar's invention.
 bool Stream::next_is_credible() const {
@@ -76,6 +110,8 @@ std::optional<Undecided> Stream::undecided(Time now) const {
                                  trees, agreeing, majority);
   } else if (!objection_.empty()) {
     waiting.reason = fmt::format("{} trees agree, but {}", agreeing, objection_);
+  } else if (yields_) {
+    waiting.reason = "this node is further behind on another source, which goes first";
   } else if (context_.store.congested(source())) {
     waiting.reason = "this node's disk is behind";
   } else {

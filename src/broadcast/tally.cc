@@ -41,9 +41,20 @@ void Tally::advance(Index next) {
   release_places();
 }
 
-void Tally::clear(Tree tree) {
-  lanes_[tree.value] = {};
-  std::erase_if(votes_, [tree](const Vote& vote) { return vote.tree == tree; });
+void Tally::clear(Tree tree, Index from) {
+  Lane& lane = lanes_[tree.value];
+  if (from > lane.newest) return;
+  lane.newest = {};
+  std::erase_if(votes_, [&](const Vote& vote) {
+    if (vote.tree != tree) return false;
+    if (vote.index >= from) {
+      lane.bytes -= lane_cost(vote.shard_bytes);
+    } else {
+      lane.newest = vote.index;
+    }
+    return vote.index >= from;
+  });
+  news_ = news_ || starved_;  // the majority that lacked shards may be gone
   release_places();
 }
 
@@ -144,6 +155,20 @@ size_t Tally::trees_for(Index index, const Digest& digest) const {
   return count;
 }
 
+std::optional<Tally::Majority> Tally::majority_for(Index index) const {
+  const std::span votes(place_of(votes_, index), place_of(votes_, index + 1));
+  for (size_t first = 0; first + majority_ <= votes.size(); ++first) {
+    Majority found{votes[first].digest, votes[first].entry_bytes};
+    for (const Vote& vote : votes.subspan(first)) {
+      if (vote.digest != found.digest || vote.entry_bytes != found.entry_bytes) continue;
+      ++found.votes;
+      found.shards += !vote.shard().empty();
+    }
+    if (found.votes >= majority_) return found;
+  }
+  return std::nullopt;
+}
+
 EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held) {
   if (!std::exchange(news_, false)) return nullptr;
   starved_ = false;
@@ -153,10 +178,12 @@ EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held) 
   for (const Vote& candidate : votes) {
     Shards shards{};
     size_t agreeing = 0;
+    size_t with_shard = 0;
     for (const Vote& vote : votes) {
       if (vote.digest == candidate.digest && vote.entry_bytes == candidate.entry_bytes) {
         shards[vote.tree.value] = vote.shard();
         ++agreeing;
+        with_shard += !vote.shard().empty();
       }
     }
     if (agreeing < majority_) continue;
@@ -165,14 +192,11 @@ EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held) 
         coder.rebuild(candidate.digest, candidate.entry_bytes, shards, suspects_);
     for (Vote& vote : votes) vote.proven = proven[vote.tree.value];
     starved_ = !entry;
+    // Any majority of true shards would have rebuilt it.
+    false_shards_ = static_cast<uint8_t>(with_shard - std::min(with_shard, majority_ - 1));
     return std::move(entry);
   }
   return nullptr;
-}
-
-size_t Tally::crowded_lanes() const {
-  return std::ranges::count_if(lanes_,
-                               [this](const Lane& lane) { return lane.bytes > lane_bytes_ / 3; });
 }
 
 size_t Tally::open_tallies() const {

@@ -45,7 +45,8 @@ class Tally {
   Index next() const { return next_; }
   // Forgets every copy before `next`.
   void advance(Index next);
-  void clear(Tree tree);
+  // Forgets the tree's copies from this index on.
+  void clear(Tree tree, Index from = {});
   size_t lane_bytes() const { return lane_bytes_; }
   void set_lane_bytes(size_t bytes);
 
@@ -64,12 +65,23 @@ class Tally {
   // How many trees have voted for this entry.
   size_t trees_for(Index index, const Digest& digest) const;
 
+  struct Majority {
+    Digest digest;
+    uint32_t entry_bytes;
+    size_t votes;
+    size_t shards;  // of those votes. They may be false
+  };
+  std::optional<Majority> majority_for(Index index) const;
+  // The next call of majority_entry() has another entry to offer.
+  void reconsider() { news_ = true; }
   // The entry at next(), if a strict majority of the trees agree on it. Asked again, it answers
   // null until a tree says something new about that index. If they have voted for `held`, whose
   // body has been checked, their shards are not needed.
   EntryPtr majority_entry(const ErasureCoder& coder, const EntryPtr& held = nullptr);
   // The last answer was null, although a majority agree: too few of them have brought true shards.
   bool is_starved() const { return starved_; }
+  // While it is starved: at least this many of the agreeing trees have brought a false shard.
+  size_t false_shards() const { return starved_ ? false_shards_ : 0; }
 
   // Whether the tree's last copy to be judged was false. Its shards are then tried last.
   void suspect(Tree tree, bool was_false) { suspects_[tree.value] = was_false; }
@@ -80,8 +92,6 @@ class Tally {
   }
   bool empty() const { return votes_.empty(); }
   size_t open_tallies() const;
-  // The lanes that are more than a third full.
-  size_t crowded_lanes() const;
   // What the votes count for in their lanes, which is at least the memory that they take.
   size_t bytes() const;
 
@@ -106,6 +116,7 @@ class Tally {
   bool narrowed_ = false;  // ever, so that a parent may not have heard yet
   bool news_ = false;      // about next_
   bool starved_ = false;
+  uint8_t false_shards_ = 0;
   std::array<Lane, kMaxLinks> lanes_;  // by tree
 };
 

@@ -26,10 +26,22 @@ void TreeFamily::set_lane_bytes(size_t bytes) {
   tally_.set_lane_bytes(bytes);
 }
 
-// The tree's copies stay: they were its votes.
+// A copy counts only while every link on its path stays up. Repairing a compromised node takes its
+// links down, so what it planted cannot wait in the lanes for the attacker's next accomplice. An
+// honest parent sends its copies again on the new connection.
 void TreeFamily::link_down(Port port) {
   relay_.child(port) = {};
   parents_[port.value] = {.open = is_open(port)};
+  retract(port, tally_.next());
+}
+
+// A root's word is never passed on by itself: what its neighbour sends down the tree is certified
+// or confirmed, and so stays true. Nor is anything retracted that this node has decided.
+void TreeFamily::retract(Port port, Index from) {
+  if (port == root_port()) return;
+  const Tree tree = routes_.in[port.value];
+  tally_.clear(tree, from);
+  relay_.retract(tree, std::max(from, tally_.next()));
 }
 
 // The link tells the tree, so a copy can count only for the tree in which its sender is parent.
@@ -55,8 +67,8 @@ Tally::Verdict TreeFamily::count(Tree tree, const Copy& copy, bool certified) {
   return verdict;
 }
 
-Turnout TreeFamily::decided(const Entry& entry) {
-  Turnout turnout;
+TreeSet TreeFamily::decided(const Entry& entry) {
+  TreeSet outvoted;
   const auto votes = tally_.next_votes();
   for (Port port : context_.ports) {
     const Tree tree = routes_.in[port.value];
@@ -66,9 +78,7 @@ Turnout TreeFamily::decided(const Entry& entry) {
         (vote->proven || vote->shard().empty() ||
          context_.coder.is_shard_of(entry, tree, vote->shard(), context_.scratch));
     if (vote) tally_.suspect(tree, !was_true);
-    turnout.voted[tree.value] = vote != nullptr;
-    turnout.with_shard[tree.value] = vote && !vote->shard().empty();
-    turnout.outvoted[tree.value] = vote && !was_true;
+    outvoted[tree.value] = vote && !was_true;
     if (!was_true) {
       relay_.outdate(tree, entry.index());
     } else if (vote->shard().empty()) {
@@ -78,7 +88,7 @@ Turnout TreeFamily::decided(const Entry& entry) {
   relay_.earn(entry);
   decided_bytes_ += lane_cost(context_.coder.shard_bytes(entry.bytes().size()));
   tally_.advance(entry.index() + 1);
-  return turnout;
+  return outvoted;
 }
 
 // What it has passed on of these entries may be false, and will not be judged.
@@ -94,13 +104,6 @@ void TreeFamily::pass_gap(Index next) {
   tally_.advance(next);
 }
 
-// A demand for shards goes up the tree, so a node that needs them gets all that its six paths can
-// bring, and never waits for a node above it to decide.
-bool TreeFamily::takes_votes_only(Port port) const {
-  const Tree tree = routes_.in[port.value];
-  return !wanted_[tree.value] && !relay_.has_child_that_wants_shards(tree);
-}
-
 // The decided bytes that a parent need not hear of yet. What is left of the lane must hold the
 // largest shard.
 size_t TreeFamily::unreported_limit() const {
@@ -109,8 +112,6 @@ size_t TreeFamily::unreported_limit() const {
                   lane_bytes - lane_cost(context_.coder.shard_bytes(kMaxEntryBytes)));
 }
 
-// A parent hears at once that shards are wanted, but only in passing that they are not. So a liar
-// that keeps changing its mind cannot send a stream of frames up the tree.
 bool TreeFamily::report_window(Port port, bool urgent, Index overdue) {
   Parent& parent = parents_[port.value];
   Window& told = parent.told;
@@ -121,16 +122,18 @@ bool TreeFamily::report_window(Port port, bool urgent, Index overdue) {
   if (!parent.open) return true;
 
   const auto lane_bytes = static_cast<uint32_t>(tally_.lane_bytes());
-  const bool votes_only = takes_votes_only(port);
-  if (told.lane_bytes == lane_bytes && told.overdue == overdue &&
-      (votes_only || !told.votes_only)) {
-    if (told.next == next && told.votes_only == votes_only) return true;
-    if (!urgent && !parent.is_waiting && next - told.next < kWindowEntries / 4 &&
+  const bool votes_only = !wanted_shards_[routes_.in[port.value].value];
+  if (told.lane_bytes == lane_bytes && told.overdue == overdue && told.votes_only == votes_only &&
+      told.pulling == is_pulling_) {
+    if (told.next == next) return true;
+    if (!urgent && !parent.is_waiting && !relay_.child(port).is_pulling() &&
+        next - told.next < kWindowEntries / 4 &&
         decided_bytes_ - parent.decided_bytes < unreported_limit()) {
       return false;
     }
   }
-  context_.links.send(port, told = {source_, next, lane_bytes, id_, overdue, votes_only});
+  context_.links.send(port,
+                      told = {source_, next, lane_bytes, id_, overdue, votes_only, is_pulling_});
   parent.decided_bytes = decided_bytes_;
   parent.is_waiting = false;
   return true;

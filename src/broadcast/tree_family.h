@@ -24,9 +24,15 @@ class TreeFamily {
   bool is_open(Port port) const { return parents_[port.value].open; }
   void set_open(Port port, bool open);
   void set_lane_bytes(size_t bytes);
-  // The trees whose shards this node needs for itself. It also takes those that a child wants.
-  void take_shards_of(TreeSet trees) { wanted_ = trees; }
+  // It asks the parents in the other trees for votes only.
+  void set_demand(TreeSet shards, bool is_pulling) {
+    wanted_shards_ = shards;
+    is_pulling_ = is_pulling;
+  }
   void link_down(Port port);
+  // Forgets the undecided copies of the parent on this port, from this index on, and has the nodes
+  // below do the same.
+  void retract(Port port, Index from);
 
   // These two return whether the tally has changed.
   bool receive(Port port, const Copy& copy);
@@ -35,8 +41,10 @@ class TreeFamily {
   EntryPtr majority_entry(const EntryPtr& held) {
     return tally_.majority_entry(context_.coder, held);
   }
-  // The entry at the start of the window has been decided, by whichever family.
-  Turnout decided(const Entry& entry);
+  void reconsider() { tally_.reconsider(); }
+  // The entry at the start of the window has been decided, by whichever family. Returns the trees
+  // whose vote or shard was false.
+  TreeSet decided(const Entry& entry);
   uint64_t decided_bytes() const { return decided_bytes_; }  // as one lane counts them
   // The stream goes on at `next`, past entries that will not be decided here.
   void pass_gap(Index next);
@@ -47,7 +55,8 @@ class TreeFamily {
   bool is_reported_open(Port port) const { return parents_[port.value].told.lane_bytes > 0; }
   Index reported_next(Port port) const { return parents_[port.value].told.next; }
 
-  bool send_round() { return relay_.send_round(tally_); }
+  bool has_next(Port port) const { return relay_.has_next(port, tally_); }
+  Sending send_next(Port port) { return relay_.send_next(port, tally_); }
 
  private:
   struct Parent {
@@ -59,7 +68,6 @@ class TreeFamily {
   };
 
   Tally::Verdict count(Tree tree, const Copy& copy, bool certified);
-  bool takes_votes_only(Port port) const;
   size_t unreported_limit() const;
 
   Context& context_;
@@ -70,7 +78,8 @@ class TreeFamily {
   Relay relay_;
   std::array<Parent, kMaxLinks> parents_;  // by port
   uint64_t decided_bytes_ = 0;
-  TreeSet wanted_ = TreeSet().set();
+  TreeSet wanted_shards_ = TreeSet().set();
+  bool is_pulling_ = false;
 };
 
 }  // namespace toruscast

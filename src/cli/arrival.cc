@@ -35,9 +35,8 @@ Result<Arrival> Arrival::plan(const PublishOptions& options) {
   return arrival;
 }
 
-client::Answer publish_by(Time deadline, const std::string& socket,
+client::Answer publish_by(Time deadline, client::Publisher& publisher,
                           const client::Message& message) {
-  client::Publisher publisher(socket);
   auto answer = std::async(std::launch::async, [&] { return publisher.publish(message); });
   if (answer.wait_until(deadline) == std::future_status::ready) return answer.get();
   publisher.shutdown();

@@ -9,7 +9,8 @@
 namespace toruscast::cli {
 
 // The outcome is unknown if the deadline comes first.
-client::Answer publish_by(Time deadline, const std::string& socket, const client::Message& message);
+client::Answer publish_by(Time deadline, client::Publisher& publisher,
+                          const client::Message& message);
 
 class Arrival {
  public:

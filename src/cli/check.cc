@@ -47,6 +47,12 @@ Judgement judge_node(const NodeStatus& node) {
   if (status.at("state") != "ready" && status.at("state") != "catching-up") {
     judgement.worsen(kCritical, state);
   }
+  if (const Json& log = status.at("log"); log.at("disk_hangs") == true) {
+    judgement.worsen(kCritical, "the disk has hung for " + roughly(log.at("disk_wait_ms")));
+  }
+  if (const std::string left = node.time_left(); !left.empty()) {
+    judgement.worsen(kWarning, left + "; " + state);
+  }
   for (const Json& link : status.at("links")) {
     const std::string name =
         fmt::format("link {} to {}", text(link, "port"), node.name(link, "neighbour"));
@@ -67,6 +73,10 @@ Judgement judge_node(const NodeStatus& node) {
   if (const std::string lost = node.lost_messages(); !lost.empty()) {
     judgement.worsen(kWarning, lost);
   }
+  if (const std::string missing = node.missing_state(); !missing.empty()) {
+    judgement.worsen(kWarning, missing);
+  }
+  if (status.at("log").at("limited_by_disk") == true) judgement.worsen(kWarning, kLimitedByDisk);
   return judgement;
 }
 

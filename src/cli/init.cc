@@ -52,6 +52,9 @@ Result<> init(const InitOptions& options) {
       "with every controller at its full rate, a log keeps at least {} of history. For more, lower "
       "max_bytes_per_s and max_entries_per_s, or raise retain_bytes",
       roughly(site->inventory().common.least_retention().count())));
+  for (const ControllerConfig& controller : site->inventory().common.controllers) {
+    if (const auto warning = rate_warning(controller)) warn(*warning);
+  }
   for (const std::string& warning : rack_warnings(site->inventory())) warn(warning);
   return {};
 }

@@ -53,14 +53,14 @@ Result<> log_dump(const LogDumpOptions& options) {
   Result<std::unique_ptr<Log>> log;
   std::vector<Cursor> cursors;
   bool damaged = false;
-  for (int scan = 0; scan == 0 || (scan < kMostScans && (*log)->needs_reopening()); ++scan) {
+  for (int scan = 0; scan == 0 || (scan < kMostScans && (*log)->damage_events() > 0); ++scan) {
     log = Log::inspect(**disk);
     if (!log) return fail("{}: {}", options.data, log.error());
     for (const std::string& finding : (*log)->findings()) warn(finding);
     damaged = (*log)->has_holes() || !(*log)->losses().empty();
     dump(**log, cursors, options.jsonl);
   }
-  if (damaged || (*log)->needs_reopening()) {
+  if (damaged || (*log)->damage_events() > 0) {
     return fail(
         "the log is damaged, and only its intact entries are listed; a running node fetches the "
         "others from its neighbours, if they still keep them");

@@ -61,6 +61,8 @@ void define_publish(CLI::App& app, Commands& commands) {
           ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
   auto* timeout = add_seconds(command, "--timeout", options.timeout_s,
                               "Then give up. By default never, or 30 s with --wait");
+  add_seconds(command, "--max-wait", options.max_wait_s,
+              "Be refused if the controller has not admitted it by then, instead of blocking");
   auto* expiry = add_seconds(command, "--expires-in", options.expires_in_s,
                              "After this, `apply` passes it over")
                      ->check(CLI::PositiveNumber.description(""));
@@ -197,7 +199,7 @@ void define_monitoring(CLI::App& app, Commands& commands) {
 
 void define_skip_gap(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
-      "skip-gap", "Give up the messages that a node's neighbours no longer keep");
+      "skip-gap", "Skip to the present, on a node that is behind its neighbours' retention");
   auto& options = commands.bind(command, skip_gap);
   add_socket(command, options.socket);
   command->add_flag("--json", options.json, "Answer in JSON");

@@ -35,8 +35,23 @@ constexpr Field kOfNode[] = {
     {"queueing_seconds", "/queueing_us", "The part of that round trip spent in queues.", 1e-6},
     {"delivered_bytes_total", "/payload_bytes_delivered", "Payload added to the log."},
     {"log_disk_bytes", "/log/disk_bytes", "Size of the log."},
+    {"log_limited_by_disk", "/log/limited_by_disk", "1 if the disk is too small for retain_bytes."},
+    {"disk_wait_seconds", "/log/disk_wait_ms", "How long a write has waited for the disk.", 0.001},
     {"log_has_holes", "/log/has_holes", "1 while damage to the log is not yet repaired."},
+    {"log_damaged_entries_total", "/log/damaged_entries",
+     "Entries that a read or the scrub found damaged."},
+    {"log_damaged_segments", "/log/damaged_segments", "Files of the log with known damage."},
+    {"log_scrubbed_bytes_total", "/log/scrubbed_bytes", "Bytes that the scrub has checked."},
+    {"log_scrub_passes_total", "/log/scrub_passes",
+     "Times that the scrub has checked the whole log."},
 };
+constexpr Field kOfBackPressure[] = {
+    {"held_back", "/held_back", "1 while this controller's publishers wait for distant nodes."},
+    {"held_back_seconds_total", "/held_back_ms", "How long they have waited.", 0.001},
+    {"back_pressure_window_bytes", "/window_bytes", "The lag that the followed nodes may have."},
+};
+// Labels must be few, so only the slowest of the nodes that hold a controller back are named.
+constexpr size_t kNamedSlowNodes = 8;
 constexpr Field kOfLink[] = {
     {"link_up", "/up", "1 if the link is up."},
     {"link_connects_total", "/connects", "Times that the link came up."},
@@ -56,6 +71,7 @@ constexpr Field kWorstOfSources[] = {
     {"lag_entries", "/lag_entries", "How far any source's trees are ahead."},
     {"undecided_entries", "/undecided", "The most open tallies of any source."},
     {"on_spares", "/on_spares", "1 if any source reaches this node by spare trees."},
+    {"forgot", "/forgot", "1 if this node has lost its promises to a neighbouring controller."},
     {"stuck_seconds", "/stuck_ms", "How long any source has been stuck, or 0.", 0.001},
 };
 
@@ -85,6 +101,18 @@ class Scrape {
     }
   }
 
+  void add_back_pressure(const Json& pressure) {
+    for (const Field& field : kOfBackPressure)
+      add(field.name, field.help, value_of(field, pressure));
+    add("back_pressure_left_out_nodes", "Nodes that are away or catching up, and not waited for.",
+        double(pressure.at("left_out").size()));
+    const Json& slow = pressure.at("held_back_by");
+    for (size_t rank = 0; rank < std::min(slow.size(), kNamedSlowNodes); ++rank) {
+      add("held_back_by_node", "The id of the node that is this far from being the slowest.",
+          slow[rank].get<double>(), {{"rank", std::to_string(rank)}});
+    }
+  }
+
   void add_status(const Json& status, bool per_source) {
     for (const char* state : {"ready", "catching-up", "recovering", "behind-retention", "forked"}) {
       add("state", "1 for the state that the node is in.", status.at("state") == state,
@@ -97,9 +125,18 @@ class Scrape {
       for (const Json& source : sources) worst = std::max(worst, value_of(field, source));
       add(field.name, field.help, worst);
     }
+    const Json left = status.value("retention_left_ms", Json());
+    add("retention_left_seconds", "The time until retention passes this node, if its lag grows.",
+        left.is_null() ? std::numeric_limits<double>::infinity() : left.get<double>() / 1000);
     add("alarms", "Sources with evidence of a compromised controller, or of too many liars.",
         std::count_if(sources.begin(), sources.end(),
                       [](const Json& source) { return source.at("alarm") != ""; }));
+    const Json& kept = status.at("kept");
+    add("state_missing", "Sources of whose current state this node lacks a part.",
+        std::count_if(kept.begin(), kept.end(), lacks_state));
+    if (const Json pressure = status.value("back_pressure", Json()); !pressure.is_null()) {
+      add_back_pressure(pressure);
+    }
     add_each(kOfLink, status.at("links"), "port");
     if (per_source) add_each(kOfSource, sources, "source");
   }

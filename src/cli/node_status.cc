@@ -28,6 +28,27 @@ std::string NodeStatus::lost_messages() const {
                      fmt::join(ranges, ", "));
 }
 
+std::string NodeStatus::missing_state() const {
+  std::vector<std::string> sources;
+  for (const Json& kept : json.at("kept")) {
+    if (lacks_state(kept)) sources.push_back("source " + text(kept, "source"));
+  }
+  if (sources.empty()) return {};
+  return fmt::format("this node lacks part of the state of {}, and is asking its neighbours",
+                     fmt::join(sources, ", "));
+}
+
+std::string NodeStatus::time_left() const {
+  const Json left = json.value("retention_left_ms", Json());
+  if (left.is_null() || json.at("state") == "behind-retention") return {};
+  return fmt::format("this node is falling behind, and retention will pass it in about {}",
+                     roughly(left));
+}
+
+bool lacks_state(const Json& kept) {
+  return kept.at("lacks_keys") == true || kept.at("lacking_values") > 0;
+}
+
 std::string text(const Json& object, const char* field) {
   const Json& value = object.at(field);
   return value.is_string() ? printable(value.get<std::string>()) : value.dump();

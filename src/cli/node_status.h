@@ -18,6 +18,10 @@ struct NodeStatus {
   std::string name(const Json& object, const char* field) const;
   // A sentence on the old messages that the log has lost for good. It is empty if there are none.
   std::string lost_messages() const;
+  // The same for the current state that it has yet to fetch.
+  std::string missing_state() const;
+  // The same for the time that a node which is falling behind has left.
+  std::string time_left() const;
 
   Json json;
   Shape shape;
@@ -25,6 +29,11 @@ struct NodeStatus {
   NodeId self;
 };
 
+constexpr const char* kLimitedByDisk =
+    "the disk has too little room for retain_bytes, so the log keeps less history";
+
+// Of an element of the status's `kept`.
+bool lacks_state(const Json& kept);
 // A field of any kind, safe for a terminal.
 std::string text(const Json& object, const char* field);
 // "850 ms", "12 s", "3 min", "5 h"

@@ -125,8 +125,13 @@ Result<> send_line(const std::string& line, client::Publisher& publisher) {
   return {};
 }
 
+std::optional<std::chrono::milliseconds> max_wait(const PublishOptions& options) {
+  if (!options.max_wait_s) return std::nullopt;
+  return std::chrono::ceil<std::chrono::milliseconds>(*options.max_wait_s * 1.0s);
+}
+
 Result<> publish_lines(const PublishOptions& options, Input& input) {
-  client::Publisher publisher(options.socket);
+  client::Publisher publisher(options.socket, max_wait(options));
   LinesUnderWay under_way;
   std::thread sender([&] {
     while (const auto line = input.line(kMaxLineBytes)) under_way.push(send_line(*line, publisher));
@@ -170,12 +175,12 @@ Result<> publish_one(const PublishOptions& options, Input& input) {
   if (!options.wait.empty()) {
     TRY(Arrival::plan(options).map([&](Arrival planned) { arrival = std::move(planned); }));
   }
-  const Answer answer =
-      message.data.size() > kMaxDataBytes
-          ? refusal(fmt::format("the message is too long; shorten it to at most {} bytes",
-                                kMaxDataBytes))
-          : publish_by(arrival ? arrival->deadline() : own_deadline(options), options.socket,
-                       message);
+  Answer answer = refusal(
+      fmt::format("the message is too long; shorten it to at most {} bytes", kMaxDataBytes));
+  if (message.data.size() <= kMaxDataBytes) {
+    client::Publisher publisher(options.socket, max_wait(options));
+    answer = publish_by(arrival ? arrival->deadline() : own_deadline(options), publisher, message);
+  }
   if (arrival && answer.outcome == Answer::kAcknowledged) return arrival->await(answer);
 
   if (options.json) print_line(to_json(answer));

@@ -26,6 +26,7 @@ void print_summary(const NodeStatus& node) {
              text(status, "cluster"), text(status, "shape"), text(status, "epoch"),
              status.at("controller") == true ? ", a controller" : "", text(status, "state"),
              reason.empty() ? "" : ": ", reason);
+  if (const std::string left = node.time_left(); !left.empty()) fmt::print("  {}\n", left);
   fmt::print("{} trees, majority {}, fault budget {} with {} left here{}\n", text(status, "trees"),
              text(status, "majority"), text(status, "fault_budget"), text(status, "budget_left"),
              meaning_of_budget(status));
@@ -35,9 +36,32 @@ void print_summary(const NodeStatus& node) {
              mebibytes(status, "tally_bytes"));
   fmt::print("  keeps at least {} of history, whatever the controllers send\n",
              roughly(log.at("least_retention_ms")));
+  if (log.at("limited_by_disk") == true) fmt::print("  but {}\n", kLimitedByDisk);
+  if (const std::string missing = node.missing_state(); !missing.empty())
+    fmt::print("  {}\n", missing);
+  fmt::print("  scrub: {} read, {} passes complete; {} damaged entries found, {} damaged files\n",
+             mebibytes(log, "scrubbed_bytes"), text(log, "scrub_passes"),
+             text(log, "damaged_entries"), text(log, "damaged_segments"));
   if (const std::string lost = node.lost_messages(); !lost.empty()) fmt::print("  {}\n", lost);
   for (const Json& finding : log.at("findings")) {
-    fmt::print("  at start: {}\n", printable(finding.get<std::string>()));
+    fmt::print("  found: {}\n", printable(finding.get<std::string>()));
+  }
+}
+
+void print_back_pressure(const NodeStatus& node) {
+  const Json pressure = node.json.value("back_pressure", Json());
+  if (pressure.is_null()) return;
+  const auto nodes = [&](const char* field) {
+    std::vector<NodeId> ids;
+    for (const Json& id : pressure.at(field)) ids.emplace_back(id.get<uint32_t>());
+    std::ranges::sort(ids);
+    return node.hosts.fold(ids);
+  };
+  if (pressure.at("held_back") == false) return;
+  fmt::print("publishers are HELD BACK, to the pace of {}; for {} since the start\n",
+             nodes("held_back_by"), roughly(pressure.at("held_back_ms")));
+  if (!pressure.at("left_out").empty()) {
+    fmt::print("  not waiting for {}, which are away or catching up\n", nodes("left_out"));
   }
 }
 
@@ -98,6 +122,11 @@ void print_sources(const NodeStatus& node) {
     if (source.at("on_spares") == true) {
       fmt::print("  on spare trees: too many of its own paths to this node are cut or slow\n");
     }
+    if (source.at("forgot") == true) {
+      fmt::print(
+          "  forgot: this node lost its promises to that controller with its disk, and counts as a "
+          "fault until the controller has sent it a fresh entry\n");
+    }
     if (source.at("alarm") != "") fmt::print("  ALARM: {}\n", text(source, "alarm"));
     const Json& undecided = source.at("waiting_for");
     if (undecided.is_null() || undecided.at("age_ms") < kWorthTellingMs) continue;
@@ -119,6 +148,7 @@ Result<> status(const StatusOptions& options) {
   }
   const NodeStatus node(options.socket);
   print_summary(node);
+  print_back_pressure(node);
   print_links(node);
   print_sources(node);
   return {};

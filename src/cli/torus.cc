@@ -97,6 +97,7 @@ Json to_json(const Findings& findings) {
           {"suspects", suspects},
           {"beyond_budget", findings.blame.beyond_budget},
           {"alarms", ids(findings.alarms)},
+          {"lacking_state", ids(findings.lacking_state)},
           {"cables_down", cables}};
 }
 

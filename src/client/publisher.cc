@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <mutex>
 
 #include "base/limits.h"
@@ -29,7 +30,13 @@ struct Publisher::Parts {
   std::mutex reading;
 };
 
-Publisher::Publisher(const std::string& socket) : parts_(new Parts{Connection(socket)}) {}
+Publisher::Publisher(const std::string& socket, std::optional<std::chrono::milliseconds> max_wait)
+    : parts_(new Parts{Connection(socket)}) {
+  if (!max_wait) return;
+  const request::LimitWait limit{uint32_t(std::clamp<int64_t>(max_wait->count(), 0, UINT32_MAX))};
+  expect<reply::Done>(parts_->connection, parts_->connection.ask(limit, 30s));
+}
+
 Publisher::~Publisher() = default;
 
 Answer Publisher::publish(const Message& message) {

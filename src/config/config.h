@@ -29,6 +29,7 @@ struct ControllerConfig {
   std::vector<Key> keys;
   std::optional<Seq> resume_after;  // its last seq before the renumbering
   std::vector<RetiredTopic> retired_topics;
+  uint32_t weight = 1;
   SourceRate rate;
 };
 
@@ -67,7 +68,7 @@ struct Config {
 
   uint64_t memory_bytes = 64 * MiB;
   size_t max_state_keys = kDefaultStateKeys;  // of each controller
-  uint64_t full_parity_bytes_per_s = kDefaultFullParityBytesPerS;
+  bool prefer_pull = false;
   LogLimits log;
   bool skip_gaps = false;
   // Under load, the time between two turns. By default a node finds its own.
@@ -80,6 +81,10 @@ struct Config {
   // How much history the log keeps even if every controller always sends at its full rate.
   std::chrono::milliseconds least_retention() const;
 };
+
+// A sentence for the operator, if the controller's limit on entries is too low for its limit on
+// bytes ever to be reached.
+std::optional<std::string> rate_warning(const ControllerConfig& controller);
 
 // Touches no file, and is safe for any bytes at all.
 Result<Config> parse_config(std::string_view toml, const std::filesystem::path& folder);

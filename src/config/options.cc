@@ -31,6 +31,7 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
   controller.resume_after = config.resume_after.value_or(Seq());
   controller.retired_topics = config.retired_topics;
   controller.rate = config.rate;
+  controller.weight = config.weight;
   for (const auto& [public_key, last_seq, starts_after] : config.keys) {
     const auto verifier = parse_verifier(public_key);
     if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());
@@ -129,12 +130,6 @@ Result<std::shared_ptr<const Signer>> load_signer(const std::filesystem::path& f
 
 }  // namespace
 
-void renew(Settings& settings) {
-  settings.first_incarnation =
-      Incarnation(std::chrono::system_clock::now().time_since_epoch() / 1ms);
-  settings.nonce = random_number();
-}
-
 Result<Settings> make_settings(const Config& config) {
   Settings settings{
       .shape = config.shape,
@@ -143,10 +138,13 @@ Result<Settings> make_settings(const Config& config) {
       .fault_budget = config.fault_budget.value_or(config.shape.max_fault_budget()),
       .tally_bytes = config.memory_bytes - std::min(config.memory_bytes, kFixedMemoryBytes),
       .replay_bytes = std::max(Settings().replay_bytes, 2 * config.log.retain_bytes),
-      .full_parity_bytes_per_s = config.full_parity_bytes_per_s,
+      .retain_bytes = config.log.retain_bytes,
+      .prefer_pull = config.prefer_pull,
       .skip_gaps = config.skip_gaps,
   };
-  renew(settings);
+  settings.first_incarnation =
+      Incarnation(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  settings.nonce = random_number();
   const Result<NodeKeyBytes> secret =
       read_secret_key(config.node_key_file).and_then(parse_node_key);
   if (!secret) return fail("{}: {}", config.node_key_file.string(), secret.error());

@@ -8,8 +8,6 @@ namespace toruscast {
 
 // They have passed check_settings(). They are good for one start.
 Result<Settings> make_settings(const Config& config);
-// Makes them good for another, with a new nonce.
-void renew(Settings& settings);
 
 Result<MeshOptions> make_mesh_options(const Config& config);
 

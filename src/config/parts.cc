@@ -18,6 +18,7 @@ void read_log(Section log, LogLimits& limits) {
     limits.retain_age = std::chrono::seconds(log.number("retain_age_s", 0, kMaxRetainSeconds));
   }
   if (log.has("spare_bytes")) limits.spare_bytes = log.number("spare_bytes");
+  if (log.has("scrub_bytes_per_s")) limits.scrub_bytes_per_s = log.number("scrub_bytes_per_s");
 }
 
 std::optional<Seq> read_seq(Section& section, std::string_view name) {
@@ -49,9 +50,7 @@ void read_cluster(Section& top, Config& config) {
 
 void read_tuning(Section& top, Config& config) {
   if (top.has("memory_bytes")) config.memory_bytes = top.number("memory_bytes", kMinMemoryBytes);
-  if (top.has("full_parity_bytes_per_s")) {
-    config.full_parity_bytes_per_s = top.number("full_parity_bytes_per_s");
-  }
+  if (top.has("prefer_pull")) config.prefer_pull = top.flag("prefer_pull");
   if (top.has("pace_us")) {
     config.pace = std::chrono::microseconds(top.number("pace_us", 0, 100'000));
   }
@@ -86,6 +85,10 @@ static void read_rate(Section& section, SourceRate& rate) {
     rate.entries_per_s =
         section.number("max_entries_per_s", SourceRate::kMinEntriesPerS, SourceRate::kUnlimited);
   }
+  if (section.has("guaranteed_bytes_per_s")) {
+    rate.guaranteed_bytes_per_s =
+        section.number("guaranteed_bytes_per_s", 1, SourceRate::kUnlimited);
+  }
 }
 
 void read_stream(Section& section, ControllerConfig& controller) {
@@ -93,6 +96,7 @@ void read_stream(Section& section, ControllerConfig& controller) {
                                                    : controller.node.value);
   controller.resume_after = read_seq(section, "resume_after");
   read_rate(section, controller.rate);
+  if (section.has("weight")) controller.weight = section.number("weight", 1, kMostWeight);
   const bool has_retired = section.has("retired_topics");
   if (section.has("topics") || !has_retired) controller.topics = section.texts("topics");
   for (const std::string& topic : controller.topics) {

@@ -62,7 +62,7 @@ void write_node(std::string& out, const Config& config) {
   line(out, "socket_mode = 0o{:o}", config.socket_mode);
   line(out, "memory_bytes = {}", config.memory_bytes);
   line(out, "max_state_keys = {}", config.max_state_keys);
-  line(out, "full_parity_bytes_per_s = {}", config.full_parity_bytes_per_s);
+  if (config.prefer_pull) line(out, "prefer_pull = true");
   if (config.pace) line(out, "pace_us = {}", config.pace->count());
   line(out, "skip_gaps = {}", config.skip_gaps);
 }
@@ -73,6 +73,7 @@ void write_log(std::string& out, const LogLimits& log) {
   line(out, "retain_bytes = {}", log.retain_bytes);
   line(out, "retain_age_s = {}", log.retain_age.count());
   line(out, "spare_bytes = {}", log.spare_bytes);
+  line(out, "scrub_bytes_per_s = {}", log.scrub_bytes_per_s);
 }
 
 void write_grant(std::string& out, const Grant& grant) {
@@ -97,6 +98,8 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   }
   line(out, "max_bytes_per_s = {}", controller.rate.bytes_per_s);
   line(out, "max_entries_per_s = {}", controller.rate.entries_per_s);
+  line(out, "guaranteed_bytes_per_s = {}", controller.rate.guaranteed_bytes_per_s);
+  line(out, "weight = {}", controller.weight);
   line(out, "keys = {}", toml_list(controller.keys));
 }
 

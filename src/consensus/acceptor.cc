@@ -23,8 +23,8 @@ Acceptor::Acceptor(Context& context, Stream& stream, Port port)
       port_(port),
       log_(context, stream),
       termination_(context, stream, log_),
-      requests_(kRequestBurst, kRequestsPerS, context.now),
-      queries_(kMaxLinks * kQueryBurst, kMaxLinks * kQueriesPerS, context.now) {}
+      requests_(RateLimit::per_second(kRequestsPerS, kRequestBurst)),
+      queries_(RateLimit::per_second(kMaxLinks * kQueriesPerS, kMaxLinks * kQueryBurst)) {}
 
 void Acceptor::link_down() {
   candidate_ = {};
@@ -35,16 +35,21 @@ void Acceptor::link_down() {
 // further than kMaxProposedEntries past its log, however often the controller connects anew.
 void Acceptor::receive(const Accept& accept) {
   if (!leader_) return;
-  EntryPtr entry = Entry::decode_copy(accept.entry);
-  if (!entry || entry->source() != source_ || entry->index() <= leader_->last_proposed ||
+  EntryPtr entry = leader_->sent_garbage ? nullptr : Entry::decode_copy(accept.entry);
+  const bool is_malformed = !entry || entry->counted_size() > kMaxEntryBytes;
+  const bool is_unwanted =
+      is_malformed || entry->source() != source_ || entry->index() <= leader_->last_proposed ||
       entry->index() > std::max(leader_->last_proposed + 1, stream_.next()) ||
       entry->header().incarnation > leader_->lead.incarnation ||
       stream_.controller().is_void(*entry) || leader_->proposals.size() >= kMaxProposedEntries ||
-      leader_->proposal_bytes + entry->bytes().size() > kMaxProposedBytes ||
-      !entry->body_matches()) {
+      leader_->proposal_bytes + entry->bytes().size() > kMaxProposedBytes;
+  // Finding these two flaws takes a pass over the whole entry, so a connection gets only one.
+  leader_->sent_garbage = is_malformed || (!is_unwanted && !entry->body_matches());
+  if (is_unwanted || leader_->sent_garbage) {
     ++context_.port_status[port_.value].bad_frames;
     return;
   }
+  termination_.note_proposal();
   leader_->last_proposed = entry->index();
   leader_->proposal_bytes += entry->bytes().size();
   leader_->proposals.push_back(std::move(entry));
@@ -70,13 +75,14 @@ void Acceptor::receive(const Release& release) {
   if (!leader_ || leader_->lock != entry) return;
   const StagedEntry* locked = log_.find_staged(entry.index);
   if (locked && release.promised > locked->entry->header().incarnation &&
-      count(log_.attestor().valid({entry, release.promised}, release.proofs)) >=
-          context_.settings.release_quorum()) {
+      log_.attestor().is_release(
+          log_.attestor().valid({entry, release.promised}, release.proofs))) {
     leader_->released.push_back(*std::exchange(leader_->lock, {}));
   }
 }
 
 Time Acceptor::step() {
+  track_amnesia();
   leader_ ? follow_leader() : serve_candidate();
   send_fetched();
   const bool voted = cast_votes();
@@ -106,13 +112,6 @@ void Acceptor::follow_leader() {
   while (leader_->staged < proposals.size() && try_to_stage(proposals[leader_->staged]))
     ++leader_->staged;
 
-  // Once it holds all that the controller had sent, nothing that it forgot matters any more.
-  if (AcceptorState state = store_.acceptor_state(source_);
-      state.forgot && stream_.next() > leader_->lead.head) {
-    state.forgot = false;
-    store_.set_acceptor_state(source_, state);
-  }
-
   send_accepted();
   send_progress();
   answer_queries();
@@ -140,7 +139,8 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
     stream_.charge(*entry);
     log_.stage({entry, vouched});
   }
-  if (vouched) leader_->unsynced.push_back({store_.written(), entry->id()});
+  if (vouched)
+    leader_->unsynced.push_back({store_.written(), entry->id(), log_.forgot(entry->index())});
   // A controller that reads no answers must not fill the memory. The oldest are long decided.
   if (leader_->unsynced.size() > kMaxProposedEntries) leader_->unsynced.pop_front();
   return true;
@@ -176,20 +176,20 @@ bool Acceptor::is_locked_against(const Entry& entry) {
 // The trees may decide an entry before this node has staged it, and the others may still need its
 // word.
 void Acceptor::send_accepted() {
-  const auto say = [this](const EntryId& entry) {
+  const auto say = [this](const EntryId& entry, bool forgot) {
     if (entry.index <= leader_->answered) return;
     leader_->answered = entry.index;
     if (entry.index > log_.committed().index) context_.urgency.to_write.set(port_.value);
-    context_.links.send(port_,
-                        Accepted{entry.index, entry.digest, log_.attestor().attest({entry})});
+    context_.links.send(
+        port_, Accepted{entry.index, entry.digest, log_.attestor().attest({entry}, forgot)});
   };
   auto& unsynced = leader_->unsynced;
   for (; !unsynced.empty() && unsynced.front().lsn <= store_.durable(); unsynced.pop_front()) {
     if (!context_.can_send(port_)) return;
-    say(unsynced.front().entry);
+    say(unsynced.front().entry, unsynced.front().forgot);
   }
   const EntryPtr newest = store_.newest(source_);
-  if (newest && context_.can_send(port_)) say(newest->id());
+  if (newest && context_.can_send(port_)) say(newest->id(), /*forgot=*/false);
 }
 
 void Acceptor::send_progress() {
@@ -200,7 +200,8 @@ void Acceptor::send_progress() {
       .digest = committed.digest,
       .decided = stream_.next() - 1,
       .delivered = store_.durable_next(source_) - 1,
-      .diverged = proposal && stream_.previous() && !proposal->follows(stream_.previous().get())};
+      .diverged = proposal && stream_.previous() && !proposal->follows(stream_.previous().get()),
+      .rejoin_nonce = store_.acceptor_state(source_).forgot ? context_.settings.nonce : 0};
 
   if (std::optional<Progress>& told = leader_->told) {
     const bool urgent = progress.committed != told->committed ||
@@ -221,13 +222,17 @@ void Acceptor::send_progress() {
 void Acceptor::answer_queries() {
   auto& queries = leader_->queries;
   for (; !queries.empty() && leader_->promised_at <= store_.durable(); queries.pop_front()) {
-    if (!context_.can_send(port_) || !context_.can_afford(queries_)) return;
-    queries_.spend(1);
     const EntryId& entry = queries.front();
+    if (!context_.can_send(port_) || !context_.can_afford(queries_) ||
+        !context_.may_read_for(port_, source_, entry.index)) {
+      return;
+    }
+    queries_.spend(1, context_.now);
+    context_.reads[port_.value].spend(kMaxEntryBytes);  // stance() may read the entry
     if (log_.stance(entry) != AcceptorLog::Stance::kDisowned) continue;
     const Incarnation promised = leader_->lead.incarnation;
-    context_.links.send(port_, Disowned{promised, entry.index, entry.digest,
-                                        log_.attestor().attest({entry, promised})});
+    context_.links.send(
+        port_, Disowned{promised, entry.index, entry.digest, log_.attest({entry, promised})});
   }
 }
 

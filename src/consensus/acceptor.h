@@ -42,6 +42,7 @@ class Acceptor {
   struct Unsynced {
     Lsn lsn;
     EntryId entry;
+    bool forgot;  // as of the staging: the trees may decide a rival before the answer is sent
   };
 
   // A controller that recovers. It lasts as long as the link.
@@ -64,6 +65,7 @@ class Acceptor {
     size_t staged = 0;  // how many of them have been dealt with
     Index last_proposed;
     bool lacks_signature = false;  // on a proposal, so nothing more is staged
+    bool sent_garbage = false;     // in place of a proposal, so no more of them are parsed
 
     std::deque<Unsynced> unsynced;  // vouched for, and not yet answered
     Index answered;                 // the highest that it has said Accepted of
@@ -85,9 +87,13 @@ class Acceptor {
   bool take_request();
   void note(const Bid& bid);
   void promise(const Prepare& prepare);
+  void record_promise(Incarnation incarnation, uint64_t nonce);
   void send_noted();
   void send_promise();
   void send_fetched();  // also for a leader
+  // Clears AcceptorState::forgot once nothing that was lost with the disk can matter any more.
+  void track_amnesia();
+  bool is_past_what_it_forgot(Index rejoined_at) const;
 
   // For a leader.
   void follow_leader();
@@ -106,8 +112,8 @@ class Acceptor {
 
   AcceptorLog log_;
   Termination termination_;
-  TokenBucket requests_;
-  TokenBucket queries_;
+  RateLimit requests_;
+  RateLimit queries_;
   VerifiedSeal verified_;
   Candidate candidate_;
   std::optional<Leader> leader_;

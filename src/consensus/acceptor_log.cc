@@ -17,13 +17,6 @@ EntryPtr AcceptorLog::tip() const {
   return store_.newest(source_);
 }
 
-const StagedEntry* AcceptorLog::find_staged(Index index) const {
-  const auto& staged = store_.staged(source_);
-  if (staged.empty()) return nullptr;
-  const uint64_t place = index - staged.front().entry->index();
-  return place < staged.size() ? &staged[place] : nullptr;
-}
-
 bool AcceptorLog::is_staged(const EntryId& entry) const {
   const StagedEntry* staged = find_staged(entry.index);
   return staged && staged->entry->digest() == entry.digest;

@@ -24,10 +24,18 @@ class AcceptorLog {
   AcceptorLog(Context& context, Stream& stream);
 
   const Attestor& attestor() const { return attestor_; }
+  // Whether its word on this index counts only half. What it has decided is true in any case.
+  bool forgot(Index index) const {
+    return index >= stream_.next() && store_.acceptor_state(source_).forgot;
+  }
+  // Its proof of a statement that is true now.
+  Bytes attest(const Statement& statement) const {
+    return attestor_.attest(statement, forgot(statement.entry.index));
+  }
 
   // The last entry of the chain, leaving out what a revocation has made void.
   EntryPtr tip() const;
-  const StagedEntry* find_staged(Index index) const;
+  const StagedEntry* find_staged(Index index) const { return store_.find_staged(source_, index); }
   // Staged or decided. It may wait for the disk.
   EntryPtr read(Index index);
   Stance stance(const EntryId& entry);

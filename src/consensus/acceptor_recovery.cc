@@ -27,9 +27,8 @@ void Acceptor::receive(const Lead& lead) {
         "for it, which is one fault. It may be running twice: stop one, and restart the other",
         lead.incarnation, promised()));
   }
-  if (const AcceptorState state = store_.acceptor_state(source_);
-      lead.incarnation > state.promised) {
-    store_.set_acceptor_state(source_, {lead.incarnation, 0, state.forgot, state.bid});
+  if (lead.incarnation > store_.acceptor_state(source_).promised) {
+    record_promise(lead.incarnation, /*nonce=*/0);
   }
   leader_ = Leader{lead, store_.written()};
   candidate_ = {};
@@ -68,7 +67,7 @@ void Acceptor::serve_candidate() {
 bool Acceptor::take_request() {
   auto& [bid, prepare, noted, answer, fetch, refused_lead] = candidate_;
   if (!(bid || prepare) || noted || answer || !context_.can_afford(requests_)) return false;
-  requests_.spend(1);
+  requests_.spend(1, context_.now);
   prepare ? promise(*std::exchange(prepare, {})) : note(*std::exchange(bid, {}));
   return true;
 }
@@ -87,11 +86,44 @@ void Acceptor::promise(const Prepare& prepare) {
   const AcceptorState state = store_.acceptor_state(source_);
   const bool repeated = prepare.incarnation == state.promised && prepare.nonce == state.nonce;
   const bool fresh = prepare.incarnation > promised() && prepare.incarnation >= state.bid;
-  if (fresh) {
-    store_.set_acceptor_state(source_,
-                              {prepare.incarnation, prepare.nonce, state.forgot, state.bid});
-  }
+  if (fresh) record_promise(prepare.incarnation, prepare.nonce);
   candidate_.answer = {store_.written(), prepare.nonce, fresh || repeated};
+}
+
+void Acceptor::record_promise(Incarnation incarnation, uint64_t nonce) {
+  AcceptorState state = store_.acceptor_state(source_);
+  state.promised = incarnation;
+  state.nonce = nonce;
+  store_.set_acceptor_state(source_, state);
+}
+
+void Acceptor::track_amnesia() {
+  AcceptorState state = store_.acceptor_state(source_);
+  if (!state.forgot) return;
+  if (state.rejoined_at == Index() && stream_.is_caught_up()) {
+    // A revocation that this node already knows of may be older than the loss of its disk. So the
+    // mark goes past the first entry after that fence, and only a later revocation counts.
+    const Controller& controller = stream_.controller();
+    state.rejoined_at = controller.generation() > Generation()
+                            ? std::max(stream_.next(), controller.fence() + 2)
+                            : stream_.next();
+    store_.set_acceptor_state(source_, state);
+  }
+  if (!is_past_what_it_forgot(state.rejoined_at)) return;
+  state.forgot = false;
+  state.rejoined_at = {};
+  store_.set_acceptor_state(source_, state);
+}
+
+// Whether nothing that it may have said with the lost disk can still matter. Deciding an entry with
+// the nonce of this run proves that. A compromised controller may never send one, but its
+// revocation makes all earlier statements void. No count of entries would do, since a controller
+// can collect statements about entries that lie any distance ahead.
+bool Acceptor::is_past_what_it_forgot(Index rejoined_at) const {
+  const Controller& controller = stream_.controller();
+  return stream_.has_decided_own_nonce() ||
+         (rejoined_at != Index() && controller.generation() > Generation() &&
+          rejoined_at <= controller.fence() + 1);
 }
 
 void Acceptor::send_noted() {
@@ -114,10 +146,10 @@ void Acceptor::send_promise() {
 
 void Acceptor::send_fetched() {
   std::optional<Fetch>& fetch = candidate_.fetch;
-  while (fetch && context_.can_send(port_) && context_.can_afford(context_.replay[port_.value])) {
-    const EntryPtr entry = log_.read(fetch->last);
+  while (fetch && context_.links.has_room_for_repair(port_) &&
+         context_.may_read_for(port_, source_, fetch->last)) {
+    const EntryPtr entry = context_.charge_read(port_, log_.read(fetch->last));
     if (!entry) return fetch.reset();
-    context_.replay[port_.value].spend(entry->bytes().size() + kCostPerEntryBytes);
     context_.links.send(port_, Fetched{entry->bytes()});
     if (fetch->last == fetch->first) return fetch.reset();
     fetch->last = fetch->last - 1;

@@ -24,15 +24,17 @@ class Attestor {
 
   // The controller's port to this acceptor.
   Port self() const { return self_; }
-  Bytes attest(const Statement& statement) const;
-  // Those of the proofs that hold, up to a majority.
+  // An acceptor that `forgot` may have said the opposite before it lost its disk. Its proof admits
+  // that, and counts half. So it takes four such acceptors to do what two liars can.
+  Bytes attest(const Statement& statement, bool forgot = false) const;
+  // Those of the proofs that hold, until they are a certificate.
   OwnedProofs valid(const Statement& statement, const Proofs& proofs) const;
-  bool is_certificate(const OwnedProofs& valid) const {
-    return count(valid) >= settings_.shape.majority();
-  }
+  // A majority, or else all the acceptors, however many of them forgot.
+  bool is_certificate(const OwnedProofs& valid) const;
+  bool is_release(const OwnedProofs& valid) const;
 
  private:
-  Bytes encode(const Statement& statement, Port author) const;
+  Bytes encode(const Statement& statement, Port author, bool forgot) const;
 
   const Settings& settings_;
   const Controller& controller_;

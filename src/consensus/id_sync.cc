@@ -37,8 +37,8 @@ void IdSync::step() {
       context_.links.send(port, IdsWanted{source_, missing->number, missing->digest});
       peer.asked_for = missing;
     }
-    if (peer.wants && context_.can_send(port) && history_.holds(*peer.wants) &&
-        context_.can_afford(context_.replay[port.value])) {
+    if (peer.wants && history_.holds(*peer.wants) && context_.links.has_room_for_repair(port) &&
+        context_.has_budget(port)) {
       answer(port, std::exchange(peer.wants, {})->number);
     }
   }
@@ -51,7 +51,7 @@ void IdSync::answer(Port port, uint64_t last) {
     const IdRecord record = history_.record(number);
     id_record_fields(out, record);
   }
-  context_.replay[port.value].spend(records.size() + kCostPerEntryBytes);
+  context_.reads[port.value].spend(records.size());
   context_.links.send(port, IdsSent{source_, last, records});
 }
 

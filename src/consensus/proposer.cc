@@ -3,6 +3,12 @@
 #include <fmt/ranges.h>
 
 namespace toruscast {
+namespace {
+
+// A pulled entry waits at each hop until all of it has come, so small ones cross the torus sooner.
+constexpr size_t kPulledBatchBytes = 16 * KiB;
+
+}  // namespace
 
 Proposer::Proposer(Context& context, Stream& stream, Time now)
     : context_(context),
@@ -31,13 +37,18 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   const auto first_try = ids_.find(message, seq);
   if (!first_try) return tl::unexpected(first_try.error());
   if (*first_try) return **first_try;
+  if (admission_ && !admission_->may_admit()) {
+    batch_.header.backlogged = true;
+    return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
+  }
   // Room is judged before compression, so that a message that has to wait is compressed only once.
-  const size_t size = encoded_size(uncompressed(message));
+  const size_t size = std::max(encoded_size(uncompressed(message)), kLeastMessageBytes);
   if (context_.store.congested(source()) || !has_room_for(size)) {
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
   }
 
-  if (batch_uncompressed_size_ + size > Entry::kMaxBodyBytes) {
+  if (batch_counted_size_ + size > Entry::kMaxBodyBytes ||
+      (stream_.is_pulled() && batch_counted_size_ > kPulledBatchBytes)) {
     if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
     close_batch();
   }
@@ -46,13 +57,14 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     return tl::unexpected(std::move(*refusal));
   }
   ++batch_.header.count;
-  batch_uncompressed_size_ += size;
+  batch_counted_size_ += size;
   batch_.body.reserve(kMaxEntryBytes);  // so that it is never moved
   append_stored(batch_.body, stored);
   if (!message.publish_id.empty()) {
     ids_after_batch_.extend(seq, hash_publish_id(message.topic, message.publish_id));
   }
   ids_.remember(message, seq);
+  if (admission_) admission_->note_admitted(seq, size);
   return seq;
 }
 
@@ -81,7 +93,7 @@ void Proposer::close_batch() {
   const size_t message_bytes = batch_.body.size();
   if (stamper_) append_stamp(batch_.body, stamper_->stamp());
   const size_t stamp_bytes = batch_.body.size() - message_bytes;
-  stream_.charge(std::exchange(batch_uncompressed_size_, 0) + stamp_bytes, 1);
+  stream_.charge(std::exchange(batch_counted_size_, 0) + stamp_bytes, 1);
   unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
 
   const Header& closed = drafts_.emplace_back(std::move(batch_)).header;
@@ -92,14 +104,17 @@ void Proposer::close_batch() {
              .ids = ids_after_batch_}};
 }
 
+bool Proposer::can_close_batch() {
+  return (batch_.header.count > 0 || batch_.header.rejoin_nonce != 0) && stream_.within_rate();
+}
+
 bool Proposer::can_begin_seal() {
-  return sealing_entries_ == 0 &&
-         (!drafts_.empty() || (batch_.header.count > 0 && stream_.within_rate()));
+  return sealing_entries_ == 0 && (!drafts_.empty() || can_close_batch());
 }
 
 std::unique_ptr<SealJob> Proposer::begin_seal() {
   if (!can_begin_seal()) return nullptr;
-  if (batch_.header.count > 0 && stream_.within_rate()) close_batch();
+  if (can_close_batch()) close_batch();
   std::vector<Draft> stretch;
   for (; !drafts_.empty() && stretch.size() < kMaxStretchEntries; drafts_.pop_front()) {
     stretch.push_back(std::move(drafts_.front()));
@@ -132,6 +147,9 @@ Time Proposer::step(Time now) {
   }
   commit();
   if (resume_stamper()) close_batch();
+  if (Header& open = batch_.header; open.rejoin_nonce == 0) {
+    open.rejoin_nonce = replicator_->take_rejoin_nonce(open.index);
+  }
   replicator_->step();
   return can_begin_seal() ? now : Time::max();
 }
@@ -194,9 +212,9 @@ std::optional<std::string> Proposer::obstacle() const {
     return fmt::format(
         "too few neighbours can show that the entries on which nodes {} are locked were never "
         "committed. Bring up the others. If all are up, one of these has lied to an earlier start "
-        "or "
-        "was restored from a backup: leave this controller running, and empty that node's data "
-        "folder",
+        "or was restored from a backup: leave this controller running, and seed that node with a "
+        "copy of the data folder of a node that is not beside this controller. If you suspect "
+        "this controller, revoke it instead",
         fmt::join(locked, ", "));
   }
   if (stream_.next() <= closing_) {

@@ -1,6 +1,7 @@
 // A controller's own end of its stream.
 #pragma once
 
+#include "consensus/admission_control.h"
 #include "consensus/dedup_cache.h"
 #include "consensus/recovery.h"
 #include "consensus/replicator.h"
@@ -29,6 +30,7 @@ class Proposer {
   // Begins a new chain of publish ids. Returns false unless missing ids are all that it waits for.
   bool forget_ids();
   void set_stamper(Stamper& stamper) { stamper_ = &stamper; }
+  void set_admission_control(AdmissionControl& control) { admission_ = &control; }
 
   // Null if there is nothing to seal, or if the last job has not come back.
   std::unique_ptr<SealJob> begin_seal();
@@ -48,6 +50,7 @@ class Proposer {
   void lead(Recovery::Outcome outcome);
   bool resume_stamper();
   bool has_room_for(size_t bytes) const;
+  bool can_close_batch();
   bool can_begin_seal();
   void forget_ids_from_next_entry();
   void close_batch();
@@ -57,7 +60,7 @@ class Proposer {
   Context& context_;
   Stream& stream_;
   Draft batch_;  // open for messages; its header lacks `previous` and `body`
-  size_t batch_uncompressed_size_ = 0;
+  size_t batch_counted_size_ = 0;
   IdChain ids_after_batch_;
   std::deque<Draft> drafts_;
   size_t sealing_entries_ = 0;  // in the SealJob that is out
@@ -71,6 +74,7 @@ class Proposer {
   Lsn recovered_at_;  // all that it had said before this start is in its log
   DedupCache ids_;
   Stamper* stamper_ = nullptr;
+  AdmissionControl* admission_ = nullptr;
 };
 
 }  // namespace toruscast

@@ -75,7 +75,10 @@ void Recovery::receive(Port port, const Promise& promise) {
     }
     // Before the fence it may be the attacker's rival. A chain through the fence brings the true
     // one.
-    if (tip->index() >= stream_.controller().fence()) neighbour.chain = {std::move(tip)};
+    if (tip->index() >= stream_.controller().fence()) {
+      neighbour.tip_rank = rank(tip);
+      neighbour.chain = {std::move(tip)};
+    }
   }
   neighbour.granted = promise.granted;
   neighbour.forgot = promise.forgot;
@@ -130,7 +133,7 @@ bool Recovery::borrow_entry(Neighbour& neighbour) {
 // a quorum stay, or a liar could undo them during the wait for the rest.
 bool Recovery::make_room(Neighbour& neighbour, size_t bytes) {
   if (fetched_bytes_ + bytes > kMaxTailBytes && &neighbour == &neighbours_[turn_] &&
-      !is_quorum([&](const Neighbour& n) { return n.granted && is_accounted_for(n); })) {
+      !is_quorum([&](const Neighbour& n) { return answer_counts(n); })) {
     for (Neighbour& other : neighbours_) {
       if (&other == &neighbour || other.chain.size() <= 1) continue;
       other.chain = {other.chain.back()};
@@ -183,11 +186,8 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   pass_turn(now);
   for (Port port : context_.ports) ask(port, now);
 
-  const auto counts = [&](const Neighbour& n) { return n.granted && is_accounted_for(n); };
-  const Index newest = rank(context_.store.newest(stream_.source())).second;
-  const bool own_log_is_whole =
-      stream_.next() == newest + 1 && is_anchored() && !stream_.is_past_fence();
-  if (!own_log_is_whole || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
+  const auto counts = [&](const Neighbour& n) { return answer_counts(n); };
+  if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
     return std::nullopt;
   if (!quorum_since_) quorum_since_ = now;
   if (!std::ranges::all_of(neighbours_, counts) && !waited(*quorum_since_, kWaitForAll, now)) {
@@ -260,7 +260,11 @@ void Recovery::prune(Neighbour& neighbour) const {
 bool Recovery::is_anchored() const { return stream_.previous() || stream_.next() == Index{1}; }
 
 // New neighbours staged nothing before the renumbering, and may all have been behind at the time.
+// After a gap, the best chain shows how many seqs were decided before it.
 bool Recovery::lacks_earlier_epoch() const {
+  if (!is_anchored() && best()) {
+    return best()->chain.front()->header().first_seq <= stream_.controller().resume_after;
+  }
   const EntryPtr& last = stream_.previous();
   return (last ? last->header().next_seq() - 1 : Seq()) < stream_.controller().resume_after;
 }
@@ -269,8 +273,13 @@ bool Recovery::lacks_fence() const {
   return stream_.next() <= stream_.controller().fence() && !best();
 }
 
+// After a gap there is no decided entry for a chain to follow, and it need only reach down to the
+// gap. To wait for the trees to decide one could be to wait for ever, since a neighbour that has
+// only staged that entry may be unable to vote for it without this controller.
 bool Recovery::is_complete(const Neighbour& neighbour) const {
-  return !neighbour.chain.empty() && neighbour.chain.front()->follows(stream_.previous().get());
+  if (neighbour.chain.empty()) return false;
+  const Entry& first = *neighbour.chain.front();
+  return is_anchored() ? first.follows(stream_.previous().get()) : first.index() == stream_.next();
 }
 
 const Recovery::Neighbour* Recovery::best() const {
@@ -289,6 +298,13 @@ const Recovery::Neighbour* Recovery::best() const {
 bool Recovery::is_accounted_for(const Neighbour& neighbour) const {
   return neighbour.chain.empty() ||
          rank(neighbour.chain.back()) <= rank(best() ? best()->chain.back() : stream_.previous());
+}
+
+// After a gap, the log cannot show that a chain has left the decided one. Only its rank can, so the
+// best chain must then also outrank the tips that lie inside the gap or before it.
+bool Recovery::answer_counts(const Neighbour& neighbour) const {
+  return neighbour.granted && is_accounted_for(neighbour) &&
+         (is_anchored() || (best() && neighbour.tip_rank <= rank(best()->chain.back())));
 }
 
 // A neighbour that forgot is one of the budget's faults. One that has not answered need not be, but

@@ -41,6 +41,7 @@ class Recovery {
     bool granted = false;
     bool forgot = false;
     Incarnation promised;
+    std::pair<Incarnation, Index> tip_rank;  // it is kept when the chain is pruned
     std::deque<EntryPtr> chain;      // ends at its tip, and grows backwards as it is fetched
     std::optional<Time> fetched_at;  // when it was last asked for the rest
     bool crowded_out = false;        // the other chains have left no room for its own
@@ -66,6 +67,7 @@ class Recovery {
   bool is_complete(const Neighbour& neighbour) const;
   const Neighbour* best() const;
   bool is_accounted_for(const Neighbour& neighbour) const;
+  bool answer_counts(const Neighbour& neighbour) const;
   bool is_quorum(auto counts) const;
   bool waited(Time since, Duration wait, Time now);
 

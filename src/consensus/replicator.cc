@@ -20,11 +20,12 @@ void Replicator::Collection::add(Port author, ByteSpan proof) {
 }
 
 Replicator::Replicator(Context& context, Stream& stream, Incarnation incarnation)
-    : context_(context),
+    : Flow(stream.controller().weight),
+      context_(context),
       stream_(stream),
       incarnation_(incarnation),
       followers_(context.ports.size()),
-      queries_(context.ports.size(), TokenBucket(kQueryBurst, kQueriesPerS, context.now)) {}
+      queries_(context.ports.size(), RateLimit::per_second(kQueriesPerS, kQueryBurst)) {}
 
 void Replicator::propose(EntryPtr entry) {
   proposal_bytes_ += entry->bytes().size();
@@ -139,6 +140,23 @@ bool Replicator::is_forked() const {
   return size_t(std::ranges::count_if(followers_, diverged)) > context_.settings.fault_budget;
 }
 
+// An honest acceptor asks again only if it has restarted, or has skipped the entry. A liar gets one
+// entry at a time, and each costs it a second's worth of queries.
+uint64_t Replicator::take_rejoin_nonce(Index index) {
+  for (Port port : context_.ports) {
+    const std::optional<Progress>& progress = followers_[port.value].progress;
+    if (!progress || progress->rejoin_nonce == 0 ||
+        std::min(progress->decided, settled()) < rejoins_at_[port.value] ||
+        context_.now < queries_[port.value].available_at()) {
+      continue;
+    }
+    queries_[port.value].spend(kQueriesPerS, context_.now);
+    rejoins_at_[port.value] = index;
+    return progress->rejoin_nonce;
+  }
+  return 0;
+}
+
 std::vector<NodeId> Replicator::locked() const {
   std::vector<NodeId> nodes;
   for (Port port : context_.ports) {
@@ -201,7 +219,7 @@ void Replicator::resolve_lock(Port port) {
         !context_.can_afford(queries_[port.value])) {
       continue;
     }
-    queries_[port.value].spend(1);
+    queries_[port.value].spend(1, context_.now);
     context_.links.send(other, Query{index, digest});
     lock->unasked.reset(other.value);
   }
@@ -210,24 +228,22 @@ void Replicator::resolve_lock(Port port) {
   }
 }
 
-// Null if the entry is not at hand yet.
-EntryPtr Replicator::read(Index index) {
+// Null if the entry is not at hand yet. A proposal is in memory and goes out once on a connection,
+// so it costs the acceptor nothing of its read budget.
+EntryPtr Replicator::read_for(Port port, Index index) {
   if (const Proposal* proposal = find(index)) return proposal->entry;
-  if (index < context_.store.floor(stream_.source())) return fetch_trimmed(index);
-  if (context_.store.is_at_hand(stream_.source(), index)) {
-    return context_.store.read(stream_.source(), index);
-  }
-  context_.waiting_for_read = true;
-  return nullptr;
+  if (index < context_.store.floor(stream_.source())) return fetch_trimmed(port, index);
+  if (!context_.may_read_for(port, stream_.source(), index)) return nullptr;
+  return context_.charge_read(port, context_.store.read(stream_.source(), index));
 }
 
 // Retention may take an entry that is acknowledged, and that no node has decided yet. After a power
 // cut and one lost disk, too few acceptors hold it to go on without this controller. So it fetches
 // the entry back from them, going down one by one from the first that it still has.
-EntryPtr Replicator::fetch_trimmed(Index index) {
+EntryPtr Replicator::fetch_trimmed(Port asker, Index index) {
   if (trimmed_.empty() || trimmed_.back()->index() < index) {
     const Index floor = context_.store.floor(stream_.source());
-    const EntryPtr first = read(floor);
+    const EntryPtr first = read_for(asker, floor);
     if (!first) return nullptr;
     trimmed_ = {first};
     trimmed_bytes_ = 0;
@@ -247,32 +263,27 @@ EntryPtr Replicator::fetch_trimmed(Index index) {
   return nullptr;
 }
 
-bool Replicator::send_round() {
-  bool sent = false;
-  for (Port port : context_.ports) sent |= send_proposal(port);
-  return sent;
-}
-
 // An acceptor that is far behind catches up by ordinary copies, like any node. One that is near
 // gets even the entries that are already in the log whole, since its word may be needed for what
 // follows them.
-bool Replicator::send_proposal(Port port) {
-  Follower& follower = followers_[port.value];
+bool Replicator::has_next(Port port) const {
+  const Follower& follower = followers_[port.value];
   if (!follower.progress || follower.progress->diverged || follower.cursor > head()) return false;
+  // The acceptor is pulling that entry from the others by now, and would get it twice.
+  if (stream_.is_pulled() && follower.cursor <= settled()) return false;
   const Index next = follower.cursor - follower.unanswered.size();
   // Behind what is settled, the others' trees bring it on. So it need not hold much of that whole.
   const size_t window_bytes =
       next > settled() ? kMaxProposedBytes
                        : std::min(kMaxProposedBytes, proposal_bytes_ + kMaxSettledProposalBytes);
-  if (next + kMaxProposedEntries <= std::max(follower.cursor, stream_.next()) ||
-      follower.unanswered_bytes + kMaxEntryBytes > window_bytes || !context_.can_send(port) ||
-      !context_.can_afford(context_.replay[port.value])) {
-    return false;
-  }
+  return next + kMaxProposedEntries > std::max(follower.cursor, stream_.next()) &&
+         follower.unanswered_bytes + kMaxEntryBytes <= window_bytes;
+}
 
-  const EntryPtr entry = read(follower.cursor);
+bool Replicator::send_next(Port port) {
+  Follower& follower = followers_[port.value];
+  const EntryPtr entry = has_next(port) ? read_for(port, follower.cursor) : nullptr;
   if (!entry) return false;
-  context_.replay[port.value].spend(entry->bytes().size() + kCostPerEntryBytes);
   context_.links.send(port, Accept{entry->bytes()});
   context_.urgency.to_write.set(port.value);
   follower.unanswered_bytes += follower.unanswered.emplace_back(entry->bytes().size());

@@ -9,7 +9,7 @@
 
 namespace toruscast {
 
-class Replicator {
+class Replicator final : public Flow {
  public:
   Replicator(Context& context, Stream& stream, Incarnation incarnation);
 
@@ -25,9 +25,9 @@ class Replicator {
 
   // Sends all but the proposals.
   void step();
-  // Sends at most one proposal to each acceptor, so that the other sources get their turns on the
-  // links. False if it sent nothing.
-  bool send_round();
+  // The proposals, as a Flow.
+  bool has_next(Port port) const override;
+  bool send_next(Port port) override;
 
   // A majority of the acceptors know that the chain is committed up to here.
   Index committed() const { return reached_by_majority(&Progress::committed); }
@@ -40,6 +40,8 @@ class Replicator {
   PortSet awaited() const;
   // More acceptors than may lie have another history, or another leader.
   bool is_forked() const;
+  // The nonce of an acceptor that has lost its disk, to go into the entry with this index; or 0.
+  uint64_t take_rejoin_nonce(Index index);
   // The acceptors that say they wait for a Release.
   std::vector<NodeId> locked() const;
 
@@ -81,10 +83,9 @@ class Replicator {
   bool is_ready_for(Collection& collection, size_t quorum, Port port);
   void send_certificates(Port port);
   void resolve_lock(Port port);
-  EntryPtr read(Index index);
+  EntryPtr read_for(Port port, Index index);
   bool has_room_for_trimmed() const;
-  EntryPtr fetch_trimmed(Index index);
-  bool send_proposal(Port port);
+  EntryPtr fetch_trimmed(Port asker, Index index);
 
   Context& context_;
   Stream& stream_;
@@ -98,8 +99,9 @@ class Replicator {
   // give way only to proposals.
   std::deque<EntryPtr> trimmed_;
   size_t trimmed_bytes_ = 0;
-  std::vector<Follower> followers_;   // by port
-  std::vector<TokenBucket> queries_;  // by the port that asks, across connections
+  std::vector<Follower> followers_;          // by port
+  std::vector<RateLimit> queries_;           // by the port that asks, across connections
+  std::array<Index, kMaxLinks> rejoins_at_;  // by port: the last entry with that acceptor's nonce
 };
 
 }  // namespace toruscast

@@ -10,10 +10,11 @@ constexpr Duration kFetchInterval = 100ms;
 constexpr size_t kCostPerCertificateBytes = 16 * KiB;
 
 bool pay_for(Context& context, Port via, const Detour& detour) {
-  TokenBucket& bucket = context.detours[via.value];
-  if (!bucket.has_some(context.now)) return false;
-  bucket.spend(detour.frame.size() + (is_frame<Certificate>(detour.frame) ? kCostPerCertificateBytes
-                                                                          : kCostPerEntryBytes));
+  RateLimit& limit = context.detours[via.value];
+  if (context.now < limit.available_at()) return false;
+  const size_t cost =
+      is_frame<Certificate>(detour.frame) ? kCostPerCertificateBytes : kCostPerEntryBytes;
+  limit.spend(detour.frame.size() + cost, context.now);
   return true;
 }
 
@@ -75,7 +76,7 @@ void Termination::receive(const Certificate& certificate) {
 // Adds its own statement, if it can, and sends the result to those who can use it.
 void Termination::endorse(const EntryId& entry, OwnedProofs proofs) {
   if (log_.stance(entry) != AcceptorLog::Stance::kAccepted) return;
-  proofs[log_.attestor().self().value] = log_.attestor().attest({entry});
+  proofs[log_.attestor().self().value] = log_.attest({entry});
   const Certificate certificate{entry.index, entry.digest, views(proofs)};
   const bool complete = log_.attestor().is_certificate(log_.learn(certificate));
   for (Port peer : peers_) {
@@ -89,9 +90,10 @@ bool Termination::is_at_hand(Index index) {
 }
 
 void Termination::serve(Port peer, const Fetch& fetch) {
-  const EntryPtr entry = is_at_hand(fetch.last) ? log_.read(fetch.last) : nullptr;
+  if (!context_.links.has_room_for_repair(peer) || !is_at_hand(fetch.last)) return;
+  const EntryPtr entry = log_.read(fetch.last);
   if (!entry) return;
-  context_.detours[peer.value].spend(entry->bytes().size());
+  context_.detours[peer.value].spend(entry->bytes().size(), context_.now);
   send(peer, Fetched{entry->bytes()});
 }
 
@@ -136,6 +138,9 @@ Time Termination::fetch_missing() {
   const auto& highest = log_.highest();
   if (!highest || highest->entry.index < next_ || stream_.has_voted(next_)) return Time::max();
 
+  // A leader that is still proposing will bring the entry, and copies from four peers would only
+  // fill the links that it has to cross.
+  if (const Time at = proposed_at_ + kGossipInterval; context_.now < at) return at;
   if (trail_.empty()) {
     if (context_.now < moved_at_ + kFetchInterval) return moved_at_ + kFetchInterval;
     trail_ = {highest->entry.digest};

@@ -15,6 +15,7 @@ class Termination {
   Termination(Context& context, Stream& stream, AcceptorLog& log);
 
   void receive(Port via, const Detour& detour);
+  void note_proposal() { proposed_at_ = context_.now; }
   // Returns when to call it again.
   Time step(bool has_leader);
   Time gossip_at() const { return gossip_at_; }
@@ -36,8 +37,9 @@ class Termination {
   std::vector<Port> peers_;  // the acceptors on the other axes, by the controller's port to them
 
   Time gossip_at_;
-  Index next_;     // the stream's, at the last step
-  Time moved_at_;  // when that last changed
+  Time proposed_at_ = Time::min();  // when the leader last proposed an entry
+  Index next_;                      // the stream's, at the last step
+  Time moved_at_;                   // when that last changed
 
   // The digests of committed entries that it lacks, from `wanted_` up. The list grows downwards
   // from a certificate, by the hash chain, until it meets the stream.

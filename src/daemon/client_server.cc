@@ -4,18 +4,46 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
+#include <queue>
 
 namespace toruscast {
 namespace {
 
 // The most that one turn does for clients. The links get theirs in between.
 constexpr size_t kAcceptsPerTurn = 16;
-constexpr size_t kRequestsPerTurn = 256;
-constexpr size_t kFeedBytesPerTurn = 1 * MiB;
-constexpr size_t kFeedBytesPerSubscriber = 256 * KiB;
+constexpr size_t kPublishesPerTurn = 256;
+// Other requests are bounded by time, because their costs differ a thousandfold.
+constexpr Duration kOtherRequestsPerTurn = 500us;
+// Subscribers get this much work twice in each turn: once in rotation, and once by priority.
+constexpr size_t kFeedBytesPerTurn = 512 * KiB;
+// In the rotation each gets only this much at a time, so that a cheap one is soon served again.
+constexpr size_t kFeedBytesInRotation = 32 * KiB;
+// They also get this multiple of what has been delivered since the last turn. So this many can
+// follow any load with its data, and yet they cost less than it took to receive and log that data.
+constexpr size_t kFeedBytesPerDeliveredByte = 4;
+
+// About how fast those bytes are copied.
+constexpr size_t kFeedBytesPerMicrosecond = 2000;
+
+// A client that holds memory which another one needs has this long to finish its request.
+constexpr Duration kStallPatience = 1s;
 
 }  // namespace
+
+// The session that is served last may go past the shared memory by the replies of one write, whose
+// buffer grows by doubling, or by the answer to one roll call.
+size_t ClientServer::most_bytes(size_t sources) {
+  constexpr size_t kOverrunBytes = 256 * KiB;
+  constexpr size_t kSessionBytes = 664;  // with what the loop and the queue keep for it
+  static_assert(sizeof(Session) + 192 <= kSessionBytes);
+  // A subscriber has no input to read ahead, and a publisher has no cursors.
+  const size_t per_client =
+      kSessionBytes + Session::kAllowanceBytes +
+      std::max(ClientSocket::kReadAheadBytes, sources * Subscription::kBytesPerSource);
+  return kAllClientsBytes + kOverrunBytes + kMaxClients * per_client;
+}
 
 ClientServer::~ClientServer() {
   if (listener_) loop_.forget(listener_.get());
@@ -35,34 +63,51 @@ void ClientServer::counting_memory(Session& session, auto work) {
   held_bytes_ = held_bytes_ + session.memory_bytes() - before;
 }
 
+bool ClientServer::take_publishes(Time now) {
+  find_awake_sessions();
+  return admit_publishes(now);
+}
+
+void ClientServer::feed_after_large_commit() {
+  if (core_.delivered_bytes() - delivered_bytes_ <= kFeedBytesPerTurn) return;
+  find_awake_sessions();
+  const Time now = std::chrono::steady_clock::now();
+  feed_by_priority(now);
+  for (Session* session : hungry_subscribers()) feed_through_narrow_socket(*session, now);
+}
+
 Time ClientServer::serve(Time now) {
   Time wake = accept_clients(now);
-  // Each step begins with room, so that none can starve another.
-  const auto make_room = [&] {
-    if (!is_full()) return;
-    wake = now;
-    for (const auto& session : sessions_) session->socket().shrink_input();
-    keep_within_memory(now);
-  };
-  make_room();
-  for (const auto& session : sessions_) {
-    if (!is_full()) counting_memory(*session, [&] { session->acknowledge(); });
-  }
-  make_room();
-  if (take_requests(now)) wake = now;
-  make_room();
+  find_awake_sessions();
+  for (Session* session : awake_) counting_memory(*session, [&] { session->acknowledge(now); });
+  if (take_other_requests(now)) wake = now;
+  if (admit_publishes(now)) wake = now;
   feed_subscribers(now);
+
+  bool is_memory_wanted = false;
+  bool has_finished = false;
+  for (Session* session : awake_) {
+    counting_memory(*session, [&] { wake = std::min(wake, session->end_turn(now)); });
+    is_memory_wanted |= session->lacks_memory();
+    has_finished |= session->finished();
+  }
+  if (has_finished) {
+    std::erase_if(sessions_, [this](const auto& session) {
+      if (session->finished()) held_bytes_ -= session->memory_bytes();
+      return session->finished();
+    });
+  }
   if (is_full()) wake = now;
-  for (const auto& session : sessions_) wake = std::min(wake, session->end_turn(now));
-  std::erase_if(sessions_, [](const auto& session) { return session->finished(); });
-  keep_within_memory(now);
+  reclaim_memory(is_memory_wanted, now);
   return wake;
 }
 
 void ClientServer::settle_publishes(std::string_view reason) {
   for (const auto& session : sessions_) {
-    session->settle_publishes(reason);
-    session->socket().flush(std::chrono::steady_clock::now());
+    counting_memory(*session, [&] {
+      session->settle_publishes(reason);
+      session->socket().flush(std::chrono::steady_clock::now());
+    });
   }
 }
 
@@ -73,12 +118,20 @@ Time ClientServer::accept_clients(Time now) {
   }
   for (size_t accepted = 0; callers_waiting_ && accepted < kAcceptsPerTurn; ++accepted) {
     if (Fd fd{::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
-      admit(std::move(fd), now);
+      // A newcomer is never turned away, since it may be an operator.
+      if (sessions_.size() >= max_clients_) {
+        evict(choose_victim_for_connection(profiles()),
+              fmt::format("the node has its limit of {} clients; close some, or share them",
+                          max_clients_),
+              now);
+      }
+      sessions_.push_back(std::make_unique<Session>(std::move(fd), policy_, core_, loop_, now));
       continue;
     }
     callers_waiting_ = false;
     if (errno == EAGAIN || errno == ECONNABORTED) break;
-    // Out of descriptors, most likely. The caller stays in the backlog, and would spin the loop.
+    // The whole machine is out of descriptors or memory. The caller stays in the backlog, and would
+    // spin the loop.
     spdlog::warn("cannot accept a client: {}", std::strerror(errno));
     accept_again_at_ = now + 1s;
     loop_.change(listener_.get(), 0);
@@ -86,78 +139,157 @@ Time ClientServer::accept_clients(Time now) {
   return accept_again_at_.value_or(Time::max());
 }
 
-// Connections that were opened and forgotten must not lock an operator out.
-void ClientServer::admit(Fd fd, Time now) {
-  auto session = std::make_unique<Session>(std::move(fd), policy_, core_, loop_, now);
-  if (sessions_.size() >= kMaxClients) {
-    const std::string full =
-        fmt::format("the node has its limit of {} clients; close some, or share them", kMaxClients);
-    if (!evict_stalest([](const Session& other) { return !other.has_spoken(); }, full, now)) {
-      session->say_goodbye(full);
-      session->socket().flush(now);
-      return;
-    }
+// Idle connections cost a turn no more than this one look.
+void ClientServer::find_awake_sessions() {
+  awake_.clear();
+  for (const auto& session : sessions_) {
+    if (!session->is_asleep()) awake_.push_back(session.get());
   }
-  sessions_.push_back(std::move(session));
 }
 
-// One request from each client in turn. A publish that finds the controller busy is first in line
-// next time, and none may pass it, so neither a flood nor many small messages can starve it.
-bool ClientServer::take_requests(Time now) {
+// Publishes go in the order of the fair queue. None may pass one that finds the controller busy,
+// so many small messages cannot starve a large one either. Only one whose client will wait no
+// longer is tried out of turn, and refused if it does not fit.
+bool ClientServer::admit_publishes(Time now) {
+  using Waiting = std::pair<FairQueue::FinishTime, size_t>;  // and the place in `awake_`
+  std::priority_queue<Waiting, std::vector<Waiting>, std::greater<>> waiting;
+  const auto line_up = [&](size_t place) {
+    counting_memory(*awake_[place], [&] {
+      const auto finish_time = awake_[place]->queue_publish(publishers_, now);
+      if (finish_time) waiting.emplace(*finish_time, place);
+    });
+  };
+  for (size_t place = 0; place < awake_.size(); ++place) line_up(place);
+
   size_t taken = 0;
-  std::optional<size_t> first_in_line;
-  for (size_t waiting = 0; waiting < sessions_.size() && taken < kRequestsPerTurn && !is_full();) {
-    const size_t place = next_to_ask_++ % sessions_.size();
-    Session& session = *sessions_[place];
+  bool is_busy = false;
+  while (!waiting.empty() && taken < kPublishesPerTurn && !is_full()) {
+    const size_t place = waiting.top().second;
+    Session& session = *awake_[place];
+    waiting.pop();
+    if (is_busy && !session.is_out_of_patience(now)) continue;
     Session::Progress progress{};
-    counting_memory(session, [&] { progress = session.take_request(now, !first_in_line); });
-    if (progress == Session::Progress::kBusy) first_in_line = place;
-    waiting = progress == Session::Progress::kTaken ? 0 : waiting + 1;
-    taken += progress == Session::Progress::kTaken;
+    counting_memory(session,
+                    [&] { progress = session.take_publish(publishers_, held_bytes_, now); });
+    is_busy |= progress == Session::Progress::kBusy;
+    if (progress != Session::Progress::kTaken) continue;
+    ++taken;
+    line_up(place);
   }
-  next_to_ask_ = first_in_line.value_or(next_to_ask_);
+  if (waiting.empty() && !is_busy) publishers_.note_idle();
   return taken > 0;
 }
 
+// One request from each client in rotation. Returns whether there may be more to do.
+bool ClientServer::take_other_requests(Time now) {
+  std::optional<Time> deadline;
+  for (size_t waiting = 0; waiting < awake_.size() && !is_full();) {
+    ++waiting;
+    Session& session = *awake_[next_to_ask_++ % awake_.size()];
+    Session::Progress progress{};
+    counting_memory(session, [&] { progress = session.take_other_request(held_bytes_, now); });
+    if (progress != Session::Progress::kTaken) continue;
+    const Time taken_at = std::chrono::steady_clock::now();
+    deadline = deadline.value_or(taken_at + kOtherRequestsPerTurn);
+    if (taken_at >= *deadline) break;
+    waiting = 0;
+  }
+  return deadline.has_value();
+}
+
 void ClientServer::feed_subscribers(Time now) {
-  size_t read = 0;
-  for (size_t fed = 0; fed < sessions_.size() && read < kFeedBytesPerTurn && !is_full(); ++fed) {
-    Session& session = *sessions_[next_to_feed_++ % sessions_.size()];
-    counting_memory(session, [&] { read += session.feed(kFeedBytesPerSubscriber, now); });
+  feed_credit_ += kFeedBytesPerTurn;
+  feed_by_priority(now);
+  feed_credit_ = 0;
+
+  // Then in rotation, so that those who rank last are not starved.
+  const std::vector<Session*> hungry = hungry_subscribers();
+  for (size_t fed = 0, work = 0; fed < hungry.size() && work < kFeedBytesPerTurn; ++fed) {
+    work += feed(*hungry[next_to_feed_++ % hungry.size()], kFeedBytesInRotation, now);
   }
 }
 
-void ClientServer::keep_within_memory(Time now) {
-  while (true) {
-    held_bytes_ = 0;
-    for (const auto& session : sessions_) held_bytes_ += session->memory_bytes();
-    if (held_bytes_ <= kAllClientsBytes) return;
-    if (evict_stalest([](const Session& session) { return session.is_stalled(); },
-                      "too many clients are stalled, and this one for longest; connect again",
-                      now)) {
-      continue;
+// A subscriber whose socket was full may have read it by the time the others have been fed, so this
+// goes round until a round gets nowhere.
+void ClientServer::feed_by_priority(Time now) {
+  feed_credit_ += kFeedBytesPerDeliveredByte * (core_.delivered_bytes() - delivered_bytes_);
+  delivered_bytes_ = core_.delivered_bytes();
+  std::vector<Session*> ranked = hungry_subscribers();
+  // Among equals the oldest connection goes first, so that a newcomer cannot displace it.
+  std::ranges::stable_sort(ranked, {},
+                           [now](Session* session) { return session->subscription().rank(now); });
+  while (feed_credit_ > 0 && !ranked.empty()) {
+    std::vector<Session*> again;
+    for (size_t place = 0; place < ranked.size() && feed_credit_ > 0; ++place) {
+      Session& session = *ranked[place];
+      const size_t work = feed(session, feed_credit_, now);
+      feed_credit_ -= std::min(feed_credit_, work);
+      if (work > 0 && session.is_hungry() && !session.subscription().waits_for_disk()) {
+        again.push_back(&session);
+      }
     }
-    evict_stalest([](const Session& session) { return session.memory_bytes() > 0; },
-                  "too many large requests are waiting, and this one for longest; connect again",
-                  now);
+    ranked = std::move(again);
   }
 }
 
-bool ClientServer::evict_stalest(bool (*candidate)(const Session&), std::string_view reason,
-                                 Time now) {
-  std::unique_ptr<Session>* stalest = nullptr;
-  for (auto& session : sessions_) {
-    if (!candidate(*session)) continue;
-    if (!stalest || session->socket().last_active() < (*stalest)->socket().last_active()) {
-      stalest = &session;
-    }
+// A socket that cannot hold a whole commit has to be read while it is written, and on overloaded
+// cores the subscriber gets to run only if the daemon sleeps. The sleep is paid for from the same
+// credit as copying is, so it gives clients no more of the loop's time than they could take anyway.
+void ClientServer::feed_through_narrow_socket(Session& session, Time now) {
+  while (feed_credit_ > 0 && session.is_hungry() && session.subscription().is_live(now) &&
+         session.socket().is_too_narrow()) {
+    const Time began = std::chrono::steady_clock::now();
+    session.socket().await_room(1us * (feed_credit_ / kFeedBytesPerMicrosecond));
+    const size_t slept_us = (std::chrono::steady_clock::now() - began) / 1us;
+    const size_t work = feed(session, feed_credit_, now);
+    feed_credit_ -= std::min(feed_credit_, work + slept_us * kFeedBytesPerMicrosecond);
+    if (work == 0 || session.subscription().waits_for_disk()) return;
   }
-  if (!stalest) return false;
-  spdlog::warn("dropped a client: {}", reason);
-  (*stalest)->say_goodbye(reason);
-  (*stalest)->socket().flush(now);
-  sessions_.erase(sessions_.begin() + (stalest - sessions_.data()));
-  return true;
+}
+
+std::vector<Session*> ClientServer::hungry_subscribers() const {
+  std::vector<Session*> hungry;
+  std::ranges::copy_if(awake_, std::back_inserter(hungry), &Session::is_hungry);
+  return hungry;
+}
+
+size_t ClientServer::feed(Session& session, size_t budget, Time now) {
+  size_t work = 0;
+  if (is_full() || !session.is_hungry()) return work;
+  counting_memory(session, [&] { work = session.feed(budget, now); });
+  return work;
+}
+
+// A publish is read only if it fits, so publishers that wait for the node never overfill the
+// memory. What can is a reply that is larger than its socket, or a value that waits for the disk.
+void ClientServer::reclaim_memory(bool is_wanted, Time now) {
+  while (is_full() || is_wanted) {
+    std::vector<ClientProfile> clients = profiles();
+    if (is_full()) {
+      for (ClientProfile& client : clients) {
+        client.waits_for_node &= client.kind == ClientProfile::Kind::kPublisher;
+      }
+    }
+    const std::optional<size_t> victim = choose_victim_for_memory(clients);
+    if (!victim || (!is_full() && now < clients[*victim].last_active + kStallPatience)) return;
+    evict(*victim, "this client has stalled, and others need the memory it held; connect again",
+          now);
+    is_wanted = false;
+  }
+}
+
+std::vector<ClientProfile> ClientServer::profiles() const {
+  std::vector<ClientProfile> clients;
+  clients.reserve(sessions_.size());
+  for (const auto& session : sessions_) clients.push_back(session->profile());
+  return clients;
+}
+
+void ClientServer::evict(size_t place, std::string_view reason, Time now) {
+  if (warnings_.try_spend(now)) spdlog::warn("dropped a client: {}", reason);
+  held_bytes_ -= sessions_[place]->memory_bytes();
+  sessions_[place]->evict(reason, now);
+  sessions_.erase(sessions_.begin() + std::ptrdiff_t(place));
 }
 
 }  // namespace toruscast

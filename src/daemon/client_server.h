@@ -1,26 +1,29 @@
 #pragma once
 
+#include "base/rate_limit.h"
 #include "daemon/process.h"
 #include "daemon/session.h"
 
 namespace toruscast {
 
-// The local socket. It shares a bounded amount of memory, and of each turn, among its clients.
+// The local socket. It shares the connections, a bounded amount of memory, a bounded part of each
+// turn and the controller among its clients. docs/client-protocol.md says what they may expect.
 class ClientServer {
  public:
-  // Within a turn, clients are served until they hold this much. The rest wait for the next turn.
-  static constexpr size_t kMaxBytesInTurn = kAllClientsBytes + 128 * KiB;
-  // The client that is served last adds a request, and the replies for one entry or one roll call.
-  static constexpr size_t kMostBytes = kMaxBytesInTurn + 384 * KiB;
+  // What all clients together can make a node hold, if it knows this many sources.
+  static size_t most_bytes(size_t sources);
 
-  ClientServer(Core& core, EventLoop& loop)
-      : core_(core), loop_(loop), policy_(core.config().grants) {}
+  ClientServer(Core& core, EventLoop& loop, size_t max_clients)
+      : core_(core), loop_(loop), policy_(core.config().grants), max_clients_(max_clients) {}
   ~ClientServer();
 
   Result<> listen(const std::filesystem::path& file, uint32_t mode);
 
-  // Hands the node what has arrived. False if there was nothing.
-  bool take_requests(Time now);
+  // Hands the controller the publishes that it has room for. False if there were none.
+  bool take_publishes(Time now);
+  // Subscribers are usually fed at the end of a turn, after the links. A turn that follows a large
+  // commit is long, and pushes that commit out of the log's cache, so they get it before the turn.
+  void feed_after_large_commit();
   // Returns when to call it again, which is `now` if the node has been given something to do.
   Time serve(Time now);
   // Before the node goes away: answers every publish that it has admitted.
@@ -28,26 +31,40 @@ class ClientServer {
 
  private:
   Time accept_clients(Time now);
-  void admit(Fd fd, Time now);
+  void find_awake_sessions();
+  bool admit_publishes(Time now);
+  bool take_other_requests(Time now);
+  void feed_subscribers(Time now);
+  void feed_by_priority(Time now);
+  void feed_through_narrow_socket(Session& session, Time now);
+  std::vector<Session*> hungry_subscribers() const;
+  size_t feed(Session& session, size_t budget, Time now);
+
   // Runs `work`, and notes by how much the session's memory has changed.
   void counting_memory(Session& session, auto work);
-  bool is_full() const { return held_bytes_ > kMaxBytesInTurn; }
-  void feed_subscribers(Time now);
-  void keep_within_memory(Time now);
-  bool evict_stalest(bool (*candidate)(const Session&), std::string_view reason, Time now);
+  bool is_full() const { return held_bytes_ > kAllClientsBytes; }
+  void reclaim_memory(bool is_wanted, Time now);
+  std::vector<ClientProfile> profiles() const;
+  void evict(size_t place, std::string_view reason, Time now);
 
   Core& core_;
   EventLoop& loop_;
   const AccessPolicy policy_;
+  const size_t max_clients_;
   OwnedFile socket_file_;
   Fd listener_;
   bool callers_waiting_ = false;
   std::optional<Time> accept_again_at_;
+  RateLimit warnings_{1s, 10};
 
   std::vector<std::unique_ptr<Session>> sessions_;
-  size_t held_bytes_ = 0;  // by all of them
+  std::vector<Session*> awake_;  // valid only within one call of a public function
+  size_t held_bytes_ = 0;        // by all sessions
+  FairQueue publishers_;
   size_t next_to_ask_ = 0;
   size_t next_to_feed_ = 0;
+  uint64_t delivered_bytes_ = 0;  // when the subscribers were last fed
+  size_t feed_credit_ = 0;        // the work that is left for them in this turn
 };
 
 }  // namespace toruscast

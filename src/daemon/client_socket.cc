@@ -1,50 +1,97 @@
 #include "daemon/client_socket.h"
 
+#include <linux/sockios.h>
+#include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cstring>
 
 #include "base/limits.h"
 
 namespace toruscast {
+namespace {
 
-// The largest request with its length, and the length of the next.
-constexpr size_t kReceiveBytes = kMaxRequestBytes + 2 * kLengthBytes;
+// The most that the kernel charges to the send buffer for one write, with its own bookkeeping.
+constexpr size_t charge_for(size_t bytes) { return bytes + bytes / 8 + 5 * KiB; }
+
+// For a client that reads as fast as it is written to. It holds all that one commit can deliver of
+// one source, so the client need not be given a core while the daemon is writing.
+constexpr int kWideSendBufferBytes = 4 * MiB;
+
+size_t send_buffer_bytes(int fd) {
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  ::getsockopt(fd, SOL_SOCKET, SO_SNDBUF, &bytes, &size);
+  return bytes;
+}
+
+// `queue` is SIOCINQ or SIOCOUTQ.
+size_t bytes_in_kernel(int fd, unsigned long queue) {
+  int bytes = 0;
+  return ::ioctl(fd, queue, &bytes) == 0 ? bytes : 0;
+}
+
+}  // namespace
 
 ClientSocket::ClientSocket(Fd fd, EventLoop& loop, Time now)
-    : fd_(std::move(fd)), loop_(loop), events_(EPOLLIN), last_active_(now) {
+    : fd_(std::move(fd)),
+      loop_(loop),
+      events_(EPOLLIN),
+      last_active_(now),
+      send_buffer_bytes_(send_buffer_bytes(fd_.get())) {
   loop_.watch(fd_.get(), events_, [this](uint32_t events) {
+    has_news_ = true;
     if (events & EPOLLIN) readable_ = true;
-    if (events & EPOLLOUT) writable_ = true;
+    if (events & EPOLLOUT) measure_unread();
     if (events & (EPOLLHUP | EPOLLERR)) gone_ = true;
   });
 }
 
 ClientSocket::~ClientSocket() { loop_.forget(fd_.get()); }
 
-bool ClientSocket::receive(size_t wanted, Time now) {
-  if (!readable_ || input_ended_) return false;
-  INVARIANT(input().size() < wanted && wanted + kLengthBytes <= kReceiveBytes);
-  move_input_to_buffer_of(kReceiveBytes);
-  // A large request is read only up to the length of the next, so that little is left to move.
-  const size_t room =
-      (wanted > kReceiveBytes / 2 ? wanted + kLengthBytes : kReceiveBytes) - received_;
-  const ssize_t got = ::recv(fd_.get(), &input_[received_], room, MSG_DONTWAIT);
-  readable_ = got == ssize_t(room);  // after a short read, the loop will say if there is more
-  input_ended_ = got == 0;
-  if (got < 0 && errno != EAGAIN) gone_ = true;
-  if (got <= 0) return false;
-
-  received_ += got;
-  last_active_ = now;
-  return true;
+void ClientSocket::consume(size_t bytes) {
+  has_news_ = true;
+  consumed_ += bytes;
+  if (has_large_input() || input().empty()) move_input_to_buffer_of(input().size());
 }
 
-// The whole buffer counts against all clients. One that is nearly full is not worth a copy.
-void ClientSocket::shrink_input() {
-  const size_t held = input().size();
-  if (held + held / 8 < input_capacity_) move_input_to_buffer_of(held);
+bool ClientSocket::fill(size_t wanted, Time now) {
+  if (input().size() >= wanted) return true;
+  if (wanted <= kReadAheadBytes && !may_have_more_input()) return false;
+  // With a large request comes the start of the next, so that a pipeline takes one read for each.
+  const size_t capacity = wanted > kReadAheadBytes ? wanted + kReadAheadBytes : kReadAheadBytes;
+  if (capacity != input_capacity_) last_active_ = now;
+  has_news_ = true;
+  move_input_to_buffer_of(capacity);
+  if (may_have_more_input()) received_ += receive({&input_[received_], capacity - received_});
+  if (received_ == 0) move_input_to_buffer_of(0);
+  return received_ >= wanted;
+}
+
+bool ClientSocket::has_arrived(size_t wanted) const {
+  return input().size() + bytes_in_kernel(fd_.get(), SIOCINQ) >= wanted;
+}
+
+size_t ClientSocket::discard(size_t bytes, Time now) {
+  if (const size_t held = std::min(bytes, input().size()); held > 0) {
+    consume(held);
+    return held;
+  }
+  if (!may_have_more_input()) return 0;
+  last_active_ = now;
+  std::array<uint8_t, 32 * KiB> waste;
+  return receive(std::span(waste).first(std::min(bytes, waste.size())));
+}
+
+size_t ClientSocket::receive(std::span<uint8_t> into) {
+  const ssize_t got = ::recv(fd_.get(), into.data(), into.size(), MSG_DONTWAIT);
+  readable_ = got == std::ssize(into);  // after a short read, the loop will say if there is more
+  input_ended_ = got == 0;
+  if (got < 0 && errno != EAGAIN) gone_ = true;
+  return std::max<ssize_t>(got, 0);
 }
 
 void ClientSocket::move_input_to_buffer_of(size_t capacity) {
@@ -64,27 +111,68 @@ void ClientSocket::move_input_to_buffer_of(size_t capacity) {
 void ClientSocket::queue(const Reply& reply) {
   if (output_.empty()) output_.reserve(1 * KiB);  // or it would double from one byte at every turn
   append_reply(output_, reply);
+  has_news_ = true;
 }
 
-bool ClientSocket::has_room() const { return output_.size() < kClientQueueBytes && !gone_; }
+bool ClientSocket::has_room() const {
+  return output_.size() < kClientQueueBytes && !is_full() && !gone_;
+}
+
+// The kernel calls a socket writable once it is down to a quarter. However small the buffer is, it
+// must not count as full then, or the loop would spin.
+bool ClientSocket::is_full() const {
+  return unread_bytes_ + charge_for(kClientQueueBytes + kMaxRequestBytes) > send_buffer_bytes_ &&
+         unread_bytes_ > send_buffer_bytes_ / 4;
+}
 
 void ClientSocket::flush(Time now) {
-  if (output_.empty() || !writable_) return;
-  const ssize_t sent =
-      ::send(fd_.get(), output_.data(), output_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent < 0 && errno != EAGAIN) gone_ = true;
-  if (sent > 0) {
-    output_ = Bytes(output_.begin() + sent, output_.end());
-    last_active_ = now;
+  if (!output_.empty()) {
+    const ssize_t sent =
+        ::send(fd_.get(), output_.data(), output_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (sent < 0 && errno != EAGAIN) gone_ = true;
+    if (sent > 0) {
+      output_ = Bytes(output_.begin() + sent, output_.end());
+      unread_bytes_ += charge_for(sent);
+      last_active_ = now;
+    }
   }
-  writable_ = output_.empty();
+  if (is_full()) measure_unread();
+}
+
+// A client that has emptied a full socket is being held back by its size. One that is slow or has
+// stopped keeps the small buffer, and so ties up little of the kernel's memory.
+void ClientSocket::measure_unread() {
+  unread_bytes_ = bytes_in_kernel(fd_.get(), SIOCOUTQ);
+  if (was_full_ && unread_bytes_ == 0 && !std::exchange(is_widened_, true)) {
+    const int half = kWideSendBufferBytes / 2;  // the kernel doubles it
+    ::setsockopt(fd_.get(), SOL_SOCKET, SO_SNDBUF, &half, sizeof half);
+    send_buffer_bytes_ = send_buffer_bytes(fd_.get());
+  }
+  was_full_ = is_full();
+}
+
+bool ClientSocket::is_too_narrow() const {
+  return is_widened_ && send_buffer_bytes_ < kWideSendBufferBytes;
+}
+
+void ClientSocket::await_room(Duration patience) {
+  pollfd wanted{.fd = fd_.get(), .events = POLLOUT};
+  const timespec timeout{patience / 1s, patience % 1s / 1ns};
+  ::ppoll(&wanted, 1, &timeout, nullptr);
+  measure_unread();
 }
 
 void ClientSocket::wait_for(bool input) {
+  has_news_ = false;
+  if (!input) readable_ = true;  // the loop will no longer say so, and the next read has to try
   uint32_t events = 0;
   if (input && !input_ended_) events |= EPOLLIN;
-  if (!output_.empty()) events |= EPOLLOUT;
+  if (!output_.empty() || is_full()) events |= EPOLLOUT;
   if (std::exchange(events_, events) != events) loop_.change(fd_.get(), events);
+}
+
+size_t ClientSocket::buffer_bytes() const {
+  return (has_large_input() ? input_capacity_ : 0) + output_.capacity();
 }
 
 }  // namespace toruscast

@@ -1,5 +1,7 @@
 #include "daemon/committer.h"
 
+#include "daemon/process.h"
+
 namespace toruscast {
 namespace {
 
@@ -39,7 +41,7 @@ Result<> Committer::drain() {
 }
 
 bool Committer::begin() {
-  commit_ = core_.log().begin_commit(std::chrono::system_clock::now());
+  commit_ = core_.log().begin_commit(steady_wall_time());
   if (!commit_) return false;
   core_.trace({.event = TraceEvent::kCommitBegun});
   covered_ = core_.log().written();

@@ -6,22 +6,32 @@
 
 #include "config/options.h"
 #include "daemon/memory_bounds.h"
-#include "rollcall/reporter.h"
+#include "daemon/process.h"
+#include "wire/client_frames.h"
 
 namespace toruscast {
+namespace {
+
+AssemblyOptions make_assembly_options(const Config& config) {
+  AssemblyOptions options{.max_state_keys = config.max_state_keys, .pace = config.pace};
+  if (const ControllerConfig* own = config.own_controller())
+    options.state_topics = own->state_topics;
+  return options;
+}
+
+}  // namespace
+
+Core::Core(const Config& config, Settings settings, const LinkLayerFactory& make_layer, Disk& disk,
+           EventLoop& loop)
+    : config_(config),
+      make_layer_(make_layer),
+      loop_(loop),
+      settings_(std::move(settings)),
+      assembly_(settings_, disk, make_assembly_options(config)) {}
 
 Result<> Core::open() {
-  courier_.reset();
-  clerk_.reset();
-  node_.reset();
-  notary_.reset();
-  layer_.reset();
-  mesh_.reset();
-  log_.reset();
-
   const Result<MeshOptions> mesh_options = make_mesh_options(config_);
   TRY(mesh_options);
-  renew(settings_);
   memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
 
   TRY(open_trace());
@@ -31,19 +41,11 @@ Result<> Core::open() {
   TRY(mesh);
   mesh_ = std::move(*mesh);
   if (trace_) mesh_ = with_trace(std::move(mesh_), config_.shape.links(), *trace_);
-  if (make_layer_) layer_ = make_layer_(settings_, *log_, *mesh_);
+  if (make_layer_) layer_ = make_layer_(settings_, log(), *mesh_);
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
-  node_ = std::make_unique<Node>(settings_, *log_, links, std::chrono::steady_clock::now());
-  clerk_ = std::make_unique<rollcall::Clerk>(settings_, links, *node_,
-                                             rollcall::NodeReporter(config_.node, *node_, *log_));
-  courier_ = std::make_unique<state::Courier>(*keeper_, config_.shape.links(), links, *clerk_);
-  mesh_->set_listener(*courier_);
-  if (const auto* own = config_.own_controller(); own && !own->state_topics.empty()) {
-    const Generation generation =
-        std::ranges::find(settings_.controllers, own->source, &Controller::source)->generation();
-    notary_ = std::make_unique<state::Notary>(*keeper_, own->source, own->state_topics, generation);
-    node_->set_stamper(*notary_);
-  }
+  assembly_.start(log(), links, std::chrono::steady_clock::now());
+  mesh_->set_listener(assembly_.listener());
+  if (layer_) layer_->attach(node());
 
   spdlog::info("node {} of {} ({}, epoch {}) listens at {}", config_.node, config_.cluster,
                config_.shape.to_string(), config_.epoch, config_.listen);
@@ -57,73 +59,42 @@ Result<> Core::open() {
 Result<> Core::open_trace() {
   if (config_.trace_file.empty()) return {};
   settings_.on_seal = [this](const Entry& entry) { trace_->add(TraceEvent::kSealed, entry); };
-  if (trace_) return {};
   return Trace::open(config_.trace_file).map([this](auto trace) { trace_ = std::move(trace); });
 }
 
 Result<> Core::open_log() {
-  keeper_ = std::make_unique<state::Keeper>(disk_, config_.max_state_keys);
-  if (config_.log.retain_bytes > 0 || config_.log.retain_age > 0s) keeper_->expect_trimming();
   LogOptions options = make_log_options(config_);
-  options.on_entry = [this](const Entry& entry) { keeper_->apply(entry); };
   options.on_append = [this](const Entry& entry) {
     if (trace_) trace_->add(TraceEvent::kDecided, entry);
+    if (mesh_) mesh_->earn_for_entry(entry.bytes().size());
     for (const StoredMessage& message : entry.messages()) payload_bytes_ += message.data.size;
-    keeper_->apply(entry);
+    appended_bytes_ += entry.uncompressed_size() + entry.header().count * kDeliveryOverheadBytes;
   };
-  options.keep_from = [this](Source source) {
-    keeper_->expect_trimming();  // even a log without limits is trimmed once its index is full
-    return keeper_->keep_from(source);
-  };
-  auto log = Log::open(disk_, std::move(options), std::chrono::system_clock::now());
-  if (!log) return fail("{}: {}", config_.data_dir.string(), log.error());
-  log_ = std::move(*log);
-  for (const std::string& finding : log_->findings()) spdlog::warn("log: {}", finding);
-  for (const Source source : log_->sources()) {
-    // No neighbour is asked for the stream of a controller that has been retired.
-    if (std::ranges::count(settings_.controllers, source, &Controller::source) == 0) {
-      log_->give_up_holes(source);
-    }
-  }
+  options.on_finding = [](const std::string& finding) { spdlog::warn("log: {}", finding); };
+  const Result<> opened = assembly_.open_log(std::move(options), steady_wall_time());
+  if (!opened) return fail("{}: {}", config_.data_dir.string(), opened.error());
+  for (const std::string& finding : log().findings()) spdlog::warn("log: {}", finding);
   for (const Controller& controller : settings_.controllers) {
-    delivery_times_.note(controller.source, log_->delivered(controller.source),
+    delivery_times_.note(controller.source, log().delivered(controller.source),
                          std::chrono::system_clock::now());
   }
   log_version_ += 2;
-  return keeper_->open(*log_);
+  return {};
 }
 
 Time Core::step(Time now) {
   const Time layer = layer_ ? layer_->step(now) : Time::max();
-  const Time roll_call = clerk_->step(now);  // first, or a backlog would leave it no room on a link
-  return std::min({layer, roll_call, courier_->step(now), node_->step(now), keeper_->step(now)});
-}
-
-std::unique_ptr<Commit> Core::begin_chore(WallTime now) {
-  if (chore_ != Chore::kNone) return nullptr;
-  std::unique_ptr<Commit> chore = log_->begin_chore(now);
-  if (chore) {
-    chore_ = Chore::kLog;
-  } else if ((chore = keeper_->shelf().begin_chore())) {
-    chore_ = Chore::kState;
-  }
-  return chore;
-}
-
-void Core::finish_chore(std::unique_ptr<Commit> chore) {
-  if (std::exchange(chore_, Chore::kNone) == Chore::kState) {
-    return keeper_->shelf().finish_chore(std::move(chore));
-  }
-  log_->finish_chore(std::move(chore));
+  return std::min(layer, assembly_.step(now));
 }
 
 void Core::finish_commit(std::unique_ptr<Commit> commit) {
   trace({.event = TraceEvent::kCommitEnded});
-  log_->finish_commit(std::move(commit));
-  const auto& [synced_at, sources] = log_->last_delivery();
+  assembly_.finish_commit(std::move(commit), std::chrono::steady_clock::now());
+  const auto& [synced_at, sources] = log().last_delivery();
   for (const Source source : sources) {
-    delivery_times_.note(source, log_->delivered(source), synced_at);
+    delivery_times_.note(source, log().delivered(source), synced_at);
   }
+  delivered_bytes_ = appended_bytes_;
   ++log_version_;
 }
 

@@ -1,49 +1,40 @@
 #pragma once
 
+#include "assembly/assembly.h"
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
 #include "daemon/trace.h"
-#include "node/node.h"
-#include "rollcall/clerk.h"
-#include "state/courier.h"
-#include "state/notary.h"
 
 namespace toruscast {
 
-// The protocol with its log and its links. They start together, and start again together.
+// The assembly on real links and a real disk, with the figures that the daemon keeps about it.
 class Core {
  public:
   Core(const Config& config, Settings settings, const LinkLayerFactory& make_layer, Disk& disk,
-       EventLoop& loop)
-      : config_(config),
-        make_layer_(make_layer),
-        disk_(disk),
-        loop_(loop),
-        settings_(std::move(settings)) {}
+       EventLoop& loop);
 
-  // Closes what was open, which must have no commit under way. References to the parts go stale.
+  // Call it once, before all else.
   Result<> open();
 
   Time step(Time now);
   void finish_commit(std::unique_ptr<Commit> commit);
-  // The log's or the state's, one at a time: both change the directory.
-  std::unique_ptr<Commit> begin_chore(WallTime now);
-  void finish_chore(std::unique_ptr<Commit> chore);
 
   const Config& config() const { return config_; }
   const Settings& settings() const { return settings_; }
-  Log& log() const { return *log_; }
   Mesh& mesh() const { return *mesh_; }
-  Node& node() const { return *node_; }
-  rollcall::Clerk& clerk() const { return *clerk_; }
-  state::Keeper& keeper() const { return *keeper_; }
+  Assembly& assembly() { return assembly_; }
+  Log& log() const { return assembly_.log(); }
+  Node& node() const { return assembly_.node(); }
+  rollcall::Clerk& clerk() const { return assembly_.clerk(); }
+  state::Keeper& keeper() const { return assembly_.keeper(); }
 
-  // These outlast open().
   void trace(const TraceRecord& record) const {
     if (trace_) trace_->add(record);
   }
   const DeliveryTimes& delivery_times() const { return delivery_times_; }
   uint64_t payload_bytes_delivered() const { return payload_bytes_; }
+  // About what it takes to send one subscriber all that was logged until the last commit ended.
+  uint64_t delivered_bytes() const { return delivered_bytes_; }
   size_t memory_bound_bytes() const { return memory_bound_bytes_; }
   // Goes up whenever the log may have more for a reader: by one for a commit, so that the log's
   // last_delivery() then tells all that has changed, and by more when the log is opened.
@@ -55,23 +46,18 @@ class Core {
 
   const Config& config_;
   const LinkLayerFactory& make_layer_;
-  Disk& disk_;
   EventLoop& loop_;
 
   std::unique_ptr<Trace> trace_;  // usually null
   Settings settings_;
-  std::unique_ptr<state::Keeper> keeper_;
-  std::unique_ptr<Log> log_;
+  Assembly assembly_;
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<LinkLayer> layer_;  // usually null
-  std::unique_ptr<Node> node_;
-  std::unique_ptr<rollcall::Clerk> clerk_;
-  std::unique_ptr<state::Courier> courier_;
-  std::unique_ptr<state::Notary> notary_;  // on a controller with state topics
-  enum class Chore { kNone, kLog, kState } chore_ = Chore::kNone;
 
   DeliveryTimes delivery_times_;
   uint64_t payload_bytes_ = 0;
+  uint64_t appended_bytes_ = 0;
+  uint64_t delivered_bytes_ = 0;
   uint64_t log_version_ = 0;
   size_t memory_bound_bytes_ = 0;
 };

@@ -8,7 +8,6 @@
 #include "daemon/committer.h"
 #include "daemon/core.h"
 #include "daemon/logging.h"
-#include "daemon/pacer.h"
 #include "daemon/process.h"
 #include "daemon/sealer.h"
 #include "daemon/standby.h"
@@ -19,7 +18,6 @@ namespace toruscast {
 namespace {
 
 using std::chrono::steady_clock;
-using std::chrono::system_clock;
 
 // Retention by age needs a turn this often, even when nothing happens.
 constexpr Duration kLongestSleep = 1s;
@@ -29,12 +27,12 @@ constexpr Duration kCheckFilesEvery = kLongestSleep / 2;
 class Daemon {
  public:
   Daemon(const Config& config, Settings settings, const LinkLayerFactory& layer, Disk& disk,
-         int stop_signals)
+         int stop_signals, size_t max_clients)
       : core_(config, std::move(settings), layer, disk, loop_),
         committer_(core_, loop_),
         sealer_(loop_),
-        clients_(core_, loop_),
-        pacer_(config.pace) {
+        clients_(core_, loop_, max_clients),
+        pacer_(core_.assembly().pacer()) {
     loop_.watch(stop_signals, EPOLLIN, [this](uint32_t) { stopping_ = true; });
   }
 
@@ -62,6 +60,7 @@ class Daemon {
       // A thread that takes the loop over begins with a turn.
       const Time wake = std::exchange(wake_, Time::min());
       if (Result<bool> kept = committer_.proceed(standby_); kept != true) return kept;
+      clients_.feed_after_large_commit();
       if (holds_job && committer_.busy()) {
         wake_ = wake;
       } else if (holds_job || is_interrupted) {
@@ -69,7 +68,6 @@ class Daemon {
       } else {
         if (chore_worker_ && chore_worker_->done()) TRY(finish_chore());
         TRY(check_files(steady_clock::now()));
-        if (core_.log().needs_reopening()) TRY(reopen());
         wake_ = turn(steady_clock::now());
       }
     }
@@ -97,12 +95,8 @@ class Daemon {
 
   // Returns when the next turn is due, if nothing happens before.
   Time turn(Time now) {
-    pacer_.note_load(now, core_.node().round_trips().queueing(), core_.log().committed_bytes());
-    pacer_.begin_turn(now, process_cpu_time());
     PortSet to_write = PortSet().set();
-    // A busy node writes its links once a turn, and the next hop should not wait for the slow work.
-    if (pacer_.next() > now) {
-      core_.node().relay(now);
+    if (core_.assembly().begin_turn(now, process_cpu_time())) {
       core_.mesh().step(now, std::exchange(to_write, {}));
     }
     const Time protocol = advance(now, to_write);
@@ -110,12 +104,13 @@ class Daemon {
     const Time clients = clients_.serve(now);
     news_.report(core_.node(), now);
     const Time watchdog = supervisor_.step(core_.node(), now);
+    if (core_.assembly().has_new_damage()) return now;  // so that its repair begins at once
     return std::min({protocol, clients, watchdog, now + kLongestSleep});
   }
 
   // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.
   Time advance(Time now, PortSet to_write) {
-    clients_.take_requests(now);
+    clients_.take_publishes(now);
     const Time sealer = sealer_.step(core_.node(), pacer_.seal_spacing(), now);
     const Time protocol = core_.step(now);
     const Urgency urgency = core_.node().take_urgency();
@@ -127,9 +122,9 @@ class Daemon {
     return std::min({sealer, protocol, disk, links});
   }
 
-  // A node that has never filled half a segment, and keeps no state, does without the thread.
+  // The thread starts with the first chore.
   void begin_chore() {
-    auto chore = core_.begin_chore(system_clock::now());
+    auto chore = core_.assembly().begin_chore(steady_clock::now(), steady_wall_time());
     if (!chore) return;
     if (!chore_worker_) chore_worker_.emplace(loop_);
     chore_ = std::move(chore);
@@ -141,7 +136,7 @@ class Daemon {
     const Result<> ran = chore_worker_->collect();
     if (!ran) TRY(core_.log().check_files());  // if that is the cause, it has the better advice
     if (!ran) return fail("stopping, because the log cannot be written: {}", ran.error());
-    core_.finish_chore(std::move(chore_));
+    core_.assembly().finish_chore(std::move(chore_), steady_clock::now());
     return {};
   }
 
@@ -153,18 +148,9 @@ class Daemon {
   }
 
   Result<> commit_everything() {
-    TRY(core_.log().check_files());  // neither a repair nor a clean stop may hide the loss
+    TRY(core_.log().check_files());  // a clean stop must not hide the loss
     TRY(finish_chore());
     return committer_.drain();
-  }
-
-  // Repair is recovery's job, so this is a restart that the subscribers do not notice.
-  Result<> reopen() {
-    spdlog::warn("a read met damage in the log; opening it again to repair it");
-    TRY(commit_everything());
-    sealer_.abandon();
-    clients_.settle_publishes("the node restarted to repair its log");
-    return core_.open();
   }
 
   Result<> stop() {
@@ -184,7 +170,7 @@ class Daemon {
   std::optional<Worker> chore_worker_;
   Sealer sealer_;
   ClientServer clients_;
-  Pacer pacer_;
+  Pacer& pacer_;
   StateNews news_;
   Supervisor supervisor_;
   Time next_check_of_files_;
@@ -202,15 +188,21 @@ Result<> run_daemon(Config config, const LinkLayerFactory& layer) {
   start_logging();
   const Result<Fd> stop_signals = take_over_signals();
   TRY(stop_signals);
+  const Result<size_t> max_clients = descriptors_for_clients();
+  TRY(max_clients);
   // The lock comes first, so that a second daemon touches nothing of the first one's.
   const auto disk = lock_data_dir(config.data_dir);
   TRY(disk);
   OwnedFile pid_file;
   if (!config.pid_file.empty()) TRY(write_pid_file(config.pid_file, pid_file));
+  if (const ControllerConfig* own = config.own_controller()) {
+    if (const auto warning = rate_warning(*own)) spdlog::warn("{}", *warning);
+  }
   Result<Settings> settings = make_settings(config);
   TRY(settings);
   config.peer_keys.clear();  // a controller lists every node, and has now derived what it needs
-  return Daemon(config, std::move(*settings), layer, **disk, stop_signals->get()).run();
+  return Daemon(config, std::move(*settings), layer, **disk, stop_signals->get(), *max_clients)
+      .run();
 }
 
 }  // namespace toruscast

@@ -8,9 +8,13 @@
 
 namespace toruscast {
 
+class Node;
+
 // A layer between the protocol and its links, for programs that embed a node.
 class LinkLayer : public Links {
  public:
+  // Called once, before the first step, with the protocol that sends through this layer.
+  virtual void attach(Node&) {}
   // Called before each step of the protocol. Returns when to call it again.
   virtual Time step(Time now) = 0;
 };

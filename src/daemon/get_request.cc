@@ -32,6 +32,8 @@ bool GetRequests::answer(const Request& request, Core& core, ClientSocket& socke
     list_keys(*list, core, socket, now);
     return true;
   }
+  if (found_ && core.node().disk_lags(now))
+    found_.reset();  // the lookup then refuses, and says why
   if (!found_) {
     auto found =
         look_up(to_question(request), core.node().status(now), core.settings(), core.keeper());

@@ -9,6 +9,7 @@
 #include "log/retention.h"
 #include "log/segment_writer.h"
 #include "net/channel.h"
+#include "rollcall/back_pressure.h"
 #include "rollcall/branch.h"
 
 namespace toruscast {
@@ -34,16 +35,17 @@ size_t log_entries_bytes(size_t sources) {
                                        sources * (kMaxEntryBytes + kRecordOverheadBytes));
 }
 
-// A report for each node below this one, in each tree of each controller.
+// Both kinds of report for each node below this one, in each tree of each controller.
 size_t roll_call_bytes(const Settings& settings) {
   size_t bytes = 0;
   for (const Controller& controller : settings.controllers) {
     for (Tree tree; tree.value < settings.shape.links(); ++tree) {
       const rollcall::Subtree below({settings.shape, controller.node, tree}, settings.self);
-      bytes += below.nodes.size() * rollcall::Report::kBytes;
+      bytes += below.nodes.size() * (rollcall::Report::kBytes + rollcall::PositionReport::kBytes);
     }
     if (controller.node == settings.self) {
-      bytes += settings.shape.nodes() * kMaxLinks * sizeof(uint32_t);
+      bytes += settings.shape.nodes() * settings.shape.links() * sizeof(uint32_t) +
+               rollcall::BackPressure::most_bytes(settings.shape.nodes());
     }
   }
   return bytes;
@@ -77,7 +79,8 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
   return {
       {"the program", kProgramBytes},
       {"the tallies", settings.tally_bytes + kSpareReserveBytes + families * Tally::kFixedBytes},
-      {"the children's cursors", families * links * ChildProgress::kMostBytes},
+      {"the children's cursors", families * links * ChildProgress::kMostBytes +
+                                     sources * links * kMaxPulls * sizeof(PullServer::Wanted)},
       {"MACs and their keys",
        sources * kWindowEntries * sizeof(SealMac) +
            own * settings.shape.nodes() * (sizeof(MacKey) + sizeof(SealMac))},
@@ -85,7 +88,7 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
       {"the log's backlog, newest entries and cache", log_entries_bytes(sources)},
       {"the write buffer", SegmentWriter::kMaxWriteBytes},
       {"links", links * Channel::kMostBytes},
-      {"clients", ClientServer::kMostBytes},
+      {"clients", ClientServer::most_bytes(sources)},
       {"delivery times", kRememberedDeliveryTimes * DeliveryTimes::kBytesPerMark},
       {"the roll call", roll_call_bytes(settings)},
       // After it connects anew, a lying controller may propose rivals of all that is staged.

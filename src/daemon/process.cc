@@ -2,7 +2,9 @@
 
 #include <malloc.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -10,6 +12,7 @@
 #include <cstring>
 #include <thread>
 
+#include "base/limits.h"
 #include "base/signals.h"
 #include "base/time.h"
 #include "base/unix_socket.h"
@@ -63,6 +66,39 @@ void ask_for_prompt_wake_ups() {
     return;
   attributes.runtime_ns = kSliceNs;
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+Duration process_cpu_time() {
+  timespec used{};
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return 1s * used.tv_sec + 1ns * used.tv_nsec;
+}
+
+WallTime steady_wall_time() {
+  static const WallTime wall_start = std::chrono::system_clock::now();
+  static const Time start = std::chrono::steady_clock::now();
+  return wall_start + (std::chrono::steady_clock::now() - start);
+}
+
+Result<size_t> descriptors_for_clients() {
+  constexpr rlim_t kWanted = kReservedDescriptors + kMaxClients;
+  constexpr rlim_t kFewest = kReservedDescriptors + kFewestClients;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised{std::min(kWanted, limit.rlim_max), limit.rlim_max};
+  if (limit.rlim_cur < raised.rlim_cur && ::setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
+  if (limit.rlim_cur < kFewest) {
+    return fail(
+        "the limit on open files is {}, and a node needs at least {}; raise it to {} with "
+        "`ulimit -n` or LimitNOFILE",
+        limit.rlim_cur, kFewest, kWanted);
+  }
+  const size_t clients = std::min(limit.rlim_cur, kWanted) - kReservedDescriptors;
+  if (clients < kMaxClients) {
+    spdlog::warn("the limit on open files leaves room for only {} clients; raise it to {}", clients,
+                 kWanted);
+  }
+  return clients;
 }
 
 OwnedFile::~OwnedFile() {

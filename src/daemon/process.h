@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/fd.h"
+#include "base/time.h"
 #include "log/disk.h"
 
 namespace toruscast {
@@ -12,6 +13,16 @@ namespace toruscast {
 void tame_allocator();
 // For this thread and those that it starts. It is only a hint.
 void ask_for_prompt_wake_ups();
+
+// The system's time when this was first called, plus the time that has really passed since. The log
+// ages its segments by it, so that setting the system's clock neither stops nor hastens retention.
+WallTime steady_wall_time();
+// What all of its threads have used so far.
+Duration process_cpu_time();
+
+// Raises the limit on open files as far as it is needed and allowed. Returns how many clients fit
+// under it beside all that the node itself may have to open.
+Result<size_t> descriptors_for_clients();
 
 // A file that means "this daemon is running", and goes when it stops.
 class OwnedFile {

@@ -24,6 +24,7 @@ Right needed_for(const request::Status&) { return Right::kRead; }
 Right needed_for(const request::SkipGaps&) { return Right::kOperate; }
 Right needed_for(const request::ForgetIds&) { return Right::kOperate; }
 Right needed_for(const request::ForceRecovery&) { return Right::kOperate; }
+Right needed_for(const request::LimitWait&) { return Right::kRead; }
 Right needed_for(const request::CallRoll&) { return Right::kRead; }
 Right needed_for(const request::Get&) { return Right::kRead; }
 Right needed_for(const request::ListKeys&) { return Right::kRead; }
@@ -106,16 +107,16 @@ ClientRights AccessPolicy::rights_of_peer(int socket) const {
   ucred peer{};
   socklen_t bytes = sizeof peer;
   if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &bytes) != 0) return {};
-  if (peer.uid == unmapped_user_) return {};
+  if (peer.uid == unmapped_user_) return {.process = peer.pid};
   // These two can read the node's keys and rewrite its log, so a refusal would protect nothing.
   if (peer.uid == 0 || peer.uid == ::geteuid()) {
-    return {.user = peer.uid, .publishes_any_topic = true, .operates = true};
+    return {.user = peer.uid, .process = peer.pid, .publishes_any_topic = true, .operates = true};
   }
 
   std::vector<gid_t> peer_groups = supplementary_groups(socket);
   peer_groups.push_back(peer.gid);
   std::erase(peer_groups, unmapped_group_);
-  ClientRights rights{.user = peer.uid};
+  ClientRights rights{.user = peer.uid, .process = peer.pid};
   for (const ResolvedGrant& each : grants_) {
     const auto is_granted = [&](gid_t id) { return each.groups.contains(id); };
     if (!each.users.contains(peer.uid) && std::ranges::none_of(peer_groups, is_granted)) continue;

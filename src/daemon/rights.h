@@ -13,6 +13,7 @@ namespace toruscast {
 // One client's rights, which are fixed when it connects. Whoever could open the socket may read.
 struct ClientRights {
   std::optional<uid_t> user;  // unset if the kernel cannot say who the client is
+  pid_t process = 0;          // that connected; 0 if it is outside this pid namespace
   bool publishes_any_topic = false;
   std::set<std::string_view> topics;  // points into the config
   bool operates = false;

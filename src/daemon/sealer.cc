@@ -32,10 +32,6 @@ Time Sealer::step(Node& node, Duration spacing, Time now) {
   return Time::max();
 }
 
-void Sealer::abandon() {
-  if (job_) collect();
-}
-
 std::unique_ptr<SealJob> Sealer::collect() {
   std::ignore = worker_->collect();  // sealing cannot fail
   note(worker_->took());

@@ -15,8 +15,6 @@ class Sealer {
   // every node some work, so jobs begin at least `spacing` apart. Returns when to call it
   // again.
   Time step(Node& node, Duration spacing, Time now);
-  // Waits for the job that is running, and drops it. For a node that is about to be replaced.
-  void abandon();
 
  private:
   std::unique_ptr<SealJob> collect();

@@ -8,6 +8,9 @@ namespace {
 // Long enough for a controller that has just started to hear from its neighbours.
 constexpr Duration kRecoveryPatience = 5s;
 constexpr size_t kMaxSubscribedTopics = 256;
+// No descriptor says when the disk has read an entry, or when a request that is not being read has
+// arrived whole. A session looks again after this long.
+constexpr Duration kLookAgainAfter = 2ms;
 
 constexpr std::string_view kNotOurProtocol =
     "that is not version 1 of the toruscast client protocol; use the toruscast command or the "
@@ -22,96 +25,167 @@ constexpr std::string_view kNothingToForce =
 
 }  // namespace
 
-Session::Progress Session::take_request(Time now, bool may_publish) {
-  starved_ = false;
-  if (leaving_ || !socket_.has_room()) return Progress::kWaiting;
-  if (!greeted_) return take_greeting(now);
+std::optional<FairQueue::FinishTime> Session::queue_publish(FairQueue& queue, Time now) {
+  const std::optional<size_t> bytes = next_request_bytes(now);
+  if (!bytes || !is_for_controller(*bytes)) {
+    refuse_at_ = Time::max();
+    return std::nullopt;
+  }
+  // A refusal does not start the wait anew, so all that is pipelined behind it goes at once.
+  if (longest_wait_) refuse_at_ = std::min(refuse_at_, now + *longest_wait_);
+  if (!std::exchange(is_queued_, true)) finish_time_ = queue.enqueue(finish_time_, *bytes);
+  return finish_time_;
+}
+
+Session::Progress Session::take_publish(FairQueue& queue, size_t held_bytes, Time now) {
+  const size_t bytes = *next_request_bytes(now);
+  const bool needs_memory = unanswered_.size() == unanswered_.capacity() &&
+                            unanswered_.size() * sizeof(Seq) >= kAllowanceBytes;
+  if (unanswered_.size() >= kMaxUnansweredPublishes ||
+      (needs_memory && held_bytes > kAllClientsBytes / 4)) {
+    return Progress::kWaiting;
+  }
+  const Progress progress = take_request(bytes, held_bytes, now);
+  if (progress == Progress::kTaken) {
+    is_queued_ = false;
+    queue.note_served(finish_time_, bytes);
+  }
+  return progress;
+}
+
+Session::Progress Session::take_other_request(size_t held_bytes, Time now) {
   if (skipping_ > 0) return skip_input(now);
+  const std::optional<size_t> bytes = next_request_bytes(now);
+  if (!bytes || is_for_controller(*bytes)) return Progress::kWaiting;
+  // The answers to earlier publishes come first.
+  if (!unanswered_.empty() || !socket_.has_room()) return Progress::kWaiting;
+  if (*bytes > kLengthBytes + kMaxRequestBytes) return take_oversized(*bytes, now);
+  return take_request(*bytes, held_bytes, now);
+}
 
-  if (!has_input(kLengthBytes, now)) return Progress::kWaiting;
+// With its length field. Returns nothing while the request is being read and has not all come.
+// A large one is not read here, unless read_request() has given it a buffer.
+std::optional<size_t> Session::next_request_bytes(Time now) {
+  if (leaving_ || socket_.gone() || skipping_ > 0) return std::nullopt;
+  if (!greeted_) {
+    if (!has_input(kClientGreeting.size(), now)) return std::nullopt;
+    greeted_ = as_text(socket_.input()).starts_with(kClientGreeting);
+    if (!greeted_) {
+      say_goodbye(kNotOurProtocol, now);
+      return std::nullopt;
+    }
+    socket_.consume(kClientGreeting.size());
+  }
+  if (subscription_) {
+    if (has_input(1, now)) {
+      say_goodbye("a subscription has its connection to itself; open another for this request",
+                  now);
+    }
+    return std::nullopt;
+  }
+  if (!has_input(kLengthBytes, now)) return std::nullopt;
   const size_t length = *peek_length(socket_.input());
-  if (length > kMaxRequestBytes) return take_oversized(length, now);
-  if (!has_input(kLengthBytes + length, now)) return Progress::kWaiting;
-  has_spoken_ = true;
+  if (length > 0 && !has_input(kLengthBytes + 1, now)) return std::nullopt;
+  const size_t bytes = kLengthBytes + length;
+  if (has_buffer_for(bytes) && !has_input(bytes, now)) return std::nullopt;
+  return bytes;
+}
 
-  const auto request = decode_request(socket_.input().subspan(kLengthBytes, length));
-  const Result<> allowed = request && !subscription_ ? rights_.check(*request) : Result<>();
-  if (allowed && request && !subscription_ && std::holds_alternative<request::Publish>(*request)) {
-    if (!may_publish) return Progress::kWaiting;
+bool Session::is_for_controller(size_t request_bytes) const {
+  return request_bytes > kLengthBytes && request_bytes <= kLengthBytes + kMaxRequestBytes &&
+         is_publish(socket_.input().subspan(kLengthBytes)) &&
+         (rights_.publishes_any_topic || !rights_.topics.empty());
+}
+
+bool Session::has_buffer_for(size_t request_bytes) const {
+  return request_bytes <= ClientSocket::kReadAheadBytes || socket_.has_large_input();
+}
+
+bool Session::has_input(size_t bytes, Time now) {
+  starved_ = !socket_.fill(bytes, now);
+  return !starved_;
+}
+
+// A buffer is tied up until the client has sent the rest of the request. So the less sure that is,
+// the less of the shared memory the request may take, and clients that stop halfway cannot keep a
+// whole publish from being read.
+bool Session::read_request(size_t bytes, size_t held_bytes, Time now) {
+  const auto fits = [&](size_t quarters) {
+    return held_bytes + bytes + ClientSocket::kReadAheadBytes <= kAllClientsBytes / 4 * quarters;
+  };
+  lacks_memory_ = !has_buffer_for(bytes) && !fits(has_published_ ? 3 : 2) &&
+                  !(is_for_controller(bytes) && fits(4) && socket_.has_arrived(bytes));
+  return !lacks_memory_ && has_input(bytes, now);
+}
+
+Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time now) {
+  if (!read_request(bytes, held_bytes, now)) return Progress::kWaiting;
+
+  const auto request = decode_request(socket_.input().first(bytes).subspan(kLengthBytes));
+  const Result<> allowed = request ? rights_.check(*request) : Result<>();
+  if (allowed && request && std::holds_alternative<request::Publish>(*request)) {
     const Progress progress = publish(std::get<request::Publish>(*request).message, now);
     if (progress != Progress::kTaken) return progress;
-  } else if (!unanswered_.empty()) {
-    return Progress::kWaiting;  // their answers come first
+  } else if (!unanswered_.empty() || !socket_.has_room()) {
+    return Progress::kWaiting;
   } else if (!allowed) {
     socket_.queue(reply::Refused{allowed.error()});
   } else if (!request) {
-    say_goodbye(kNotOurProtocol);
-  } else if (const auto* roll = std::get_if<request::CallRoll>(&*request); roll && !subscription_) {
+    say_goodbye(kNotOurProtocol, now);
+  } else if (const auto* roll = std::get_if<request::CallRoll>(&*request)) {
     if (!roll_.answer(*roll, core_, socket_)) return Progress::kWaiting;
-  } else if (GetRequests::handles(*request) && !subscription_) {
+  } else if (GetRequests::handles(*request)) {
     if (!get_.answer(*request, core_, socket_, now)) return Progress::kWaiting;
   } else {
     answer(*request, now);
   }
-  socket_.consume(kLengthBytes + length);
-  return Progress::kTaken;
-}
-
-Session::Progress Session::take_greeting(Time now) {
-  if (!has_input(kClientGreeting.size(), now)) return Progress::kWaiting;
-  greeted_ = as_text(socket_.input()).starts_with(kClientGreeting);
-  if (!greeted_) say_goodbye(kNotOurProtocol);
-  socket_.consume(kClientGreeting.size());
+  socket_.consume(bytes);
+  if (socket_.queued_bytes() > 0) socket_.flush(now);
   return Progress::kTaken;
 }
 
 // It is passed over and not buffered, so that the publishes behind it still get through.
-Session::Progress Session::take_oversized(size_t length, Time now) {
-  if (!has_input(kLengthBytes + 1, now) || !unanswered_.empty()) return Progress::kWaiting;
-  if (subscription_ || !is_publish(socket_.input().subspan(kLengthBytes))) {
-    say_goodbye(kNotOurProtocol);
+Session::Progress Session::take_oversized(size_t bytes, Time now) {
+  if (!is_publish(socket_.input().subspan(kLengthBytes))) {
+    say_goodbye(kNotOurProtocol, now);
     return Progress::kTaken;
   }
   socket_.queue(reply::Refused{fmt::format(
       "the message is too long; shorten it to at most {} bytes of data, {} of key and {} of topic",
       kMaxDataBytes, kMaxKeyBytes, kMaxTopicBytes)});
-  skipping_ = kLengthBytes + length;
+  socket_.flush(now);
+  skipping_ = bytes;
   return Progress::kTaken;
 }
 
 Session::Progress Session::skip_input(Time now) {
-  if (!has_input(1, now)) return Progress::kWaiting;
-  const size_t bytes = std::min(skipping_, socket_.input().size());
-  socket_.consume(bytes);
+  const size_t bytes = socket_.discard(skipping_, now);
   skipping_ -= bytes;
-  return Progress::kTaken;
-}
-
-bool Session::has_input(size_t bytes, Time now) {
-  while (socket_.input().size() < bytes && socket_.receive(bytes, now)) continue;
-  starved_ = socket_.input().size() < bytes;
-  return !starved_;
+  starved_ = bytes == 0;
+  return starved_ ? Progress::kWaiting : Progress::kTaken;
 }
 
 Session::Progress Session::publish(const MessageView& message, Time now) {
-  if (unanswered_.size() >= kMaxUnansweredPublishes) return Progress::kWaiting;
   const auto seq = core_.node().publish(message);
   if (seq) {
     core_.trace({.event = TraceEvent::kAdmitted, .seq = *seq});
     unanswered_.push_back(*seq);
+    has_published_ = true;
     socket_.make_urgent();
     hold_until_.reset();
+    refuse_at_ = Time::max();
     return Progress::kTaken;
   }
   const auto& [kind, reason] = seq.error();
-  if (kind == Refusal::kBusy) return Progress::kBusy;
+  const bool may_wait = !is_out_of_patience(now);
+  if (kind == Refusal::kBusy && may_wait) return Progress::kBusy;
   // One wait serves a whole pipeline, not one for each of its messages.
   if (kind == Refusal::kNotReady && !hold_until_) hold_until_ = now + kRecoveryPatience;
-  if (kind == Refusal::kNotReady && now < *hold_until_) return Progress::kWaiting;
-  if (!unanswered_.empty()) return Progress::kWaiting;
+  if (kind == Refusal::kNotReady && may_wait && now < *hold_until_) return Progress::kWaiting;
+  if (!unanswered_.empty() || !socket_.has_room()) return Progress::kWaiting;
 
   // With an id it may be a retry, and the recovery may yet turn up the first try.
-  if (kind != Refusal::kInvalid && !message.publish_id.empty()) {
+  if (kind != Refusal::kInvalid && kind != Refusal::kBusy && !message.publish_id.empty()) {
     socket_.queue(reply::Unknown{reason});
   } else {
     socket_.queue(reply::Refused{reason});
@@ -120,12 +194,13 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
 }
 
 void Session::answer(const Request& request, Time now) {
-  if (subscription_) {
-    say_goodbye("a subscription has its connection to itself; open another for this request");
-  } else if (const auto* subscription = std::get_if<request::Subscribe>(&request)) {
+  if (const auto* subscription = std::get_if<request::Subscribe>(&request)) {
     subscribe(*subscription);
   } else if (std::holds_alternative<request::Status>(request)) {
     socket_.queue(reply::Status{status_json(core_, now)});
+  } else if (const auto* limit = std::get_if<request::LimitWait>(&request)) {
+    longest_wait_.emplace(limit->milliseconds);
+    socket_.queue(reply::Done{});
   } else if (std::holds_alternative<request::ForgetIds>(request)) {
     socket_.queue(core_.node().forget_ids() ? Reply(reply::Done{}) : reply::Refused{kNoIdsMissing});
   } else if (std::holds_alternative<request::ForceRecovery>(request)) {
@@ -145,68 +220,97 @@ void Session::subscribe(const request::Subscribe& request) {
         fmt::format("name at most {} topics, or none for all of them", kMaxSubscribedTopics)});
   }
   subscription_.emplace(request, core_);
-  for (const std::string_view topic : request.topics) subscription_bytes_ += topic.size();
   socket_.queue(reply::Done{});
 }
 
-void Session::acknowledge() {
+void Session::acknowledge(Time now) {
   if (unanswered_.empty()) return;
   const Source own = *core_.node().own_source();
   const Seq durable = core_.log().delivered(own);
-  for (; !unanswered_.empty() && unanswered_.front() <= durable; unanswered_.pop_front()) {
-    socket_.queue(reply::Acknowledged{own, unanswered_.front()});
+  auto next = unanswered_.begin();
+  for (; next != unanswered_.end() && *next <= durable && socket_.has_room(); ++next) {
+    socket_.queue(reply::Acknowledged{own, *next});
+    if (!socket_.has_room()) socket_.flush(now);
+  }
+  if (next == unanswered_.begin()) return;
+  socket_.flush(now);
+  unanswered_.erase(unanswered_.begin(), next);
+  if (memory_bytes() > 0 && unanswered_.size() < unanswered_.capacity() / 4) {
+    unanswered_.shrink_to_fit();
   }
 }
 
 void Session::settle_publishes(std::string_view reason) {
   roll_ = {};  // nor do the rounds
-  for (acknowledge(); !unanswered_.empty(); acknowledge()) {
-    socket_.queue(reply::Unknown{reason});
-    unanswered_.pop_front();
+  for (const Seq seq : std::exchange(unanswered_, {})) {
+    const Source own = *core_.node().own_source();
+    const bool is_durable = seq <= core_.log().delivered(own);
+    socket_.queue(is_durable ? Reply(reply::Acknowledged{own, seq}) : reply::Unknown{reason});
   }
 }
 
-size_t Session::feed(size_t bytes, Time now) {
-  size_t read = 0;
-  while (subscription_ && !leaving_ && read < bytes && subscription_->may_have_more(core_)) {
-    if (!socket_.has_room()) socket_.flush(now);
-    if (!socket_.has_room()) break;
-    read += subscription_->queue_next_entry(core_, socket_);
-  }
-  return read;
+bool Session::is_hungry() const {
+  return subscription_ && !leaving_ && subscription_->may_have_more(core_);
 }
 
 Time Session::end_turn(Time now) {
   const bool was_full = !socket_.has_room();
   socket_.flush(now);
-  socket_.shrink_input();
   socket_.wait_for(starved_ && !leaving_);
-  const bool has_more = was_full || (subscription_ && subscription_->may_have_more(core_));
-  if (has_more && socket_.has_room() && !leaving_) return now;
   if (roll_.has_just_asked()) return now;
-  return hold_until_ > now ? *hold_until_ : Time::max();
+  if (socket_.has_room() && !leaving_) {
+    if (was_full) return now;
+    if (is_hungry()) return subscription_->waits_for_disk() ? now + kLookAgainAfter : now;
+  }
+  if (lacks_memory_) return now + kLookAgainAfter;
+  return std::min(hold_until_ > now ? *hold_until_ : Time::max(),
+                  refuse_at_ > now ? refuse_at_ : Time::max());
 }
 
-void Session::say_goodbye(std::string_view reason) {
+void Session::say_goodbye(std::string_view reason, Time now) {
   socket_.queue(reply::Goodbye{reason});
+  socket_.flush(now);
   leaving_ = true;
+}
+
+// A publish that has not been admitted is refused, so that its outcome is not left unknown.
+void Session::evict(std::string_view reason, Time now) {
+  settle_publishes(reason);
+  if (is_queued_ && !starved_ && !leaving_) socket_.queue(reply::Refused{reason});
+  say_goodbye(reason, now);
+}
+
+bool Session::is_asleep() const {
+  if (socket_.has_news()) return false;
+  if (!socket_.has_room()) return !is_queued_ && skipping_ == 0;
+  return starved_ && unanswered_.empty() && !is_hungry();
 }
 
 // A client that has only closed its sending side still gets its answers.
 bool Session::finished() const {
   const bool asks_no_more =
       socket_.input_ended() && starved_ && unanswered_.empty() && !subscription_;
-  return socket_.gone() || ((leaving_ || asks_no_more) && socket_.flushed());
-}
-
-bool Session::is_stalled() const {
-  return !socket_.flushed() ||
-         (starved_ && !socket_.input().empty() && !socket_.may_have_more_input());
+  return socket_.gone() || ((leaving_ || asks_no_more) && socket_.queued_bytes() == 0);
 }
 
 size_t Session::memory_bytes() const {
-  return socket_.buffer_bytes() + unanswered_.size() * sizeof(Seq) + subscription_bytes_ +
-         get_.memory_bytes();
+  const size_t lists =
+      unanswered_.capacity() * sizeof(Seq) + (subscription_ ? subscription_->topic_bytes() : 0);
+  return socket_.buffer_bytes() + (lists > kAllowanceBytes ? lists : 0) + get_.memory_bytes();
+}
+
+ClientProfile Session::profile() const {
+  using enum ClientProfile::Kind;
+  const bool publishes = has_published_ || (is_queued_ && !starved_ && !lacks_memory_);
+  const bool waits_for_node = (!starved_ || !unanswered_.empty()) && socket_.has_room();
+  return {.kind = publishes       ? kPublisher
+                  : subscription_ ? kSubscriber
+                                  : kOther,
+          .user = rights_.user,
+          .process = rights_.process,
+          .waits_for_node = waits_for_node && !(starved_ && socket_.has_large_input()),
+          .last_active = socket_.last_active(),
+          .memory_bytes = memory_bytes()};
 }
 
 }  // namespace toruscast

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
-
+#include "daemon/eviction.h"
+#include "daemon/fair_queue.h"
 #include "daemon/get_request.h"
 #include "daemon/rights.h"
 #include "daemon/roll_request.h"
@@ -11,61 +11,89 @@ namespace toruscast {
 
 // One client's requests, taken one at a time and answered in order.
 //
-// A request that cannot be dealt with yet stays in the input, and nothing after it is read. That is
-// all the back-pressure there is: the socket fills, and the client's send blocks.
+// A request that cannot be dealt with yet stays in the socket, and nothing after it is read. That
+// is all the back-pressure there is: the socket fills, and the client's send blocks.
 class Session {
  public:
   enum class Progress {
     kTaken,    // one request, or a piece of one that is too long
-    kWaiting,  // for the client, for the disk or for the controller's recovery
+    kWaiting,  // for the client, for memory, for the disk or for the controller's recovery
     kBusy,     // the controller has no room for this publish
   };
+
+  // Any client may hold this much of unanswered publishes, or of the topics that it subscribes to.
+  // Whatever it holds beyond that comes out of the memory that all clients share.
+  static constexpr size_t kAllowanceBytes = 512;
 
   Session(Fd fd, const AccessPolicy& policy, Core& core, EventLoop& loop, Time now)
       : rights_(policy.rights_of_peer(fd.get())), socket_(std::move(fd), loop, now), core_(core) {}
 
-  // Unless `may_publish`, a publish waits.
-  Progress take_request(Time now, bool may_publish);
-  // Acknowledges the publishes that the log now has on disk.
-  void acknowledge();
+  // If the next request is a publish that may go to the controller, this is its place in `queue`.
+  std::optional<FairQueue::FinishTime> queue_publish(FairQueue& queue, Time now);
+  // Takes the publish that has that place. All clients together hold `held_bytes`.
+  Progress take_publish(FairQueue& queue, size_t held_bytes, Time now);
+  // That publish has waited as long as its client allows, so take_publish() would not leave it.
+  bool is_out_of_patience(Time now) const { return now >= refuse_at_; }
+  // Takes the next request if it is of any other kind.
+  Progress take_other_request(size_t held_bytes, Time now);
+
+  // Acknowledges the publishes that the log now has on disk, as far as the socket has room.
+  void acknowledge(Time now);
   // The others' seqs no longer mean anything: answers them "unknown".
   void settle_publishes(std::string_view reason);
-  // Reads about `bytes` of the log for a subscriber, and returns how much it was.
-  size_t feed(size_t bytes, Time now);
-  // Writes the answers. Returns when the session next needs a turn of its own accord.
-  Time end_turn(Time now);
-  void say_goodbye(std::string_view reason);
 
+  // The client is a subscriber that has not been sent all that the log has.
+  bool is_hungry() const;
+  Subscription& subscription() { return *subscription_; }
+  size_t feed(size_t budget, Time now) { return subscription_->feed(budget, core_, socket_, now); }
+
+  // Returns when the session next needs a turn of its own accord.
+  Time end_turn(Time now);
+  // Says goodbye, after answering all that can be answered at once.
+  void evict(std::string_view reason, Time now);
+
+  // It needs nothing until its socket or the log has news.
+  bool is_asleep() const;
   bool finished() const;
-  bool has_spoken() const { return has_spoken_; }
+  // Its next request is too large to be read until other clients hold less.
+  bool lacks_memory() const { return lacks_memory_; }
+  // Its part of the memory that all clients share.
   size_t memory_bytes() const;
-  // It has sent half a request, or does not read its replies. One that waits for the node is not.
-  bool is_stalled() const;
+  ClientProfile profile() const;
   ClientSocket& socket() { return socket_; }
 
  private:
-  Progress take_greeting(Time now);
-  Progress take_oversized(size_t length, Time now);
-  Progress skip_input(Time now);
+  std::optional<size_t> next_request_bytes(Time now);
+  bool is_for_controller(size_t request_bytes) const;
+  bool has_buffer_for(size_t request_bytes) const;
   bool has_input(size_t bytes, Time now);
+  bool read_request(size_t bytes, size_t held_bytes, Time now);
+  Progress take_request(size_t bytes, size_t held_bytes, Time now);
+  Progress take_oversized(size_t bytes, Time now);
+  Progress skip_input(Time now);
 
   Progress publish(const MessageView& message, Time now);
   void subscribe(const request::Subscribe& request);
   void answer(const Request& request, Time now);
+  void say_goodbye(std::string_view reason, Time now);
 
   const ClientRights rights_;
   ClientSocket socket_;
   Core& core_;
   bool greeted_ = false;
-  bool has_spoken_ = false;
+  bool has_published_ = false;
   bool starved_ = true;  // the next request has not arrived whole
+  bool lacks_memory_ = false;
   bool leaving_ = false;
   size_t skipping_ = 0;  // the rest of an oversized publish
 
-  std::deque<Seq> unanswered_;
-  std::optional<Time> hold_until_;  // while the controller is not ready
+  bool is_queued_ = false;
+  FairQueue::FinishTime finish_time_ = 0;  // of the publish that is queued, or else of the last one
+  std::vector<Seq> unanswered_;            // oldest first
+  std::optional<Time> hold_until_;         // while the controller is not ready
+  std::optional<std::chrono::duration<uint32_t, std::milli>> longest_wait_;  // if it has set one
+  Time refuse_at_ = Time::max();
   std::optional<Subscription> subscription_;
-  size_t subscription_bytes_ = 0;
   RollRequests roll_;
   GetRequests get_;
 };

@@ -20,9 +20,15 @@ Json describe(const Undecided& undecided, const Shape& shape) {
           {"reason", undecided.reason},       {"trees", trees}};
 }
 
+Json milliseconds_or_null(std::optional<Duration> time) {
+  return time ? Json(*time / 1ms) : Json();
+}
+
 std::string_view activity(const SourceStatus& source) {
   if (source.stuck_for > 0s || source.state >= State::kBehindRetention) return "stuck";
-  if (source.state != State::kReady) return source.lag_entries > 0 ? "lagging" : "unheard";
+  if (source.state != State::kReady) {
+    return source.lag_entries > 0 || source.news_is_late ? "lagging" : "unheard";
+  }
   return source.lag_entries > 0 || (source.idle_for && *source.idle_for < 2s) ? "flowing" : "idle";
 }
 
@@ -50,11 +56,15 @@ Json describe(const SourceStatus& source, const Shape& shape) {
           {"last_entry", to_string(source.last_entry)},
           {"undecided", source.undecided},
           {"lag_entries", source.lag_entries},
+          {"retention_left_ms", milliseconds_or_null(source.retention_left)},
           {"state", to_string(source.state)},
           {"activity", activity(source)},
+          {"forgot", source.forgot},
           {"on_spares", source.on_spares},
           {"signature_checks", source.signature_checks},
-          {"idle_ms", source.idle_for ? Json(*source.idle_for / 1ms) : Json()},
+          {"late_macs", source.late_macs},
+          {"last_mac", source.last_mac.value},
+          {"idle_ms", milliseconds_or_null(source.idle_for)},
           {"stuck_ms", source.stuck_for / 1ms},
           {"outvoted_lately", outvoted},
           {"alarm", source.alarm},
@@ -69,11 +79,30 @@ Json describe(Port port, const LinkStatus& link, const PortStatus& traffic, cons
           {"bytes_received", link.bytes_received},
           {"bytes_sent", link.bytes_sent},
           {"connects", link.connects},
+          {"overdrafts", link.overdrafts},
           {"copies", traffic.copies},
           {"spare_copies", traffic.spare_copies},
           {"bad_copies", traffic.bad_copies},
           {"bad_frames", traffic.bad_frames},
           {"bad_frames_lately", traffic.bad_frames_lately}};
+}
+
+Json ids_of(const std::vector<NodeId>& nodes) {
+  Json ids = Json::array();
+  for (const NodeId node : nodes) ids.push_back(node.value);
+  return ids;
+}
+
+Json describe_back_pressure(const Core& core) {
+  if (!core.clerk().back_pressure()) return {};
+  const auto status = core.clerk().back_pressure()->status();
+  return {{"held_back", status.is_held_back},
+          {"held_back_by", ids_of(status.held_back_by)},
+          {"held_back_ms", status.held_back_for / 1ms},
+          {"left_out", ids_of(status.left_out)},
+          {"window_bytes", status.window_bytes},
+          {"guaranteed_bytes_per_s", core.config().own_controller()->rate.guaranteed_bytes_per_s},
+          {"rounds", status.rounds}};
 }
 
 Json describe(const state::Keeper& keeper) {
@@ -122,8 +151,10 @@ std::string status_json(const Core& core, Time now) {
         {{"source", source.value}, {"first_seq", first.value}, {"last_seq", last.value}});
   }
 
+  const LogHealth health = core.log().health();
   const Json report = {{"state", to_string(status.state)},
                        {"reason", status.reason},
+                       {"retention_left_ms", milliseconds_or_null(status.retention_left())},
                        {"cluster", config.cluster},
                        {"node", config.node.value},
                        {"shape", config.shape.to_string()},
@@ -137,6 +168,7 @@ std::string status_json(const Core& core, Time now) {
                        {"budget_left_after_lies", budget - faults_in_sight(status)},
                        {"sources", sources},
                        {"links", links},
+                       {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe(core.keeper())},
                        {"tally_bytes", status.tally_bytes},
                        {"round_trip_us", status.round_trip / 1us},
@@ -145,9 +177,16 @@ std::string status_json(const Core& core, Time now) {
                        {"payload_bytes_delivered", core.payload_bytes_delivered()},
                        {"log",
                         {{"disk_bytes", core.log().disk_bytes()},
+                         {"limited_by_disk", core.log().is_limited_by_disk()},
+                         {"disk_wait_ms", status.disk_wait / 1ms},
+                         {"disk_hangs", status.disk_hangs()},
                          {"committed_bytes", core.log().committed_bytes()},
                          {"least_retention_ms", config.least_retention().count()},
                          {"has_holes", core.log().has_holes()},
+                         {"damaged_entries", health.damaged_entries},
+                         {"damaged_segments", health.damaged_segments},
+                         {"scrubbed_bytes", health.scrubbed_bytes},
+                         {"scrub_passes", health.scrub_passes},
                          {"lost", lost},
                          {"findings", core.log().findings()}}}};
   // A link's problem may quote a stranger's bytes.

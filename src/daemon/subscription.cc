@@ -6,6 +6,15 @@
 namespace toruscast {
 namespace {
 
+// A subscriber that has been behind for less than this still counts as following the live stream.
+// It must not lose its rank because it once had to wait for a core.
+constexpr Duration kLiveFor = 1s;
+
+// These steps take about as long as copying so many bytes.
+constexpr size_t kWorkPerWrite = 4 * KiB;
+constexpr size_t kWorkPerEntry = 512;
+constexpr size_t kWorkPerMessage = 32;
+
 // The log may hold a retired controller's stream, and nothing yet of a new one's.
 std::set<Source> all_sources(const Core& core) {
   const std::vector<Source> logged = core.log().sources();
@@ -19,65 +28,114 @@ std::set<Source> all_sources(const Core& core) {
 
 Subscription::Subscription(const request::Subscribe& request, const Core& core)
     : topics_(request.topics.begin(), request.topics.end()), with_data_(request.with_data) {
-  for (const Source source : all_sources(core)) {
-    Seq after = request.from_start ? Seq(0) : core.log().delivered(source);
-    for (const auto& [named, seq] : request.after) {
-      if (named == source) after = std::min(seq, Seq(UINT64_MAX - 1));
-    }
-    positions_[source].next = after + 1;
+  std::ranges::sort(topics_);
+  for (const std::string& topic : topics_) topic_bytes_ += sizeof(std::string) + topic.size();
+
+  const std::set<Source> sources = all_sources(core);
+  positions_.reserve(sources.size());
+  behind_.reserve(sources.size());
+  for (const Source source : sources) {
+    const Seq after = request.from_start ? Seq(0) : core.log().delivered(source);
+    positions_.push_back({.source = source, .next = after + 1});
+  }
+  for (const auto& [source, seq] : request.after) {
+    if (Position* position = find(source)) position->next = std::min(seq, Seq(UINT64_MAX - 1)) + 1;
+  }
+  find_sources_with_news(core);
+  if (behind_.empty()) {
+    ended_at_version_ = core.log_version();
+  } else {
+    behind_since_ = Time();
   }
 }
 
-size_t Subscription::queue_next_entry(const Core& core, ClientSocket& socket) {
+size_t Subscription::feed(size_t budget, const Core& core, ClientSocket& socket, Time now) {
+  size_t work = 0;
+  if (!socket.has_room()) socket.flush(now);
   find_sources_with_news(core);
-  const EntryPtr entry = core.log().read_next(behind_);
-  if (!entry) {
-    ended_at_version_ = core.log_version();
-    return 0;
+  waits_for_disk_ = false;
+  while (work < budget && socket.has_room() && may_have_more(core) && !waits_for_disk_) {
+    const NextEntry next = core.log().try_read_next(behind_);
+    work += kWorkPerEntry;
+    waits_for_disk_ = next.waits_for_disk;
+    if (next.entry) {
+      if (next.is_from_disk) work += next.entry->bytes().size();
+      work += queue_messages(*next.entry, core, socket, now);
+    }
+    const bool is_at_end = next.entry ? behind_.empty() : !waits_for_disk_;
+    if (is_at_end) ended_at_version_ = core.log_version();
   }
-  const auto cursor = std::ranges::find(behind_, entry->source(), &Cursor::source);
-  Position& position = positions_[entry->source()];
-  Seq seq = entry->header().first_seq;
-  if (seq > cursor->next) position.gap += seq - cursor->next;
+  if (socket.queued_bytes() > 0) work += kWorkPerWrite;
+  socket.flush(now);
+  if (!may_have_more(core)) behind_since_.reset();
+  return work;
+}
 
+// If the socket fills, the cursor stays inside the entry. Returns the work.
+size_t Subscription::queue_messages(const Entry& entry, const Core& core, ClientSocket& socket,
+                                    Time now) {
+  const Source source = entry.source();
+  Position& position = *find(source);
+  Seq seq = entry.header().first_seq;
+  if (seq > position.next) position.gap += seq - position.next;
+
+  size_t work = 0;
   Bytes scratch;
-  for (StoredMessage message : entry->messages()) {
-    if (seq >= cursor->next && wants(message.topic)) {
+  for (StoredMessage message : entry.messages()) {
+    work += kWorkPerMessage;
+    if (seq >= position.next && wants(message.topic)) {
+      if (!socket.has_room()) break;
       if (!with_data_) message.data = {};
-      socket.queue(
-          reply::Delivery{.source = cursor->source,
-                          .seq = seq,
-                          .gap = std::exchange(position.gap, 0),
-                          .durable_unix_ns = core.delivery_times().unix_ns(cursor->source, seq),
-                          .message = decompress(message, scratch)});
+      const size_t before = socket.queued_bytes();
+      socket.queue(reply::Delivery{.source = source,
+                                   .seq = seq,
+                                   .gap = std::exchange(position.gap, 0),
+                                   .durable_unix_ns = core.delivery_times().unix_ns(source, seq),
+                                   .message = decompress(message, scratch)});
+      work += socket.queued_bytes() - before;
+      if (!socket.has_room()) socket.flush(now);
     }
     ++seq;
   }
-  position.next = cursor->next = std::max(cursor->next, seq);
-  position.is_behind = position.next <= core.log().delivered(entry->source());
+
+  const auto cursor = std::ranges::find(behind_, source, &Cursor::source);
+  position.next = cursor->next = std::max(position.next, seq);
+  position.is_behind = position.next <= core.log().delivered(source);
   if (!position.is_behind) behind_.erase(cursor);
-  return entry->uncompressed_size();
+  return work;
 }
 
+Subscription::Rank Subscription::rank(Time now) {
+  if (!behind_since_) behind_since_ = now;
+  return {std::max(now - *behind_since_, kLiveFor), with_data_};
+}
+
+bool Subscription::is_live(Time now) const { return now - behind_since_.value_or(now) < kLiveFor; }
+
 void Subscription::find_sources_with_news(const Core& core) {
-  const auto look_at = [&](Source source, Position& position) {
-    if (position.is_behind || position.next > core.log().delivered(source)) return;
+  const auto look_at = [&](Position& position) {
+    if (position.is_behind || position.next > core.log().delivered(position.source)) return;
     position.is_behind = true;
-    behind_.push_back({source, position.next});
+    behind_.push_back({position.source, position.next});
   };
   const uint64_t commits = core.log_version() - behind_at_version_;
   behind_at_version_ = core.log_version();
   if (commits == 1) {
     for (const Source source : core.log().last_delivery().sources) {
-      if (positions_.find(source)) look_at(source, positions_[source]);
+      if (Position* position = find(source)) look_at(*position);
     }
   } else if (commits > 1) {
-    for (auto& [source, position] : positions_) look_at(source, position);
+    for (Position& position : positions_) look_at(position);
   }
 }
 
+Subscription::Position* Subscription::find(Source source) {
+  const auto found = std::ranges::lower_bound(positions_, source, {}, &Position::source);
+  return found != positions_.end() && found->source == source ? &*found : nullptr;
+}
+
 bool Subscription::wants(std::string_view topic) const {
-  return topics_.empty() || std::ranges::find(topics_, topic) != topics_.end();
+  return topics_.empty() || std::binary_search(topics_.begin(), topics_.end(), topic);
 }
 
 }  // namespace toruscast

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/source_map.h"
 #include "daemon/client_socket.h"
 #include "daemon/core.h"
 
@@ -10,29 +9,51 @@ namespace toruscast {
 // and misses nothing that the log still keeps.
 class Subscription {
  public:
+  // What it keeps for each source.
+  static constexpr size_t kBytesPerSource = 40;
+
   Subscription(const request::Subscribe& request, const Core& core);
 
+  // Whether feed() may have something to send, now or once the disk has been read.
   bool may_have_more(const Core& core) const { return ended_at_version_ != core.log_version(); }
-  // Queues the messages of the next entry, if there is one. Returns its uncompressed size.
-  size_t queue_next_entry(const Core& core, ClientSocket& socket);
+  // The last feed() stopped at an entry that is on its way from the disk.
+  bool waits_for_disk() const { return waits_for_disk_; }
+  // Sends messages until none are left, the socket is full, or the work has come to `budget`.
+  // Returns the work, which is counted in bytes copied, or in bytes that would take as long.
+  size_t feed(size_t budget, const Core& core, ClientSocket& socket, Time now);
+
+  // When there is too much to send, the lowest rank goes first: the live subscribers, and among
+  // them those that take no data. Ask only while may_have_more(), since it notes when that began.
+  using Rank = std::pair<Duration, bool>;
+  Rank rank(Time now);
+  // It was up to date within the last second.
+  bool is_live(Time now) const;
+  size_t topic_bytes() const { return topic_bytes_; }
 
  private:
   struct Position {
+    Source source;
+    bool is_behind = false;
     Seq next;
     uint64_t gap = 0;  // not yet shown, because no message has followed
-    bool is_behind = false;
   };
+  static_assert(sizeof(Position) + sizeof(Cursor) <= kBytesPerSource);
 
+  size_t queue_messages(const Entry& entry, const Core& core, ClientSocket& socket, Time now);
   void find_sources_with_news(const Core& core);
+  Position* find(Source source);
   bool wants(std::string_view topic) const;
 
-  SourceMap<Position> positions_;
+  std::vector<Position> positions_;  // in the order of the sources
   // The positions that are short of what the log has delivered. Only these are worth a search.
   std::vector<Cursor> behind_;
   uint64_t behind_at_version_ = 0;
-  std::vector<std::string> topics_;
+  std::vector<std::string> topics_;  // sorted
+  size_t topic_bytes_ = 0;
   bool with_data_;
+  bool waits_for_disk_ = false;
   uint64_t ended_at_version_ = 0;
+  std::optional<Time> behind_since_;
 };
 
 }  // namespace toruscast

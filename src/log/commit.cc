@@ -55,7 +55,9 @@ struct SegmentedLog::PlannedChore final : Commit {
     if (to_prepare) {
       const auto keep = [this](SegmentFile file) { prepared = std::move(file); };
       TRY(with_advice(manager->prepare(*to_prepare).map(keep)));
+      free_bytes = disk->free_bytes();
     }
+    if (audit) audit->read_more(*disk);
     if (makes_buffer) buffer = BlockBuffer::huge();
     succeeded = true;
     return {};
@@ -67,18 +69,26 @@ struct SegmentedLog::PlannedChore final : Commit {
   std::optional<SegmentHeader> to_tidy;
   std::optional<SegmentHeader> to_prepare;
   std::optional<SegmentFile> prepared;
+  std::optional<uint64_t> free_bytes;
+  std::shared_ptr<SegmentAudit> audit;
   bool makes_buffer = false;
   std::optional<BlockBuffer> buffer;
   bool succeeded = false;
 };
 
-Result<> SegmentedLog::start(const Listing& listing, WallTime now) {
+Result<> SegmentedLog::start(const Listing& listing, const std::optional<SegmentHeader>& resumable,
+                             WallTime now) {
   writer_ = std::make_shared<SegmentWriter>();
   manager_ = std::make_shared<SegmentManager>(disk_, retention_.segment_bytes());
-  TRY(with_advice(begin_first_segment(listing, now)));
+  const WallTime own_now = clock_.from_callers(now);
+  TRY(with_advice(prepare_directory(listing, own_now)));
+  const auto last = resumable ? file_to_resume(*resumable, own_now) : std::nullopt;
+  TRY(with_advice(last ? resume_segment(*last) : begin_first_segment(own_now)));
+  note_durable({last_number_, pending_.start()});
   for (auto& [source, stream] : streams_) stream.delivered = stream.frontier();
   grown_bytes_ = writer_->grown_bytes();
   kept_bytes_ = manager_->bytes();
+  scrubber_.start(own_now);
 
   // Damage may have taken pages of the index, and their slots must leave memory before it is
   // needed.
@@ -90,10 +100,10 @@ Result<> SegmentedLog::start(const Listing& listing, WallTime now) {
   return {};
 }
 
-// Nothing waits yet, so this opening is synced before its file gets a name, and cannot be torn.
-Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now) {
+Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
   TRY(manager_->adopt(listing));
   TRY(manager_->write_spares(options_.limits.spare_bytes));
+  if (const auto free = disk_.free_bytes()) retention_.fit_to_disk(manager_->bytes() + *free);
   // A disk that is too full for this must still be trimmed. The first chore then tries again.
   if (retention_.surplus(segments_, now) > 0) {
     for (ids_.begin_saving(last_soon_trimmed(now)); ids_.is_saving();) {
@@ -101,6 +111,43 @@ Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now)
       ids_.finish_piece(piece, piece.write(disk_).has_value());
     }
   }
+  return {};
+}
+
+// A start goes on in the last segment, or a node that keeps crashing would leave a file each time.
+// It does not if a new one is soon needed anyway, or would have the benefit of a spare.
+std::optional<SegmentFile> SegmentedLog::file_to_resume(const SegmentHeader& header,
+                                                        WallTime now) const {
+  if (header.node != options_.self || header.opening_bytes == 0 ||
+      retention_.is_well_filled(segments_.back()) ||
+      retention_.has_spanned_its_share(header.began, now) || segments_to_trim(now) > 0) {
+    return {};
+  }
+  const auto file = disk_.open(open_name(header.number));
+  const auto bytes = file.and_then([](const auto& opened) { return opened->size(); });
+  if (!bytes || (options_.limits.spare_bytes > 0 && *bytes < retention_.segment_bytes())) return {};
+  return SegmentFile{header, *file, *bytes};
+}
+
+// The first group proves to later starts that those before it were whole. Like an opening it is a
+// checkpoint, unless entries are staged: outside an opening, a torn write could part those from it.
+Result<> SegmentedLog::resume_segment(const SegmentFile& last) {
+  opening_bytes_ = last.header.opening_bytes;
+  began_ = last.header.began;
+  last_file_ = last;
+  writer_->begin(last);
+  pending_ = WriteBatch(segments_.back().bytes);
+  const bool has_staged =
+      std::ranges::any_of(streams_, [](const auto& each) { return !each.second.staged().empty(); });
+  pending_.add(has_staged ? Record{RecordType::kSeal} : checkpoint_record(checkpoint()));
+  TRY(writer_->append(cut_batch()));
+  TRY(manager_->close_before(last.header.number));
+  return manager_->tidy(last.header);
+}
+
+// Nothing waits yet, so this opening is synced before its file gets a name, and cannot be torn.
+Result<> SegmentedLog::begin_first_segment(WallTime now) {
+  TRY(make_room_for_opening(now));
   SegmentHeader header = next_header(now);
   plan_opening(header, now);
   auto file = manager_->take_file(header);
@@ -110,11 +157,26 @@ Result<> SegmentedLog::begin_first_segment(const Listing& listing, WallTime now)
   TRY(writer_->append(cut_batch()));
   TRY(manager_->install(header.number));
   carried_.clear();
-  cache_.set_durable({header.number, pending_.start()});
   return manager_->tidy(header);
 }
 
+void SegmentedLog::note_durable(Location end) {
+  durable_end_ = end;
+  cache_.set_durable(end);
+  for (; !pages_out_.empty() && pages_out_.front().page < end; pages_out_.pop_front()) {
+    const auto& [source, first, page] = pages_out_.front();
+    streams_[source].held().note_durable(first, page);
+  }
+}
+
+// Damage may have taken the last segment's record of a promise or a staged entry. The next opening
+// writes all of those again from memory.
+bool SegmentedLog::is_roll_due(WallTime now) const {
+  return segments_.back().damaged || retention_.is_due(segments_, began_, now);
+}
+
 std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
+  now = clock_.from_callers(now);
   if (committing_ || !writer_ || !gather_batch(now)) return nullptr;
   auto commit = std::make_unique<PlannedCommit>();
   commit->writer = writer_;
@@ -132,7 +194,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   reader_.give_way(in_flight_bytes_ > kSlowCommitBytes);
   committing_ = true;
   if (prepared_ && (retention_.is_full(segments_.back(), opening_bytes_, in_flight_bytes_) ||
-                    retention_.is_due(segments_, began_, now))) {
+                    is_roll_due(now))) {
     roll(now);
     seal_at_ = now + kSealAfter;
   }
@@ -149,7 +211,7 @@ bool SegmentedLog::gather_batch(WallTime now) {
   }
   // An opening repeats the staged entries. If they fill the backlog, no next entry can come.
   if (backlog_bytes() >= kLogBacklogBytes) return true;
-  if (prepared_ && retention_.is_due(segments_, began_, now)) {
+  if (prepared_ && is_roll_due(now)) {
     roll(now);
     seal_at_ = now;
   }
@@ -178,9 +240,7 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   }
   frontiers_.clear();
   durable_ = finished.written;
-  for (; !pages_out_.empty() && pages_out_.front().written <= durable_; pages_out_.pop_front()) {
-    streams_[pages_out_.front().source].held().release(pages_out_.front().first);
-  }
+  note_durable({finished.segment, finished.batch.end()});
   finish_restorations();
   if (finished.begins_segment) {
     carried_.clear();
@@ -190,25 +250,27 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   grown_bytes_ = writer_->grown_bytes();
   committed_bytes_ += std::exchange(in_flight_bytes_, 0);
   backlog_.finish_commit();
-  cache_.set_durable({finished.segment, finished.batch.end()});
   shrink_cache();
   committing_ = false;
 }
 
 std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   if (!manager_ || doing_chore_) return nullptr;
+  now = clock_.from_callers(now);
   // Until a later group follows it, recovery may take the opening for torn and go back to the
   // segments before it. So they stay as they are, and no file follows it.
   const bool wants_next =
-      !unproven_ && !prepared_ &&
-      (retention_.is_well_filled(segments_.back()) || retention_.is_due(segments_, began_, now));
+      !unproven_ && !prepared_ && (retention_.is_well_filled(segments_.back()) || is_roll_due(now));
   if (!ids_.is_saving()) {
-    ids_.begin_saving(wants_next ? last_soon_trimmed(now) : std::nullopt);
+    ids_.begin_saving(wants_next ? last_to_save_ids_of(now) : std::nullopt);
     saving_for_trim_ = wants_next;
   }
-  if (!untidy_ && !wants_next && !ids_.is_saving()) return nullptr;
+  const bool is_idle = !untidy_ && !wants_next && !ids_.is_saving();
+  auto audit = is_idle ? scrubber_.begin_slice(segments_, durable_end_, now) : nullptr;
+  if (is_idle && !audit) return nullptr;
 
   auto chore = std::make_unique<PlannedChore>();
+  chore->audit = std::move(audit);
   chore->manager = manager_;
   chore->disk = &disk_;
   if (ids_.is_saving()) chore->ids = ids_.take_piece();
@@ -228,9 +290,14 @@ void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   auto& finished = static_cast<PlannedChore&>(*chore);
   INVARIANT(doing_chore_ && finished.manager == manager_ && finished.succeeded);
   if (finished.ids) ids_.finish_piece(*finished.ids, true);
+  if (finished.audit) {
+    scrubber_.finish_slice();
+    if (finished.audit->is_complete()) apply_audit(*finished.audit);
+  }
   if (finished.buffer) huge_buffer_ = std::move(finished.buffer);
   if (finished.prepared) prepared_ = std::move(finished.prepared);
   kept_bytes_ = manager_->bytes();
+  if (finished.free_bytes) retention_.fit_to_disk(disk_bytes() + *finished.free_bytes);
   doing_chore_ = false;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,8 @@ class File {
   virtual void prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
   // From now on it reads ahead only when prefetch() says so.
   virtual void stop_reading_ahead() {}
+  // A hint to drop these bytes from the cache, so that the next read goes to the medium.
+  virtual void evict(uint64_t /*offset*/, uint64_t /*size*/) {}
   // False if reading this byte is known to wait for the disk.
   virtual bool is_cached(uint64_t /*offset*/) { return true; }
   // Until sync() returns, a crash may keep any part of it.
@@ -56,6 +59,8 @@ class Disk {
   virtual Result<> rename(const std::string& from, const std::string& to) = 0;
   virtual Result<> remove(const std::string& name) = 0;
   virtual Result<> sync_directory() = 0;
+  // How much more the files may grow. Nothing if the file system does not say.
+  virtual std::optional<uint64_t> free_bytes() = 0;
 };
 
 enum class Access { kReadOnly, kReadWrite };

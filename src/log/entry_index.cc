@@ -32,12 +32,20 @@ void EntryIndex::Run::push(Slot slot, uint32_t count) {
   slots.push_back(slot);
 }
 
-void EntryIndex::Run::append(const Run& other, uint32_t from) {
+void EntryIndex::Run::append(const Run& other, uint32_t from, uint32_t to) {
   uint32_t before = from == 0 ? 0 : other.slots[from - 1].messages;
-  for (const Slot slot : std::span(other.slots).subspan(from)) {
+  slots.reserve(entries + to - from);
+  for (const Slot slot : std::span(other.slots).subspan(from, to - from)) {
     push(slot, slot.messages - before);
     before = slot.messages;
   }
+}
+
+EntryIndex::Run EntryIndex::Run::part(Index from, Index to) const {
+  const uint32_t skipped = from - first;
+  Run part{from, first_seq + (skipped == 0 ? 0 : slots[skipped - 1].messages), segment};
+  part.append(*this, skipped, to - first);
+  return part;
 }
 
 void EntryIndex::add(const EntryLabel& label, Location location) {
@@ -59,24 +67,60 @@ void EntryIndex::add(const EntryLabel& label, Location location) {
   // A hole is filled backwards, a few entries at a time, and must not leave a run for each step.
   const auto next = std::next(run);
   if (next == runs_.end() || !run->can_take(*next)) return;
-  run->slots.reserve(run->entries + next->entries);
-  run->append(*next, 0);
+  run->append(*next, 0, next->entries);
   runs_.erase(next);
 }
 
-void EntryIndex::drop_before(Index index) {
-  for (; !runs_.empty() && runs_.front().first < index; runs_.pop_front()) {
-    Run& run = runs_.front();
-    if (!run.has_page()) unpaged_slots_ -= run.entries;
-    if (run.end() <= index || run.slots.empty()) continue;
+void EntryIndex::add(const RunOutline& run, SegmentNumber segment) {
+  runs_.insert(run_for(run.first),
+               {run.first, run.first_seq, segment, run.entries, run.messages, run.page});
+}
 
-    const uint32_t dropped = index - run.first;
-    Run rest{index, run.first_seq + run.slots[dropped - 1].messages, run.segment};
-    rest.append(run, dropped);
-    unpaged_slots_ += rest.entries;
-    run = std::move(rest);
-    return;
+void EntryIndex::erase(Index first, Index end) {
+  std::vector<Run> remnants;
+  const auto from = run_for(first);
+  auto to = from;
+  for (; to != runs_.end() && to->first < end; ++to) {
+    if (!to->has_page()) unpaged_slots_ -= to->entries;
+    if (to->slots.empty()) continue;
+    if (to->first < first) remnants.push_back(to->part(to->first, first));
+    if (to->end() > end) remnants.push_back(to->part(end, to->end()));
   }
+  auto place = runs_.erase(from, to);
+  for (Run& remnant : remnants) {
+    unpaged_slots_ += remnant.entries;
+    place = std::next(runs_.insert(place, std::move(remnant)));
+  }
+}
+
+void EntryIndex::copy_from(const EntryIndex& other, Index first, Index end) {
+  for (auto run = other.run_for(first); run != other.runs_.end() && run->first < end; ++run) {
+    Run part = run->part(std::max(first, run->first), std::min(end, run->end()));
+    unpaged_slots_ += part.entries;
+    const auto place = run_for(part.first);
+    runs_.insert(place, std::move(part));
+  }
+}
+
+SegmentNumber EntryIndex::segment_of(Location page) const {
+  return std::ranges::find(runs_, page, &Run::page)->segment;
+}
+
+std::vector<Location> EntryIndex::pages_in(SegmentNumber segment) const {
+  std::vector<Location> found;
+  for (const Run& run : runs_) {
+    if (run.has_page() && run.page.segment == segment) found.push_back(run.page);
+  }
+  return found;
+}
+
+std::vector<RunOutline> EntryIndex::runs_in(SegmentNumber segment) const {
+  std::vector<RunOutline> found;
+  for (const Run& run : runs_) {
+    if (run.segment != segment) continue;
+    found.push_back({run.first, run.first_seq, run.entries, run.messages, run.page});
+  }
+  return found;
 }
 
 std::optional<Location> EntryIndex::find(Index index) const {
@@ -132,17 +176,22 @@ Seq EntryIndex::first_seq_from(Index index) const {
   return run->first < index && !run->slots.empty() ? last_seq_before(index) + 1 : run->first_seq;
 }
 
-void EntryIndex::page_out(const std::function<Location(Index, ByteSpan)>& write) {
-  for (auto run = runs_.begin(); unpaged_slots_ > kMaxUnpagedSlots / 2; ++run) {
+void EntryIndex::page_out(size_t slots_left,
+                          const std::function<Location(Index, ByteSpan)>& write) {
+  for (auto run = runs_.begin(); unpaged_slots_ > slots_left; ++run) {
     if (run->has_page()) continue;
     run->page = write(run->first, run->slot_bytes());
     unpaged_slots_ -= run->entries;
   }
 }
 
-void EntryIndex::release(Index first) {
-  Run* run = run_beginning_at(first);
-  if (run && run->has_page()) run->slots = std::vector<Slot>();
+// A run that was split or erased since has another page, or none, and is left alone.
+void EntryIndex::note_durable(Index first, Location page) {
+  loaded_.emplace_back(first, page);
+  if (loaded_.size() <= kMaxLoadedPages) return;
+  Run* oldest = run_beginning_at(loaded_.front().first);
+  if (oldest && oldest->page == loaded_.front().second) oldest->slots = std::vector<Slot>();
+  loaded_.erase(loaded_.begin());
 }
 
 void EntryIndex::adopt(const IndexPage& page, Location location) {
@@ -150,7 +199,7 @@ void EntryIndex::adopt(const IndexPage& page, Location location) {
   if (!run || run->has_page() || !same_bytes(run->slot_bytes(), page.slots)) return;
   run->page = location;
   unpaged_slots_ -= run->entries;
-  release(page.first);
+  run->slots = std::vector<Slot>();
 }
 
 std::optional<Location> EntryIndex::missing_page(Index index) const {
@@ -170,13 +219,11 @@ bool EntryIndex::load(const IndexPage& page, Location location) {
   if (!run || run->page != location || page.slots.size() != run->entries * sizeof(Slot)) {
     return false;
   }
-  if (loaded_.size() == kMaxLoadedPages) {
-    release(loaded_.front());
-    loaded_.erase(loaded_.begin());
-  }
-  loaded_.push_back(page.first);
-  run->slots.resize(run->entries);
-  std::memcpy(run->slots.data(), page.slots.data(), page.slots.size());
+  std::vector<Slot> slots(run->entries);
+  std::memcpy(slots.data(), page.slots.data(), page.slots.size());
+  if (slots.back().messages != run->messages) return false;
+  run->slots = std::move(slots);
+  note_durable(page.first, location);
   return true;
 }
 

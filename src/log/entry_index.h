@@ -8,14 +8,6 @@
 
 namespace toruscast {
 
-struct Location {
-  SegmentNumber segment;
-  uint32_t offset = 0;
-  uint32_t max_bytes = 0;  // the record's size, rounded up: one read gets all of it
-
-  auto operator<=>(const Location&) const = default;
-};
-
 // Consecutive entries in one segment form a run, which has a slot of eight bytes for each. The
 // slots of all but the newest runs are written to the log as pages, and are read back on demand.
 // What an index knows without them is which entries it holds, and the seqs at which runs begin.
@@ -30,10 +22,22 @@ class EntryIndex {
 
   // In any order. An entry that is already here stays where it was.
   void add(const EntryLabel& label, Location location);
-  // If the entry is in the middle of a run, that run's page must be loaded.
-  void drop_before(Index index);
+  // Adds a run whose slots are in a page. None of its entries may be here already.
+  void add(const RunOutline& run, SegmentNumber segment);
+  // Forgets the entries from `first` up to `end`. If either is in the middle of a run, that run's
+  // page must be loaded, or else the whole run is forgotten.
+  void erase(Index first, Index end);
+  void drop_before(Index index) { erase(Index(), index); }
+  // Adds the entries from `first` up to `end` that `other` holds. It must have all its slots.
+  void copy_from(const EntryIndex& other, Index first, Index end);
 
   bool holds(Index index) const { return first_held(index) == index; }
+  // The segment of an entry that is held.
+  SegmentNumber segment_of(Index index) const { return run_for(index)->segment; }
+  // The segment with the entries of the run that has this page.
+  SegmentNumber segment_of(Location page) const;
+  std::vector<Location> pages_in(SegmentNumber segment) const;
+  std::vector<RunOutline> runs_in(SegmentNumber segment) const;
   // These two find nothing while a page is missing for them.
   std::optional<Location> find(Index index) const;
   // The entry that has message `seq`, or else the first with a later message.
@@ -48,11 +52,12 @@ class EntryIndex {
   Seq last_seq_before(Index index) const;
   Seq first_seq_from(Index index) const;
 
-  // Once more than kMaxUnpagedSlots are in no page, has the older half of them written. Their
-  // slots stay in memory until release() says that the page is durable.
+  // Has pages written for the oldest runs, until at most `slots_left` are in no page. Their slots
+  // stay in memory until note_durable(), and from then on count as a page that was loaded.
   bool needs_paging() const { return unpaged_slots_ > kMaxUnpagedSlots; }
-  void page_out(const std::function<Location(Index first, ByteSpan slots)>& write);
-  void release(Index first);
+  void page_out(size_t slots_left,
+                const std::function<Location(Index first, ByteSpan slots)>& write);
+  void note_durable(Index first, Location page);
   // Recovery has found this page. It is used only if it says just what the entries' records did.
   void adopt(const IndexPage& page, Location location);
 
@@ -86,8 +91,10 @@ class EntryIndex {
     // Whether these entries could be added at its end.
     bool can_take(const Run& next) const;
     void push(Slot slot, uint32_t count);
-    // Adds the other run's slots, from its place `from` on.
-    void append(const Run& other, uint32_t from);
+    // Adds the other run's slots, from its place `from` up to `to`.
+    void append(const Run& other, uint32_t from, uint32_t to);
+    // A run of its own, in no page, for the entries from `from` up to `to`.
+    Run part(Index from, Index to) const;
   };
   static_assert(sizeof(Slot) == kSlotBytes && sizeof(Run) <= kRunBytes);
   using Runs = std::deque<Run>;
@@ -99,7 +106,8 @@ class EntryIndex {
 
   Runs runs_;  // by index
   size_t unpaged_slots_ = 0;
-  std::vector<Index> loaded_;  // the runs whose pages were read back, oldest first
+  // The runs that have both a durable page and their slots in memory, oldest first.
+  std::vector<std::pair<Index, Location>> loaded_;
 };
 
 }  // namespace toruscast

@@ -7,15 +7,20 @@ namespace {
 constexpr int kInspectAttempts = 4;
 
 // Keeps only the staged entries that this node is to keep, and owns up to what it may have lost.
+// Only a new segment's checkpoint can record either.
 void settle_acceptor_states(Recovered& recovered, const std::vector<Source>& staging_for) {
   for (auto& [source, stream] : recovered.streams) {
-    if (std::ranges::count(staging_for, source) == 0) stream.drop_staged();
+    if (stream.staged().empty() || std::ranges::count(staging_for, source) > 0) continue;
+    stream.drop_staged();
+    recovered.resumable.reset();
   }
+  if (recovered.all_in_doubt || !recovered.lost_newest.empty()) recovered.resumable.reset();
   for (Source source : staging_for) {
     if (!recovered.in_doubt(source)) continue;
     LoggedStream& stream = recovered.streams[source];
     AcceptorState acceptor = stream.facts().acceptor;
     acceptor.forgot = true;
+    acceptor.rejoined_at = {};
     stream.set_acceptor_state(acceptor);
   }
 }
@@ -52,15 +57,18 @@ Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime 
   settle_acceptor_states(*recovered, options.staging_for);
   std::ranges::move(ids.load(disk), std::back_inserter(recovered->findings));
   const Listing listing = std::move(recovered->listing);
+  const std::optional<SegmentHeader> resumable = recovered->resumable;
   options.on_entry = nullptr;
   auto log = std::make_unique<SegmentedLog>(disk, std::move(options), std::move(*recovered),
                                             std::move(ids));
-  TRY(log->start(listing, now));
+  TRY(log->start(listing, resumable, now));
   return log;
 }
 
 void Log::give_up_holes(Source source) {
-  for (const Hole& hole : holes(source)) give_up(source, hole.from);
+  for (const Hole& hole : holes(source)) {
+    if (hole.is_open() || hole.to > floor(source)) give_up(source, hole.from);
+  }
 }
 
 Result<std::unique_ptr<Log>> Log::inspect(Disk& disk) {

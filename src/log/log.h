@@ -17,6 +17,15 @@ struct LogLimits {
   // Room written ahead at start, so that commits overwrite and do not allocate. What the log
   // already holds counts towards it.
   uint64_t spare_bytes = 0;
+  // How fast the scrub reads the log to find damage. 0 turns it off.
+  uint64_t scrub_bytes_per_s = 4 * MiB;
+
+  // Only tests change these two.
+  // A start scans at least this much of the log's end. With less, publish ids would have to be
+  // saved more often.
+  uint64_t scanned_bytes = 64 * MiB;
+  // The scrub begins a pass at most this often, so that a small log is not read over and over.
+  std::chrono::seconds scrub_interval{60};
 };
 
 struct LogOptions {
@@ -26,14 +35,17 @@ struct LogOptions {
   // The neighbouring controllers. If the disk is empty or damaged, their pledges are `forgot`.
   std::vector<Source> staging_for;
   uint64_t salt = 0;  // random
-  // Shown each intact decided entry while the log is opened, in the order they were logged.
+  // While the log is opened, it is shown the intact decided entries at the log's end, in the order
+  // they were logged. They include all from keep_from() on, and each source's newest.
   std::function<void(const Entry&)> on_entry;
   // Shown each entry that is appended or restored after that.
   std::function<void(const Entry&)> on_append;
-  // Asked before each trim. Retention leaves this entry of the source, and all after it.
+  // Retention leaves this entry of the source and all after it, and the next start shows them.
   std::function<Index(Source)> keep_from;
   // If this node is a controller. The publish ids of this source and of `staging_for` are kept.
   std::optional<Source> own_source;
+  // Told of each of the findings() that come after the start.
+  std::function<void(const std::string&)> on_finding;
 };
 
 // A commit in two steps, with a write between them that the caller may make asynchronously.
@@ -67,6 +79,13 @@ struct Cursor {
   Seq next{1};
 };
 
+// What a reader finds at its cursors, without waiting for the disk.
+struct NextEntry {
+  EntryPtr entry;
+  bool is_from_disk = false;
+  bool waits_for_disk = false;  // there is no entry yet, but it is on its way: ask again soon
+};
+
 // Messages that are in a hole which was given up.
 struct Loss {
   Source source;
@@ -80,13 +99,22 @@ struct Delivery {
   std::vector<Source> sources;  // delivered() has not changed for any other
 };
 
+// What reads and the scrub have found and done since the log was opened.
+struct LogHealth {
+  uint64_t damaged_entries = 0;
+  uint64_t damaged_segments = 0;  // among those that are still kept
+  uint64_t scrubbed_bytes = 0;
+  uint64_t scrub_passes = 0;  // that are complete
+};
+
+// The clock that gives `now` may be set between two runs, but must not jump while the log is open.
 class Log : public Store {
  public:
   // Writes the first-boot record, which tells a new cluster's disk from a lost one.
   static Result<> found(Disk& disk, const ClusterId& cluster, NodeId self, WallTime now);
   // Recovers. All that the log then holds is durable.
   static Result<std::unique_ptr<Log>> open(Disk& disk, LogOptions options, WallTime now);
-  // Changes nothing, and needs no config.
+  // Scans the whole log. Changes nothing, and needs no config.
   static Result<std::unique_ptr<Log>> inspect(Disk& disk);
 
   // All that waits to be written, as one group with one sync. Null if there is nothing, or while a
@@ -97,7 +125,8 @@ class Log : public Store {
   // Of the commit that was finished last.
   virtual const Delivery& last_delivery() const = 0;
   // Like a commit, for the work on files that no entry should wait for: preparing the next segment,
-  // and trimming. A chore may run beside a commit. Without chores the log stays in one segment.
+  // trimming, and the scrub. A chore may run beside a commit. Without chores the log stays in one
+  // segment.
   virtual std::unique_ptr<Commit> begin_chore(WallTime now) = 0;
   virtual void finish_chore(std::unique_ptr<Commit> chore) = 0;
   // Fails if the segment being written, or the one prepared to follow it, has been removed, moved
@@ -113,17 +142,20 @@ class Log : public Store {
   // when all are at the end. It may begin before its cursor, or after it where there is a gap.
   // A cursor that comes to an open hole waits there.
   virtual EntryPtr read_next(std::span<const Cursor> cursors) = 0;
+  // The same for the event loop's thread, which must not wait for the disk.
+  virtual NextEntry try_read_next(std::span<const Cursor> cursors) = 0;
 
-  // What opening found: damage, a torn tail, an empty disk. A sentence each.
+  // What was found at the start or since: damage, a torn tail, an empty disk. A sentence each.
   virtual const std::vector<std::string>& findings() const = 0;
   // Whether entries are missing that have been neither fetched again nor given up.
   virtual bool has_holes() const = 0;
   virtual std::vector<Loss> losses() const = 0;
   // For a source whose holes nobody will fill. Readers then go past them.
   void give_up_holes(Source source);
-  // A read has met damage since the log was opened. Open it again to have that repaired.
-  virtual bool needs_reopening() const = 0;
+  virtual LogHealth health() const = 0;
   virtual uint64_t disk_bytes() const = 0;
+  // Whether the disk has too little room for `retain_bytes`, so that the log will keep less.
+  virtual bool is_limited_by_disk() const = 0;
   // What commits have written since the log was opened, with their padding.
   virtual uint64_t committed_bytes() const = 0;
 };

@@ -19,15 +19,20 @@ void SegmentedLog::plan_opening(SegmentHeader& header, WallTime now) {
     header.previous_bytes = segments_.back().bytes;
     header.previous_written = segments_.back().written;
   }
+  header.began = now;
+  header.began_by_caller = clock_.to_callers(now);
   last_number_ = header.number;
   pending_ = WriteBatch(0);
 
-  // Before the checkpoint, which tells by itself whether damage to these took a newest entry.
   carried_ = trim(now);
+  add_summary(header);
+  // Before the checkpoint, which tells by itself whether damage to these took a newest entry.
   for (const EntryPtr& entry : carried_) {
     streams_[entry->source()].hold(EntryLabel::of(*entry), place(decided_record(entry)));
   }
   add_checkpoint();
+  advance_scan_from();
+  header.scan_from = scan_from_;
   header.opening_bytes = opening_bytes_ = pending_.end();
 
   segments_.push_back({header.number, header.salt, header.opening_bytes, 0, now});
@@ -35,15 +40,51 @@ void SegmentedLog::plan_opening(SegmentHeader& header, WallTime now) {
   began_ = now;
 }
 
-// Twice, in different blocks: once older segments are trimmed, nothing else knows these facts.
-void SegmentedLog::add_checkpoint() {
+// Of the segment that ends here. Every run gets a page first, so that the summary needs no slots.
+void SegmentedLog::add_summary(SegmentHeader& header) {
+  const Segment* previous = find_segment(segments_, header.number - 1);
+  SegmentSummary summary;
+  for (const auto& [source, stream] : streams_) {
+    place_pages(source, 0);
+    for (const RunOutline& run : stream.held().runs_in(header.number - 1)) {
+      summary.runs.emplace_back(source, run);
+    }
+  }
+  if (!previous) return;
+  summary.entries = previous->entries;
+  for (const auto& [entries, locations, written] : restorations_) {
+    for (size_t i = 0; i < entries.size(); ++i) {
+      summary.restored.emplace_back(EntryLabel::of(*entries[i]), locations[i]);
+    }
+  }
+  Record record = summary_record(summary);
+  if (record.size() > kMaxSummaryBytes) return;
+  header.summary_bytes = record.size();
+  header.summary_offset = pending_.add(std::move(record));
+}
+
+// A start shows nobody the entries of a segment that it does not scan. To the publish ids and the
+// current state that is the same as trimming it, so it is allowed on the same terms.
+void SegmentedLog::advance_scan_from() {
+  if (const size_t count = dispensable(retention_.before_scanned_end(segments_))) {
+    scan_from_ = std::max(scan_from_, segments_[count - 1].number + 1);
+  }
+}
+
+Checkpoint SegmentedLog::checkpoint() const {
   Checkpoint checkpoint;
   for (const auto& [source, stream] : streams_) {
     checkpoint.push_back({source, stream.held().highest(), stream.facts()});
   }
-  pending_.add(checkpoint_record(checkpoint));
+  return checkpoint;
+}
+
+// Twice, in different blocks: once older segments are trimmed, nothing else knows these facts.
+void SegmentedLog::add_checkpoint() {
+  const Record record = checkpoint_record(checkpoint());
+  pending_.add(record);
   pending_.end_block();
-  pending_.add(checkpoint_record(checkpoint));
+  pending_.add(record);
   staged_places_.clear();
   for (const auto& [source, stream] : streams_) {
     for (const StagedEntry& staged : stream.staged()) {
@@ -61,8 +102,20 @@ std::optional<SegmentNumber> SegmentedLog::last_soon_trimmed(WallTime now) const
   return segments_[std::min(place, segments_.size() - 1)].number;
 }
 
+// The ids are also saved for the sake of the next start, which must scan back to the unsaved ones.
+std::optional<SegmentNumber> SegmentedLog::last_to_save_ids_of(WallTime now) const {
+  const size_t old = retention_.before_scanned_end(segments_);
+  return std::max(last_soon_trimmed(now),
+                  old > 0 ? std::optional(segments_[old - 1].number) : std::nullopt);
+}
+
 size_t SegmentedLog::segments_to_trim(WallTime now) const {
-  size_t count = retention_.surplus(segments_, now);
+  return dispensable(retention_.surplus(segments_, now));
+}
+
+// How many of the oldest `count` segments come before any that has the only copy of a publish id or
+// of some current state.
+size_t SegmentedLog::dispensable(size_t count) const {
   while (count > 0 && ids_.needs(segments_[count - 1].number)) --count;
   if (count == 0 || !options_.keep_from) return count;
   for (const auto& [source, stream] : streams_) {
@@ -80,11 +133,29 @@ std::vector<EntryPtr> SegmentedLog::trim(WallTime now) {
   segments_.erase(segments_.begin(), segments_.begin() + segments_to_trim(now));
   const SegmentNumber first_kept = segments_.empty() ? last_number_ : segments_.front().number;
   reader_.close_before(first_kept);
+  unreadable_pages_.erase(unreadable_pages_.begin(), unreadable_pages_.lower_bound({first_kept}));
   std::vector<EntryPtr> carried;
   for (auto& [source, stream] : streams_) {
     if (stream.trim(first_kept)) carried.push_back(stream.newest());
   }
   return carried;
+}
+
+// Trimmed segments are normally deleted once the opening that trims them is durable. On a full disk
+// that opening could never be written, so some go first: those that it repeats nothing of. The last
+// one has the promises and the staged entries, and others may have a source's newest entry. A crash
+// in between leaves only holes in history that was due to be trimmed.
+Result<> SegmentedLog::make_room_for_opening(WallTime now) {
+  const uint64_t most_needed = retention_.segment_bytes() + kLogMemoryBytes;
+  if (segments_.empty() || disk_.free_bytes().value_or(UINT64_MAX) >= most_needed) return {};
+  std::set<SegmentNumber> repeated{segments_.back().number};
+  for (const auto& [source, stream] : streams_) {
+    if (stream.newest()) repeated.insert(stream.held().segment_of(stream.newest()->index()));
+  }
+  for (size_t i = 0, count = segments_to_trim(now); i < count; ++i) {
+    if (!repeated.contains(segments_[i].number)) TRY(manager_->remove(segments_[i].number));
+  }
+  return disk_.sync_directory();
 }
 
 uint64_t SegmentedLog::salt_for(SegmentNumber number, WallTime now) const {

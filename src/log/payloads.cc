@@ -18,7 +18,20 @@ template <class Codec, class LoggedStream>
 void checkpoint_fields(Codec& codec, LoggedStream& stream) {
   auto& facts = stream.facts;
   codec(stream.source, stream.newest, facts.first, facts.trimmed_seq, facts.highest,
-        facts.acceptor.promised, facts.acceptor.nonce, facts.acceptor.forgot, facts.acceptor.bid);
+        facts.acceptor.promised, facts.acceptor.nonce, facts.acceptor.forgot, facts.acceptor.bid,
+        facts.acceptor.rejoined_at);
+}
+
+void run_fields(auto& codec, auto& each) {
+  auto& [source, run] = each;
+  codec(source, run.first, run.first_seq, run.entries, run.messages, run.page.segment,
+        run.page.offset, run.page.max_bytes);
+}
+
+void restored_fields(auto& codec, auto& each) {
+  auto& [label, location] = each;
+  codec(label.source, label.index, label.first_seq, label.count, location.segment, location.offset,
+        location.max_bytes);
 }
 
 }  // namespace
@@ -86,16 +99,38 @@ std::optional<IndexPage> parse_index_page(ByteSpan payload) {
   return page;
 }
 
+Record summary_record(const SegmentSummary& summary) {
+  Record record{RecordType::kSummary};
+  Writer out(record.fields);
+  out(summary.entries, static_cast<uint32_t>(summary.runs.size()));
+  for (const auto& run : summary.runs) run_fields(out, run);
+  for (const auto& entry : summary.restored) restored_fields(out, entry);
+  return record;
+}
+
+std::optional<SegmentSummary> parse_summary(ByteSpan payload) {
+  Reader in(payload);
+  SegmentSummary summary;
+  uint32_t runs;
+  for (in(summary.entries, runs); runs > 0 && in.ok(); --runs) {
+    run_fields(in, summary.runs.emplace_back());
+  }
+  while (!in.rest().empty()) restored_fields(in, summary.restored.emplace_back());
+  if (!in.ok()) return {};
+  return summary;
+}
+
 Record acceptor_state_record(Source source, const AcceptorState& acceptor) {
   return make_record(RecordType::kAcceptorState, {}, source, acceptor.promised, acceptor.nonce,
-                     acceptor.forgot, acceptor.bid);
+                     acceptor.forgot, acceptor.bid, acceptor.rejoined_at);
 }
 
 std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan payload) {
   Reader in(payload);
   Source source;
   AcceptorState acceptor;
-  in(source, acceptor.promised, acceptor.nonce, acceptor.forgot, acceptor.bid);
+  in(source, acceptor.promised, acceptor.nonce, acceptor.forgot, acceptor.bid,
+     acceptor.rejoined_at);
   if (!in.done()) return {};
   return {{source, acceptor}};
 }

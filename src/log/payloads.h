@@ -6,6 +6,14 @@
 
 namespace toruscast {
 
+struct Location {
+  SegmentNumber segment;
+  uint32_t offset = 0;
+  uint32_t max_bytes = 0;  // the record's size, rounded up: one read gets all of it
+
+  auto operator<=>(const Location&) const = default;
+};
+
 // All that the index needs of a decided entry, so that recovery does not have to decode it.
 struct EntryLabel {
   Source source;
@@ -38,6 +46,28 @@ struct IndexPage {
   ByteSpan slots;
 };
 
+// A run of an EntryIndex, without its slots.
+struct RunOutline {
+  Index first;
+  Seq first_seq;
+  uint32_t entries = 0;
+  uint32_t messages = 0;
+  Location page;
+
+  Index end() const { return first + entries; }
+};
+
+// A longer summary is left out, and its segment is scanned. That takes some 25,000 runs.
+constexpr size_t kMaxSummaryBytes = 1 * MiB;
+
+// Which decided entries a segment holds, so that a start does not have to scan it.
+struct SegmentSummary {
+  uint32_t entries = 0;  // as retention counts them
+  std::vector<std::pair<Source, RunOutline>> runs;
+  // Entries for holes that were still on their way to the disk, and so are in no run.
+  std::vector<std::pair<EntryLabel, Location>> restored;
+};
+
 // The entries from `from` up to `to`, which an operator gave up.
 struct Skip {
   Index from;
@@ -64,6 +94,7 @@ Record decided_record(EntryPtr entry);
 Record staged_record(const StagedEntry& staged);
 Record reference_record(StagedReference reference);
 Record index_page_record(const IndexPage& page);
+Record summary_record(const SegmentSummary& summary);
 Record acceptor_state_record(Source source, const AcceptorState& acceptor);
 Record skip_record(Source source, Skip skip);
 Record checkpoint_record(const Checkpoint& checkpoint);
@@ -72,6 +103,7 @@ std::optional<Decided> parse_decided(ByteSpan payload);
 std::optional<StagedEntry> parse_staged(ByteSpan payload);
 std::optional<StagedReference> parse_reference(ByteSpan payload);
 std::optional<IndexPage> parse_index_page(ByteSpan payload);
+std::optional<SegmentSummary> parse_summary(ByteSpan payload);
 std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan payload);
 std::optional<std::pair<Source, Skip>> parse_skip(ByteSpan payload);
 std::optional<Checkpoint> parse_checkpoint(ByteSpan payload);

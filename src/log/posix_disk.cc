@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <filesystem>
@@ -70,6 +71,10 @@ class PosixFile final : public File {
   }
 
   void stop_reading_ahead() override { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM); }
+
+  void evict(uint64_t offset, uint64_t size) override {
+    ::posix_fadvise(fd_.get(), offset, size, POSIX_FADV_DONTNEED);
+  }
 
   bool is_cached(uint64_t offset) override {
     uint8_t byte;
@@ -186,6 +191,12 @@ class PosixDisk final : public Disk {
   Result<> sync_directory() override {
     if (::fsync(directory_.get()) == 0) return {};
     return os_error("sync", path_);
+  }
+
+  std::optional<uint64_t> free_bytes() override {
+    struct statvfs disk;
+    if (::fstatvfs(directory_.get(), &disk) != 0 || disk.f_blocks == 0) return std::nullopt;
+    return uint64_t{disk.f_bavail} * disk.f_frsize;
   }
 
  private:

@@ -34,14 +34,21 @@ Frame frame_at(ByteSpan bytes) {
   return frame;
 }
 
+int64_t to_ms(WallTime time) { return time.time_since_epoch() / 1ms; }
+
+WallTime from_ms(int64_t ms) {
+  return WallTime(1ms * std::clamp<int64_t>(ms, 0, to_ms(WallTime::max()) / 2));
+}
+
 }  // namespace
 
 void encode_headers(const SegmentHeader& header, std::span<uint8_t> out) {
-  const int64_t written_ms = header.previous_written.time_since_epoch() / 1ms;
   Bytes bytes;
   Writer{bytes}(kMagic, uint32_t{0}, header.version, header.cluster, header.node, header.number,
-                header.first, header.salt, header.opening_bytes, header.previous_bytes, written_ms,
-                header.prepared);
+                header.first, header.salt, header.opening_bytes, header.previous_bytes,
+                to_ms(header.previous_written), header.prepared, to_ms(header.began),
+                to_ms(header.began_by_caller), header.summary_offset, header.summary_bytes,
+                header.scan_from);
   bytes.resize(kSegmentHeaderBytes);
   const uint32_t checksum = crc32c(ByteSpan(bytes).subspan(kHeaderCheckedFrom), ~0u);
   std::memcpy(&bytes[sizeof(Magic)], &checksum, sizeof checksum);
@@ -55,13 +62,15 @@ std::optional<SegmentHeader> decode_header(ByteSpan bytes) {
   SegmentHeader header;
   Magic magic;
   uint32_t checksum;
-  int64_t written_ms;
+  int64_t written_ms, began_ms, began_by_caller_ms;
   Reader{bytes}(magic, checksum, header.version, header.cluster, header.node, header.number,
                 header.first, header.salt, header.opening_bytes, header.previous_bytes, written_ms,
-                header.prepared);
+                header.prepared, began_ms, began_by_caller_ms, header.summary_offset,
+                header.summary_bytes, header.scan_from);
   if (magic != kMagic || checksum != crc32c(bytes.subspan(kHeaderCheckedFrom), ~0u)) return {};
-  constexpr int64_t kLatestMs = WallTime::max().time_since_epoch() / 1ms / 2;
-  header.previous_written = WallTime(1ms * std::clamp<int64_t>(written_ms, 0, kLatestMs));
+  header.previous_written = from_ms(written_ms);
+  header.began = from_ms(began_ms);
+  header.began_by_caller = from_ms(began_by_caller_ms);
   return header;
 }
 

@@ -12,7 +12,7 @@ namespace toruscast {
 
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
-constexpr uint32_t kLogFormatVersion = 6;
+constexpr uint32_t kLogFormatVersion = 10;
 
 constexpr uint64_t round_up_to_block(uint64_t bytes) {
   return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
@@ -29,6 +29,12 @@ struct SegmentHeader {
   uint32_t previous_bytes = 0;  // the valid length of segment number - 1; 0 if it is lost
   WallTime previous_written;    // when that segment was last written to
   bool prepared = false;        // the file had its name before its opening, which may thus be torn
+  WallTime began;               // this and `previous_written` are by the RetentionClock
+  WallTime began_by_caller;     // the same moment by the system's clock, as the daemon knew it
+  // The record of the opening that summarizes segment number - 1. Its size is 0 if there is none.
+  uint32_t summary_offset = 0;
+  uint32_t summary_bytes = 0;
+  SegmentNumber scan_from;  // a start may take the segments before this one from their summaries
 };
 
 // A copy of the header starts each of the first two blocks. Records follow the second copy.
@@ -47,7 +53,8 @@ enum class RecordType : uint8_t {
   kCheckpoint,
   kSeal,
   kReference,
-  kIndexPage
+  kIndexPage,
+  kSummary
 };
 
 constexpr size_t kRecordFrameBytes = 16;

@@ -1,5 +1,6 @@
 #include "log/recovery.h"
 
+#include "base/limits.h"
 #include "log/scanner.h"
 #include "log/segment_reader.h"
 #include "log/staged_places.h"
@@ -7,12 +8,36 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kMaxFindings = 32;
+// The summary of the segment before the one with this header, if it is intact and makes sense.
+std::optional<SegmentSummary> read_summary(Disk& disk, const SegmentHeader& header) {
+  Bytes bytes(std::min<size_t>(header.summary_bytes, kMaxSummaryBytes));
+  const auto got = open_segment(disk, header.number).and_then([&](const auto& file) {
+    return file->read(header.summary_offset, bytes);
+  });
+  const auto record = Framing(header.salt).decode(bytes, header.summary_offset);
+  if (!got || !record || record->type != RecordType::kSummary) return {};
+  auto summary = parse_summary(record->payload);
+  if (!summary || header.previous_bytes == 0) return {};
+
+  const SegmentNumber number = header.number - 1;
+  for (const auto& [source, run] : summary->runs) {
+    if (run.entries == 0 || run.entries > EntryIndex::kMaxRunEntries || run.end() < run.first ||
+        run.page.max_bytes == 0 || run.page.max_bytes > kBlockBytes ||
+        (run.page.segment != number && run.page.segment != header.number)) {
+      return {};
+    }
+  }
+  for (const auto& [label, location] : summary->restored) {
+    if (location.segment != number || label.count > kMaxEntryBytes) return {};
+  }
+  return summary;
+}
 
 class Recovery {
  public:
-  Recovery(Disk& disk, const LogOptions* options, WallTime now)
-      : disk_(disk), reader_(disk), options_(options), now_(now) {}
+  // It scans the `suspects` whatever their summaries say. If it adds to them, its result is void.
+  Recovery(Disk& disk, const LogOptions* options, WallTime now, std::set<SegmentNumber>& suspects)
+      : disk_(disk), reader_(disk), options_(options), now_(now), suspects_(suspects) {}
 
   Result<Recovered> run() {
     auto listing = list_files(disk_);
@@ -44,6 +69,8 @@ class Recovery {
       }
       if (headers_.empty()) {
         first_ = std::min((*header)->first, file->first);
+        if (options_) out_.clock = RetentionClock(**header, options_->limits, now_);
+        out_.scan_from = (*header)->scan_from;
         if (options_ && (*header)->node != options_->self) {
           note("The log was written by node {}. Its staged entries are dropped.", (*header)->node);
         }
@@ -122,28 +149,82 @@ class Recovery {
     const SegmentHeader* header = header_of(number);
     const SegmentHeader* next = header_of(number + 1);
     Segment& segment = out_.segments.emplace_back(Segment{number});
-    segment.written = next && next->opening_bytes > 0 ? next->previous_written : now_;
+    segment.written =
+        next && next->opening_bytes > 0 ? next->previous_written : out_.clock.from_callers(now_);
     if (!header) {
       lose("Both headers of {} are damaged, so none of it can be read.", closed_name(number));
+      segment.damaged = true;
       return {};
     }
     segment.salt = header->salt;
-    staged_places_.clear();
-    const ScanVisitor visitor{
-        [&](const RecordView& record, uint32_t offset) { return apply(record, *header, offset); },
-        [&](uint32_t from, uint32_t to) {
-          lose("Bytes {} to {} of {} are damaged.", from, to, closed_name(number));
-        }};
     const auto file = open_segment(disk_, number);
     TRY(file);
-    const auto end = scan_segment(**file, *header, next ? next->previous_bytes : 0, visitor);
+    if (const auto summary = next ? summary_for(**file, *next) : std::nullopt) {
+      segment.bytes = next->previous_bytes;
+      apply_summary(*summary, number);
+      return {};
+    }
+    return scan(**file, *header, next ? next->previous_bytes : 0);
+  }
+
+  Result<> scan(File& file, const SegmentHeader& header, uint32_t known_bytes) {
+    const SegmentNumber number = header.number;
+    Segment& segment = out_.segments.back();
+    staged_places_.clear();
+    met_checkpoint_ = false;
+    const ScanVisitor visitor{
+        [&](const RecordView& record, uint32_t offset) { return apply(record, header, offset); },
+        [&](uint32_t from, uint32_t to) {
+          lose("Bytes {} to {} of {} are damaged.", from, to, closed_name(number));
+          segment.damaged = true;
+        }};
+    const auto end = scan_segment(file, header, known_bytes, visitor);
     TRY(end);
     segment.bytes = end->valid_bytes;
     if (end->torn) {
       note("The last write to {} was torn, and is cut off at byte {}.", closed_name(number),
            end->valid_bytes);
     }
+    // A summary has no promises, skips or staged entries. It leaves those to the next checkpoint.
+    if (!met_checkpoint_) suspect(number - 1);
+    // What a torn write left behind could pass for a record of a group that is written there later.
+    const bool is_last = out_.listing.segments.rbegin()->second == open_name(number);
+    if (is_last && end->clean && !segment.damaged) out_.resumable = header;
     return {};
+  }
+
+  // Nothing if the segment in `file` has to be scanned. `next` is the header of its successor.
+  std::optional<SegmentSummary> summary_for(File& file, const SegmentHeader& next) {
+    const SegmentNumber number = next.number - 1;
+    if (!options_ || number >= out_.scan_from || suspects_.contains(number) ||
+        file.size().value_or(0) < next.previous_bytes) {
+      return {};
+    }
+    return read_summary(disk_, next);
+  }
+
+  void apply_summary(const SegmentSummary& summary, SegmentNumber number) {
+    summarized_.insert(number);
+    for (const auto& [source, run] : summary.runs) {
+      forget_older_copies(source, run.first, run.end());
+      out_.streams[source].hold(run, number);
+    }
+    for (const auto& [label, location] : summary.restored) hold(label, location);
+    out_.segments.back().entries = summary.entries;
+  }
+
+  // Has it scanned at the next attempt, if it was taken from its summary at this one.
+  bool suspect(SegmentNumber number) {
+    if (summarized_.contains(number)) suspects_.insert(number);
+    return summarized_.contains(number);
+  }
+
+  // An entry is logged a second time only if its first copy was found damaged.
+  void forget_older_copies(Source source, Index first, Index end) {
+    EntryIndex& held = out_.streams[source].held();
+    if (held.first_held(first).value_or(end) >= end) return;
+    for (const Index edge : {first, end - 1}) load_page_for(held, edge);
+    held.erase(first, end);
   }
 
   bool apply(const RecordView& record, const SegmentHeader& header, uint32_t offset) {
@@ -175,6 +256,7 @@ class Recovery {
       case RecordType::kCheckpoint:
         return apply_checkpoint(record);
       case RecordType::kSeal:
+      case RecordType::kSummary:
         return true;
     }
     return false;
@@ -217,6 +299,7 @@ class Recovery {
   }
 
   void hold(const EntryLabel& label, Location location) {
+    forget_older_copies(label.source, label.index, label.index + 1);
     out_.streams[label.source].hold(label, location);
     ++out_.segments.back().entries;
   }
@@ -227,6 +310,7 @@ class Recovery {
     auto checkpoint = parse_checkpoint(record.payload);
     if (!checkpoint) return false;
     out_.all_in_doubt = false;
+    met_checkpoint_ = true;
     for (auto& [source, stream] : out_.streams) stream.drop_staged();
     for (auto& [source, newest, facts] : *checkpoint) {
       EntryIndex& held = out_.streams[source].held();
@@ -238,7 +322,13 @@ class Recovery {
   }
 
   void load_page_for(EntryIndex& held, Index index) {
-    if (const auto page = held.missing_page(index)) reader_.load_page(out_.segments, *page, held);
+    const auto page = held.missing_page(index);
+    if (!page) return;
+    // The page may lie in a segment that has not been reached yet.
+    if (!find_segment(out_.segments, page->segment) ||
+        !reader_.load_page(out_.segments, *page, held)) {
+      suspect(held.segment_of(index));
+    }
   }
 
   Result<> load_newest_entries() {
@@ -250,7 +340,11 @@ class Recovery {
         load_page_for(stream.held(), index);
         const auto location = stream.held().find(index);
         if (location) newest = reader_.read(out_.segments, *location, source, index);
-        if (!newest) {
+        const SegmentNumber segment = stream.held().segment_of(index);
+        if (newest && summarized_.contains(segment) && options_->on_entry) {
+          options_->on_entry(*newest);
+        }
+        if (!newest && !suspect(segment)) {
           return fail(
               "entry {} of source {} could not be read a second time: check the disk, "
               "then start again",
@@ -289,6 +383,9 @@ class Recovery {
   SegmentReader reader_;
   const LogOptions* options_;
   WallTime now_;
+  std::set<SegmentNumber>& suspects_;
+  std::set<SegmentNumber> summarized_;
+  bool met_checkpoint_ = false;  // in the segment that is being scanned
   Recovered out_;
   SegmentNumber first_;
   bool last_unbegun_ = false;  // the last file is only prepared, and counts for nothing
@@ -300,7 +397,11 @@ class Recovery {
 }  // namespace
 
 Result<Recovered> recover(Disk& disk, const LogOptions* options, WallTime now) {
-  return Recovery(disk, options, now).run();
+  for (std::set<SegmentNumber> suspects;;) {
+    const size_t before = suspects.size();
+    Result<Recovered> recovered = Recovery(disk, options, now, suspects).run();
+    if (suspects.size() == before) return recovered;
+  }
 }
 
 }  // namespace toruscast

@@ -4,15 +4,22 @@
 #include <set>
 
 #include "log/log.h"
+#include "log/retention.h"
 #include "log/segment.h"
 #include "log/stream.h"
 
 namespace toruscast {
 
+constexpr size_t kMaxFindings = 32;
+
 struct Recovered {
   Listing listing;
   Segments segments;
   SegmentNumber last_number;  // the highest that a segment is known to have had
+  RetentionClock clock;
+  SegmentNumber scan_from;  // as the newest header has it
+  // The header of the last segment, if more groups may be added to that.
+  std::optional<SegmentHeader> resumable;
   Streams streams;
   std::vector<std::string> findings;
   bool damaged = false;
@@ -23,7 +30,8 @@ struct Recovered {
   std::set<Source> lost_newest;
 };
 
-// Without options it accepts the log of any cluster and node.
+// It scans the end of the log, and takes the older segments from their summaries. Without options
+// it scans all of it, and accepts the log of any cluster and node.
 Result<Recovered> recover(Disk& disk, const LogOptions* options, WallTime now);
 
 }  // namespace toruscast

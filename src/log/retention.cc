@@ -10,15 +10,26 @@ namespace {
 constexpr uint64_t kMinSegmentBytes = 4 * kBlockBytes;
 // A limit on bytes, age or entries is divided among at least this many segments.
 constexpr int kSegmentsInLimit = 8;
+// A full disk never lowers the limit on bytes below this many segments. Two of them are history.
+constexpr int kFewestSegmentsInLimit = 4;
 // At worst an entry is staged in one commit and decided in another, and each is padded to a block.
 constexpr double kOverheadPerEntryBytes = 2 * kBlockBytes;
 
 }  // namespace
 
-Retention::Retention(const LogLimits& limits) : limits_(limits) {
+Retention::Retention(const LogLimits& limits)
+    : limits_(limits), configured_bytes_(limits.retain_bytes) {
   uint64_t bytes = limits.segment_bytes;
   if (limits.retain_bytes) bytes = std::min(bytes, limits.retain_bytes / kSegmentsInLimit);
   segment_bytes_ = round_up_to_block(std::clamp(bytes, kMinSegmentBytes, kMaxSegmentBytes));
+}
+
+// One segment's worth stays free, for the state's files and for a segment that overruns. A log with
+// no limit on bytes is an archive, and stays without one.
+void Retention::fit_to_disk(uint64_t room_bytes) {
+  const uint64_t usable = room_bytes - std::min(room_bytes, segment_bytes_);
+  limits_.retain_bytes =
+      std::min(configured_bytes_, std::max(usable, kFewestSegmentsInLimit * segment_bytes_));
 }
 
 bool Retention::is_full(const Segment& last, uint32_t opening_bytes, uint32_t group_bytes) const {
@@ -34,10 +45,13 @@ bool Retention::is_well_filled(const Segment& last) const {
          2 * last.entries >= kMaxIndexedEntries / kSegmentsInLimit;
 }
 
-bool Retention::is_due(const Segments& segments, WallTime began, WallTime now) const {
-  if (limits_.retain_age == 0s) return false;
+bool Retention::has_spanned_its_share(WallTime began, WallTime now) const {
   const auto share = std::chrono::milliseconds(limits_.retain_age) / kSegmentsInLimit;
-  if (segments.back().entries > 0 && (now - began) / 1ms >= share.count()) return true;
+  return limits_.retain_age > 0s && (now - began) / 1ms >= share.count();
+}
+
+bool Retention::is_due(const Segments& segments, WallTime began, WallTime now) const {
+  if (segments.back().entries > 0 && has_spanned_its_share(began, now)) return true;
   return segments.size() > 1 && expired(segments.front(), now);
 }
 
@@ -56,11 +70,34 @@ size_t Retention::surplus(const Segments& segments, WallTime now) const {
   return count;
 }
 
+size_t Retention::before_scanned_end(const Segments& segments) const {
+  size_t count = segments.size();
+  for (uint64_t bytes = 0; count > 0 && bytes < limits_.scanned_bytes;) {
+    bytes += segments[--count].bytes;
+  }
+  return count;
+}
+
 uint64_t Retention::most_segments() const {
   const uint64_t indexed_bytes = kMaxIndexedEntries * (kMaxEntryBytes + 2 * kBlockBytes);
   const uint64_t bytes =
       std::min(limits_.retain_bytes ? limits_.retain_bytes : UINT64_MAX, indexed_bytes);
   return bytes / segment_bytes_ + kSegmentsInLimit;
+}
+
+double Retention::share_used(const Segments& segments) const {
+  if (segments.empty()) return 0;
+  const auto [bytes, entries] = usage(segments);
+  double share = 1.0 * entries / kMaxIndexedEntries;
+  if (limits_.retain_bytes) {
+    const double reserved = usage({}).bytes;
+    share = std::max(share, (bytes - reserved) / std::max(1.0, limits_.retain_bytes - reserved));
+  }
+  if (limits_.retain_age > 0s) {
+    const auto span = segments.back().written - segments.front().written;
+    share = std::max(share, 1.0 * span / limits_.retain_age);
+  }
+  return share;
 }
 
 bool Retention::is_half_used(const Segments& segments, WallTime now) const {
@@ -98,6 +135,14 @@ Retention::Usage Retention::usage(const Segments& segments) const {
 
 bool Retention::expired(const Segment& segment, WallTime now) const {
   return limits_.retain_age > 0s && (now - segment.written) / 1s >= limits_.retain_age.count();
+}
+
+RetentionClock::RetentionClock(const SegmentHeader& newest, const LogLimits& limits,
+                               WallTime callers_now) {
+  const auto most = std::chrono::milliseconds(limits.retain_age) / kSegmentsInLimit;
+  const auto elapsed =
+      std::chrono::floor<std::chrono::milliseconds>(callers_now - newest.began_by_caller);
+  offset_ = newest.began + std::clamp(elapsed, 0ms, most) - callers_now;
 }
 
 }  // namespace toruscast

@@ -18,19 +18,31 @@ class Retention {
   // As configured, but small enough that trimming one segment takes only a small part of the log.
   uint64_t segment_bytes() const { return segment_bytes_; }
 
+  // The log's files could grow to `room_bytes` before the disk is full. If the limit on bytes is
+  // too high for that, a lower one counts until the next call.
+  void fit_to_disk(uint64_t room_bytes);
+  bool is_limited_by_disk() const { return limits_.retain_bytes < configured_bytes_; }
+
   // Whether the last segment, which opened with `opening_bytes` and has just taken a group of
   // `group_bytes`, should be closed.
   bool is_full(const Segment& last, uint32_t opening_bytes, uint32_t group_bytes) const;
   // Whether it is time to prepare the next one.
   bool is_well_filled(const Segment& last) const;
+  // Whether a segment that began at `began` has had its share of the limit on age.
+  bool has_spanned_its_share(WallTime began, WallTime now) const;
   // Whether age calls for closing the last segment, which began at `began`.
   bool is_due(const Segments& segments, WallTime began, WallTime now) const;
   // How many of the oldest segments should go, now that a new one will follow these.
   size_t surplus(const Segments& segments, WallTime now) const;
+  // The share of its history that the log holds by now, by the nearest of its limits.
+  double share_used(const Segments& segments) const;
   // Whether the log has come half way to any of its limits.
   bool is_half_used(const Segments& segments, WallTime now) const;
 
-  // The most segments that it keeps, leaving out those that a restart or their age has cut short.
+  // How many of the oldest segments lie wholly before the end that every start scans.
+  size_t before_scanned_end(const Segments& segments) const;
+
+  // The most segments that it keeps, leaving out those that damage or their age has cut short.
   uint64_t most_segments() const;
   // How much history the log keeps even if its sources together always send at `total`.
   std::chrono::milliseconds least_time(SourceRate total) const;
@@ -44,7 +56,25 @@ class Retention {
   bool expired(const Segment& segment, WallTime now) const;
 
   LogLimits limits_;
+  uint64_t configured_bytes_;
   uint64_t segment_bytes_;
+};
+
+// The clock by which segments age. While the node runs, it keeps pace with the caller's clock,
+// which must not jump. Across a restart only the system's clock can tell how much time has passed,
+// and it may have been set meanwhile. So that interval counts for no less than nothing, and for no
+// more than the time that one segment spans.
+class RetentionClock {
+ public:
+  RetentionClock() = default;
+  // Goes on from the newest segment of an earlier run.
+  RetentionClock(const SegmentHeader& newest, const LogLimits& limits, WallTime callers_now);
+
+  WallTime from_callers(WallTime time) const { return time + offset_; }
+  WallTime to_callers(WallTime time) const { return time - offset_; }
+
+ private:
+  WallTime::duration offset_{};
 };
 
 }  // namespace toruscast

@@ -12,8 +12,10 @@ constexpr size_t kChunkBytes = 256 * KiB;
 // Finds intact records in a file, through a window that slides over it.
 class RecordFinder {
  public:
-  RecordFinder(File& file, uint64_t salt, uint32_t limit)
-      : file_(file), framing_(salt), limit_(limit) {}
+  enum class BadBlocks { kFail, kReadAsZeros };
+
+  RecordFinder(File& file, uint64_t salt, uint32_t limit, BadBlocks bad_blocks = BadBlocks::kFail)
+      : file_(file), framing_(salt), limit_(limit), bad_blocks_(bad_blocks) {}
 
   // The view lasts until the next call.
   std::optional<RecordView> at(uint32_t offset) {
@@ -34,6 +36,7 @@ class RecordFinder {
         continue;
       }
       offset += static_cast<const uint8_t*>(found) - bytes.data();
+      met_marker_ = true;
       if (at(offset)) return offset;
       ++offset;
     }
@@ -42,7 +45,12 @@ class RecordFinder {
   bool begins_record(uint32_t offset) {
     return framing_.claimed_size(load(offset, kRecordFrameBytes)) > 0;
   }
-  void forget() { loaded_ = 0; }
+  // Whether after() has come upon the start of a record, intact or not, since forget().
+  bool met_marker() const { return met_marker_; }
+  void forget() {
+    loaded_ = 0;
+    met_marker_ = false;
+  }
   // A failed read looks like the end of the file until this is asked.
   const Result<>& status() const { return status_; }
 
@@ -53,7 +61,7 @@ class RecordFinder {
     if (offset < start_ || offset + size > start_ + loaded_) {
       const size_t wanted = std::min<size_t>(std::max(size, kChunkBytes), limit_ - offset);
       if (window_.size() < wanted) window_.resize(wanted);
-      const auto got = file_.read(offset, std::span(window_).first(wanted));
+      const auto got = read(offset, std::span(window_).first(wanted));
       if (!got) status_ = tl::unexpected(got.error());
       start_ = offset;
       loaded_ = got.value_or(0);
@@ -61,9 +69,22 @@ class RecordFinder {
     return ByteSpan(window_).first(loaded_).subspan(offset - start_);
   }
 
+  Result<size_t> read(uint32_t offset, std::span<uint8_t> into) {
+    Result<size_t> got = file_.read(offset, into);
+    if (got || bad_blocks_ == BadBlocks::kFail) return got;
+    for (size_t done = 0, size; done < into.size(); done += size) {
+      size = std::min(into.size() - done, kBlockBytes - (offset + done) % kBlockBytes);
+      const std::span<uint8_t> block = into.subspan(done, size);
+      std::ranges::fill(block.subspan(file_.read(offset + done, block).value_or(0)), 0);
+    }
+    return into.size();
+  }
+
   File& file_;
   Framing framing_;
   uint32_t limit_;
+  BadBlocks bad_blocks_;
+  bool met_marker_ = false;
   Bytes window_;
   uint32_t start_ = 0;
   size_t loaded_ = 0;
@@ -78,6 +99,21 @@ uint32_t find_later_group(RecordFinder& records, uint32_t offset) {
     if (record && record->group_start > offset) return record->group_start;
   }
   return 0;
+}
+
+// Shows the record or the damage at `offset`, and returns where the next thing begins. Past the
+// synced bytes, a bad record may be a torn write: then it shows and returns nothing.
+std::optional<uint32_t> visit(RecordFinder& records, uint32_t offset, uint32_t synced,
+                              const ScanVisitor& visitor) {
+  if (const auto record = records.at(offset)) {
+    const uint32_t end = offset + record->size();
+    if (!visitor.on_record(*record, offset)) visitor.on_damage(offset, end);
+    return record->ends_block ? round_up_to_block(end) : end;
+  }
+  if (offset >= synced) return {};
+  const uint32_t resume = records.after(offset).value_or(synced);
+  visitor.on_damage(offset, resume);
+  return resume;
 }
 
 }  // namespace
@@ -108,14 +144,8 @@ Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t k
   uint32_t synced = std::max(known_bytes, header.opening_bytes);
   uint32_t offset = kFirstRecordOffset;
   while (records.status()) {
-    if (const auto record = records.at(offset)) {
-      const uint32_t end = offset + record->size();
-      if (!visitor.on_record(*record, offset)) visitor.on_damage(offset, end);
-      offset = record->ends_block ? round_up_to_block(end) : end;
-    } else if (offset < synced) {
-      const uint32_t resume = records.after(offset).value_or(synced);
-      visitor.on_damage(offset, resume);
-      offset = resume;
+    if (const auto next = visit(records, offset, synced, visitor)) {
+      offset = *next;
     } else if (const uint32_t later = find_later_group(records, offset)) {
       synced = later;
       records.forget();  // a running writer may have finished this group since it was read
@@ -125,7 +155,14 @@ Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t k
   }
   const bool torn = !known_bytes && (offset % kBlockBytes != 0 || records.begins_record(offset));
   TRY(records.status());
-  return ScanEnd{offset, torn};
+  return ScanEnd{offset, torn, !torn && !records.met_marker()};
+}
+
+uint32_t scan_part(File& file, uint64_t salt, uint32_t synced_bytes, uint32_t from, uint32_t until,
+                   const ScanVisitor& visitor) {
+  RecordFinder records(file, salt, synced_bytes, RecordFinder::BadBlocks::kReadAsZeros);
+  while (from < until) from = visit(records, from, synced_bytes, visitor).value_or(until);
+  return from;
 }
 
 }  // namespace toruscast

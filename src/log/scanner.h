@@ -16,7 +16,8 @@ struct ScanVisitor {
 
 struct ScanEnd {
   uint32_t valid_bytes = 0;
-  bool torn = false;  // part of a commit that never finished lies past them
+  bool torn = false;   // part of a commit that never finished lies past them
+  bool clean = false;  // nothing past them so much as begins a record
 };
 
 // Of a prepared segment: whether its opening is whole, or a later group proves that it once was.
@@ -25,5 +26,11 @@ Result<bool> was_begun(File& file, const SegmentHeader& header);
 // `known_bytes` is the valid length as the next segment recorded it, or 0.
 Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t known_bytes,
                              const ScanVisitor& visitor);
+
+// Scans part of a segment of which `synced_bytes` are known to be on disk. It begins with the
+// record at `from`, and returns the offset of the first one that does not begin before `until`. A
+// block that cannot be read counts as damage.
+uint32_t scan_part(File& file, uint64_t salt, uint32_t synced_bytes, uint32_t from, uint32_t until,
+                   const ScanVisitor& visitor);
 
 }  // namespace toruscast

@@ -14,6 +14,11 @@ Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number) {
   return disk.open(closed_name(number));
 }
 
+bool is_missing(Disk& disk, SegmentNumber number) {
+  const auto listing = list_files(disk);
+  return listing && !listing->segments.contains(number);
+}
+
 // A chore may be closing the segment meanwhile, so the name that it loses is tried first.
 Result<> check_in_place(const SegmentFile& segment) {
   const Result<> as_before = segment.file->check_name(segment.name);

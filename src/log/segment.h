@@ -1,6 +1,7 @@
 // The files in a log's directory.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -18,9 +19,16 @@ struct Segment {
   uint64_t salt = 0;
   uint32_t bytes = 0;  // its valid length
   uint32_t entries = 0;
-  WallTime written;  // when it was last written to, or later
+  WallTime written;      // when it was last written to, or later
+  bool damaged = false;  // as far as is known. Its entries may since have been fetched again
 };
 using Segments = std::deque<Segment>;  // oldest first
+
+// Null if it is not among them.
+inline auto* find_segment(auto& segments, SegmentNumber number) {
+  const auto found = std::ranges::lower_bound(segments, number, {}, &Segment::number);
+  return found != segments.end() && found->number == number ? &*found : nullptr;
+}
 
 // A segment is named open until its successor has a name. So if the last one is closed, the real
 // last one has been lost.
@@ -38,6 +46,10 @@ struct SegmentFile {
 
 // Under either name, while a writer may be renaming it.
 Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number);
+
+// Whether the directory certainly has no such segment. A file may also fail to open for a while, as
+// when descriptors run out.
+bool is_missing(Disk& disk, SegmentNumber number);
 
 // Fails, with advice for the operator, if the next start would not find this file.
 Result<> check_in_place(const SegmentFile& segment);

@@ -71,12 +71,16 @@ Result<> SegmentManager::install(SegmentNumber number) {
   }
   TRY(disk_.rename(taken_, open_name(number)));
   TRY(disk_.sync_directory());
+  names_[number] = open_name(number);
+  return close_before(number);
+}
+
+Result<> SegmentManager::close_before(SegmentNumber number) {
   for (auto& [older, name] : names_) {
-    if (!name.ends_with(".open")) continue;
+    if (older >= number || !name.ends_with(".open")) continue;
     TRY(disk_.rename(name, closed_name(older)));
     name = closed_name(older);
   }
-  names_[number] = open_name(number);
   return {};
 }
 
@@ -104,6 +108,12 @@ Result<> SegmentManager::tidy(const SegmentHeader& header) {
   }
   while (names_.begin()->first < header.first) TRY(retire(names_.extract(names_.begin()).mapped()));
   return {};
+}
+
+Result<> SegmentManager::remove(SegmentNumber number) {
+  const std::string name = names_.extract(number).mapped();
+  TRY(size_of(name).map([this](uint64_t bytes) { bytes_ -= bytes; }));
+  return disk_.remove(name);
 }
 
 Result<uint64_t> SegmentManager::size_of(const std::string& name) {

@@ -19,10 +19,14 @@ class SegmentManager {
   Result<SegmentFile> take_file(const SegmentHeader& header);
   // Names that file, whose header must be synced, and closes the segments before it.
   Result<> install(SegmentNumber number);
-  // Both of those, with nothing but the header in the file.
+  // The last step of that, which a crash may have undone.
+  Result<> close_before(SegmentNumber number);
+  // take_file() and install(), with nothing but the header in the file.
   Result<SegmentFile> prepare(const SegmentHeader& header);
   // Once this segment's opening is safe: trims, and frees the room that the one before left unused.
   Result<> tidy(const SegmentHeader& header);
+  // Deletes a segment at once, ahead of the opening that will trim it.
+  Result<> remove(SegmentNumber number);
 
   // Of all files, less what commits have added since adopt(). So it may be negative.
   int64_t bytes() const { return bytes_; }

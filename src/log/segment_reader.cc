@@ -15,8 +15,8 @@ constexpr uint32_t kFewestChunks = 2;  // enough for any one record
 constexpr uint32_t kMissesBeforeWaiting = 16384;
 
 const Segment& segment(const Segments& segments, SegmentNumber number) {
-  const auto found = std::ranges::lower_bound(segments, number, {}, &Segment::number);
-  INVARIANT(found != segments.end() && found->number == number);
+  const Segment* found = find_segment(segments, number);
+  INVARIANT(found);
   return *found;
 }
 
@@ -82,6 +82,10 @@ bool SegmentReader::is_at_hand(const Segments& segments, Location location) {
   return (has_come(location.offset) && has_come(end - 1)) || ++misses_ % kMissesBeforeWaiting == 0;
 }
 
+bool SegmentReader::is_damage(SegmentNumber number) {
+  return std::ranges::count(files_, number, &OpenFile::number) > 0 || is_missing(disk_, number);
+}
+
 void SegmentReader::close_before(SegmentNumber number) {
   hinted_file_.reset();
   std::erase_if(files_, [&](const OpenFile& file) { return file.number < number; });
@@ -117,6 +121,7 @@ void SegmentReader::prefetch(OpenFile& open, const Segments& segments, uint32_t 
     open.file->prefetch(chunk * kChunkBytes, size);
     open.prefetched[chunk] = true;
     hinted_file_ = open.file;
+    misses_ = 0;  // the disk is delivering, so no number of questions may force a wait
     hinted_offset_ = chunk * kChunkBytes + size - 1;
     --left;
   }

@@ -18,6 +18,8 @@ class SegmentReader {
   // ahead.
   bool load_page(const Segments& segments, Location location, EntryIndex& into);
   bool is_page_at_hand(Location location);
+  // After a read has failed: false if that was only because the file cannot be opened just now.
+  bool is_damage(SegmentNumber number);
   // While commits are slow, it asks the disk for little at a time.
   void give_way(bool to_commits) { giving_way_ = to_commits; }
   void close_before(SegmentNumber number);

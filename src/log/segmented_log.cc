@@ -1,5 +1,5 @@
-// The log's reads and writes. Its commits and chores are in commit.cc, and how a segment begins
-// is in opening.cc.
+// The log's reads and writes. Its commits and chores are in commit.cc, how a segment begins is in
+// opening.cc, and what it does about damage is in repair.cc.
 #include "log/segmented_log.h"
 
 namespace toruscast {
@@ -8,13 +8,16 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, 
     : disk_(disk),
       options_(std::move(options)),
       retention_(options_.limits),
+      clock_(recovered.clock),
       unknown_stream_(),
       findings_(std::move(recovered.findings)),
       streams_(std::move(recovered.streams)),
       ids_(std::move(ids)),
       reader_(disk),
+      scrubber_(options_.limits),
       segments_(std::move(recovered.segments)),
-      last_number_(recovered.last_number) {
+      last_number_(recovered.last_number),
+      scan_from_(recovered.scan_from) {
   for (const auto& [source, stream] : streams_) {
     if (stream.newest()) newest_bytes_ += EntryCache::cost(*stream.newest());
   }
@@ -25,15 +28,16 @@ EntryPtr SegmentedLog::read(Source source, Index index) {
   if (place.missing_page && load_page(source, *place.missing_page)) place = find(source, index);
   if (!place.on_disk) return place.in_memory;
   EntryPtr entry = reader_.read(segments_, *place.on_disk, source, index);
-  if (!entry) needs_reopening_ = true;
+  if (!entry) note_unreadable_entry(source, index);
   return entry;
 }
 
 bool SegmentedLog::is_at_hand(Source source, Index index) {
   Place place = find(source, index);
   if (place.missing_page) {
-    if (!reader_.is_page_at_hand(*place.missing_page)) return false;
-    if (load_page(source, *place.missing_page)) place = find(source, index);
+    const Location page = *place.missing_page;
+    if (!reader_.is_page_at_hand(page) || !load_page(source, page)) return false;
+    place = find(source, index);
   }
   return !place.on_disk || reader_.is_at_hand(segments_, *place.on_disk);
 }
@@ -51,26 +55,32 @@ SegmentedLog::Place SegmentedLog::find(Source source, Index index) const {
 }
 
 bool SegmentedLog::load_page(Source source, Location page) {
+  if (unreadable_pages_.contains(page)) return false;
   const bool loaded = reader_.load_page(segments_, page, streams_[source].held());
-  needs_reopening_ |= !loaded;
+  if (!loaded) note_unreadable_page(source, page);
   return loaded;
 }
 
 void SegmentedLog::page_out_index(Source source) {
-  EntryIndex& held = streams_[source].held();
-  if (!held.needs_paging()) return;
-  held.page_out([&](Index first, ByteSpan slots) {
-    const Location location = write(source, index_page_record({source, first, slots}));
-    pages_out_.push_back({source, first, written_});
-    return location;
+  if (!stream(source).held().needs_paging()) return;
+  place_pages(source, EntryIndex::kMaxUnpagedSlots / 2);
+  ++written_;  // so that they are committed
+}
+
+void SegmentedLog::place_pages(Source source, size_t slots_left) {
+  streams_[source].held().page_out(slots_left, [&](Index first, ByteSpan slots) {
+    const Location page = place(index_page_record({source, first, slots}));
+    pages_out_.push_back({source, first, page});
+    return page;
   });
 }
 
-EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
+NextEntry SegmentedLog::find_next(std::span<const Cursor> cursors, bool may_wait) {
   struct Candidate {
     Location location;
     Source source;
     Index index;
+    Seq seq;
   };
   // A damaged entry holds up its own source only: the search goes on past it.
   for (Location damaged;;) {
@@ -78,16 +88,25 @@ EntryPtr SegmentedLog::read_next(std::span<const Cursor> cursors) {
     for (const auto& [source, seq] : cursors) {
       const LoggedStream& from = stream(source);
       if (seq > from.delivered.last_seq) continue;
-      if (const auto page = from.held().missing_page(seq)) load_page(source, *page);
+      if (const auto page = from.held().missing_page(seq)) {
+        if (!may_wait && !reader_.is_page_at_hand(*page)) return {.waits_for_disk = true};
+        load_page(source, *page);
+      }
       const auto index = from.held().find(seq);
       if (!index || *index >= from.delivered.next || from.has_open_hole_between(seq, *index))
         continue;
       const Location location = *from.held().find(*index);
       if (location <= damaged || (first && first->location < location)) continue;
-      first = {location, source, *index};
+      first = {location, source, *index, seq};
     }
-    if (!first) return nullptr;
-    if (EntryPtr entry = read(first->source, first->index)) return entry;
+    if (!first) return {};
+    NextEntry found{find(first->source, first->index).in_memory};
+    if (!found.entry) {
+      if (!may_wait && !is_at_hand(first->source, first->index)) return {.waits_for_disk = true};
+      found = {read(first->source, first->index), true};
+    }
+    // An entry that disagrees with the index about its seqs would be read again and again.
+    if (found.entry && found.entry->header().next_seq() > first->seq) return found;
     damaged = first->location;
   }
 }
@@ -146,11 +165,15 @@ void SegmentedLog::finish_restorations() {
     const auto& [entries, locations, written] = restorations_.front();
     LoggedStream& to = streams_[entries.front()->source()];
     for (size_t i = 0; i < entries.size() && entries[i]->index() >= to.facts().first; ++i) {
+      if (to.held().holds(entries[i]->index())) {
+        move_entry(*entries[i], locations[i]);
+        continue;
+      }
       to.hold(EntryLabel::of(*entries[i]), locations[i]);
       ids_.add(*entries[i], locations[i].segment);
       if (options_.on_append) options_.on_append(*entries[i]);
     }
-    to.shorten_hole(entries.front()->index(), entries.back()->index() + 1);
+    to.fill_holes(entries.front()->index(), entries.back()->index() + 1);
     page_out_index(entries.front()->source());
     restorations_.pop_front();
   }
@@ -162,10 +185,7 @@ void SegmentedLog::give_up(Source source, Index from) {
   LoggedStream& stream = streams_[source];
   stream.give_up(from);
   if (!writer_) return;
-  if (std::ranges::count(stream.facts().skips, from, &Skip::to) == 0) {
-    write(source, {RecordType::kSeal});
-    return;
-  }
+  if (std::ranges::count(stream.facts().skips, from, &Skip::to) == 0) return wake_readers(source);
   const Skip skip{from, std::ranges::find(stream.holes(), from, &Hole::from)->to};
   write(source, skip_record(source, skip));
   stream.skip(skip);

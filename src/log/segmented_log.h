@@ -8,6 +8,7 @@
 #include "log/id_snapshots.h"
 #include "log/recovery.h"
 #include "log/retention.h"
+#include "log/scrubber.h"
 #include "log/segment_manager.h"
 #include "log/segment_reader.h"
 #include "log/segment_writer.h"
@@ -19,8 +20,9 @@ class SegmentedLog final : public Log {
  public:
   // Read-only until start().
   SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, IdSnapshots ids);
-  // Makes all that was recovered durable, and begins a new segment.
-  Result<> start(const Listing& listing, WallTime now);
+  // Makes all that was recovered durable, and resumes the last segment or begins a new one.
+  Result<> start(const Listing& listing, const std::optional<SegmentHeader>& resumable,
+                 WallTime now);
 
   Index next(Source source) const override { return stream(source).next(); }
   Index high_water_mark(Source source) const override { return stream(source).high_water_mark(); }
@@ -34,6 +36,7 @@ class SegmentedLog final : public Log {
   void skip_to(Source source, Index index) override;
 
   const std::vector<Hole>& holes(Source source) const override { return stream(source).holes(); }
+  uint64_t damage_events() const override { return damage_events_; }
   void leap_to(Source source, Index index) override;
   void restore(std::vector<EntryPtr> entries) override;
   void give_up(Source source, Index from) override;
@@ -53,6 +56,7 @@ class SegmentedLog final : public Log {
 
   Lsn written() const override { return written_; }
   Lsn durable() const override { return durable_; }
+  double retention_used() const override { return retention_.share_used(segments_); }
   bool congested(Source source) const override {
     return backlog_.is_used_up(source, backlog_bytes());
   }
@@ -66,12 +70,18 @@ class SegmentedLog final : public Log {
   void seal() override { stopping_ = true; }
 
   std::vector<Source> sources() const override;
-  EntryPtr read_next(std::span<const Cursor> cursors) override;
+  EntryPtr read_next(std::span<const Cursor> cursors) override {
+    return find_next(cursors, /*may_wait=*/true).entry;
+  }
+  NextEntry try_read_next(std::span<const Cursor> cursors) override {
+    return find_next(cursors, /*may_wait=*/false);
+  }
   const std::vector<std::string>& findings() const override { return findings_; }
   bool has_holes() const override;
   std::vector<Loss> losses() const override;
-  bool needs_reopening() const override { return needs_reopening_; }
+  LogHealth health() const override;
   uint64_t disk_bytes() const override;
+  bool is_limited_by_disk() const override { return retention_.is_limited_by_disk(); }
   uint64_t committed_bytes() const override { return committed_bytes_; }
 
  private:
@@ -81,14 +91,16 @@ class SegmentedLog final : public Log {
     std::optional<Location> missing_page;  // of the index, without which `on_disk` is not known
   };
   Place find(Source source, Index index) const;
+  NextEntry find_next(std::span<const Cursor> cursors, bool may_wait);
   bool load_page(Source source, Location page);
   void page_out_index(Source source);
+  void place_pages(Source source, size_t slots_left);
 
   // A page of a source's index, on its way to the disk.
   struct PageOut {
     Source source;
     Index first;
-    Lsn written;
+    Location page;
   };
 
   // Entries for a hole, on their way to the disk.
@@ -98,6 +110,15 @@ class SegmentedLog final : public Log {
     Lsn written;
   };
   void finish_restorations();
+
+  // These are in repair.cc.
+  void note_unreadable_entry(Source source, Index index);
+  void note_unreadable_page(Source source, Location page);
+  void note_damage(SegmentNumber number);
+  void apply_audit(const SegmentAudit& audit);
+  void rebuild_run(Source source, const RunOutline& run, const EntryIndex& intact);
+  void move_entry(const Entry& entry, Location location);
+  void wake_readers(Source source);
 
   struct PlannedCommit;
   struct PlannedChore;
@@ -115,14 +136,25 @@ class SegmentedLog final : public Log {
   Location place(Record record);
   void note_ids(const Entry& entry);
 
-  Result<> begin_first_segment(const Listing& listing, WallTime now);
+  Result<> prepare_directory(const Listing& listing, WallTime now);
+  std::optional<SegmentFile> file_to_resume(const SegmentHeader& header, WallTime now) const;
+  Result<> resume_segment(const SegmentFile& last);
+  Result<> begin_first_segment(WallTime now);
+  Result<> make_room_for_opening(WallTime now);
+  void note_durable(Location end);
+  bool is_roll_due(WallTime now) const;
   bool gather_batch(WallTime now);
   WriteBatch cut_batch();
   void roll(WallTime now);
 
   SegmentHeader next_header(WallTime now) const;
   void plan_opening(SegmentHeader& header, WallTime now);
+  void add_summary(SegmentHeader& header);
+  Checkpoint checkpoint() const;
   void add_checkpoint();
+  void advance_scan_from();
+  std::optional<SegmentNumber> last_to_save_ids_of(WallTime now) const;
+  size_t dispensable(size_t count) const;
   std::optional<SegmentNumber> last_soon_trimmed(WallTime now) const;
   size_t segments_to_trim(WallTime now) const;
   std::vector<EntryPtr> trim(WallTime now);
@@ -130,7 +162,8 @@ class SegmentedLog final : public Log {
 
   Disk& disk_;
   const LogOptions options_;
-  const Retention retention_;
+  Retention retention_;
+  const RetentionClock clock_;  // the private functions take its time, and not the caller's
   const LoggedStream unknown_stream_;
   std::vector<std::string> findings_;
 
@@ -142,10 +175,16 @@ class SegmentedLog final : public Log {
   std::deque<Restoration> restorations_;
   std::deque<PageOut> pages_out_;
   SegmentReader reader_;
-  bool needs_reopening_ = false;
+
+  Scrubber scrubber_;
+  std::set<Location> unreadable_pages_;  // until an audit has rebuilt their runs
+  uint64_t damage_events_ = 0;
+  uint64_t damaged_entries_ = 0;
 
   Segments segments_;
   SegmentNumber last_number_;
+  SegmentNumber scan_from_;  // the next start need not scan the segments before this one
+  Location durable_end_;
   std::optional<SegmentFile> last_file_;  // for check_files(), since the writer's is the commit's
   uint32_t opening_bytes_ = 0;            // of the last segment
   WallTime began_;                        // the last segment

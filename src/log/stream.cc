@@ -7,8 +7,17 @@ namespace toruscast {
 void LoggedStream::hold(const EntryLabel& label, Location location) {
   if (label.index < facts_.first) return;
   held_.add(label, location);
-  facts_.highest = std::max(facts_.highest, label.index);
-  while (!staged_.empty() && staged_.front().entry->index() <= label.index) staged_.pop_front();
+  note_held(label.index);
+}
+
+void LoggedStream::hold(const RunOutline& run, SegmentNumber segment) {
+  held_.add(run, segment);
+  note_held(run.end() - 1);
+}
+
+void LoggedStream::note_held(Index index) {
+  facts_.highest = std::max(facts_.highest, index);
+  while (!staged_.empty() && staged_.front().entry->index() <= index) staged_.pop_front();
   advance();
 }
 
@@ -58,11 +67,31 @@ void LoggedStream::leap_to(Index index) {
   holes_.back().to = next_ = index;
 }
 
-void LoggedStream::shorten_hole(Index first, Index end) {
-  const auto hole = std::ranges::find(holes_, end, &Hole::to);
-  if (hole == holes_.end()) return;  // it has been trimmed meanwhile
-  hole->to = first;
-  if (hole->to == hole->from) holes_.erase(hole);
+// A hole is filled from the entry after it. So one that ends at a skip or at a lost hole is lost
+// too, and holes that touch become one. Only a lost hole below an open one stays apart.
+void LoggedStream::open_hole(Index first, Index end) {
+  const auto above = std::ranges::find(holes_, end, &Hole::from);
+  Hole joined{first, end, !held_.holds(end)};
+  if (above != holes_.end()) {
+    joined = {first, above->to, above->lost};
+    holes_.erase(above);
+  }
+  const auto below = std::ranges::find(holes_, first, &Hole::to);
+  if (below != holes_.end() && (below->is_open() || joined.lost)) {
+    joined.from = below->from;
+    holes_.erase(below);
+  }
+  holes_.insert(std::ranges::upper_bound(holes_, first, {}, &Hole::from), joined);
+}
+
+// They are usually the end of one hole, but that may have grown or been trimmed meanwhile.
+void LoggedStream::fill_holes(Index first, Index end) {
+  std::vector<Hole> left;
+  for (const Hole& hole : holes_) {
+    if (hole.from < first) left.push_back({hole.from, std::min(hole.to, first), hole.lost});
+    if (hole.to > end) left.push_back({std::max(hole.from, end), hole.to, hole.lost});
+  }
+  holes_ = std::move(left);
 }
 
 void LoggedStream::give_up(Index from) {

@@ -23,6 +23,7 @@ class LoggedStream {
 
   // Notes where a decided entry is.
   void hold(const EntryLabel& label, Location location);
+  void hold(const RunOutline& run, SegmentNumber segment);
   // Names the held entry with the highest index, and drops what is staged but does not follow it.
   void set_newest(EntryPtr entry);
   void stage(StagedEntry staged);
@@ -30,11 +31,13 @@ class LoggedStream {
   void set_acceptor_state(AcceptorState acceptor) { facts_.acceptor = acceptor; }
   void skip(Skip skip);
 
-  // Called once, when recovery has told it of all records. The other three keep the list true.
+  // Called once, when recovery has told it of all records. The other four keep the list true.
   void find_holes();
   void leap_to(Index index);
-  // The entries from `first` up to `end`, which were the last of a hole, are now held.
-  void shorten_hole(Index first, Index end);
+  // Damage has taken the entries from `first` up to `end`, which held() has forgotten.
+  void open_hole(Index first, Index end);
+  // The entries from `first` up to `end` are held again.
+  void fill_holes(Index first, Index end);
   void give_up(Index from);
 
   // Gives up all up to the last entry in the segments before `first_kept`. True if that is the
@@ -52,6 +55,7 @@ class LoggedStream {
   Frontier delivered;
 
  private:
+  void note_held(Index index);
   void advance();
 
   Index next_{1};

@@ -11,18 +11,11 @@
 namespace toruscast {
 namespace {
 
-// The most that one link is read in a turn, before the others get theirs.
-constexpr size_t kReadBytes = 128 * KiB;
-constexpr size_t kReadsPerTurn = 4;
+// What is left of one read when a link's share runs out is kept, and must be no more than a frame.
+constexpr size_t kReadBytes = 50 * KiB;
+static_assert(kReadBytes + TlsReader::kCarryBytes <= kMaxFrameBytes);
 // Each span holds up to 16 KiB.
 constexpr size_t kSpansPerSend = 64;
-
-// A link is read no faster than 400,000 units a second, where a unit is a TLS record, a frame or
-// 2 KiB. That is far above any honest load, and keeps a neighbour from taking the whole thread.
-constexpr Duration kUnitOfWork = 2500ns;
-constexpr size_t kBytesPerUnit = 2 * KiB;
-constexpr size_t kBurstUnits = 8192;
-constexpr size_t kUnitsBeforeLastRead = 1024;
 
 // More than this is queued only behind a socket that is slow, where no thread can help.
 constexpr size_t kMaxPoolBatchBytes = kLinkQueueBytes + kMaxFrameBytes + KiB;
@@ -51,8 +44,7 @@ Channel::Channel(EventLoop& loop, const TlsContext& tls, Fd socket, Receiver rec
       tls_(tls),
       receiver_(std::move(receiver)),
       watched_events_(EPOLLIN | EPOLLOUT),
-      pool_(pool),
-      read_limit_(kUnitOfWork, kBurstUnits) {
+      pool_(pool) {
   loop_.watch(socket_.get(), watched_events_, [this](uint32_t events) { handle(events); });
 }
 
@@ -86,16 +78,26 @@ Time Channel::flush(Time now) {
   if (send_error_ != 0) close(std::strerror(send_error_));
   if (!is_open() || connecting_) return Time::max();
 
-  read_limit_.spend(std::exchange(unpaid_work_, 0), now);
-  const bool may_read = read_limit_.available_at() <= now;
-  const uint32_t events = (may_read ? +EPOLLIN : 0) | (socket_is_full_ ? +EPOLLOUT : 0);
+  const Time read_at = begin_turn(now);
+  if (!is_open()) return Time::max();
+  const uint32_t events = (may_read_ ? +EPOLLIN : 0) | (socket_is_full_ ? +EPOLLOUT : 0);
   if (std::exchange(watched_events_, events) != events) loop_.change(socket_.get(), events);
-  return std::min(may_read ? Time::max() : read_limit_.available_at(),
-                  pool_write_.valid() ? now + kPoolPollInterval : Time::max());
+  return std::min(read_at, pool_write_.valid() ? now + kPoolPollInterval : Time::max());
+}
+
+// Returns when reading needs the next flush.
+Time Channel::begin_turn(Time now) {
+  const Duration work = std::exchange(unpaid_work_, {});
+  if (account_) account_->spend(work, now);
+  may_read_ = !account_ || account_->paid_at() <= now;
+  if (!may_read_) return account_->paid_at();
+  if (postponed_.empty()) return Time::max();
+  pass_on(std::exchange(postponed_, {}));
+  return now;
 }
 
 bool Channel::needs_flush() const {
-  return can_write() || pool_write_.valid() || !(watched_events_ & EPOLLIN);
+  return can_write() || pool_write_.valid() || !may_read_ || !postponed_.empty();
 }
 
 bool Channel::can_write() const {
@@ -156,6 +158,8 @@ void Channel::note_sent(Sent sent, bool has_more) {
 void Channel::handle(uint32_t epoll_events) {
   if (connecting_) return finish_connecting();
   if (epoll_events & EPOLLOUT) socket_is_full_ = false;
+  // These two are reported even while the link is not watched, and would keep the loop spinning.
+  if (!may_read_ && epoll_events & (EPOLLHUP | EPOLLERR)) return close("the connection was reset");
   if (epoll_events & ~EPOLLOUT) read();
 }
 
@@ -171,12 +175,12 @@ void Channel::finish_connecting() {
 
 void Channel::read() {
   auto& buffer = scratch().ciphertext;
-  for (size_t reads = 0; reads < kReadsPerTurn && is_open() && !connecting_; ++reads) {
+  while (is_open() && !connecting_ && has_share()) {
     const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (count == 0) return close("the other end closed the connection");
     if (count < 0) return would_block() ? void() : close(std::strerror(errno));
     take(ByteSpan(buffer).first(count));
-    if (static_cast<size_t>(count) < buffer.size() || unpaid_work_ > kUnitsBeforeLastRead) return;
+    if (static_cast<size_t>(count) < buffer.size()) return;
   }
 }
 
@@ -188,14 +192,22 @@ void Channel::take(ByteSpan ciphertext) {
     return close(decrypted.error());
   }
   plain_bytes_received_ += decrypted->bytes;
-  unpaid_work_ += 1 + decrypted->work + ciphertext.size() / kBytesPerUnit;
+  unpaid_work_ += price_of_read(ciphertext.size(), decrypted->work);
+  pass_on(ByteSpan(scratch().plain).first(decrypted->bytes));
+}
 
-  ByteSpan plain = ByteSpan(scratch().plain).first(decrypted->bytes);
+// It postpones only once the share is used up, so nothing is read past what is postponed.
+void Channel::pass_on(ByteSpan plain) {
   while (is_open()) {
     const std::optional<ByteSpan> frame = decoder_.next(plain);
     if (!frame) break;
-    ++unpaid_work_;
+    unpaid_work_ += price_of_frame(*frame);
     receiver_(*frame);
+    if (!has_share() && !plain.empty()) {
+      decoder_ = {};
+      postponed_.assign(plain.begin(), plain.end());
+      return;
+    }
   }
   if (decoder_.is_broken()) close(fmt::format("a frame was over {} bytes long", kMaxFrameBytes));
 }

@@ -4,11 +4,11 @@
 
 #include "base/fd.h"
 #include "base/limits.h"
-#include "base/rate_limit.h"
 #include "net/event_loop.h"
 #include "net/frame_decoder.h"
 #include "net/send_pool.h"
 #include "net/tls.h"
+#include "net/work_account.h"
 #include "wire/frames.h"
 
 namespace toruscast {
@@ -19,7 +19,7 @@ namespace toruscast {
 class Channel {
  public:
   // The protocol stops at kLinkQueueBytes, or at this much with a batch that the pool is writing.
-  static constexpr size_t kMaxUnsentBytes = kLinkQueueBytes + 256 * KiB;
+  static constexpr size_t kMaxUnsentBytes = kLinkQueueBytes + 208 * KiB;
   // The last frame may be of any size, and a few small ones do not wait for room. Past this, the
   // peer asks for answers and reads none.
   static constexpr size_t kMaxQueuedBytes = kMaxUnsentBytes + kMaxFrameBytes + 16 * KiB;
@@ -34,6 +34,10 @@ class Channel {
           SendPool* pool = nullptr);
   ~Channel() { close(""); }
 
+  // From now on what it reads is paid from this account, which must outlive it. Without one, only
+  // the work of each turn is bounded.
+  void charge_to(WorkAccount& account) { account_ = &account; }
+
   // One of these comes first. The socket of a call may still be connecting.
   void call(std::string server_name);
   void answer(ByteSpan first_bytes);
@@ -47,7 +51,8 @@ class Channel {
     return queued_bytes() < kLinkQueueBytes && queued_bytes() + lent_bytes_ < kMaxUnsentBytes;
   }
 
-  // Writes what is queued. Returns when to call again, if no event comes sooner.
+  // Writes what is queued, and begins a new turn of reading, in which it may at once pass on frames
+  // that the last had no share left for. Returns when to call again, if no event comes sooner.
   Time flush(Time now);
   // Whether a flush would write something, or has to be repeated soon.
   bool needs_flush() const;
@@ -80,6 +85,9 @@ class Channel {
   void handle(uint32_t epoll_events);
   void finish_connecting();
   void take(ByteSpan ciphertext);
+  void pass_on(ByteSpan plain);
+  Time begin_turn(Time now);
+  bool has_share() const { return may_read_ && unpaid_work_ < WorkAccount::kTurnShare; }
   bool can_write() const;
   void write();
   bool write_in_pool(Time now);
@@ -108,8 +116,10 @@ class Channel {
   size_t lent_bytes_ = 0;  // as `lent_` had when it was handed over
 
   FrameDecoder decoder_;
-  RateLimit read_limit_;
-  size_t unpaid_work_ = 0;
+  Bytes postponed_;  // decrypted, and not yet decoded. It takes the place of the decoder's buffer
+  WorkAccount* account_ = nullptr;
+  Duration unpaid_work_{};  // of this turn
+  bool may_read_ = true;    // false while the account is overdrawn
 
   uint64_t plain_bytes_received_ = 0;
   uint64_t bytes_received_ = 0;

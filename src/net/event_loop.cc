@@ -5,7 +5,6 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <vector>
 
@@ -30,6 +29,7 @@ struct EventLoop::Parts {
   }
 
   int wait(Duration time) {
+    ready.resize(std::max(ready.size(), watches.size()));
     if (has_fine_timeouts) {
       const timespec timeout{time / 1s, time % 1s / 1ns};
       const long count =
@@ -57,7 +57,8 @@ struct EventLoop::Parts {
   // Kept to the end of the turn, since one of them may be running.
   std::vector<std::unique_ptr<Handler>> forgotten;
   std::vector<pollfd> urgent;
-  std::array<epoll_event, 64> ready;
+  // One for each descriptor, so that a crowd of busy clients cannot make a link miss a turn.
+  std::vector<epoll_event> ready{1};
 };
 
 EventLoop::EventLoop() : parts_(std::make_unique<Parts>()) { INVARIANT(parts_->epoll); }
@@ -103,9 +104,10 @@ bool EventLoop::poll_urgent(Duration time) {
   const timespec timeout{time / 1s, time % 1s / 1ns};
   if (::ppoll(urgent.data(), urgent.size(), &timeout, nullptr) <= 0) return false;
 
+  parts_->ready.resize(std::max(parts_->ready.size(), urgent.size()));
   size_t count = 0;
   for (const auto& [fd, wanted, happened] : urgent) {
-    if (happened == 0 || count == parts_->ready.size()) continue;
+    if (happened == 0) continue;
     parts_->ready[count++] = {static_cast<uint16_t>(happened),
                               {.u64 = uint64_t{parts_->watches[fd].generation} << 32 | fd}};
   }

@@ -48,6 +48,7 @@ struct Link {
   LinkReport report;
   std::string address;
   Connection* current = nullptr;
+  WorkAccount account;
 
   // If we dial.
   std::optional<Destination> destination;
@@ -89,6 +90,7 @@ class TlsMesh final : public Mesh {
   LinkStatus status(Port port) const override {
     const Link& link = links_[port.value];
     LinkStatus status = link.report.status();
+    status.overdrafts = link.account.overdrafts();
     if (link.current) {
       status.bytes_received += link.current->channel->bytes_received();
       status.bytes_sent += link.current->channel->bytes_sent();
@@ -100,6 +102,10 @@ class TlsMesh final : public Mesh {
     for (size_t port = 0; port < links_.size(); ++port) {
       if (Connection* up = links_[port].current) up->channel->set_urgent(ports[port]);
     }
+  }
+
+  void earn_for_entry(size_t entry_bytes) override {
+    for (Link& link : links_) link.account.earn_for_entry(entry_bytes);
   }
 
   Time step(Time now, PortSet ports) override {
@@ -145,11 +151,12 @@ class TlsMesh final : public Mesh {
     }
   }
 
-  Connection& add_connection(Fd socket) {
+  Connection& add_connection(Fd socket, std::optional<Port> port) {
     Connection& connection = connections_.emplace_back();
     connection.channel.emplace(
         loop_, tls_, std::move(socket),
         [this, &connection](ByteSpan frame) { receive(connection, frame); }, &send_pool_);
+    connection.channel->charge_to(port ? links_[port->value].account : strangers_account_);
     return connection;
   }
 
@@ -161,7 +168,7 @@ class TlsMesh final : public Mesh {
       return dial_later(link);
     }
     link.dial_at = Time::max();
-    Connection& connection = add_connection(std::move(*socket));
+    Connection& connection = add_connection(std::move(*socket), port);
     connection.is_outgoing = true;
     connection.port = port;
     connection.channel->call(validator_.server_name(port));
@@ -188,7 +195,7 @@ class TlsMesh final : public Mesh {
         std::ptrdiff_t(knock ? 1 : kMaxStrangers)) {
       std::ranges::find_if(connections_, is_rival)->channel->close("a newer call took its place");
     }
-    Connection& connection = add_connection(std::move(socket));
+    Connection& connection = add_connection(std::move(socket), knock);
     connection.knock = knock;
     connection.channel->answer(first_bytes);
   }
@@ -268,6 +275,7 @@ class TlsMesh final : public Mesh {
     }
     connection.state = Connection::State::kUp;
     connection.silent_ticks = 0;
+    connection.channel->charge_to(link.account);
     link.current = &connection;
     link.report.up(now_);
     listener_->link_up(connection.port);
@@ -350,6 +358,7 @@ class TlsMesh final : public Mesh {
   LinkListener* listener_ = nullptr;
   bool listener_has_news_ = false;  // from within this step
   SendPool send_pool_;
+  WorkAccount strangers_account_;
   std::vector<Link> links_;            // by port
   std::list<Connection> connections_;  // oldest first
   PendingConnections pending_;

@@ -32,6 +32,7 @@ struct LinkStatus {
   uint64_t bytes_received = 0;
   uint64_t bytes_sent = 0;
   uint64_t connects = 0;
+  uint64_t overdrafts = 0;  // times that the neighbour has used up its WorkAccount
 };
 
 // Of a cable's two ends, the one on its + port dials; on a side of 2, the lower id.
@@ -50,6 +51,8 @@ class Mesh : public Links {
   virtual Time step(Time now, PortSet ports = PortSet().set()) = 0;
   // Marks these links as urgent in the loop, and no others.
   virtual void set_urgent(PortSet ports) = 0;
+  // This node has decided an entry, so every neighbour may cause more work.
+  virtual void earn_for_entry(size_t entry_bytes) = 0;
   // Hangs up at the next step(). The link comes up again by itself.
   virtual void reset(Port port) = 0;
   virtual LinkStatus status(Port port) const = 0;

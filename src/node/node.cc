@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/source_map.h"
+#include "broadcast/claims.h"
 #include "broadcast/window_allocator.h"
 #include "consensus/acceptor.h"
 #include "consensus/id_sync.h"
@@ -16,10 +17,6 @@ constexpr Duration kTick = 200ms;
 // A step this much later than asked for means that the node was paused. It always asks for one.
 constexpr Duration kOverslept = 500ms;
 constexpr Duration kLongestRest = 1s;
-// An entry that is on its way from the disk is looked for this often.
-constexpr Duration kReadWait = 500us;
-// Work that waits for an allowance is tried again this often.
-constexpr Duration kRefillWait = 10ms;
 
 template <class Part, class Kind>
 concept Receives = requires(Part part, Port port, Kind frame) {
@@ -31,6 +28,7 @@ concept Receives = requires(Part part, Port port, Kind frame) {
 struct Node::Parts {
   Parts(Settings settings, Store& store, Links& links, Time now);
 
+  void begin_step(Time now);
   Stream* find(Source source);
   // False if this neighbour has no business sending such a frame.
   template <class Kind>
@@ -39,10 +37,13 @@ struct Node::Parts {
   Acceptor* wake_acceptor(Port port);
   Time step_acceptors();
   Time step_streams(Time now);
-  void send_rounds();
-  void share_lanes(size_t place, Time now);
+  void pass_on_link_delays();
+  void send_flows();
+  void decide(size_t place);
   void bound_tallies();
   void date_bad_frames(Time now);
+  void notice_damage();
+  Duration disk_wait(Time now) const;
   bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
   Context context;
@@ -56,11 +57,17 @@ struct Node::Parts {
 
   WindowAllocator shares;  // in the order of `streams`
   size_t tally_room = 0;   // when the tallies were last added up
-  std::vector<Stream*> active;
   size_t turn = 0;
   bool wake_again = false;  // a stream has news that it may have been passed over for
+  std::array<uint8_t, kMaxLinks> link_delays{};  // by port, as the streams have been told
   Time next_tick;
   Time wake_at;
+  uint64_t damage_events = 0;  // of the store, as of the last step
+
+  // The log had written this much at that time. The two move on once it is durable.
+  Lsn awaited;
+  Time awaited_since;
+  std::optional<Time> other_disk_wait_since;
 
   struct BadFrames {
     uint64_t count = 0;
@@ -72,7 +79,7 @@ struct Node::Parts {
 Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
     : context(std::move(settings), store, links, now),
       shares(context.settings.controllers.size(), context.settings.least_lane_bytes(),
-             context.settings.tally_bytes / context.ports.size(), now),
+             context.settings.tally_bytes / context.ports.size()),
       next_tick(now),
       wake_at(now) {
   std::vector<Source> sources;
@@ -106,6 +113,9 @@ template <class Kind>
 bool Node::Parts::route(Port port, const Kind& frame) {
   if constexpr (std::is_same_v<Kind, Detour>) {
     return route_detour(port, frame);
+  } else if constexpr (Receives<LinkScheduler, Kind>) {
+    context.links.receive(port, frame);
+    return true;
   } else if constexpr (Receives<RoundTrips, Kind>) {
     context.round_trips.receive(port, frame);
     return true;
@@ -168,15 +178,13 @@ Time Node::Parts::step_acceptors() {
   return wake;
 }
 
-void Node::Parts::share_lanes(size_t place, Time now) {
-  if (proposer && proposer->source() == streams[place]->source()) return;  // it needs no lanes
+void Node::Parts::decide(size_t place) {
   Stream& stream = *streams[place];
-  const WindowAllocator::Usage usage{stream.decided_bytes(), stream.is_crowded()};
-  for (size_t giver : shares.note(place, usage, context.round_trips.across(), now)) {
-    streams[giver]->set_lane_bytes(shares.bytes(giver));
-    wake_again = true;
-  }
-  stream.set_lane_bytes(shares.bytes(place));
+  const uint64_t before = stream.decided_bytes();
+  while (stream.decide()) continue;
+  if (!shares.note(place, stream.decided_bytes() - before)) return;
+  for (size_t i = 0; i < streams.size(); ++i) streams[i]->set_lane_bytes(shares.bytes(i));
+  wake_again = true;
 }
 
 // The sources' own lanes are sure of their shares, but are mostly empty. The spares use that room,
@@ -199,19 +207,19 @@ void Node::Parts::bound_tallies() {
 Time Node::Parts::step_streams(Time now) {
   const bool tick = now >= next_tick;
   if (tick) next_tick = now + kTick;
+  pass_on_link_delays();
 
   for (size_t i = 0; i < streams.size(); ++i) {
     const size_t place = (turn + i) % streams.size();
     if (!agendas[place].is_due(now, tick)) continue;
     Stream& stream = *streams[place];
-    while (stream.decide()) continue;
-    share_lanes(place, now);
+    decide(place);
     stream.report(now, tick);
-    active.push_back(&stream);
+    context.links.wake(stream);
     if (const auto port = stream.source_port()) wake_acceptor(*port);
   }
   ++turn;
-  send_rounds();
+  send_flows();
 
   Time wake = std::exchange(wake_again, false) ? now : Time::max();
   for (const StreamAgenda& agenda : agendas) {
@@ -220,12 +228,24 @@ Time Node::Parts::step_streams(Time now) {
   return wake;
 }
 
-// Round by round, so that one source's burst or backlog takes only its share of a link.
-void Node::Parts::send_rounds() {
-  for (Replicator* own = proposer ? proposer->replicator() : nullptr; own || !active.empty();) {
-    if (own && !own->send_round()) own = nullptr;
-    std::erase_if(active, [](Stream* stream) { return !stream->send_round(); });
+void Node::Parts::pass_on_link_delays() {
+  for (Port port : context.ports) {
+    const uint8_t delay = HeadTracker::to_delay(context.round_trips.delay(port));
+    if (std::exchange(link_delays[port.value], delay) == delay) continue;
+    for (Stream* stream : streams) stream->set_link_delay(port, delay);
   }
+}
+
+void Node::Parts::begin_step(Time now) {
+  context.now = now;
+  for (ReadBudget& budget : context.reads) budget.renew(now);
+  context.links.collect_credit(now);
+  context.round_trips.step();
+}
+
+void Node::Parts::send_flows() {
+  if (proposer && proposer->replicator()) context.links.wake(*proposer->replicator());
+  context.links.run(context.round_trips.figures(), context.now);
 }
 
 void Node::Parts::date_bad_frames(Time now) {
@@ -235,6 +255,20 @@ void Node::Parts::date_bad_frames(Time now) {
   }
 }
 
+// A stream that is idle would not see by itself that it has a new hole to fill.
+void Node::Parts::notice_damage() {
+  if (damage_events == context.store.damage_events()) return;
+  damage_events = context.store.damage_events();
+  for (Stream* stream : streams) stream->stir();
+}
+
+// Other work holds up no message, so it counts only once the disk is taken to hang.
+Duration Node::Parts::disk_wait(Time now) const {
+  const Duration commit = context.store.durable() < awaited ? now - awaited_since : Duration();
+  const Duration other = now - other_disk_wait_since.value_or(now);
+  return other >= kDiskHung ? std::max(commit, other) : commit;
+}
+
 Node::Node(Settings settings, Store& store, Links& links, Time now)
     : parts_(std::make_unique<Parts>(std::move(settings), store, links, now)) {}
 
@@ -242,11 +276,13 @@ Node::~Node() = default;
 
 void Node::link_up(Port port) {
   parts_->context.port_status[port.value].up = true;
+  parts_->context.links.link_up(port);
   for (auto& stream : parts_->streams) stream->stir();
 }
 
 void Node::link_down(Port port) {
   parts_->context.port_status[port.value].up = false;
+  parts_->context.links.link_down(port);
   parts_->context.round_trips.link_down(port);
   for (auto& stream : parts_->streams) stream->link_down(port);
   if (Acceptor* acceptor = parts_->wake_acceptor(port)) acceptor->link_down();
@@ -255,6 +291,7 @@ void Node::link_down(Port port) {
 }
 
 void Node::receive(Port port, ByteSpan bytes) {
+  parts_->context.links.note_received(bytes.size());
   const std::optional<Frame> frame = decode_frame(bytes);
   if (!frame || !std::visit([&](const auto& kind) { return parts_->route(port, kind); }, *frame)) {
     ++parts_->context.port_status[port.value].bad_frames;
@@ -278,6 +315,10 @@ void Node::finish_seal(const SealJob& job) { parts_->proposer->finish_seal(job);
 
 void Node::set_stamper(Stamper& stamper) { parts_->proposer->set_stamper(stamper); }
 
+void Node::set_admission_control(AdmissionControl& control) {
+  parts_->proposer->set_admission_control(control);
+}
+
 std::optional<Source> Node::own_source() const {
   return parts_->proposer ? std::optional(parts_->proposer->source()) : std::nullopt;
 }
@@ -296,20 +337,27 @@ bool Node::force_recovery() {
 
 void Node::relay(Time now) {
   Parts& parts = *parts_;
-  parts.context.now = now;
-  parts.context.round_trips.step();
+  parts.begin_step(now);
   for (Port port : parts.context.ports) {
     Acceptor* acceptor = parts.acceptors[port.value].get();
     if (acceptor && now >= parts.acceptors_idle_until[port.value]) acceptor->cast_votes();
   }
-  for (size_t i = 0; i < parts.streams.size(); ++i) {
-    const size_t place = (parts.turn + i) % parts.streams.size();
-    if (parts.agendas[place].counted) parts.active.push_back(parts.streams[place]);
+  for (size_t place = 0; place < parts.streams.size(); ++place) {
+    if (parts.agendas[place].counted) parts.context.links.wake(*parts.streams[place]);
   }
-  parts.send_rounds();
+  parts.send_flows();
 }
 
+Links& Node::links() { return parts_->context.links; }
+
 const RoundTrips& Node::round_trips() const { return parts_->context.round_trips; }
+
+Duration Node::least_round_trip() const {
+  const Context& context = parts_->context;
+  Claims<Duration> times;
+  for (Port port : context.ports) times.add(context.links.credit(port).least_round_trip());
+  return times.reached_by(context.settings.fault_budget + 1);
+}
 
 Urgency Node::take_urgency() {
   Urgency urgency = std::exchange(parts_->context.urgency, {});
@@ -321,25 +369,30 @@ Urgency Node::take_urgency() {
 
 Time Node::step(Time now) {
   Parts& parts = *parts_;
-  parts.context.now = now;
+  parts.begin_step(now);
   if (parts.has_overslept(now)) {
     for (auto& stream : parts.streams) stream->doubt(now);
   }
+  parts.notice_damage();
   parts.date_bad_frames(now);
-  parts.context.round_trips.step();
 
   parts.step_acceptors();
-  Time wake = now + kLongestRest;
+  Time wake = std::min(now + kLongestRest, parts.context.round_trips.wake_at());
   if (parts.proposer) wake = std::min(wake, parts.proposer->step(now));
   wake = std::min(wake, parts.step_streams(now));
   wake = std::min(wake, parts.step_acceptors());
   for (IdSync& sync : parts.id_syncs) sync.step();
-  if (std::exchange(parts.context.short_of_allowance, false))
-    wake = std::min(wake, now + kRefillWait);
-  if (std::exchange(parts.context.waiting_for_read, false)) wake = std::min(wake, now + kReadWait);
-  wake = std::min(wake, std::exchange(parts.context.rate_allows_at, Time::max()));
+  wake = std::min(wake, std::exchange(parts.context.retry_at, Time::max()));
+  if (parts.context.store.durable() >= parts.awaited) {
+    parts.awaited = parts.context.store.written();
+    parts.awaited_since = now;
+  }
   return parts.wake_at = std::max(wake, now);
 }
+
+void Node::note_disk_wait(std::optional<Time> since) { parts_->other_disk_wait_since = since; }
+
+bool Node::disk_lags(Time now) const { return parts_->disk_wait(now) >= HeadTracker::kMostLag; }
 
 Status Node::status(Time now) const {
   const Parts& parts = *parts_;
@@ -348,8 +401,13 @@ Status Node::status(Time now) const {
   status.queueing = parts.context.round_trips.queueing();
   status.paused = parts.has_overslept(now);
   if (status.paused) status.worsen(State::kCatchingUp, "this node has been paused");
+  status.disk_wait = parts.disk_wait(now);
+  if (disk_lags(now)) {
+    status.worsen(State::kCatchingUp, fmt::format("a write has been waiting for the disk for {} s",
+                                                  status.disk_wait / 1s));
+  }
   for (const auto& stream : parts.streams) {
-    const SourceStatus& source = status.sources.emplace_back(stream->status(now));
+    const SourceStatus& source = status.sources.emplace_back(stream->status(now, disk_lags(now)));
     status.tally_bytes += stream->tally_bytes();
     if (source.state != State::kReady) status.worsen(source.state, source.obstacle());
     // The source's own state stays as it is, since its newest messages are all here.

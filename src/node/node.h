@@ -13,6 +13,7 @@
 
 namespace toruscast {
 
+class AdmissionControl;
 class Stamper;
 
 // Tell it what happened, then call step(). It sends frames and writes to the store as it goes.
@@ -36,6 +37,8 @@ class Node final : public LinkListener {
   void finish_seal(const SealJob& job);
   // Before the first step(), on a controller that keeps state.
   void set_stamper(Stamper& stamper);
+  // Before the first publish(), on a controller.
+  void set_admission_control(AdmissionControl& control);
   std::optional<Source> own_source() const;
 
   // The operator's consent to skip what the neighbours no longer keep. False if there is no gap.
@@ -55,7 +58,15 @@ class Node final : public LinkListener {
   // What the last step has left that should not wait for a turn.
   Urgency take_urgency();
   const RoundTrips& round_trips() const;
+  // The round trip without queues on the slowest link, once the fault budget's worth are set aside.
+  Duration least_round_trip() const;
+  // The scheduler, through which the parts beside the protocol send their frames too.
+  Links& links();
 
+  // Since when other work than the log's commits has had no answer from the disk, if it waits.
+  void note_disk_wait(std::optional<Time> since);
+  // Whether a write has waited so long that this node is not ready.
+  bool disk_lags(Time now) const;
   Status status(Time now) const;
 
  private:

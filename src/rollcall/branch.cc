@@ -5,11 +5,7 @@
 namespace toruscast::rollcall {
 namespace {
 
-// A node waits this long for each level below it. So of all the nodes above a silent one, only its
-// parent runs out of patience. What comes too late goes up with the next round.
-constexpr Duration kPatiencePerLevel = 10ms;
-// Whoever calls, a link carries at most 25 rounds and 1 MB of reports a second for each source.
-constexpr Duration kLeastInterval = 40ms;
+// Whoever calls, a link carries at most 1 MB of reports a second for each source and question.
 constexpr Duration kIntervalPerByte = 1us;
 constexpr Duration kKeepReports = 5s;
 constexpr uint32_t kReportsPerFrame = 1024;
@@ -35,40 +31,47 @@ Subtree::Subtree(TreeOf of, NodeId top) {
   }
 }
 
-Branch::Branch(TreeOf of, Source source, NodeId self, Links& links)
-    : source_(source), links_(links) {
+Branch::Branch(TreeOf of, Source source, Question question, NodeId self, Links& links)
+    : source_(source), question_(question), links_(links) {
   if (self != of.root) parent_ = parent_port(of.shape, of.root, self, of.tree);
   for (Port port; port.value < of.shape.links(); ++port) {
     if (!leads_to_child(of, self, port)) continue;
     const Subtree below(of, of.shape.neighbour(self, port));
-    children_.push_back({port, count_, static_cast<uint32_t>(below.nodes.size())});
+    children_.push_back({port, count_, static_cast<uint32_t>(below.nodes.size()), below.height});
     count_ += children_.back().count;
     height_ = std::max(height_, below.height + 1);
   }
 }
 
 Duration Branch::interval() const {
-  return std::max<Duration>(kLeastInterval, kIntervalPerByte * count_ * Report::kBytes);
+  return std::max<Duration>(kLeastInterval, kIntervalPerByte * count_ * report_bytes(question_));
+}
+
+void Branch::call(Round round, Duration patience) {
+  called_ = round;
+  patience_ = std::clamp(patience, kLeastPatience, kMostPatience);
 }
 
 bool Branch::hear(Port port, const RollAnswer& answer) {
   const auto child = std::ranges::find(children_, port, &Stretch::port);
-  const uint64_t end = answer.first + answer.reports.size() / Report::kBytes;
-  if (child == children_.end() || answer.reports.size() % Report::kBytes != 0 ||
+  const uint64_t end = answer.first + answer.reports.size() / report_bytes(question_);
+  if (child == children_.end() || answer.reports.size() % report_bytes(question_) != 0 ||
       end > child->count) {
     return false;
   }
   if (reports_.empty()) return true;
-  copy_bytes(answer.reports, reports_.data() + (child->first + answer.first) * Report::kBytes);
+  copy_bytes(answer.reports,
+             reports_.data() + (child->first + answer.first) * report_bytes(question_));
   if (answer.round == round_ && end == child->count) child->answered = true;
   return true;
 }
 
-Time Branch::step(Time now, Ports up, const std::function<Report()>& own_report) {
-  if (stage_ == Accept::kResting && called_ && now >= begun_ + interval()) begin(now, own_report());
+Time Branch::step(Time now, Ports up, const std::function<Bytes(Round)>& own_report) {
+  if (stage_ == Accept::kResting && called_ && now >= begun_ + interval()) {
+    begin(now, own_report(*called_));
+  }
   if (stage_ == Accept::kCollecting) {
-    const Time give_up_at = begun_ + kPatiencePerLevel * (height_ + 1);
-    if (!collect(up) && now < give_up_at) return give_up_at;
+    if (const Time give_up_at = collect(up); now < give_up_at) return give_up_at;
     stage_ = Accept::kAnswering;
   }
   if (stage_ == Accept::kAnswering) {
@@ -77,44 +80,44 @@ Time Branch::step(Time now, Ports up, const std::function<Report()>& own_report)
   }
 
   if (called_) return begun_ + interval();
-  const Time keep_until = begun_ + kPatiencePerLevel * height_ + interval() + kKeepReports;
+  const Time keep_until = begun_ + patience_ * height_ + interval() + kKeepReports;
   if (now >= keep_until) reports_ = Bytes();
   return reports_.empty() ? Time::max() : keep_until;
 }
 
-void Branch::begin(Time now, Report own) {
-  own.round = round_ = *called_;
+void Branch::begin(Time now, ByteSpan own_report) {
+  round_ = *called_;
   called_.reset();
   stage_ = Accept::kCollecting;
   begun_ = now;
   sent_ = 0;
   for (Stretch& child : children_) child.called = child.answered = false;
 
-  Bytes encoded;
-  append_report(encoded, own);
-  reports_.resize(count_ * Report::kBytes);
-  copy_bytes(encoded, reports_.data());
+  reports_.resize(count_ * report_bytes(question_));
+  copy_bytes(own_report, reports_.data());
 }
 
-// True once there is nobody left to wait for.
-bool Branch::collect(Ports up) {
-  bool complete = true;
+// Returns until when it will wait for the children that have not answered.
+Time Branch::collect(Ports up) {
+  Time give_up_at = begun_;
   for (Stretch& child : children_) {
     if (child.answered || !has_port(up, child.port)) continue;
-    complete = false;
+    give_up_at = std::max(give_up_at, begun_ + patience_ * (child.height + 2));
     if (child.called || !links_.has_room(child.port)) continue;
-    links_.send(child.port, RollCall{source_, round_});
+    links_.send(child.port,
+                RollCall{source_, round_, question_, static_cast<uint8_t>(patience_ / 1ms)});
     child.called = true;
   }
-  return complete;
+  return give_up_at;
 }
 
 // True once it has all been sent.
 bool Branch::answer() {
   while (sent_ < count_ && links_.has_room(*parent_)) {
     const uint32_t count = std::min(kReportsPerFrame, count_ - sent_);
-    const ByteSpan some = reports().subspan(sent_ * Report::kBytes, count * Report::kBytes);
-    links_.send(*parent_, RollAnswer{source_, round_, sent_, some});
+    const ByteSpan some =
+        reports().subspan(sent_ * report_bytes(question_), count * report_bytes(question_));
+    links_.send(*parent_, RollAnswer{source_, round_, sent_, some, question_});
     sent_ += count;
   }
   return sent_ == count_;

@@ -28,15 +28,23 @@ struct Subtree {
 // subtree, so a liar can speak only for the nodes whose path in this tree runs through it.
 class Branch {
  public:
-  Branch(TreeOf tree, Source source, NodeId self, Links& links);
+  // A node waits for a child as long as the call says for each level below it. So of all the nodes
+  // above a silent one, only its parent runs out of patience. What comes too late goes up with the
+  // next round.
+  static constexpr Duration kLeastPatience = 10ms;
+  static constexpr Duration kMostPatience = 80ms;
+  // Whoever calls, a link carries at most 25 rounds a second for each source and question.
+  static constexpr Duration kLeastInterval = 40ms;
+
+  Branch(TreeOf tree, Source source, Question question, NodeId self, Links& links);
 
   // From the parent. Calls that come too fast replace each other.
-  void call(Round round) { called_ = round; }
+  void call(Round round, Duration patience);
   // False if it is not from a child, or reaches beyond that child's stretch.
   bool hear(Port port, const RollAnswer& answer);
 
   // `up` are the links that are. Returns when to call it again.
-  Time step(Time now, Ports up, const std::function<Report()>& own_report);
+  Time step(Time now, Ports up, const std::function<Bytes(Round)>& own_report);
 
   bool is_busy() const { return called_ || stage_ != Accept::kResting; }
   // The latest that was heard of each node, in this round or an earlier. Freed when calls stop.
@@ -50,15 +58,17 @@ class Branch {
     Port port;
     uint32_t first;
     uint32_t count;
+    uint32_t height;
     bool called = false;
     bool answered = false;
   };
 
-  void begin(Time now, Report own);
-  bool collect(Ports up);
+  void begin(Time now, ByteSpan own_report);
+  Time collect(Ports up);
   bool answer();
 
   const Source source_;
+  const Question question_;
   Links& links_;
   std::optional<Port> parent_;  // none at the root
   std::vector<Stretch> children_;
@@ -67,6 +77,7 @@ class Branch {
 
   std::optional<Round> called_;
   Round round_ = 0;
+  Duration patience_ = kLeastPatience;
   Accept stage_ = Accept::kResting;
   Time begun_ = Time::min();
   uint32_t sent_ = 0;

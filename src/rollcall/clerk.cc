@@ -8,15 +8,47 @@ namespace {
 // A controller calls a little less often than its neighbours would let it, so none has to wait.
 constexpr Duration kSlack = 10ms;
 
+// With no limit on retention, a controller's lead is still bounded.
+constexpr uint64_t kMostWindowBytes = 1024 * MiB;
+// A smaller share would limit the rate even when all nodes keep up, since one share passes in each
+// round at most.
+constexpr uint64_t kLeastShareBytes = 1 * MiB;
+
+// A log always has five eighths of its limit as history. All sources together may lead by half of
+// that, and a node that is catching up may lose as much again.
+uint64_t most_window_bytes(const Settings& settings) {
+  if (settings.retain_bytes == 0) return kMostWindowBytes;
+  return std::clamp(settings.retain_bytes / 16 * 5 / settings.controllers.size(), kLeastShareBytes,
+                    kMostWindowBytes);
+}
+
 }  // namespace
 
-Clerk::Clerk(const Settings& settings, Links& links, LinkListener& protocol, Reporter reporter)
-    : settings_(settings),
-      links_(links),
-      protocol_(protocol),
-      reporter_(std::move(reporter)),
-      begun_(static_cast<Round>(settings.nonce)),  // reports to an earlier run are not fresh
-      finished_(begun_) {}
+Clerk::Clerk(const Settings& settings, Links& links, LinkListener& protocol, Reporter& reporter)
+    : settings_(settings), links_(links), protocol_(protocol), reporter_(reporter) {
+  const auto own = std::ranges::find(settings.controllers, settings.self, &Controller::node);
+  if (own == settings.controllers.end()) return;
+  own_ = &*own;
+  // Reports to an earlier run are not fresh.
+  health_.begun = health_.finished = static_cast<Round>(settings.nonce);
+  positions_ = health_;
+
+  const size_t nodes = settings.shape.nodes();
+  places_.resize(settings.shape.links() * nodes);
+  for (Tree tree; tree.value < settings.shape.links(); ++tree) {
+    const Subtree all({settings.shape, settings.self, tree}, settings.self);
+    levels_ = std::max(levels_, all.height + 1);
+    for (uint32_t place = 0; place < nodes; ++place) {
+      places_[tree.value * nodes + all.nodes[place].value] = place;
+    }
+  }
+  back_pressure_.emplace(BackPressure::Options{
+      .nodes = nodes,
+      .fault_budget = settings.fault_budget,
+      .guaranteed_bytes_per_s = own->rate.guaranteed_bytes_per_s,
+      .most_window_bytes = most_window_bytes(settings),
+      .usual_round = std::max(Branch::kLeastPatience * levels_, Branch::kLeastInterval + kSlack)});
+}
 
 void Clerk::link_up(Port port) {
   up_ |= 1 << port.value;
@@ -46,23 +78,26 @@ bool Clerk::take(Port port, const RollCall& call) {
       std::ranges::find(settings_.controllers, call.source, &Controller::source);
   if (controller == settings_.controllers.end()) return true;  // it may be being added
   if (controller->node == settings_.self) return false;
-  Calls& calls = calls_of(*controller);
-  branch(calls, calls.routes.in[port.value]).call(call.round);
+  if (call.question > kPositionQuestion) return false;
+  Calls& calls = calls_of(*controller, call.question);
+  branch(calls, calls.routes.in[port.value]).call(call.round, call.patience_ms * 1ms);
+  calls.wake_at = Time::min();
   return true;
 }
 
 bool Clerk::take(Port port, const RollAnswer& answer) {
-  const auto calls = calls_.find(answer.source);
+  const auto calls = calls_.find({answer.source, answer.question});
   if (calls == calls_.end()) return true;
   auto& branch = calls->second.branches[calls->second.routes.out[port.value].value];
   return !branch || branch->hear(port, answer);
 }
 
-Clerk::Calls& Clerk::calls_of(const Controller& controller) {
-  const auto [place, is_new] = calls_.try_emplace(controller.source);
+Clerk::Calls& Clerk::calls_of(const Controller& controller, Question question) {
+  const auto [place, is_new] = calls_.try_emplace({controller.source, question});
   Calls& calls = place->second;
   if (is_new) {
     calls.controller = &controller;
+    calls.question = question;
     calls.routes = routes_at(settings_.shape, controller.node, settings_.self);
   }
   return calls;
@@ -72,76 +107,132 @@ Branch& Clerk::branch(Calls& calls, Tree tree) {
   std::optional<Branch>& branch = calls.branches[tree.value];
   if (!branch) {
     branch.emplace(TreeOf{settings_.shape, calls.controller->node, tree}, calls.controller->source,
-                   settings_.self, links_);
+                   calls.question, settings_.self, links_);
   }
   return *branch;
 }
 
 Time Clerk::step(Time now) {
-  if (!stirred_ && now < wake_at_) return wake_at_;
-  if (own_) lead(now);
-  wake_at_ = step_branches(now);
-  if (own_) {
-    const auto is_busy = [](const auto& branch) { return branch && branch->is_busy(); };
-    if (std::ranges::none_of(own_->branches, is_busy)) finished_ = begun_;
-    if (wanted_ && finished_ == begun_) wake_at_ = std::min(wake_at_, next_round_at_);
+  if (stirred_ || now >= wake_at_) {
+    stirred_ = false;
+    wake_at_ = Time::max();
+    for (auto& [key, calls] : calls_) step_calls(calls, now);
   }
-  return std::max(wake_at_, now);
+  if (!own_) return std::max(wake_at_, now);
+
+  if (health_.calls && !health_.calls->is_busy) health_.finished = health_.begun;
+  if (wants_health_ && try_to_begin(health_, kHealthQuestion, now)) {
+    wants_health_ = false;
+    own_report_ = reporter_.make_report(*own_, now);
+  }
+  if (positions_.finished != positions_.begun && !positions_.calls->is_busy) finish_positions(now);
+  // Learning of slow hops from rounds that fail would take longer than a trial lasts. A level takes
+  // one round trip, which is up to twice the least, since a frame may just miss a node's turn.
+  const Duration level = std::min(2 * reporter_.least_round_trip(), Branch::kMostPatience);
+  positions_.patience = std::max(positions_.patience, level);
+  back_pressure_->expect_round_time(level * levels_);
+  const Time admission = back_pressure_->step(now, reporter_.decided(own_->source));
+  if (back_pressure_->wants_round() && try_to_begin(positions_, kPositionQuestion, now)) {
+    back_pressure_->begin_round(now);
+  }
+  return std::max(std::min(wake_at_, admission), now);
 }
 
-Time Clerk::step_branches(Time now) {
-  Time wake = Time::max();
-  stirred_ = false;
-  for (auto& [source, calls] : calls_) {
-    const std::function<Report()> report = [&] { return reporter_(*calls.controller, now); };
+void Clerk::step_calls(Calls& calls, Time now) {
+  if (calls.is_busy || now >= calls.wake_at) {
+    const std::function<Bytes(Round)> own_report = [&](Round round) {
+      Bytes encoded;
+      if (calls.question == kPositionQuestion) {
+        append_report(encoded,
+                      PositionReport::of(round, reporter_.decided(calls.controller->source)));
+      } else {
+        Report report = reporter_.make_report(*calls.controller, now);
+        report.round = round;
+        append_report(encoded, report);
+      }
+      return encoded;
+    };
+    calls.wake_at = Time::max();
+    calls.is_busy = false;
     for (std::optional<Branch>& branch : calls.branches) {
       if (!branch) continue;
-      wake = std::min(wake, branch->step(now, up_, report));
-      stirred_ = stirred_ || branch->is_busy();  // it may be waiting for a link
+      calls.wake_at = std::min(calls.wake_at, branch->step(now, up_, own_report));
+      calls.is_busy |= branch->is_busy();
     }
   }
-  return wake;
+  stirred_ |= calls.is_busy;
+  wake_at_ = std::min(wake_at_, calls.wake_at);
 }
 
-void Clerk::lead(Time now) {
-  if (!wanted_ || finished_ != begun_ || now < next_round_at_) return;
-  wanted_ = false;
-  own_report_ = reporter_(*own_->controller, now);
-  ++begun_;
-  for (Tree tree; tree.value < settings_.shape.links(); ++tree) {
-    branch(*own_, tree).call(begun_);
-    next_round_at_ = now + branch(*own_, tree).interval() + kSlack;
+// If it is too early, there will be a step when it no longer is.
+bool Clerk::try_to_begin(Rounds& rounds, Question question, Time now) {
+  if (rounds.finished != rounds.begun) return false;
+  if (now < rounds.next_at) {
+    wake_at_ = std::min(wake_at_, rounds.next_at);
+    return false;
   }
+  rounds.calls = &calls_of(*own_, question);
+  ++rounds.begun;
+  rounds.begun_at = now;
+  for (Tree tree; tree.value < settings_.shape.links(); ++tree) {
+    branch(*rounds.calls, tree).call(rounds.begun, rounds.patience);
+    rounds.next_at = now + branch(*rounds.calls, tree).interval() + kSlack;
+  }
+  rounds.calls->wake_at = Time::min();
+  step_calls(*rounds.calls, now);
+  if (!rounds.calls->is_busy) wake_at_ = now;  // there was nobody to wait for
+  return true;
+}
+
+// A report that misses its round climbs only one level with each further round. So the nodes are
+// told to wait longer for each other while reports come late, and less when there is time left.
+void Clerk::finish_positions(Time now) {
+  positions_.finished = positions_.begun;
+  const Seq committed = reporter_.decided(own_->source);
+  std::vector<std::optional<Position>> positions;
+  for (NodeId node; node.value < settings_.shape.nodes(); ++node) {
+    positions.push_back(position_of(node, committed));
+  }
+  if (!back_pressure_->end_round(positions, now)) {
+    positions_.patience = std::min(positions_.patience * 2, Branch::kMostPatience);
+  } else if (now - positions_.begun_at < positions_.patience * levels_ / 2) {
+    positions_.patience = std::max(positions_.patience * 15 / 16, Branch::kLeastPatience);
+  }
+}
+
+std::optional<Position> Clerk::position_of(NodeId node, Seq committed) const {
+  if (node == settings_.self) return Position{0, committed};
+  std::array<Position, kMaxLinks> room;
+  size_t count = 0;
+  for (size_t tree = 0; tree < settings_.shape.links(); ++tree) {
+    const ByteSpan reports = positions_.calls->branches[tree]->reports();
+    if (reports.empty()) continue;
+    const PositionReport report = read_position(reports, place_of(node, tree));
+    if (report.is_filled())
+      room[count++] = {positions_.begun - report.round, report.seq_near(committed)};
+  }
+  return believe(std::span(room).first(count), enough(node));
 }
 
 Round Clerk::ask() {
-  if (!own_) {
-    const auto own = std::ranges::find(settings_.controllers, settings_.self, &Controller::node);
-    INVARIANT(own != settings_.controllers.end());
-    own_ = &calls_of(*own);
-    places_.resize(settings_.shape.nodes());
-    for (Tree tree; tree.value < settings_.shape.links(); ++tree) {
-      const Subtree all({settings_.shape, settings_.self, tree}, settings_.self);
-      for (uint32_t place = 0; place < all.nodes.size(); ++place) {
-        places_[all.nodes[place].value][tree.value] = place;
-      }
-    }
-  }
-  wanted_ = stirred_ = true;
-  return begun_ + 1;
+  INVARIANT(own_ != nullptr);
+  wants_health_ = true;
+  return health_.begun + 1;
 }
 
-bool Clerk::has_finished(Round round) const { return static_cast<int32_t>(finished_ - round) >= 0; }
+bool Clerk::has_finished(Round round) const {
+  return static_cast<int32_t>(health_.finished - round) >= 0;
+}
 
 std::span<const Report> Clerk::versions(NodeId node, Round since,
                                         std::array<Report, kMaxLinks>& room) const {
   if (node == settings_.self) return {&own_report_, 1};
   size_t count = 0;
-  for (size_t tree = 0; tree < kMaxLinks && own_->branches[tree]; ++tree) {
-    const ByteSpan reports = own_->branches[tree]->reports();
+  for (size_t tree = 0; tree < settings_.shape.links(); ++tree) {
+    const ByteSpan reports = health_.calls->branches[tree]->reports();
     if (reports.empty()) continue;
-    const Report report = read_report(reports, places_[node.value][tree]);
-    if (report.answered && report.round - since <= begun_ - since) room[count++] = report;
+    const Report report = read_report(reports, place_of(node, tree));
+    if (report.answered && report.round - since <= health_.begun - since) room[count++] = report;
   }
   return std::span(room).first(count);
 }
@@ -151,13 +242,15 @@ size_t Clerk::enough(NodeId node) const {
   return node == settings_.self ? 1 : settings_.fault_budget + 1;
 }
 
+// A publisher acts on a confirmation, so it takes a majority of the trees, as a delivery does. The
+// faults within the budget leave that many.
 std::vector<bool> Clerk::who_holds(Seq seq, Round since) const {
   std::vector<bool> holders;
   std::array<Report, kMaxLinks> room;
   const auto holds = [seq](const Report& report) { return report.holds(seq); };
-  for (NodeId node; node.value < places_.size(); ++node) {
+  for (NodeId node; node.value < settings_.shape.nodes(); ++node) {
     const size_t say_so = std::ranges::count_if(versions(node, since, room), holds);
-    holders.push_back(say_so >= enough(node));
+    holders.push_back(say_so >= (node == settings_.self ? 1 : settings_.shape.majority()));
   }
   return holders;
 }
@@ -165,7 +258,7 @@ std::vector<bool> Clerk::who_holds(Seq seq, Round since) const {
 std::vector<Report> Clerk::survey(Round since) const {
   std::vector<Report> reports;
   std::array<Report, kMaxLinks> room;
-  for (NodeId node; node.value < places_.size(); ++node) {
+  for (NodeId node; node.value < settings_.shape.nodes(); ++node) {
     reports.push_back(believe(versions(node, since, room), enough(node)));
   }
   reports[settings_.self.value].answered = std::max<size_t>(1, settings_.shape.links());

@@ -5,24 +5,38 @@
 #include <map>
 
 #include "broadcast/settings.h"
+#include "rollcall/back_pressure.h"
 #include "rollcall/branch.h"
 #include "torus/trees.h"
 
 namespace toruscast::rollcall {
 
+// What this node has to say to a controller.
+class Reporter {
+ public:
+  virtual ~Reporter() = default;
+
+  virtual Report make_report(const Controller& caller, Time now) = 0;
+  // The last seq of the source that this node has decided, whether it is on disk yet or not.
+  virtual Seq decided(Source source) const = 0;
+  // To this node's neighbours, or zero if it is not known. Neither queues nor liars may raise it.
+  virtual Duration least_round_trip() const = 0;
+};
+
 // Stands between the links and the protocol, and takes out the frames that are its own.
 class Clerk final : public LinkListener {
  public:
-  // What this node has to say to a controller.
-  using Reporter = std::function<Report(const Controller&, Time now)>;
-
-  Clerk(const Settings& settings, Links& links, LinkListener& protocol, Reporter reporter);
+  Clerk(const Settings& settings, Links& links, LinkListener& protocol, Reporter& reporter);
 
   void link_up(Port port) override;
   void link_down(Port port) override;
   void receive(Port port, ByteSpan frame) override;
-  // Call after any of the above, after ask(), after a link has drained, and at the time returned.
+  // Call after any of the above, after ask(), after a publish, after a link has drained, and at the
+  // time returned.
   Time step(Time now);
+
+  // Null unless this node is a controller. The clerk calls the roll whenever this wants it.
+  BackPressure* back_pressure() { return back_pressure_ ? &*back_pressure_ : nullptr; }
 
   // The rest is for a controller. This gives the next round to begin, which all who ask share.
   Round ask();
@@ -33,39 +47,59 @@ class Clerk final : public LinkListener {
   std::vector<Report> survey(Round since) const;
 
  private:
-  struct Calls {  // of one controller
+  // One controller's calls with one question.
+  struct Calls {
     const Controller* controller;
+    Question question;
     Routes routes;
     std::array<std::optional<Branch>, kMaxLinks> branches;  // by tree
+    Time wake_at = Time::min();
+    bool is_busy = false;  // it may be waiting for a link, so it is stepped every time
   };
 
-  Calls& calls_of(const Controller& controller);
+  // The rounds of this node's own calls with one question. They do not overlap.
+  struct Rounds {
+    Calls* calls = nullptr;
+    Round begun = 0;
+    Round finished = 0;
+    Time begun_at;
+    Time next_at = Time::min();
+    Duration patience = Branch::kLeastPatience;
+  };
+
+  Calls& calls_of(const Controller& controller, Question question);
   Branch& branch(Calls& calls, Tree tree);
   bool take(Port port, const RollCall& call);
   bool take(Port port, const RollAnswer& answer);
-  void lead(Time now);
-  Time step_branches(Time now);
+  void step_calls(Calls& calls, Time now);
+  bool try_to_begin(Rounds& rounds, Question question, Time now);
+  void finish_positions(Time now);
+  std::optional<Position> position_of(NodeId node, Seq committed) const;
   std::span<const Report> versions(NodeId node, Round since,
                                    std::array<Report, kMaxLinks>& room) const;
   size_t enough(NodeId node) const;
+  uint32_t place_of(NodeId node, size_t tree) const {
+    return places_[tree * settings_.shape.nodes() + node.value];
+  }
 
   const Settings& settings_;
   Links& links_;
   LinkListener& protocol_;
-  const Reporter reporter_;
+  Reporter& reporter_;
   Ports up_ = 0;
-  std::map<Source, Calls> calls_;
+  std::map<std::pair<Source, Question>, Calls> calls_;
   Time wake_at_ = Time::max();
   bool stirred_ = false;
 
   // For a controller.
-  Calls* own_ = nullptr;
-  std::vector<std::array<uint32_t, kMaxLinks>> places_;  // by node and tree
+  const Controller* own_ = nullptr;
+  std::vector<uint32_t> places_;  // by tree, and then by node
+  uint32_t levels_ = 0;           // of the highest tree
   Report own_report_;
-  Round begun_;
-  Round finished_;
-  bool wanted_ = false;
-  Time next_round_at_ = Time::min();
+  bool wants_health_ = false;
+  Rounds health_;
+  Rounds positions_;
+  std::optional<BackPressure> back_pressure_;
 };
 
 }  // namespace toruscast::rollcall

@@ -28,6 +28,7 @@ Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<c
     conditions.push_back(report.answered ? by_its_own_word(report)
                                          : by_its_neighbours(shape, node, survey));
     if (report.alarm) alarms.push_back(node);
+    if (report.lacks_state) lacking_state.push_back(node);
     outage.cut.push_back(report.links_down);
     for (Port port; report.answered && port.value < shape.links(); ++port) {
       const NodeId neighbour = shape.neighbour(node, port);

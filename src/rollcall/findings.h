@@ -26,6 +26,7 @@ struct Findings {
 
   std::vector<Condition> conditions;  // by node
   std::vector<NodeId> alarms;
+  std::vector<NodeId> lacking_state;
   std::vector<std::pair<NodeId, NodeId>> cables_down;  // between nodes that both answer
   Blame blame;
   Outage outage;  // all that cannot be counted on to relay

@@ -1,5 +1,7 @@
 #include "rollcall/report.h"
 
+#include <algorithm>
+
 #include "broadcast/claims.h"
 #include "wire/codec.h"
 
@@ -11,6 +13,8 @@ constexpr size_t bytes_of(std::tuple<Fields&...>*) {
   return (sizeof(Fields) + ...);
 }
 static_assert(bytes_of(static_cast<decltype(Report().fields())*>(nullptr)) == Report::kBytes);
+static_assert(bytes_of(static_cast<decltype(PositionReport().fields())*>(nullptr)) ==
+              PositionReport::kBytes);
 
 uint8_t at_most_a_byte(uint64_t number) { return std::min<uint64_t>(number, UINT8_MAX); }
 
@@ -38,6 +42,7 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
     report.links_down |= !status.ports[port].up << port;
     report.bad_frames |= status.ports[port].bad_frames_lately << port;
   }
+  if (status.disk_hangs()) report.stuck_s = at_most_a_byte(status.disk_wait / 1s);
   std::vector<const SourceStatus*> others;
   for (const SourceStatus& source : status.sources) {
     report.lag_entries = std::max(report.lag_entries, at_most_a_byte(source.lag_entries));
@@ -67,11 +72,36 @@ Report read_report(ByteSpan reports, size_t place) {
   return report;
 }
 
+void append_report(Bytes& out, PositionReport report) { std::apply(Writer(out), report.fields()); }
+
+PositionReport read_position(ByteSpan reports, size_t place) {
+  PositionReport report;
+  std::apply(Reader(reports.subspan(place * PositionReport::kBytes, PositionReport::kBytes)),
+             report.fields());
+  return report;
+}
+
+Seq PositionReport::seq_near(Seq seq) const {
+  const int64_t ahead = static_cast<int32_t>(next_seq - static_cast<uint32_t>(seq.value + 1));
+  return Seq(std::max<int64_t>(0, static_cast<int64_t>(seq.value) + ahead));
+}
+
+std::optional<Position> believe(std::span<Position> versions, size_t enough) {
+  if (versions.size() < enough) return std::nullopt;
+  std::ranges::sort(versions, {}, &Position::rounds_ago);
+  const uint32_t rounds_ago = versions[enough - 1].rounds_ago;
+  const std::span fresh(versions.begin(),
+                        std::ranges::upper_bound(versions, rounds_ago, {}, &Position::rounds_ago));
+  std::ranges::sort(fresh, {}, &Position::decided);
+  return Position{rounds_ago, fresh[enough - 1].decided};
+}
+
 Report believe(std::span<const Report> versions, size_t enough) {
   if (versions.size() < enough) return {};
   Report believed{.answered = static_cast<uint8_t>(versions.size())};
   believed.delivered = believe_number(versions, &Report::delivered, enough);
-  for (auto number : {&Report::state, &Report::lag_entries, &Report::stuck_s, &Report::alarm}) {
+  for (auto number : {&Report::state, &Report::lag_entries, &Report::stuck_s, &Report::alarm,
+                      &Report::lacks_state}) {
     believed.*number = believe_number(versions, number, enough);
   }
   for (auto ports : {&Report::links_down, &Report::bad_frames, &Report::forged}) {

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "broadcast/status.h"
+#include "wire/frames.h"
 
 namespace toruscast::rollcall {
 
@@ -15,7 +16,7 @@ constexpr bool has_port(Ports ports, Port port) { return (ports >> port.value) &
 
 // Any bytes at all are a report. Zeros are that of a node that has not answered.
 struct Report {
-  static constexpr size_t kBytes = 29;
+  static constexpr size_t kBytes = 30;
 
   Round round = 0;
   uint8_t answered = 0;  // 0 or 1 on the wire; once believed, by how many trees
@@ -28,6 +29,7 @@ struct Report {
   uint8_t lag_entries = 0;  // the most of any source; this and the next stop at 255
   uint8_t stuck_s = 0;
   uint8_t alarm = 0;
+  uint8_t lacks_state = 0;  // it has yet to fetch part of the current state
   Ports links_down = 0;
 
   // Recent evidence. There is room for two sources' forgeries: the caller's and one other's.
@@ -38,20 +40,51 @@ struct Report {
 
   auto fields() {
     return std::tie(round, answered, delivered, held, state, lag_entries, stuck_s, alarm,
-                    links_down, bad_frames, forged, other_forged, other_root);
+                    links_down, bad_frames, forged, other_forged, other_root, lacks_state);
   }
   bool holds(Seq seq) const { return seq <= delivered && delivered - seq < held; }
 };
 
-// All but `round`, `delivered` and `held`, for the controller at `caller`.
+// The short report that back-pressure asks for. Zeros are that of a node that has not answered.
+struct PositionReport {
+  static constexpr size_t kBytes = 8;
+
+  Round round = 0;
+  uint32_t next_seq = 0;  // the low bits of the first seq that the node has not decided
+
+  static PositionReport of(Round round, Seq decided) {
+    return {round, static_cast<uint32_t>(decided.value + 1)};
+  }
+  auto fields() { return std::tie(round, next_seq); }
+  bool is_filled() const { return round != 0 || next_seq != 0; }
+  // The last decided seq, given one that is less than two billion from it.
+  Seq seq_near(Seq seq) const;
+};
+
+constexpr size_t report_bytes(Question question) {
+  return question == kPositionQuestion ? PositionReport::kBytes : Report::kBytes;
+}
+
+// How far a node had decided the caller's stream, when the call of some round reached it.
+struct Position {
+  uint32_t rounds_ago = 0;
+  Seq decided;
+};
+
+// All but `round`, `delivered`, `held` and `lacks_state`, for the controller at `caller`.
 Report report_health(const Status& status, NodeId self, NodeId caller);
 
 void append_report(Bytes& out, Report report);
 Report read_report(ByteSpan reports, size_t place);
+void append_report(Bytes& out, PositionReport report);
+PositionReport read_position(ByteSpan reports, size_t place);
 
 // What `enough` of these versions of one node's report bear out: for a number the highest that so
 // many reach, and for a bit that so many have set it. With one more than the fault budget, an
 // honest version goes at least as far. All zeros if there are too few.
 Report believe(std::span<const Report> versions, size_t enough);
+// The newest round that `enough` versions reach, and a position that an honest one of those does
+// not exceed. So liars can make a node look silent, or even quick, but never slow.
+std::optional<Position> believe(std::span<Position> versions, size_t enough);
 
 }  // namespace toruscast::rollcall

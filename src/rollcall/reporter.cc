@@ -2,14 +2,20 @@
 
 namespace toruscast::rollcall {
 
-Report NodeReporter::operator()(const Controller& caller, Time now) {
+Report NodeReporter::make_report(const Controller& caller, Time now) {
   Report report = report_health(node_.status(now), self_, caller.node);
+  report.lacks_state = lacks_state_();
   report.delivered = store_.delivered(caller.source);
   // A node that has skipped a gap is past messages that it never had.
   if (const auto oldest = oldest_held(caller.source); oldest && *oldest <= report.delivered) {
     report.held = std::min<uint64_t>(report.delivered - *oldest + 1, UINT32_MAX);
   }
   return report;
+}
+
+Seq NodeReporter::decided(Source source) const {
+  const EntryPtr newest = store_.newest(source);
+  return newest ? newest->header().next_seq() - 1 : Seq();
 }
 
 std::optional<Seq> NodeReporter::oldest_held(Source source) {

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kValuePatience = 3s;
 // After a neighbour had no such value, and after this node lacked none.
 constexpr Duration kPause = 250ms;
+// A value on a bad sector never comes, so the question is dropped once its asker has lost patience.
+constexpr int kMostLooksAtDisk = kValuePatience / kReadWait;
 
 bool is_about_state(ByteSpan frame) {
   return is_frame<RowsWanted, RowsSent, ValueWanted, ValueSent>(frame);
@@ -22,7 +24,7 @@ void Courier::link_up(Port port) {
 
 void Courier::link_down(Port port) {
   peers_[port.value] = {.allowance = peers_[port.value].allowance};
-  inquiry_.link_down(port);
+  inquiries_[port.value].link_down();
   protocol_.link_down(port);
 }
 
@@ -39,9 +41,11 @@ bool Courier::take(Port port, const Frame& frame) {
     peer.wants_rows = *wanted;
   } else if (const auto* wanted = std::get_if<ValueWanted>(&frame)) {
     peer.wants_value = *wanted;
+    peer.looks_at_disk = 0;
   } else if (const auto* page = std::get_if<RowsSent>(&frame)) {
-    inquiry_.receive(port, *page);
+    inquiries_[port.value].receive(*page);
   } else if (const auto* sent = std::get_if<ValueSent>(&frame)) {
+    if (!std::exchange(peer.owes_value, false)) return true;
     peer.had_value = keeper_.shelf().has_room() && keeper_.offer_value(sent->source, sent->value);
   } else {
     return false;
@@ -52,26 +56,29 @@ bool Courier::take(Port port, const Frame& frame) {
 Time Courier::step(Time now) {
   if (keeper_.tables().empty() && !questioned_) return Time::max();
   questioned_ = false;
-  if (const auto question = inquiry_.step(now)) {
-    // Small, and one at a time, so it need not wait for room: a busy link may seldom have any.
-    if (peers_[inquiry_.port().value].up) {
-      links_.send(inquiry_.port(), *question);
-    } else {
-      inquiry_.link_down(inquiry_.port());
-      return now;
-    }
-  }
-  Time wake = inquiry_.wake_at();
+  Time wake = Time::max();
   for (Port port; port.value < peers_.size(); ++port) {
-    answer(port, now);
-    wake = std::min(wake, ask_for_value(port, now));
+    wake = std::min({wake, ask_for_rows(port, now), answer(port, now), ask_for_value(port, now)});
   }
   return questioned_ ? std::min(wake, now + kPause) : wake;
 }
 
-void Courier::answer(Port port, Time now) {
+// The question is small, and one at a time, so it need not wait for room: a busy link may seldom
+// have any.
+Time Courier::ask_for_rows(Port port, Time now) {
+  if (!peers_[port.value].up) return Time::max();
+  Inquiry& inquiry = inquiries_[port.value];
+  if (const auto question = inquiry.step(now)) links_.send(port, *question);
+  return inquiry.wake_at();
+}
+
+// Returns when to look for a value that is on its way from the disk.
+Time Courier::answer(Port port, Time now) {
   Peer& peer = peers_[port.value];
-  if (peer.wants_rows && can_send(port) && peer.allowance.has_some(now)) {
+  const auto may_answer = [&] {
+    return peer.allowance.available_at() <= now && links_.has_room_for_repair(port);
+  };
+  if (peer.wants_rows && may_answer()) {
     const auto [source, after] = *std::exchange(peer.wants_rows, {});
     const Rows& rows = keeper_.table(source).rows();
     Bytes page;
@@ -79,16 +86,23 @@ void Courier::answer(Port port, Time now) {
     for (size_t count = 0; count < kRowsInPage && row != rows.end(); ++count, ++row) {
       append_row(page, row->first, row->second);
     }
-    peer.allowance.spend(kCostPerEntryBytes + page.size());
+    peer.allowance.spend(kCostPerEntryBytes + page.size(), now);
     links_.send(port, RowsSent{source, page});
   }
-  if (peer.wants_value && can_send(port) && peer.allowance.has_some(now)) {
-    const auto [source, slot] = *std::exchange(peer.wants_value, {});
-    const Bytes value = keeper_.read(source, slot).value_or(Bytes());
-    peer.allowance.spend(kBlockBytes + value.size());
-    links_.send(port, ValueSent{source, value});
+  Time wake = Time::max();
+  if (peer.wants_value && may_answer()) {
+    const auto [source, slot] = *peer.wants_value;
+    if (keeper_.is_at_hand(source, slot)) {
+      const Bytes value = keeper_.read(source, slot).value_or(Bytes());
+      peer.allowance.spend(kBlockBytes + value.size(), now);
+      links_.send(port, ValueSent{source, value});
+    } else if (++peer.looks_at_disk < kMostLooksAtDisk) {
+      wake = now + kReadWait;
+    }
+    if (wake == Time::max()) peer.wants_value.reset();
   }
   questioned_ |= peer.wants_rows || peer.wants_value;
+  return wake;
 }
 
 // Each neighbour is asked for another value. One that does not come is asked for again when the
@@ -97,10 +111,11 @@ Time Courier::ask_for_value(Port port, Time now) {
   Peer& peer = peers_[port.value];
   if (peer.had_value) peer.ask_at = *std::exchange(peer.had_value, {}) ? now : now + kPause;
   if (now < peer.ask_at) return peer.ask_at;
-  if (!can_send(port) || !keeper_.shelf().has_room()) return now + kPause;
+  if (!peer.up || !links_.has_room(port) || !keeper_.shelf().has_room()) return now + kPause;
   const auto question = next_lacking(now);
   if (!question) return look_at_;
   links_.send(port, *question);
+  peer.owes_value = true;
   return peer.ask_at = now + kValuePatience;
 }
 
@@ -114,11 +129,19 @@ std::optional<ValueWanted> Courier::next_lacking(Time now) {
       const Rows& rows = table->second.rows();
       auto row = source == from.source ? rows.upper_bound(from.slot) : rows.begin();
       while (row != rows.end() && !keeper_.lacks_value(source, row->second)) ++row;
-      if (row != rows.end()) return last_asked_ = {source, row->first};
+      lacked_value_ = row != rows.end();
+      if (lacked_value_) return last_asked_ = {source, row->first};
     }
   }
+  lacked_value_ = false;
   look_at_ = now + 4 * kPause;
   return std::nullopt;
+}
+
+bool Courier::is_fetching() const {
+  return lacked_value_ || std::ranges::any_of(keeper_.tables(), [](const auto& each) {
+           return !each.second.is_proven();
+         });
 }
 
 }  // namespace toruscast::state

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "base/limits.h"
+#include "base/rate_limit.h"
 #include "broadcast/links.h"
-#include "broadcast/token_bucket.h"
 #include "state/inquiry.h"
 
 namespace toruscast::state {
@@ -17,13 +17,15 @@ class Courier final : public LinkListener {
         links_(links),
         protocol_(protocol),
         peers_(ports),
-        inquiry_(keeper, ports) {}
+        inquiries_(ports, Inquiry(keeper)) {}
 
   void link_up(Port port) override;
   void link_down(Port port) override;
   void receive(Port port, ByteSpan frame) override;
   // Call after any of the above, after a link has drained, and at the time returned.
   Time step(Time now);
+  // Whether rows are lacking, or values were when it last looked for one.
+  bool is_fetching() const;
 
  private:
   // One question of each kind waits for each neighbour, so none can make this node queue anything.
@@ -31,24 +33,27 @@ class Courier final : public LinkListener {
     bool up = false;
     std::optional<RowsWanted> wants_rows;
     std::optional<ValueWanted> wants_value;
+    int looks_at_disk = 0;          // for `wants_value`, which was not at hand
+    bool owes_value = false;        // it has been asked, so its next ValueSent is worth a hash
     std::optional<bool> had_value;  // its answer to this node's question, since the last step
     Time ask_at = Time::min();
-    TokenBucket allowance{kStateBurstBytes, kReplayBytesPerS, Time()};
+    RateLimit allowance = RateLimit::per_second(kReplayBytesPerS, kStateBurstBytes);
   };
 
   bool take(Port port, const Frame& frame);
-  bool can_send(Port port) const { return peers_[port.value].up && links_.has_room(port); }
-  void answer(Port port, Time now);
+  Time answer(Port port, Time now);
+  Time ask_for_rows(Port port, Time now);
   Time ask_for_value(Port port, Time now);
   std::optional<ValueWanted> next_lacking(Time now);
 
   Keeper& keeper_;
   Links& links_;
   LinkListener& protocol_;
-  std::vector<Peer> peers_;  // by port
-  Inquiry inquiry_;
+  std::vector<Peer> peers_;         // by port
+  std::vector<Inquiry> inquiries_;  // by port
   ValueWanted last_asked_;
   Time look_at_ = Time::min();  // for values that are lacking
+  bool lacked_value_ = false;
   bool questioned_ = false;
 };
 

@@ -7,32 +7,41 @@ constexpr Duration kLookEvery = 500ms;
 constexpr Duration kPagePatience = 3s;
 // The neighbour may be a few entries ahead, so its rows are tried once more after this long.
 constexpr Duration kLinger = 200ms;
+// Under a false stamp no answer ever proves the table. So after one that did not, the neighbour is
+// left alone for a time that grows with what the answer cost, up to that of a table of usual size.
+constexpr Duration kPausePerRow = 1ms;
 
 }  // namespace
 
 std::optional<RowsWanted> Inquiry::step(Time now) {
-  if (phase_ == Phase::kMoreToAsk) return ask(now);
-  if (phase_ == Phase::kAllReceived && !keeper_.offer_rows(source_, offered_)) {
+  if (phase_ == Phase::kMoreToAsk) {
+    if (!keeper_.table(source_).is_proven()) return ask(now);
+    end(now);  // another neighbour was quicker
+  } else if (phase_ == Phase::kAllReceived && !keeper_.offer_rows(source_, offered_)) {
     phase_ = Phase::kLingering;
     wake_at_ = now + kLinger;
-  } else if (phase_ == Phase::kAllReceived || phase_ == Phase::kFailed) {
-    end(phase_ == Phase::kAllReceived, now);
-  } else if (now >= wake_at_ && phase_ != Phase::kIdle) {
-    end(phase_ == Phase::kLingering && keeper_.offer_rows(source_, offered_), now);
+  } else if (phase_ == Phase::kAllReceived) {
+    end(now);
+  } else if (phase_ == Phase::kFailed || (now >= wake_at_ && phase_ != Phase::kIdle)) {
+    const bool succeeded = phase_ == Phase::kLingering && keeper_.offer_rows(source_, offered_);
+    if (!succeeded) {
+      retry_at_[source_] = now + kLookEvery + kPausePerRow * std::min(received_, kDefaultStateKeys);
+    }
+    end(now);
   } else if (now >= wake_at_) {
-    if (choose_table()) return ask(now);
+    if (choose_table(now)) return ask(now);
     wake_at_ = now + kLookEvery;
   }
   return std::nullopt;
 }
 
-// The first that is unproven, going round from source_.
-bool Inquiry::choose_table() {
+// The first that is unproven and may be asked for again, going round from source_.
+bool Inquiry::choose_table(Time now) {
   const auto& tables = keeper_.tables();
   auto table = tables.lower_bound(source_);
   for (size_t left = tables.size(); left > 0; --left, ++table) {
     if (table == tables.end()) table = tables.begin();
-    if (table->second.is_proven()) continue;
+    if (now < retry_at_[table->first] || table->second.is_proven()) continue;
     source_ = table->first;
     return true;
   }
@@ -42,34 +51,37 @@ bool Inquiry::choose_table() {
 RowsWanted Inquiry::ask(Time now) {
   phase_ = Phase::kAsked;
   wake_at_ = now + kPagePatience;
-  return {source_, offered_.empty() ? Slot{} : offered_.rbegin()->first};
+  return {source_, last_slot_};
 }
 
-void Inquiry::end(bool succeeded, Time now) {
+void Inquiry::end(Time begin_again_at) {
   phase_ = Phase::kIdle;
+  received_ = 0;
+  last_slot_ = {};
   offered_.clear();
-  wake_at_ = now;
-  if (!succeeded) port_ = Port((port_.value + 1) % ports_);
-  if (!succeeded && ++failures_ < ports_) return;
-  if (!succeeded) wake_at_ += kLookEvery;
-  failures_ = 0;
+  wake_at_ = begin_again_at;
   ++source_;
 }
 
-void Inquiry::receive(Port port, const RowsSent& page) {
-  if (phase_ != Phase::kAsked || port != port_ || page.source != source_) return;
+// Rows that the table already has are dropped page by page, so that the end of an answer is not one
+// long step.
+void Inquiry::receive(const RowsSent& page) {
+  if (phase_ != Phase::kAsked || page.source != source_) return;
   std::optional<Rows> rows = decode_rows(page.rows);
-  const size_t before = offered_.size();
-  if (rows) offered_.merge(*rows);
-  phase_ = !rows || offered_.size() > keeper_.max_keys() ? Phase::kFailed
-           : offered_.size() - before < kRowsInPage      ? Phase::kAllReceived
-                                                         : Phase::kMoreToAsk;
-}
-
-void Inquiry::link_down(Port port) {
-  if (port == port_ && (phase_ == Phase::kAsked || phase_ == Phase::kMoreToAsk)) {
+  if (rows) received_ += rows->size();
+  if (!rows || received_ > keeper_.max_keys()) {
     phase_ = Phase::kFailed;
+    return;
   }
+  phase_ = rows->size() < kRowsInPage ? Phase::kAllReceived : Phase::kMoreToAsk;
+  if (!rows->empty()) last_slot_ = rows->rbegin()->first;
+
+  const Rows& known = keeper_.table(source_).rows();
+  std::erase_if(*rows, [&](const auto& row) {
+    const auto found = known.find(row.first);
+    return found != known.end() && found->second.seq >= row.second.seq;
+  });
+  offered_.merge(*rows);
 }
 
 }  // namespace toruscast::state

@@ -9,35 +9,35 @@ namespace toruscast::state {
 // A full answer to RowsWanted. A shorter one is the last.
 constexpr size_t kRowsInPage = 256;
 
-// Asks one neighbour at a time for one table, page by page, and offers the keeper the whole. If
-// that is wrong, or slow to come, it goes on to the next neighbour, and after all to the next
-// table. A liar can cost it some seconds, and one table's worth of memory.
+// Asks one neighbour for one table, page by page, offers the keeper what is new, and goes on to the
+// next table. Each neighbour has an inquiry of its own, and the first true answer counts. So one
+// that lies or is slow delays nothing, and costs at most one table's worth of memory.
 class Inquiry {
  public:
-  Inquiry(Keeper& keeper, size_t ports) : keeper_(keeper), ports_(ports) {}
+  explicit Inquiry(Keeper& keeper) : keeper_(keeper) {}
 
-  // Whom it is asking. The question, if there is one, is for this port.
-  Port port() const { return port_; }
+  // Call it only while the link is up. Returns the next question for the neighbour, if one is due.
   std::optional<RowsWanted> step(Time now);
   Time wake_at() const { return wake_at_; }
 
-  void receive(Port port, const RowsSent& page);
-  void link_down(Port port);
+  void receive(const RowsSent& page);
+  void link_down() { end(Time::min()); }
 
  private:
   enum class Phase { kIdle, kAsked, kMoreToAsk, kAllReceived, kLingering, kFailed };
 
-  bool choose_table();
+  bool choose_table(Time now);
   RowsWanted ask(Time now);
-  void end(bool succeeded, Time now);
+  void end(Time begin_again_at);
 
   Keeper& keeper_;
-  const size_t ports_;
   Phase phase_ = Phase::kIdle;
   Source source_;
-  Port port_;
-  size_t failures_ = 0;  // for this source
+  // Of the answer so far: how many rows it has, its last slot, and the rows that this node lacks.
+  size_t received_ = 0;
+  Slot last_slot_{};
   Rows offered_;
+  std::map<Source, Time> retry_at_;
   Time wake_at_ = Time::min();
 };
 

@@ -13,9 +13,13 @@ void Keeper::apply(const Entry& entry) {
   // An entry that fills a hole is not the newest, and the newest may have no stamp.
   if (log_ && table.at() == Index()) table.apply(*log_->newest(entry.source()));
   table.apply(entry);
+  // The entry pays for its own hashing, or the next look would hash the whole table in one step.
+  if (log_) std::ignore = table.fingerprint();
 }
 
-Index Keeper::keep_from(Source source) const {
+Index Keeper::keep_from(Source source) {
+  // The log may trim while it is being opened. If the shelf cannot be read, all values stay in it.
+  if (!log_ && shelf_.saved().empty()) std::ignore = shelf_.open([](Source, const Value&) {});
   Index first(UINT64_MAX);
   for (const auto& [slot, row] : table(source).rows()) {
     if (row.logged && !shelf_.saved().contains({source, row.hash})) {
@@ -43,7 +47,8 @@ Time Keeper::step(Time now) {
   if (tables_.empty() && shelf_.saved().empty()) return Time::max();
   if (now < next_round_) return next_round_;
   // Either of these is the disk's to mend, and a turn follows each of its commits and chores.
-  if (log_->durable() < round_lsn_ || !shelf_.has_room()) return Time::max();
+  // Filling the shelf looks at every row, so it waits until the shelf has room for a full load.
+  if (log_->durable() < round_lsn_ || !shelf_.is_all_saved()) return Time::max();
 
   for (const auto& [source, table] : tables_) {
     if (expects_trimming_ && !shelve_settled(source, table)) return Time::max();
@@ -54,13 +59,33 @@ Time Keeper::step(Time now) {
   return next_round_ = now + kRound;
 }
 
-// False if the shelf had no room for them all.
+// False if the shelf had no room for them all. One entry may hold thousands of values, so they are
+// taken in the order of their seqs, and each entry is read and parsed once.
 bool Keeper::shelve_settled(Source source, const Table& table) {
   const Index settled = settled_[source];
-  for (const auto& [slot, row] : table.rows()) {
-    if (!row.logged || row.index > settled || shelf_.has({source, row.hash})) continue;
+  std::vector<const Rows::value_type*> due;
+  for (const auto& each : table.rows()) {
+    const Row& row = each.second;
+    if (row.logged && row.index <= settled && !shelf_.has({source, row.hash})) due.push_back(&each);
+  }
+  std::ranges::sort(due, {}, [](const auto* each) { return each->second.seq; });
+
+  EntryPtr entry;
+  std::vector<StoredMessage> messages;
+  for (const auto* each : due) {
+    const auto& [slot, row] = *each;
     if (!shelf_.has_room()) return false;
-    if (auto value = read(source, slot)) shelf_.add({source, row.hash}, std::move(*value));
+    if (!entry || entry->index() != row.index) {
+      entry = log_->read(source, row.index);
+      messages.clear();
+      if (entry) std::ranges::copy(entry->messages(), std::back_inserter(messages));
+    }
+    if (entry) {
+      const StoredMessage& message = messages[row.seq - entry->header().first_seq];
+      shelf_.add({source, row.hash}, encode_value({row.index, row.seq, message}));
+    } else {
+      tables_.at(source).note_unreadable(slot);
+    }
   }
   return true;
 }
@@ -97,19 +122,28 @@ std::optional<Bytes> Keeper::read(Source source, const Slot& slot) {
   return std::nullopt;
 }
 
+bool Keeper::is_at_hand(Source source, const Slot& slot) {
+  const auto found = table(source).rows().find(slot);
+  if (found == table(source).rows().end()) return true;
+  const Row& row = found->second;
+  if (shelf_.has({source, row.hash})) return shelf_.is_at_hand({source, row.hash});
+  return !row.logged || log_->is_at_hand(source, row.index);
+}
+
 bool Keeper::lacks_value(Source source, const Row& row) const {
   return !row.logged && !shelf_.has({source, row.hash});
 }
 
 bool Keeper::offer_rows(Source source, const Rows& rows) {
-  Table merged = table(source);
+  Rows news;
   for (const auto& [slot, row] : rows) {
+    if (!table(source).would_take(slot, row)) continue;
     // A compromised controller could vouch for one that outranks all later messages for its key.
-    if (!merged.has_reached(row)) return false;
-    merged.put(slot, row);
+    if (!table(source).has_reached(row)) return false;
+    news.emplace_hint(news.end(), slot, row);
   }
-  if (!merged.is_proven()) return false;
-  tables_.insert_or_assign(source, std::move(merged));
+  if (!table(source).would_be_proven_by(news)) return false;
+  for (auto& [slot, row] : news) tables_.at(source).put(slot, std::move(row));
   return true;
 }
 

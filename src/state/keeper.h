@@ -18,7 +18,7 @@ class Keeper {
 
   // The log calls these two, also while it is being opened.
   void apply(const Entry& entry);
-  Index keep_from(Source source) const;
+  Index keep_from(Source source);
   // Once the log is open.
   Result<> open(Store& log);
 
@@ -36,6 +36,8 @@ class Keeper {
   const Table& table(Source source) const;
   // The encoded value. Nothing if the slot is empty, or its value is not here.
   std::optional<Bytes> read(Source source, const Slot& slot);
+  // False if read() would wait for the disk. The value is then on its way: ask again soon.
+  bool is_at_hand(Source source, const Slot& slot);
 
   bool lacks_value(Source source, const Row& row) const;
   // From anybody at all: these take only what the controller's fingerprint vouches for.

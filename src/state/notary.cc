@@ -6,9 +6,11 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   if (draft_) return false;
   const EntryPtr& last = proposed.empty() ? decided : proposed.back();
   if (last) last_stamp_.assign(last->stamp().begin(), last->stamp().end());
+  // Until the first entry after a gap is logged, the table is proven only for an older entry.
+  const bool after_gap = !decided && last && proposed.front()->index() > Index(1);
   if (last && generation_of(last->header().incarnation) < generation_) {
     draft_.emplace(keeper_.max_keys());
-  } else if (keeper_.table(source_).is_proven()) {
+  } else if (!after_gap && keeper_.table(source_).is_proven()) {
     draft_ = keeper_.table(source_);
     for (const EntryPtr& entry : proposed) draft_->apply(*entry);
   } else {

@@ -9,6 +9,9 @@ namespace toruscast::state {
 namespace {
 
 constexpr std::string_view kPrefix = "state-";
+// At most one chore begins in a turn. So the files of a large table take a small part of many
+// turns, and the log's own chores do not wait behind hundreds of syncs.
+constexpr size_t kFilesPerChore = 16;
 
 struct alignas(kBlockBytes) FileBlock {
   std::array<uint8_t, kBlockBytes> bytes{};
@@ -45,8 +48,7 @@ Bytes read_file(Disk& disk, const std::string& name) {
 }  // namespace
 
 struct Shelf::Chore final : Commit {
-  explicit Chore(const Shelf& shelf)
-      : disk(shelf.disk_), to_write(shelf.unsaved_), to_remove(shelf.unwanted_) {}
+  explicit Chore(Disk& disk) : disk(disk) {}
 
   Result<> run() override {
     for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
@@ -57,8 +59,8 @@ struct Shelf::Chore final : Commit {
   }
 
   Disk& disk;
-  const decltype(unsaved_) to_write;
-  const std::vector<Label> to_remove;
+  decltype(unsaved_) to_write;
+  std::vector<Label> to_remove;
 };
 
 Result<> Shelf::open(const std::function<void(Source, const Value&)>& on_value) {
@@ -90,6 +92,15 @@ std::optional<Bytes> Shelf::read(const Label& label) {
   return std::nullopt;
 }
 
+bool Shelf::is_at_hand(const Label& label) {
+  if (!saved_.contains(label)) return true;
+  const auto file = disk_.open(name_of(label));
+  if (!file) return true;  // read() will fail at once
+  const uint64_t bytes = std::clamp<uint64_t>((*file)->size().value_or(0), 1, kMaxEntryBytes);
+  (*file)->prefetch(0, bytes);
+  return (*file)->is_cached(0) && (*file)->is_cached(bytes - 1);
+}
+
 bool Shelf::has_room() const { return unsaved_bytes_ < kMaxUnsavedStateBytes; }
 
 void Shelf::add(const Label& label, Bytes value) {
@@ -104,8 +115,13 @@ void Shelf::remove(const Label& label) {
 
 std::unique_ptr<Commit> Shelf::begin_chore() {
   if (busy_ || (unsaved_.empty() && unwanted_.empty())) return nullptr;
-  auto chore = std::make_unique<Chore>(*this);
-  unwanted_.clear();
+  auto chore = std::make_unique<Chore>(disk_);
+  // All removals go first, since a file that was found rotten may be waiting to be written again.
+  const size_t removals = std::min(unwanted_.size(), kFilesPerChore);
+  chore->to_remove.assign(unwanted_.end() - removals, unwanted_.end());
+  unwanted_.resize(unwanted_.size() - removals);
+  const auto end = std::ranges::next(unsaved_.begin(), kFilesPerChore - removals, unsaved_.end());
+  chore->to_write.insert(unsaved_.begin(), end);
   busy_ = true;
   return chore;
 }

@@ -23,12 +23,15 @@ class Shelf {
   // Saved, or waiting to be.
   bool has(const Label& label) const { return saved_.contains(label) || unsaved_.contains(label); }
   std::optional<Bytes> read(const Label& label);
+  // False if read() would wait for the disk, which has then been asked.
+  bool is_at_hand(const Label& label);
 
   bool has_room() const;
+  bool is_all_saved() const { return unsaved_.empty(); }
   void add(const Label& label, Bytes value);
   void remove(const Label& label);
 
-  // The disk's share of all adds and removes since the last. Null if there is none, or while a
+  // The disk's share of a few of the adds and removes that wait. Null if there is none, or while a
   // chore is under way. Finish it only if it ran without error.
   std::unique_ptr<Commit> begin_chore();
   void finish_chore(std::unique_ptr<Commit> chore);

@@ -25,7 +25,7 @@ Stamp decode_stamp(ByteSpan bytes) {
     in(topic, since);
     stamp.topics.emplace(topic, since);
   }
-  return in.ok() ? stamp : Stamp{};
+  return in.ok() && stamp.topics.size() <= kMaxStateTopics ? stamp : Stamp{};
 }
 
 }  // namespace toruscast::state

@@ -18,7 +18,7 @@ struct Stamp {
 };
 
 Bytes encode_stamp(const Stamp& stamp);
-// What is empty or malformed keeps no topic.
+// What is empty, malformed or has too many topics keeps no topic.
 Stamp decode_stamp(ByteSpan bytes);
 
 }  // namespace toruscast::state

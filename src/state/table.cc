@@ -21,6 +21,40 @@ Slot first_slot(uint32_t depth, uint32_t prefix) {
   return {static_cast<uint8_t>(bits >> 8), static_cast<uint8_t>(bits)};
 }
 
+// The rows that one node of the tree covers, in the order of their slots.
+class Covered {
+ public:
+  Covered(const Rows& rows, uint32_t depth, uint32_t prefix)
+      : row_(rows.lower_bound(first_slot(depth, prefix))),
+        end_(rows.end()),
+        depth_(depth),
+        prefix_(prefix) {}
+
+  bool empty() const { return row_ == end_ || prefix_of(row_->first, depth_) != prefix_; }
+  const Slot& slot() const { return row_->first; }
+  const Row& row() const { return row_->second; }
+  void pop() { ++row_; }
+
+ private:
+  Rows::const_iterator row_;
+  Rows::const_iterator end_;
+  uint32_t depth_;
+  uint32_t prefix_;
+};
+
+// Where both have a row for one slot, that of `news` counts.
+Digest leaf_digest(Covered known, Covered news) {
+  Bytes bytes;
+  bytes.reserve(512);  // enough for a leaf of a table of usual size
+  while (!known.empty() || !news.empty()) {
+    Covered& first = news.empty() || (!known.empty() && known.slot() < news.slot()) ? known : news;
+    append_row(bytes, first.slot(), first.row());
+    if (&first == &news && !known.empty() && known.slot() == news.slot()) known.pop();
+    first.pop();
+  }
+  return sha256(bytes);
+}
+
 }  // namespace
 
 void Table::apply(const Entry& entry) {
@@ -45,22 +79,37 @@ void Table::put(const Value& value, bool logged) {
       {std::string(message.topic), value.index, value.seq, sha256(encode_value(value)), logged});
 }
 
-void Table::put(const Slot& slot, Row row) {
-  if (!keeps(row.topic, row.index)) return;
+bool Table::would_take(const Slot& slot, const Row& row) const {
+  if (!keeps(row.topic, row.index)) return false;
   const auto known = rows_.find(slot);
-  if (known == rows_.end() ? rows_.size() < max_keys_ : known->second.seq < row.seq) {
-    if (known != rows_.end()) {
-      by_seq_[known->second.topic].erase({known->second.seq, slot});
-      unlogged_ -= !known->second.logged;
-    }
-    by_seq_[row.topic].emplace(row.seq, slot);
+  return known == rows_.end() ? rows_.size() < max_keys_ : known->second.seq < row.seq;
+}
+
+void Table::put(const Slot& slot, Row row) {
+  const auto known = rows_.find(slot);
+  if (would_take(slot, row)) {
+    known == rows_.end() ? forget_digests(slot) : unlist(slot, known->second);
+    auto& keys = by_seq_[row.topic];
+    keys.emplace_hint(keys.end(), row.seq, slot);
     unlogged_ += !row.logged;
-    rows_[slot] = std::move(row);
-    for (uint32_t depth = 0; depth <= kLeafDepth; ++depth) {
-      digests_.erase({depth, prefix_of(slot, depth)});
-    }
+    rows_.insert_or_assign(known, slot, std::move(row));
   } else if (known != rows_.end() && known->second.hash == row.hash && row.logged) {
     unlogged_ -= !std::exchange(known->second.logged, true);
+  }
+}
+
+// Before the row is replaced or erased.
+void Table::unlist(const Slot& slot, const Row& row) {
+  by_seq_[row.topic].erase({row.seq, slot});
+  unlogged_ -= !row.logged;
+  forget_digests(slot);
+}
+
+void Table::forget_digests(const Slot& slot) {
+  for (uint32_t depth = 0; depth < kLeafDepth; ++depth) {
+    const auto node = digests_.find({depth, prefix_of(slot, depth)});
+    if (node != digests_.end())
+      node->second[prefix_of(slot, depth + 1) % node->second.size()].reset();
   }
 }
 
@@ -68,14 +117,20 @@ void Table::note_unreadable(const Slot& slot) {
   unlogged_ += std::exchange(rows_.at(slot).logged, false);
 }
 
+// A controller may change its topics in every entry, so this must not visit the rows that stay.
+// Seqs rise with indexes, so the rows that go are the first of each topic.
 void Table::keep_only(Topics topics) {
   if (topics == stamp_.topics) return;
   stamp_.topics = std::move(topics);
-  std::erase_if(rows_, [&](auto& each) { return !keeps(each.second.topic, each.second.index); });
-  by_seq_.clear();
-  for (const auto& [slot, row] : rows_) by_seq_[row.topic].emplace(row.seq, slot);
-  unlogged_ = std::ranges::count_if(rows_, [](const auto& each) { return !each.second.logged; });
-  digests_.clear();
+  for (auto& [topic, keys] : by_seq_) {
+    while (!keys.empty()) {
+      const auto oldest = rows_.find(keys.begin()->second);
+      if (keeps(topic, oldest->second.index)) break;
+      unlist(oldest->first, oldest->second);
+      rows_.erase(oldest);
+    }
+  }
+  std::erase_if(by_seq_, [](const auto& each) { return each.second.empty(); });
 }
 
 std::vector<std::pair<Seq, Slot>> Table::changed_after(std::string_view topic, Seq after,
@@ -93,25 +148,30 @@ bool Table::keeps(std::string_view topic, Index index) const {
   return kept != topics().end() && index >= kept->second;
 }
 
-Digest Table::subtree_digest(uint32_t depth, uint32_t prefix) const {
-  if (const auto known = digests_.find({depth, prefix}); known != digests_.end()) {
-    return known->second;
-  }
-  auto row = rows_.lower_bound(first_slot(depth, prefix));
-  const auto is_covered = [&] {
-    return row != rows_.end() && prefix_of(row->first, depth) == prefix;
-  };
-  if (!is_covered()) return {};
+bool Table::would_be_proven_by(const Rows& news) const {
+  const size_t added =
+      std::ranges::count_if(news, [this](const auto& row) { return !rows_.contains(row.first); });
+  return rows_.size() + added <= max_keys_ &&
+         (topics().empty() || subtree_digest(0, 0, news) == stamp_.fingerprint);
+}
 
-  Bytes bytes;
-  if (depth == kLeafDepth) {
-    for (; is_covered(); ++row) append_row(bytes, row->first, row->second);
-  } else {
-    for (uint32_t digit = 0; digit < 1 << kDigitBits; ++digit) {
-      Writer{bytes}(subtree_digest(depth + 1, prefix << kDigitBits | digit));
-    }
+// As it would be with `news` in the table. Only digests that do not depend on `news` are kept.
+Digest Table::subtree_digest(uint32_t depth, uint32_t prefix, const Rows& news) const {
+  const Covered known(rows_, depth, prefix);
+  const Covered offered(news, depth, prefix);
+  if (known.empty() && offered.empty()) return {};
+  if (depth == kLeafDepth) return leaf_digest(known, offered);
+
+  Children& children = digests_[{depth, prefix}];
+  std::array<uint8_t, sizeof(Digest) << kDigitBits> bytes;
+  for (uint32_t digit = 0; digit < children.size(); ++digit) {
+    const uint32_t child = prefix << kDigitBits | digit;
+    const bool has_news = !offered.empty() && !Covered(news, depth + 1, child).empty();
+    if (!has_news && !children[digit]) children[digit] = subtree_digest(depth + 1, child, news);
+    const Digest digest = has_news ? subtree_digest(depth + 1, child, news) : *children[digit];
+    std::ranges::copy(digest, &bytes[digit * sizeof(Digest)]);
   }
-  return digests_[{depth, prefix}] = sha256(bytes);
+  return sha256(bytes);
 }
 
 void append_row(Bytes& out, const Slot& slot, const Row& row) {

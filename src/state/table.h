@@ -16,7 +16,16 @@ struct Row {
   Digest hash{};        // of the encoded value
   bool logged = false;  // this node's log has the message. No part of the fingerprint
 };
-using Rows = std::map<Slot, Row>;
+
+// The order of the bytes. Slots are hashes, so the first two nearly always settle it without a
+// call.
+struct SlotOrder {
+  bool operator()(const Slot& a, const Slot& b) const {
+    const int difference = (a[0] << 8 | a[1]) - (b[0] << 8 | b[1]);
+    return difference != 0 ? difference < 0 : a < b;
+  }
+};
+using Rows = std::map<Slot, Row, SlotOrder>;
 
 // The higher seq wins, and no key is ever taken out. So entries and rows may be put in any order,
 // and twice: from the log, from files, from a neighbour. What proves that nothing is missing is the
@@ -27,11 +36,13 @@ class Table {
 
   // A decided entry.
   void apply(const Entry& entry);
-  // Does nothing if the row is of a topic or a time that is not kept, or the table is full.
+  // False if the row is of a topic or a time that is not kept, if the table has as new a row for
+  // its slot, or if the table is full. Then put() leaves the fingerprint as it is.
+  bool would_take(const Slot& slot, const Row& row) const;
   void put(const Slot& slot, Row row);
   void put(const Value& value, bool logged);
   void note_unreadable(const Slot& slot);
-  // Drops the rows of other topics.
+  // Drops the rows of other topics and times. Its cost does not depend on the rows that stay.
   void keep_only(Topics topics);
 
   // The newest entry applied.
@@ -45,13 +56,22 @@ class Table {
   // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
   std::vector<std::pair<Seq, Slot>> changed_after(std::string_view topic, Seq after,
                                                   size_t count) const;
-  Digest fingerprint() const { return subtree_digest(0, 0); }
+  // It hashes only the paths to the rows that have changed since the last call.
+  Digest fingerprint() const { return subtree_digest(0, 0, {}); }
   // Whether these are exactly the rows that the controller had at().
   bool is_proven() const { return topics().empty() || fingerprint() == stamp_.fingerprint; }
+  // Whether it would be proven after putting these rows, each of which it would take. The cost
+  // depends on them, and not on the size of the table.
+  bool would_be_proven_by(const Rows& news) const;
 
  private:
+  // The digests of a node's children in the Merkle tree, as far as they are up to date.
+  using Children = std::array<std::optional<Digest>, 16>;
+
   bool keeps(std::string_view topic, Index index) const;
-  Digest subtree_digest(uint32_t depth, uint32_t prefix) const;
+  void unlist(const Slot& slot, const Row& row);
+  void forget_digests(const Slot& slot);
+  Digest subtree_digest(uint32_t depth, uint32_t prefix, const Rows& news) const;
 
   size_t max_keys_;
   Index at_;
@@ -61,8 +81,8 @@ class Table {
   // The same rows again, for each topic in the order of their seqs.
   std::map<std::string, std::set<std::pair<Seq, Slot>>, std::less<>> by_seq_;
   size_t unlogged_ = 0;
-  // The nodes of the fingerprint's Merkle tree that are up to date, by depth and prefix.
-  mutable std::map<std::pair<uint32_t, uint32_t>, Digest> digests_;
+  // The inner nodes of the fingerprint's Merkle tree, by depth and prefix.
+  mutable std::map<std::pair<uint32_t, uint32_t>, Children> digests_;
 };
 
 void append_row(Bytes& out, const Slot& slot, const Row& row);

@@ -13,7 +13,7 @@ namespace toruscast {
 class Authenticator {
  public:
   virtual ~Authenticator() = default;
-  // At most kMaxProofBytes.
+  // Shorter than kMaxProofBytes.
   virtual Bytes prove(ByteSpan statement) const = 0;
   virtual bool check(Port author, ByteSpan statement, ByteSpan proof) const = 0;
 };

@@ -16,6 +16,9 @@ constexpr std::string_view kClientGreeting = "TCC1";
 // counted from 1, and its fields. Decoded frames point into the bytes that they came from.
 constexpr size_t kLengthBytes = 4;
 
+// A Delivery is at most this much longer than its message's topic, key, id and data.
+constexpr size_t kDeliveryOverheadBytes = 64;
+
 constexpr size_t kKeysInReply = 512;
 
 namespace request {
@@ -56,12 +59,17 @@ struct GetSlot {
 };
 struct ForgetIds {};
 struct ForceRecovery {};
+// From now on, a publish on this connection is refused if it is not admitted within this time.
+struct LimitWait {
+  uint32_t milliseconds = 0;
+};
 
 }  // namespace request
 
-using Request = std::variant<request::Publish, request::Subscribe, request::Status,
-                             request::SkipGaps, request::CallRoll, request::Get, request::ListKeys,
-                             request::GetSlot, request::ForgetIds, request::ForceRecovery>;
+using Request =
+    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
+                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
+                 request::ForgetIds, request::ForceRecovery, request::LimitWait>;
 
 namespace reply {
 

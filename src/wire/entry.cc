@@ -9,7 +9,7 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kHeaderBytes = 128;
+constexpr size_t kHeaderBytes = 137;
 
 constexpr size_t kMaxStretchBytes = (1 + kMaxStretchEntries) * sizeof(Digest);
 
@@ -54,14 +54,16 @@ bool is_well_formed_stretch(ByteSpan stretch) {
           stretch.size() <= kMaxStretchBytes);
 }
 
-// Adds what compression has saved to `size`.
-bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size) {
+// Adds what compression has saved to `size`, and what small messages lack to `padding`.
+bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size, size_t& padding) {
   Reader in(body);
   for (; count > 0; --count) {
     StoredMessage message;
     stored_message_fields(in, message);
     if (!in.ok() || !is_within_limits(message)) return false;
-    size += message.data.size - message.data.stored.size();
+    const size_t saved = message.data.size - message.data.stored.size();
+    size += saved;
+    padding += kLeastMessageBytes - std::min(kLeastMessageBytes, encoded_size(message) + saved);
   }
   if (in.done()) return true;
   in(stamp);
@@ -204,7 +206,8 @@ EntryPtr Entry::decode(Bytes bytes) {
   if (!in.ok() || header.index.value - 1 >= kMaxCounter ||
       header.first_seq.value - 1 >= kMaxCounter || entry->signature_.size() > kMaxSignatureBytes ||
       !is_well_formed_stretch(entry->stretch_) ||
-      !holds_messages(entry->body_, header.count, entry->stamp_, entry->uncompressed_size_) ||
+      !holds_messages(entry->body_, header.count, entry->stamp_, entry->uncompressed_size_,
+                      entry->padding_) ||
       entry->uncompressed_size_ > kMaxEntryBytes) {
     return nullptr;
   }

@@ -87,6 +87,11 @@ struct Header {
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
   IdChain ids;  // the publish ids of the entries before this one
+  // Chosen by a neighbour of the controller that has lost its disk, or 0. No chain that this
+  // neighbour vouched for in its former life can contain this entry.
+  uint64_t rejoin_nonce = 0;
+  // A publisher has had to wait for the cluster since the entry before. See docs/flow-control.md.
+  bool backlogged = false;
 
   Seq next_seq() const { return first_seq + count; }
   Seq last_seq() const { return next_seq() - 1; }
@@ -95,7 +100,8 @@ struct Header {
 // Lists the fields once, for a Reader and for a Writer.
 void header_fields(auto& io, auto& header) {
   io(header.source, header.index, header.incarnation, header.first_seq, header.count,
-     header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after);
+     header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after,
+     header.rejoin_nonce, header.backlogged);
 }
 
 // Names one entry of a source and, through the hash chain, all before it.
@@ -159,9 +165,11 @@ class Entry {
   const Digest& digest() const { return digest_; }
   EntryId id() const { return {index(), digest_}; }
   ByteSpan bytes() const { return bytes_; }
-  // What bytes() would come to without compression: at most kMaxEntryBytes. Rates count this, so
-  // that a small entry cannot buy a large amount of work.
+  // What bytes() would come to without compression: at most kMaxEntryBytes.
   size_t uncompressed_size() const { return uncompressed_size_; }
+  // The same, with each message as at least kLeastMessageBytes. Rates count this, so that a small
+  // entry cannot buy a large amount of work, and acceptors refuse more than kMaxEntryBytes.
+  size_t counted_size() const { return uncompressed_size_ + padding_; }
   auto messages() const {
     return std::ranges::subrange(MessageIterator(body_, header_.count), std::default_sentinel);
   }
@@ -193,6 +201,7 @@ class Entry {
 
   Bytes bytes_;
   size_t uncompressed_size_ = 0;
+  size_t padding_ = 0;  // what the small messages lack of kLeastMessageBytes
   Header header_;
   Digest digest_{};
   Digest seal_digest_{};

@@ -22,11 +22,16 @@ struct Copy {
   uint32_t entry_bytes = 0;
   ByteSpan shard;
   Family family = kOwnFamily;
-  // This tree has a fault above me, so its true copies come only once somebody has healed it.
-  bool tree_is_broken = false;
-  auto fields() {
-    return std::tie(source, family, index, digest, entry_bytes, tree_is_broken, shard);
-  }
+  auto fields() { return std::tie(source, family, index, digest, entry_bytes, shard); }
+};
+
+// Parent to child: forget my copies from this index on. They came by a link that has since fallen,
+// and I will send again those that I still stand by.
+struct Retract {
+  Source source;
+  Index from;
+  Family family = kOwnFamily;
+  auto fields() { return std::tie(source, family, from); }
 };
 
 // Child to parent: send me entries from `next` on, up to `lane_bytes` by lane_cost(). 0 closes it.
@@ -38,13 +43,35 @@ struct Window {
   // In a spare: this entry is overdue at my node or below it. If you lack it too, ask your parent.
   Index overdue;
   bool votes_only = false;  // leave the shards out
-  auto fields() { return std::tie(source, family, next, lane_bytes, overdue, votes_only); }
+  bool pulling = false;     // I pull entries, so tell me at once of each that you decide
+  auto fields() { return std::tie(source, family, next, lane_bytes, overdue, votes_only, pulling); }
 };
 
-// Where one spare tree says that a stream ends. `hearsay` is as below; by default it says nothing.
+// To a neighbour that has decided this entry: I have its majority, so send me these of its bytes.
+struct Pull {
+  Source source;
+  Index index;
+  uint32_t from = 0;
+  uint32_t to = UINT32_MAX;  // the first that I do not need
+  auto fields() { return std::tie(source, index, from, to); }
+};
+
+// The answer to Pull, in pieces. It ends if I no longer keep the entry, or your window has passed
+// it.
+struct Pulled {
+  Source source;
+  Index index;
+  uint32_t offset = 0;
+  ByteSpan piece;
+  auto fields() { return std::tie(source, index, offset, piece); }
+};
+
+// Where one spare tree says that a stream ends. The other fields are as below. By default it says
+// nothing.
 struct HeadClaim {
   Index head;
   uint8_t hearsay = UINT8_MAX;
+  uint8_t delay = 0;
   bool operator==(const HeadClaim&) const = default;
 };
 
@@ -59,10 +86,12 @@ struct RangeAdvert {
   // If not 0, the child's window begins in a hole that ends here, and which may yet be filled.
   Index hole_end;
   std::array<HeadClaim, kMaxFamilies - 1> spares;  // the tree of each spare family on this link
+  // How long news of the head may take to come down the tree to me, in units of 32 ms.
+  uint8_t delay = 0;
   auto fields() {
     auto& [a, b, c] = spares;
     return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
-                    c.head, c.hearsay);
+                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay);
   }
 };
 
@@ -86,7 +115,8 @@ struct Ping {
 
 struct Pong {
   uint32_t number = 0;
-  auto fields() { return std::tie(number); }
+  uint32_t step_gap_us = 0;  // the ping may have waited this long for me to look at my links
+  auto fields() { return std::tie(number, step_gap_us); }
 };
 
 // To any neighbour: my log has a hole. Send me these entries, from `last` down.
@@ -208,7 +238,8 @@ struct Progress {
   Index decided;
   Index delivered;        // decided, and on my disk
   bool diverged = false;  // I cannot follow you: my history is another, or I have a later leader
-  auto fields() { return std::tie(committed, digest, decided, delivered, diverged); }
+  uint64_t rejoin_nonce = 0;  // unless 0: I have lost my disk, so put this into your next entry
+  auto fields() { return std::tie(committed, digest, decided, delivered, diverged, rejoin_nonce); }
 };
 
 // I cannot stage your chain, because I have vouched for this entry and your chain lacks it.
@@ -239,11 +270,17 @@ struct Detour {
 
 // The roll call, between a parent and a child in one of the caller's trees.
 
+using Question = Number<struct QuestionTag, uint8_t>;
+constexpr Question kHealthQuestion{0};
+constexpr Question kPositionQuestion{1};
+
 // Parent to child: report, and have all below you report.
 struct RollCall {
   Source source;
   uint32_t round = 0;
-  auto fields() { return std::tie(source, round); }
+  Question question = kHealthQuestion;
+  uint8_t patience_ms = 0;  // for each level of the tree
+  auto fields() { return std::tie(source, round, question, patience_ms); }
 };
 
 // Child to parent: the reports of my subtree, from its place `first` on.
@@ -252,7 +289,8 @@ struct RollAnswer {
   uint32_t round = 0;
   uint32_t first = 0;
   ByteSpan reports;
-  auto fields() { return std::tie(source, round, first, reports); }
+  Question question = kHealthQuestion;
+  auto fields() { return std::tie(source, round, question, first, reports); }
 };
 
 // The current state, between any two neighbours. A slot is the hash of a topic and a key.
@@ -300,11 +338,11 @@ struct IdsSent {
 };
 
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
-using Frame =
-    std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise, Fetched,
-                 Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted,
-                 ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply, Certificate,
-                 Progress, Locked, Query, Disowned, Release, Detour, SealMacs, Ping, Pong>;
+using Frame = std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise,
+                           Fetched, Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted,
+                           RowsSent, ValueWanted, ValueSent, IdsWanted, IdsSent, BackfillRequest,
+                           BackfillReply, Certificate, Progress, Locked, Query, Disowned, Release,
+                           Detour, SealMacs, Ping, Pong, Retract, Pull, Pulled>;
 
 // Calls `function` with all that the frame is encoded from: its first byte, and then its fields.
 template <class Function>

@@ -89,6 +89,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'toruscast_retention_left_seconds{instance="a"}', values: '600x3'}
+      - {series: 'toruscast_retention_left_seconds{instance="b"}', values: 'Inf Inf Inf Inf'}
+      - {series: 'toruscast_retention_left_seconds{instance="c"}', values: '0x3'}
+    alert_rule_test:
+      - alertname: ToruscastFallingBehind
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: retention will pass a in 10m 0s}
+
+  - interval: 1m
+    input_series:
       - {series: 'toruscast_budget_left{instance="a"}', values: '2 1 0x5'}
       - {series: 'toruscast_budget_left{instance="b"}', values: '0x7'}
       - {series: 'toruscast_fault_budget{instance="a"}', values: '2x7'}
@@ -160,3 +172,41 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: the log of a has holes that are not yet filled}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_disk_wait_seconds{instance="a"}', values: '0 30+60x8'}
+      - {series: 'toruscast_disk_wait_seconds{instance="b"}', values: '2x9'}
+      - {series: 'toruscast_log_limited_by_disk{instance="a"}', values: '1x9'}
+      - {series: 'toruscast_log_limited_by_disk{instance="b"}', values: '0x9'}
+      - {series: 'toruscast_state_missing{instance="a"}', values: '1x9'}
+      - {series: 'toruscast_state_missing{instance="b"}', values: '1 1 0x7'}
+    alert_rule_test:
+      - alertname: ToruscastDiskHung
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: the disk of a does not finish its writes}
+      - alertname: ToruscastDiskTooSmall
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a has no room for as much history as it should keep}
+      - {alertname: ToruscastStateMissing, eval_time: 4m}
+      - alertname: ToruscastStateMissing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a lacks part of the current state}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_held_back_seconds_total{instance="a"}', values: '0+55x12'}
+      - {series: 'toruscast_held_back_seconds_total{instance="b"}', values: '0 0 60x10'}
+    alert_rule_test:
+      - {alertname: ToruscastHeldBack, eval_time: 5m}
+      - alertname: ToruscastHeldBack
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: the publishers on a mostly wait for slow nodes}

@@ -15,31 +15,31 @@ struct LaneSharesTest : testing::Test {
   // For a second, each source decides this many bytes a millisecond.
   void run(auto bytes_per_ms) {
     for (int ms = 0; ms < 1000; ++ms) {
-      now += 1ms;
+      for (size_t source = 0; source < kSources; ++source)
+        shares.note(source, bytes_per_ms(source));
       size_t total = 0;
       for (size_t source = 0; source < kSources; ++source) {
-        decided[source] += bytes_per_ms(source);
-        narrowings += shares.note(source, {decided[source], crowded == source}, across, now).size();
-      }
-      for (size_t source = 0; source < kSources; ++source) {
-        ASSERT_GE(shares.bytes(source), kLeast);
-        total += shares.bytes(source);
+        narrowings += shares.bytes(source) < widths[source];
+        total += widths[source] = shares.bytes(source);
+        ASSERT_GE(widths[source], kLeast);
+        ASSERT_LE(widths[source], kMaxLaneBytes);
       }
       ASSERT_LE(total, kTotal);
     }
   }
 
-  Time now;
-  WindowAllocator shares{kSources, kLeast, kTotal, now};
-  std::array<uint64_t, kSources> decided{};
+  // What a source gets through in a millisecond, if a lane's worth takes `loop_ms`.
+  size_t most(size_t source, size_t loop_ms) const { return shares.bytes(source) / loop_ms; }
+
+  static constexpr size_t kWide = kMaxLaneBytes * 8 / 9;  // a smaller step is not taken
+  WindowAllocator shares{kSources, kLeast, kTotal};
+  std::array<size_t, kSources> widths{};
   size_t narrowings = 0;
-  std::optional<size_t> crowded;
-  Duration across{};
 };
 
 TEST_F(LaneSharesTest, ABusySourceGetsWideLanesAndCostsTheOthersNothing) {
   run([](size_t source) { return source == 7 ? 16 * KiB : 200; });
-  EXPECT_EQ(shares.bytes(7), kMaxLaneBytes);
+  EXPECT_GE(shares.bytes(7), kWide);
   EXPECT_EQ(shares.bytes(8), kLeast);
   EXPECT_EQ(narrowings, 0u);
 }
@@ -48,19 +48,38 @@ TEST_F(LaneSharesTest, TheSpareMemoryFollowsTheLoadAndThenStays) {
   run([](size_t source) { return source < 20 ? 16 * KiB : 0; });
   const auto later = [](size_t source) { return source == 30 ? 16 * KiB : 200; };
   run(later);
-  EXPECT_EQ(shares.bytes(30), kMaxLaneBytes);
+  EXPECT_GE(shares.bytes(30), kWide);
   EXPECT_GT(std::exchange(narrowings, 0), 0u);
   run(later);
   EXPECT_EQ(narrowings, 0u);
 }
 
+// The storms take all that their lanes carry.
 TEST_F(LaneSharesTest, StormsLeaveABusySourceTheLanesThatItNeeds) {
-  run([](size_t source) { return source == 0 ? 3 * KiB : 0; });
-  run([](size_t source) { return source == 0 ? 3 * KiB : source < 3 ? 64 * KiB : 0; });
+  const auto busy = [this](size_t source) {
+    return source == 0 ? std::min(3 * KiB, most(0, 100)) : 0;
+  };
+  run(busy);
+  for (int second = 0; second < 4; ++second) {
+    run([&](size_t source) {
+      return source == 1 || source == 2 ? most(source, 100) : busy(source);
+    });
+  }
   EXPECT_GE(shares.bytes(0), 100 * 3 * KiB);
 }
 
-// The busy sources hold all the spare memory, in lanes that last under 200 ms.
+TEST_F(LaneSharesTest, StormsThatCameFirstDoNotKeepASourceAtItsLeastShare) {
+  const auto storms = [this](size_t source) {
+    return source == 1 || source == 2 ? most(source, 100) : 0;
+  };
+  for (int second = 0; second < 2; ++second) run(storms);
+  for (int second = 0; second < 4; ++second) {
+    run([&](size_t source) { return source == 0 ? most(0, 100) : storms(source); });
+  }
+  EXPECT_GE(shares.bytes(0), 4 * kLeast);
+}
+
+// The busy sources hold all the spare memory.
 TEST_F(LaneSharesTest, BusySourcesDoNotKeepAStormAtItsLeastShare) {
   const auto busy = [](size_t source) { return source < 4 ? 3 * KiB : 0; };
   run(busy);
@@ -68,30 +87,43 @@ TEST_F(LaneSharesTest, BusySourcesDoNotKeepAStormAtItsLeastShare) {
   EXPECT_GE(shares.bytes(7), 4 * kLeast);
 }
 
-// Source 7 would send more, but gets one lane through in each 250 ms.
+// Source 7 would send more, but gets one lane through in each 250 ms. At its least share it decides
+// little more than each of the quiet ones.
 TEST_F(LaneSharesTest, ASourceThatALongLoopHoldsBackGetsWiderLanes) {
-  const auto held_back = [this](size_t source) { return source == 7 ? shares.bytes(7) / 250 : 0; };
-  run(held_back);
-  EXPECT_EQ(shares.bytes(7), kLeast);
-  crowded = 7;
-  run(held_back);
-  EXPECT_EQ(shares.bytes(7), kMaxLaneBytes);
+  for (int second = 0; second < 4; ++second) {
+    run([this](size_t source) { return source == 7 ? most(7, 250) : 150; });
+  }
+  EXPECT_GE(shares.bytes(7), kWide);
 }
 
-TEST_F(LaneSharesTest, SlowHopsMakeALongerLapCountAsQuick) {
-  across = 300ms;
-  run([](size_t source) { return source == 7 ? KiB : 0; });
-  EXPECT_EQ(shares.bytes(7), 8 * kLeast);  // the first that lasts over 300 ms
-}
-
-TEST_F(LaneSharesTest, AStalledSourceKeepsItsLanesButNotForEver) {
+TEST_F(LaneSharesTest, AStalledSourceGivesItsLanesUpAndGetsThemBack) {
   const auto others = [](size_t source) { return source >= 20 ? KiB : 0; };
-  run([](size_t source) { return source == 7 ? 32 * KiB : 0; });
-  crowded = 7;
+  const auto all = [&](size_t source) { return source == 7 ? most(7, 20) : others(source); };
+  run(all);
+  const size_t before = shares.bytes(7);
+  ASSERT_GE(before, 8 * kLeast);
   run(others);
-  EXPECT_EQ(shares.bytes(7), kMaxLaneBytes);
-  for (int second = 0; second < 5; ++second) run(others);
-  EXPECT_LT(shares.bytes(7), kMaxLaneBytes);
+  EXPECT_EQ(shares.bytes(7), kLeast);
+  run(all);
+  EXPECT_GE(shares.bytes(7), before * 8 / 9);
+}
+
+// Many sources that each keep a little would leave nothing for a storm.
+TEST_F(LaneSharesTest, SourcesThatWereOnlyALittleBusyGiveAllOfItBack) {
+  run([](size_t) { return 4 * KiB; });
+  ASSERT_GT(shares.bytes(8), kLeast);
+  run([](size_t source) { return source == 7 ? 64 * KiB : 0; });
+  EXPECT_EQ(shares.bytes(8), kLeast);
+  EXPECT_GE(shares.bytes(7), kWide);
+}
+
+TEST(LaneShares, ASourceThatIsAloneKeepsAllTheMemory) {
+  WindowAllocator shares(1, 2 * kLeast, 3 * kLeast);
+  shares.note(0, 3 * kLeast);
+  for (size_t bytes = KiB; bytes < 3 * kLeast; bytes += KiB) {
+    shares.note(0, bytes);
+    ASSERT_NEAR(shares.bytes(0), 3 * kLeast, 2);
+  }
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ file(GLOB scenarios CONFIGURE_DEPENDS ../scenarios/*.toml)
 foreach(scenario ${scenarios})
   get_filename_component(name ${scenario} NAME_WE)
   toruscast_cluster_test(scenario/${name} run_scenario.py $<TARGET_FILE:toruscast-lab> ${scenario})
+  set_tests_properties(scenario/${name} PROPERTIES SKIP_RETURN_CODE 77)
 endforeach()
 
 toruscast_cluster_test(lab-commands lab_test.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
@@ -24,9 +25,17 @@ endforeach()
 add_library(faulty_disk MODULE faulty_disk.cc)
 set_target_properties(faulty_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
-foreach(name forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression hung_disk)
+add_library(jumping_clock MODULE jumping_clock.cc)
+set_target_properties(jumping_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+foreach(name back_pressure clock forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression hung_disk)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
+
+foreach(group Subscribers Publishers Connections)
+  toruscast_cluster_test(cluster/crowds/${group} -B test_crowds.py -v ${group})
+  set_tests_properties(cluster/crowds/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
 foreach(group Revocation.test_what_it_planted Revocation.test_a_fence_that_is_too_low Command)

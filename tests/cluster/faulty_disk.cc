@@ -24,6 +24,7 @@ enum Mode : char {
   kHung = 'h',      // nothing is written until the mode changes
   kFailing = 'f',
   kSteady = 'm',    // every write takes a millisecond
+  kCrawling = 'c',  // every write takes two seconds
   kBlocking = 'b',  // asynchronous writes hang even before they are accepted
 };
 
@@ -61,6 +62,7 @@ bool wait_for_disk() {
   thread_local std::minstd_rand random(::gettid());
   if (control().mode == kStalling && random() % 40 == 0) ::usleep(2'000 + random() % 48'000);
   if (control().mode == kSteady) ::usleep(1'000);
+  if (control().mode == kCrawling) ::sleep(2);
   hang_while(kHung);
   if (control().mode != kFailing) return true;
   errno = EIO;

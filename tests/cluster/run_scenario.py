@@ -11,7 +11,14 @@ import sys
 import tempfile
 
 
+SKIPPED = 77
+
+
 def main(lab, scenario):
+    text = pathlib.Path(scenario).read_text()
+    if 'kind = "cap"' in text and subprocess.run("unshare --map-root-user --net true".split()).returncode:
+        print("skipped: a cap needs a network namespace, which this machine does not allow")
+        return SKIPPED
     with tempfile.TemporaryDirectory(prefix="toruscast-") as folder:
         run = subprocess.run([lab, "run", scenario, "--dir", folder, "--json"], stdout=subprocess.PIPE)
         print(run.stdout.decode())
@@ -27,7 +34,6 @@ def main(lab, scenario):
     facts["caught_up"] = {c["node"] for c in facts["catch_up"] if c["ms"] is not None}
     facts["log_mib"] = log_bytes / 2**20
     facts["error_log_kib"] = output_bytes / 2**10
-    text = pathlib.Path(scenario).read_text()
     checks = ["ok", "wrong == 0", "acknowledged > 0"] + re.findall(r"^# check: (.*)$", text, re.M)
     if 'expect = "all-delivered"' in text:
         checks.append("missing == 0")

@@ -109,8 +109,14 @@ class Liars(FaultTest):
         self.assertEqual(publish(self.nodes[0], "all")[1]["arrived"], 27)
         self.assertEqual(len(self.nodes[13].dump()), 1)
 
-    def test_three_can_so_the_lies_are_real(self):
+    def test_three_cannot_vouch_for_a_node(self):
         self.surround_node_13(12, 10, 4)
+        done, answer = publish(self.nodes[0], "[13]", 3)
+        self.assert_fails(done, "not confirmed by [13]")
+        self.assertEqual(answer["seq"], 1)
+
+    def test_four_can_so_the_lies_are_real(self):
+        self.surround_node_13(12, 10, 4, 14)
         self.assertEqual(publish(self.nodes[0], "[13]")[0].returncode, 0)
         self.assertEqual(self.nodes[13].dump(), [])
 

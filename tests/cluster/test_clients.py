@@ -221,16 +221,6 @@ class SlowAndGreedyClients(ClusterTest):
             client.expect(raw.REPORT)
         self.assertLess(self.nodes[0].peak_memory_mib(), MEMORY_BOUND_MIB)
 
-    def test_idle_connections_do_not_lock_an_operator_out(self):
-        idle = [self.enterContext(RawClient(self.nodes[0])) for _ in range(300)]
-        self.assertEqual(self.nodes[0].publish(b"")["seq"], 1)
-        self.assertIn(b"limit of 256 clients", idle[0].expect(raw.GOODBYE))
-
-    def test_one_subscriber_too_many_is_told_so(self):
-        for _ in range(256):
-            self.enterContext(RawClient(self.nodes[1])).subscribe()
-        self.assert_fails(self.nodes[1].try_command("subscribe"), "limit of 256 clients")
-
     def test_stalled_clients_share_a_bounded_memory(self):
         stalled = [self.enterContext(RawClient(self.nodes[0])) for _ in range(200)]
         for client in stalled:

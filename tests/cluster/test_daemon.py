@@ -71,12 +71,20 @@ class Daemon(ClusterTest):
         node.stop(signal.SIGTERM)
         node.start()  # so that nothing is read from memory
         flip_a_bit_in(node, payloads[7])
+        # The two ends of a link count a connection at different moments.
+        wait_until(lambda: all(link["up"] for other in self.nodes for link in other.status()["links"]),
+                   "its links are up at both ends")
+        connects = lambda: [link["connects"] for other in self.nodes
+                            for link in other.status()["links"]]
+        before = connects()
 
         with RawClient(node) as subscriber:
             subscriber.subscribe()
             self.assertEqual([subscriber.delivery().data for _ in payloads], payloads)
         self.assertEqual(node.pid(), node.by_hand.pid)
         self.assertTrue(node.status()["log"]["findings"])
+        self.assertEqual(connects(), before)
+        self.assertEqual(node.status()["log"]["damaged_entries"], 1)
 
     def test_log_dump_lists_what_is_around_a_hole_and_fails(self):
         node = self.nodes[0]

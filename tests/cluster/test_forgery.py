@@ -6,7 +6,7 @@ import unittest
 
 from faults import (FaultTest, configure, links_up, read_config, reform, start, start_rogue, stop,
                     stream, wait_status)
-from harness import message_line, wait_until
+from harness import message_line, run, wait_until
 
 
 class Forgery(FaultTest):
@@ -125,6 +125,14 @@ class Forgery(FaultTest):
         start([thief, *impostors])
         self.publish(3)
         self.assert_delivered()
+
+    def test_a_rogue_that_is_no_controller_refuses_to_flood(self):
+        stop([self.victim])
+        plan = self.victim.folder / "plan.json"
+        plan.write_text('{"acts": [{"kind": "frame-flood", "form": "copy"}]}')
+        rogue = run("toruscast-lab", "rogue", "--plan", plan, "--config", self.victim.config)
+        self.assertGreater(rogue.returncode, 0)
+        self.assertIn(b"only a controller can send", rogue.stderr)
 
     def wait_for_an_alarm(self, text):
         wait_until(lambda: any(text in stream(node.status())["alarm"] for node in self.nodes), text)

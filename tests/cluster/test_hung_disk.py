@@ -2,11 +2,14 @@
 
 import os
 import signal
+import subprocess
 import tempfile
+import time
 import unittest
 
-from faults import configure, read_config, stop
+from faults import configure, read_config, stop, wait_status
 from harness import BIN, PATIENCE_S, ClusterTest, wait_until
+from test_monitoring import wait_for_check
 
 
 class HungDisk(ClusterTest):
@@ -102,6 +105,50 @@ class HungSubmission(HungAsynchronousWrite):
     """The file system does not even accept the write, which the event loop submits itself."""
 
     MODE, HANGS_ON = b"b", "l"
+
+
+class HungDiskIsReported(ClusterTest):
+    """Too little is published for any backlog to fill."""
+
+    CONTROLLERS = (0, 4)
+
+    def test_by_a_relay_a_controller_and_a_node_that_has_nothing_to_write(self):
+        controller, relay, idle = self.nodes[0], self.nodes[5], self.nodes[7]
+        stop([controller, relay, idle])
+        controllers = read_config(controller)["controller"]
+        controllers[0]["state_topics"] = ["routes"]
+        configure(controller, controller=controllers)
+        for node in (controller, relay, idle):
+            control = node.folder / "faulty-disk"
+            control.write_bytes(b"q-")
+            node.start(env=os.environ | {"LD_PRELOAD": BIN / "libfaulty_disk.so", "FAULTY_DISK": control})
+        wait_for_check(self.nodes[4], 0, "all 9 nodes are well", "--torus")
+
+        self.set_disks([controller, relay], b"h")
+        self.spawn("publish", "--socket", controller.socket, "--topic", "routes", "--key", "table", os.devnull,
+                   stdout=subprocess.DEVNULL)
+        for node in (controller, relay):
+            wait_status(node, lambda status: "disk" in status["reason"], "it blames its disk")
+            self.assert_fails(node.try_command("get", "routes", "table", "--source", 0), "catching-up")
+
+        # Once its last commit and the empty one after that are done, only a probe can tell.
+        idle.wait_delivered(0, 1)
+        time.sleep(2.5)
+        self.set_disks([idle], b"h")
+        for node in (controller, relay, idle):
+            wait_for_check(node, 2, "the disk has hung")
+            self.assertEqual(node.status()["state"], "catching-up")
+            self.assertRegex(node.command("metrics").decode(), r"\ntoruscast_disk_wait_seconds [1-9]")
+        wait_for_check(self.nodes[4], 2, r"stuck: \[0,5,7\]", "--torus")
+
+        self.set_disks([controller, relay, idle], b"q")
+        wait_for_check(self.nodes[4], 0, "all 9 nodes are well", "--torus")
+
+    @staticmethod
+    def set_disks(nodes, mode):
+        for node in nodes:
+            with open(node.folder / "faulty-disk", "r+b") as control:
+                control.write(mode)
 
 
 if __name__ == "__main__":

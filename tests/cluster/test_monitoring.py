@@ -1,6 +1,7 @@
 """status, torus, check and the metrics, on clusters with known faults."""
 
 import json
+import os
 import re
 import signal
 import subprocess
@@ -11,12 +12,12 @@ import urllib.request
 from pathlib import Path
 
 from faults import FaultTest, send_signal, start, start_rogue, stop, stream
-from harness import BIN, ClusterTest, Node, wait_until
+from harness import BIN, ClusterTest, Node, message_line, wait_until
 
 OK, WARNING, CRITICAL, UNKNOWN = range(4)
 RULES = Path(__file__).resolve().parents[2] / "packaging/prometheus/alerts.yml"
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
-                 "beyond_budget": False, "alarms": [], "cables_down": []}
+                 "beyond_budget": False, "alarms": [], "lacking_state": [], "cables_down": []}
 
 
 def wait_for_view(test, controller, faulty, meanwhile=lambda: None, **wanted):
@@ -150,6 +151,38 @@ class InjectedByTheLab(unittest.TestCase):
         words = "lying: [17]\ndead: [35]\ncable down: 6 to 7\n"
         wait_until(lambda: picture in (drawn := controller.command("torus", "--timeout", 1).decode())
                    and drawn.endswith(words), "it is drawn")
+
+
+class FallingBehind(ClusterTest):
+    CONTROLLERS = (0,)
+
+    def test_check_status_and_the_metrics_tell_the_time_that_is_left(self):
+        controller, slow = self.nodes[0], self.nodes[8]
+        self.assertIsNone(slow.status()["retention_left_ms"])
+        self.assertIn(b"\ntoruscast_retention_left_seconds +Inf\n", slow.command("metrics"))
+        stop([slow])
+        control = self.dir / "faulty-disk"
+        control.write_bytes(b"q-")
+        slow.start(env=os.environ | {"LD_PRELOAD": BIN / "libfaulty_disk.so", "FAULTY_DISK": control})
+        slow.wait_ready()
+
+        def set_disk(mode):
+            with open(control, "r+b") as file:
+                file.write(mode)
+
+        def tells(command, pattern):
+            """The disk takes at most 1.5 MB a second, and this offers more."""
+            controller.publish_lines(message_line(os.urandom(60_000)) for _ in range(10))
+            return re.search(pattern, slow.try_command(command).stdout.decode())
+
+        set_disk(b"c")
+        warning = r"this node is falling behind, and retention will pass it in about \d+ (min|h)"
+        for command, pattern in (("check", f"WARNING: {warning}"), ("status", warning),
+                                 ("metrics", r"\ntoruscast_retention_left_seconds \d")):
+            wait_until(lambda: tells(command, pattern), f"{command} tells the time that is left")
+        set_disk(b"q")
+        wait_for_check(slow, OK, "ready")
+        self.assertIsNone(slow.status()["retention_left_ms"])
 
 
 class Metrics(ClusterTest):

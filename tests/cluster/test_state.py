@@ -5,11 +5,13 @@ import json
 import os
 import subprocess
 import threading
+import time
 import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
                     wait_status, wipe)
 from harness import message_line, wait_until
+from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
 
@@ -161,6 +163,34 @@ class RejoinTest(StateCluster):
         self.assert_has_state([node])
         self.assertIn({"source": 0, "topics": ["policy", "routes"], "keys": len(self.newest),
                        "lacks_keys": False, "lacking_values": 0}, node.status()["kept"])
+
+    def test_a_node_that_may_skip_goes_to_the_present_and_gets_the_state_of_what_it_skipped(self):
+        node = self.nodes[13]
+        stop([node])
+        self.put(["rack-1"])
+        self.outlast_retention(self.others([node]))
+        for key in ("rack-2", "rack-3", "rack-2"):  # Its neighbours still keep these.
+            self.put([key])
+        self.put(["job"], "launch")
+        for other in self.others([node]):
+            other.wait_delivered(0, self.seq)
+        time.sleep(0.5)  # They tell each other of the head five times a second.
+        start([node])
+        self.assert_has_state([node])
+        self.assertEqual([line["seq"] for line in node.dump() if line["source"] == 0], [self.seq])
+
+    def test_check_and_the_metrics_show_state_that_is_still_missing(self):
+        self.put(["rack-3"])
+        self.outlast_retention(self.nodes)
+        stop(self.nodes)
+        for node in self.nodes:  # so that nobody can supply it
+            for file in node.data.glob("state-*"):
+                file.unlink()
+        start(self.nodes)
+        node = self.nodes[13]
+        wait_for_check(node, 1, "lacks part of the state of source 0")
+        self.assertIn(b"\ntoruscast_state_missing 1", node.command("metrics"))
+        wait_for_check(self.nodes[26], 1, r"lacking state: \[0-26\]", "--torus")
 
     def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
         self.put_some_twice()

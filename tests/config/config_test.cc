@@ -72,7 +72,7 @@ TEST(Config, ReadsBackWhatItWrites) {
   config.pid_file = "/run/pid";
   config.memory_bytes = 100 * MiB;
   config.skip_gaps = true;
-  config.full_parity_bytes_per_s = 7;
+  config.prefer_pull = true;
   config.log = {.segment_bytes = MiB, .retain_bytes = 0, .retain_age = 90s, .spare_bytes = 3 * MiB};
   config.controllers[0].source = Source(44);
 
@@ -85,7 +85,7 @@ TEST(Config, ReadsBackWhatItWrites) {
   EXPECT_EQ(again.pid_file, "/run/pid");
   EXPECT_EQ(again.memory_bytes, 100 * MiB);
   EXPECT_TRUE(again.skip_gaps);
-  EXPECT_EQ(again.full_parity_bytes_per_s, 7u);
+  EXPECT_TRUE(again.prefer_pull);
   EXPECT_EQ(again.log.segment_bytes, MiB);
   EXPECT_EQ(again.log.retain_bytes, 0);
   EXPECT_EQ(again.log.retain_age, 90s);
@@ -129,6 +129,16 @@ TEST(Config, TheRatesAndTheLogsLimitsGiveALeastRetentionTime) {
   EXPECT_EQ(least(slow + "[log]\nretain_age_s = 60"), 60);
   EXPECT_EQ(least(slow + replaced("node = 3", "node = 4\n" + slow).substr(kRing.find("[[con"))),
             2304);
+}
+
+TEST(Config, WarnsOfALimitOnEntriesThatAlsoCapsTheBytes) {
+  const auto warning = [](const std::string& rates) {
+    return rate_warning(parse_config(kRing + rates, "/node").value().controllers.back());
+  };
+  EXPECT_EQ(warning(""), std::nullopt);
+  EXPECT_EQ(warning("max_bytes_per_s = 2000000\nmax_entries_per_s = 31"), std::nullopt);
+  EXPECT_THAT(warning("max_bytes_per_s = 2000000\nmax_entries_per_s = 2").value_or(""),
+              AllOf(HasSubstr("131072 bytes"), HasSubstr("max_entries_per_s to 31")));
 }
 
 TEST(Config, SaysWhatToChangeInABadValue) {

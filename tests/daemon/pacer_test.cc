@@ -1,4 +1,4 @@
-#include "daemon/pacer.h"
+#include "assembly/pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -14,7 +14,7 @@ constexpr WallTime kNow{1000h};
 using Files = std::map<std::string, Bytes>;
 
 Result<std::unique_ptr<Log>> open(Disk& disk, uint64_t salt) {
-  const LogLimits limits{.segment_bytes = 16 * KiB, .retain_bytes = 64 * KiB};
+  const LogLimits limits{.segment_bytes = 16 * KiB, .retain_bytes = 96 * KiB, .scanned_bytes = 0};
   return Log::open(disk, {kCluster, NodeId{7}, limits, {kNear}, salt, [](const Entry&) {}}, kNow);
 }
 
@@ -22,6 +22,10 @@ void commit_all(Log& log) {
   while (auto commit = log.begin_commit(kNow)) {
     if (!commit->run()) return;
     log.finish_commit(std::move(commit));
+    while (auto chore = log.begin_chore(kNow)) {
+      if (!chore->run()) return;
+      log.finish_chore(std::move(chore));
+    }
   }
 }
 

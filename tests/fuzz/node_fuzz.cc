@@ -46,7 +46,7 @@ Settings choose_settings(Choices& choose) {
           .fault_budget = shape.max_fault_budget(),
           .controllers = {controller},
           .tally_bytes = MiB,
-          .full_parity_bytes_per_s = choose.flag() ? 0 : MiB,
+          .prefer_pull = choose.flag(),
           .skip_gaps = choose.flag(),
           .signer = self == kController ? key : nullptr};
 }
@@ -67,6 +67,7 @@ class Siege final : public Links {
     if (const auto* prepare = std::get_if<Prepare>(&frame)) prepared_ = *prepare;
     if (const auto* lead = std::get_if<Lead>(&frame)) prepared_.incarnation = lead->incarnation;
     if (const auto* wanted = std::get_if<IdsWanted>(&frame)) ids_wanted_ = wanted->number;
+    if (const auto* ping = std::get_if<Ping>(&frame)) pinged_[port.value] = ping->number;
     if (const auto* stage = std::get_if<Accept>(&frame); stage && port == Port{0}) {
       entries_.push_back(copy_of(stage->entry));
     }
@@ -99,6 +100,9 @@ class Siege final : public Links {
         break;
       case 8:
         decide_on_spares();
+        break;
+      case 9:
+        choose_.flag() ? decide_by_pull() : grant_credit();
         break;
       default:
         attack(choose_.below(std::variant_size_v<Frame>));
@@ -229,11 +233,7 @@ class Siege final : public Links {
       return play({kKind<Lead>, kKind<Accept>, kKind<Certificate>}, mint());
     }
     play({kKind<Noted>, kKind<Promise>}, recent_entry());
-    Bytes greeting;  // the answer to Lead, after which the controller proposes
-    encode_frame(Progress{}, greeting);
-    for (Port port; port.value < links(); ++port) {
-      if (up_[port.value]) node_->receive(port, greeting);
-    }
+    tell_all(Progress{});  // the answer to Lead, after which the controller proposes
     node_->step(now_);
     play({kKind<Accepted>, kKind<Progress>}, recent_entry());
   }
@@ -247,6 +247,38 @@ class Siege final : public Links {
     node_->step(now_ += 3s);
     copy.family = Family(1 + choose_.below(kMaxFamilies - 1));
     deliver(copy, *entries_.emplace_back(entry), choose_.rarely() ? choose_.below(64) : 0);
+  }
+
+  // A node pulls only from a neighbour that has decided an entry for which it has bare votes.
+  void decide_by_pull() {
+    const size_t data_bytes = choose_.flag() ? 8 : kMaxDataBytes;
+    const EntryPtr entry =
+        entries_.emplace_back(sealed(header_after(kSource, log_->newest(kSource)), 1, data_bytes));
+    const ByteSpan bytes = entry->bytes();
+    tell_all(Copy{kSource, entry->index(), entry->digest(), choose_.near(uint32_t(bytes.size()))});
+    tell_all(Window{kSource, entry->index() + 1, 128 * KiB});
+    node_->step(now_);
+    const uint32_t cut = bytes.size() * choose_.below(4) / 4;
+    deliver(Pulled{kSource, entry->index(), 0, bytes.first(cut)}, *entry, 0);
+    if (choose_.rarely()) disturb();
+    if (choose_.rarely()) node_->step(now_ += 1s);
+    const Bytes rest = choose_.near(bytes.subspan(cut));
+    deliver(Pulled{kSource, entry->index(), choose_.near(cut), rest}, *entry, 0);
+  }
+
+  // Without answers to its pings a node soon stops sending entries.
+  void grant_credit() {
+    for (Port port; port.value < links(); ++port) tell(port, Pong{pinged_[port.value]});
+  }
+
+  void tell(Port port, const Frame& frame) {
+    Bytes encoded;
+    encode_frame(frame, encoded);
+    if (up_[port.value]) node_->receive(port, encoded);
+  }
+
+  void tell_all(const Frame& frame) {
+    for (Port port; port.value < links(); ++port) tell(port, frame);
   }
 
   // The same for a lock and its release.
@@ -302,8 +334,9 @@ class Siege final : public Links {
   }
 
   ByteSpan proof() {
-    static constexpr uint8_t kProofs[] = {1, 0};
-    return ByteSpan(kProofs).subspan(choose_.rarely(), !choose_.rarely());
+    static constexpr uint8_t kProofs[] = {0, 1, 1, 0};  // whole, then half, then false
+    return ByteSpan(kProofs).subspan(choose_.rarely() + choose_.rarely(),
+                                     2 - choose_.rarely() - choose_.rarely());
   }
 
   Proofs proofs() {
@@ -331,7 +364,12 @@ class Siege final : public Links {
                       choose_.near(uint32_t{128 * KiB}),
                       family(),
                       choose_.flag() ? choose_.near(index) : Index(),
+                      choose_.flag(),
                       choose_.flag()};
+      case kKind<Pull>:
+        return Pull{source, index};
+      case kKind<Pulled>:
+        return Pulled{source, index, choose_.near(uint32_t{0}), bytes};
       case kKind<RangeAdvert>:
         return RangeAdvert{source,
                            choose_.flag() ? index : choose_.near(Index{1}),
@@ -346,7 +384,9 @@ class Siege final : public Links {
         return Ping{choose_.near(uint32_t{1}), choose_.near(uint32_t{0}),
                     choose_.near(uint32_t{0})};
       case kKind<Pong>:
-        return Pong{choose_.near(uint32_t{1})};
+        return Pong{choose_.near(pinged_[choose_.below(links())]), choose_.near(uint32_t{0})};
+      case kKind<Retract>:
+        return Retract{source, index, choose_.near(kOwnFamily)};
       case kKind<Bid>:
         return Bid{incarnation};
       case kKind<Noted>:
@@ -413,6 +453,7 @@ class Siege final : public Links {
   std::array<bool, kMaxLinks> full_{};
   Prepare prepared_{Incarnation{1}};  // the last that the node sent
   uint64_t ids_wanted_ = 0;
+  std::array<uint32_t, kMaxLinks> pinged_{};  // by port: the number of the last ping
   Bytes nested_;
   std::vector<EntryPtr> entries_;  // made up, or sent by the node
 };

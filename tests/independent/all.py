@@ -12,10 +12,11 @@ RUNS = [
     "--suite controllers --rate 300",
     "--suite revocations --rate 300",
     "--suite history --rate 600 --retain-mib 24",
-    "--suite nodes --rate 400 --parity-on-demand",
-    "--suite data-path --rate 300 --peak-mix --parity-on-demand",
+    "--suite nodes --rate 400 --prefer-pull",
+    "--suite data-path --rate 300 --peak-mix --prefer-pull",
     "--suite index --controllers 2 --rate 400",
     "--suite real-disk --rate 100 --peak-mix --retain-mib 24",
+    "--suite service-long --controllers 2",
 ]
 SIDE_BY_SIDE = 7  # The last of the above begin as the shortest end.
 # These run after the others. One needs nodes that do not wait for a core. The other has 216, and judges how far they lag.

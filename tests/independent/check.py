@@ -14,6 +14,7 @@ import promises_data_path  # noqa: F401
 import promises_history  # noqa: F401
 import promises_log  # noqa: F401
 import promises_macs  # noqa: F401
+import promises_service  # noqa: F401
 import promises_spares  # noqa: F401
 import record as records
 from evidence import PROMISES, drop_hostile_claims

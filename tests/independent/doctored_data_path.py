@@ -1,4 +1,4 @@
-"""A sound record of the episodes about parity and hung disks, and doctorings of it, for promises_test.py."""
+"""A sound record of the episodes about pulls and hung disks, and doctorings of it, for promises_test.py."""
 
 
 def sound_record():
@@ -22,8 +22,8 @@ def sound_record():
 
 
 DOCTORINGS = [
-    ("parity_is_declined", "calm", {"seconds": [[160, 100], [151, 100]]}),
-    ("parity_is_declined", "calm", {"seconds": [[5, 0]]}),
+    ("entries_come_once", "calm", {"seconds": [[160, 100], [151, 100]]}),
+    ("entries_come_once", "calm", {"seconds": [[5, 0]]}),
     ("hung_disk_shows_nothing", "deliver", {"seq": 2}),
     ("hung_disk_shows_nothing", "hanging", {"heads": {"0": 2}}),
     ("hung_disk_shows_nothing", "arrival", {"confirmed": [0, 1, 2]}),

@@ -7,6 +7,15 @@ import statistics
 # The documents say "soon". This is what that is taken to mean, with room for a busy two-core machine.
 BOUND_S = 30
 
+# A ready node is "about a second" behind at most, and up to 2 s more in the first moments of a fault.
+STALE_S = 3
+
+# The first pass of the scrub begins this long after a start.
+FIRST_SCRUB_S = 60
+
+# A start scans 64 MiB in whole segments, and reads some of that twice. The suite's logs are about twice as long.
+MOST_OF_LOG_READ = 0.8
+
 # Spares count as closed at a node that has delivered this many messages of every source without a copy from one.
 CALM_MESSAGES = 10
 

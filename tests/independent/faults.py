@@ -29,6 +29,7 @@ class Faults:
     def __init__(self, cluster, rng):
         self.cluster, self.rng = cluster, rng
         self.relays = [n for n in cluster.nodes if n not in cluster.controllers]
+        self.rotted = []  # the nodes with rot from the current episode that a start need not find
         self._starvable = [n for n in self.relays if len(set(cluster.neighbours(n)) & set(self.relays)) >= 3]
         # All six cables of a controller and of a relay can be made faulty.
         self._hubs = self._choose_hubs()
@@ -257,7 +258,8 @@ class Faults:
         elif kind == "rollback":
             node.rollback()
         elif kind == "rot":
-            node.rot(self.rng)
+            if any(node.is_beyond_scan(name) for name, _ in node.rot(self.rng)):
+                self.rotted.append(node)
         elif kind in ROGUES:
             every_key = {n: str(self.cluster.nodes[n].folder / "signing.key") for n in self.cluster.controllers}
             node.snapshot()

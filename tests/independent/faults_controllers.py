@@ -174,7 +174,7 @@ class ControllerFaults(Faults):
 
     def equivocate(self, liar):
         """For a while a controller signs two values for each seq. A liar with its key may help it."""
-        with self._compromised(self._accomplice(liar), revoked=False) as accomplices:
+        with self._compromised(self._accomplice(liar)) as accomplices:
             self._villain.act({"kind": "equivocate", "until_unix_ns": time.time_ns() + 60 * 10**9})
             time.sleep(self.rng.uniform(1.5, 3))
             self._show_progress([self._villain.id, *accomplices])
@@ -188,40 +188,52 @@ class ControllerFaults(Faults):
         """A controller does lasting harm, and is revoked step by step as the runbook says."""
         villain = self._villain
         liar = "alone" if attack != "split" else self.rng.choice(["beside", "afar"])
-        with self._compromised(self._accomplice(liar), revoked=True) as accomplices:
+        with self._compromised(self._accomplice(liar)) as accomplices:
             for kind in ["equivocate"] if attack == "split" else ["poison", attack]:
                 villain.act({"kind": kind})
                 time.sleep(4 if attack == "split" else 1.5)
             self._show_progress([villain.id, *accomplices])
             if self.rng.random() < 0.5:  # Step 1: "If you cannot, go on."
                 villain.end()
-            rest = [n for n in self.cluster.nodes if n != villain.id and n not in accomplices]
-            six = [n for n in rest if n in self.cluster.neighbours(villain.id)]
-            entry = self._last_entry()
-            sites.fence(self.cluster.folder, villain.id, entry, *["--again"] * self._revoked_before)
-            self._revoked_before = True
-            for batch, again in ((six, six), ([n for n in rest if n not in six], rest)):
-                self._roll(batch, accomplices)
-                if (higher := self._last_entry()) != entry:
-                    entry = higher
-                    sites.fence(self.cluster.folder, villain.id, entry, "--move")
-                    self._roll(again, accomplices)
-            statuses = in_parallel(lambda n: self.cluster.nodes[n].status(), rest)
-            self._last_seq = seq_of_fence(entry, [stream for status in statuses for stream in status["sources"]
-                                                  if stream["source"] == villain.id])
-            for number in (villain.id, *accomplices):
-                self.cluster.nodes[number].push()
-            villain.end()
-            villain.wipe()
-            self._clean_at = time.time()
-            villain.start()
-            self.cluster.wait_for(rest, self._expect_publishes(villain.id))
+            self._fence_and_replace(accomplices)
         self.cluster.settle()
         self.cluster.fetch_state(self.cluster.nodes)
 
+    def _fence_and_replace(self, accomplices):
+        """Steps 2 to 6 of the runbook's revocation."""
+        villain = self._villain
+        rest = [n for n in self.cluster.nodes if n != villain.id and n not in accomplices]
+        six = [n for n in rest if n in self.cluster.neighbours(villain.id)]
+        entry = self._last_entry()
+        self._fence(entry, move=False)
+        for batch, again in ((six, six), ([n for n in rest if n not in six], rest)):
+            self._roll(batch, accomplices)
+            if (higher := self._last_entry()) != entry:
+                entry = higher
+                self._fence(entry, move=True)
+                self._roll(again, accomplices)
+        statuses = in_parallel(lambda n: self.cluster.nodes[n].status(), rest)
+        self._last_seq = seq_of_fence(entry, [stream for status in statuses for stream in status["sources"]
+                                              if stream["source"] == villain.id])
+        for number in (villain.id, *accomplices):
+            self._push(self.cluster.nodes[number])
+        villain.end()
+        villain.wipe()
+        self._clean_at = time.time()
+        villain.start()
+        self.cluster.wait_for(rest, self._expect_publishes(villain.id))
+
+    def _fence(self, entry, move):
+        options = ["--move"] if move else ["--again"] * self._revoked_before
+        sites.fence(self.cluster.folder, self._villain.id, entry, *options)
+        self._revoked_before = True
+
+    def _push(self, node):
+        node.push()
+
     @contextlib.contextmanager
-    def _compromised(self, accomplices, revoked):
-        """The block sets `_last_seq`, the last that the attacker can have chosen, and may set `_clean_at`."""
+    def _compromised(self, accomplices):
+        """The block sets `_last_seq`, the last that the attacker can have chosen. A revocation sets `_clean_at` too."""
         villain = self._villain
         with self._held(dict.fromkeys(accomplices, "lie"), {villain.id: str(villain.folder / "signing.key")}):
             self._note("attack", kinds={villain.id: "hostile"}, rogues=[villain.id], stolen=True)
@@ -232,7 +244,8 @@ class ControllerFaults(Faults):
             self.cluster.wait_for([villain.id], {}, ready=True)
             yield accomplices
             self._note("compromised", since=since, node=villain.id, clean_at=self._clean_at or time.time(),
-                       first_seq=first_seq, last_seq=self._last_seq, revoked=revoked, accomplices=accomplices)
+                       first_seq=first_seq, last_seq=self._last_seq, revoked=self._clean_at is not None,
+                       accomplices=accomplices)
 
     def _accomplice(self, where):
         beside = self.cluster.neighbours(self._villain.id)
@@ -254,7 +267,7 @@ class ControllerFaults(Faults):
                 link["up"] for link in status["links"] if link["neighbour"] not in (self._villain.id, *accomplices))
 
         for node in (self.cluster.nodes[n] for n in numbers):
-            node.push()
+            self._push(node)
             node.end(signal.SIGTERM)
             node.start()
             if not wait_until(lambda: back(node)):

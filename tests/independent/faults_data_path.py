@@ -1,4 +1,4 @@
-"""Episodes for parity on demand, stretches of large messages, and disks that stall or hang. See faults.py."""
+"""Episodes for pulled entries, stretches of large messages, and disks that stall or hang. See faults.py."""
 
 import contextlib
 import random
@@ -38,7 +38,7 @@ class DataPathFaults(ControllerFaults):
             deck += [(self.hang, where, ending) for ending in endings]
         deck += [(self.stalls, "kill"), (self.stalls, "lie")]
         self.rng.shuffle(deck)
-        return [(self.calm,)] + deck  # First, because a node keeps parity for up to 32 s after a fault.
+        return [(self.calm,)] + deck  # First, so that no spare trees are still open.
 
     def calm(self):
         """Counts the bytes that each node takes in while nothing is wrong."""

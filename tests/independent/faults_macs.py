@@ -1,5 +1,6 @@
 """Episodes for the MACs that stand in for signature checks. They are written as those in faults.py are."""
 
+import collections
 import re
 import signal
 import time
@@ -9,6 +10,27 @@ from cluster import distance, in_parallel, wait_until
 from faults_controllers import ControllerFaults
 
 COUNTED_ENTRIES = 200  # of each source, at each node
+
+
+# What one status says of one source. `entry` and `mac` are the last indexes for which the node has each.
+Counters = collections.namedtuple("Counters", "entry mac checks late_macs")
+
+
+def is_in_step(counters):
+    """MACs come in order, so none is still on its way for an entry that the node has decided."""
+    return counters.mac >= counters.entry
+
+
+def stalls_of(status):
+    """The sources whose next entry every tree has voted on, and which the node refuses although a majority agree."""
+    stalls = []
+    for source in status["sources"] if status else []:
+        waiting = source["waiting_for"]
+        votes = [tree["said"] for tree in waiting["trees"]] if waiting else []
+        if votes and all(votes) and max(map(votes.count, votes)) > len(votes) / 2:
+            stalls.append({"source": source["source"], "alarm": source["alarm"],
+                           "lacks_bytes": "true bytes" in waiting["reason"]})
+    return stalls
 
 
 class MacFaults(ControllerFaults):
@@ -76,7 +98,11 @@ class MacFaults(ControllerFaults):
         self._expect_publishes(controller.id)
 
     def forgers(self, count):
-        """A majority of a node's neighbours tell one lie, without any signing key."""
+        """A majority of a node's neighbours tell one lie, without any signing key.
+
+        For every fourth entry the lab's liars vote for the truth and spoil their shards instead. Which kind of
+        entry a source stalls at is a matter of chance, so each stall is recorded with its kind.
+        """
         victim = self.cluster.nodes[self.rng.choice(self._far)]
         self._reconfigure([victim], [])  # A restart clears its alarms.
         with self._held(dict.fromkeys(self._relays_beside(victim.id, count), "lie")):
@@ -85,7 +111,14 @@ class MacFaults(ControllerFaults):
             for _ in range(10):
                 time.sleep(0.1)
                 victim.status()
-            self._note("forged", since=since, node=victim.id)
+            stalls = []
+
+            def each_stall_has_an_alarm():
+                stalls[:] = stalls_of(victim.status())
+                return stalls and all(stall["alarm"] for stall in stalls)
+
+            wait_until(each_stall_has_an_alarm)
+            self._note("forged", since=since, node=victim.id, stalls=stalls)
 
     def _public_key(self):
         listed = next(c["keys"] for c in self._controller.config["controller"] if c["node"] == self._controller.id)
@@ -116,26 +149,40 @@ class MacFaults(ControllerFaults):
     def _count(self, faulty=(), deprived=()):
         """Records how many entries each healthy node takes of each source, and how many signatures it checks."""
         healthy = [n for n in self.cluster.nodes if n not in faulty]
+        shape = self.cluster.shape
 
-        def counters():
-            statuses = in_parallel(lambda n: self.cluster.nodes[n].status(), healthy)
-            return {(status["node"], s["source"]): (int(s["last_entry"].split(":")[0]), s["signature_checks"])
-                    for status in statuses for s in status["sources"] if s["node"] != status["node"]}
-
-        def enough():
-            time.sleep(0.5)
-            after.update(counters())
-            return all(after[pair][0] >= entries + COUNTED_ENTRIES for pair, (entries, _) in before.items())
-
-        def may_be_behind(node, source):
+        def expected(node, source):
             """The tree is not published, but its paths are shortest ones."""
-            shape = self.cluster.shape
-            return any(distance(shape, source, n) + distance(shape, n, node) == distance(shape, source, node) for n in faulty)
+            if source == self._controller.id and node in deprived:
+                return "none"
+            behind = any(distance(shape, source, n) + distance(shape, n, node) == distance(shape, source, node) for n in faulty)
+            return "at risk" if behind else "good"
 
-        before, after = counters(), {}
-        wait_until(enough)
-        for (node, source), (entries, checks) in before.items():
-            macs = "none" if source == self._controller.id and node in deprived else (
-                "at risk" if may_be_behind(node, source) else "good")
-            self._note("counted", node=node, source=source, macs=macs,
-                       entries=after[node, source][0] - entries, checks=after[node, source][1] - checks)
+        def sample_until(is_enough):
+            """The first counters of each node and source that are enough, or else its last ones."""
+            taken, done = {}, set()
+
+            def sample():
+                for status in in_parallel(lambda n: self.cluster.nodes[n].status(), healthy):
+                    for s in status["sources"]:
+                        pair = status["node"], s["source"]
+                        if s["node"] == status["node"] or pair in done:
+                            continue
+                        taken[pair] = Counters(int(s["last_entry"].split(":")[0]), s["last_mac"],
+                                               s["signature_checks"], s["late_macs"])
+                        if is_enough(pair, taken[pair]) and (expected(*pair) != "good" or is_in_step(taken[pair])):
+                            done.add(pair)
+                return len(done) == len(taken)
+
+            wait_until(lambda: time.sleep(0.25) or sample())
+            return taken
+
+        # An earlier episode may have cost the MACs of entries that are still under way. Counting begins after those.
+        first = sample_until(lambda pair, now: True)
+        before = sample_until(lambda pair, now: now.entry >= first[pair].mac)
+        after = sample_until(lambda pair, now: now.entry >= before[pair].entry + COUNTED_ENTRIES)
+        for pair, start in before.items():
+            end = after[pair]
+            self._note("counted", node=pair[0], source=pair[1], macs=expected(*pair), entries=end.entry - start.entry,
+                       checks=end.checks - start.checks, late_macs=end.late_macs - start.late_macs,
+                       macs_in_step=is_in_step(start) and is_in_step(end))

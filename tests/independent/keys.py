@@ -40,13 +40,36 @@ def new_signing_key():
         return pathlib.Path(scratch, "hosts/n0/signing.key").read_text(), public
 
 
+def listed_keys(cluster, controller):
+    """The controller's node key in quotes, and its newest signing key as a field, as the configs have them."""
+    neighbour = cluster.nodes[cluster.neighbours(controller.id)[0]]
+    node_key = re.search(rf'# node {controller.id}\n.*\n.*\npublic_keys = \[(.*)\]', neighbour.config_file.read_text())[1]
+    listed = next(c["keys"] for c in controller.config["controller"] if c["node"] == controller.id)
+    return node_key, f'public_key = "{listed[-1]["public_key"]}"'
+
+
+def fence(cluster, controller, entry, move):
+    """Does what `toruscast key fence` does, for a lab's cluster, which has no inventory. The controller must be down."""
+    old_node, old = listed_keys(cluster, controller)
+    listed = re.search(re.escape(old) + "[^}]*}", controller.config_file.read_text())[0]
+    if move:
+        for node in cluster.nodes.values():
+            node.edit_config(listed, f'{old}, starts_after = "{entry}" }}')
+        return
+    with tempfile.TemporaryDirectory() as scratch:
+        new_node, new = make_keys(pathlib.Path(scratch))
+        for name in ("node.key", "signing.key"):
+            shutil.copy(pathlib.Path(scratch, "hosts/n0", name), controller.folder / name)
+    for node in cluster.nodes.values():
+        node.edit_config(listed, f'{listed}, {{ public_key = {new}, starts_after = "{entry}" }}')
+        if old_node in node.config_file.read_text():
+            node.edit_config(old_node, new_node)
+
+
 def replace(cluster, controller):
     """Leaves the revoked signing key in the controller's folder, as revoked.key."""
     neighbours = [cluster.nodes[n] for n in cluster.neighbours(controller.id)]
-    old_node = re.search(rf'# node {controller.id}\n.*\n.*\npublic_keys = \[(.*)\]',
-                         neighbours[0].config_file.read_text())[1]
-    listed = next(c["keys"] for c in controller.config["controller"] if c["node"] == controller.id)
-    old = f'public_key = "{listed[-1]["public_key"]}"'
+    old_node, old = listed_keys(cluster, controller)
     with tempfile.TemporaryDirectory() as scratch:
         scratch = pathlib.Path(scratch)
         new_node, new = make_keys(scratch)

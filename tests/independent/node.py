@@ -16,7 +16,7 @@ import time
 import tomllib
 
 import sites
-from evidence import BOUND_S
+from evidence import BOUND_S, FIRST_SCRUB_S
 from record import fingerprint
 
 
@@ -179,20 +179,23 @@ class Node:
         status = ask_status(self.socket)
         if status:
             is_daemon = process and process is self.process and process.args[0] == "toruscastd"  # and not a rogue
-            sources = status["sources"]
-            self._note("status", since=since, state=status["state"], heads=heads_of(status),
-                       waiting={s["source"]: s["waiting_for"]["seq"] for s in sources
-                                if s["waiting_for"] and s["undecided"]},
-                       alarms=[s["alarm"] for s in sources if s["alarm"]],
-                       bad_frames_from=[k["neighbour"] for k in status["links"] if k["bad_frames"]],
-                       links_down=[k["neighbour"] for k in status["links"] if not k["up"]],
-                       on_spares=[s["source"] for s in sources if s.get("on_spares")], tally_bytes=status["tally_bytes"],
-                       spare_copies=spare_copies_of(status), forges_windows=forged_before or self._forges_windows,
-                       bad_copies=sum(link["bad_copies"] for link in status["links"]),
-                       lost=[[s["source"], s["first_seq"], s["last_seq"]] for s in status["log"].get("lost", [])],
-                       peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"],
-                       bound_bytes=status.get("memory_bound_bytes") if is_daemon else None)
+            self.note_status(status, since, is_daemon, forged_before)
         return status
+
+    def note_status(self, status, since, is_daemon=True, forged_before=False):
+        sources = status["sources"]
+        self._note("status", since=since, state=status["state"], heads=heads_of(status),
+                   waiting={s["source"]: s["waiting_for"]["seq"] for s in sources
+                            if s["waiting_for"] and s["undecided"]},
+                   alarms=[s["alarm"] for s in sources if s["alarm"]],
+                   bad_frames_from=[k["neighbour"] for k in status["links"] if k["bad_frames"]],
+                   links_down=[k["neighbour"] for k in status["links"] if not k["up"]],
+                   on_spares=[s["source"] for s in sources if s.get("on_spares")], tally_bytes=status["tally_bytes"],
+                   spare_copies=spare_copies_of(status), forges_windows=forged_before or self._forges_windows,
+                   bad_copies=sum(link["bad_copies"] for link in status["links"]),
+                   lost=[[s["source"], s["first_seq"], s["last_seq"]] for s in status["log"].get("lost", [])],
+                   peak_bytes=self._peak_bytes(), memory_bytes=self.config["memory_bytes"],
+                   bound_bytes=status.get("memory_bound_bytes") if is_daemon else None)
 
     def _peak_bytes(self):
         try:
@@ -238,6 +241,24 @@ class Node:
     def full_segments(self):
         return sorted(path for path in self.data.glob("segment-*") if not path.suffix and path.stat().st_size > 2**20)[:-1]
 
+    def log_bytes(self):
+        return sum(path.stat().st_size for path in self.full_segments())
+
+    def bytes_read(self):
+        """What the process has read from files since it started, as the kernel counts it."""
+        return int(pathlib.Path(f"/proc/{self.process.pid}/io").read_text().split("rchar:")[1].split()[0])
+
+    @contextlib.contextmanager
+    def on_a_full_disk(self):
+        """Mounts a disk that holds the snapshot, and nothing more, over the data folder."""
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self.data], check=True)
+        try:
+            shutil.copytree(self.folder / "snapshot", self.data, dirs_exist_ok=True)
+            subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(self.data).used}", "tmpfs", self.data], check=True)
+            yield
+        finally:
+            subprocess.run(["umount", "--lazy", self.data], check=True)
+
     def skip_gap(self):
         self._note("skip")
         subprocess.run(["toruscast", "skip-gap", "--socket", self.socket], capture_output=True)
@@ -267,3 +288,29 @@ class Node:
             flips.append([path.name, offset])
         self._note("damage", how="rot", flips=flips)
         self.dump("rotten")
+        return flips
+
+    def is_beyond_scan(self, name):
+        """Whether this is a segment that a start need not read, because 64 MiB of log follow it."""
+        later = (path for path in self.data.glob("segment-*") if not path.suffix and path.name > name)
+        return name.startswith("segment-") and sum(len(path.read_bytes().rstrip(b"\0")) for path in later) >= 64 << 20
+
+    def await_scrub(self):
+        """A start finds only the rot at the end of the log. If there is more, this gives the scrub time for one pass."""
+        deadline = time.time() + FIRST_SCRUB_S + BOUND_S + 2 * self.log_bytes() / self.config["log"].get("scrub_bytes_per_s", 4 << 20)
+        while readers().submit(read_log, self.data).result()[1] and time.time() < deadline:
+            time.sleep(10)
+
+    def rot_messages(self, rng, key_prefix, count):
+        """Flips a bit of a large message in each of `count` old segments, in place. Returns that count."""
+        flips = []
+        for path in rng.sample([path for path in self.full_segments() if key_prefix in path.read_bytes()][:8], count):
+            with open(path, "r+b") as file:
+                content = file.read()
+                offset = content.index(key_prefix) + 1000
+                file.seek(offset)
+                file.write(bytes([content[offset] ^ 1 << rng.randrange(8)]))
+            flips.append([path.name, offset])
+        self._note("damage", how="rot", flips=flips)
+        self.dump("rotten")
+        return count

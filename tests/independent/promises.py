@@ -202,14 +202,15 @@ def ready_takes_publishes(record):
     valid = {send["fingerprint"] for send in record["send"] if send["message"]["valid"]}
     of_state = {send["fingerprint"] for send in record["send"] if send["message"]["topic"] == "state"}
     ready = by_node(status for status in record["status"] if status["state"] == "ready")
-    starts, damage = by_node(record["start"]), by_node(record["damage"])
+    starts, exits, damage = by_node(record["start"]), by_node(record["exit"]), by_node(record["damage"])
     for ack in record["ack"]:
         yield None
     for answer in (answer for answer in record["refused"] if answer["fingerprint"] in valid):
         node = answer["node"]
         if answer["fingerprint"] in of_state and last_before(damage[node], answer["t"]) >= 0:
             continue  # Having lost its disk, it may refuse state topics until it has its table back.
-        started = last_before(starts[node], answer["t"])
+        # A rogue that takes the daemon's place has no `start`, so the exit before it has to count too.
+        started = max(last_before(starts[node], answer["t"]), last_before(exits[node], answer["since"]))
         if any(started < status["since"] and status["t"] < answer["since"] for status in ready[node]):
             yield f"controller {node} was ready, and at {answer['t']} said: {answer['error']}"
 

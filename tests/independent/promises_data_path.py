@@ -1,9 +1,9 @@
-"""The promises about parity on demand, and about disks that hang or fail. See promises.py."""
+"""The promises about pulled entries, and about disks that hang or fail. See promises.py."""
 
 from evidence import by_node, during, promise, reaches
 
-# Six shards of a quarter each are 1.5 times the payload, and four are as much as the payload.
-MOST_BYTES_WITHOUT_PARITY = 1.4
+# Six shards of a quarter each are 1.5 times the payload, and a pulled entry is as much as the payload.
+MOST_BYTES_BY_PULLS = 1.4
 
 
 def sent_during(record, hang):
@@ -14,11 +14,11 @@ def sent_during(record, hang):
 
 
 @promise
-def parity_is_declined(record):
-    """With parity on demand and no fault, some node takes in less than six shards would be."""
+def entries_come_once(record):
+    """With `prefer_pull` and no fault, some node takes in less than six shards would be."""
     for calm in record["calm"]:
         least = min((received / payload for received, payload in calm["seconds"] if payload), default=float("inf"))
-        yield None if least < MOST_BYTES_WITHOUT_PARITY else f"each node took in at least {least:.2f} times the payload"
+        yield None if least < MOST_BYTES_BY_PULLS else f"each node took in at least {least:.2f} times the payload"
 
 
 @promise

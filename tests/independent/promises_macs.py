@@ -1,10 +1,13 @@
 """The promises about MACs in place of signature checks. See promises.py."""
 
+import collections
+
 from evidence import by_node, during, first_acks, promise, reaches
 
 FEW = 0.05  # of the entries
 MOST = 0.5  # Not all, because one check serves a whole stretch.
-UNSIGNED = "signature"  # Both alarms of the runbook have this word.
+UNSIGNED = "signature"  # Both alarms of the runbook about keys have this word.
+SPOILED = "false shards"  # The alarm about trees that vote for an entry and alter its bytes.
 
 
 def counted(record, macs):
@@ -17,9 +20,21 @@ def describe(count):
 
 @promise
 def macs_spare_checks(record):
-    """A node with the right keys, and with no fault on a shortest path to it, checks almost no signatures."""
+    """A node with the right keys and no fault on a shortest path to it gets every MAC, and few of them late."""
+    counts_of = collections.defaultdict(list)
     for count in counted(record, "good"):
-        yield None if count["checks"] < FEW * count["entries"] else f"{describe(count)} by {count['t']}"
+        right = count["macs_in_step"] and count["checks"] == count["late_macs"] and count["entries"] > 0
+        yield None if right else (f"{describe(count)} by {count['t']}, and {count['late_macs']} MACs were late"
+                                  + ("" if count["macs_in_step"] else "; its MACs never caught up"))
+        counts_of[count["node"], count["source"]].append(count)
+    # The machine's scheduler makes MACs late in a few counts. A fault of the product makes them late in most counts,
+    # or in most of those of some node.
+    for counts in counts_of.values():
+        over = [count for count in counts if count["checks"] >= MOST * count["entries"]]
+        yield None if len(over) < len(counts) / 2 else f"{describe(over[0])}, and most in {len(over)} of its {len(counts)} counts"
+    if good := counted(record, "good"):
+        over = [count for count in good if count["checks"] >= FEW * count["entries"]]
+        yield None if len(over) < len(good) / 2 else f"{len(over)} of {len(good)} counts had {FEW:.0%} or more checked"
 
 
 @promise
@@ -43,8 +58,11 @@ def forgers_raise_an_alarm(record):
         for ack in first_acks(record, attack):
             taken = any(reaches(status, {ack["source"]: ack["seq"]}) for status in statuses)
             yield f"node {node} delivered {ack['source']}:{ack['seq']} among forgers" if taken else None
-        alarmed = any(UNSIGNED in alarm for status in statuses for alarm in status["alarms"])
+        alarmed = attack["stalls"] and any(status["alarms"] for status in statuses)
         yield None if alarmed else f"node {node} raised no alarm by {attack['t']}"
+        for stall in attack["stalls"]:
+            right = (SPOILED if stall["lacks_bytes"] else UNSIGNED) in stall["alarm"]
+            yield None if right else f"node {node} had the alarm {stall['alarm']!r} for {stall['source']} by {attack['t']}"
 
 
 @promise

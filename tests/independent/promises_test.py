@@ -9,6 +9,7 @@ import check
 import doctored
 import doctored_data_path
 import doctored_macs_and_log
+import doctored_service
 import doctored_spares
 import record
 from evidence import PROMISES, drop_hostile_claims, seq_of_fence
@@ -16,7 +17,7 @@ from promises import missing_span
 
 
 # Each has a sound record of its own, for its own checks.
-SUITES = (doctored_spares, doctored_data_path, doctored_macs_and_log)
+SUITES = (doctored_spares, doctored_data_path, doctored_macs_and_log, doctored_service)
 MARKS = {"a": "a", "b": "b", "c": record.fingerprint("jobs", "job", "hash")}
 
 
@@ -206,6 +207,14 @@ class PromisesTest(unittest.TestCase):
             events = sound_record()
             events["send x"]["message"] = {"valid": True, "topic": "state"}
             events["damage"] = {"kind": "damage", "node": 0, "t": events[after]["t"]}
+            self.assertEqual(not judge("ready_takes_publishes", events)[2], excused)
+
+    def test_only_an_exit_before_the_try_excuses_a_refusal(self):
+        for offset, excused in ((-1e-6, True), (1e-6, False)):
+            events = sound_record()
+            events["send x"]["message"] = {"valid": True, "topic": "launch"}
+            refusal = next(event for event in events.values() if event["kind"] == "refused")
+            events["replaced"] = {"kind": "exit", "node": 0, "t": refusal["since"] + offset}
             self.assertEqual(not judge("ready_takes_publishes", events)[2], excused)
 
     def test_a_hole_that_status_calls_lost_needs_earlier_rot_or_a_skip(self):

@@ -10,6 +10,7 @@ import time
 
 import record
 import sites
+from evidence import BOUND_S
 from node import heads_of
 
 
@@ -66,6 +67,13 @@ def torus(recorder, node):
     _, answer = ask(node, "torus", "--timeout", "1", wait_s=10)
     if answer:
         recorder.note("torus", node=node.id, lying=answer["lying"])
+
+
+def check(node):
+    """Returns the exit code of `check`, and its line."""
+    answer = subprocess.run(["toruscast", "check", "--timeout", str(BOUND_S), "--socket", node.socket],
+                            capture_output=True, text=True)
+    return answer.returncode, answer.stdout.strip()
 
 
 def forecast(node, without):

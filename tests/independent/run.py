@@ -7,6 +7,7 @@ import pathlib
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -21,11 +22,15 @@ from faults_history import HistoryFaults
 from faults_index import IndexFaults
 from faults_macs import MacFaults
 from faults_real_disk import RealDiskFaults
+from faults_service import LongServiceFaults, ServiceFaults
 from faults_spares import SpareFaults
 
 SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revocations, "history": HistoryFaults,
           "spares": SpareFaults, "data-path": DataPathFaults, "macs": MacFaults, "real-disk": RealDiskFaults,
-          "index": IndexFaults}
+          "index": IndexFaults, "service": ServiceFaults, "service-long": LongServiceFaults}
+
+SKIPPED = 77  # The exit code by which CTest knows that a test could not run.
+OWN_MOUNTS = ["unshare", "--map-root-user", "--mount"]
 
 # The checks for which a suite, played once through, must give evidence.
 NEEDED = {
@@ -36,10 +41,10 @@ NEEDED = {
     "controllers": """agreement outlives_its_controller controller_returns force_needs_consent
         fork_is_told floods_keep_nobody_from_ready rate_is_enforced vanished_log_stops apply_converges""",
     "revocations": "agreement revocation_is_clean controller_returns apply_converges",
-    "history": "retries_outlive_retention gaps_are_narrow old_rot_stops_nothing apply_converges",
+    "history": "retries_outlive_retention skips_are_needed old_rot_stops_nothing apply_converges",
     "spares": """box_stalls_nobody box_delays_nobody ready_on_spares spares_are_shown spares_close forecast_is_true
         lying_root_forges_nothing bounded_tallies controller_returns state_returns""",
-    "data-path": """parity_is_declined two_faults_stall_nothing outlives_its_controller controller_returns sent_once
+    "data-path": """entries_come_once two_faults_stall_nothing outlives_its_controller controller_returns sent_once
         durable no_majority_no_ack hung_disk_shows_nothing hung_disk_stops_no_relay hung_disk_stops_no_status
         failed_write_stops""",
     "macs": """macs_spare_checks no_mac_means_a_check forgers_raise_an_alarm acceptors_check_signatures
@@ -48,7 +53,11 @@ NEEDED = {
         hung_disk_shows_nothing hung_disk_stops_no_relay hung_disk_stops_no_status failed_write_stops""",
     "index": """index_is_paged far_readers_get_all damaged_pages_cost_no_entry two_faults_stall_nothing
         resident_within_bounds bounds_fit_or_are_told""",
+    "service": """publishers_are_blocked small_orders_pass subscribers_keep_up crowds_lock_nobody_out
+        damage_is_repaired_in_place far_readers_get_all starts_read_the_end starts_on_a_full_disk check_sees_trouble
+        no_stale_answer flooders_are_held_back two_faults_stall_nothing""",
 }
+NEEDED["service-long"] = NEEDED["service"] + " scrub_finds_rot agreement forgot_ends"
 
 
 def parse_arguments():
@@ -61,11 +70,11 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, help="of faults; by default, each episode once")
     parser.add_argument("--rate", type=float, default=60, help="messages a second, in all")
-    parser.add_argument("--shape", default="3x3x3", help="three sides, each 3 or more")
+    parser.add_argument("--shape", default="3x3x3", help="three sides, each 3 or more; the suite service also takes two")
     parser.add_argument("--controllers", type=int, default=3, help="how many")
     parser.add_argument("--peak-mix", action="store_true", help="sizes with a mean of 10 KB, and not 6")
     parser.add_argument("--retain-mib", type=int, default=0, help="trim the logs, and play the episodes for that")
-    parser.add_argument("--parity-on-demand", action="store_true", help="at any rate, on every node")
+    parser.add_argument("--prefer-pull", action="store_true", help="every node pulls entries, even while its links have room")
     parser.add_argument("--only", metavar="EPISODE", nargs="+", help="repeat these, for --seconds")
     arguments = parser.parse_args()
     suite = SUITES[arguments.suite]
@@ -73,8 +82,8 @@ def parse_arguments():
         parser.error("--only needs --seconds, and names of the suite's episodes")
     if arguments.suite != "nodes" and bool(arguments.retain_mib) != (arguments.suite in ("history", "real-disk")):
         parser.error("the suites history and real-disk need --retain-mib, and only the suite nodes may have it too")
-    if arguments.suite == "data-path" and not (arguments.parity_on_demand and arguments.peak_mix):
-        parser.error("the suite data-path needs --parity-on-demand, and --peak-mix so that nothing compresses")
+    if arguments.suite == "data-path" and not (arguments.prefer_pull and arguments.peak_mix):
+        parser.error("the suite data-path needs --prefer-pull, and --peak-mix so that nothing compresses")
     return arguments
 
 
@@ -96,9 +105,8 @@ def play(cluster, rng, arguments):
     cluster.note_trees()
     faults = SUITES[arguments.suite](cluster, rng)
     for node in cluster.nodes.values():
-        if arguments.parity_on_demand:
-            setting = "full_parity_bytes_per_s"
-            node.edit_config(f"{setting} = {node.config[setting]}\n", f"{setting} = 0\n")
+        if arguments.prefer_pull:
+            node.edit_config("max_state_keys = ", "prefer_pull = true\nmax_state_keys = ")
         node.start()
     first = cluster.controllers[0]
     watched = {first, cluster.neighbours(first)[0], rng.choice(faults.relays), rng.choice(list(cluster.nodes))}
@@ -110,6 +118,8 @@ def play(cluster, rng, arguments):
         watched |= set(faults.hung.values())
     if arguments.suite == "index":
         watched.add(faults.library.id)
+    if arguments.suite.startswith("service"):
+        watched = {faults.read_node.id}
     settled = cluster.settle()
     cluster.start_clients(arguments.rate, arguments.seed, watched, arguments.peak_mix, arguments.suite == "nodes")
     for episode, *details in episodes(faults, arguments.seconds, arguments.only):
@@ -119,6 +129,8 @@ def play(cluster, rng, arguments):
         episode(*details)
         cluster.recorder.note("lifted")
         settled = cluster.settle()
+        while settled and faults.rotted and not cluster.trims:  # A start scans all of a log that is as short as those.
+            faults.rotted.pop().await_scrub()
     cluster.stop_load()
     settled = settled and cluster.settle()
     if settled:
@@ -127,8 +139,20 @@ def play(cluster, rng, arguments):
     return settled
 
 
+def enter_mount_namespace():
+    """Starts this program again where it may mount a small disk, which goes away with it."""
+    if os.environ.get("TORUSCAST_OWN_MOUNTS"):
+        return
+    if subprocess.run([*OWN_MOUNTS, "true"]).returncode:
+        print("skipped: a full disk needs a mount namespace, which this machine does not allow")
+        sys.exit(SKIPPED)
+    os.execvpe("unshare", [*OWN_MOUNTS, sys.executable, "-B", *sys.argv], os.environ | {"TORUSCAST_OWN_MOUNTS": "1"})
+
+
 def main():
     arguments = parse_arguments()
+    if arguments.suite.startswith("service"):
+        enter_mount_namespace()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     if arguments.bin:
         os.environ["PATH"] = os.path.abspath(arguments.bin) + os.pathsep + os.environ["PATH"]

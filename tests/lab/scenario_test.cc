@@ -35,6 +35,22 @@ std::string complaint(std::string fault) {
   return scenario ? "" : scenario.error();
 }
 
+TEST(Caps, LeaveTheirNodesHealthyAndTheirCablesWithoutAProxy) {
+  const Scenario scenario = with_fault("kind = 'cap', nodes = [5, 1], mbit = 10").value();
+  EXPECT_EQ(scenario.capped_nodes(), (std::set{NodeId(1), NodeId(5)}));
+  EXPECT_TRUE(scenario.faults_on(NodeId(1)).empty());
+  const Fault links =
+      with_fault("kind = 'cap', nodes = [0, 1], each_link = true, mbit = 10")->faults[0];
+  EXPECT_EQ(links.capped_cables.size(), 11);
+  EXPECT_TRUE(links.cables.empty() && links.capped_nodes.empty());
+}
+
+TEST(Caps, CannotBeOnALinkAndOnItsNode) {
+  EXPECT_THAT(
+      complaint("kind = 'cap', nodes = [1], mbit = 9}, {kind = 'cap', links = [[0, 1]], mbit = 9"),
+      HasSubstr("cannot both have a cap"));
+}
+
 TEST(Traffic, PeakHasItsRateSizesAndBusiestController) {
   const Scenario peak = benchmark("peak");
   EXPECT_NEAR(peak.messages.size(), 36'000, 600);
@@ -53,6 +69,31 @@ TEST(Traffic, OptionsChangeTheMeanTheRateAndTheLength) {
   for (double mean : {2, 33, 64})
     EXPECT_NEAR(mean_kb(benchmark("calm", {.mean_kb = mean})), mean, 0.4);
   EXPECT_NEAR(benchmark("calm", {.rate_scale = 0.5, .duration_s = 2}).messages.size(), 3000, 200);
+}
+
+TEST(Traffic, AQuietControllerSendsOnlyItsOwnSmallMessagesAtAnyScale) {
+  const Result<Scenario> scenario = parse_scenario(
+      "shape = '3x3x3'\ncontrollers = [0, 13]\n[traffic]\nper_s = 100\nduration_s = 10\n"
+      "quiet = {source = 13, per_s = 50, bytes = 200}",
+      {}, {.rate_scale = 4});
+  std::map<Source, size_t> counts;
+  for (const Planned& message : scenario.value().messages) {
+    ++counts[message.source];
+    ASSERT_EQ(message.bytes == 200, message.source == Source(13));
+  }
+  EXPECT_NEAR(counts[Source(0)], 4000, 200);
+  EXPECT_NEAR(counts[Source(13)], 500, 70);
+}
+
+TEST(Traffic, StepsShareTheDurationEqually) {
+  const Result<Scenario> scenario = parse_scenario(
+      "shape = '3x3x3'\ncontrollers = [0]\ntraffic = {per_s = 1000, duration_s = 3, steps = [1, 0, "
+      "2.5]}");
+  std::array<size_t, 3> counts{};
+  for (const Planned& message : scenario.value().messages) ++counts.at(message.due / 1s);
+  EXPECT_NEAR(counts[0], 1000, 100);
+  EXPECT_EQ(counts[1], 0);
+  EXPECT_NEAR(counts[2], 2500, 150);
 }
 
 TEST(Traffic, ABurstTriplesTheRateFromOneController) {
@@ -131,6 +172,8 @@ TEST(Scenario, SaysWhatToChange) {
   EXPECT_THAT(complaint("kind = 'melt', nodes = [1]"), HasSubstr("must be one of pause, kill"));
   EXPECT_THAT(complaint("kind = 'kill', nodes = [64]"), HasSubstr("from 0 to 63"));
   EXPECT_THAT(complaint("kind = 'flood', nodes = [1]"), HasSubstr("must be controllers"));
+  EXPECT_THAT(complaint("kind = 'frame-flood', form = 'copy', nodes = [1]"),
+              HasSubstr("must be controllers"));
   EXPECT_THAT(complaint("kind = 'cut', links = [[0, 2]]"), HasSubstr("not neighbours"));
   EXPECT_THAT(complaint("kind = 'drop', links = [[0, 1]]"),
               HasSubstr("`percent` in fault 1 is missing"));

@@ -123,7 +123,7 @@ TEST_F(DamageTest, RotAfterOpeningIsNeverServedAndHoldsUpNoOtherSource) {
   rot(entry(kFar, 1));
   EXPECT_TRUE(same(log->read_next(std::array{Cursor{kFar}, Cursor{kNear}}), entry(kNear, 1)));
   EXPECT_FALSE(log->read(kFar, Index(1)));
-  EXPECT_TRUE(log->needs_reopening());
+  EXPECT_GT(log->damage_events(), 0u);
 }
 
 TEST_F(DamageTest, KnownDamageIsForgottenOnlyOnce) {
@@ -207,8 +207,8 @@ TEST_F(DamageTest, AMissingFirstMiddleOrLastSegmentIsNoticedAndTheRestKept) {
 TEST_F(DamageTest, ASegmentCutShortIsDamage) {
   fill(kFar, 5);
   const auto [name, offset] = locate(entry(kFar, 4)->bytes());
-  reopen();
-  ASSERT_TRUE((*disk.open(segments()[1]))->resize(offset));
+  reopen_in_a_new_segment();
+  ASSERT_TRUE((*disk.open(segments()[0]))->resize(offset));
   reopen();
   EXPECT_THAT(log->findings(), ElementsAre(HasSubstr("damaged")));
   EXPECT_EQ(log->next(kFar), Index(4));
@@ -237,6 +237,7 @@ TEST_F(DamageTest, ALostBlockOfHeaderOrCheckpointLosesNothingElse) {
 }
 
 TEST_F(DamageTest, LosingBothHeadersLosesThatSegmentOnly) {
+  reopen_in_a_new_segment();
   fill(kFar, 30);
   zero_block(segments()[1], 0);
   zero_block(segments()[1], 1);
@@ -262,8 +263,11 @@ TEST_F(DamageTest, AMisdirectedWriteIsNotTakenForARecord) {
 TEST_F(DamageTest, AnUnsyncedDirectoryEntryIsNeverTakenForAMissingSegment) {
   fill(kFar, 2);
   const SimDisk::Snapshot whole = disk.snapshot();
-  for (uint64_t round = 0; round < 10 * 10 * 16 && !HasFailure(); ++round) {
+  constexpr uint64_t kRounds = 10 * 10 * 16;
+  for (uint64_t round = 0; round < 2 * kRounds && !HasFailure(); ++round) {
     disk.restore(whole);
+    // With spares each start begins a segment. Without them it resumes the last.
+    options.limits.spare_bytes = round < kRounds ? 1 : 0;
     for (uint64_t operations : {round % 10, round / 10 % 10}) {
       disk.revive();
       disk.fail_after(operations);
@@ -303,14 +307,18 @@ TEST_F(DamageTest, AFullDiskIsAnErrorAndLosesNothingDelivered) {
   EXPECT_FALSE(log->acceptor_state(kNear).forgot);
 }
 
+// The parameter says whether the restart resumes the last segment, or begins a new one.
+class DamageAroundARestart : public DamageTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Resumed, DamageAroundARestart, testing::Bool());
+
 // One bit of every byte. Whatever it takes is reported, and nothing but its own record is taken.
-TEST_F(DamageTest, AFlippedBitAnywhereCostsOneRecordAtMost) {
+TEST_P(DamageAroundARestart, AFlippedBitAnywhereCostsOneRecordAtMost) {
   const AcceptorState pledge{Incarnation(2), 3};
   log->stage({entry(kNear, 1), true});
   fill(kNear, 2);
   log->set_acceptor_state(kNear, {Incarnation(1)});
   fill(kFar, 1);
-  reopen();
+  GetParam() ? reopen() : reopen_in_a_new_segment();
   log->set_acceptor_state(kNear, pledge);
   log->stage({entry(kNear, 3), true});
   fill(kFar, 3);
@@ -326,7 +334,7 @@ TEST_F(DamageTest, AFlippedBitAnywhereCostsOneRecordAtMost) {
       const int held =
           holds(kNear, 1) + holds(kNear, 2) + holds(kFar, 1) + holds(kFar, 2) + holds(kFar, 3);
       EXPECT_GE(held, log->findings().empty() ? 5 : 4);
-      EXPECT_FALSE(log->needs_reopening());
+      EXPECT_EQ(log->damage_events(), 0u);
       const bool remembers =
           log->acceptor_state(kNear) == pledge && log->staged(kNear).size() == 1 && holds(kNear, 2);
       EXPECT_TRUE(remembers || (log->acceptor_state(kNear).forgot && !log->findings().empty()));

@@ -53,6 +53,15 @@ inline Result<> commit_all(Log& log, WallTime now) {
   }
 }
 
+// Lets time pass until the scrub has made a whole pass, and what it found has been dealt with.
+inline Result<> scrub(Log& log, WallTime& now) {
+  // The first pass to end may have begun earlier.
+  for (const uint64_t passes = log.health().scrub_passes; log.health().scrub_passes < passes + 2;) {
+    TRY(commit_all(log, now += 1s));
+  }
+  return {};
+}
+
 inline LogOptions test_options() {
   return {cluster_id("test"), NodeId(7), {.segment_bytes = 64 * KiB}, {kNear}};
 }
@@ -70,6 +79,12 @@ class LogTest : public testing::Test {
     auto opened = Log::open(disk, options, now);
     if (!opened) throw std::runtime_error(opened.error());
     log = std::move(*opened);
+  }
+  // A log that is to have spares does not resume a segment that was none.
+  void reopen_in_a_new_segment() {
+    options.limits.spare_bytes = 1;
+    reopen();
+    options.limits.spare_bytes = 0;
   }
   void commit() { ASSERT_TRUE(commit_all(*log, now)); }
   void stop_cleanly() {

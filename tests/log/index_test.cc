@@ -18,11 +18,13 @@ class PagedIndex : public testing::Test {
     index.add({kFar, Index(n), Seq(2 * n - 1), 2}, {SegmentNumber(1), n, 512});
     if (!index.needs_paging()) return;
     const size_t written = pages.size();
-    index.page_out([&](Index first, ByteSpan slots) {
+    index.page_out(EntryIndex::kMaxUnpagedSlots / 2, [&](Index first, ByteSpan slots) {
       pages.emplace_back(first, Bytes(slots.begin(), slots.end()));
       return Location{SegmentNumber(2), static_cast<uint32_t>(pages.size() - 1), 1};
     });
-    for (size_t i = written; i < pages.size(); ++i) index.release(pages[i].first);
+    for (uint32_t i = written; i < pages.size(); ++i) {
+      index.note_durable(pages[i].first, {SegmentNumber(2), i, 1});
+    }
   }
   void load(std::optional<Location> page) {
     if (!page) return;
@@ -81,7 +83,7 @@ class IndexTest : public LogTest {
   void expect_whole() {
     for (uint64_t index = 1; index <= kEntries; ++index) ASSERT_TRUE(holds(kFar, index)) << index;
     EXPECT_EQ(subscribe(kFar).size(), kEntries);
-    EXPECT_FALSE(log->needs_reopening());
+    EXPECT_EQ(log->damage_events(), 0u);
   }
   // A page begins with its source and its first index, which a decided record follows with a seq.
   void rot_first_page() {
@@ -105,10 +107,18 @@ TEST_F(IndexTest, ADamagedPageLosesNoEntry) {
   rot_first_page();
   EXPECT_FALSE(holds(kFar, 1));
   EXPECT_THAT(subscribe(kFar), IsEmpty());
-  EXPECT_TRUE(log->needs_reopening());
+  EXPECT_GT(log->damage_events(), 0u);
   reopen();
   EXPECT_FALSE(log->has_holes());
   expect_whole();
+}
+
+TEST_F(IndexTest, ADamagedPageIsRebuiltWithNoRestart) {
+  rot_first_page();
+  EXPECT_FALSE(log->is_at_hand(kFar, Index(1)));
+  commit();
+  EXPECT_FALSE(log->has_holes());
+  EXPECT_EQ(subscribe(kFar).size(), kEntries);
 }
 
 TEST_F(IndexTest, APageDoesNotHideADamagedEntry) {
@@ -127,7 +137,7 @@ TEST_F(IndexTest, APageThatIsNotYetDurableIsNotRead) {
     log->append(entry(kFar, index));
   }
   EXPECT_EQ(subscribe(kFar).size(), kEntries);
-  EXPECT_FALSE(log->needs_reopening());
+  EXPECT_EQ(log->damage_events(), 0u);
   disk.crash();
   reopen();
   expect_whole();

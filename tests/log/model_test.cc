@@ -1,4 +1,6 @@
 // Random writes, checked against a model that only remembers them, while the power fails.
+#include <set>
+
 #include "tests/log/fixture.h"
 
 namespace toruscast {
@@ -12,6 +14,9 @@ struct StreamModel {
   EntryPtr last;  // the entry before `next`, even if it was skipped
   std::deque<StagedEntry> staged;
   AcceptorState pledge;
+  // Of a stopped log that rots: what retention had taken by then, and what could not be repaired.
+  std::set<Index> trimmed;
+  std::map<Index, EntryPtr> given_up;
 
   EntryPtr newest() const { return decided.empty() ? nullptr : decided.rbegin()->second; }
 };
@@ -23,7 +28,9 @@ bool agrees(const Log& log, const Model& model) {
   };
   return std::ranges::all_of(model, [&](const auto& each) {
     const auto& [source, stream] = each;
-    const EntryPtr newest = stream.newest();
+    EntryPtr newest = stream.newest();
+    // Retention spares only the newest entry. If that is given up, the one before it may be gone.
+    if (newest && stream.trimmed.contains(newest->index())) newest = nullptr;
     return log.next(source) == stream.next && log.acceptor_state(source) == stream.pledge &&
            (newest ? same(log.newest(source), newest) : !log.newest(source)) &&
            std::ranges::equal(log.staged(source), stream.staged, same_staged);
@@ -32,10 +39,13 @@ bool agrees(const Log& log, const Model& model) {
 
 class Story {
  public:
-  explicit Story(uint64_t seed) : random_(seed), disk_(seed) {
+  // With `summaries`, a start scans no more than the last segment or two.
+  explicit Story(uint64_t seed, bool summaries = false) : random_(seed), disk_(seed) {
     options_.staging_for.assign(kSources.begin(), kSources.end());
     options_.limits = {(16 << roll(3)) * KiB, roll(3) * 128 * KiB, 20s * roll(2),
                        roll(2) * 64 * KiB};
+    if (summaries) options_.limits.scanned_bytes = seed % 2 * 8 * KiB;
+    options_.limits.scrub_interval = 5s;
     for (Source source : kSources) model_[source];
     possible_ = {model_};
     EXPECT_TRUE(Log::found(disk_, options_.cluster, options_.self, now_));
@@ -70,26 +80,99 @@ class Story {
     ASSERT_TRUE(live(100) && finish_commit() && finish_chore());
     log_->seal();
     ASSERT_TRUE(commit_all(*log_, now_));
+    note_trimmed();
     for (uint64_t flips = 1 + roll(5); flips > 0; --flips) disk_.flip_random_bit();
     if (roll(3) == 0) disk_.lose_random_file();
     log_ = std::move(*Log::open(disk_, options_, now_));
+    if (uses_summaries()) scrub();
     for (auto& [source, stream] : model_) repair(source, stream);
+    expect_that_the_start_found_all_damage();
+    check_repaired();
+  }
+
+  // Rots the running log. It goes on being written and read, and forgets no promise, staged entry
+  // or newest entry, now or at the next start.
+  void rot_while_running() {
+    for (int round = 0; round < 3 && !testing::Test::HasFailure(); ++round) {
+      is_rotten_ = true;
+      for (uint64_t flips = 1 + roll(8); flips > 0; --flips) disk_.flip_random_bit();
+      for (uint64_t steps = roll(40); steps > 0; --steps) ASSERT_TRUE(step());
+      ASSERT_TRUE(finish_commit() && finish_chore());
+      scrub();
+      EXPECT_TRUE(agrees(*log_, model_));
+      for (auto& [source, stream] : model_) fill_holes(source, stream);
+      ASSERT_TRUE(commit_all(*log_, now_));
+    }
+    check_repaired();
+  }
+
+ private:
+  uint64_t roll(uint64_t sides) { return random_() % sides; }
+
+  bool uses_summaries() const { return options_.limits.scanned_bytes < LogLimits().scanned_bytes; }
+  void scrub() { ASSERT_TRUE(toruscast::scrub(*log_, now_)); }
+
+  // After a power cut too, the only holes are those that could not be filled.
+  void check_repaired() {
     ASSERT_TRUE(commit_all(*log_, now_));
     EXPECT_FALSE(log_->has_holes());
+    expect_no_more_damage();
     check_reads();
+    disk_.crash();
     log_ = std::move(*Log::open(disk_, options_, now_));
+    if (uses_summaries()) take_back_intact_entries();
     EXPECT_TRUE(agrees(*log_, model_));
+    if (uses_summaries()) scrub();
     for (auto& [source, stream] : model_) {
       for (const Hole& hole : log_->holes(source)) {
         EXPECT_EQ(stream.decided.lower_bound(hole.from), stream.decided.lower_bound(hole.to));
       }
       log_->give_up_holes(source);
     }
+    expect_that_the_start_found_all_damage();
+    expect_no_more_damage();
     check_reads();
   }
 
- private:
-  uint64_t roll(uint64_t sides) { return random_() % sides; }
+  void note_trimmed() {
+    for (auto& [source, stream] : model_) {
+      for (const auto& [index, entry] : stream.decided) {
+        if (entry != stream.newest() && !log_->read(source, index)) stream.trimmed.insert(index);
+      }
+    }
+  }
+
+  // A scan loses an entry whose reference is damaged, although its staged record is intact. A later
+  // start finds that record through the summary. The log may then hold the entry again, unaltered.
+  void take_back_intact_entries() {
+    for (auto& [source, stream] : model_) {
+      for (const auto& [index, entry] : stream.given_up) {
+        if (same(log_->newest(source), entry)) stream.decided[index] = entry;
+      }
+    }
+  }
+
+  // A start that scans the whole log leaves nothing for a read to find.
+  void expect_that_the_start_found_all_damage() {
+    if (!uses_summaries()) {
+      EXPECT_EQ(log_->damage_events(), 0u);
+    }
+  }
+
+  void expect_no_more_damage() {
+    is_rotten_ = false;
+    damage_events_ = log_->damage_events();
+  }
+
+  // Whatever a rotten log still gives is right.
+  void check_some_reads() {
+    for (const auto& [source, stream] : model_) {
+      for (const auto& [index, entry] : stream.decided) {
+        const EntryPtr read = roll(8) == 0 ? log_->read(source, index) : nullptr;
+        ASSERT_TRUE(!read || same(read, entry));
+      }
+    }
+  }
 
   // The log must be as it was after some write, and no earlier than the last durable one.
   bool open() {
@@ -193,8 +276,10 @@ class Story {
       if (first == hole.from) continue;
       EXPECT_TRUE(!stream.decided.contains(first) || !stream.decided.contains(first - 1));
       log_->give_up(source, hole.from);
-      stream.decided.erase(stream.decided.lower_bound(hole.from),
-                           stream.decided.lower_bound(first));
+      const auto from = stream.decided.lower_bound(hole.from);
+      const auto to = stream.decided.lower_bound(first);
+      stream.given_up.insert(from, to);
+      stream.decided.erase(from, to);
     }
   }
 
@@ -219,6 +304,7 @@ class Story {
 
   // All from the floor on is held. A subscriber gets what is durable, in order, less a prefix.
   void check_reads() {
+    if (is_rotten_) return check_some_reads();
     const bool trims = options_.limits.retain_bytes > 0 || options_.limits.retain_age > 0s;
     for (const auto& [source, stream] : model_) {
       for (Index i = log_->floor(source); i < stream.next; ++i) {
@@ -237,7 +323,7 @@ class Story {
       const EntryPtr newest = stream.newest();
       ASSERT_EQ(log_->delivered(source), newest ? newest->header().last_seq() : Seq());
     }
-    EXPECT_FALSE(log_->needs_reopening());
+    EXPECT_EQ(log_->damage_events(), damage_events_);
   }
 
   std::mt19937_64 random_;
@@ -248,15 +334,17 @@ class Story {
   std::unique_ptr<Commit> running_;
   std::unique_ptr<Commit> chore_;
   Commit* failed_ = nullptr;
+  bool is_rotten_ = false;
+  uint64_t damage_events_ = 0;
   Model model_;
   std::deque<Model> possible_;  // after each write from the last durable one on
 };
 
 TEST(LogModel, PowerLossAtEveryDiskOperationKeepsAPrefixAndNeverLooksLikeDamage) {
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
     for (uint64_t operations = 0; !HasFailure(); ++operations) {
       SCOPED_TRACE(fmt::format("seed {}, after {} operations", seed, operations));
-      Story story(seed);
+      Story story(seed, /*summaries=*/seed > 12);
       story.disk().fail_after(operations);
       if (story.live(250)) break;
       story.disk().crash();
@@ -266,9 +354,9 @@ TEST(LogModel, PowerLossAtEveryDiskOperationKeepsAPrefixAndNeverLooksLikeDamage)
 }
 
 TEST(LogModel, RepeatedKillsPowerLossesAndFailedSyncsKeepAPrefix) {
-  for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Story story(seed);
+    Story story(seed, /*summaries=*/seed > 200);
     for (int life = 0; life < 20 && !HasFailure(); ++life) {
       story.live(60);
       story.die();
@@ -277,11 +365,32 @@ TEST(LogModel, RepeatedKillsPowerLossesAndFailedSyncsKeepAPrefix) {
 }
 
 TEST(LogModel, RandomRotIsOwnedUpToAndRepaired) {
-  for (uint64_t seed = 1; seed <= 400 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= 600 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Story story(seed);
+    Story story(seed, /*summaries=*/seed > 400);
     ASSERT_TRUE(story.live(100));
     story.rot_and_repair();
+  }
+}
+
+// In each of these, rot takes a source's last entry before a skip, which no hash chain can restore.
+TEST(LogModel, ANewestEntryThatCannotBeRepairedTakesNothingElseWithIt) {
+  for (const uint64_t seed : {2595, 3792, 6787, 7195}) {
+    for (const bool summaries : {false, true}) {
+      SCOPED_TRACE(fmt::format("seed {}, summaries: {}", seed, summaries));
+      Story story(seed, summaries);
+      ASSERT_TRUE(story.live(100));
+      story.rot_and_repair();
+    }
+  }
+}
+
+TEST(LogModel, RotUnderARunningLogIsRepairedInPlace) {
+  for (uint64_t seed = 1; seed <= 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Story story(seed, /*summaries=*/seed % 3 != 0);
+    ASSERT_TRUE(story.live(100) && story.live(seed % 50));
+    story.rot_while_running();
   }
 }
 

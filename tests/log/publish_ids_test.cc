@@ -54,6 +54,21 @@ TEST_F(PublishIdsTest, OutliveRetentionAndARestart) {
   EXPECT_EQ(find("11").value(), std::nullopt);
 }
 
+TEST_F(PublishIdsTest, AreAllKnownAfterAStartThatReadsOnlyTheEndOfTheLog) {
+  options.limits = {.segment_bytes = 64 * KiB, .retain_bytes = 0, .scanned_bytes = 64 * KiB};
+  size_t shown = 0;
+  options.on_entry = [&](const Entry&) { ++shown; };
+  for (int round = 0; round < 40; ++round) {
+    append(round % 23);
+    disk.crash();
+    shown = 0;
+    reopen();
+    ASSERT_FALSE(log->id_history(kNear).missing()) << round;
+  }
+  EXPECT_EQ(find("1").value(), Seq(1));
+  EXPECT_LT(shown, last->index().value / 3);
+}
+
 TEST_F(PublishIdsTest, AreSavedOnceTheLogIsHalfWayToItsLimitAndBeforeItTrims) {
   options.limits.retain_bytes = 1 * MiB;
   reopen();

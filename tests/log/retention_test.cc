@@ -24,7 +24,7 @@ TEST_F(RetentionTest, TheFilesStayWithinTheLimitOnBytes) {
   EXPECT_LT(floor, 440u);
   EXPECT_FALSE(holds(kFar, floor - 1));
   EXPECT_EQ(subscribe(kFar).size(), 501 - floor);
-  EXPECT_FALSE(log->needs_reopening());
+  EXPECT_EQ(log->damage_events(), 0u);
 }
 
 // Each entry takes two commits and is just too long for one block, which is the worst case.
@@ -75,6 +75,103 @@ TEST_F(RetentionTest, OldEntriesGoEvenFromAQuietLogAndYoungOnesStay) {
   now += 60s;
   commit();
   EXPECT_THAT(subscribe(kFar), ElementsAre(5));
+}
+
+TEST_F(RetentionTest, AClockSetBetweenTwoRunsNeitherHastensNorStopsRetention) {
+  options.limits.retain_age = 80s;
+  reopen();
+  for (const auto jump : {8760h, -8760h, -100h, 100h}) {
+    const uint64_t first = log->next(kFar).value;
+    fill(kFar, first + 1);
+    now += 10s;
+    commit();
+    now += jump;
+    reopen();
+    fill(kFar, first + 2);
+    now += 59s;
+    commit();
+    EXPECT_TRUE(holds(kFar, first)) << jump.count();
+    now += 11s;
+    commit();
+    EXPECT_FALSE(holds(kFar, first + 1)) << jump.count();
+  }
+}
+
+TEST_F(RetentionTest, RestartsInQuickSuccessionAgeTheLogOnlyByTheTimeThatPasses) {
+  options.limits.retain_age = 80s;
+  fill(kFar, 2);
+  now += 8760h;  // this counts as 10 s
+  for (int second = 0; second < 80; ++second, now += 1s) {
+    reopen();
+    ASSERT_TRUE(holds(kFar, 1)) << second;
+  }
+  now += 10s;
+  reopen();
+  EXPECT_FALSE(holds(kFar, 1));
+}
+
+TEST_F(RetentionTest, ADiskSmallerThanTheLimitOnBytesBecomesTheLimit) {
+  disk.set_capacity(1 * MiB);
+  fill(kFar, 1000);
+  EXPECT_TRUE(log->is_limited_by_disk());
+  EXPECT_GT(subscribe(kFar).size(), 150u);
+
+  disk.set_capacity(2 * options.limits.retain_bytes);
+  fill(kFar, 1100);
+  EXPECT_FALSE(log->is_limited_by_disk());
+}
+
+class FullDiskTest : public LogTest {
+ protected:
+  FullDiskTest() {
+    fill(kNear, 3);
+    log->set_acceptor_state(kNear, kPromise);
+    log->stage({entry(kNear, 4), true});
+    fill(kFar, 200);
+    log.reset();
+    disk.set_capacity(disk.used_bytes());
+  }
+
+  void expect_nothing_irreplaceable_lost() {
+    EXPECT_TRUE(holds(kNear, 3));
+    EXPECT_TRUE(holds(kFar, 200));
+    EXPECT_EQ(log->acceptor_state(kNear), kPromise);
+    EXPECT_EQ(log->staged(kNear).size(), 1u);
+  }
+
+  static constexpr AcceptorState kPromise{Incarnation(4), 5};
+};
+
+TEST_F(FullDiskTest, AStartTrimsAndTheLogGoesOn) {
+  reopen();
+  EXPECT_THAT(log->findings(), IsEmpty());
+  EXPECT_GT(subscribe(kFar).size(), 120u);
+  EXPECT_EQ(log->disk_bytes(), disk.used_bytes());
+  expect_nothing_irreplaceable_lost();
+  fill(kFar, 600);
+}
+
+TEST_F(FullDiskTest, ACrashAtAnyPointOfThatStartLosesOnlyOldHistory) {
+  const SimDisk::Snapshot full = disk.snapshot();
+  for (uint64_t changes = 0, finished = 0; !finished; ++changes) {
+    SCOPED_TRACE(changes);
+    log.reset();
+    disk.restore(full);
+    disk.fail_after(changes);
+    finished = Log::open(disk, options, now).has_value();
+    disk.crash();
+    reopen();
+    expect_nothing_irreplaceable_lost();
+    for (uint64_t index = 80; index <= 200; ++index) ASSERT_TRUE(holds(kFar, index));
+  }
+}
+
+TEST_F(FullDiskTest, ALogWithNoLimitOnBytesIsNeverTrimmedForRoom) {
+  options.limits.retain_bytes = 0;
+  EXPECT_FALSE(Log::open(disk, options, now));
+  disk.set_capacity({});
+  reopen();
+  EXPECT_EQ(subscribe(kFar).size(), 200u);
 }
 
 TEST_F(RetentionTest, ACarriedEntryIsReadableWhileItsCommitRuns) {

@@ -186,6 +186,43 @@ TEST_F(StoreTest, ReadNextFollowsTheLogsOrderAndPassesOverEmptyEntries) {
   EXPECT_FALSE(next(2, 6));
 }
 
+TEST_F(StoreTest, TryReadNextNeverWaitsForTheDisk) {
+  for (const uint64_t index : {1, 2}) log->append(entry(kNear, index));
+  commit();
+  reopen();
+  const std::array cursors{Cursor{kNear}};
+  disk.set_cold(true);
+  EXPECT_TRUE(log->try_read_next(cursors).waits_for_disk);
+  EXPECT_EQ(disk.cold_reads(), 0);
+
+  disk.set_cold(false);
+  const NextEntry oldest = log->try_read_next(cursors);
+  EXPECT_TRUE(same(oldest.entry, entry(kNear, 1)));
+  EXPECT_TRUE(oldest.is_from_disk);
+  EXPECT_FALSE(log->try_read_next(std::array{Cursor{kNear, Seq(2)}}).is_from_disk);
+}
+
+// A bad sector never reaches the cache, so a read is let through after very many questions. A sound
+// disk that keeps delivering must never be waited for, however often a neighbour asks.
+TEST_F(StoreTest, QuestionsForceAWaitOnlyWhileTheDiskDeliversNothing) {
+  constexpr int kQuestionsPerEntry = 10'000;  // over half of what forces a wait
+  for (const uint64_t last : {1, 2, 3, 4, 5}) {
+    fill(kNear, last);
+    reopen_in_a_new_segment();  // so that the disk is asked for each entry separately
+  }
+  for (const uint64_t index : {1, 2, 3, 4}) {
+    disk.set_cold(false);
+    ASSERT_TRUE(log->is_at_hand(kNear, Index(index)));
+    disk.set_cold(true);
+    for (int i = 0; i < kQuestionsPerEntry; ++i) {
+      ASSERT_FALSE(log->is_at_hand(kNear, Index(index))) << "entry " << index << ", question " << i;
+    }
+  }
+  int let_through = 0;
+  for (int i = 0; i < kQuestionsPerEntry; ++i) let_through += log->is_at_hand(kNear, Index(1));
+  EXPECT_EQ(let_through, 1);
+}
+
 TEST_F(StoreTest, ACommitNamesTheSourcesThatItMovedOnAndWhenItWasSynced) {
   log->append(entry(kNear, 1));
   auto running = log->begin_commit(WallTime());

@@ -17,11 +17,13 @@
 #define MAY_FOLLOW(n) (proposed_by[n] && ((n) > me.promised || \
                        (n) < me.promised && !(me.chain & SEALED_BY(me.promised))))
 #else
-#define MAY_FOLLOW(n) (proposed_by[n] && (n) > me.promised)
+#define MAY_FOLLOW(n) (proposed_by[n] && (n) > me.promised && !SAYS_ANYTHING(place))
 #endif
 
 /* Whether `e` follows an entry of this acceptor's chain, and is not in it yet. */
-#define FITS(e) (chain_of[e] && !HAS(me.chain, e) && WITHIN(BEFORE(e), me.chain))
+#define FOLLOWS(e) (chain_of[e] && WITHIN(BEFORE(e), me.chain) && WITHIN(DECIDED(place), BEFORE(e)) && \
+                    !SAYS_ANYTHING(place))
+#define FITS(e) (FOLLOWS(e) && !HAS(me.chain, e))
 
 /* Accept. An entry that is in the controller's log is proposed as well, to those that lack it. */
 #ifdef LOGGED_ONLY_AS_COPIES
@@ -46,14 +48,15 @@
 #ifdef NO_RELEASE
 #define MAY_DROP(e) false
 #else
-#define MAY_DROP(e) (HAS(me.locks & released, e) && IS_UNWANTED(e) && \
+#define MAY_DROP(e) (HAS(me.locks & released & ~DECIDED(place), e) && IS_UNWANTED(e) && \
                      WITHIN(me.locks & ~BEFORE(e), SEALED_BY(incarnation_of[e])))
 #endif
 
 /* It decides an entry by majority, or fetches it by a certificate, and drops any rival. A real
  * acceptor says Accepted of what it has decided, and never gives it up, as if it were locked on it.
- * Only progress depends on that, so the checks of safety leave it out. */
-#define MAY_LEARN(e) (HAS(deliverable, e) && FITS(e))
+ * Only progress depends on that, so the checks of safety leave it out, except for an amnesiac. */
+#define MAY_LEARN(e) (HAS(deliverable, e) && (SAYS_ANYTHING(place) -> BEARS_NONCE(place, e) : \
+                      (IS_AMNESIAC(place) -> (e) > 0 && FOLLOWS(e) : FITS(e) && !LAGGING)))
 
 /* An old disk is one from the moment at which it vouched for some entry, or from the start. */
 #define MAY_ROLL_BACK_TO(e) (ROLLBACKS && me.forgetful && !calm && HAS(me.accepted | committed, e))
@@ -95,7 +98,7 @@ end:
        :: CHOOSE(choice, MAY_DROP); action = drop
        :: CHOOSE(choice, MAY_LEARN); action = learn
        :: CHOOSE(choice, MAY_ROLL_BACK_TO); action = roll_back
-       :: me.forgetful && !calm -> action = wipe
+       :: me.forgetful && !calm && (IS_AMNESIAC(place) || AMNESIACS < AT_ONCE) -> action = wipe
        fi;
        d_step {
          if
@@ -118,15 +121,19 @@ end:
               me.locks = me.locks & me.chain
          :: action == learn ->
               printf("acceptor %d learns entry %d\n", name[place], choice);
-              end_chain_with(choice);
-              me.locks = me.locks | (PROGRESS -> ONLY(choice) : 0)
+              if
+              :: !HAS(me.chain, choice) -> end_chain_with(choice)
+              :: else
+              fi;
+              me.locks = me.locks | (PROGRESS -> ONLY(choice) : 0);
+              decide_as_amnesiac(place, choice)
          :: action == roll_back ->
               printf("acceptor %d is rolled back to entry %d\n", name[place], choice);
               restore_disk(choice)
          :: action == wipe ->
               printf("acceptor %d loses its disk\n", name[place]);
-              restore_disk(0);
-              me.forgot = controller_lies  /* An honest one's plain copies are harmless. */
+              begin_amnesia(place);
+              restore_disk(0)
          fi;
          choice = 0;
          action = 0;

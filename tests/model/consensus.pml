@@ -19,8 +19,20 @@
 #ifndef FORGETFUL     /* Acceptors that follow the rules, but lose their disks any number of times. */
 #define FORGETFUL 0
 #endif
-#ifndef ROLLBACKS     /* Whether such a disk may also come back old, and not only empty. */
+#ifndef REIMAGED      /* Acceptors that lost their disks before the model starts, and have caught up. */
+#define REIMAGED 0
+#endif
+#ifndef REPAIRED      /* Acceptors that put lies into their trees before it starts, and made no statement. */
+#define REPAIRED 0
+#endif
+#ifndef ROLLBACKS     /* Whether such a disk may also come back old. If not, it is empty and knows it. */
 #define ROLLBACKS 1
+#endif
+#ifndef AT_ONCE       /* How many of those that know it may be amnesiacs at one time. */
+#define AT_ONCE FORGETFUL
+#endif
+#ifndef LAGGING       /* Whether none but amnesiacs ever decide an entry. */
+#define LAGGING 0
 #endif
 #ifndef OVERLAP       /* Whether earlier runs of an honest controller go on beside later ones. */
 #define OVERLAP 1
@@ -37,6 +49,9 @@
 #ifndef DEAD          /* Acceptors that are down in the calm, besides the liars, which are silent. */
 #define DEAD 0
 #endif
+#ifndef UNLESS_LOCKED /* Whether it may wait beside an amnesiac, if another is locked on an abandoned entry. */
+#define UNLESS_LOCKED 0
+#endif
 #ifndef DURABILITY    /* Turned off to follow a planted error all the way to two deliveries. */
 #define DURABILITY 1
 #endif
@@ -45,6 +60,9 @@
 
 #ifndef ENTRIES       /* How many are sealed before the first restart, or by a lying controller. */
 #define ENTRIES 2
+#endif
+#ifndef NONCES        /* How many more a lying controller may seal once a disk has been lost. */
+#define NONCES 0
 #endif
 #ifndef RESTARTS      /* How often an honest controller starts, with any disk. */
 #define RESTARTS 0
@@ -58,17 +76,20 @@
 
 /* ---- The quorums ---- */
 
+#ifndef ACCEPTORS     /* At most six. With fewer, set the other quorums too. */
 #define ACCEPTORS 6
-#define MAJORITY 4
+#endif
+#define MAJORITY (ACCEPTORS / 2 + 1)
 #ifndef ANSWERS       /* A forced recovery makes do with four. */
 #define ANSWERS 5
 #endif
 
-#if 1 + ENTRIES + RESTARTS * (1 + PUBLISHES) > 8 || INCARNATIONS + RESTARTS > 7
+#if 1 + ENTRIES + NONCES + RESTARTS * (1 + PUBLISHES) > 8 || INCARNATIONS + RESTARTS > 7
 #error "Sets are bytes, so there is room for eight entries and seven incarnations."
 #endif
 
 #include "state.pml"
+#include "amnesia.pml"
 #include "derived.pml"
 #include "acceptor.pml"
 #include "controller.pml"

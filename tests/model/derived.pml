@@ -5,9 +5,12 @@
 /* Sets `by_at_least[n]` to the entries that n or more live acceptors `i` have in their `set`. */
 inline count(set) {
   by_at_least[0] = ALL_ENTRIES;
-  by_at_least[1] = 0; by_at_least[2] = 0; by_at_least[3] = 0; by_at_least[4] = 0;
+  by_at_least[1] = 0; by_at_least[2] = 0; by_at_least[3] = 0;
+  by_at_least[4] = 0; by_at_least[5] = 0; by_at_least[6] = 0;
   for (i : 0 .. N - 1) {
     spare = (acceptor[i].dead -> 0 : set);
+    by_at_least[6] = by_at_least[6] | by_at_least[5] & spare;
+    by_at_least[5] = by_at_least[5] | by_at_least[4] & spare;
     by_at_least[4] = by_at_least[4] | by_at_least[3] & spare;
     by_at_least[3] = by_at_least[3] | by_at_least[2] & spare;
     by_at_least[2] = by_at_least[2] | by_at_least[1] & spare;
@@ -19,12 +22,16 @@ inline count(set) {
 
 /* ---- Accepted, and Commit ---- */
 
+#define ACCEPTS(a) acceptor[a].locks
+
 inline derive_commits() {
-  for (i : 0 .. N - 1) { acceptor[i].accepted = acceptor[i].accepted | acceptor[i].locks }
+  for (i : 0 .. N - 1) { acceptor[i].accepted = acceptor[i].accepted | ACCEPTS(i) & UNMARKED(i) }
+  COUNT_WITH_MARKS(accepted, ACCEPTS);
   count(acceptor[i].accepted);
+  spare = WEIGHING(2 * MAJORITY) | SAID_BY_ALL;
   for (j : 1 .. sealed - 1) {
     if
-    :: HAS(SUPPORTED_BY(MAJORITY) & ~committed, j) ->
+    :: HAS(spare & ~committed, j) ->
          printf("  entry %d has a certificate\n", j);
          certified = certified | (DURABILITY && !calm -> ONLY(j) : 0);
          committed = committed | chain_of[j]
@@ -35,10 +42,11 @@ inline derive_commits() {
 
 /* ---- Disowned, and Release ---- */
 
-#ifdef RELEASE_BY_THREE
-#define RELEASE_QUORUM 3
-#else
+#ifndef RELEASE_QUORUM
 #define RELEASE_QUORUM MAJORITY
+#endif
+#ifndef RELEASE_HALVES
+#define RELEASE_HALVES (2 * RELEASE_QUORUM)
 #endif
 
 #ifdef RELEASE_IN_SAME_INCARNATION
@@ -49,12 +57,13 @@ inline derive_commits() {
 
 /* A Release needs four statements that name the same incarnation. Only progress depends on that. */
 #define DISOWNS(a) (calm && acceptor[a].promised != runs[newest_run].incarnation -> 0 : \
-                    LEFT_BEHIND(a) & ~acceptor[a].locks & ~ONLY(0))
+                    LEFT_BEHIND(a) & ~acceptor[a].locks & ~DECIDED(a) & ~ONLY(0))
 
 inline derive_releases() {
-  for (i : 0 .. N - 1) { acceptor[i].disowned = acceptor[i].disowned | DISOWNS(i) }
+  for (i : 0 .. N - 1) { acceptor[i].disowned = acceptor[i].disowned | DISOWNS(i) & UNMARKED(i) }
+  COUNT_WITH_MARKS(disowned, DISOWNS);
   count(acceptor[i].disowned);
-  released = released | SUPPORTED_BY(RELEASE_QUORUM)
+  released = released | WEIGHING(RELEASE_HALVES)
 }
 
 /* ---- The trees ---- */
@@ -75,9 +84,17 @@ inline derive_releases() {
 /* An honest controller's plain copies are of committed entries, which every tree may carry anyway. */
 #define PLAIN_COPIES (controller_lies -> ALL_ENTRIES : runs[newest_run].logged)
 
+/* Neither kind of past fault leaves anything in a tree, but each error lets one of them do so. */
+#ifdef LOST_DISK_PASSES_COPIES_ON
+#define TAINTED REIMAGED
+#elif defined(COPIES_OUTLAST_THEIR_LINK)
+#define TAINTED REPAIRED
+#else
+#define TAINTED 0
+#endif
+
 inline derive_deliveries() {
-  /* An acceptor that forgot passes plain copies on at once. */
-  for (i : 0 .. N - 1) { tree_of[i] = VOTES(i) | (acceptor[i].forgot -> PLAIN_COPIES : 0) }
+  for (i : 0 .. N - 1) { tree_of[i] = VOTES(i) | (acceptor[i].tainted -> PLAIN_COPIES : 0) }
   count(tree_of[i]);
   /* Once a copy is confirmed, all the acceptors pass it on. */
   spare = SUPPORTED_BY(MAJORITY) | SUPPORTED_BY(CONFIRMATIONS) & PLAIN_COPIES;
@@ -129,9 +146,9 @@ inline check_safety() {
  * differ only in their order as one. */
 #define DISK(a) (acceptor[a].chain << 23 | acceptor[a].locks << 15 | acceptor[a].promised << 4 | acceptor[a].bid)
 #define REST(a) (acceptor[a].accepted << 23 | acceptor[a].disowned << 15 | acceptor[a].answered << 3 | \
-                 acceptor[a].forgetful << 2 | acceptor[a].forgot << 1 | acceptor[a].dead)
-#define SORTS_AFTER(a, b) (DISK(a) > DISK(b) || DISK(a) == DISK(b) && REST(a) > REST(b))
-#define SWAP(x, y) spare = x; x = y; y = spare
+                 acceptor[a].forgetful << 2 | acceptor[a].tainted << 1 | acceptor[a].dead)
+#define SORTS_AFTER(a, b) (DISK(a) > DISK(b) || DISK(a) == DISK(b) && \
+                           (REST(a) > REST(b) || REST(a) == REST(b) && AMNESIA(a) > AMNESIA(b)))
 #define SWAP_FIELD(field) SWAP(acceptor[j].field, acceptor[j - 1].field)
 
 inline sort_acceptors() {
@@ -141,7 +158,8 @@ inline sort_acceptors() {
     :: j > 0 && SORTS_AFTER(j - 1, j) ->
          SWAP_FIELD(bid); SWAP_FIELD(promised); SWAP_FIELD(chain); SWAP_FIELD(locks);
          SWAP_FIELD(accepted); SWAP_FIELD(disowned); SWAP_FIELD(answered);
-         SWAP_FIELD(forgetful); SWAP_FIELD(forgot); SWAP_FIELD(dead); SWAP(name[j], name[j - 1]);
+         SWAP_FIELD(forgetful); SWAP_FIELD(tainted); SWAP_FIELD(dead); SWAP(name[j], name[j - 1]);
+         swap_amnesia(j, j - 1);
          j--
     :: else -> break
     od
@@ -159,7 +177,8 @@ inline settle() {
   /* Once there is a certificate, it no longer matters whose statements made it. */
   for (i : 0 .. N - 1) {
     acceptor[i].accepted = acceptor[i].accepted & ~committed;
-    acceptor[i].disowned = acceptor[i].disowned & ~released
+    acceptor[i].disowned = acceptor[i].disowned & ~released;
+    forget_marked(i, committed, released)
   }
   sort_acceptors();
   skip  /* A d_step may not end with a loop. */

@@ -18,10 +18,17 @@ inline seal_any_tree() {
        fi
   :: else -> break
   od;
+  propose_everything()
+}
+
+inline propose_everything() {
   for (number : 1 .. INCARNATIONS) {
     proposed_by[number] = sealed_up_to[number]
   }
 }
+
+/* Only an entry that bears a nonce, or follows one, cannot be signed in advance. */
+#define MAY_SEAL_NONCE_AFTER(e) (controller_lies && sealed <= ENTRIES + NONCES && AMNESIACS > 0 && IS_SEALED(e))
 
 /* The operator names the last entry that any node has delivered, which may be any deliverable one. */
 #define MAY_BE_FENCE(e) (controller_lies && HAS(delivered, e))
@@ -56,11 +63,15 @@ inline forget_statements() {
   for (i : 0 .. N - 1) {
     acceptor[i].accepted = 0;
     acceptor[i].disowned = 0;
-    acceptor[i].forgot = false
+    forget_marked(i, ALL_ENTRIES, ALL_ENTRIES)
   }
 }
 
 #define MAY_DIE(a) ((a) < N && !acceptor[a].dead)
+#define IS_LOCKED(a) ((a) < N && !acceptor[a].dead && !IS_AMNESIAC(a) && \
+                      !WITHIN(acceptor[a].locks, chain_of[runs[newest_run].last]))
+#define MAY_WAIT (UNLESS_LOCKED && AMNESIACS > 0 && (IS_LOCKED(0) || IS_LOCKED(1) || IS_LOCKED(2) || \
+                                                     IS_LOCKED(3) || IS_LOCKED(4) || IS_LOCKED(5)))
 
 /* The calm begins as badly as it can: a power cut takes every certificate and vote that was only in
  * memory, and the liars never speak again. After that nothing fails. */
@@ -87,6 +98,7 @@ init {
       for (i : 0 .. N - 1) {
         acceptor[i].promised = 1;
         acceptor[i].chain = ONLY(0);
+        acceptor[i].tainted = (i < TAINTED);
         acceptor[i].forgetful = (i >= N - FORGETFUL)
       }
       skip
@@ -107,6 +119,13 @@ init {
   }
 end:
   do
+#if NONCES > 0
+  :: atomic {
+       CHOOSE(choice, MAY_SEAL_NONCE_AFTER);
+       CHOOSE(number, MAY_SEAL_AS);
+       d_step { seal(choice, number); propose_everything(); choice = 0; number = 0; settle() }
+     }
+#endif
 #if REVOCATION
   :: atomic { CHOOSE(choice, MAY_BE_FENCE); d_step { revoke(choice); choice = 0; settle() } }
 #endif
@@ -119,7 +138,7 @@ end:
   :: atomic {
        calm && timeout ->
        /* Nobody can do anything more, so everything that was proposed must have been delivered. */
-       progress = HAS(deliverable, runs[newest_run].last);
+       progress = HAS(deliverable, runs[newest_run].last) || MAY_WAIT;
        assert(progress)
      }
 #endif

@@ -7,6 +7,8 @@
 #define HAS(set, e) (((set) >> (e)) & 1)
 #define WITHIN(small, large) (((small) & ~(large)) == 0)
 
+#define SWAP(x, y) spare = x; x = y; y = spare
+
 /* Sets `variable` to any number below 8 that passes `test`, and blocks if there is none. */
 #define CHOOSE(variable, test) \
   if \
@@ -38,13 +40,13 @@ typedef Acceptor {
   byte chain;      /* The entries that it has decided or staged. */
   byte locks;      /* Those of them that it has vouched for. */
 
-  /* What it has ever said, which no loss of its disk takes back. */
+  /* What it has ever said without a mark, which no loss of its disk takes back. */
   byte accepted;
   byte disowned;
   byte answered;   /* The runs that have counted its promise. */
 
   bit forgetful;
-  bit forgot;
+  bit tainted;     /* Its tree may carry any entry, for an error and a fault that is past. */
   bit dead;
   bit twin         /* The one before it is in the same state, and takes the steps for both. */
 }
@@ -80,6 +82,6 @@ byte revoked;            /* The other entries of that generation, but for those 
 #define ACTIVE_LIARS (calm -> 0 : LIARS)
 
 /* Scratch space, which has no meaning between steps. */
-hidden byte i, j, k, best, spare, tree_of[N], by_at_least[MAJORITY + 1];
+hidden byte i, j, k, best, spare, with_marks[8], tree_of[N], by_at_least[7];
 hidden byte agreement, durability, fencing, inclusion, progress;  /* These name the assertions. */
-hidden byte name[ACCEPTORS] = { 1, 2, 3, 4, 5, 6 };  /* Only for telling a counterexample. */
+hidden byte name[6] = { 1, 2, 3, 4, 5, 6 };  /* Only for telling a counterexample. */

@@ -17,6 +17,17 @@ TEST(EventLoop, SleepsUntilItsDeadlineAndNotAtAllForOneThatIsPast) {
   loop.poll(Time::min());
 }
 
+TEST(EventLoop, OnePollServesEveryReadyDescriptorHoweverManyThereAre) {
+  EventLoop loop;
+  std::vector<Fd> ready;
+  size_t runs = 0;
+  while (ready.size() < 300) {
+    loop.watch(ready.emplace_back(eventfd(1, 0)).get(), EPOLLIN, [&](uint32_t) { ++runs; });
+  }
+  loop.poll(Time::max());
+  EXPECT_EQ(runs, ready.size());
+}
+
 TEST(EventLoop, AForgottenDescriptorsEventDoesNotReachItsNextUser) {
   EventLoop loop;
   Fd ready[] = {Fd(eventfd(1, 0)), Fd(eventfd(1, 0))};

@@ -196,6 +196,79 @@ TEST_F(Meshes, AFloodOfTinyFramesIsReadAtABoundedRate) {
   EXPECT_GT(now() - start, 350ms);
 }
 
+// A node whose clock moves only when the test says so, beside a neighbour that never stops sending.
+class Flooded : public Rig {
+ protected:
+  void SetUp() override {
+    rogue_.greet();
+    ASSERT_TRUE(eventually([&] { return node_.is_up(kMinusX); }));
+    clock_ = now();
+  }
+
+  // Returns how many frames the node has taken in this turn.
+  size_t flood(const Frame& frame, Duration time) {
+    while (rogue_.channel->has_room()) rogue_.channel->queue(frame);
+    rogue_.channel->flush(clock_ += time);
+    node_.mesh->step(clock_);
+    loop_.poll({});
+    return std::exchange(node_.frames, {}).size();
+  }
+
+  TestNode& node_ = start(5);
+  Puppet& rogue_ = puppet(options(4), kPlusX);
+  Time clock_;
+};
+
+// Each certificate costs a MAC for every acceptor. Its price is 5 us.
+TEST_F(Flooded, CertificatesGetAShareOfEachTurnAndOfEachSecond) {
+  size_t taken = 0;
+  for (int turns = 0; turns < 1000; ++turns) {
+    const size_t in_turn = flood(Certificate{}, 1ms);
+    ASSERT_LE(in_turn, 120u);
+    taken += in_turn;
+  }
+  EXPECT_GT(taken, 1000u);
+  EXPECT_LE(taken, (50ms + 100ms + 2ms) / 5us);  // the burst, a tenth of the second, and the debt
+  EXPECT_TRUE(node_.is_up(kMinusX));
+}
+
+TEST_F(Flooded, ANewConnectionBringsNoNewAccount) {
+  for (int turns = 0; turns < 1000; ++turns) flood(Certificate{}, 0s);
+  ASSERT_EQ(flood(Certificate{}, 0s), 0u);
+  Puppet& again = puppet(options(4), kPlusX);
+  again.greet();
+  for (int turns = 0; turns < 200; ++turns) {
+    again.channel->queue(Certificate{});
+    again.channel->flush(clock_);
+    ASSERT_EQ(flood(Certificate{}, 0s), 0u);
+  }
+}
+
+// No time passes, so the account has only what the entries earn.
+TEST_F(Flooded, EntriesThatAreDecidedPayForTheirOwnFrames) {
+  const Bytes entry(kMaxDataBytes);
+  size_t taken = 0;
+  for (int turns = 0; taken < 1500 && turns < 100'000; ++turns) {
+    for (size_t entries = flood(Accept{entry}, 0s); entries > 0; --entries, ++taken) {
+      node_.mesh->earn_for_entry(entry.size());
+    }
+  }
+  EXPECT_GE(taken, 1500u);
+  EXPECT_EQ(node_.mesh->status(kMinusX).overdrafts, 0u);
+}
+
+TEST_F(Meshes, FramesThatWaitForALaterTurnStayInOrder) {
+  TestNode &a = start(5), &b = start(6);
+  ASSERT_TRUE(eventually([&] { return a.is_up(kPlusX); }));
+  std::vector<Bytes> sent;
+  for (Index index; index < Index(3000); ++index) {
+    a.mesh->send(kPlusX, Certificate{index});
+    sent.push_back(encoded(Certificate{index}));
+  }
+  ASSERT_TRUE(eventually([&] { return b.frames.size() >= sent.size(); }));
+  EXPECT_TRUE(b.frames == sent);
+}
+
 TEST_F(Meshes, ACrowdOfStrangersHoldsFewDescriptorsAndKeepsNoNeighbourOut) {
   TestNode& node = start(5);
   TlsSession stranger(*TlsContext::create(*parse_node_key(generate_node_key().secret_key)));

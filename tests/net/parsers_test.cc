@@ -56,7 +56,10 @@ TEST(Hello, IsReadBackOnlyWhole) {
 }
 
 TEST(Hello, OfALaterProtocolStillTellsItsVersion) {
-  EXPECT_EQ(decode_hello(Bytes{9, 0, 0, 0, 0xff})->protocol_version, 9u);
+  constexpr uint8_t kLater = kProtocolVersion + 1;
+  const std::optional<Hello> hello = decode_hello(Bytes{kLater, 0, 0, 0, 0xff});
+  ASSERT_TRUE(hello);
+  EXPECT_EQ(hello->protocol_version, kLater);
 }
 
 TEST(Hello, NoDamageGoesUnnoticed) {

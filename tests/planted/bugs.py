@@ -25,8 +25,9 @@ BUGS = {
          "agenda_.counted |= own_.receive(own, copy); }"),
     ],
     "undecided-copy-passed-on-in-another-family": [
-        ("broadcast/spare_trees.cc", "sent |= spare->trees().send_round();",
-         "sent |= spare->trees().send_round() || spare->trees().relay().send_round(own_.tally());"),
+        ("broadcast/stream.cc", "return was_sent(spare->trees().send_next(port));",
+         "return was_sent(spare->trees().send_next(port)) || "
+         "was_sent(spare->trees().relay().send_next(port, own_.tally()));"),
     ],
     "unknown-family-taken-for-a-spare": [
         ("broadcast/spare_trees.cc", "spare.trees().id() == family)",
@@ -57,7 +58,7 @@ BUGS = {
          "caught_up_ ? hearsay_ : kUnknown"),
     ],
     "windows-reopened-without-a-limit": [
-        ("broadcast/relay.cc", "if (child(port).is_repeating()) context_", "if (false) context_"),
+        ("broadcast/context.h", "if (entry) reads[port.value]", "if (false) reads[port.value]"),
     ],
     "no-bound-on-the-spares": [
         ("node/node.cc", "while (held > limit)", "while (false)"),
@@ -65,11 +66,35 @@ BUGS = {
     "no-memory-for-the-spares": [
         ("node/node.cc", "tally_bytes + kSpareReserveBytes;", "tally_bytes / 64;"),
     ],
-    "parity-is-never-asked-for": [
-        ("broadcast/parity_demand.cc", "if (takes_all_) return Time::max();", "if (true) return Time::max();"),
+    "entries-are-never-pulled": [
+        ("broadcast/puller.cc", "return std::min(wake, request_entries());",
+         "return wake;"),
     ],
-    "parity-goes-although-a-tree-is-silent": [
-        ("broadcast/parity_demand.cc", "} else if (!owed) {", "} else if (credit(tree, now); true) {"),
+    "a-current-node-declines-parity": [
+        ("broadcast/puller.cc", "return context_.is_congested() ? context_", "return true ? context_"),
+    ],
+    "a-pulled-entry-is-not-checked": [
+        ("broadcast/puller.cc", "entry && entry->id() == request->id && entry->body_matches()",
+         "entry"),
+    ],
+    "a-pull-is-never-repeated": [
+        ("broadcast/puller.cc", "request.supplier && now < due) return due;",
+         "request.supplier) return std::max(due, now + 1s);"),
+    ],
+    "liars-stretch-the-pull-timeout": [
+        ("broadcast/puller.cc", "std::max(for_load, round_",
+         "std::max(std::max(for_load, times.reached_by(1)), round_"),
+    ],
+    "two-liars-claim-a-backlog": [
+        ("broadcast/link_scheduler.cc", "is_full)) > fault_budget_)", "is_full)) >= fault_budget_)"),
+    ],
+    "pulls-ignore-the-round-trip": [
+        ("broadcast/puller.cc", "return std::max(for_load, round_trips.reached_by(rank));",
+         "return for_load;"),
+    ],
+    "links-ignore-their-credit": [
+        ("broadcast/link_credit.h", "return sent_ - acknowledged_ < window_",
+         "return sent_ - acknowledged_ < 4 * window_"),
     ],
     "one-neighbour-stretches-every-timeout": [
         ("broadcast/round_trips.cc", "rank = context_.settings.fault_budget + 1;", "rank = 1;"),
@@ -80,19 +105,9 @@ BUGS = {
     "a-pause-counts-as-a-round-trip": [
         ("broadcast/round_trips.cc", "kMostTimesEstimate = 4;", "kMostTimesEstimate = 1000;"),
     ],
-    "parity-ignores-the-round-trip": [
-        ("broadcast/round_trips.cc", "kShortestParityTimeout, kLongestParityTimeout",
-         "kShortestParityTimeout, kShortestParityTimeout"),
-    ],
     "spares-ignore-the-round-trip": [
         ("broadcast/round_trips.cc", "kShortestSpareTimeout, kLongestSpareTimeout",
          "kShortestSpareTimeout, kShortestSpareTimeout"),
-    ],
-    "healing-is-taken-for-recovery": [
-        ("broadcast/relay.cc", "copy.tree_is_broken = broken_[tree.value];", ""),
-    ],
-    "a-request-for-parity-is-not-passed-up": [
-        ("broadcast/relay.cc", "&& child(port).wants_shards();", "&& false;"),
     ],
     "bare-votes-never-get-their-shards": [
         ("broadcast/child_progress.cc", "++index) offer_shard(index);", "++index) continue;"),
@@ -103,6 +118,14 @@ BUGS = {
     ],
     "any-mac-is-good": [
         ("broadcast/settings.cc", " && is_seal_mac(*mac, *key.mac_key, seal)", ""),
+    ],
+    # One relay keeps every twelfth frame of MACs until the next comes, so none is lost.
+    "some-macs-are-late": [
+        ("broadcast/mac_tree.h", "uint64_t late_ = 0;", "uint64_t late_ = 0; Index held_index_; Bytes held_;"),
+        ("broadcast/mac_tree.cc", "send(frame.index, frame.macs);",
+         "if (!held_.empty()) send(held_index_, held_); held_.clear(); held_index_ = frame.index; "
+         "if (context_.settings.self != NodeId(13) || frame.index.value % 12 != 0) return send(frame.index, frame.macs); "
+         "held_.assign(frame.macs.begin(), frame.macs.end());"),
     ],
     "acceptors-check-no-signature": [
         ("consensus/acceptor.cc", "if (leader_->lacks_signature) return false;", "return true;"),
@@ -127,6 +150,18 @@ BUGS = {
     ],
     "ready-before-catching-up": [
         ("broadcast/head_tracker.cc", "const Index end = end_;", "const Index end;"),
+    ],
+    "slow-links-go-unnoticed": [
+        ("broadcast/head_tracker.cc", "claim.told_delay + claim.link_delay", "claim.told_delay"),
+    ],
+    "idle-links-are-not-pinged": [
+        ("broadcast/round_trips.cc", "kIdleProbeEvery = 1s;", "kIdleProbeEvery = 1000h;"),
+    ],
+    "three-trees-confirm-an-arrival": [
+        ("rollcall/clerk.cc", "settings_.shape.majority()", "enough(node)"),
+    ],
+    "delays-do-not-add-up": [
+        ("broadcast/head_tracker.cc", "claim.told_delay + claim.link_delay", "claim.link_delay"),
     ],
     "silent-trees-claim-nothing": [
         ("broadcast/head_tracker.cc", ": Index{UINT64_MAX});", ": Index{});"),
@@ -172,8 +207,8 @@ BUGS = {
         ("consensus/acceptor.cc", " && unsynced.front().lsn <= store_.durable()", ""),
     ],
     "vote-before-the-certificate": [
-        ("consensus/acceptor.cc", "say(unsynced.front().entry);",
-         "say(unsynced.front().entry); "
+        ("consensus/acceptor.cc", "say(unsynced.front().entry, unsynced.front().forgot);",
+         "say(unsynced.front().entry, unsynced.front().forgot); "
          "if (auto* own = log_.find_staged(unsynced.front().entry.index)) stream_.vote(*own->entry);"),
     ],
     "acknowledged-when-three-have-staged": [
@@ -211,6 +246,16 @@ BUGS = {
         ("broadcast/relay.cc", "> context_.settings.confirmations()",
          "> std::min<size_t>(1, context_.settings.confirmations())"),
     ],
+    "a-lost-disk-passes-on-the-controllers-copies": [
+        ("broadcast/relay.cc", "vote.certified ||",
+         "vote.certified || context_.store.acceptor_state(source_).forgot ||"),
+    ],
+    "copies-outlast-their-link": [
+        ("broadcast/tree_family.cc", "  retract(port, tally_.next());\n", ""),
+    ],
+    "a-retraction-is-not-passed-on": [
+        ("broadcast/tree_family.cc", "  relay_.retract(tree, std::max(from, tally_.next()));\n", ""),
+    ],
     "controllers-range-believed": [
         ("broadcast/stream_report.cc",
          "range.head = std::min(range.head, std::max(next() - 1, confirmed));", ""),
@@ -222,8 +267,8 @@ BUGS = {
         ("consensus/acceptor.cc", "release.promised > locked", "release.promised >= locked"),
     ],
     "release-by-three": [
-        ("consensus/acceptor.cc", "context_.settings.release_quorum())",
-         "context_.settings.release_quorum() - (context_.ports.size() == 6))"),
+        ("consensus/attestor.cc", "settings_.release_quorum();",
+         "settings_.release_quorum() - (settings_.shape.links() == 6);"),
     ],
     "no-termination": [
         ("consensus/termination.cc", "if (!context_.can_send(peer)) return;", "return;"),
@@ -236,8 +281,11 @@ BUGS = {
         ("consensus/recovery.cc", "return stream_.next() <= stream_.controller().fence() && !best();",
          "return false;"),
     ],
+    "a-tip-inside-a-gap-is-ignored": [
+        ("consensus/recovery.cc", "neighbour.tip_rank = rank(tip);", ""),
+    ],
     "trimmed-entries-never-proposed": [
-        ("consensus/replicator.cc", "return fetch_trimmed(index);", "return nullptr;"),
+        ("consensus/replicator.cc", "return fetch_trimmed(port, index);", "return nullptr;"),
     ],
     "generation-not-checked": [
         ("consensus/acceptor_recovery.cc", "if (generation_of(incarnation) == expected) return true;",
@@ -253,7 +301,7 @@ BUGS = {
         ("log/id_snapshots.cc", "history.offer(number, record);", "(void)history;"),
     ],
     "rates-count-compressed-bytes": [
-        ("broadcast/stream.h", "entry.uncompressed_size()", "entry.bytes().size()"),
+        ("broadcast/stream.h", "entry.counted_size()", "entry.bytes().size()"),
     ],
     "an-entry-expands-without-a-bound": [
         ("wire/entry.cc", "entry->uncompressed_size_ > kMaxEntryBytes", "false"),
@@ -268,20 +316,29 @@ BUGS = {
 # The bugs that take a scripted test rather than seeds. Each names a unit test program, and the
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
+    "a-lost-disk-passes-on-the-controllers-copies":
+        ("sim_test", "ReimagedAcceptor.DoesNotPassOnTheControllersCopies*"),
+    "copies-outlast-their-link": ("sim_test", "RepairedLiar.DoesNotHelp*"),
+    "a-retraction-is-not-passed-on": ("sim_test", "RepairedLiar.DoesNotHelp*"),
     "any-mac-is-good": ("sim_test", "NodeWithMacs.Refuses*"),
+    "some-macs-are-late": ("sim_test", "*LoadedTorusWithMacs.*"),
     "acceptors-check-no-signature": ("sim_test", "CompromisedController.CannotSplitTheNodesWithGoodMacs*"),
     "a-checked-seal-covers-any-entry": ("sim_test", "StretchAtANode.ASealThat*"),
     "a-checked-seal-holds-for-every-key": ("sim_test", "StretchAtANode.AKeysTerm*"),
     "a-stretch-of-one-may-be-spelt-out": ("wire_test", "Stretch.OfOneEntry*"),
-    "parity-goes-although-a-tree-is-silent": ("sim_test", "*ParityWithout*"),
-    "one-neighbour-stretches-every-timeout": ("sim_test", "*ParityBesideASlowController*"),
+    "one-neighbour-stretches-every-timeout": ("sim_test", "*ShardsBesideASlowController*"),
     "two-neighbours-stretch-every-timeout": ("sim_test", "RoundTrip.IsNotRaisedByTwoLiars*"),
     "a-pause-counts-as-a-round-trip": ("sim_test", "*RoundTripAcrossAPause*"),
-    "parity-ignores-the-round-trip": ("sim_test", "JitteryNetwork.CausesLittle*"),
     "spares-ignore-the-round-trip": ("sim_test", "JitteryNetwork.OpensNo*"),
-    "healing-is-taken-for-recovery": ("sim_test", "*ParityWithout*"),
-    "a-request-for-parity-is-not-passed-up": ("sim_test", "*Parity*"),
-    "bare-votes-never-get-their-shards": ("sim_test", "*Parity*"),
+    "entries-are-never-pulled": ("sim_test", "SpoiledShards.*"),
+    "a-current-node-declines-parity": ("sim_test", "ShardsWithout.*/0"),
+    "a-pulled-entry-is-not-checked": ("sim_test", "PullsBesideLiars.*"),
+    "a-pull-is-never-repeated": ("sim_test", "PullsBesideLiars.*"),
+    "liars-stretch-the-pull-timeout": ("sim_test", "Pulls.SuppliersThatGrow*"),
+    "two-liars-claim-a-backlog": ("sim_test", "Shards.AreGivenUp*"),
+    "pulls-ignore-the-round-trip": ("sim_test", "PullsOverLongHops.*"),
+    "links-ignore-their-credit": ("broadcast_test", "LinkSchedulerTest.SendsOneWindow*"),
+    "bare-votes-never-get-their-shards": ("sim_test", "Shards.FollowBareVotes*"),
     "rates-count-compressed-bytes": ("sim_test", "Flood.CompressionBuys*"),
     "an-entry-expands-without-a-bound": ("wire_test", "Entry.MustFit*"),
     "a-match-may-have-offset-zero": ("wire_test", "Compression.*"),
@@ -292,11 +349,16 @@ SCRIPTED = {
     "spares-close-although-they-help": ("sim_test", "Spares.AnOutageCosts*"),
     "spares-never-close": ("sim_test", "Spares.CloseOnce*"),
     "spares-carry-no-heads": ("sim_test", "Spares.ANodeThatLives*"),
+    "slow-links-go-unnoticed": ("sim_test", "Staleness.*"),
+    "idle-links-are-not-pinged": ("sim_test", "*StalenessAfterALull.*"),
+    "three-trees-confirm-an-arrival": ("rollcall_test", "RollCall.*ThreeLiars*"),
+    "delays-do-not-add-up": ("sim_test", "StalenessOnALongTorus.*:*StalenessAfterALull.*"),
     "spare-heads-gain-no-hearsay": ("sim_test", "Spares.ABlockThat*"),
     "windows-reopened-without-a-limit": ("sim_test", "AttackOnARelay.ClosingAndOpening*"),
     "no-bound-on-the-spares": ("sim_test", "ScarceMemory.IsNotExceededWhen*"),
     "no-memory-for-the-spares": ("sim_test", "ScarceMemory.*"),
     "recovery-stops-short-of-the-fence": ("sim_test", "CompromisedController.ItsSuccessorWaits*"),
+    "a-tip-inside-a-gap-is-ignored": ("sim_test", "RecoveryAfterAGap.*"),
     "trimmed-entries-never-proposed": ("sim_test", "RestartedController.ProposesAgain*"),
     "commit-to-a-vanished-segment": ("log_test", "PosixDiskTest.NothingBecomesDurable*"),
     "retention-takes-publish-ids": ("sim_test", "Retry.*"),

@@ -62,9 +62,34 @@ TEST(RollCall, NoTwoLiarsCanVouchForANodeOrHideOne) {
   }
 }
 
-TEST(RollCall, ThreeLiarsCan) {
+// The independent check met this case, with every node moved by (1, 0, 4). The liars lie on three
+// different paths of the paused node, and each of them fills its empty place.
+TEST(RollCall, ThreeLiarsCannotVouchForAPausedNode) {
+  Hall hall("6x6x6");
+  hall[181].lies = hall[187].lies = hall[211].lies = true;
+  hall[145].is_paused = true;
+  const Round round = hall.call_roll();
+  ASSERT_EQ(hall[0].clerk.survey(round)[145].answered, 3);
+  EXPECT_TRUE(hall.lacking(10, round).contains(145));
+}
+
+TEST(RollCall, NoThreeLiarsCanVouchForANode) {
+  for (uint32_t first = 1; first < 27; ++first) {
+    for (uint32_t second = 1; second < first; ++second) {
+      for (uint32_t third = 1; third < second; ++third) {
+        Hall hall("3x3x3");
+        hall[first].lies = hall[second].lies = hall[third].lies = true;
+        for (uint32_t id = 1; id < 27; ++id) hall[id].report.delivered = Seq(9);
+        ASSERT_EQ(hall.lacking(10, hall.call_roll()).size(), 26u)
+            << first << ", " << second << " and " << third;
+      }
+    }
+  }
+}
+
+TEST(RollCall, FourLiarsCan) {
   Hall hall("3x3x3");
-  hall[12].lies = hall[10].lies = hall[4].lies = true;
+  hall[12].lies = hall[10].lies = hall[4].lies = hall[14].lies = true;
   hall[13].report.delivered = Seq(9);
   EXPECT_FALSE(hall.lacking(10, hall.call_roll()).contains(13));
 }

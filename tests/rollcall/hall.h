@@ -13,7 +13,7 @@ namespace toruscast::rollcall {
 // Node 0 is the controller. Each node has delivered seq 10 until it is told otherwise.
 class Hall {
  public:
-  struct Seat final : Links, LinkListener {
+  struct Seat final : Links, LinkListener, Reporter {
     Seat(Hall& in, NodeId id)
         : hall(in),
           settings{.shape = in.shape,
@@ -21,7 +21,7 @@ class Hall {
                    .fault_budget = in.shape.max_fault_budget(),
                    .controllers = {{Source(0), NodeId(0)}},
                    .nonce = UINT32_MAX - 1},  // so that the rounds wrap
-          clerk(settings, *this, *this, [this](const Controller&, Time) { return report; }) {}
+          clerk(settings, *this, *this, *this) {}
 
     void send(Port port, const Frame& frame) override {
       Bytes bytes, scratch;
@@ -32,6 +32,9 @@ class Hall {
       hall.post(hall.now + hall.latency, hall.shape.neighbour(settings.self, port),
                 hall.shape.opposite(port), std::move(bytes));
     }
+    Seq decided(Source) const override { return report.delivered; }
+    Duration least_round_trip() const override { return {}; }
+    Report make_report(const Controller&, Time) override { return report; }
     bool has_room(Port) const override { return !is_full; }
     void link_up(Port) override {}
     void link_down(Port) override {}

@@ -70,14 +70,76 @@ TEST_F(Attack, AskingForTheWholeLogAgainAndAgain) {
   const Port other = *victim.settings.port_to(NodeId(7));
   victim.hear(other, Window{kSource, Index(1), ~0u});
   victim.turn();
-  EXPECT_EQ(take<Copy>(victim, other), 32u);
+  EXPECT_EQ(take<Copy>(victim, other), 16u);  // a whole share of the step
+  for (int turns = 0; turns < 2; ++turns) victim.turn();
+  EXPECT_EQ(take<Copy>(victim, other), 16u);
   victim.turn(1s);
+  for (int turns = 0; turns < 2; ++turns) victim.turn();
   EXPECT_EQ(take<Copy>(victim, attacker), 32u);
 }
 
-// The allowance for catching up is far too large to stop this.
-TEST(AttackOnARelay, ClosingAndOpeningWindowsWithoutEnd) {
+// No link fills with votes, so only the share of a step stops the reading.
+TEST(AttackOnARelay, AskingForOldVotesInEveryFamily) {
+  for (const size_t data_bytes : {size_t{8}, 60 * KiB}) {
+    Solo victim(Solo::settings_of(NodeId(4)));
+    for (Port port; port.value < 6; ++port) victim.reconnect(port);
+    EntryPtr last;
+    for (int entries = 0; entries < 100; ++entries) {
+      last = victim.seal(last, data_bytes);
+      for (Port port; port.value < 6; ++port) victim.hear_copy(port, *last);
+      victim.turn();
+    }
+    for (Family family; family.value < kMaxFamilies; ++family) {
+      victim.hear(Port(0), Window{kSource, Index(1), UINT32_MAX, family, {}, true});
+    }
+    size_t votes = 0;
+    for (int turns = 0; turns < 30; ++turns) {
+      victim.bytes_read = 0;
+      victim.turn();
+      victim.node->step(victim.now);  // a further step brings no further share
+      const size_t now_sent = take<Copy>(victim, Port(0));
+      ASSERT_LE(now_sent, 128u);
+      ASSERT_LE(victim.bytes_read, MiB + kMaxEntryBytes);
+      votes += now_sent;
+    }
+    EXPECT_EQ(votes, 100 * kMaxFamilies);
+  }
+}
+
+// In a storm one step decides several times the share, and all of it must go on at once.
+TEST(AttackOnARelay, TheShareOfAStepHoldsBackNoLiveEntry) {
   Solo victim(Solo::settings_of(NodeId(4)));
+  for (Port port; port.value < 6; ++port) victim.reconnect(port);
+  const Routes routes = routes_at(victim.settings.shape, NodeId(0), NodeId(4));
+  const Port child(0);
+  victim.hear(child, Window{kSource, Index(1), UINT32_MAX});
+  EntryPtr last;
+  const auto hear_a_burst = [&] {
+    for (int entries = 0; entries < 40; ++entries) {
+      last = victim.seal(last, 60 * KiB);
+      for (Port port; port.value < 6; ++port) {
+        if (routes.in[port.value] != routes.out[child.value]) victim.hear_copy(port, *last);
+      }
+    }
+  };
+  // The storm's first bursts widen the link's credit until it holds one.
+  for (int bursts = 0; bursts < 6; ++bursts) {
+    hear_a_burst();
+    for (int turns = 0; turns < 5; ++turns) victim.turn();
+    ASSERT_EQ(take<Copy>(victim, child), 40u);
+    victim.hear(child, Window{kSource, last->index() + 1, UINT32_MAX});
+  }
+  hear_a_burst();
+  victim.node->step(victim.now += 1ms);
+  ASSERT_EQ(victim.log->next(kSource), last->index() + 1);
+  EXPECT_EQ(take<Copy>(victim, child), 40u);
+}
+
+// It buys what pulling the same entries over and over would, and draws on the same budget.
+TEST(AttackOnARelay, ClosingAndOpeningWindowsWithoutEnd) {
+  Settings settings = Solo::settings_of(NodeId(4));
+  settings.replay_bytes = 4 * MiB;
+  Solo victim(settings);
   for (Port port; port.value < 6; ++port) victim.reconnect(port);
   EntryPtr last;
   for (int entries = 0; entries < 8; ++entries) {
@@ -94,7 +156,7 @@ TEST(AttackOnARelay, ClosingAndOpeningWindowsWithoutEnd) {
     copies += take<Copy>(victim, Port(0));
   });
   EXPECT_GT(copies, 8 * kMaxFamilies);
-  EXPECT_LT(copies * 15 * KiB, kRepeatBurstBytes + 11 * kRepeatBytesPerS);
+  EXPECT_LT(copies * 60 * KiB, settings.replay_bytes + 11 * kReplayBytesPerS);
 }
 
 TEST_F(Attack, AWindowThatNothingFits) {
@@ -222,6 +284,70 @@ TEST_F(Attack, AnotherAcceptorAsksAboutOldEntries) {
       EXPECT_EQ(victim.bytes_read > 0, !slow);
     }
   }
+}
+
+TEST_F(Attack, AControllerAsksAboutEntriesOnAColdDisk) {
+  deliver(2, 8);
+  victim.hear(controller, Lead{Incarnation(2), Index(2)});
+  victim.bytes_read = 0;
+  victim.disk_is_slow = true;
+  victim.hear(controller, Fetch{Index(1), Index(1)});
+  victim.hear(controller, Query{Index(1)});
+  victim.turn();
+  EXPECT_EQ(victim.bytes_read, 0u);
+
+  victim.disk_is_slow = false;
+  victim.turn();
+  EXPECT_EQ(std::ranges::count_if(victim.outbox[controller.value], is_frame<Fetched>), 1);
+  EXPECT_EQ(take<Disowned>(victim, controller), 1u);
+}
+
+// Each message may cost every node some hashes, however small it is.
+TEST_F(Attack, AControllerProposesCrowdsOfEmptyMessages) {
+  const auto crowd = [&](const EntryPtr& previous, uint32_t messages) {
+    Header header = header_after(kSource, previous.get(), Incarnation(1));
+    Bytes body;
+    for (; header.count < messages; ++header.count) append_message(body, {.topic = "routes"});
+    return Entry::seal(header, body, victim.settings.cluster, *victim.key);
+  };
+  victim.hear(controller, Lead{Incarnation(1), Index()});
+  victim.hear(controller, Accept{crowd(nullptr, 69)->bytes()});
+  victim.turn();
+  EXPECT_TRUE(victim.log->staged(kSource).empty());
+
+  victim.settings.controllers[0].rate.bytes_per_s = 1'000'000;
+  victim.start();
+  victim.reconnect(controller);
+  victim.hear(controller, Lead{Incarnation(1), Index()});
+  for (int entries = 0; entries < 100; ++entries) {
+    last = crowd(last, 64);
+    victim.hear(controller, Accept{last->bytes()});
+  }
+  victim.turn(1s);
+  // The burst of 200 ms, at a KiB for each message, and one entry of debt.
+  EXPECT_EQ(victim.log->staged(kSource).size(), 4u);
+}
+
+// A false body, or a crowd, takes a pass over the whole entry to find. That a sound proposal is
+// then ignored shows that no more of them are parsed.
+TEST_F(Attack, AControllerProposesGarbageWithoutEnd) {
+  const EntryPtr sound = victim.seal(nullptr, 8);
+  Bytes false_body(sound->bytes().begin(), sound->bytes().end());
+  false_body.back() ^= 1;
+  for (const Bytes& garbage : {false_body, Bytes(100)}) {
+    victim.reconnect(controller);
+    victim.hear(controller, Lead{Incarnation(1), Index()});
+    victim.hear(controller, Accept{garbage});
+    victim.hear(controller, Lead{Incarnation(1), Index()});
+    victim.hear(controller, Accept{sound->bytes()});
+    victim.turn();
+    EXPECT_TRUE(victim.log->staged(kSource).empty());
+  }
+  victim.reconnect(controller);
+  victim.hear(controller, Lead{Incarnation(1), Index()});
+  victim.hear(controller, Accept{sound->bytes()});
+  victim.turn();
+  EXPECT_EQ(victim.log->staged(kSource).size(), 1u);
 }
 
 TEST_F(Attack, ChatterAboutExtentsGoesNoFurther) {

@@ -65,6 +65,31 @@ TEST_P(OldDamageTest, WhatTheNeighboursHaveTrimmedBecomesAGapAndTheStreamGoesOn)
   EXPECT_THAT(holes(), ElementsAre(Hole{Index(5), Index(7), true}));
 }
 
+TEST_P(OldDamageTest, TheScrubFindsRotInAnIdleStreamAndItIsRepairedWithNoRestart) {
+  victim.kill();
+  victim.set_log_limits({.retain_bytes = 0, .scrub_interval = 2s});
+  victim.start();
+  begin({.retain_bytes = 0});
+  const Store* const store = &victim.store();
+  for (const Index index : {Index(5), Index(6), Index(30), store->next(kSource) - 1}) {
+    rot_entry(victim.damage_disk(), world.ledger().entry(kSource, index)->bytes());
+  }
+  for (Duration waited{}; holes().empty(); waited += 200us) {  // a hole does not last long
+    ASSERT_LT(waited, 5s);
+    world.run_for(200us);
+  }
+  EXPECT_TRUE(world.run_until([&] { return holes().empty(); }, 100ms));
+  EXPECT_EQ(&victim.store(), store);
+  world.run_for(100ms);
+
+  victim.lose_power();
+  victim.start();
+  EXPECT_THAT(holes(), IsEmpty());
+  EXPECT_FALSE(victim.store().acceptor_state(kSource).forgot);
+  EXPECT_EQ(victim.store().delivered(kSource), world.ledger().last_seq(kSource));
+  expect_all_to_settle();
+}
+
 TEST_P(OldDamageTest, TheStreamDoesNotWaitForTheRepair) {
   begin({.retain_bytes = 0}, 8 * KiB);  // so that it takes many replies
   victim.intercept({.on_receive = [](Port, const Frame& frame) {
@@ -207,6 +232,20 @@ TEST_F(BackfillTest, TakesOnlyTheBytesThatTheNextEntryNames) {
   reply(2, first->bytes());
   EXPECT_THAT(holes(), IsEmpty());
   EXPECT_TRUE(same_bytes(node.log->read(kSource, Index(1))->bytes(), first->bytes()));
+}
+
+TEST_F(BackfillTest, AnEntryThatRotsAsSoonAsItIsBackIsFetchedAgain) {
+  Bytes entries;
+  Writer{entries}(first->bytes());
+  node.hear(Port(0), BackfillReply{kSource, Index(1), entries});
+  std::unique_ptr<Commit> commit = node.log->begin_commit({});
+  ASSERT_TRUE(commit->run());
+  node.log->finish_commit(std::move(commit));
+  rot_entry(node.disk, first->bytes());
+  ASSERT_FALSE(node.log->read(kSource, Index(1)));
+  node.turn(300ms);
+  reply(0, first->bytes());
+  EXPECT_THAT(holes(), IsEmpty());
 }
 
 TEST_F(BackfillTest, TwoLiarsAndSilenceCannotMakeItGiveUp) {

@@ -49,6 +49,14 @@ class CompromisedController : public ScriptedWorld {
     });
   }
 
+  // The recruit on port 5 sends nothing, so it cannot ask for an entry that it was not proposed.
+  std::vector<uint32_t> honest_nodes_without(const EntryPtr& entry) {
+    return nodes_where([&](Machine& machine) {
+      return &machine != &acceptor(5) &&
+             machine.store().newest(kSource)->digest() != entry->digest();
+    });
+  }
+
   void overhear(Port port, const Frame& frame) {
     if (const auto* said = std::get_if<Accepted>(&frame)) {
       accepted[said->digest][port.value].assign(said->proof.begin(), said->proof.end());
@@ -81,7 +89,10 @@ class CompromisedController : public ScriptedWorld {
     for (uint8_t port : {0, 1, 2}) {
       constexpr size_t kTagBytes = 16;
       Certificate certificate = commit(a);
-      certificate.proofs[5] = certificate.proofs[5].subspan(port * kTagBytes, kTagBytes);
+      const ByteSpan tag = certificate.proofs[5].subspan(1 + port * kTagBytes, kTagBytes);
+      Bytes for_this_reader = {certificate.proofs[5].front()};
+      for_this_reader.insert(for_this_reader.end(), tag.begin(), tag.end());
+      certificate.proofs[5] = for_this_reader;
       tell({port}, certificate);
     }
     for (Port port : ports) acceptor(5).inject_copy(port, *a);
@@ -132,6 +143,114 @@ TEST_F(CompromisedController, CannotSplitTheNodesByReplacingItsCopies) {
   copy({0, 2, 4}, b);
   world.run_for(2s);
   EXPECT_TRUE(holders(a).empty() || holders(b).empty());
+}
+
+// The controller holds an entry undecided, with three acceptors for each rival. Whenever one of
+// them is reimaged, it offers that one the other rival, and it keeps every statement.
+class HeldEntry : public CompromisedController {
+ protected:
+  void SetUp() override {
+    CompromisedController::SetUp();
+    a = sign("A");
+    b = sign("B");
+    tell(everybody, Lead{incarnation, last->index()});
+    tell({0, 2, 4}, Accept{a->bytes()});
+    tell({1, 3, 5}, Accept{b->bytes()});
+  }
+
+  void reimage(uint8_t port) {
+    acceptor(port).lose_power();
+    acceptor(port).damage_disk().wipe();
+    acceptor(port).start();
+    world.run_for(100ms);
+    tell({port}, Lead{incarnation, last->index()});
+    world.run_for(3s);
+    ASSERT_EQ(acceptor(port).status().state, State::kReady);
+  }
+
+  void reimage_in_turn(const std::vector<uint8_t>& ports) {
+    for (uint8_t port : ports) {
+      reimage(port);
+      const EntryPtr& other = port % 2 ? a : b;
+      tell({port}, Accept{other->bytes()});
+      ASSERT_FALSE(accepted[other->digest()][port].empty());
+    }
+  }
+
+  int certificates() {
+    const Attestor reader(acceptor(4).settings(), acceptor(4).settings().controllers[0]);
+    return std::ranges::count_if(std::array{a, b}, [&](const EntryPtr& entry) {
+      return reader.is_certificate(reader.valid({entry->id()}, commit(entry).proofs));
+    });
+  }
+
+  EntryPtr a;
+  EntryPtr b;
+};
+
+TEST_F(HeldEntry, GetsNoCertificateFromTwoReimagedNeighbours) {
+  reimage_in_turn({0, 1});
+  EXPECT_EQ(certificates(), 0);
+}
+
+TEST_F(HeldEntry, GetsOneCertificateFromThreeReimagedNeighbours) {
+  reimage_in_turn({0, 1, 2});
+  EXPECT_EQ(certificates(), 1);
+}
+
+TEST_F(HeldEntry, GetsOneCertificateFromAReimagedNeighbourAndALiar) {
+  reimage_in_turn({0});
+  recruit(1, {a, b});
+  EXPECT_EQ(certificates(), 1);
+}
+
+TEST_F(HeldEntry, CannotRemoveTheMarkFromAStatement) {
+  reimage_in_turn({0, 1});
+  accepted[b->digest()][0].front() = accepted[a->digest()][1].front() = 0;
+  EXPECT_EQ(certificates(), 0);
+}
+
+// The controller does not read, so the answer waits until the index has been decided.
+TEST_F(HeldEntry, GetsNoWholeStatementForTheLoserFromAReimagedNeighbour) {
+  reimage(0);
+  recruit(1, {a, b});
+  world.network().set_paused(kController, true);
+  const Port to_controller = *world.shape().port_to(acceptor(0).id(), kController);
+  while (world.network().has_room(acceptor(0).id(), to_controller)) {
+    acceptor(0).inject(to_controller, Fetched{last->bytes()});
+  }
+  tell({0}, Accept{b->bytes()});
+  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
+  tell({2, 4}, commit(a));
+  copy({3, 5}, a);
+  ASSERT_THAT(holders(a), testing::Contains(acceptor(0).id().value));
+  world.network().set_paused(kController, false);
+  world.run_for(1s);
+  EXPECT_EQ(certificates(), 1);
+}
+
+// This is the limit: five faults at once, of which four show in `status`.
+TEST_F(HeldEntry, GetsTwoCertificatesOnceFourNeighboursSayThatTheyForgot) {
+  reimage_in_turn({0, 1, 2, 3});
+  for (uint8_t port : {0, 1, 2, 3}) EXPECT_TRUE(acceptor(port).status().sources[0].forgot);
+  EXPECT_EQ(certificates(), 2);
+}
+
+// Two trees confirm the digest of its plain copies, and nothing confirms their shards.
+TEST_F(CompromisedController, RaisesAnAlarmAndStopsNothingBySpoilingTheShardsOfItsCopies) {
+  const EntryPtr a = sign("A");
+  const auto entry_bytes = static_cast<uint32_t>(a->bytes().size());
+  const Bytes shard(ErasureCoder(6).shard_bytes(entry_bytes), 7);
+  tell(everybody, Lead{incarnation, last->index()});
+  tell(everybody, Accept{a->bytes()});
+  tell({0, 1}, commit(a));
+  tell({2, 3, 4, 5}, Copy{kSource, a->index(), a->digest(), entry_bytes, shard});
+  world.run_for(5s);
+  EXPECT_EQ(holders(a).size(), world.nodes().size() - 1);
+  const auto is_alarmed = [](Machine& machine) {
+    return machine.status().sources[0].alarm.find("false shards") != std::string::npos;
+  };
+  EXPECT_THAT(nodes_where(is_alarmed), testing::Not(IsEmpty()));
 }
 
 TEST_F(CompromisedController, CannotKeepNodesFromBeingReadyByClaimingAnEndlessStream) {
@@ -220,7 +339,7 @@ TEST_F(CompromisedController, CannotTakeBackWhatItCommittedWithTheHelpOfAnAccept
   controller().lose_power();
   world.run_for(kCatchUpBound);
   EXPECT_THAT(holders(b), IsEmpty());
-  EXPECT_EQ(holders(a).size(), 124u);
+  EXPECT_THAT(honest_nodes_without(a), IsEmpty());
 }
 
 // A MAC cannot be passed on as a signature could, so the other acceptors never learn of the entry.
@@ -235,7 +354,7 @@ TEST_F(CompromisedController, RevocationCompletesAnEntryThatOnlySomeNodesDeliver
 
 TEST_F(CompromisedController, RevocationKeepsAnEntryThatTheSparesSpreadFromAFewNodes) {
   const EntryPtr a = commit_in_part({Port(0), Port(1)});
-  ASSERT_EQ(holders(a).size(), 124u);
+  ASSERT_THAT(honest_nodes_without(a), IsEmpty());
 
   acceptor(5).repair();
   expect_a_clean_start(Seq(2));

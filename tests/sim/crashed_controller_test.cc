@@ -154,7 +154,7 @@ TEST_F(RestartedController, ReleasesAcceptorsThatAreLockedOnEntriesOfDeadStarts)
     for (Port port : world.ports()) {
       world.network().ration_stages(kController, port, port.value == holder ? 1 : 0);
     }
-    holder == 0 ? world.publish(kSource, 64, false) : controller().start();
+    holder == 0 ? void(world.publish(kSource, 64, false)) : controller().start();
     world.run_for(1s);
     controller().lose_power();
     for (Port port : world.ports()) world.network().ration_stages(kController, port, std::nullopt);

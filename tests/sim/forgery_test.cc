@@ -88,6 +88,45 @@ TEST_F(Forgery, SixLiarsWithoutTheKeyRaiseAnAlarmAndNothingElse) {
   expect_recovery(Seq(8));
 }
 
+// The liars vote for the true entry and spoil their shards of it, so no forgery has a majority.
+class SpoiledShards : public Forgery {
+ protected:
+  void spoil(size_t liars) {
+    for (Port port; port.value < liars; ++port) {
+      Machine& liar = world.machine(world.shape().neighbour(kVictim, port));
+      liar.intercept({.on_send = [&liar](Port to, const Frame& frame) {
+        if (!std::holds_alternative<Copy>(frame)) return true;
+        Copy copy = std::get<Copy>(frame);
+        Bytes shard(copy.shard.begin(), copy.shard.end());
+        if (!shard.empty()) shard[0] ^= 1;
+        copy.shard = shard;
+        liar.inject(to, copy);
+        return false;
+      }});
+    }
+  }
+
+  std::string alarm() { return world.machine(kVictim).status().sources[0].alarm; }
+};
+
+TEST_F(SpoiledShards, FromThreeTreesRaiseAnAlarm) {
+  spoil(3);
+  publish(2);
+  EXPECT_EQ(world.machine(kVictim).delivered(kSource), Seq(2));  // It has pulled the entries.
+  EXPECT_THAT(alarm(), HasSubstr("false shards"));
+  EXPECT_EQ(world.violation(), "");
+}
+
+// The victim must pull just the same, but a silent tree is no proof of a lie.
+TEST_F(SpoiledShards, FromTwoTreesRaiseNoneEvenBesideASilentOne) {
+  spoil(2);
+  world.network().set_cut(kVictim, Port(2), true);
+  publish(2);
+  EXPECT_EQ(world.machine(kVictim).delivered(kSource), Seq(2));
+  EXPECT_EQ(alarm(), "");
+  EXPECT_EQ(world.violation(), "");
+}
+
 TEST_F(Forgery, WithoutTheKeyEveryOtherNodeMayLie) {
   for (NodeId node : world.nodes()) {
     if (node != kVictim && node != NodeId(0)) world.machine(node).set_plan({Act{}});

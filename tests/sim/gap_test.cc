@@ -1,5 +1,5 @@
-// A node that is behind retention gives up only the entries that no majority of its trees can
-// supply, whatever liars say and whoever else is away.
+// A node skips only if no majority of its trees can supply its next entry. It then goes to the
+// stream's true end, whatever liars say and whoever else is away.
 #include <gtest/gtest.h>
 
 #include "lab/sim/campaigns.h"
@@ -11,6 +11,7 @@ namespace {
 constexpr Source kSource{0};
 constexpr NodeId kVictim{13};
 constexpr Index kFalseFloor{190};
+constexpr Index kFalseHead{1000};
 
 // The parameters are `skip_gaps`, and the number of faulty parents.
 class GapTest : public testing::TestWithParam<std::tuple<bool, uint8_t>> {
@@ -28,13 +29,16 @@ class GapTest : public testing::TestWithParam<std::tuple<bool, uint8_t>> {
 
   Machine& parent(uint8_t port) { return world.machine(world.neighbours(kVictim)[port]); }
 
-  // The victim's parent on `port` sends it no copies, and says that it keeps nearly nothing.
-  void lie_on(uint8_t port) {
+  Index last_index() { return world.ledger().last_entry(kSource)->index(); }
+
+  // The victim's parent on `port` sends it no copies. It says that it keeps nearly nothing, and
+  // that the stream is far longer.
+  void lie_on(uint8_t port, Index floor = kFalseFloor) {
     Machine& liar = parent(port);
     const Port down = world.shape().opposite(Port(port));
-    liar.intercept({.on_send = [&liar, down](Port to, const Frame& frame) {
+    liar.intercept({.on_send = [&liar, down, floor](Port to, const Frame& frame) {
       const auto* range = std::get_if<RangeAdvert>(&frame);
-      if (to == down && range) liar.inject(to, RangeAdvert{kSource, kFalseFloor, range->head});
+      if (to == down && range) liar.inject(to, RangeAdvert{kSource, floor, kFalseHead});
       return to != down || !(range || std::holds_alternative<Copy>(frame));
     }});
   }
@@ -46,15 +50,8 @@ class GapTest : public testing::TestWithParam<std::tuple<bool, uint8_t>> {
   Machine& victim = world.machine(kVictim);
 };
 
-TEST_P(GapTest, LiarsCannotWidenItWhileOtherParentsRestart) {
+TEST_P(GapTest, ItEndsAtTheTrueHeadThoughLiarsNameAnotherAndParentsRestart) {
   const auto [by_itself, liars] = GetParam();
-  Index honest_floor;
-  for (uint8_t port = 0; port < 6; ++port) {
-    honest_floor = std::max(honest_floor, parent(port).store().floor(kSource));
-  }
-  ASSERT_GT(honest_floor, Index(1));
-  ASSERT_LT(honest_floor + 50, kFalseFloor);
-
   for (uint8_t port = 0; port < liars; ++port) lie_on(port);
   for (uint8_t port : {2, 4}) parent(port).lose_power();
   victim.start();
@@ -65,41 +62,101 @@ TEST_P(GapTest, LiarsCannotWidenItWhileOtherParentsRestart) {
   }
   world.run_for(3s);
   for (uint8_t port : {2, 4}) parent(port).start();
-  // A start may trim one more segment.
-  for (uint8_t port : {2, 4})
-    honest_floor = std::max(honest_floor, parent(port).store().floor(kSource));
 
   EXPECT_TRUE(world.run_until([&] { return victim.delivered(kSource) == Seq(200); }, 10s));
-  EXPECT_LE(victim.store().floor(kSource), honest_floor);
+  EXPECT_EQ(victim.store().floor(kSource), last_index());
   EXPECT_EQ(world.violation(), "");
 }
 
-// Two parents keep less than the others. With one more dead, no majority has the entry that the
-// node skips to, though that entry is not lost.
-TEST_P(GapTest, DeadParentsNeitherStopTheNodeNorWidenIt) {
-  const auto [by_itself, dead] = GetParam();
-  for (uint8_t port = 0; port < dead; ++port) parent(port).lose_power();
-  for (uint8_t port : {2, 4}) {
-    parent(port).kill();
-    parent(port).set_log_limits({.segment_bytes = 256 * KiB, .retain_bytes = 4 * MiB / port});
-    parent(port).start();
-  }
-  Index honest_floor;
-  for (uint8_t port : {1, 3, 5}) {
-    if (port >= dead) honest_floor = std::max(honest_floor, parent(port).store().floor(kSource));
-  }
-  ASSERT_LT(honest_floor, parent(2).store().floor(kSource));
-  ASSERT_LT(parent(2).store().floor(kSource), parent(4).store().floor(kSource));
-
+// The victim has skipped once, and is then away for less than retention.
+TEST_P(GapTest, LiarsCannotCauseOneWhileOtherParentsRestart) {
+  const auto [by_itself, liars] = GetParam();
   victim.start();
   world.run_for(2s);
   if (!by_itself) victim.skip_gaps();
-  EXPECT_TRUE(world.run_until([&] { return victim.delivered(kSource) == Seq(200); }, 10s));
-  EXPECT_LE(victim.store().floor(kSource), honest_floor);
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const Index floor = victim.store().floor(kSource);
+  victim.lose_power();
+  for (int i = 0; i < 20; ++i, world.run_for(2ms)) world.publish(kSource);
+
+  for (uint8_t port = 0; port < liars; ++port) lie_on(port, last_index());
+  for (uint8_t port : {2, 4}) parent(port).lose_power();
+  victim.start();
+  world.run_for(3s);
+  EXPECT_NE(victim.status().state, State::kBehindRetention);
+  for (uint8_t port : {2, 4}) parent(port).start();
+
+  EXPECT_TRUE(world.run_until([&] { return victim.delivered(kSource) == Seq(220); }, 10s));
+  EXPECT_EQ(victim.store().floor(kSource), floor);
+  EXPECT_EQ(world.violation(), "");
+}
+
+// The victim has skipped, and has had no copy yet. Meanwhile two parents skip further. With one
+// more dead, no majority has the entry that the victim waits for, though that entry is not lost.
+TEST_P(GapTest, DeadParentsNeitherStopTheNodeNorWidenIt) {
+  const auto [by_itself, dead] = GetParam();
+  victim.intercept({.on_receive = [](Port, const Frame& frame) {
+    return !std::holds_alternative<Copy>(frame);
+  }});
+  victim.start();
+  world.run_for(2s);
+  if (!by_itself) victim.skip_gaps();
+  world.run_for(100ms);
+  const Index skipped_to = last_index();
+  ASSERT_EQ(victim.store().next(kSource), skipped_to);
+
+  for (uint8_t port : {2, 4}) {
+    for (int i = 0; i < 5; ++i, world.run_for(2ms)) world.publish(kSource);
+    world.run_for(300ms);
+    parent(port).kill();
+    parent(port).damage_disk().wipe();
+    parent(port).settings().skip_gaps = true;
+    parent(port).start();
+    ASSERT_TRUE(world.run_until(
+        [&] { return parent(port).delivered(kSource) == world.ledger().last_seq(kSource); }, 3s));
+    ASSERT_GT(parent(port).store().floor(kSource), skipped_to);
+  }
+  for (uint8_t port = 0; port < dead; ++port) parent(port).lose_power();
+  victim.intercept({});
+  for (Port port : world.ports()) world.network().reset(kVictim, port);
+
+  const auto has_all = [&] {
+    return victim.delivered(kSource) == Seq(210) && victim.store().holes(kSource).empty();
+  };
+  EXPECT_TRUE(world.run_until(has_all, 10s));
+  EXPECT_EQ(victim.store().floor(kSource), skipped_to);
   EXPECT_EQ(world.violation(), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(, GapTest, testing::Combine(testing::Bool(), testing::Values(1, 2)));
+
+// A block comes back from a long outage while the stream moves on. Each of its nodes hears of
+// another head, and needs the others' trees.
+TEST(Gap, NodesThatSkipTogetherMeetAndKeepUp) {
+  World world({.shape = *Shape::parse("5x5x4"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = {.segment_bytes = 64 * KiB, .retain_bytes = 1 * MiB}},
+               .skip_gaps = true});
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const auto offer = [&](int messages) {
+    for (; messages > 0; --messages, world.run_for(10ms)) world.publish(kSource, 1 * KiB, false);
+  };
+  std::vector<NodeId> block = world.nodes();
+  std::erase_if(block, [](NodeId node) {
+    return node.value % 5 < 2 || node.value / 5 % 5 < 2 || node.value / 25 == 0;
+  });
+  for (NodeId node : block) world.machine(node).lose_power();
+  offer(300);
+  for (NodeId node : block) {
+    world.machine(node).start();
+    offer(3);
+  }
+  offer(300);
+  for (NodeId node : block) {
+    EXPECT_GE(world.machine(node).delivered(kSource), Seq(world.ledger().last_seq(kSource) - 2));
+  }
+  EXPECT_EQ(world.violation(), "");
+}
 
 RangeAdvert last_advert(const Solo& node, Port port) {
   RangeAdvert last;
@@ -109,9 +166,9 @@ RangeAdvert last_advert(const Solo& node, Port port) {
   return last;
 }
 
-// Two honest parents keep from entry 100, three are silent, and the liar raises its floor each
-// time.
-TEST(Gap, ALiarCannotLeadANodeOnLeapByLeap) {
+// Two honest parents keep from entry 100, three are silent, and the liar raises its floor and its
+// head each time.
+TEST(Gap, ALiarCannotLeadANodePastTheHead) {
   Settings settings = Solo::settings_of(NodeId(13));
   settings.skip_gaps = true;
   Solo node(settings);
@@ -121,10 +178,58 @@ TEST(Gap, ALiarCannotLeadANodeOnLeapByLeap) {
   }
   for (int i = 0; i < 100; ++i) {
     node.turn(300ms);
-    node.hear(Port(0), RangeAdvert{kSource, node.log->next(kSource) + 100, Index(2100)});
+    const Index floor = node.log->next(kSource) + 100;
+    node.hear(Port(0), RangeAdvert{kSource, floor, floor + 3000});
   }
-  EXPECT_EQ(node.log->floor(kSource), Index(100));
-  EXPECT_EQ(node.log->next(kSource), Index(600));
+  EXPECT_EQ(node.log->floor(kSource), Index(2100));
+  EXPECT_EQ(node.log->next(kSource), Index(2100));
+}
+
+TEST(Gap, ANodeThatHasJustSkippedFollowsItsTreesAndDoesNotOvertakeThem) {
+  Settings settings = Solo::settings_of(kVictim);
+  settings.skip_gaps = true;
+  Solo node(settings);
+  const auto position_after = [&](Index floor, Index head) {
+    for (Port port; port.value < 3; ++port) node.hear(port, RangeAdvert{kSource, floor, head});
+    for (int i = 0; i < 6; ++i) node.turn(200ms);
+    return node.log->next(kSource);
+  };
+  for (Port port; port.value < 3; ++port) node.reconnect(port);
+  EXPECT_EQ(position_after(Index(100), Index(200)), Index(200));
+  EXPECT_EQ(position_after(Index(210), Index(300)), Index(210));
+}
+
+// Three neighbours keep only entries 100 to 200.
+class ThreeHaveTrimmed : public testing::Test {
+ protected:
+  // Where the node is, `wait` after it has heard so, and that they need entry `their_next`.
+  static Index position(NodeId self, Index their_next, Duration wait) {
+    Settings settings = Solo::settings_of(self);
+    settings.skip_gaps = true;
+    Solo node(settings);
+    for (Port port; port.value < 3; ++port) {
+      node.reconnect(port);
+      node.hear(port, Window{kSource, their_next, kMaxLaneBytes});
+      node.hear(port, RangeAdvert{kSource, Index(100), Index(200)});
+    }
+    node.turn();
+    node.turn(wait);
+    return node.log->next(kSource);
+  }
+};
+
+// With a short retention, a wait before each skip would hold up the whole stream.
+TEST_F(ThreeHaveTrimmed, TheNodeSkipsAtOnce) {
+  EXPECT_EQ(position(kVictim, Index(201), 1ms), Index(200));
+}
+
+TEST_F(ThreeHaveTrimmed, ItWaitsIfTheyOnlyPassThatOnAndMayYetGetTheEntry) {
+  EXPECT_EQ(position(kVictim, Index(1), 900ms), Index(1));
+  EXPECT_EQ(position(kVictim, Index(1), 1s), Index(200));
+}
+
+TEST_F(ThreeHaveTrimmed, AControllerGivesUpNoMoreOfItsOwnStreamThanItMust) {
+  EXPECT_EQ(position(NodeId(0), Index(201), 1s), Index(100));
 }
 
 TEST(Gap, ANodeFollowsParentsThatHaveLeaptAndGivesNothingUp) {
@@ -140,6 +245,50 @@ TEST(Gap, ANodeFollowsParentsThatHaveLeaptAndGivesNothingUp) {
   EXPECT_EQ(node.log->floor(kSource), Index(1));
   EXPECT_EQ(node.log->next(kSource), Index(20));
   EXPECT_EQ(last_advert(node, Port(0)).hole_end, Index(20));
+}
+
+// A node that has been told to skip, and has decided the newest entry that its parents have named.
+class Consent : public testing::Test {
+ protected:
+  Consent() {
+    for (Port port; port.value < 6; ++port) node.reconnect(port);
+    advertise(Index(100), Index(100));
+    for (int i = 0; i < 10; ++i) node.turn(200ms);
+    EXPECT_TRUE(node.node->skip_gaps());
+    node.turn();
+    Bytes body;
+    append_message(body, {.topic = "routes"});
+    const EntryPtr entry = Entry::seal({kSource, Index(100), Incarnation(1), Seq(100), 1}, body,
+                                       node.settings.cluster, *node.key);
+    for (Port port; port.value < 6; ++port) node.hear_copy(port, *entry);
+    node.turn();
+    EXPECT_EQ(node.log->next(kSource), Index(101));
+  }
+
+  void advertise(Index floor, Index head) {
+    for (Port port; port.value < 6; ++port) node.hear(port, RangeAdvert{kSource, floor, head});
+    node.turn();
+  }
+  State state() const { return node.node->status(node.now).state; }
+
+  Solo node{Solo::settings_of(kVictim)};
+};
+
+// Parents that are catching up themselves name a head that is out of date at once, and trim as they
+// go. Reaching that head is not catching up.
+TEST_F(Consent, OutlastsAHeadThatWasOutOfDate) {
+  EXPECT_EQ(state(), State::kCatchingUp);
+  advertise(Index(150), Index(160));
+  EXPECT_EQ(node.log->next(kSource), Index(160));
+}
+
+TEST_F(Consent, EndsOnceTheNodeHasCaughtUp) {
+  node.turn(400ms);
+  EXPECT_EQ(state(), State::kReady);
+  advertise(Index(150), Index(160));
+  for (int i = 0; i < 10; ++i) node.turn(200ms);
+  EXPECT_EQ(state(), State::kBehindRetention);
+  EXPECT_EQ(node.log->next(kSource), Index(101));
 }
 
 // The parent passes on what its own parent says only for entries that it lacks itself.

@@ -163,7 +163,7 @@ TEST(Regression, AfterASkipAllParentsHearAtOnce) {
   Solo neighbour(settings);
   for (Port port; port.value < 6; ++port) {
     neighbour.reconnect(port);
-    neighbour.hear(port, RangeAdvert{kSource, Index(5), Index(6)});
+    neighbour.hear(port, RangeAdvert{kSource, Index(5), Index(5)});
   }
   neighbour.turn();
   neighbour.turn(900ms);  // a tick, so that the skip falls between two
@@ -284,6 +284,21 @@ TEST(Regression, SilentTreesDoNotSideWithLiars) {
   horizon.update(Index(1), Time());
   horizon.update(Index(1), Time(1s));
   EXPECT_FALSE(horizon.caught_up());
+}
+
+// Two liars say that the stream is empty, and two trees are dead. If this node stood in for the
+// dead ones with the liars' word, a node below it could hear that word from four trees.
+TEST(Regression, ANodeDoesNotPatchADeadTreeWithAnEndThatOnlyLiarsClaim) {
+  HeadTracker heads({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
+  const auto patch = [&] { return heads.pass_on(Tree(5), {.floor = Index(1)}, Index(1)); };
+  for (uint8_t tree = 0; tree < 4; ++tree) {
+    heads.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
+  }
+  EXPECT_EQ(patch().hearsay, HeadTracker::kUnknown);
+
+  heads.hear(Tree(4), {.floor = Index(1), .head = Index(17)});
+  EXPECT_EQ(patch().hearsay, 1);
+  EXPECT_EQ(patch().head, Index(17));
 }
 
 TEST(Regression, BlankDisksDoNotTellEachOtherThatTheStreamIsEmpty) {

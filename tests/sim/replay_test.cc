@@ -14,7 +14,11 @@ TEST(Windows, CarryOneControllersStormAndLeaveRoomForAnother) {
   for (int i = 0; i < 360; ++i) storm.messages.push_back({50ms + i * 333us, Source(0), 64 * KiB});
   storm.messages.push_back({170ms, Source(13), kMaxDataBytes});
 
-  const std::vector<Duration> times = replay(storm).value().times;
+  const ReplayOutcome outcome = replay(storm).value();
+  std::vector<Duration> times;
+  for (size_t i = 0; i < storm.messages.size(); ++i) {
+    times.push_back(outcome.fates[i].everywhere.value() - storm.messages[i].due);
+  }
   const Duration calm = times.front();
   EXPECT_LT(times.back(), 2 * calm);
   EXPECT_LT(times[times.size() - 2], 2 * calm);  // the storm's last message

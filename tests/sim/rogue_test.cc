@@ -60,5 +60,20 @@ TEST_F(RogueInSpares, ASprayerLeavesThemAloneUnlessItIsToldOtherwise) {
   EXPECT_THAT(families, ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(RogueInSpares, OneThatIsLateWithItsShardsVotesAtOnce) {
+  std::map<Port, Time> votes, shards;
+  world.machine(kRogue).intercept({.on_send = [&](Port port, const Frame& frame) {
+    if (const Copy* copy = std::get_if<Copy>(&frame)) {
+      (copy->shard.empty() ? votes : shards).try_emplace(port, world.clock().now());
+    }
+    return true;
+  }});
+  world.machine(kRogue).set_plan({{.kind = Act::kLateShards, .delay = 30ms}});
+  publish(1, 8 * KiB);
+  world.run_for(100ms);
+  ASSERT_FALSE(shards.empty());
+  for (const auto& [port, sent] : shards) EXPECT_EQ((sent - votes.at(port)) / 1ms, 30);
+}
+
 }  // namespace
 }  // namespace toruscast::lab

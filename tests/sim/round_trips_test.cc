@@ -4,18 +4,17 @@
 namespace toruscast::lab {
 namespace {
 
-constexpr Duration kShortestParityTimeout = 4ms;
 constexpr Duration kShortestSpareTimeout = 10ms;
 // Of a healthy link in the simulator, there and back, with all of its jitter.
 constexpr Duration kUsualRoundTrip = 300us;
+// The shards of a much smaller message travel with every vote, so no node would pull it.
+constexpr size_t kPullableBytes = 2 * KiB;
 
 class RoundTripWorld : public ScriptedWorld {
  protected:
   explicit RoundTripWorld(MachineOptions machine = {})
-      : ScriptedWorld({.shape = *Shape::parse("4x4x4"),
-                       .controllers = {kController},
-                       .machine = machine,
-                       .full_parity_bytes_per_s = 0}) {}
+      : ScriptedWorld(
+            {.shape = *Shape::parse("4x4x4"), .controllers = {kController}, .machine = machine}) {}
 
   void publish_for(Duration length) { publish(static_cast<int>(length / 5ms)); }
 
@@ -46,8 +45,7 @@ class RoundTripWorld : public ScriptedWorld {
 
   std::vector<uint32_t> nodes_with_longer_timeouts() {
     return nodes_where([](Machine& machine) {
-      return machine.round_trips().parity_timeout() > kShortestParityTimeout ||
-             machine.round_trips().spare_timeout() > kShortestSpareTimeout;
+      return machine.round_trips().spare_timeout() > kShortestSpareTimeout;
     });
   }
 
@@ -67,8 +65,7 @@ TEST_F(RoundTrip, FollowsSlowLinksAndRecoversUnderSteadyTraffic) {
   publish_for(500ms);
   EXPECT_NEAR(at(far).round_trip() / 1us, 4200, 200);
   EXPECT_NEAR(at(far).queueing() / 1us, 4000, 200);
-  EXPECT_EQ(at(far).parity_timeout(), at(far).round_trip() * 6 * 3 / 2);  // the diameter is 6
-  EXPECT_EQ(at(far).spare_timeout(), 4 * at(far).parity_timeout());
+  EXPECT_EQ(at(far).spare_timeout(), 6 * at(far).round_trip() * 6);  // the diameter is 6
 
   slow_every_link(0ms);
   publish_for(2s);
@@ -79,12 +76,29 @@ TEST_F(RoundTrip, GivesTimeoutsThatAreBoundedAndAreForgottenInALull) {
   slow_every_link(30ms);
   publish_for(2s);
   EXPECT_GT(at(far).round_trip(), 50ms);
-  EXPECT_EQ(at(far).parity_timeout(), 200ms);
   EXPECT_EQ(at(far).spare_timeout(), 400ms);
 
   world.run_for(3s);
   EXPECT_THAT(nodes_with_longer_timeouts(), IsEmpty());
   EXPECT_EQ(at(far).queueing(), 0s);
+}
+
+// The traffic ends together with the slowness, so no further entries come to bring the estimates
+// down. After two new faults, no node may wait for a timeout that fits links which are no longer
+// slow.
+TEST_F(RoundTrip, ThatIsOutOfDateDelaysNobodyBesideTwoFaults) {
+  slow_every_link(30ms);
+  publish_for(3s);
+  world.network().repair();
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  ASSERT_EQ(at(far).spare_timeout(), 400ms);
+
+  world.machine(beside[2]).set_paused(true);
+  world.machine(beside[4]).set_paused(true);
+  const Seq next = world.ledger().last_seq(kSource) + 1;
+  world.publish(kSource, kPullableBytes);
+  world.run_for(kDeliveryBound);
+  EXPECT_THAT(nodes_not_at(next), testing::UnorderedElementsAre(beside[2].value, beside[4].value));
 }
 
 TEST_F(RoundTrip, IsThatOfTheThirdSlowestLink) {
@@ -131,7 +145,7 @@ TEST_F(RoundTrip, CountsOnlyTheAnswerToTheLastPing) {
 TEST_F(RoundTrip, ForgetsWhatANeighbourSaidLongAgo) {
   for (size_t i = 0; i < 3; ++i) exaggerate(beside[i]);
   publish_for(100ms);
-  ASSERT_EQ(at(far).parity_timeout(), 200ms);
+  ASSERT_EQ(at(far).spare_timeout(), 400ms);
   world.machine(beside[2]).intercept(
       {.on_send = [](Port, const Frame& frame) { return !std::holds_alternative<Ping>(frame); }});
   publish_for(2s);
@@ -167,13 +181,12 @@ TEST_P(RoundTripAcrossAPause, RisesLittleAndNotForLong) {
 
 INSTANTIATE_TEST_SUITE_P(, RoundTripAcrossAPause, testing::Values(300ms, 20s));
 
-TEST_F(RoundTrip, CostsAnIdleClusterNoPings) {
+TEST_F(RoundTrip, CostsAnIdleLinkOnePingASecond) {
   publish_for(200ms);
-  world.run_for(1s);
-  const uint64_t pings = world.network().sent<Ping>();
-  EXPECT_GT(pings, 0u);
+  world.run_for(2s);
+  world.network().reset_counts();
   world.run_for(30s);
-  EXPECT_EQ(world.network().sent<Ping>(), pings);
+  EXPECT_EQ(world.network().sent<Ping>(), 30 * 6 * world.shape().nodes());
 }
 
 TEST_F(RoundTrip, AFloodOfPingsGetsOneAnswerInEachStepAndGoesNoFurther) {
@@ -186,15 +199,19 @@ TEST_F(RoundTrip, AFloodOfPingsGetsOneAnswerInEachStepAndGoesNoFurther) {
     }
     world.run_for(10ms);
   }
-  EXPECT_EQ(world.network().sent<Pong>() - pongs, 50u);
-  EXPECT_EQ(world.network().sent<Ping>() - pings, 50u * 100);
   EXPECT_THAT(nodes_with_longer_timeouts(), IsEmpty());
+  world.run_for(500ms);  // That makes a whole second, in which each idle link is pinged once.
+  const uint64_t idle_pings = 6 * world.shape().nodes();
+  EXPECT_EQ(world.network().sent<Pong>() - pongs, 50u + idle_pings);
+  EXPECT_EQ(world.network().sent<Ping>() - pings, 50u * 100 + idle_pings);
 }
 
 class RoundTripOfRestingNodes : public RoundTripWorld {
  protected:
   static constexpr Duration kRest = 3ms;
-  RoundTripOfRestingNodes() : RoundTripWorld({.pace = kRest}) {}
+  // Without jitter, two nodes whose turns happened to coincide would just miss each other's pings
+  // for the whole run, and the outcome would depend on the draw of their phases.
+  RoundTripOfRestingNodes() : RoundTripWorld({.pace = kRest, .pace_jitter = kRest / 10}) {}
 };
 
 // The Pacer makes three fifths of the queueing a rest, and nearly all of a round trip may count as
@@ -215,8 +232,7 @@ class JitteryNetwork : public ScriptedWorld {
   JitteryNetwork()
       : ScriptedWorld({.shape = *Shape::parse("4x4x4"),
                        .controllers = {kController, NodeId(kQuietSource.value)},
-                       .network = {.delay = 500us, .jitter = 8ms},
-                       .full_parity_bytes_per_s = 0}) {}
+                       .network = {.delay = 500us, .jitter = 8ms}}) {}
 
   void SetUp() override {
     ScriptedWorld::SetUp();
@@ -224,19 +240,10 @@ class JitteryNetwork : public ScriptedWorld {
   }
 };
 
-TEST_F(JitteryNetwork, CausesLittleParity) {
-  size_t shards = 0;
-  for (NodeId node : world.nodes()) {
-    world.machine(node).intercept({.on_receive = [&](Port, const Frame& frame) {
-      const Copy* copy = std::get_if<Copy>(&frame);
-      shards += copy && copy->family == kOwnFamily && !copy->shard.empty();
-      return true;
-    }});
-  }
-  const Index first = world.ledger().last_entry(kSource)->index();
-  publish(400);
-  const uint64_t entries = world.ledger().last_entry(kSource)->index() - first;
-  EXPECT_LT(shards, 4 * entries * world.shape().nodes());
+TEST_F(JitteryNetwork, CausesNoPulls) {
+  world.network().reset_counts();
+  publish(400, kPullableBytes);
+  EXPECT_EQ(world.network().sent<Pull>(), 0u);
 }
 
 // A busy source's timers learn its waits by themselves. A quiet source's have none to learn from.

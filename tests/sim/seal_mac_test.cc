@@ -34,6 +34,14 @@ class NodeWithMacs : public testing::Test {
     return relay.log->next(Solo::kSource) > entry.index();
   }
 
+  size_t macs_passed_on() const {
+    size_t count = 0;
+    for (const auto& frames : relay.outbox) {
+      count += std::ranges::count_if(frames, is_frame<SealMacs>);
+    }
+    return count;
+  }
+
   Solo relay{Solo::settings_of(NodeId(4))};
   const Port parent = *relay.settings.port_to(NodeId(1));
   const EntryPtr first = relay.seal(nullptr, 100);
@@ -52,6 +60,19 @@ TEST_F(NodeWithMacs, ChecksTheSignatureIfItsMacIsWrongOrMissing) {
   EXPECT_TRUE(delivers(*first));
   EXPECT_TRUE(delivers(*relay.seal(first, 100)));
   EXPECT_EQ(relay.key->checks, 2);
+}
+
+TEST_F(NodeWithMacs, CountsAMacThatItsEntryOvertookAndPassesItOn) {
+  EntryPtr entry;
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(delivers(*(entry = relay.seal(entry, 100))));
+  hear_mac(parent, *first);
+  entry = relay.seal(entry, 100);
+  hear_mac(parent, *entry);
+
+  const SourceStatus status = relay.node->status(relay.now).sources[0];
+  EXPECT_EQ(status.late_macs, 1u);
+  EXPECT_EQ(status.last_mac, entry->index());
+  EXPECT_EQ(macs_passed_on(), 2 * 2u);
 }
 
 TEST_F(NodeWithMacs, TakesNoMacInPlaceOfAMajority) {
@@ -92,10 +113,7 @@ TEST_F(NodeWithMacs, LetsNoOtherNeighbourSpoilItsMac) {
 
 TEST_F(NodeWithMacs, PassesOnOneWindowOfAFlood) {
   for (uint64_t i = 0; i < 10'000; ++i) hear_mac(parent, Index(i % 1000), SealMac{1});
-  size_t passed_on = 0;
-  for (const auto& frames : relay.outbox)
-    passed_on += std::ranges::count_if(frames, is_frame<SealMacs>);
-  EXPECT_EQ(passed_on, 2 * kWindowEntries);
+  EXPECT_EQ(macs_passed_on(), 2 * kWindowEntries);
 }
 
 class TorusWithMacs : public ScriptedWorld {
@@ -128,6 +146,101 @@ TEST_F(TorusWithMacs, OnlyTheNodesBehindADeadOneCheckSignatures) {
   world.machine(NodeId(7)).kill();  // (2, 1, 0)
   EXPECT_THAT(nodes_that_check(), ElementsAre(12, 32, 37, 57, 62));
 }
+
+// On real daemons the share of MACs that entries overtake depends on the machine's scheduler. Here
+// the nodes rest between their turns as busy daemons do, and the schedule is the same in every run.
+class RestingTorusWithMacs : public ScriptedWorld {
+ protected:
+  RestingTorusWithMacs()
+      : ScriptedWorld({.shape = *Shape::parse("3x3x3"),
+                       .controllers = {kController},
+                       .machine = {.pace = 1ms}}) {}
+};
+
+TEST_F(RestingTorusWithMacs, NoNodeChecksASignature) {
+  publish(200);
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_THAT(nodes_where([&](Machine& machine) {
+                return machine.status().sources[0].signature_checks > 0;
+              }),
+              IsEmpty());
+}
+
+// The load of the independent check's suite `macs`, and two of its faults, on a schedule that is
+// the same in every run. Work costs what it does in a daemon, so the nodes rest and are interrupted
+// as daemons are. The parameter is the number of cores that the 27 nodes share.
+class LoadedTorusWithMacs : public ScriptedWorld, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr uint64_t kCountedEntries = 200;
+
+  LoadedTorusWithMacs()
+      : ScriptedWorld({.shape = *Shape::parse("3x3x3"),
+                       .controllers = {kController, NodeId(14), NodeId(25)},
+                       .machine = {.costs = kDaemonCosts},
+                       .nodes_per_computer = 27,
+                       .cores = static_cast<double>(GetParam())}) {}
+
+  uint32_t distance(NodeId from, NodeId to) const {
+    return (from.value % 3 != to.value % 3) + (from.value / 3 % 3 != to.value / 3 % 3) +
+           (from.value / 9 != to.value / 9);
+  }
+
+  // Publishes 300 messages a second, at random times, until each source has made so many entries.
+  void publish_entries(uint64_t count) {
+    std::map<Source, Index> ends;
+    for (Source source : world.sources()) ends[source] = next_entry(source) + count;
+    const auto is_short = [&](Source source) { return next_entry(source) < ends[source]; };
+    const Time deadline = world.clock().now() + kCatchUpBound;
+    while (std::ranges::any_of(world.sources(), is_short)) {
+      ASSERT_LT(world.clock().now(), deadline);
+      world.publish(world.sources()[random_.below(3)], random_.between(1, 4000));
+      world.run_for(Duration(random_.below(Duration(2s).count() / 300)));
+    }
+  }
+
+  // Each healthy node checks under 5% of the signatures of each source, unless a faulty node lies
+  // on a shortest path between them.
+  void expect_few_checks(const std::vector<NodeId>& faulty) {
+    std::map<std::pair<NodeId, Source>, std::pair<Index, uint64_t>> before;
+    const auto counters = [&](NodeId node, Source source) {
+      const Status status = world.machine(node).status();
+      return std::pair(
+          world.machine(node).store().next(source),
+          std::ranges::find(status.sources, source, &SourceStatus::source)->signature_checks);
+    };
+    for (Source source : world.sources()) {
+      const NodeId root(source.value);
+      for (NodeId node : world.nodes()) {
+        const auto is_in_the_way = [&](NodeId fault) {
+          return distance(root, fault) + distance(fault, node) == distance(root, node);
+        };
+        if (node == root || std::ranges::any_of(faulty, is_in_the_way)) continue;
+        before[{node, source}] = counters(node, source);
+      }
+    }
+    publish_entries(kCountedEntries);
+    for (const auto& [pair, start] : before) {
+      const auto [next, checks] = counters(pair.first, pair.second);
+      EXPECT_LT(20 * (checks - start.second), next - start.first)
+          << "node " << pair.first.value << ", source " << pair.second.value;
+    }
+  }
+
+ private:
+  Index next_entry(Source source) { return world.controller(source).store().next(source); }
+
+  Random random_{1};
+};
+
+TEST_P(LoadedTorusWithMacs, EachNodeChecksUnderOneSignatureInTwenty) {
+  publish_entries(10);
+  for (int count = 0; count < 3; ++count) expect_few_checks({});
+  world.machine(NodeId(1)).kill();
+  world.machine(NodeId(3)).set_paused(true);
+  expect_few_checks({NodeId(1), NodeId(3)});
+}
+
+INSTANTIATE_TEST_SUITE_P(, LoadedTorusWithMacs, testing::Values(27, 2));
 
 }  // namespace
 }  // namespace toruscast::lab

@@ -57,6 +57,7 @@ class Solo final : private Store, private Links {
   void reconnect(Port port) {
     node->link_down(port);
     outbox[port.value].clear();
+    unanswered_[port.value].reset();
     node->link_up(port);
   }
 
@@ -81,11 +82,11 @@ class Solo final : private Store, private Links {
       job->run();
       node->finish_seal(*job);
     }
-    node->step(now);
+    step();
     while (auto commit = log->begin_commit({})) {
       INVARIANT(commit->run());
       log->finish_commit(std::move(commit));
-      node->step(now);
+      step();
     }
   }
 
@@ -134,6 +135,7 @@ class Solo final : private Store, private Links {
   std::bitset<kMaxLinks> full;                      // the links that have no room
   bool disk_is_slow = false;                        // every read would have to wait
   size_t bytes_read = 0;
+  bool answers_pings = true;  // if so, pings do not reach the outbox
   mutable size_t looks_at_staged = 0;
 
   SimDisk disk{1};
@@ -141,7 +143,27 @@ class Solo final : private Store, private Links {
   std::unique_ptr<Node> node;
 
  private:
+  // The neighbours read all that they are sent at once.
+  void step() {
+    do node->step(now);
+    while (answer_pings());
+  }
+
+  bool answer_pings() {
+    bool has_answered = false;
+    for (Port port; port.value < kMaxLinks; ++port) {
+      const std::optional<uint32_t> number = std::exchange(unanswered_[port.value], std::nullopt);
+      if (number) hear(port, Pong{*number});
+      has_answered |= number.has_value();
+    }
+    return has_answered;
+  }
+
   void send(Port port, const Frame& frame) override {
+    if (const Ping* ping = std::get_if<Ping>(&frame); ping && answers_pings) {
+      unanswered_[port.value] = ping->number;
+      return;
+    }
     encode_frame(frame, outbox[port.value].emplace_back());
   }
   bool has_room(Port port) const override { return !full[port.value]; }
@@ -158,6 +180,7 @@ class Solo final : private Store, private Links {
   }
   Index next(Source source) const override { return log->next(source); }
   Index high_water_mark(Source source) const override { return log->high_water_mark(source); }
+  uint64_t damage_events() const override { return log->damage_events(); }
   const std::vector<Hole>& holes(Source source) const override { return log->holes(source); }
   void leap_to(Source source, Index index) override { log->leap_to(source, index); }
   void restore(std::vector<EntryPtr> entries) override { log->restore(std::move(entries)); }
@@ -176,7 +199,10 @@ class Solo final : private Store, private Links {
   IdHistory& id_history(Source source) override { return log->id_history(source); }
   Lsn written() const override { return log->written(); }
   Lsn durable() const override { return log->durable(); }
+  double retention_used() const override { return log->retention_used(); }
   bool congested(Source source) const override { return log->congested(source); }
+
+  std::array<std::optional<uint32_t>, kMaxLinks> unanswered_;  // by port: the last ping
 };
 
 }  // namespace toruscast::lab

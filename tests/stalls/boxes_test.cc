@@ -24,11 +24,17 @@ NodeSet at(const Shape& shape, const std::vector<Coordinates>& places) {
   return nodes;
 }
 
+// The model knows only votes, so it must hold whether the nodes take shards or pull the entries.
 void expect_confirmed(const StallModel& model, const Faults& faults) {
-  Rehearsal rehearsal(model);
-  Result<> same = rehearsal.confirm(faults);
-  if (same) same = rehearsal.confirm_long_run(faults);
-  EXPECT_TRUE(same) << same.error();
+  for (const bool prefer_pull : {false, true}) {
+    Rehearsal rehearsal(model, prefer_pull);
+    Result<> same = rehearsal.confirm(faults);
+    if (same) same = rehearsal.confirm_long_run(faults);
+    EXPECT_TRUE(same) << (prefer_pull ? "by pulls, " : "by shards, ") << same.error();
+    if (prefer_pull) {
+      EXPECT_GT(rehearsal.pulls(), 0u);
+    }
+  }
 }
 
 TEST(Boxes, NoBoxAloneStallsAnybody) {

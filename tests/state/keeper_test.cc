@@ -12,6 +12,27 @@ void flood(Author& author, Holder& node) {
   for (int i = 0; i < 60; ++i) ASSERT_TRUE(node.deliver(author.publish("launch", "", kFiller)));
 }
 
+TEST(Keeper, HasAllItsStateAfterAStartThatReadsOnlyTheEndOfTheLog) {
+  Author author;
+  Holder node;
+  node.limits = {.segment_bytes = 64 * KiB, .retain_bytes = 0, .scanned_bytes = 0};
+  node.open();
+  ASSERT_TRUE(node.deliver(author.publish("routes", "a", "1")));
+  const auto bytes_to_restart = [&] {
+    flood(author, node);
+    const uint64_t before = node.disk.bytes_read();
+    node.disk.crash();
+    node.open();
+    EXPECT_TRUE(node.table().is_proven());
+    return node.disk.bytes_read() - before;
+  };
+  const uint64_t while_only_in_the_log = bytes_to_restart();
+  EXPECT_EQ(node.get("a"), "1");
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(node.pass_a_second());
+  EXPECT_LT(bytes_to_restart(), while_only_in_the_log / 2);
+  EXPECT_EQ(node.get("a"), "1");
+}
+
 TEST(Table, IsTheSameInWhateverOrderItsEntriesCome) {
   Author author;
   std::vector<EntryPtr> entries{author.publish("routes", "dropped", "1")};
@@ -67,6 +88,45 @@ TEST(Table, ListsEachKeyOfATopicOnceAtItsNewestSeq) {
   EXPECT_EQ(table.changed_after("policy", Seq(0), 2).size(), 1u);
 }
 
+// As docs/current-state.md defines it, for the rows whose slots begin with these hex digits.
+Digest plain_fingerprint(const Rows& rows, size_t digits = 0) {
+  if (rows.empty()) return {};
+  Bytes bytes;
+  std::array<Rows, 16> children;
+  for (const auto& [slot, row] : rows) {
+    if (digits == 3) append_row(bytes, slot, row);
+    children[slot[digits / 2] >> (digits % 2 ? 0 : 4) & 15].emplace(slot, row);
+  }
+  if (digits == 3) return sha256(bytes);
+  for (const Rows& child : children) {
+    std::ranges::copy(plain_fingerprint(child, digits + 1), std::back_inserter(bytes));
+  }
+  return sha256(bytes);
+}
+
+// With this many keys, most leaves hold several rows, and old and new ones lie side by side.
+TEST(Table, ItsFingerprintIsTheDocumentedOneWithAndWithoutOfferedRows) {
+  const Topics topics{{"routes", Index(1)}};
+  Rows whole, news;
+  Table table(/*max_keys=*/9000);
+  table.keep_only(topics);
+  for (uint64_t key = 0; key < 9000; ++key) {
+    const Slot slot = slot_of("routes", std::to_string(key));
+    const Row old{"routes", Index(1), Seq(1 + key)};
+    if (key % 3 != 0) table.put(slot, old);
+    whole[slot] = key % 3 == 1 ? old : news[slot] = {"routes", Index(1), Seq(10'000 + key)};
+  }
+  Bytes body;
+  append_stamp(body, encode_stamp({topics, plain_fingerprint(whole)}));
+  table.apply(*Entry::seal({kKeeping, Index(1), Incarnation(1), Seq(1), 0}, body, {}, Unsigned()));
+
+  EXPECT_TRUE(table.would_be_proven_by(news));
+  EXPECT_EQ(table.fingerprint(), plain_fingerprint(table.rows()));
+  EXPECT_TRUE(table.would_be_proven_by(news));
+  news.erase(news.begin());
+  EXPECT_FALSE(table.would_be_proven_by(news));
+}
+
 TEST(Table, ItsFingerprintFollowsEveryRowAndNotTheirHistory) {
   Table table(5000);
   table.keep_only({{"routes", Index(1)}});
@@ -94,6 +154,26 @@ TEST(Keeper, TheLogKeepsAValueUntilItsFileIsSynced) {
   flood(author, node);
   EXPECT_GT(node.log->floor(kKeeping), Index(60));
   EXPECT_EQ(node.get("a"), "1");
+}
+
+TEST(Keeper, AStartTrimsPastSavedValuesAndNoFurther) {
+  Author author;
+  Holder node;
+  ASSERT_TRUE(node.deliver(author.publish("routes", "saved", "1")));
+  flood(author, node);
+  ASSERT_TRUE(node.deliver(author.publish("routes", "unsaved", "2")));
+  flood(author, node);
+  const Slot saved = slot_of("routes", "saved");
+  node.keeper->shelf().add({kKeeping, node.table().rows().at(saved).hash},
+                           *node.keeper->read(kKeeping, saved));
+  ASSERT_TRUE(node.pass_a_second());
+  ASSERT_EQ(node.log->floor(kKeeping), Index(1));
+  node.disk.set_capacity(node.disk.used_bytes());
+
+  node.open();
+  EXPECT_GT(node.log->floor(kKeeping), Index(40));
+  EXPECT_EQ(node.get("saved"), "1");
+  EXPECT_EQ(node.get("unsaved"), "2");
 }
 
 TEST(Keeper, APowerCutAtAnyWriteLosesNothingThatWasDelivered) {
@@ -189,6 +269,18 @@ TEST(Notary, WithoutItsStateItRepeatsItsStampAndAdmitsOnlyOtherTopics) {
   EXPECT_TRUE(notary.admit({.topic = "policy"}, Index(3), Seq(3)));
   EXPECT_FALSE(notary.admit({.topic = "launch"}, Index(3), Seq(3)));
   EXPECT_TRUE(same_bytes(notary.stamp(), author.last->stamp()));
+}
+
+// The empty table of a new disk matches its own empty stamp, but it is not the state at the gap.
+TEST(Notary, BuildsNoTableOnATailThatFollowsAGap) {
+  Author author;
+  author.publish("routes", "a", "1");
+  const EntryPtr tail = author.publish("routes", "b", "2");
+
+  Holder reimaged;
+  Notary notary(*reimaged.keeper, kKeeping, {"routes"});
+  EXPECT_FALSE(notary.resume(nullptr, {tail}));
+  EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
 }
 
 TEST(Notary, CountsTheUndecidedTailThatItAdopts) {

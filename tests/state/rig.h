@@ -55,7 +55,7 @@ struct Holder {
     log.reset();
     keeper.emplace(disk);
     keeper->expect_trimming();
-    LogOptions options{.limits = {.retain_bytes = 128 * KiB, .retain_age = 1h}, .salt = ++starts};
+    LogOptions options{.limits = limits, .salt = ++starts};
     options.on_entry = options.on_append = [this](const Entry& entry) { keeper->apply(entry); };
     options.keep_from = [this](Source source) { return keeper->keep_from(source); };
     log = *Log::open(disk, options, wall);
@@ -80,7 +80,7 @@ struct Holder {
 
   Result<> pass_a_second() {
     keeper->step(now += 1s);
-    if (auto chore = keeper->shelf().begin_chore()) {
+    while (auto chore = keeper->shelf().begin_chore()) {
       TRY(chore->run());
       keeper->shelf().finish_chore(std::move(chore));
     }
@@ -96,6 +96,7 @@ struct Holder {
   }
 
   SimDisk disk;
+  LogLimits limits{.retain_bytes = 128 * KiB, .retain_age = 1h};
   std::optional<Keeper> keeper;
   std::unique_ptr<Log> log;
   uint64_t starts = 0;

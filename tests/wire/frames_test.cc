@@ -15,7 +15,29 @@ TEST(Frames, AreLaidOutAsDocumented) {
             "0300000000000000"
             "00040000"
             "0500000000000000"
-            "01");
+            "01"
+            "00");
+}
+
+TEST(Frames, PullAndPulledAreLaidOutAsDocumented) {
+  Bytes bytes;
+  encode_frame(Pull{Source{0x0102}, Index{3}, 0x0400, 0x0800}, bytes);
+  EXPECT_EQ(to_hex(bytes),
+            "22"
+            "02010000"
+            "0300000000000000"
+            "00040000"
+            "00080000");
+  bytes.clear();
+  const Bytes piece{7, 8};
+  encode_frame(Pulled{Source{0x0102}, Index{3}, 0x0400, piece}, bytes);
+  EXPECT_EQ(to_hex(bytes),
+            "23"
+            "02010000"
+            "0300000000000000"
+            "00040000"
+            "02000000"
+            "0708");
 }
 
 TEST(Frames, PingAndPongAreLaidOutAsDocumented) {
@@ -27,10 +49,11 @@ TEST(Frames, PingAndPongAreLaidOutAsDocumented) {
             "02030000"
             "04000000");
   bytes.clear();
-  encode_frame(Pong{5}, bytes);
+  encode_frame(Pong{5, 6}, bytes);
   EXPECT_EQ(to_hex(bytes),
             "20"
-            "05000000");
+            "05000000"
+            "06000000");
 }
 
 TEST(Frames, DecodeOnlyAtTheirExactLength) {

@@ -43,6 +43,4 @@ class Pacer {
   int interruptions_ = 0;
 };
 
-Duration process_cpu_time();
-
 }  // namespace toruscast

@@ -1,7 +1,6 @@
-#include "daemon/pacer.h"
+#include "assembly/pacer.h"
 
 #include <algorithm>
-#include <ctime>
 #include <utility>
 
 #include "base/bytes.h"
@@ -59,12 +58,6 @@ bool Pacer::allow_interruption() { return interruptions_++ < kMostInterruptions;
 void Pacer::note_lateness(Duration lateness) {
   savings_ -= lateness;
   typical_lateness_ += (std::min(lateness, kHighestLimit) - typical_lateness_) / kLatenessSmoothing;
-}
-
-Duration process_cpu_time() {
-  timespec used{};
-  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  return 1s * used.tv_sec + 1ns * used.tv_nsec;
 }
 
 }  // namespace toruscast

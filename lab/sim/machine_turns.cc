@@ -1,0 +1,165 @@
+// When a simulated node takes its turns, and what the daemon's threads would do meanwhile.
+#include "lab/sim/machine_process.h"
+
+namespace toruscast::lab {
+
+void Machine::wake() {
+  if (!process_ || std::exchange(process_->awake, true)) return;
+  schedule<&Machine::begin_turn>(next_turn());
+}
+
+// After a rest, the turns that it would have taken meanwhile have left it at any phase.
+Time Machine::next_turn() {
+  const Time now = clock_.now();
+  if (options_.pace == 0s) return now + random_.spread(2us, 30us);
+  last_turn_ += options_.pace;
+  if (const Duration jitter = options_.pace_jitter; jitter > 0s) {
+    last_turn_ += Duration(random_.below(2 * jitter.count() + 1)) - jitter;
+  }
+  if (last_turn_ < now) last_turn_ = now + Duration(random_.below(options_.pace.count()));
+  return last_turn_;
+}
+
+void Machine::set_timer(Time when) {
+  if (when < process_->timer) schedule<&Machine::timer_fired>(process_->timer = when);
+}
+
+void Machine::timer_fired() {
+  if (process_->timer > clock_.now()) return;
+  process_->timer = Time::max();
+  wake();
+}
+
+// Returns when the work is done.
+Time Machine::spend(Duration work) {
+  cpu_time_ += work;
+  return busy_until_ = cpu_->run(std::max(clock_.now(), busy_until_), work);
+}
+
+// As in the daemon, a busy node rests between its turns, and only what is urgent interrupts that.
+bool Machine::may_begin_step() {
+  Process& process = *process_;
+  Pacer& pacer = process.assembly->pacer();
+  const bool is_urgent = std::exchange(process.has_urgent_work, false) ||
+                         network_.unread(id(), clock_.now(), process.urgency.to_read).frames > 0;
+  if (pacer.next() <= clock_.now()) return true;
+  return process.is_interrupted = is_urgent && pacer.allow_interruption();
+}
+
+PortSet Machine::ports_to_read() const {
+  return process_->is_interrupted ? process_->urgency.to_read : PortSet().set();
+}
+
+// A turn is paid for before it has any effect, and handles only what had arrived when it began.
+void Machine::begin_turn() {
+  if (!has_costs() || process_->paused) return step();
+  if (!may_begin_step()) {
+    process_->awake = false;
+    return set_timer(process_->assembly->pacer().next());
+  }
+  process_->turn_began = clock_.now();
+  const FrameCount input = network_.unread(id(), clock_.now(), ports_to_read());
+  process_->turn_due = spend(costs_.step + costs_.of(input));
+  schedule<&Machine::finish_turn>(process_->turn_due);
+}
+
+// What it sends is known only afterwards, so that cost delays the next turn.
+void Machine::finish_turn() {
+  if (process_->turn_due > clock_.now()) return;
+  process_->turn_due = Time::max();
+  if (process_->paused) return step();
+  const FrameCount sent_before = network_.sent_by(id());
+  network_.read(id(), process_->turn_began, ports_to_read());
+  step();
+  spend(costs_.of(network_.sent_by(id()) - sent_before));
+  if (network_.unread(id(), clock_.now(), PortSet().set()).frames > 0) wake();
+}
+
+void Machine::step() {
+  Process& process = *process_;
+  process.awake = false;
+  if (process.paused) return;
+
+  if (interceptor_.before_step) interceptor_.before_step();
+  const Time now = clock_.now();
+  Time next = process.rogue ? process.rogue->step(now) : Time::max();
+  if (!process.is_interrupted) {
+    const bool has_relayed = process.assembly->begin_turn(now, cpu_time_);
+    // Where work has no cost a node is seldom busy, so most nodes are made to act as if they were.
+    if (!has_relayed && !has_costs() && id().value % 3 != 0) process.node().relay(now);
+  }
+  if (publisher_) publisher_->offer_to(process.node());
+  next = std::min(next, begin_seal());
+  next = std::min(next, process.assembly->step(now));
+  process.urgency = process.node().take_urgency();
+  if (publisher_) {
+    if (publisher_->offer_to(process.node())) wake();
+    publisher_->collect_answers(process.log.delivered(*process.node().own_source()));
+  }
+  if (ever_damaged_) check_readiness();
+  // A repair in place leaves nothing for the next start to find, so this cannot wait until then.
+  if (!ever_damaged_ && process.log.damage_events() > 0) {
+    ledger_.violate("n{} met damage on a sound disk", id());
+  }
+  set_timer(next);
+
+  begin_chore();
+  if (process.assembly->has_new_damage() || std::exchange(process.is_interrupted, false)) wake();
+  if (process.commit || !(process.commit = process.log.begin_commit(clock_.wall()))) return;
+  const Duration sync = options_.sync_time + extra_sync_time_;
+  process.commit_due = now + sync + Duration(random_.below(sync.count() + 1));
+  schedule<&Machine::run_commit>(process.commit_due);
+}
+
+// Returns when to try again.
+Time Machine::begin_seal() {
+  const Time due = process_->sealed_at + process_->assembly->pacer().seal_spacing();
+  if (has_costs() && due > clock_.now()) return due;
+  std::unique_ptr<SealJob> job = process_->node().begin_seal(clock_.now());
+  if (!job) return Time::max();
+  process_->sealed_at = clock_.now();
+  process_->seal = std::move(job);
+  schedule<&Machine::finish_seal>(clock_.now() +
+                                  random_.spread(options_.seal_time / 50, options_.seal_time));
+  return Time::max();
+}
+
+void Machine::finish_seal() {
+  const std::unique_ptr<SealJob> job = std::move(process_->seal);
+  job->run();
+  ledger_.sealed(job->entries().size());
+  process_->node().finish_seal(*job);
+  process_->has_urgent_work = true;
+  wake();
+}
+
+void Machine::run_commit() {
+  if (process_->commit_due > clock_.now()) return;
+  process_->commit_due = Time::max();
+  if (const Result<> ran = process_->commit->run(); !ran) return fail(ran.error());
+  schedule<&Machine::finish_commit>(clock_.now() + 5us);
+}
+
+void Machine::finish_commit() {
+  process_->assembly->finish_commit(std::move(process_->commit), clock_.now());
+  show_subscriber();
+  if (process_->urgency.disk) process_->has_urgent_work = true;
+  wake();
+}
+
+// Slow enough that several commits pass it.
+void Machine::begin_chore() {
+  if (process_->chore ||
+      !(process_->chore = process_->assembly->begin_chore(clock_.now(), clock_.wall())))
+    return;
+  schedule<&Machine::run_chore>(clock_.now() + random_.spread(5us, 50 * options_.sync_time));
+}
+
+void Machine::run_chore() {
+  std::unique_ptr<Commit> chore = std::move(process_->chore);
+  if (const Result<> ran = chore->run(); !ran) return fail(ran.error());
+  process_->assembly->finish_chore(std::move(chore), clock_.now());
+  wake();
+}
+
+}  // namespace toruscast::lab

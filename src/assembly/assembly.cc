@@ -1,0 +1,110 @@
+#include "assembly/assembly.h"
+
+#include <algorithm>
+
+#include "assembly/disk_probe.h"
+#include "rollcall/reporter.h"
+
+namespace toruscast {
+
+Assembly::Assembly(const Settings& settings, Disk& disk, AssemblyOptions options)
+    : settings_(settings),
+      disk_(disk),
+      options_(std::move(options)),
+      pacer_(options_.pace),
+      keeper_(std::make_unique<state::Keeper>(disk, options_.max_state_keys)) {}
+
+Result<> Assembly::open_log(LogOptions options, WallTime now) {
+  if (options.limits.retain_bytes > 0 || options.limits.retain_age > 0s) keeper_->expect_trimming();
+  for (auto* callback : {&options.on_entry, &options.on_append}) {
+    *callback = [this, observer = std::move(*callback)](const Entry& entry) {
+      if (observer) observer(entry);
+      keeper_->apply(entry);
+    };
+  }
+  options.keep_from = [this](Source source) {
+    keeper_->expect_trimming();  // even without limits, a start does not read all of the log
+    return keeper_->keep_from(source);
+  };
+  auto log = Log::open(disk_, std::move(options), now);
+  TRY(log);
+  log_ = std::move(*log);
+  give_up_retired_holes();
+  return keeper_->open(*log_);
+}
+
+void Assembly::start(Store& store, Links& links, Time now) {
+  disk_answered_ = now;
+  node_ = std::make_unique<Node>(settings_, store, links, now);
+  reporter_ = std::make_unique<rollcall::NodeReporter>(settings_.self, *node_, *log_,
+                                                       [this] { return courier_->is_fetching(); });
+  clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *node_, *reporter_);
+  if (clerk_->back_pressure()) node_->set_admission_control(*clerk_->back_pressure());
+  courier_ =
+      std::make_unique<state::Courier>(*keeper_, settings_.shape.links(), node_->links(), *clerk_);
+
+  const auto own = std::ranges::find(settings_.controllers, settings_.self, &Controller::node);
+  if (own == settings_.controllers.end() || options_.state_topics.empty()) return;
+  notary_ = std::make_unique<state::Notary>(*keeper_, own->source, options_.state_topics,
+                                            own->generation());
+  node_->set_stamper(*notary_);
+}
+
+// No neighbour is asked for the stream of a controller that has been retired.
+void Assembly::give_up_retired_holes() {
+  damage_events_ = log_->damage_events();
+  for (const Source source : log_->sources()) {
+    if (std::ranges::count(settings_.controllers, source, &Controller::source) == 0) {
+      log_->give_up_holes(source);
+    }
+  }
+}
+
+// A busy node writes its links once a turn, and the next hop should not wait for the slow work.
+bool Assembly::begin_turn(Time now, Duration cpu_time) {
+  pacer_.note_load(now, node_->round_trips().queueing(), log_->committed_bytes());
+  pacer_.begin_turn(now, cpu_time);
+  if (pacer_.next() <= now) return false;
+  node_->relay(now);
+  return true;
+}
+
+Time Assembly::step(Time now) {
+  if (has_new_damage()) give_up_retired_holes();
+  // A chore may be long on a sound disk, so it counts only from when a probe would have been due.
+  if (chore_ != Chore::kNone) {
+    node_->note_disk_wait(std::max(chore_began_, disk_answered_ + kDiskHung));
+  }
+  const Time roll_call = clerk_->step(now);  // first, or a backlog would leave it no room on a link
+  return std::min({roll_call, node_->step(now), courier_->step(now), keeper_->step(now)});
+}
+
+void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {
+  disk_answered_ = now;
+  log_->finish_commit(std::move(commit));
+}
+
+std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
+  if (chore_ != Chore::kNone) return nullptr;
+  chore_began_ = now;
+  std::unique_ptr<Commit> chore = log_->begin_chore(wall_time);
+  if (chore) {
+    chore_ = Chore::kLog;
+  } else if ((chore = keeper_->shelf().begin_chore())) {
+    chore_ = Chore::kState;
+  } else if (now >= disk_answered_ + kDiskHung) {
+    chore = std::make_unique<DiskProbe>(disk_);
+    chore_ = Chore::kProbe;
+  }
+  return chore;
+}
+
+void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
+  if (chore_ == Chore::kProbe) disk_answered_ = now;
+  node_->note_disk_wait(std::nullopt);
+  const Chore kind = std::exchange(chore_, Chore::kNone);
+  if (kind == Chore::kState) return keeper_->shelf().finish_chore(std::move(chore));
+  if (kind == Chore::kLog) log_->finish_chore(std::move(chore));
+}
+
+}  // namespace toruscast

@@ -1,0 +1,73 @@
+// All of one node that needs no sockets, threads or clock: the log, the protocol, the roll call,
+// the state and the pacer, joined together. The daemon and the simulator both run this class.
+#pragma once
+
+#include "assembly/pacer.h"
+#include "node/node.h"
+#include "rollcall/clerk.h"
+#include "state/courier.h"
+#include "state/notary.h"
+
+namespace toruscast {
+
+struct AssemblyOptions {
+  size_t max_state_keys = kDefaultStateKeys;
+  std::vector<std::string> state_topics;  // those that this node's own controller keeps as state
+  std::optional<Duration> pace;           // a fixed interval between turns
+};
+
+// Call open_log() and then start(). After that, tell listener() what the links bring, and take
+// turns: begin_turn(), step(), and then begin whichever commit and chore are waiting.
+class Assembly {
+ public:
+  // The settings and the disk must outlive it.
+  Assembly(const Settings& settings, Disk& disk, AssemblyOptions options);
+
+  // The callbacks in `options` are called in addition to the state's own.
+  Result<> open_log(LogOptions options, WallTime now);
+  // `store` is log(), or something that passes everything on to it.
+  void start(Store& store, Links& links, Time now);
+  LinkListener& listener() const { return *courier_; }
+
+  // `cpu_time` is all that the process has used so far. True if the node is busy, and has already
+  // relayed the copies that had come: the links should then be written before the step.
+  bool begin_turn(Time now, Duration cpu_time);
+  // Returns when to call it again, if nothing happens before. It may also be called between turns.
+  Time step(Time now);
+  // Whether the log has met damage since the last step began. Another step should then follow.
+  bool has_new_damage() const { return log_->damage_events() != damage_events_; }
+
+  void finish_commit(std::unique_ptr<Commit> commit, Time now);
+  // The log's, the state's or a probe of an idle disk, one at a time: all change the directory.
+  std::unique_ptr<Commit> begin_chore(Time now, WallTime wall_time);
+  void finish_chore(std::unique_ptr<Commit> chore, Time now);
+
+  Log& log() const { return *log_; }
+  Node& node() const { return *node_; }
+  rollcall::Clerk& clerk() const { return *clerk_; }
+  state::Keeper& keeper() const { return *keeper_; }
+  Pacer& pacer() { return pacer_; }
+
+ private:
+  void give_up_retired_holes();
+
+  const Settings& settings_;
+  Disk& disk_;
+  const AssemblyOptions options_;
+  Pacer pacer_;
+
+  std::unique_ptr<state::Keeper> keeper_;
+  std::unique_ptr<Log> log_;
+  std::unique_ptr<state::Notary> notary_;  // on a controller with state topics
+  std::unique_ptr<Node> node_;
+  std::unique_ptr<rollcall::Reporter> reporter_;
+  std::unique_ptr<rollcall::Clerk> clerk_;
+  std::unique_ptr<state::Courier> courier_;
+
+  enum class Chore { kNone, kLog, kState, kProbe } chore_ = Chore::kNone;
+  Time chore_began_;
+  Time disk_answered_;  // when a commit or a probe last finished
+  uint64_t damage_events_ = 0;
+};
+
+}  // namespace toruscast

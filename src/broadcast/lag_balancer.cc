@@ -1,0 +1,63 @@
+#include "broadcast/lag_balancer.h"
+
+namespace toruscast {
+namespace {
+
+// Sources whose lags differ by less than this share the links as usual. So a node that is only
+// briefly behind on one source delays no other.
+constexpr Duration kLagTolerance = 1s;
+// A source that has decided nothing for this long is not waited for.
+constexpr Duration kStalledAfter = 500ms;
+
+// The whole guarantees of many sources could take all that a slow node has.
+RateLimit allowance_of(const Controller& controller) {
+  const int64_t bytes_per_s = std::max<uint64_t>(1, controller.rate.guaranteed_bytes_per_s / 4);
+  return RateLimit::per_second(bytes_per_s, bytes_per_s);
+}
+
+}  // namespace
+
+LagBalancer::LagBalancer(Context& context, const Controller& controller)
+    : context_(context), controller_(controller), allowance_(allowance_of(controller)) {}
+
+void LagBalancer::track(Index next, Index head) {
+  next_ = next;
+  head_ = head;
+  if (head < next) {
+    behind_since_.reset();
+    // Nobody goes on waiting for a source that has caught up.
+    if (context_.furthest_behind.source == controller_.source) context_.furthest_behind.lag = {};
+  } else if (!behind_since_) {
+    behind_since_ = context_.now;
+    first_lacked_ = next;
+  }
+}
+
+// Entries carry no time, so it takes those that it has lacked to have come at an even rate. Those
+// of an outage all count as newer than its end, which is equally wrong for every source.
+Duration LagBalancer::lag() const {
+  if (!behind_since_ || head_ < next_) return {};
+  const double lacking = 1.0 * (head_ - next_ + 1) / (head_ - first_lacked_ + 1);
+  return std::chrono::duration_cast<Duration>(lacking * (context_.now - *behind_since_));
+}
+
+void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
+  next_ = entry.index() + 1;
+  Context::FurthestBehind& furthest = context_.furthest_behind;
+  const bool is_vacant = context_.now >= furthest.until;
+  if (!is_vacant && allowance_.available_at() <= context_.now) {
+    allowance_.spend(entry.bytes().size(), context_.now);
+  }
+  if (is_outpaced && (is_vacant || furthest.source == controller_.source || lag() > furthest.lag)) {
+    furthest = {controller_.source, controller_.weight, lag(), context_.now + kStalledAfter};
+  }
+}
+
+bool LagBalancer::must_wait() {
+  const Context::FurthestBehind& furthest = context_.furthest_behind;
+  return context_.now < furthest.until && controller_.weight <= furthest.weight &&
+         lag() + kLagTolerance < furthest.lag && context_.is_congested() &&
+         !context_.can_afford(allowance_);
+}
+
+}  // namespace toruscast

@@ -1,0 +1,39 @@
+// Keeps a node that cannot keep up about equally far behind on all sources, in time.
+#pragma once
+
+#include "broadcast/context.h"
+
+namespace toruscast {
+
+// Retention trims all sources at the same age, so a node loses messages as soon as its worst source
+// is that far behind. Equal shares of its links would leave the busiest source far behind the
+// others. So while the links are full, a source waits for the one that is furthest behind.
+//
+// No source waits for one that has stalled or has a lower weight. Each may always use a quarter of
+// its guaranteed rate, so a quiet one stays up to date at little cost.
+class LagBalancer {
+ public:
+  LagBalancer(Context& context, const Controller& controller);
+
+  // At each step. `head` is the newest entry that the stream is known to have.
+  void track(Index next, Index head);
+  // `is_outpaced` says that this node, and not the stream, is what is slow.
+  void note_decided(const Entry& entry, bool is_outpaced);
+  // The lag before a gap says nothing of the lag after it.
+  void note_gap() { behind_since_.reset(); }
+  // If so, the stream should decide nothing for now, and there will be another step soon.
+  bool must_wait();
+  // About how long ago this node first heard of the entry that it needs next.
+  Duration lag() const;
+
+ private:
+  Context& context_;
+  const Controller& controller_;
+  std::optional<Time> behind_since_;  // it has lacked some entry ever since
+  Index first_lacked_;                // at that time
+  Index next_;
+  Index head_;
+  RateLimit allowance_;
+};
+
+}  // namespace toruscast

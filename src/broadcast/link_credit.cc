@@ -1,0 +1,73 @@
+#include "broadcast/link_credit.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace toruscast {
+namespace {
+
+constexpr size_t kMarksPerWindow = 4;
+// Control frames need no credit, so a neighbour that never answers could be owed marks without end.
+constexpr size_t kMostMarks = 4 * kMarksPerWindow;
+// A link that has less under way is not full, however slow it is.
+constexpr size_t kLoadedBytes = 8 * KiB;
+// So many answers in a row that are far slower than the least, although the window is as small as
+// it can be, mean that the path has become longer.
+constexpr int kSlowAnswers = 32;
+
+// One answer, such as that across a pause, counts for too little to make a link full.
+void smooth(Duration& mean, Duration sample) {
+  mean += (std::clamp<Duration>(sample, 0s, 4 * LinkCredit::kTargetQueueing) - mean) / 4;
+}
+
+}  // namespace
+
+bool LinkCredit::needs_mark() const {
+  const uint64_t marked = marks_.empty() ? acknowledged_ : marks_.back().sent;
+  return sent_ - marked >= window_ / kMarksPerWindow && marks_.size() < kMostMarks;
+}
+
+uint32_t LinkCredit::mark(Time now) {
+  if (marks_.size() > kMostMarks) return last_number_;
+  marks_.push_back({sent_, now});
+  return ++last_number_;
+}
+
+// Returns how much longer it was than the path takes when it is empty.
+Duration LinkCredit::note_round_trip(Duration round_trip) {
+  const bool is_slow =
+      round_trip > 2 * least_round_trip_.value_or(round_trip) + 4 * kTargetQueueing;
+  slow_answers_ = is_slow && window_ == kLeastWindowBytes ? slow_answers_ + 1 : 0;
+  if (!least_round_trip_ || round_trip < *least_round_trip_ || slow_answers_ >= kSlowAnswers) {
+    least_round_trip_ = round_trip;
+  }
+  return round_trip - *least_round_trip_;
+}
+
+void LinkCredit::acknowledge(uint32_t number, Duration step_gaps, Time now) {
+  if (is_acknowledged(number)) return;
+  const size_t count = marks_.size() - (last_number_ - number);
+  const Mark mark = marks_[count - 1];
+  marks_.erase(marks_.begin(), marks_.begin() + count);
+  const size_t freed = mark.sent - std::exchange(acknowledged_, mark.sent);
+
+  const Duration round_trip = last_round_trip_ = std::max<Duration>(now - mark.at, 1us);
+  // A link stands idle while a node waits for a core, so that part of the delay calls for a larger
+  // window and not a smaller one. Over one round trip the window at most doubles or halves.
+  const Duration waiting = note_round_trip(round_trip);
+  const Duration queueing = waiting - step_gaps;
+  last_queueing_ = queueing;
+  const bool is_loaded = sent_ - acknowledged_ + freed >= kLoadedBytes;
+  smooth(waiting_, is_loaded ? waiting : 0s);
+  smooth(queueing_, is_loaded ? queueing : 0s);
+  const double gain = std::clamp(1.0 * (kTargetQueueing - queueing) /
+                                     (queueing < kTargetQueueing ? kTargetQueueing : round_trip),
+                                 -0.5, 1.0);
+  if (!std::exchange(was_blocked_, false) && gain > 0) return;
+  const auto window = static_cast<double>(window_);
+  window_ =
+      std::clamp(static_cast<size_t>(window + gain * std::min(static_cast<double>(freed), window)),
+                 kLeastWindowBytes, kMostWindowBytes);
+}
+
+}  // namespace toruscast

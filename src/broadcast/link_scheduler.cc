@@ -1,0 +1,136 @@
+#include "broadcast/link_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/codec.h"
+
+namespace toruscast {
+namespace {
+
+// A longer gap is an idle spell or a pause, and says nothing of how busy the node is.
+constexpr Duration kLongestStepGap = 200ms;
+// Links count as full together if they were found so within this time.
+constexpr Duration kFullFor = 250ms;
+// If the node has received less between two answers, their delay is not its own doing.
+constexpr size_t kBusyBytes = 32 * KiB;
+// A congested node that tries parity again in vain wastes some tens of milliseconds of its links.
+constexpr Duration kCongestedFor = 1s;
+constexpr uint64_t kBytesPerRepairByte = 4;
+
+bool is_repair(const Frame& frame) {
+  return std::holds_alternative<BackfillReply>(frame) || std::holds_alternative<Fetched>(frame) ||
+         std::holds_alternative<IdsSent>(frame) || std::holds_alternative<Detour>(frame) ||
+         std::holds_alternative<RowsSent>(frame) || std::holds_alternative<ValueSent>(frame);
+}
+
+}  // namespace
+
+void LinkScheduler::send(Port port, const Frame& frame) {
+  Link& link = state_[port.value];
+  const uint64_t before = link.credit.sent();
+  visit_fields(frame, [&](const auto&... fields) {
+    link.credit.note_sent(encoded_bytes(uint32_t{}, fields...));
+  });
+  links_.send(port, frame);
+  if (!is_repair(frame)) return;
+  link.repair_due = before + kBytesPerRepairByte * (link.credit.sent() - before);
+  if (link.credit.needs_mark()) ping(port, figures_, last_step_);
+}
+
+bool LinkScheduler::has_room_for_repair(Port port) {
+  Link& link = state_[port.value];
+  if (link.credit.has_credit() || link.credit.sent() >= link.repair_due) return has_room(port);
+  link.credit.note_blocked();
+  return false;
+}
+
+bool LinkScheduler::has_room(Port port) const {
+  return state_[port.value].up && links_.has_room(port);
+}
+
+// Virtual time goes on, since the flows remember their places in it.
+void LinkScheduler::link_down(Port port) {
+  Link& link = state_[port.value];
+  for (Flow* flow : link.waiting) flow->accounts_[port.value].is_waiting = false;
+  link = {.virtual_time = link.virtual_time};
+}
+
+void LinkScheduler::wake(Flow& flow) {
+  for (Port port; port.value < ports_; ++port) {
+    Link& link = state_[port.value];
+    Flow::Account& account = flow.accounts_[port.value];
+    if (account.is_waiting || !link.up || !flow.has_next(port)) continue;
+    account.is_waiting = true;
+    account.due = std::max(account.due, link.virtual_time);  // time spent idle is not saved up
+    link.waiting.push_back(&flow);
+  }
+}
+
+void LinkScheduler::collect_credit(Time now) {
+  if (now > last_step_)
+    step_gap_ = std::clamp(now - std::exchange(last_step_, now), step_gap_ / 2, kLongestStepGap);
+  for (Port port; port.value < ports_; ++port) {
+    Link& link = state_[port.value];
+    const std::optional<Pong> answer = std::exchange(link.answer, std::nullopt);
+    if (!answer) continue;
+    link.credit.acknowledge(answer->number, step_gap_ + 1us * answer->step_gap_us, now);
+    const bool is_receiving = received_ - std::exchange(link.received, received_) >= kBusyBytes;
+    if (link.credit.is_full() || (is_receiving && link.credit.has_long_queue()))
+      note_full(port, now);
+  }
+}
+
+void LinkScheduler::note_full(Port port, Time now) {
+  Link& link = state_[port.value];
+  link.full_until = now + std::max(kFullFor, 2 * link.credit.last_round_trip());
+  const auto is_full = [now](const Link& each) { return now < each.full_until; };
+  if (size_t(std::ranges::count_if(state_, is_full)) > fault_budget_) {
+    congested_until_ = now + kCongestedFor;
+  }
+}
+
+void LinkScheduler::pong(Port port, uint32_t number) {
+  send(port, Pong{number, static_cast<uint32_t>(step_gap_ / 1us)});
+}
+
+void LinkScheduler::run(Ping figures, Time now) {
+  figures_ = figures;
+  for (Port port; port.value < ports_; ++port) {
+    Link& link = state_[port.value];
+    while (has_room(port)) {
+      if (link.credit.needs_mark()) ping(port, figures, now);
+      if (!serve_one(port)) break;
+    }
+  }
+}
+
+uint32_t LinkScheduler::ping(Port port, Ping figures, Time now) {
+  figures.number = state_[port.value].credit.mark(now);
+  send(port, figures);
+  return figures.number;
+}
+
+// Serves the flow that is due first. False if none is waiting, or the link has no credit.
+bool LinkScheduler::serve_one(Port port) {
+  Link& link = state_[port.value];
+  if (link.waiting.empty()) return false;
+  if (!link.credit.has_credit()) {
+    link.credit.note_blocked();
+    return false;
+  }
+  const auto first = std::ranges::min_element(
+      link.waiting, {}, [port](const Flow* flow) { return flow->accounts_[port.value].due; });
+  Flow& flow = **first;
+  Flow::Account& account = flow.accounts_[port.value];
+  link.virtual_time = std::max(link.virtual_time, account.due);
+
+  const uint64_t before = link.credit.sent();
+  const bool has_sent = flow.send_next(port);
+  account.due += (link.credit.sent() - before) * kMostWeight / flow.weight_;
+  account.is_waiting = has_sent && flow.has_next(port);
+  if (!account.is_waiting) link.waiting.erase(first);
+  return true;
+}
+
+}  // namespace toruscast

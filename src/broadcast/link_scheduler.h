@@ -1,0 +1,102 @@
+// The one way out of a node: it decides what each link carries next. See docs/flow-control.md.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "broadcast/link_credit.h"
+#include "broadcast/links.h"
+
+namespace toruscast {
+
+// Something that has bulk frames to send, which is one source's stream or its proposals. It holds
+// no queue: the scheduler asks it for each frame at the moment when the link can take one.
+class Flow {
+ public:
+  explicit Flow(uint32_t weight) : weight_(weight) {}
+
+  // A quick test, which may say yes although send_next() will find a reason to wait.
+  virtual bool has_next(Port port) const = 0;
+  // Sends one frame through the scheduler. False if it has to wait for something else than the
+  // link.
+  virtual bool send_next(Port port) = 0;
+
+ protected:
+  ~Flow() = default;
+
+ private:
+  friend class LinkScheduler;
+
+  // Its place on one link.
+  struct Account {
+    uint64_t due = 0;  // the virtual time of its next frame
+    bool is_waiting = false;
+  };
+
+  const uint32_t weight_;
+  std::array<Account, kMaxLinks> accounts_;  // by port
+};
+
+// Control frames are small, and are sent at once with send(). Flows share what credit is left by
+// start-time fair queueing: in bytes, by their weights, and with one that was idle served first.
+// Repair gets the credit that they leave, and up to a quarter of a link where they leave none.
+class LinkScheduler final : public Links {
+ public:
+  LinkScheduler(Links& links, size_t ports, size_t fault_budget)
+      : links_(links), ports_(ports), fault_budget_(fault_budget) {}
+
+  void send(Port port, const Frame& frame) override;
+  bool has_room(Port port) const override;
+  bool has_room_for_repair(Port port) override;
+
+  void link_up(Port port) { state_[port.value].up = true; }
+  void link_down(Port port);
+  void note_received(size_t bytes) { received_ += bytes; }
+  void receive(Port port, const Pong& pong) { state_[port.value].answer = pong; }
+
+  // The flow may have something to send. It must outlive the scheduler's use.
+  void wake(Flow& flow);
+  // Counts the credit that has come back. Call it at the start of a step.
+  void collect_credit(Time now);
+  // Sends from the flows while there is credit. `figures` goes into the pings that serve as marks.
+  void run(Ping figures, Time now);
+  // Sends a ping now, and returns its number.
+  uint32_t ping(Port port, Ping figures, Time now);
+
+  // The answer to a neighbour's ping.
+  void pong(Port port, uint32_t number);
+
+  const LinkCredit& credit(Port port) const { return state_[port.value].credit; }
+  // Whether this node's links have lately had no room to spare. That takes more links than may have
+  // a liar at the other end, or liars could bring back the delays that parity avoids.
+  bool is_congested(Time now) const { return now < congested_until_; }
+  Time congested_until() const { return congested_until_; }
+
+ private:
+  struct Link {
+    bool up = false;
+    LinkCredit credit;
+    std::optional<Pong> answer;  // it is timed at the next step, which knows the time
+    std::vector<Flow*> waiting;
+    uint64_t virtual_time = 0;
+    uint64_t repair_due = 0;  // once so much has been sent, repair needs no credit
+    Time full_until;
+    uint64_t received = 0;  // by the node, as of the last answer on this link
+  };
+
+  void note_full(Port port, Time now);
+  bool serve_one(Port port);
+
+  Links& links_;
+  const size_t ports_;
+  const size_t fault_budget_;
+  std::array<Link, kMaxLinks> state_;  // by port
+  uint64_t received_ = 0;              // bytes, on all links
+  Ping figures_;
+  Time congested_until_;
+  Time last_step_;
+  Duration step_gap_{};  // the longest recent time between two steps
+};
+
+}  // namespace toruscast

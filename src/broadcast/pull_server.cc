@@ -1,0 +1,37 @@
+#include "broadcast/pull_server.h"
+
+namespace toruscast {
+
+// An honest neighbour asks only for entries that this node has decided.
+void PullServer::receive(Port port, const Pull& pull) {
+  std::vector<Wanted>& wanted = wanted_[port.value];
+  if (pull.index < context_.store.next(source_) && wanted.size() < kMaxPulls) {
+    wanted.push_back({pull.index, pull.from, pull.to});
+  }
+}
+
+Sending PullServer::send_next(Port port, Index child_next) {
+  std::vector<Wanted>& wanted = wanted_[port.value];
+  for (; !wanted.empty(); wanted.erase(wanted.begin())) {
+    auto& [index, from, to] = wanted.front();
+    if (index < child_next) continue;
+    if (!context_.may_read_for(port, source_, index)) return Sending::kLater;
+    const EntryPtr entry = context_.store.read(source_, index);
+    if (!entry) continue;
+
+    // An entry that the log does not keep in memory goes in one piece, or it would be read again.
+    const bool is_cached = entry.use_count() > 1;
+    const size_t end = std::min<size_t>(to, entry->bytes().size());
+    const size_t rest = end - std::min<size_t>(from, end);
+    const size_t size = is_cached ? std::min(rest, kPieceBytes) : rest;
+    context_.reads[port.value].spend(is_cached ? size : entry->bytes().size());
+    if (size == 0) continue;
+    context_.links.send(port, Pulled{source_, index, from, entry->bytes().subspan(from, size)});
+    from += size;
+    if (size == rest) wanted.erase(wanted.begin());
+    return Sending::kSent;
+  }
+  return Sending::kNothing;
+}
+
+}  // namespace toruscast

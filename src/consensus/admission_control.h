@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace toruscast {
+
+// Decides whether a controller may admit another message, from what it knows of the nodes beyond
+// its neighbours.
+class AdmissionControl {
+ public:
+  virtual ~AdmissionControl() = default;
+
+  // If not, ask again after the next step.
+  virtual bool may_admit() = 0;
+  virtual void note_admitted(Seq seq, size_t bytes) = 0;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,263 @@
+#include "rollcall/back_pressure.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/limits.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+// Under overload the followed nodes are about this far behind. That keeps their links busy.
+constexpr Duration kTargetLag = 120ms;
+// A node that has shown no rate yet is trusted with this much.
+constexpr uint64_t kLeastWindowBytes = 32 * KiB;
+// A node's rate is measured over no more than this time, and over less if that holds enough bytes.
+constexpr Duration kRateSpan = 1s;
+constexpr double kRateSampleBytes = 4 * kMaxDataBytes;
+// Besides the fault budget, one node in this many may be slow without holding anything back.
+constexpr size_t kSlowMinority = 16;
+// Up to one node in this many may fall silent together without being waited for.
+constexpr size_t kSilentMinority = 3;
+// Any other node that is silent, or stands still, is left out after this long.
+constexpr Duration kAwayAfter = 3s;
+// The window grows with the time that a round takes, up to this multiple of the usual.
+constexpr int kLongestRound = 8;
+// There is no trial for this long after one has failed, or the controller has been held back.
+constexpr Duration kTrialPause = 5s;
+// Older reports are of no use. Rounds are at least 50 ms apart, so this is longer than kAwayAfter.
+constexpr size_t kRoundsKept = 128;
+// The status goes on saying "held back" for this long, so that it does not flicker.
+constexpr Duration kHeldBackLingers = 1s;
+
+float seconds(Duration time) { return std::chrono::duration<float>(time).count(); }
+
+uint64_t excess(uint64_t of, uint64_t over) { return of - std::min(of, over); }
+
+}  // namespace
+
+// The rate is a mean over the latest reports. It covers twice the lag where it can, since that is
+// what the node must now work off. But a node that was nearly up to date had time to spare, so the
+// mean does not count against a quicker sample.
+void BackPressure::Follower::note_progress(float bytes, Duration time, float new_lag) {
+  const float time_s = seconds(std::min(time, kRateSpan));
+  const float wanted = std::max<float>(0, 2 * new_lag + kRateSampleBytes - bytes);
+  float kept = wanted < taken ? wanted / taken : 1;
+  if (took_s > 0) kept = std::min(kept, (seconds(kRateSpan) - time_s) / took_s);
+  if (2 * lag <= bytes && bytes > rate() * time_s) kept = 0;
+  taken = taken * kept + bytes;
+  took_s = took_s * kept + time_s;
+  lag = new_lag;
+}
+
+BackPressure::BackPressure(const Options& options)
+    : options_(options),
+      guarantee_bytes_(double(options.guaranteed_bytes_per_s)),
+      round_time_(options.usual_round) {}
+
+size_t BackPressure::most_bytes(size_t nodes) {
+  return nodes * sizeof(Follower) + kRoundsKept * sizeof(Round) + ByteOffsets::kMostBytes;
+}
+
+bool BackPressure::may_admit() {
+  if (is_within_guarantee()) return true;
+  wants_round_ |= admitted_.end() >= call_at_bytes_;
+  has_refused_ |= admitted_.end() >= limit_;
+  return admitted_.end() < limit_;
+}
+
+// The debt is at most one message, so a quiet controller does not pay for an earlier storm.
+void BackPressure::note_admitted(Seq seq, size_t bytes) {
+  admitted_.add(seq, bytes);
+  guarantee_bytes_ = std::max(guarantee_bytes_, 0.0) - double(bytes);
+}
+
+Time BackPressure::step(Time now, Seq committed) {
+  const auto rate = double(options_.guaranteed_bytes_per_s);
+  guarantee_bytes_ = std::min(rate, guarantee_bytes_ + rate * seconds(now - now_));
+  if (is_blocked_) held_back_for_ += now - now_;
+  now_ = now;
+  const uint64_t committed_before = std::exchange(committed_, admitted_.after(committed));
+
+  is_blocked_ |= std::exchange(has_refused_, false);
+  if (is_blocked_) held_back_at_ = now;
+  limit_ = limit_of(pace_setter_, now);
+  step_trial(now, committed_ > committed_before);
+  is_blocked_ &= !is_within_guarantee() && admitted_.end() >= limit_;
+  wants_round_ |= is_blocked_;
+
+  if (is_within_guarantee() || admitted_.end() < limit_) return Time::max();
+  const auto time_for = [&](double bytes, double per_s) {
+    return now + std::chrono::ceil<Duration>((bytes + 1) / per_s * 1.0s);
+  };
+  Time wake = time_for(-guarantee_bytes_, rate);
+  if (admitted_.end() < limit_of(pace_setter_, Time::max())) {
+    wake = std::min(wake, time_for(double(admitted_.end() - limit_), pace_setter_.rate()));
+  }
+  return wake;
+}
+
+// A burst cannot wait for the first reports, so for two rounds it goes as fast as the neighbours
+// commit it. This trial has succeeded as soon as the reports raise the limit past what was
+// admitted. It does not begin while the neighbours commit nothing, since their own limit then
+// applies.
+void BackPressure::step_trial(Time now, bool has_committed) {
+  const bool has_rested = now >= held_back_at_ + kTrialPause;
+  if (admitted_.end() < limit_) {
+    trial_began_.reset();
+  } else if (!trial_began_ && has_committed && !is_within_guarantee() && has_rested) {
+    trial_began_ = now;
+  }
+  if (trial_began_ && now >= *trial_began_ + 2 * round_time_ + kTrialPause) trial_began_.reset();
+  if (!has_rested || (trial_began_ && now >= *trial_began_ + 2 * round_time_)) return;
+  wants_round_ |= trial_began_.has_value();
+  limit_ = pace_setter_.position + options_.most_window_bytes;
+}
+
+void BackPressure::expect_round_time(Duration time) {
+  round_time_ = std::min(std::max(round_time_, time), kLongestRound * options_.usual_round);
+}
+
+void BackPressure::begin_round(Time now) {
+  if (followers_.empty()) {
+    followers_.resize(options_.nodes);
+    last_round_ended_ = now;
+  }
+  if (rounds_.size() == kRoundsKept) rounds_.pop_front();
+  rounds_.push_back({now, admitted_.end(), committed_});
+  ++last_round_;
+}
+
+const BackPressure::Round* BackPressure::find_round(uint32_t number) const {
+  const uint32_t age = last_round_ - number;
+  return age < rounds_.size() ? &rounds_[rounds_.size() - 1 - age] : nullptr;
+}
+
+// A report is replaced two rounds after its own began, or a little later if there is room to spare.
+// It counts for that long, so slow hops, or liars that drag the rounds out, cost no throughput.
+Duration BackPressure::report_lifetime() const { return kTargetLag + 2 * round_time_; }
+
+// The window is all the room that a load has to grow in before the next report. If it were much
+// shorter than a round, a controller would be held back in every second one, and the little that it
+// sent then would be taken for all that the nodes can do.
+float BackPressure::window_of(const Follower& node) const {
+  const float lag_s = seconds(std::max(kTargetLag, round_time_));
+  return std::min(float(options_.most_window_bytes), kLeastWindowBytes + node.rate() * lag_s);
+}
+
+bool BackPressure::keeps_up(const Follower& node) const {
+  return node.lag - node.forgiven < window_of(node) / 2;
+}
+
+bool BackPressure::is_followed(const Follower& node) const {
+  return !node.is_away && (node.forgiven == 0 || !keeps_up(node));
+}
+
+// What was not yet committed at the round does not count as lag, so a controller whose neighbours
+// commit slowly loses no throughput. Even if the node has stopped since its report, its lag stays
+// within `most_window_bytes`.
+uint64_t BackPressure::limit_of(const Follower& node, Time now) const {
+  float lead = window_of(node);
+  if (const Round* round = find_round(node.round)) {
+    lead += float(round->admitted - round->committed) +
+            node.rate() * seconds(std::min(now, round->begun + report_lifetime()) - round->begun);
+  }
+  return node.position + std::min(uint64_t(lead), options_.most_window_bytes);
+}
+
+bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
+  wants_round_ = false;
+  round_time_ = std::max(round_time_ * 7 / 8, options_.usual_round);
+  expect_round_time(now - rounds_.back().begun);
+  // The time in which the controller was quiet, and did not call, is held against nobody.
+  const float waited_s =
+      seconds(std::min(now - std::exchange(last_round_ended_, now), report_lifetime()));
+
+  std::vector<Follower*> silent;
+  size_t late = 0;
+  size_t lagging = 0;
+  for (size_t id = 0; id < followers_.size(); ++id) {
+    Follower& node = followers_[id];
+    node.waited_s += waited_s;
+    const std::optional<Position>& position = positions[id];
+    if (!position || !take_report(node, position->decided, last_round_ - position->rounds_ago)) {
+      silent.push_back(&node);
+    } else {
+      late += position->rounds_ago > 0;
+      lagging += is_followed(node) && !keeps_up(node);
+    }
+    node.is_away |= node.waited_s >= seconds(kAwayAfter);
+  }
+  // When more than a minority are silent, the reports may be stuck in queues. But a plane that is
+  // off can hide half of a small torus too, and then the nodes that answer are up to date.
+  const bool is_outage = silent.size() * kSilentMinority <= followers_.size() ||
+                         (lagging <= options_.fault_budget &&
+                          (followers_.size() - silent.size()) * 4 > followers_.size());
+  for (Follower* node : silent) node->is_away |= is_outage && keeps_up(*node);
+  choose_pace_setter(now);
+  return late <= slow_minority() && is_outage;
+}
+
+// False if it is no newer than the last. The lag is measured against what was committed when the
+// report's own round began. So however long the report took, it cannot make the node look slow.
+bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_number) {
+  const Round* round = find_round(round_number);
+  if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
+  const Round* earlier = find_round(std::exchange(node.round, round_number));
+  const uint64_t before = admitted_.after(node.decided);
+  const uint64_t position = admitted_.after(decided);
+  const bool has_lost_its_log = std::exchange(node.decided, decided) > decided;
+  const auto lag = float(excess(round->committed, position));
+
+  const auto taken = float(excess(position, before));
+  node.note_progress(taken, earlier ? round->begun - earlier->begun : kRateSpan, lag);
+  const auto most = float(options_.most_window_bytes);
+
+  // A node that is back from an outage holds nothing back unless it loses yet more ground.
+  const bool is_back = node.is_away && node.waited_s > seconds(report_lifetime());
+  if (is_back || has_lost_its_log) node.forgiven = lag + most;
+  node.forgiven = lag < window_of(node) ? 0 : std::min(node.forgiven, lag + most);
+  node.position = excess(round->committed, uint64_t(std::max<float>(0, lag - node.forgiven)));
+  if (taken > 0 || lag == 0) {
+    node.waited_s = 0;
+    node.is_away = false;
+  }
+  return true;
+}
+
+size_t BackPressure::slow_minority() const {
+  return options_.fault_budget + options_.nodes / kSlowMinority;
+}
+
+void BackPressure::choose_pace_setter(Time now) {
+  std::vector<std::pair<uint64_t, size_t>> limits;
+  for (size_t id = 0; id < followers_.size(); ++id) {
+    if (is_followed(followers_[id])) limits.emplace_back(limit_of(followers_[id], now), id);
+  }
+  if (limits.empty()) return;
+  const auto chosen = limits.begin() + std::ptrdiff_t(std::min(slow_minority(), limits.size() - 1));
+  std::ranges::nth_element(limits, chosen);
+  pace_setter_ = followers_[chosen->second];
+  // It calls again when half of what this report can allow is used, so that the answer is in time.
+  call_at_bytes_ = std::midpoint(rounds_.back().admitted, limit_of(pace_setter_, Time::max()));
+}
+
+BackPressure::Status BackPressure::status() const {
+  Status status{.is_held_back = now_ < held_back_at_ + kHeldBackLingers,
+                .held_back_for = held_back_for_,
+                .window_bytes = uint64_t(window_of(pace_setter_)),
+                .rounds = last_round_};
+  for (NodeId id; id.value < followers_.size(); ++id) {
+    const Follower& node = followers_[id.value];
+    if (!is_followed(node)) {
+      status.left_out.push_back(id);
+    } else if (status.is_held_back && limit_of(node, now_) <= limit_of(pace_setter_, now_)) {
+      status.held_back_by.push_back(id);
+    }
+  }
+  std::ranges::stable_sort(status.held_back_by, {},
+                           [this](NodeId id) { return limit_of(followers_[id.value], now_); });
+  return status;
+}
+
+}  // namespace toruscast::rollcall

@@ -1,0 +1,121 @@
+// Keeps a controller from running further ahead than the cluster can follow. It has no sockets,
+// files, threads or clock. See docs/back-pressure.md.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "base/time.h"
+#include "consensus/admission_control.h"
+#include "rollcall/byte_offsets.h"
+#include "rollcall/report.h"
+
+namespace toruscast::rollcall {
+
+// A sliding window over the whole cluster. Each node's report gives a limit on the bytes that the
+// controller may admit: the node's position, plus what it has shown that it takes in a fraction of
+// a second. Until the next report, the limit moves on at that node's rate. The controller obeys the
+// lowest limit, leaving out a slow minority and the nodes that are away. Whatever the limit is, it
+// may send at its guaranteed rate.
+class BackPressure final : public AdmissionControl {
+ public:
+  struct Options {
+    size_t nodes = 1;
+    size_t fault_budget = 0;
+    uint64_t guaranteed_bytes_per_s = 0;
+    uint64_t most_window_bytes = 0;  // this source's share of what the logs keep
+    Duration usual_round{};          // the longest that a roll call takes while hops are quick
+  };
+
+  struct Status {
+    bool is_held_back = false;
+    Duration held_back_for{};  // in all, since the start
+    uint64_t window_bytes = 0;
+    uint64_t rounds = 0;
+    std::vector<NodeId> held_back_by;  // the slowest first; empty unless it is held back
+    std::vector<NodeId> left_out;      // away, or catching up, as of the last round
+  };
+
+  explicit BackPressure(const Options& options);
+  static size_t most_bytes(size_t nodes);
+
+  bool may_admit() override;
+  void note_admitted(Seq seq, size_t bytes) override;
+
+  // Call in every step, with the last seq that the controller has committed. Returns when to call
+  // it again.
+  Time step(Time now, Seq committed);
+
+  // Says that a round may take this long, so that no round has to show it first.
+  void expect_round_time(Duration time);
+  bool wants_round() const { return wants_round_; }
+  void begin_round(Time now);
+  // By node, the latest that is known of it. False if many reports were late, or many missing.
+  bool end_round(std::span<const std::optional<Position>> positions, Time now);
+
+  Status status() const;
+
+ private:
+  struct Round {
+    Time begun;
+    uint64_t admitted = 0;
+    uint64_t committed = 0;
+  };
+
+  // What the controller knows of one node. Sizes that only steer are floats, to save memory.
+  struct Follower {
+    Seq decided;
+    uint64_t position = 0;  // the same in bytes, plus what is forgiven
+    uint32_t round = 0;     // of its last report, or 0
+    float lag = 0;          // in bytes, at that report
+    float taken = 0;        // bytes that it has lately decided...
+    float took_s = 0;       // ...and in how long
+    // So much of its lag is overlooked, because it is catching up from an outage.
+    float forgiven = 0;
+    float waited_s = 0;  // since it was last seen to advance or to be up to date
+    bool is_away = false;
+
+    void note_progress(float bytes, Duration time, float new_lag);
+    float rate() const { return took_s > 0 ? taken / took_s : 0; }
+  };
+
+  bool is_within_guarantee() const { return guarantee_bytes_ > 0; }
+  void step_trial(Time now, bool has_committed);
+  bool take_report(Follower& node, Seq decided, uint32_t round_number);
+  size_t slow_minority() const;
+  void choose_pace_setter(Time now);
+  const Round* find_round(uint32_t number) const;
+  float window_of(const Follower& node) const;
+  bool keeps_up(const Follower& node) const;
+  bool is_followed(const Follower& node) const;
+  uint64_t limit_of(const Follower& node, Time now) const;
+  Duration report_lifetime() const;
+
+  const Options options_;
+  ByteOffsets admitted_;
+  uint64_t committed_ = 0;
+  Time now_;
+
+  // A message is admitted if either of these allows it.
+  double guarantee_bytes_;  // a token bucket
+  uint64_t limit_ = 0;      // on admitted_.end()
+
+  Follower pace_setter_;  // the node whose limit it obeys
+  std::optional<Time> trial_began_;
+  uint64_t call_at_bytes_ = 0;
+  bool wants_round_ = false;
+
+  std::vector<Follower> followers_;  // by node; empty until the first round
+  std::deque<Round> rounds_;         // the latest ones
+  uint32_t last_round_ = 0;
+  Time last_round_ended_;
+  Duration round_time_;
+
+  bool has_refused_ = false;  // since the last step
+  bool is_blocked_ = false;   // it has refused a message, and has had no room since
+  Time held_back_at_ = Time::min();
+  Duration held_back_for_{};
+};
+
+}  // namespace toruscast::rollcall

@@ -1,0 +1,56 @@
+"""A controller of real daemons is held back by nodes that it has no link to."""
+
+import signal
+import sys
+import unittest
+from pathlib import Path
+
+import faults
+from harness import ClusterTest, json_lines, message_line
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
+import toruscast  # noqa: E402
+
+TABLE = bytes(60_000)
+
+
+class BackPressure(ClusterTest):
+    """On a ring, the controller needs only its two neighbours to acknowledge a message."""
+
+    SHAPE = "9"
+    CONTROLLERS = (0,)
+
+    def test_a_client_that_will_not_wait_is_refused_and_loses_nothing(self):
+        controller, far = self.nodes[0], self.nodes[3:7]
+        faults.stop([controller], signal.SIGTERM)
+        config = faults.read_config(controller)
+        config["controller"][0]["guaranteed_bytes_per_s"] = 1
+        # So small a share of retention runs out before the silent nodes are given up.
+        config["log"] = {"retain_bytes": 1 << 20}
+        faults.write_config(controller, config)
+        controller.start()
+        controller.wait_ready()
+        faults.send_signal(far, signal.SIGSTOP)
+        self.addCleanup(faults.send_signal, far, signal.SIGCONT)
+
+        lines = b"".join(message_line(TABLE, id=f"m{n}") for n in range(200))
+        done = controller.try_command("publish", "--jsonl", "--max-wait", "0", input=lines)
+        answers = json_lines(done.stdout)
+        seqs = [answer["seq"] for answer in answers if "seq" in answer]
+        self.assertEqual(len(answers), 200)
+        self.assertEqual(seqs, list(range(1, len(seqs) + 1)))
+        self.assertEqual({answer["outcome"] for answer in answers if "seq" not in answer}, {"refused"})
+        self.assertTrue(any("held back" in answer.get("error", "") for answer in answers))
+
+        faults.send_signal(far, signal.SIGCONT)
+        with toruscast.Publisher(controller.socket, max_wait=100) as publisher:
+            self.assertEqual(publisher.publish("launch", "k", TABLE), (0, len(seqs) + 1))
+        for node in self.nodes:
+            node.wait_delivered(0, len(seqs) + 1)
+        self.assertGreater(controller.status()["back_pressure"]["held_back_ms"], 0)
+        self.assertIn(b"toruscast_held_back_seconds_total ", controller.command("metrics"))
+        self.assertIsNone(self.nodes[1].status()["back_pressure"])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,264 @@
+#include "rollcall/back_pressure.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "base/limits.h"
+
+namespace toruscast::rollcall {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr size_t kNodes = 64;  // so six may be slow: two for the budget, and a sixteenth
+constexpr double kMessageBytes = 10'000;
+constexpr double kCapacity = 10e6;
+constexpr uint64_t kGuarantee = 50'000;
+constexpr Duration kTick = 1ms;
+
+// A controller with a publisher that never gives up, and nodes that each take its stream at some
+// rate. Node 0 is the controller, and commits at once.
+class Pressure : public testing::Test {
+ protected:
+  struct Node {
+    double bytes_per_s = kCapacity;
+    bool is_silent = false;
+    double decided = 0;  // messages
+  };
+
+  Pressure() { nodes_[0].bytes_per_s = 1e12; }
+
+  // Returns the bytes admitted each second.
+  double run_for(Duration duration) {
+    const uint64_t before = admitted_;
+    worst_lag_s_.fill(0);
+    for (const Time end = now_ + duration; now_ < end; now_ += kTick) tick();
+    return double(admitted_ - before) * kMessageBytes / (duration / 1.0s);
+  }
+  void set(size_t first, size_t count, double bytes_per_s, bool is_silent = false) {
+    for (Node& node : std::span(nodes_).subspan(first, count)) {
+      node.bytes_per_s = bytes_per_s;
+      node.is_silent = is_silent;
+    }
+  }
+  double lag_bytes(size_t id) const {
+    return (double(admitted_) - nodes_[id].decided) * kMessageBytes;
+  }
+  void start_with_most_window(uint64_t bytes) {
+    pressure_.emplace(BackPressure::Options{.nodes = kNodes,
+                                            .fault_budget = 2,
+                                            .guaranteed_bytes_per_s = kGuarantee,
+                                            .most_window_bytes = bytes,
+                                            .usual_round = 80ms});
+  }
+  void SetUp() override { start_with_most_window(100 * MiB); }
+
+  std::array<Node, kNodes> nodes_;
+  std::array<double, kNodes> worst_lag_s_{};  // in the last run, at each node's own rate
+  double offered_bytes_per_s_ = 4 * kCapacity;
+  Duration round_time_ = 50ms;
+  std::optional<BackPressure> pressure_;
+  double waiting_ = 0;  // messages
+
+ private:
+  void tick() {
+    waiting_ += offered_bytes_per_s_ * (kTick / 1.0s) / kMessageBytes;
+    pressure_->step(now_, Seq(admitted_));
+    for (; waiting_ >= 1 && pressure_->may_admit(); --waiting_) {
+      pressure_->note_admitted(Seq(++admitted_), size_t(kMessageBytes));
+    }
+    for (size_t id = 0; id < kNodes; ++id) {
+      Node& node = nodes_[id];
+      const double messages = node.bytes_per_s * (kTick / 1.0s) / kMessageBytes;
+      node.decided = std::min(double(admitted_), node.decided + messages);
+      worst_lag_s_[id] = std::max(worst_lag_s_[id], lag_bytes(id) / node.bytes_per_s);
+    }
+    if (now_ >= round_ends_) {
+      pressure_->end_round(positions_, now_);
+      round_ends_ = Time::max();
+    }
+    if (pressure_->wants_round() && round_ends_ == Time::max()) call();
+  }
+
+  void call() {
+    pressure_->begin_round(now_);
+    round_ends_ = now_ + round_time_;
+    for (size_t id = 0; id < kNodes; ++id) {
+      if (!nodes_[id].is_silent) {
+        positions_[id] = {0, Seq(uint64_t(nodes_[id].decided))};
+      } else if (positions_[id]) {
+        ++positions_[id]->rounds_ago;
+      }
+    }
+  }
+
+  Time now_ = Time() + 1h;
+  Time round_ends_ = Time::max();
+  uint64_t admitted_ = 0;
+  std::array<std::optional<Position>, kNodes> positions_;
+};
+
+TEST_F(Pressure, UnderOverloadTheNodesStayBusyAndLessThanASecondBehind) {
+  run_for(2s);
+  EXPECT_LT(worst_lag_s_[1], 1.0);
+  EXPECT_NEAR(run_for(30s), kCapacity, kCapacity / 50);
+  EXPECT_LT(worst_lag_s_[1], 0.4);
+  EXPECT_TRUE(pressure_->status().is_held_back);
+}
+
+TEST_F(Pressure, AStormThatTheNodesCanTakeIsNotHeldBackEvenFromAColdStart) {
+  set(1, kNodes - 1, 100 * kCapacity);
+  run_for(5s);
+  EXPECT_EQ(pressure_->status().held_back_for, 0s);
+  EXPECT_LT(waiting_, 1);
+  EXPECT_LT(pressure_->status().rounds, 5 * 7u);
+}
+
+TEST_F(Pressure, AControllerWithinItsGuaranteeNeverCalls) {
+  offered_bytes_per_s_ = kGuarantee * 0.9;
+  run_for(60s);
+  EXPECT_EQ(pressure_->status().rounds, 0u);
+  EXPECT_LT(waiting_, 1);
+}
+
+TEST_F(Pressure, NothingHoldsItBelowItsGuarantee) {
+  set(1, kNodes - 1, kGuarantee / 5.0);
+  run_for(5s);
+  EXPECT_NEAR(run_for(60s), kGuarantee, kGuarantee / 50.0);
+}
+
+TEST_F(Pressure, ASlowMinorityDoesNotSlowIt) {
+  offered_bytes_per_s_ = 0.9 * kCapacity;
+  set(10, 6, kCapacity / 3);
+  run_for(20s);
+  EXPECT_EQ(pressure_->status().held_back_for, 0s);
+}
+
+TEST_F(Pressure, OneSlowNodeMoreDoesAndTheyAreNamed) {
+  offered_bytes_per_s_ = 0.9 * kCapacity;
+  set(10, 7, kCapacity / 3);
+  nodes_[13].bytes_per_s = kCapacity / 4;
+  run_for(2s);
+  EXPECT_NEAR(run_for(20s), kCapacity / 3, kCapacity / 25);
+  std::vector<uint32_t> named;
+  for (const NodeId node : pressure_->status().held_back_by) named.push_back(node.value);
+  EXPECT_THAT(named, ElementsAre(13, 10, 11, 12, 14, 15, 16));
+}
+
+TEST_F(Pressure, ARackThatDiesAndCatchesUpLaterNeverSlowsIt) {
+  offered_bytes_per_s_ = kCapacity / 2;
+  run_for(2s);
+  for (const Duration outage : {1s, 20s}) {
+    set(8, 16, 0, true);
+    run_for(outage);
+    EXPECT_EQ(pressure_->status().left_out.size(), 16u);
+    set(8, 16, kCapacity);
+    run_for(outage + 2s);
+    EXPECT_EQ(pressure_->status().held_back_for, 0s);
+    EXPECT_THAT(pressure_->status().left_out, IsEmpty());
+  }
+}
+
+TEST_F(Pressure, AHalfThatComesBackTooSlowToCatchUpIsFollowedAgain) {
+  start_with_most_window(10 * MiB);
+  offered_bytes_per_s_ = kCapacity / 2;
+  set(32, 32, 0, true);
+  run_for(10s);
+  const double lag_on_return = lag_bytes(32);
+  set(32, 32, kCapacity / 10);
+  run_for(60s);
+  EXPECT_LT(lag_bytes(32), lag_on_return + 12 * MiB);
+}
+
+TEST_F(Pressure, ItGoesOnWithoutAHalfThatIsSilentOrStandsStill) {
+  offered_bytes_per_s_ = kCapacity / 2;
+  for (const bool is_silent : {true, false}) {
+    set(32, 32, 0, is_silent);
+    run_for(10s);
+    EXPECT_LT(waiting_, 1) << is_silent;
+    set(32, 32, kCapacity);
+    run_for(20s);
+    EXPECT_THAT(pressure_->status().left_out, IsEmpty());
+  }
+}
+
+TEST_F(Pressure, RoundsThatAreDraggedOutCostNoThroughput) {
+  run_for(2s);
+  round_time_ = 600ms;
+  run_for(3s);
+  EXPECT_GT(run_for(30s), kCapacity * 0.97);
+}
+
+TEST_F(Pressure, LongRoundsSoonStopHoldingBackALoadThatFits) {
+  offered_bytes_per_s_ = kCapacity / 10;
+  round_time_ = 500ms;
+  run_for(4s);
+  const Duration while_learning = pressure_->status().held_back_for;
+  run_for(20s);
+  EXPECT_EQ(pressure_->status().held_back_for, while_learning);
+}
+
+TEST_F(Pressure, TheLeadStaysWithinItsShareOfRetentionEvenIfAllStopAtOnce) {
+  start_with_most_window(1 * MiB);
+  run_for(10s);
+  EXPECT_LT(worst_lag_s_[1] * kCapacity, 1.1 * MiB);
+  set(1, kNodes - 1, 1);
+  run_for(2s);
+  EXPECT_LT(lag_bytes(1), 1.1 * MiB + 2 * kGuarantee);
+}
+
+TEST_F(Pressure, ItRecoversWhenTheClusterDoes) {
+  set(1, kNodes - 1, kCapacity / 100);
+  run_for(120s);
+  set(1, kNodes - 1, kCapacity);
+  run_for(5s);
+  EXPECT_GT(run_for(2s), kCapacity * 0.95);
+}
+
+TEST(ByteOffsets, StayCloseToTheTruthHoweverLongTheStream) {
+  ByteOffsets offsets;
+  std::vector<uint64_t> truth{0};
+  for (uint64_t count = 1; count <= 300'000; ++count) {
+    const size_t bytes = count / 5000 % 2 ? 100 : 60'000;
+    offsets.add(Seq(1000 + count), bytes);
+    truth.push_back(truth.back() + bytes);
+  }
+  EXPECT_EQ(offsets.after(Seq(7)), 0u);
+  EXPECT_EQ(offsets.after(Seq(UINT64_MAX)), truth.back());
+  for (uint64_t count = 0; count < truth.size(); ++count) {
+    ASSERT_NEAR(offsets.after(Seq(1000 + count)), truth[count],
+                (truth.back() - truth[count]) / 16.0);
+  }
+}
+
+TEST(Position, TwoLiarsCannotMakeANodeLookSlowHoweverFewTreesAreHeard) {
+  const Position truth{1, Seq(100)};
+  for (size_t honest = 1; honest <= 4; ++honest) {
+    for (const uint32_t rounds_ago : {0, 1, 9}) {
+      std::vector versions(honest, truth);
+      versions.insert(versions.end(), 2, {rounds_ago, Seq(1)});
+      const std::optional<Position> believed = believe(versions, 3);
+      EXPECT_EQ(believed->decided, truth.decided);
+      EXPECT_GE(believed->rounds_ago, truth.rounds_ago);
+    }
+  }
+}
+
+TEST(Position, NorQuickWhileThreeHonestTreesAreHeard) {
+  std::vector<Position> versions(3, {0, Seq(100)});
+  versions.insert(versions.end(), 2, {0, Seq(999)});
+  EXPECT_EQ(believe(versions, 3)->decided, Seq(100));
+}
+
+TEST(Position, SurvivesTheWrapOfItsLowBits) {
+  const Seq own(uint64_t{5} << 32);
+  for (const Seq seq : {own - 1000, own - 1, own, own + 3}) {
+    EXPECT_EQ(PositionReport::of(1, seq).seq_near(own), seq);
+  }
+  EXPECT_EQ(PositionReport::of(1, Seq(0)).seq_near(Seq(9)), Seq(0));
+}
+
+}  // namespace
+}  // namespace toruscast::rollcall

@@ -1,0 +1,289 @@
+// A node that may be more than about a second behind does not say `ready`, and every other one
+// does.
+#include "tests/sim/scripted_world.h"
+#include "tests/sim/solo.h"
+
+namespace toruscast::lab {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr Duration kPublishEvery = 40ms;
+constexpr size_t kMessageBytes = 4000;  // which makes about 30 KB a second on each link
+
+class StalenessWorld : public ScriptedWorld {
+ protected:
+  explicit StalenessWorld(std::string_view shape, MachineOptions machine = {})
+      : ScriptedWorld(
+            {.shape = *Shape::parse(shape), .controllers = {kController}, .machine = machine}) {}
+
+  // Publishes all the while, and looks at every node after each message.
+  void run(Duration length) {
+    for (const Time end = world.clock().now() + length; world.clock().now() < end;) {
+      world.publish(kSource, kMessageBytes);
+      world.run_for(kPublishEvery);
+      acknowledged_.try_emplace(controller().delivered(kSource), world.clock().now());
+      for (NodeId node : world.nodes()) look_at(world.machine(node));
+    }
+  }
+
+  void look_at(Machine& machine) {
+    if (!machine.running()) return;
+    const auto lacked = acknowledged_.upper_bound(machine.delivered(kSource));
+    const Duration behind =
+        lacked == acknowledged_.end() ? 0s : world.clock().now() - lacked->second;
+    most_behind_ms = std::max<int64_t>(most_behind_ms, behind / 1ms);
+    if (machine.status().state == State::kReady) {
+      most_behind_while_ready_ms = std::max<int64_t>(most_behind_while_ready_ms, behind / 1ms);
+    } else {
+      ever_unready.insert(machine.id().value);
+    }
+  }
+
+  // Calls `slow` for each link that leads into the region from outside it.
+  void for_links_into(const std::function<bool(NodeId)>& inside,
+                      const std::function<void(NodeId, Port)>& slow) {
+    for (NodeId node : world.nodes()) {
+      for (Port port : world.ports()) {
+        if (!inside(node) && inside(world.shape().neighbour(node, port))) slow(node, port);
+      }
+    }
+  }
+
+  void cap_links_into(const std::function<bool(NodeId)>& inside, uint64_t bytes_per_s) {
+    for_links_into(
+        inside, [&](NodeId from, Port port) { world.network().set_rate(from, port, bytes_per_s); });
+  }
+
+  // The liar's claims have this delay, and no hearsay.
+  void lie_about_delay(NodeId node, uint8_t delay, std::optional<Index> head, bool answers_pings) {
+    Machine& liar = world.machine(node);
+    liar.intercept({.on_send = [=, &liar](Port port, const Frame& frame) {
+      if (std::holds_alternative<Pong>(frame)) return answers_pings;
+      if (!std::holds_alternative<RangeAdvert>(frame)) return true;
+      RangeAdvert lie = std::get<RangeAdvert>(frame);
+      lie.head = head.value_or(lie.head);
+      lie.hearsay = 0;
+      lie.delay = delay;
+      lie.spares.fill({lie.head, 0, delay});
+      liar.inject(port, lie);
+      return false;
+    }});
+  }
+
+  void TearDown() override {
+    RecordProperty("most_behind_while_ready_ms", static_cast<int>(most_behind_while_ready_ms));
+    world.repair();
+    EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
+    ScriptedWorld::TearDown();
+  }
+
+  int64_t most_behind_ms = 0;
+  int64_t most_behind_while_ready_ms = 0;
+  std::set<uint32_t> ever_unready;
+
+ private:
+  std::map<Seq, Time> acknowledged_;
+};
+
+class Staleness : public StalenessWorld {
+ protected:
+  Staleness() : StalenessWorld("4x4x4") {}
+  static constexpr NodeId kFar{42};
+};
+
+TEST_F(Staleness, ANodeWithSlowCablesIsNotReadyAndNoOtherIsAffected) {
+  cap_links_into([](NodeId node) { return node == kFar; }, 10'000);
+  run(6s);
+  EXPECT_GT(most_behind_ms, 3000);
+  EXPECT_LT(most_behind_while_ready_ms, 1300);
+  EXPECT_EQ(ever_unready, std::set{kFar.value});
+  EXPECT_THAT(world.machine(kFar).status().reason, testing::HasSubstr("slow links"));
+}
+
+TEST_F(Staleness, TwoLiarsOnQuickCablesCannotReassureASlowNode) {
+  cap_links_into([](NodeId node) { return node == kFar; }, 10'000);
+  for (const Port port : {Port(0), Port(3)}) {
+    const NodeId liar = world.shape().neighbour(kFar, port);
+    world.network().set_rate(liar, world.shape().opposite(port), 0);
+    lie_about_delay(liar, 0, Index(1), /*answers_pings=*/true);
+  }
+  run(6s);
+  EXPECT_GT(most_behind_ms, 3000);
+  EXPECT_LT(most_behind_while_ready_ms, 1300);
+}
+
+TEST_F(Staleness, TwoLiarsCannotKeepAHealthyNodeFromBeingReady) {
+  for (const uint8_t delay : {30, 255}) {
+    for (const bool answers_pings : {true, false}) {
+      for (const NodeId liar : {NodeId(1), NodeId(4)}) {
+        lie_about_delay(liar, delay, Index(1'000'000), answers_pings);
+      }
+      run(1500ms);
+    }
+  }
+  EXPECT_THAT(ever_unready, IsEmpty());
+}
+
+TEST_F(Staleness, NeighboursThatOnceSwallowedPingsCountAgainWhenTheyAnswer) {
+  for (const NodeId neighbour : world.neighbours(kFar)) {
+    lie_about_delay(neighbour, 0, std::nullopt, /*answers_pings=*/false);
+  }
+  run(1500ms);
+  EXPECT_NE(world.machine(kFar).status().state, State::kReady);
+  // TearDown() ends the lies without resetting a link, and expects every node to be ready.
+}
+
+TEST_F(Staleness, AControllerThatAnswersNoPingsOrStopsLeavesTheOthersReady) {
+  lie_about_delay(kController, 255, std::nullopt, /*answers_pings=*/false);
+  run(2s);
+  EXPECT_THAT(ever_unready, IsEmpty());
+  controller().set_paused(true);
+  run(2s);
+  EXPECT_EQ(ever_unready, std::set{kController.value});
+}
+
+TEST_F(Staleness, ANodeWhoseDiskHangsIsNotReadyThoughItDecidesEveryEntry) {
+  world.machine(kFar).set_extra_sync_time(1min);
+  run(2s);
+  EXPECT_GT(most_behind_ms, 1500);
+  EXPECT_LT(most_behind_while_ready_ms, 1300);
+  EXPECT_EQ(ever_unready, std::set{kFar.value});
+  EXPECT_EQ(world.machine(kFar).status().sources[0].state, State::kCatchingUp);
+}
+
+// Node 13 of an idle cluster, whose first neighbours may fall silent.
+class StalenessWhileIdle : public testing::Test {
+ protected:
+  StalenessWhileIdle() {
+    node.answers_pings = false;
+    for (Port port; port.value < 6; ++port) {
+      node.reconnect(port);
+      node.hear(port, RangeAdvert{Solo::kSource, Index(1)});
+    }
+  }
+
+  State state_after(Duration time, size_t silent_links) {
+    for (int step = 0; step < time / 10ms; ++step) {
+      node.turn(10ms);
+      for (Port port; port.value < 6; ++port) {
+        for (const Bytes& bytes : std::exchange(node.outbox[port.value], {})) {
+          ++frames_sent;
+          if (!is_frame<Ping>(bytes) || port.value < silent_links) continue;
+          node.hear(port, Pong{std::get<Ping>(*decode_frame(bytes)).number});
+        }
+      }
+    }
+    return node.node->status(node.now).state;
+  }
+
+  Solo node{Solo::settings_of(NodeId(13))};
+  size_t frames_sent = 0;
+};
+
+TEST_F(StalenessWhileIdle, CostsOnePingASecondAndIsNoticedOnceThreeLinksAreSilent) {
+  EXPECT_EQ(state_after(1500ms, 0), State::kReady);
+  frames_sent = 0;
+  EXPECT_EQ(state_after(15s, 0), State::kReady);
+  EXPECT_EQ(frames_sent, 6 * 15u);
+  EXPECT_EQ(state_after(3s, 2), State::kReady);
+  EXPECT_EQ(state_after(2s, 3), State::kCatchingUp);
+}
+
+TEST_F(StalenessWhileIdle, IsNoticedOnLinksThatHaveNoRoomForAPing) {
+  EXPECT_EQ(state_after(1500ms, 0), State::kReady);
+  node.full = 0b111;
+  EXPECT_EQ(state_after(2s, 0), State::kCatchingUp);
+  node.full.reset();
+  EXPECT_EQ(state_after(1s, 0), State::kReady);
+}
+
+// It is 16 nodes long, so that news has far to go.
+class StalenessOnALongTorus : public StalenessWorld {
+ protected:
+  StalenessOnALongTorus() : StalenessWorld("16x3x3") {}
+
+  void delay_the_long_axis(Duration delay) {
+    for (NodeId node : world.nodes()) {
+      if (node == kController) continue;
+      for (const Port port : {Port(0), Port(1)}) world.network().set_extra_delay(node, port, delay);
+    }
+  }
+
+  static bool is_beyond_the_cut(NodeId node) {
+    return node.value % 16 >= 3 && node.value % 16 <= 13;
+  }
+};
+
+TEST_F(StalenessOnALongTorus, NodesWithQuickCablesBehindASlowCutAreNotReady) {
+  cap_links_into(is_beyond_the_cut, 10'000);
+  run(7s);
+  EXPECT_GT(most_behind_ms, 3000);
+  EXPECT_LT(most_behind_while_ready_ms, 2000);
+  for (const uint32_t node : ever_unready) EXPECT_TRUE(is_beyond_the_cut(NodeId(node))) << node;
+}
+
+// The links are idle, and the nodes at the cut know that they lag. Those behind them must learn it.
+TEST_F(StalenessOnALongTorus, NodesWhoseParentsAreBehindAreNotReady) {
+  for (NodeId node : world.nodes()) {
+    if (node.value % 16 != 3 && node.value % 16 != 13) continue;
+    world.machine(node).intercept({.on_receive = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Copy>(frame);
+    }});
+  }
+  run(4s);
+  EXPECT_GT(most_behind_ms, 3000);
+  EXPECT_LT(most_behind_while_ready_ms, 2000);
+  for (NodeId node : world.nodes()) world.machine(node).kill();  // the swallowed copies are gone
+}
+
+TEST_F(StalenessOnALongTorus, SmallDelaysOnEveryLinkAddUp) {
+  run(200ms);
+  delay_the_long_axis(400ms);
+  run(4s);
+  EXPECT_GT(most_behind_ms, 2500);
+  EXPECT_LT(most_behind_while_ready_ms, 2000);
+}
+
+TEST_F(StalenessOnALongTorus, SmallDelaysThatBeganWhileIdleAddUpOnceTrafficHasArrived) {
+  world.run_for(2s);
+  delay_the_long_axis(400ms);
+  run(4s);
+  most_behind_while_ready_ms = 0;
+  run(2s);
+  EXPECT_GT(most_behind_ms, 2500);
+  EXPECT_LT(most_behind_while_ready_ms, 1000);
+}
+
+// The parameters are the delay of each link, and how long it lasts before the first message.
+class StalenessAfterALull : public StalenessOnALongTorus,
+                            public testing::WithParamInterface<std::tuple<Duration, Duration>> {};
+
+TEST_P(StalenessAfterALull, IsNoticedBeforeTheFirstCopyArrives) {
+  const auto [delay, lull] = GetParam();
+  world.run_for(2s);
+  delay_the_long_axis(delay);
+  world.run_for(lull);
+  run(7s);
+  EXPECT_GT(most_behind_ms, 6 * delay / 1ms);
+  EXPECT_LT(most_behind_while_ready_ms, lull >= 1s ? 1000 : 2000);
+}
+
+INSTANTIATE_TEST_SUITE_P(, StalenessAfterALull,
+                         testing::Combine(testing::Values(200ms, 400ms, 900ms),
+                                          testing::Values(0s, 1s)));
+
+// Paths are longer than at 16x16x16, and each hop takes several times as long as at peak.
+class StalenessOnBusyNodes : public StalenessWorld {
+ protected:
+  StalenessOnBusyNodes() : StalenessWorld("32x3x3", {.pace = 16ms}) {}
+};
+
+TEST_F(StalenessOnBusyNodes, NoneEverStopsBeingReady) {
+  run(3s);
+  EXPECT_GT(most_behind_ms, 100);
+  EXPECT_THAT(ever_unready, IsEmpty());
+}
+
+}  // namespace
+}  // namespace toruscast::lab
