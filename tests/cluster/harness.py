@@ -1,6 +1,7 @@
 """Real clusters for the tests in this folder. TORUSCAST_BIN names the folder with the programs."""
 
 import base64
+import functools
 import json
 import os
 import signal
@@ -43,6 +44,18 @@ def wait_until(condition, what):
             raise AssertionError(f"gave up waiting until {what}")
         time.sleep(0.05)
     return result
+
+
+def known_issue(symptom):
+    """Marks a test of a bug in the README's known issues. It passes only while an assertion fails with
+    `symptom` in its message, so it turns red if it fails for another reason, and once the bug is fixed."""
+    def mark(test):
+        @functools.wraps(test)
+        def expect_failure(self):
+            with self.assertRaisesRegex(AssertionError, symptom, msg="a known issue no longer shows"):
+                test(self)
+        return expect_failure
+    return mark
 
 
 def is_running(pid):
