@@ -23,6 +23,7 @@ constexpr Duration kLongestRoundTrip = 1s;
 constexpr Duration kProbeEvery = 250ms;
 // Every other link is pinged this often, so that the next entry does not meet unknown delays.
 constexpr Duration kIdleProbeEvery = 1s;
+constexpr Duration kLongestProbeGap = kProbeEvery + kIdleProbeEvery;
 constexpr Duration kLongestSilence = 2s;
 
 // The estimate keeps near the slower round trips. One alone, such as that across a pause of this
@@ -57,6 +58,14 @@ void RoundTrips::receive(Port port, const Ping& ping) {
   link.told_at = context_.now;
 }
 
+void RoundTrips::note_suspension(Duration length) {
+  for (Link& link : links_) {
+    if (link.confirmed_at) *link.confirmed_at -= length;
+    if (link.pinged_at) *link.pinged_at -= length;
+    link.probe_at -= length;
+  }
+}
+
 Ping RoundTrips::figures() const {
   return {.round_trip_us = to_microseconds(slowest_.round_trip),
           .queueing_us = to_microseconds(slowest_.queueing)};
@@ -78,7 +87,8 @@ void RoundTrips::step() {
   for (Port port : context_.ports) {
     Link& link = links_[port.value];
     if (link.pinged_at && context_.links.credit(port).is_acknowledged(link.number)) {
-      link.last_round_trip = now - *std::exchange(link.pinged_at, std::nullopt);
+      link.confirmed_at = std::exchange(link.pinged_at, std::nullopt);
+      link.last_round_trip = now - *link.confirmed_at;
       if (!link.is_probe) smooth(link, link.last_round_trip);
     }
     const bool wants_ping = update_delay(port) || (is_due && !link.pinged_at);
@@ -119,6 +129,10 @@ bool RoundTrips::update_delay(Port port) {
   // On a slow link each ping follows the last answer, and all since the ping before is in doubt.
   link.delay = link.last_round_trip > kProbeEvery ? link.last_round_trip + waited
                                                   : std::max(link.last_round_trip, waited);
+
+  // The wait for a ping says nothing of the time before it was sent, as during a pause.
+  link.delay = std::max(link.delay, link.confirmed_at ? now - *link.confirmed_at - kLongestProbeGap
+                                                      : HeadTracker::kMostLag);
 
   if (link.pinged_at) {
     if (link.delay < HeadTracker::kMostLag) wake_at_ = std::min(wake_at_, now + kProbeEvery);

@@ -25,6 +25,8 @@ class RoundTrips {
   // What this node's pings tell its neighbours.
   Ping figures() const;
   void link_down(Port port) { links_[port.value] = {}; }
+  // So much time has passed that the clock did not count.
+  void note_suspension(Duration length);
   void note_entry() { ++entries_; }
   // Answers pings, and sends its own when they are due.
   void step();
@@ -33,7 +35,8 @@ class RoundTrips {
 
   // How long a frame may now take to come in on this link: the last round trip, or the wait for the
   // next if that is longer. An idle link is measured once a second. Only that
-  // neighbour and that cable have a say in it.
+  // neighbour and that cable have a say in it. A link is slow until it has answered a ping, and
+  // again if this node has been kept from sending the next one.
   Duration delay(Port port) const { return links_[port.value].delay; }
 
   Duration round_trip() const { return slowest_.round_trip; }
@@ -60,6 +63,8 @@ class RoundTrips {
 
     Duration delay{};
     Duration last_round_trip{};
+    // When the last answered ping was sent. All that the neighbour had sent by then has come.
+    std::optional<Time> confirmed_at;
     Time probe_at;          // from then on it may be pinged for the sake of delay()
     bool is_probe = false;  // the last ping was for delay() alone, and does not move the estimate
     uint64_t copies_at_ping = 0;

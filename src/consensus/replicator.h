@@ -40,6 +40,11 @@ class Replicator final : public Flow {
   PortSet awaited() const;
   // More acceptors than may lie have another history, or another leader.
   bool is_forked() const;
+  // Whether this acceptor has said, on its present connection, that it has this history.
+  bool is_followed_by(Port port) const {
+    const std::optional<Progress>& progress = followers_[port.value].progress;
+    return progress && !progress->diverged;
+  }
   // The nonce of an acceptor that has lost its disk, to go into the entry with this index; or 0.
   uint64_t take_rejoin_nonce(Index index);
   // The acceptors that say they wait for a Release.

@@ -12,6 +12,9 @@
 namespace toruscast {
 namespace {
 
+// Two clocks are never read at quite the same moment, and a shorter suspension does no harm.
+constexpr Duration kShortestSuspension = 100ms;
+
 AssemblyOptions make_assembly_options(const Config& config) {
   AssemblyOptions options{.max_state_keys = config.max_state_keys, .pace = config.pace};
   if (const ControllerConfig* own = config.own_controller())
@@ -43,6 +46,7 @@ Result<> Core::open() {
   if (trace_) mesh_ = with_trace(std::move(mesh_), config_.shape.links(), *trace_);
   if (make_layer_) layer_ = make_layer_(settings_, log(), *mesh_);
   Links& links = layer_ ? static_cast<Links&>(*layer_) : *mesh_;
+  suspended_time_ = suspended_time();
   assembly_.start(log(), links, std::chrono::steady_clock::now());
   mesh_->set_listener(assembly_.listener());
   if (layer_) layer_->attach(node());
@@ -82,7 +86,19 @@ Result<> Core::open_log() {
   return {};
 }
 
+void Core::notice_suspension() {
+  const Duration before = std::exchange(suspended_time_, suspended_time());
+  const Duration length = suspended_time_ - before;
+  if (length >= kShortestSuspension) node().note_suspension(length);
+}
+
+Time Core::time_for_answer() {
+  notice_suspension();
+  return std::chrono::steady_clock::now();
+}
+
 Time Core::step(Time now) {
+  notice_suspension();
   const Time layer = layer_ ? layer_->step(now) : Time::max();
   return std::min(layer, assembly_.step(now));
 }

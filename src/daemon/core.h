@@ -17,6 +17,9 @@ class Core {
   Result<> open();
 
   Time step(Time now);
+  // The time at which to judge whether the node is ready, for an answer that is about to be given.
+  // The time of the turn will not do, since the process may have been paused or suspended since.
+  Time time_for_answer();
   void finish_commit(std::unique_ptr<Commit> commit);
 
   const Config& config() const { return config_; }
@@ -43,6 +46,7 @@ class Core {
  private:
   Result<> open_trace();
   Result<> open_log();
+  void notice_suspension();
 
   const Config& config_;
   const LinkLayerFactory& make_layer_;
@@ -60,6 +64,7 @@ class Core {
   uint64_t delivered_bytes_ = 0;
   uint64_t log_version_ = 0;
   size_t memory_bound_bytes_ = 0;
+  Duration suspended_time_{};
 };
 
 }  // namespace toruscast

@@ -74,6 +74,14 @@ Duration process_cpu_time() {
   return 1s * used.tv_sec + 1ns * used.tv_nsec;
 }
 
+// A pause between the two readings counts as a suspension, which errs on the safe side.
+Duration suspended_time() {
+  const Time awake = std::chrono::steady_clock::now();
+  timespec since_boot{};
+  ::clock_gettime(CLOCK_BOOTTIME, &since_boot);
+  return 1s * since_boot.tv_sec + 1ns * since_boot.tv_nsec - awake.time_since_epoch();
+}
+
 WallTime steady_wall_time() {
   static const WallTime wall_start = std::chrono::system_clock::now();
   static const Time start = std::chrono::steady_clock::now();

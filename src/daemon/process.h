@@ -17,6 +17,8 @@ void ask_for_prompt_wake_ups();
 // The system's time when this was first called, plus the time that has really passed since. The log
 // ages its segments by it, so that setting the system's clock neither stops nor hastens retention.
 WallTime steady_wall_time();
+// For how long the machine has been suspended since it booted. The steady clock leaves that out.
+Duration suspended_time();
 // What all of its threads have used so far.
 Duration process_cpu_time();
 

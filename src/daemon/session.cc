@@ -135,9 +135,9 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
   } else if (const auto* roll = std::get_if<request::CallRoll>(&*request)) {
     if (!roll_.answer(*roll, core_, socket_)) return Progress::kWaiting;
   } else if (GetRequests::handles(*request)) {
-    if (!get_.answer(*request, core_, socket_, now)) return Progress::kWaiting;
+    if (!get_.answer(*request, core_, socket_, core_.time_for_answer())) return Progress::kWaiting;
   } else {
-    answer(*request, now);
+    answer(*request, core_.time_for_answer());
   }
   socket_.consume(bytes);
   if (socket_.queued_bytes() > 0) socket_.flush(now);

@@ -44,6 +44,7 @@ struct Node::Parts {
   void date_bad_frames(Time now);
   void notice_damage();
   Duration disk_wait(Time now) const;
+  void judge_own_source(Status& status) const;
   bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
   Context context;
@@ -269,6 +270,24 @@ Duration Node::Parts::disk_wait(Time now) const {
   return other >= kDiskHung ? std::max(commit, other) : commit;
 }
 
+// A controller that leads hears nothing of its own stream from the trees. It knows that it has the
+// newest message only once its recovery is over, and only while a majority of its neighbours have
+// lately followed it, since another process may have taken its place.
+void Node::Parts::judge_own_source(Status& status) const {
+  SourceStatus& own = *std::ranges::find(status.sources, proposer->source(), &SourceStatus::source);
+  if (own.state != State::kReady) return;
+  const size_t following = std::ranges::count_if(context.ports, [this](Port port) {
+    return proposer->replicator()->is_followed_by(port) &&
+           context.round_trips.delay(port) < HeadTracker::kMostLag;
+  });
+  if (proposer->obstacle()) {
+    own.state = proposer->is_forked() ? State::kForked : State::kRecovering;
+  } else if (following < context.settings.shape.majority()) {
+    own.state = State::kCatchingUp;
+    status.worsen(own.state, "too few of this controller's neighbours have lately answered it");
+  }
+}
+
 Node::Node(Settings settings, Store& store, Links& links, Time now)
     : parts_(std::make_unique<Parts>(std::move(settings), store, links, now)) {}
 
@@ -390,6 +409,11 @@ Time Node::step(Time now) {
   return parts.wake_at = std::max(wake, now);
 }
 
+void Node::note_suspension(Duration length) {
+  parts_->context.round_trips.note_suspension(length);
+  parts_->wake_at = std::min(parts_->wake_at, parts_->context.now - length);
+}
+
 void Node::note_disk_wait(std::optional<Time> since) { parts_->other_disk_wait_since = since; }
 
 bool Node::disk_lags(Time now) const { return parts_->disk_wait(now) >= HeadTracker::kMostLag; }
@@ -425,6 +449,7 @@ Status Node::status(Time now) const {
   }
   if (const Replicator* replicator = parts.proposer ? parts.proposer->replicator() : nullptr) {
     status.locked_neighbours = replicator->locked();
+    parts.judge_own_source(status);
   }
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);

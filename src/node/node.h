@@ -63,6 +63,8 @@ class Node final : public LinkListener {
   // The scheduler, through which the parts beside the protocol send their frames too.
   Links& links();
 
+  // So much time has passed that `now` does not count, because the machine was suspended.
+  void note_suspension(Duration length);
   // Since when other work than the log's commits has had no answer from the disk, if it waits.
   void note_disk_wait(std::optional<Time> since);
   // Whether a write has waited so long that this node is not ready.

@@ -28,6 +28,11 @@ set_target_properties(faulty_disk PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RU
 add_library(jumping_clock MODULE jumping_clock.cc)
 set_target_properties(jumping_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
+add_library(sleeping_host MODULE sleeping_host.cc)
+set_target_properties(sleeping_host PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+toruscast_cluster_test(cluster/sleep -B test_sleep.py -v)
+set_tests_properties(cluster/sleep PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
 foreach(name back_pressure clock forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression hung_disk)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -152,6 +152,32 @@ TEST_F(Staleness, ANodeWhoseDiskHangsIsNotReadyThoughItDecidesEveryEntry) {
   EXPECT_EQ(world.machine(kFar).status().sources[0].state, State::kCatchingUp);
 }
 
+TEST_F(Staleness, ANodeThatWakesBehindSilentCablesIsNeverReady) {
+  world.machine(kFar).set_paused(true);
+  for_links_into([](NodeId node) { return node == kFar; },
+                 [&](NodeId from, Port port) { world.network().set_extra_delay(from, port, 1h); });
+  run(5s);
+  world.machine(kFar).set_paused(false);
+  most_behind_while_ready_ms = 0;
+  run(3s);
+  EXPECT_EQ(most_behind_while_ready_ms, 0);
+}
+
+// Their links to each other answer at once, but all that they have heard is old.
+TEST_F(Staleness, NodesThatWakeTogetherBehindSilentCablesDoNotReassureEachOther) {
+  const auto is_in_plane = [](NodeId node) { return node.value / 16 == 2; };
+  const auto set_paused = [&](bool paused) {
+    for (NodeId node : world.nodes()) world.machine(node).set_paused(paused && is_in_plane(node));
+  };
+  set_paused(true);
+  for_links_into(is_in_plane,
+                 [&](NodeId from, Port port) { world.network().set_extra_delay(from, port, 1h); });
+  run(5s);
+  set_paused(false);
+  run(3s);
+  EXPECT_LT(most_behind_while_ready_ms, 2000);
+}
+
 // Node 13 of an idle cluster, whose first neighbours may fall silent.
 class StalenessWhileIdle : public testing::Test {
  protected:
@@ -196,6 +222,14 @@ TEST_F(StalenessWhileIdle, IsNoticedOnLinksThatHaveNoRoomForAPing) {
   EXPECT_EQ(state_after(2s, 0), State::kCatchingUp);
   node.full.reset();
   EXPECT_EQ(state_after(1s, 0), State::kReady);
+}
+
+TEST_F(StalenessWhileIdle, AfterASuspensionLastsUntilTheLinksHaveAnswered) {
+  EXPECT_EQ(state_after(1500ms, 0), State::kReady);
+  node.node->note_suspension(1h);
+  EXPECT_EQ(state_after(0s, 3), State::kCatchingUp);
+  for (int step = 0; step < 100; ++step) ASSERT_EQ(state_after(10ms, 3), State::kCatchingUp);
+  EXPECT_EQ(state_after(3s, 0), State::kReady);
 }
 
 // It is 16 nodes long, so that news has far to go.

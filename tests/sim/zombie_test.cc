@@ -89,10 +89,24 @@ TEST_F(Zombie, IsFencedOffByItsReplacementsPromisesAlone) {
 
   EXPECT_EQ(publish(old_run, "old"), Seq());
   EXPECT_EQ(old_run.node->status(old_run.now).state, State::kForked);
+  EXPECT_EQ(old_run.node->status(old_run.now).sources[0].state, State::kForked);
   EXPECT_EQ(publish(new_run, "new"), Seq(1));
   const Solo& neighbour = at(NodeId(1));
   EXPECT_THAT(neighbour.node->status(neighbour.now).sources[0].alarm,
               testing::HasSubstr("running twice"));
+}
+
+// `get` goes by the state of the source.
+TEST_F(Zombie, DoesNotVouchForItsOwnStreamWhileItIsCutOff) {
+  const auto own_state = [&] { return old_run.node->status(old_run.now).sources[0].state; };
+  gather_promises(old_run);
+  EXPECT_EQ(own_state(), State::kRecovering);
+  settle();
+  EXPECT_EQ(own_state(), State::kReady);
+
+  old_run.answers_pings = false;
+  for (int turns = 0; turns < 25; ++turns) old_run.turn(100ms);
+  EXPECT_EQ(own_state(), State::kCatchingUp);
 }
 
 TEST_F(Zombie, IsFencedOffEvenIfItNeverLed) {
