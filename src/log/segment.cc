@@ -43,6 +43,14 @@ Result<Listing> list_files(Disk& disk) {
     if (number == 0 || number > UINT32_MAX / 2) continue;
     const SegmentNumber segment(number);
     if (name == open_name(segment) || name == closed_name(segment)) {
+      // A listing that runs beside a rename may show both names, but only one can then be opened.
+      if (listing.segments.contains(segment) && disk.open(closed_name(segment)) &&
+          disk.open(open_name(segment))) {
+        return fail(
+            "both {} and {} are here, so two copies of a log have been mixed. Nothing has been "
+            "changed: keep only the files of the newer copy, or empty the data directory",
+            closed_name(segment), open_name(segment));
+      }
       listing.segments[segment] = name;
     } else if (name == spare_name(number)) {
       listing.spares.push_back(number);

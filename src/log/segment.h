@@ -54,7 +54,8 @@ bool is_missing(Disk& disk, SegmentNumber number);
 // Fails, with advice for the operator, if the next start would not find this file.
 Result<> check_in_place(const SegmentFile& segment);
 
-// Files with other names are not ours, and are left alone.
+// Files with other names are not ours, and are left alone. A segment that is there under both of
+// its names is an error.
 struct Listing {
   std::map<SegmentNumber, std::string> segments;
   std::vector<uint32_t> spares;  // in order
