@@ -77,6 +77,10 @@ class Recovery {
       }
       headers_.emplace(file->first, **header);
     }
+    // That is a disk that has failed or is away, and nothing says whose log it holds.
+    if (headers_.empty() && header_error_) {
+      return fail("no segment can be read ({}): check or replace the disk", *header_error_);
+    }
     if (headers_.empty()) first_ = files.begin()->first;
     // An unbegun segment is never the first.
     if (last_unbegun_) first_ = std::min(first_, files.rbegin()->first - 1);
@@ -86,10 +90,8 @@ class Recovery {
   Result<std::optional<SegmentHeader>> read_header(SegmentNumber number) {
     const auto file = open_segment(disk_, number);
     TRY(file);
-    std::array<uint8_t, kFirstRecordOffset> bytes{};
-    TRY((*file)->read(0, bytes));
-    const auto first = decode_header(bytes);
-    const auto second = decode_header(ByteSpan(bytes).subspan(kBlockBytes));
+    const auto first = read_header_at(**file, 0);
+    const auto second = read_header_at(**file, kBlockBytes);
     if (first.has_value() != second.has_value()) {
       note("One of the two headers of {} is damaged. Nothing is lost.", closed_name(number));
     }
@@ -97,6 +99,15 @@ class Recovery {
     const auto header = first && (first->opening_bytes > 0 || !second) ? first : second;
     if (header && header->version == kLogFormatVersion && header->number != number) return {};
     return header;
+  }
+
+  // A read that fails twice is damage.
+  std::optional<SegmentHeader> read_header_at(File& file, uint64_t offset) {
+    std::array<uint8_t, kSegmentHeaderBytes> bytes{};
+    auto got = file.read(offset, bytes);
+    if (!got) got = file.read(offset, bytes);
+    if (!got) header_error_ = got.error();
+    return got ? decode_header(bytes) : std::nullopt;
   }
 
   Result<> check_identity(const SegmentHeader& header) {
@@ -390,6 +401,7 @@ class Recovery {
   SegmentNumber first_;
   bool last_unbegun_ = false;  // the last file is only prepared, and counts for nothing
   std::map<SegmentNumber, SegmentHeader> headers_;
+  std::optional<std::string> header_error_;
   std::map<Source, Index> checkpointed_newest_;
   StagedPlaces staged_places_;
 };

@@ -9,13 +9,12 @@ namespace {
 
 constexpr size_t kChunkBytes = 256 * KiB;
 
-// Finds intact records in a file, through a window that slides over it.
+// Finds intact records in a file, through a window that slides over it. A block that cannot be read
+// is taken for zeros.
 class RecordFinder {
  public:
-  enum class BadBlocks { kFail, kReadAsZeros };
-
-  RecordFinder(File& file, uint64_t salt, uint32_t limit, BadBlocks bad_blocks = BadBlocks::kFail)
-      : file_(file), framing_(salt), limit_(limit), bad_blocks_(bad_blocks) {}
+  RecordFinder(File& file, uint64_t salt, uint32_t limit)
+      : file_(file), framing_(salt), limit_(limit) {}
 
   // The view lasts until the next call.
   std::optional<RecordView> at(uint32_t offset) {
@@ -51,31 +50,30 @@ class RecordFinder {
     loaded_ = 0;
     met_marker_ = false;
   }
-  // A failed read looks like the end of the file until this is asked.
-  const Result<>& status() const { return status_; }
+  // The end of the last unreadable block so far, or 0.
+  uint32_t unreadable_until() const { return unreadable_until_; }
 
  private:
   // All that the window holds from `offset` on: at least `size` bytes, unless the file ends.
   ByteSpan load(uint32_t offset, size_t size) {
-    if (offset >= limit_ || !status_) return {};
+    if (offset >= limit_) return {};
     if (offset < start_ || offset + size > start_ + loaded_) {
       const size_t wanted = std::min<size_t>(std::max(size, kChunkBytes), limit_ - offset);
       if (window_.size() < wanted) window_.resize(wanted);
-      const auto got = read(offset, std::span(window_).first(wanted));
-      if (!got) status_ = tl::unexpected(got.error());
       start_ = offset;
-      loaded_ = got.value_or(0);
+      loaded_ = read(offset, std::span(window_).first(wanted));
     }
     return ByteSpan(window_).first(loaded_).subspan(offset - start_);
   }
 
-  Result<size_t> read(uint32_t offset, std::span<uint8_t> into) {
-    Result<size_t> got = file_.read(offset, into);
-    if (got || bad_blocks_ == BadBlocks::kFail) return got;
+  size_t read(uint32_t offset, std::span<uint8_t> into) {
+    if (const auto got = file_.read(offset, into)) return *got;
     for (size_t done = 0, size; done < into.size(); done += size) {
       size = std::min(into.size() - done, kBlockBytes - (offset + done) % kBlockBytes);
       const std::span<uint8_t> block = into.subspan(done, size);
-      std::ranges::fill(block.subspan(file_.read(offset + done, block).value_or(0)), 0);
+      const auto got = file_.read(offset + done, block);
+      std::ranges::fill(block.subspan(got.value_or(0)), 0);
+      if (!got) unreadable_until_ = std::max<uint32_t>(unreadable_until_, offset + done + size);
     }
     return into.size();
   }
@@ -83,12 +81,11 @@ class RecordFinder {
   File& file_;
   Framing framing_;
   uint32_t limit_;
-  BadBlocks bad_blocks_;
   bool met_marker_ = false;
   Bytes window_;
   uint32_t start_ = 0;
   size_t loaded_ = 0;
-  Result<> status_;
+  uint32_t unreadable_until_ = 0;
 };
 
 // Commits go one at a time, so a record of a later group proves that all before it were synced.
@@ -129,9 +126,8 @@ Result<bool> was_begun(File& file, const SegmentHeader& header) {
     offset += record->size();
     if (record->ends_block) offset = round_up_to_block(offset);
   }
-  const bool begun = offset == header.opening_bytes || find_later_group(records, offset) != 0;
-  TRY(records.status());
-  return begun;
+  return offset == header.opening_bytes || find_later_group(records, offset) != 0 ||
+         (header.opening_bytes > 0 && records.unreadable_until() > offset);
 }
 
 Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t known_bytes,
@@ -143,24 +139,25 @@ Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t k
 
   uint32_t synced = std::max(known_bytes, header.opening_bytes);
   uint32_t offset = kFirstRecordOffset;
-  while (records.status()) {
+  while (true) {
     if (const auto next = visit(records, offset, synced, visitor)) {
       offset = *next;
     } else if (const uint32_t later = find_later_group(records, offset)) {
       synced = later;
       records.forget();  // a running writer may have finished this group since it was read
+    } else if (records.unreadable_until() > offset) {
+      synced = records.unreadable_until();  // it may have held a later group
     } else {
       break;
     }
   }
   const bool torn = !known_bytes && (offset % kBlockBytes != 0 || records.begins_record(offset));
-  TRY(records.status());
   return ScanEnd{offset, torn, !torn && !records.met_marker()};
 }
 
 uint32_t scan_part(File& file, uint64_t salt, uint32_t synced_bytes, uint32_t from, uint32_t until,
                    const ScanVisitor& visitor) {
-  RecordFinder records(file, salt, synced_bytes, RecordFinder::BadBlocks::kReadAsZeros);
+  RecordFinder records(file, salt, synced_bytes);
   while (from < until) from = visit(records, from, synced_bytes, visitor).value_or(until);
   return from;
 }

@@ -1,4 +1,5 @@
-// Reads one segment from start to end, and tells damage from a torn last write.
+// Reads one segment from start to end, and tells damage from a torn last write. A block that
+// cannot be read is damage, and so is a bad record before it, since it may have held a later group.
 #pragma once
 
 #include <functional>
@@ -20,7 +21,7 @@ struct ScanEnd {
   bool clean = false;  // nothing past them so much as begins a record
 };
 
-// Of a prepared segment: whether its opening is whole, or a later group proves that it once was.
+// Of a prepared segment: whether its opening is whole, or may once have been.
 Result<bool> was_begun(File& file, const SegmentHeader& header);
 
 // `known_bytes` is the valid length as the next segment recorded it, or 0.
@@ -28,8 +29,7 @@ Result<ScanEnd> scan_segment(File& file, const SegmentHeader& header, uint32_t k
                              const ScanVisitor& visitor);
 
 // Scans part of a segment of which `synced_bytes` are known to be on disk. It begins with the
-// record at `from`, and returns the offset of the first one that does not begin before `until`. A
-// block that cannot be read counts as damage.
+// record at `from`, and returns the offset of the first one that does not begin before `until`.
 uint32_t scan_part(File& file, uint64_t salt, uint32_t synced_bytes, uint32_t from, uint32_t until,
                    const ScanVisitor& visitor);
 

@@ -342,5 +342,69 @@ TEST_P(DamageAroundARestart, AFlippedBitAnywhereCostsOneRecordAtMost) {
   }
 }
 
+// One copy is made while the node runs, and a second on top of it, which deletes nothing.
+TEST_F(DamageTest, TwoCopiesOfALogInOneFolderAreRefusedAndLeftAlone) {
+  fill(kFar, 2);
+  const std::string stale = segments().back();
+  SimDisk::Snapshot mixed = disk.snapshot();
+  uint64_t last = 2;
+  while (std::ranges::count(segments(), stale) > 0) fill(kFar, ++last);
+  stop_cleanly();
+  log.reset();
+  for (const auto& [name, content] : disk.snapshot()) mixed[name] = content;
+  disk.restore(mixed);
+
+  const uint64_t changes = disk.changes();
+  for (const auto& opened : {Log::open(disk, options, now), Log::inspect(disk)}) {
+    ASSERT_FALSE(opened);
+    EXPECT_THAT(opened.error(), HasSubstr(stale));
+  }
+  EXPECT_EQ(disk.changes(), changes);
+
+  disk.lose_file(stale);
+  reopen();
+  EXPECT_THAT(log->findings(), IsEmpty());
+  EXPECT_EQ(subscribe(kFar).size(), last);
+}
+
+// Each block of each file in turn, with the last segment prepared, just begun, and part full.
+TEST_F(DamageTest, AStartTakesAnyUnreadableBlockForDamageAndHidesNoLoss) {
+  for (uint64_t last = 10; last <= 26; ++last) {
+    fill(kFar, last);
+    const SimDisk::Snapshot whole = disk.snapshot();
+    for (const std::string& name : segments()) {
+      for (uint64_t block = 0; block * kBlockBytes < whole.at(name).size; ++block) {
+        SCOPED_TRACE(fmt::format("{} entries, block {} of {}", last, block, name));
+        log.reset();
+        disk.restore(whole);
+        disk.spoil_block(name, block);
+        reopen();
+        uint64_t held = 0;
+        for (uint64_t index = 1; index <= last; ++index) held += holds(kFar, index);
+        ASSERT_GE(held, last - 1);
+        ASSERT_TRUE(holds(kFar, last) || log->acceptor_state(kNear).forgot);
+        fill(kFar, last);
+        disk.crash();
+        reopen();
+        ASSERT_EQ(subscribe(kFar).size(), last);
+      }
+    }
+    log.reset();
+    disk.restore(whole);
+    reopen();
+  }
+}
+
+TEST_F(DamageTest, ADiskOnWhichNoHeaderCanBeReadIsNotTakenForAnEmptyOne) {
+  fill(kFar, 30);
+  log.reset();
+  for (const std::string& name : segments()) {
+    for (const uint64_t block : {0, 1}) disk.spoil_block(name, block);
+  }
+  const uint64_t changes = disk.changes();
+  EXPECT_FALSE(Log::open(disk, options, now));
+  EXPECT_EQ(disk.changes(), changes);
+}
+
 }  // namespace
 }  // namespace toruscast
