@@ -125,7 +125,8 @@ std::optional<SegmentFile> SegmentedLog::file_to_resume(const SegmentHeader& hea
   }
   const auto file = disk_.open(open_name(header.number));
   const auto bytes = file.and_then([](const auto& opened) { return opened->size(); });
-  if (!bytes || (options_.limits.spare_bytes > 0 && *bytes < retention_.segment_bytes())) return {};
+  if (!bytes) return {};
+  if (options_.limits.spare_bytes > 0 && *bytes < retention_.segment_bytes() / 4 * 3) return {};
   return SegmentFile{header, *file, *bytes};
 }
 
@@ -170,9 +171,11 @@ void SegmentedLog::note_durable(Location end) {
 }
 
 // Damage may have taken the last segment's record of a promise or a staged entry. The next opening
-// writes all of those again from memory.
+// writes all of those again from memory. An expired segment is a reason only if it can then go.
 bool SegmentedLog::is_roll_due(WallTime now) const {
-  return segments_.back().damaged || retention_.is_due(segments_, began_, now);
+  return segments_.back().damaged ||
+         (segments_.back().entries > 0 && retention_.has_spanned_its_share(began_, now)) ||
+         (retention_.has_expired_segment(segments_, now) && without_unsaved_state(1) > 0);
 }
 
 std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {

@@ -117,6 +117,10 @@ size_t SegmentedLog::segments_to_trim(WallTime now) const {
 // of some current state.
 size_t SegmentedLog::dispensable(size_t count) const {
   while (count > 0 && ids_.needs(segments_[count - 1].number)) --count;
+  return without_unsaved_state(count);
+}
+
+size_t SegmentedLog::without_unsaved_state(size_t count) const {
   if (count == 0 || !options_.keep_from) return count;
   for (const auto& [source, stream] : streams_) {
     const Index kept = options_.keep_from(source);

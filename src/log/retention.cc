@@ -50,8 +50,7 @@ bool Retention::has_spanned_its_share(WallTime began, WallTime now) const {
   return limits_.retain_age > 0s && (now - began) / 1ms >= share.count();
 }
 
-bool Retention::is_due(const Segments& segments, WallTime began, WallTime now) const {
-  if (segments.back().entries > 0 && has_spanned_its_share(began, now)) return true;
+bool Retention::has_expired_segment(const Segments& segments, WallTime now) const {
   return segments.size() > 1 && expired(segments.front(), now);
 }
 

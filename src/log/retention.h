@@ -30,8 +30,8 @@ class Retention {
   bool is_well_filled(const Segment& last) const;
   // Whether a segment that began at `began` has had its share of the limit on age.
   bool has_spanned_its_share(WallTime began, WallTime now) const;
-  // Whether age calls for closing the last segment, which began at `began`.
-  bool is_due(const Segments& segments, WallTime began, WallTime now) const;
+  // Whether a segment before the last is past the limit on age.
+  bool has_expired_segment(const Segments& segments, WallTime now) const;
   // How many of the oldest segments should go, now that a new one will follow these.
   size_t surplus(const Segments& segments, WallTime now) const;
   // The share of its history that the log holds by now, by the nearest of its limits.

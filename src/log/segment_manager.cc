@@ -49,15 +49,19 @@ Result<> SegmentManager::write_spares(uint64_t total_bytes) {
       return written;
     }
     spares_.push_back(last_spare_number_);
-    bytes_ += segment_bytes_;
+    bytes_ += known_bytes_[name] = segment_bytes_;
   }
   return {};
 }
 
 Result<SegmentFile> SegmentManager::take_file(const SegmentHeader& header) {
+  for (; !spares_.empty() && is_gone(spare_name(spares_.back())); spares_.pop_back()) {
+    TRY(discard(spare_name(spares_.back())));
+  }
   const bool is_new = spares_.empty();
   taken_ = spare_name(is_new ? ++last_spare_number_ : spares_.back());
   if (!is_new) spares_.pop_back();
+  known_bytes_.erase(taken_);
   const auto file = is_new ? disk_.create(taken_) : disk_.open(taken_);
   TRY(file);
   return (*file)->size().map([&](uint64_t bytes) { return SegmentFile{header, *file, bytes}; });
@@ -79,6 +83,7 @@ Result<> SegmentManager::close_before(SegmentNumber number) {
   for (auto& [older, name] : names_) {
     if (older >= number || !name.ends_with(".open")) continue;
     TRY(disk_.rename(name, closed_name(older)));
+    known_bytes_.erase(name);
     name = closed_name(older);
   }
   return {};
@@ -111,34 +116,51 @@ Result<> SegmentManager::tidy(const SegmentHeader& header) {
 }
 
 Result<> SegmentManager::remove(SegmentNumber number) {
-  const std::string name = names_.extract(number).mapped();
-  TRY(size_of(name).map([this](uint64_t bytes) { bytes_ -= bytes; }));
-  return disk_.remove(name);
+  return discard(names_.extract(number).mapped());
 }
 
 Result<uint64_t> SegmentManager::size_of(const std::string& name) {
-  return disk_.open(name).and_then([](const auto& file) { return file->size(); });
+  return disk_.open(name)
+      .and_then([](const auto& file) { return file->size(); })
+      .map([&](uint64_t bytes) { return known_bytes_[name] = bytes; });
 }
 
-// Only a segment that was closed early: the others are worth more whole, as spares.
+// Somebody has removed it, as to make room. A file may also fail to open for other reasons.
+bool SegmentManager::is_gone(const std::string& name) {
+  if (disk_.open(name)) return false;
+  const auto names = disk_.list();
+  return names && std::ranges::count(*names, name) == 0;
+}
+
+// Retention counts only what a segment has used, so its file must be no longer than that.
 Result<> SegmentManager::shrink(const std::string& name, uint64_t used_bytes) {
+  if (is_gone(name)) {
+    known_bytes_.try_emplace(name, used_bytes);
+    return {};
+  }
   const auto bytes = size_of(name);
   TRY(bytes);
-  if (*bytes <= used_bytes + used_bytes / 16) return {};
+  if (*bytes <= used_bytes) return {};
   bytes_ -= *bytes - used_bytes;
+  known_bytes_[name] = used_bytes;
   return disk_.open(name).and_then([&](const auto& file) { return file->resize(used_bytes); });
 }
 
 Result<> SegmentManager::retire(const std::string& name) {
-  const auto bytes = size_of(name);
-  TRY(bytes);
-  const bool worth_keeping = *bytes >= segment_bytes_ / 2 && *bytes <= 2 * segment_bytes_;
-  if (!spares_.empty() || !worth_keeping) {
-    bytes_ -= *bytes;
-    return disk_.remove(name);
-  }
+  const uint64_t bytes = size_of(name).value_or(0);
+  const bool worth_keeping = bytes >= segment_bytes_ / 2 && bytes <= 2 * segment_bytes_;
+  if (!spares_.empty() || !worth_keeping) return discard(name);
   spares_.push_back(++last_spare_number_);
+  known_bytes_.erase(name);
+  known_bytes_[spare_name(last_spare_number_)] = bytes;
   return disk_.rename(name, spare_name(last_spare_number_));
+}
+
+Result<> SegmentManager::discard(const std::string& name) {
+  std::ignore = size_of(name);
+  bytes_ -= known_bytes_[name];
+  known_bytes_.erase(name);
+  return is_gone(name) ? Result<>() : disk_.remove(name);
 }
 
 }  // namespace toruscast

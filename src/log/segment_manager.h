@@ -33,13 +33,17 @@ class SegmentManager {
 
  private:
   Result<uint64_t> size_of(const std::string& name);
+  bool is_gone(const std::string& name);
   Result<> shrink(const std::string& name, uint64_t used_bytes);
   Result<> retire(const std::string& name);
+  Result<> discard(const std::string& name);
 
   Disk& disk_;
   uint64_t segment_bytes_;
   std::map<SegmentNumber, std::string> names_;
   std::vector<uint32_t> spares_;
+  // The size that each file last had, so that bytes() stays true if somebody removes one.
+  std::map<std::string, uint64_t> known_bytes_;
   uint32_t last_spare_number_ = 0;
   std::string taken_;
   int64_t bytes_ = 0;

@@ -155,6 +155,7 @@ class SegmentedLog final : public Log {
   void advance_scan_from();
   std::optional<SegmentNumber> last_to_save_ids_of(WallTime now) const;
   size_t dispensable(size_t count) const;
+  size_t without_unsaved_state(size_t count) const;
   std::optional<SegmentNumber> last_soon_trimmed(WallTime now) const;
   size_t segments_to_trim(WallTime now) const;
   std::vector<EntryPtr> trim(WallTime now);

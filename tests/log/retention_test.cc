@@ -205,5 +205,53 @@ TEST(Retention, TooManyEntriesForTheIndexAreTrimmedWithoutAnyLimitSet) {
   EXPECT_EQ(retention.surplus(segments, {}), 1u);
 }
 
+TEST_F(RetentionTest, OldSegmentsAndSparesMayBeRemovedUnderARunningLog) {
+  options.limits.retain_bytes = options.limits.spare_bytes = 512 * KiB;
+  reopen();
+  fill(kFar, 60);
+  disk.lose_file(segments()[1]);
+  for (const std::string& name : std::vector(*disk.list())) {
+    if (name.starts_with("spare")) disk.lose_file(name);
+  }
+  for (uint64_t i = 61; i <= 300; ++i) ASSERT_NO_FATAL_FAILURE(fill(kFar, i));
+  EXPECT_EQ(log->disk_bytes(), disk.used_bytes());
+  reopen();
+  EXPECT_THAT(log->findings(), IsEmpty());
+}
+
+// Each segment is closed one commit short of the end of its spare.
+TEST_F(RetentionTest, TheUnusedEndsOfSparesDoNotTakeTheFilesPastTheLimit) {
+  options.limits.segment_bytes = 512 * KiB;
+  options.limits.retain_bytes = options.limits.spare_bytes = 32 * MiB;
+  data_bytes = 25'000;
+  reopen();
+  for (uint64_t i = 1; i <= 2500; ++i) {
+    fill(kFar, i);
+    ASSERT_TRUE(i < 1500 || disk.used_bytes() <= options.limits.retain_bytes) << disk.used_bytes();
+  }
+}
+
+TEST_F(RetentionTest, UnsavedStateThatHoldsAnOldSegmentBackDoesNotHaveNewOnesBegun) {
+  Index unsaved(1);
+  options.limits.retain_age = 80s;
+  options.keep_from = [&](Source) { return unsaved; };
+  reopen();
+  fill(kFar, 30);
+  const size_t before = segments().size();
+  now += 100s;
+  for (int turns = 0; turns < 100; ++turns) {
+    ASSERT_TRUE(do_chores(*log, now));
+    if (auto commit = log->begin_commit(now)) {
+      ASSERT_TRUE(commit->run());
+      log->finish_commit(std::move(commit));
+    }
+  }
+  ASSERT_LE(segments().size(), before + 1);
+
+  unsaved = Index(31);
+  commit();
+  EXPECT_EQ(log->floor(kFar), Index(30));
+}
+
 }  // namespace
 }  // namespace toruscast
