@@ -165,6 +165,7 @@ std::optional<Checkpoint> parse_checkpoint(ByteSpan payload) {
   while (!in.rest().empty()) {
     StreamCheckpoint& stream = checkpoint.emplace_back();
     checkpoint_fields(in, stream);
+    if (stream.facts.first < Index(1)) return {};
     uint32_t skips;
     for (in(skips); skips > 0 && in.ok(); --skips) {
       Skip& skip = stream.facts.skips.emplace_back();

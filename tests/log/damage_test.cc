@@ -1,4 +1,5 @@
 // What a disk can do to a log, one kind at a time.
+#include "log/payloads.h"
 #include "log/record.h"
 #include "tests/log/fixture.h"
 
@@ -10,6 +11,13 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using DamageTest = LogTest;
+
+TEST(Checkpoint, ThatBeginsAStreamBeforeEntryOneIsMalformed) {
+  Checkpoint checkpoint(1);
+  EXPECT_TRUE(parse_checkpoint(checkpoint_record(checkpoint).fields));
+  checkpoint[0].facts.first = Index(0);
+  EXPECT_FALSE(parse_checkpoint(checkpoint_record(checkpoint).fields));
+}
 
 TEST_F(DamageTest, ATornTailIsCutAtItsFirstBadRecordAndIsNoDamage) {
   fill(kFar, 1);
