@@ -120,6 +120,47 @@ class Machine:
         self.test.assertEqual([line.split()[-1] for line in lines if line.startswith("installed")], list(messages))
 
 
+class ScriptTest(unittest.TestCase):
+    """The script by itself, against what `ip route add` makes of the same lines on a fresh machine."""
+
+    TABLES = [
+        ["0.0.0.0/0 via 10.1.0.1", "blackhole 10.5.0.0/16", "10.8.0.0/16 via 10.1.0.1 metric 5"],
+        ["default via 10.1.0.2", "10.8.0.0/16 via 10.1.0.2 metric 9", "10.6.0.1/32 via 10.1.0.1 # the old way"],
+        ["10.8.0.0/16 via 10.1.0.2 metric 9", "10.8.0.0/16 via 10.1.0.3 metric 7", "unreachable 10.5.0.0/16"],
+        ["10.8.0.0/16 nexthop via 10.1.0.1 nexthop via 10.1.0.2"],
+        [],
+    ]
+
+    def setUp(self):
+        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+        self.machine = Machine(self, None)
+
+    def install(self, lines, key="table"):
+        variables = {"TORUSCAST_KEY": key, "TORUSCAST_SOURCE": "0", "TORUSCAST_SEQ": "1"}
+        return subprocess.run([*self.machine.enter, INSTALL_ROUTES], env=os.environ | variables,
+                              input="".join(f"{line}\n" for line in lines).encode(), capture_output=True)
+
+    def kernel_table(self, machine):
+        routes = json.loads(machine.ip("-4", "-json", "route", "show", "table", "all"))
+        return [{**route, "protocol": None} for route in routes]
+
+    def test_the_kernel_ends_with_exactly_each_table(self):
+        for lines in self.TABLES:
+            fresh = Machine(self, None)
+            for line in lines:
+                fresh.ip("route", "add", *line.partition("#")[0].split())
+            for _ in range(2):
+                done = self.install(lines)
+                self.assertEqual(done.returncode, 0, done.stderr)
+                self.assertEqual(self.kernel_table(self.machine), self.kernel_table(fresh))
+
+    def test_it_fails_on_a_table_that_it_cannot_install_as_written(self):
+        for lines in (["10.8.0.0/16 via 10.1.0.1", "10.8.0.0/16 via 10.1.0.2"], ["10.8.0.0/16 dev eth0 table 5"],
+                      ["10.8.0.0/16 dev eth0 proto static"], ["fd00::/8 dev eth0"]):
+            self.assertNotEqual(self.install(lines).returncode, 0, lines)
+        self.assertNotEqual(self.install([], key="0").returncode, 0)
+
+
 class ConvergingTest(ClusterTest):
     def setUp(self):
         super().setUp()
