@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <functional>
 
 #include "cli/commands.h"
@@ -10,6 +11,29 @@ namespace {
 // Keeps each subcommand's options, and runs the one that the command line chose.
 class Commands {
  public:
+  explicit Commands(std::vector<std::string> words) : words_(std::move(words)) {}
+
+  // The words in reverse, as CLI11 takes them. It would give `--id=` the next word for its value,
+  // so that becomes `--id` and an empty word.
+  std::vector<std::string> words_to_parse() const {
+    std::vector<std::string> words;
+    const auto dashes = std::ranges::find(words_, "--");
+    for (auto word = words_.begin(); word != words_.end(); ++word) {
+      words.push_back(*word);
+      if (word < dashes && word->starts_with("--") && word->find('=') == word->size() - 1) {
+        words.back().pop_back();
+        words.emplace_back();
+      }
+    }
+    return {words.rbegin(), words.rend()};
+  }
+
+  // The words after `--` as they were given. CLI11 takes one in brackets for a list, and splits it.
+  std::vector<std::string> words_after_dashes() const {
+    const auto dashes = std::ranges::find(words_, "--");
+    return {dashes == words_.end() ? dashes : dashes + 1, words_.end()};
+  }
+
   template <class Options>
   Options& bind(CLI::App* command, Result<> (*run)(const Options&)) {
     const auto options = std::make_shared<Options>();
@@ -25,6 +49,7 @@ class Commands {
   }
 
  private:
+  std::vector<std::string> words_;
   std::function<Result<>()> chosen_;
 };
 
@@ -100,8 +125,15 @@ void define_apply(CLI::App& app, Commands& commands) {
   command->add_flag("--accept-gaps", options.accept_gaps, "Go on past messages that the log lacks");
   command->add_option("--source", options.source, "On state topics, only this controller's keys");
   command->add_option("--count", options.count, "Exit after this many messages");
+  options.command = commands.words_after_dashes();
+  const auto must_follow_dashes = [&options](const std::vector<std::string>& parsed) {
+    if (options.command.empty() || parsed.front() != options.command.front()) {
+      throw CLI::ValidationError("command", "the program and its arguments must follow --");
+    }
+  };
   command
-      ->add_option("command", options.command, "After --. It reads the message on standard input")
+      ->add_option_function<std::vector<std::string>>(
+          "command", must_follow_dashes, "After --. It reads the message on standard input")
       ->required();
 }
 
@@ -256,14 +288,14 @@ void define_trees(CLI::App& app, Commands& commands) {
 int dispatch(int argc, char** argv) {
   CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
   app.require_subcommand(1);
-  Commands commands;
+  Commands commands({argv + 1, argv + argc});
   for (auto* define : {define_publish, define_subscribe, define_get, define_apply, define_status,
                        define_monitoring, define_skip_gap, define_forget_ids, define_force_recovery,
                        define_last_entry, define_init, define_key, define_log, define_trees}) {
     define(app, commands);
   }
   try {
-    app.parse(argc, argv);
+    app.parse(commands.words_to_parse());
   } catch (const CLI::ParseError& error) {
     const int code = app.exit(error);
     return code != 0 && app.got_subcommand("check") ? kCheckUnknown : code;

@@ -39,6 +39,17 @@ class GoodInput(ClusterTest):
                 for head, payload in zip(heads, payloads)])
             self.assertEqual(node.status()["payload_bytes_delivered"], LARGEST + 3)
 
+    def test_an_empty_option_does_not_take_the_next_word(self):
+        node, file = self.nodes[0], self.dir / "table"
+        file.write_bytes(b"the table")
+        node.command("publish", "--topic=launch", "--key=k", "--id=", file, input=b"standard input")
+        for _ in range(2):
+            answer = json.loads(node.command("publish", "--topic=launch", "--key=", "--id=x", "--json", file))
+            self.assertEqual(answer["seq"], 2)
+        lines = json_lines(node.command("subscribe", "--from-start", "--count", 2, "--jsonl"))
+        self.assertEqual([(line["key"], base64.b64decode(line["data"])) for line in lines],
+                         [("k", b"the table"), ("", b"the table")])
+
     def test_pipes_get_each_line_without_waiting_for_the_next(self):
         subscriber = self.spawn("subscribe", "--socket", self.nodes[8].socket, "--from-start",
                                 "--jsonl", stdout=subprocess.PIPE)
