@@ -1,11 +1,11 @@
 #include "cli/bookmark.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "cli/output.h"
 #include "config/files.h"
 
 namespace toruscast::cli {
@@ -19,6 +19,11 @@ Result<> sync(const fs::path& path) {
   return fail("cannot sync {}: {}", path.string(), std::strerror(errno));
 }
 
+bool lock_byte(const Fd& file, int operation, off_t byte) {
+  struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+  return ::fcntl(file.get(), operation, &range) == 0;
+}
+
 }  // namespace
 
 Result<Bookmark> Bookmark::open(const fs::path& file, const std::string& cluster,
@@ -30,8 +35,15 @@ Result<Bookmark> Bookmark::open(const fs::path& file, const std::string& cluster
   const std::string lock = file.string() + ".lock";
   bookmark.lock_ = Fd(::open(lock.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!bookmark.lock_) return fail("cannot create {}: {}", lock, std::strerror(errno));
-  if (::flock(bookmark.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+  // The first lock is this process's alone. The second is inherited by the guard of its program.
+  if (!lock_byte(bookmark.lock_, F_SETLK, 0)) {
     return fail("another `toruscast apply` uses {}; give each its own cursor", file.string());
+  }
+  if (!lock_byte(bookmark.lock_, F_OFD_SETLK, 1)) {
+    warn("waiting until the program of a killed `toruscast apply` has ended");
+    if (!lock_byte(bookmark.lock_, F_OFD_SETLKW, 1)) {
+      return fail("cannot lock {}: {}", lock, std::strerror(errno));
+    }
   }
   if (fs::exists(file)) TRY(bookmark.load());
   return bookmark;

@@ -1,11 +1,13 @@
 #include "cli/handler.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
 
 #include "base/fd.h"
 #include "base/time.h"
@@ -29,7 +31,6 @@ void describe_in_environment(const client::Delivery& delivery) {
 }
 
 [[noreturn]] void become(std::vector<std::string>& command, int input, pid_t parent) {
-  // It dies with `apply`, or it would run beside its own repetition.
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(1);
   sigset_t none;
@@ -43,6 +44,42 @@ void describe_in_environment(const client::Delivery& delivery) {
   ::execvp(arguments[0], arguments.data());
   warn(fmt::format("cannot run {}: {}", command[0], std::strerror(errno)));
   ::_exit(127);
+}
+
+// Orphans become the caller's children, so this reaches every descendant. One that may not be
+// killed is waited for.
+void end_descendants() {
+  do {
+    std::ifstream children("/proc/thread-self/children");
+    for (pid_t child; children >> child;) {
+      if (::waitpid(child, nullptr, WNOHANG) == 0) ::kill(child, SIGKILL);
+    }
+    ::usleep(1000);
+  } while (::waitpid(-1, nullptr, WNOHANG) >= 0);
+}
+
+// Runs between `apply` and the program, and writes the program's wait status to `report`. If either
+// of the two is killed, it ends all that the program has started, which could otherwise install an
+// old message after a newer one. It shares the cursor's lock, so the next `apply` waits for that.
+[[noreturn]] void guard(std::vector<std::string>& command, int input, int report, pid_t apply) {
+  sigset_t all;
+  sigfillset(&all);
+  ::sigprocmask(SIG_SETMASK, &all, nullptr);
+  ::prctl(PR_SET_NAME, "apply-guard");
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  ::prctl(PR_SET_PDEATHSIG, SIGHUP);
+  const pid_t self = ::getpid();
+  const pid_t program = ::getppid() == apply ? ::fork() : -1;
+  if (program < 0) ::_exit(1);
+  if (program == 0) become(command, input, self);
+  ::setpgid(0, 0);  // so that it outlives a kill of the whole group
+
+  int status = 0;
+  while (::getppid() == apply && ::waitpid(program, &status, WNOHANG) == 0) {
+    ::sigwaitinfo(&all, nullptr);
+  }
+  if (::getppid() != apply || WIFSIGNALED(status)) end_descendants();
+  ::_exit(::write(report, &status, sizeof status) == sizeof status ? 0 : 1);
 }
 
 }  // namespace
@@ -65,12 +102,18 @@ Result<> run_handler(std::vector<std::string> command, const client::Delivery& d
   describe_in_environment(delivery);
   std::signal(SIGCHLD, SIG_DFL);  // if it came ignored, there would be no exit status
 
+  int ends[2] = {-1, -1};
+  const bool has_pipe = ::pipe2(ends, O_CLOEXEC | O_NONBLOCK) == 0;
+  const Fd reports(ends[0]), report(ends[1]);
   const pid_t parent = ::getpid();
-  const pid_t child = ::fork();
-  if (child == 0) become(command, input.get(), parent);
-  int status = 0;
-  if (child < 0 || ::waitpid(child, &status, 0) != child) {
+  const pid_t child = has_pipe ? ::fork() : -1;
+  if (child == 0) guard(command, input.get(), report.get(), parent);
+  if (child < 0 || ::waitpid(child, nullptr, 0) != child) {
     return fail("cannot run {}: {}", command[0], std::strerror(errno));
+  }
+  int status = 0;
+  if (::read(reports.get(), &status, sizeof status) != sizeof status) {
+    return fail("{} could not be started, or its guard was killed", command[0]);
   }
   if (WIFSIGNALED(status)) return fail("{} died of signal {}", command[0], WTERMSIG(status));
   if (WEXITSTATUS(status) != 0) return fail("{} exited with {}", command[0], WEXITSTATUS(status));

@@ -57,6 +57,28 @@ class Apply(ClusterTest):
                                    "--count", "1", "--", "sh", "-c", script)
         self.assertEqual(output, data + b"unset YQBi\n")
 
+    def test_the_program_gets_its_arguments_as_they_were_given(self):
+        self.nodes[0].publish(b"")
+        words = ["[0-7,12]", "[]", "[:space:]", "", "--id=", "--", "++", "a,b"]
+        options = ["--topic", "launch", "--cursor", self.cursor, "--count", "1"]
+        self.assertIn(b"must follow --", self.node.try_command("apply", *options, "echo", "[]").stderr)
+        output = self.node.command("apply", *options, "--", "printf", "%s\\n", *words)
+        self.assertEqual(output.decode().splitlines(), words)
+
+    def test_nothing_that_the_program_started_outlives_a_kill_of_it_or_of_apply(self):
+        pids = self.dir / "pids"
+        # `timeout` and `setsid` each leave the process group.
+        worker = f"sh -c 'echo $1 $$ >{pids}.next; mv {pids}.next {pids}; exec sleep {2 * PATIENCE_S}' sh $$"
+        self.nodes[0].publish(f"timeout {2 * PATIENCE_S} setsid -w {worker}; true".encode())
+        for kill_apply in (True, False):
+            pids.unlink(missing_ok=True)
+            apply = self.start_apply()
+            program, descendant = map(int, wait_until(lambda: pids.exists() and pids.read_text().split(), "it works"))
+            os.kill(apply.pid if kill_apply else program, signal.SIGKILL)
+            apply.wait(PATIENCE_S)
+            self.assertEqual(self.apply("--count", "0").returncode, 0)
+            self.assertFalse(is_running(descendant), "it runs beside the next `apply`")
+
     def test_a_failure_stops_it_and_the_message_comes_again(self):
         mended = self.dir / "mended"
         self.nodes[0].publish_lines(map(message_line, [b":", f"test -e {mended}".encode(), b":"]))
