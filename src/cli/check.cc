@@ -125,10 +125,22 @@ Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findin
                                  already.empty() ? "" : "; already ", fmt::join(already, "; "))};
 }
 
+// It is a risk of the config and not a fault, so it leaves the verdict as it is.
+void warn_of_short_retention(const NodeStatus& node) {
+  constexpr uint64_t kRebootMs = 60'000;
+  const uint64_t least_ms = node.json.at("log").at("least_retention_ms");
+  if (least_ms >= kRebootMs) return;
+  warn(
+      fmt::format("at the controllers' full rates the log may keep only {} of history, and a node "
+                  "that is away for longer misses messages. Lower the rates; see rate-limits.md",
+                  roughly(least_ms)));
+}
+
 Judgement judge(const CheckOptions& options) {
   const bool only_this_node = !options.torus && !options.without;
   try {
     const NodeStatus node(options.socket);
+    warn_of_short_retention(node);
     if (only_this_node) return judge_node(node);
     if (options.torus) return judge_torus(node, survey(options.socket, node, options.timeout_s));
     const auto leaving = node.hosts.resolve(*options.without);

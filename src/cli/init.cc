@@ -49,7 +49,8 @@ Result<> init(const InitOptions& options) {
   TRY(site);
   TRY(write_and_name_hosts(*site));
   warn(fmt::format(
-      "with every controller at its full rate, a log keeps at least {} of history. For more, lower "
+      "with every controller at its full rate, a log keeps at least {} of history. A node that "
+      "is away for longer can miss messages for good. For more, lower "
       "max_bytes_per_s and max_entries_per_s, or raise retain_bytes",
       roughly(site->inventory().common.least_retention().count())));
   for (const ControllerConfig& controller : site->inventory().common.controllers) {

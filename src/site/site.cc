@@ -34,24 +34,53 @@ Result<Site> Site::open(const fs::path& inventory_file, bool forget) {
   if (::flock(site.lock_.get(), LOCK_EX) != 0) {
     return fail("cannot lock {}: {}", site.folder_.string(), std::strerror(errno));
   }
-  TRY(site.check_change(forget));
   for (const std::string& host : site.inventory_.hosts) {
     Result<Keyring> keyring = Keyring::open(site.folder_, host);
     TRY(keyring);
     site.keyrings_.push_back(std::move(*keyring));
   }
+  TRY(site.check_change(forget));
   return site;
 }
 
-// Any host's config tells what the inventory said last time.
-Result<> Site::check_change(bool forget) const {
+// Any host's config tells what the inventory said last time. If every host is new, that of a former
+// host does.
+std::optional<fs::path> Site::earlier_config() const {
   for (const std::string& host : inventory_.hosts) {
     const fs::path file = folder_ / "hosts" / host / "config.toml";
+    if (fs::exists(file)) return file;
+  }
+  std::optional<fs::path> newest;
+  std::error_code no_folder;
+  for (const auto& host : fs::directory_iterator(folder_ / "hosts", no_folder)) {
+    const fs::path file = host.path() / "config.toml";
     if (!fs::exists(file)) continue;
-    const Result<Config> before = load_config(file);
-    TRY(before);
-    TRY(check_same_torus(*before, inventory_.common));
-    return forget ? Result<>() : check_nothing_dropped(*before, inventory_.common);
+    if (!newest || fs::last_write_time(file) > fs::last_write_time(*newest)) newest = file;
+  }
+  return newest;
+}
+
+Result<> Site::check_change(bool forget) const {
+  const std::optional<fs::path> file = earlier_config();
+  if (!file) return {};
+  const Result<Config> before = load_config(*file);
+  TRY(before);
+  TRY(check_same_torus(*before, inventory_.common));
+  if (!forget) TRY(check_nothing_dropped(*before, inventory_.common));
+  return check_signing_keys_kept(*before);
+}
+
+// Keys are kept by host, but a stream needs its signing keys on whichever host it moves to.
+Result<> Site::check_signing_keys_kept(const Config& before) const {
+  for (const ControllerConfig& now : inventory_.common.controllers) {
+    const auto was = std::ranges::find(before.controllers, now.source, &ControllerConfig::source);
+    if (was == before.controllers.end()) continue;
+    const auto& kept = keyrings_[now.node.value].keys(KeyUse::kSigning);
+    if (!kept.empty() && kept.front().public_key == was->keys.front().public_key) continue;
+    return fail(
+        "source {0} would lose its signing keys on {1}. Move the `signing` line from its former "
+        "host's file in keys/ to keys/{1}.toml, and that host's signing.key to hosts/{1}/",
+        now.source, inventory_.hosts[now.node.value]);
   }
   return {};
 }

@@ -21,7 +21,9 @@ class Site {
   Result<std::vector<NodeId>> write();
 
  private:
+  std::optional<std::filesystem::path> earlier_config() const;
   Result<> check_change(bool forget) const;
+  Result<> check_signing_keys_kept(const Config& before) const;
   Result<> make_missing_keys();
   Config config_for(NodeId node) const;
 

@@ -116,6 +116,7 @@ class Init(SiteTest):
                                  ('"cn0"', '"cn1"\nsource = 0', "`epoch` must be 2"),
                                  ('"cn0"', '"cn1"', "retired_topics"),
                                  ("halvard", "other", "holds the cluster halvard"),
+                                 ('"cn', '"renamed', "`epoch` must be 2"),
                                  (', "policy"', "", "retired_topics")]:
             self.inventory.write_text(good.replace(old, new))
             self.assert_fails(run("toruscast", "init", self.inventory), advice)
@@ -146,6 +147,13 @@ class Init(SiteTest):
         node.start()
         wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 4608, "it says so")
         self.assertIn(b"at least 76 min", succeed("toruscast", "status", "--socket", node.socket))
+        self.assertEqual(node.try_command("check").stderr, b"")
+
+    def test_init_and_check_say_what_the_default_rates_risk(self):
+        self.assertIn(b"can miss messages for good", run("toruscast", "init", self.inventory).stderr)
+        self.push(self.nodes[1])
+        self.nodes[1].start()
+        self.assertRegex(self.nodes[1].try_command("check").stderr, b"may keep only .* misses messages")
 
     def test_a_new_cluster_takes_no_publish_without_its_first_boot_records(self):
         for node in self.nodes:
@@ -285,6 +293,34 @@ class UnderTraffic(SiteTest):
         self.replace(node)
         self.replace(self.controller)
         self.assert_nothing_lost()
+
+    def test_a_source_that_moves_to_another_host_keeps_its_signing_keys(self):
+        self.traffic.finish()
+        _, last = max(self.traffic.acknowledged)
+        for node in self.nodes:
+            node.wait_delivered(0, last)
+        for node in self.nodes:
+            node.stop(signal.SIGTERM)
+        self.edit('host = "cn0"', f'host = "cn4"\nsource = 0\nresume_after = {last}')
+        self.edit("shape =", "epoch = 2\nshape =")
+        site = self.inventory.parent
+        before = {file: file.read_bytes() for file in site.rglob("*") if file.is_file()}
+        self.assert_fails(run("toruscast", "init", self.inventory), "Move the `signing` line")
+        self.assertEqual({file: file.read_bytes() for file in site.rglob("*") if file.is_file()}, before)
+
+        node_keys, line, signing_keys = (site / "keys/cn0.toml").read_text().partition("signing =")
+        (site / "keys/cn0.toml").write_text(node_keys)
+        with open(site / "keys/cn4.toml", "a") as record:
+            record.write(line + signing_keys)
+        (site / "hosts/cn0/signing.key").rename(site / "hosts/cn4/signing.key")
+        wipe(self.nodes[8])  # it needs the old messages
+        for node in self.change("init", self.inventory):
+            self.push(node)
+            node.start()
+        acknowledged = self.traffic.acknowledged
+        self.traffic = Traffic(self.nodes[4])
+        self.addCleanup(self.traffic.finish)
+        self.assert_nothing_lost(acknowledged)
 
     def test_rotating_a_signing_key(self):
         signing_key = self.controller.folder / "signing.key"
