@@ -60,6 +60,9 @@ data_dir = "data"
 socket = "client.sock"
 pid_file = "pid"
 
+[log]
+retain_bytes = 536870912  # far more than is written. `check` warns on a disk with less room than this
+
 [[controller]]
 host = "cn0"
 topics = ["routes", "policy"]
