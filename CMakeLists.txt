@@ -55,6 +55,8 @@ else()
   message(STATUS "Leaving out the tests, which need GoogleTest. `make test` installs it.")
 endif()
 
+# This gains the product nothing, and is off because of what it needs. `make peers` turns it on, to
+# compare with other systems. No journal entry covers it: see bench/README.md.
 option(TORUSCAST_PEERS "Build bench/peers, which needs Redis and Open MPI" OFF)
 if(TORUSCAST_PEERS)
   add_subdirectory(bench/peers)

@@ -14,6 +14,9 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-stringop-overflow -Wno-array-bounds)
 endif()
 
+# These two find memory errors and undefined behaviour. They are off because they slow the programs,
+# by a factor that was not measured. `make sanitize` and `make fuzz` turn them on, in build folders
+# of their own: run those after a change. See journal/fuzzers.md.
 option(TORUSCAST_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(TORUSCAST_FUZZ "Build tests/fuzz, with the sanitizers. Needs Clang" OFF)
 if(TORUSCAST_FUZZ)

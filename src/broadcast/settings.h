@@ -91,9 +91,14 @@ struct Settings {
   uint64_t replay_bytes = 16384 * MiB;
   uint64_t retain_bytes = 0;  // of the log, or 0 if it has no such limit
   // Pull entries even while the links have room for every shard. That saves a third of the bytes,
-  // but adds two crossings of a link to each hop, and a fault then costs a timeout.
+  // by arithmetic: four shards' worth in place of six. The switch's own gain was not measured. It
+  // is off because it adds two crossings of a link to each hop, and a fault then costs a timeout.
+  // Turn it on where bytes are dearer than latency. See journal/flow-control.md.
   bool prefer_pull = false;
-  // Skip what the neighbours no longer keep, without waiting for an operator to say so.
+  // Skip what the neighbours no longer keep, without waiting for an operator to say so. A node that
+  // was away for too long then goes on unattended; the time that this saves was not measured. It is
+  // off because a skip gives messages up for good. Turn it on where only new messages and current
+  // state matter. See journal/holes-and-gaps.md.
   bool skip_gaps = false;
 
   // For a controller.

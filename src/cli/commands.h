@@ -43,6 +43,9 @@ struct ApplyOptions {
   std::string cursor;
   std::vector<std::string> command;
   bool from_now = false;
+  // Keeps `apply` going past lost messages; there is no gain to measure. It is off because those
+  // may have been orders for its program. Turn it on if the program can do without them. See
+  // journal/operating.md.
   bool accept_gaps = false;
   std::optional<uint32_t> source;  // of state topics
   uint64_t count = UINT64_MAX;
@@ -84,6 +87,9 @@ Result<> check(const CheckOptions& options);
 struct MetricsOptions {
   std::string socket;
   std::string listen;
+  // Shows which controller's stream lags; there is no gain to measure. It is off because 40
+  // controllers on 4,096 nodes add 655,000 series. Turn it on for a few nodes. No journal entry
+  // covers it: see docs/monitoring.md.
   bool per_source = false;
 };
 Result<> metrics(const MetricsOptions& options);

@@ -64,13 +64,16 @@ struct Config {
   uint32_t socket_mode = 0660;
   std::vector<Grant> grants;
   std::filesystem::path pid_file;
-  std::filesystem::path trace_file;  // usually empty
+  // The event trace shows at which stage entries wait. It is off because it takes CPU and up to
+  // 160 MiB of disk, and only the lab reads it. Turn it on to find the cause of a high latency. It
+  // gains no speed. See journal/measuring-stages.md.
+  std::filesystem::path trace_file;
 
   uint64_t memory_bytes = 64 * MiB;
   size_t max_state_keys = kDefaultStateKeys;  // of each controller
-  bool prefer_pull = false;
+  bool prefer_pull = false;                   // explained in broadcast/settings.h
   LogLimits log;
-  bool skip_gaps = false;
+  bool skip_gaps = false;  // explained in broadcast/settings.h
   // Under load, the time between two turns. By default a node finds its own.
   std::optional<std::chrono::microseconds> pace;
 

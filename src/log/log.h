@@ -13,9 +13,14 @@ namespace toruscast {
 struct LogLimits {
   uint64_t segment_bytes = 64 * MiB;
   uint64_t retain_bytes = 8192 * MiB;  // 0: no limit
-  std::chrono::seconds retain_age{0};  // 0: no limit
+  // Frees the disk of old messages before `retain_bytes` does; the gain was not measured. It is off
+  // (0) because it shortens the time that a node may be away. Set it if old orders must not be
+  // kept. See journal/full-disks-and-clocks.md.
+  std::chrono::seconds retain_age{0};
   // Room written ahead at start, so that commits overwrite and do not allocate. What the log
-  // already holds counts towards it.
+  // already holds counts towards it. The median commit took 0.12 to 0.15 ms, against 0.20 to 0.66
+  // in a growing log. It is off because it slows the start, and a log that has begun to trim
+  // overwrites anyway. Turn it on if a new log's latency matters. See journal/log-speed.md.
   uint64_t spare_bytes = 0;
   // How fast the scrub reads the log to find damage. 0 turns it off.
   uint64_t scrub_bytes_per_s = 4 * MiB;
