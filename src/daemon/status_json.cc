@@ -110,15 +110,11 @@ Json describe(const state::Keeper& keeper) {
   for (const auto& [source, table] : keeper.tables()) {
     Json topics = Json::array();
     for (const auto& [topic, since] : table.topics()) topics.push_back(topic);
-    size_t lacking = 0;
-    if (!table.is_all_logged()) {
-      for (const auto& [slot, row] : table.rows()) lacking += keeper.lacks_value(source, row);
-    }
     kept.push_back({{"source", source.value},
                     {"topics", topics},
                     {"keys", table.rows().size()},
                     {"lacks_keys", !table.is_proven()},
-                    {"lacking_values", lacking}});
+                    {"lacking_values", keeper.lacking(source).size()}});
   }
   return kept;
 }

@@ -119,29 +119,29 @@ Time Courier::ask_for_value(Port port, Time now) {
   return peer.ask_at = now + kValuePatience;
 }
 
+// The sources take turns, so that values which never come hold up no other source's.
 std::optional<ValueWanted> Courier::next_lacking(Time now) {
   if (now < look_at_) return std::nullopt;
-  for (const ValueWanted from : {last_asked_, ValueWanted{}}) {
-    const auto& tables = keeper_.tables();
-    for (auto table = tables.lower_bound(from.source); table != tables.end(); ++table) {
-      if (table->second.is_all_logged()) continue;
-      const Source source = table->first;
-      const Rows& rows = table->second.rows();
-      auto row = source == from.source ? rows.upper_bound(from.slot) : rows.begin();
-      while (row != rows.end() && !keeper_.lacks_value(source, row->second)) ++row;
-      lacked_value_ = row != rows.end();
-      if (lacked_value_) return last_asked_ = {source, row->first};
-    }
+  const auto& tables = keeper_.tables();
+  auto table = tables.upper_bound(last_source_);
+  for (size_t left = tables.size(); left > 0; --left, ++table) {
+    if (table == tables.end()) table = tables.begin();
+    const std::set<Slot>& lacking = keeper_.lacking(table->first);
+    if (lacking.empty()) continue;
+    last_source_ = table->first;
+    Slot& slot = last_asked_[last_source_];
+    const auto next = lacking.upper_bound(slot);
+    slot = next == lacking.end() ? *lacking.begin() : *next;
+    return ValueWanted{last_source_, slot};
   }
-  lacked_value_ = false;
   look_at_ = now + 4 * kPause;
   return std::nullopt;
 }
 
 bool Courier::is_fetching() const {
-  return lacked_value_ || std::ranges::any_of(keeper_.tables(), [](const auto& each) {
-           return !each.second.is_proven();
-         });
+  return std::ranges::any_of(keeper_.tables(), [this](const auto& each) {
+    return !each.second.is_proven() || !keeper_.lacking(each.first).empty();
+  });
 }
 
 }  // namespace toruscast::state

@@ -24,7 +24,7 @@ class Courier final : public LinkListener {
   void receive(Port port, ByteSpan frame) override;
   // Call after any of the above, after a link has drained, and at the time returned.
   Time step(Time now);
-  // Whether rows are lacking, or values were when it last looked for one.
+  // Whether rows or values are lacking.
   bool is_fetching() const;
 
  private:
@@ -51,9 +51,10 @@ class Courier final : public LinkListener {
   LinkListener& protocol_;
   std::vector<Peer> peers_;         // by port
   std::vector<Inquiry> inquiries_;  // by port
-  ValueWanted last_asked_;
+  // Where the search for a lacking value goes on.
+  Source last_source_;
+  std::map<Source, Slot> last_asked_;
   Time look_at_ = Time::min();  // for values that are lacking
-  bool lacked_value_ = false;
   bool questioned_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "state/keeper.h"
 
+#include <utility>
+
 namespace toruscast::state {
 namespace {
 
@@ -7,73 +9,150 @@ constexpr Duration kRound = 1s;
 
 }  // namespace
 
+Keeper::Keeper(Disk& disk, size_t max_keys) : shelf_(disk), max_keys_(max_keys), empty_(max_keys) {
+  const size_t earlier = shelf_.recorded_limit();
+  table_limit_ = std::max(max_keys, earlier);
+  has_recorded_limit_ = earlier == max_keys;
+}
+
 void Keeper::apply(const Entry& entry) {
-  if (entry.stamp().empty() && !tables_.contains(entry.source())) return;
-  Table& table = tables_.try_emplace(entry.source(), max_keys_).first->second;
+  const Source source = entry.source();
+  if (entry.stamp().empty() && !agendas_.contains(source)) return;
+  agendas_.try_emplace(source);
+  Table& table = tables_.try_emplace(source, table_limit_).first->second;
+  const Table::OnChange track = tracker(source);
   // An entry that fills a hole is not the newest, and the newest may have no stamp.
-  if (log_ && table.at() == Index()) table.apply(*log_->newest(entry.source()));
-  table.apply(entry);
+  if (const EntryPtr newest = log_ && table.at() == Index() ? log_->newest(source) : nullptr) {
+    table.apply(*newest, track);
+  }
+  table.apply(entry, track);
   // The entry pays for its own hashing, or the next look would hash the whole table in one step.
   if (log_) std::ignore = table.fingerprint();
 }
 
+Table::OnChange Keeper::tracker(Source source) {
+  return [this, source](const Slot& slot, const Row* before, const Row* after) {
+    if (before) {
+      agendas_[source].unsaved.erase({before->seq, slot});
+      agendas_[source].lacking.erase(slot);
+      const Shelf::Label label{source, before->hash};
+      if (shelf_.has(label)) superseded_.push_back({label, slot});
+    }
+    if (after) enlist(source, slot, *after);
+  };
+}
+
+void Keeper::enlist(Source source, const Slot& slot, const Row& row) {
+  Agenda& agenda = agendas_[source];
+  if (row.logged) agenda.unsaved.emplace(row.seq, slot);
+  if (lacks_value(source, row)) agenda.lacking.insert(slot);
+}
+
+void Keeper::note_unreadable(Source source, const Slot& slot) {
+  tables_.at(source).note_unreadable(slot, tracker(source));
+}
+
+// Null if the log holds the only copy of no value.
+const Row* Keeper::first_unsaved(Source source) {
+  const auto agenda = agendas_.find(source);
+  if (agenda == agendas_.end()) return nullptr;
+  for (auto& unsaved = agenda->second.unsaved; !unsaved.empty(); unsaved.erase(unsaved.begin())) {
+    const Row& row = table(source).rows().at(unsaved.begin()->second);
+    if (!shelf_.saved().contains({source, row.hash})) return &row;
+  }
+  return nullptr;
+}
+
+// Seqs rise with indexes, so the first unsaved row is the oldest.
 Index Keeper::keep_from(Source source) {
   // The log may trim while it is being opened. If the shelf cannot be read, all values stay in it.
-  if (!log_ && shelf_.saved().empty()) std::ignore = shelf_.open([](Source, const Value&) {});
-  Index first(UINT64_MAX);
-  for (const auto& [slot, row] : table(source).rows()) {
-    if (row.logged && !shelf_.saved().contains({source, row.hash})) {
-      first = std::min(first, row.index);
-    }
-  }
-  return first;
+  if (!log_) std::ignore = open_shelf();
+  const Row* first = first_unsaved(source);
+  return first ? first->index : Index(UINT64_MAX);
+}
+
+Result<> Keeper::open_shelf() {
+  if (found_) return {};
+  std::vector<File> found;
+  TRY(shelf_.open([&](const Shelf::Label& label, const Value* value) {
+    found.push_back({label});
+    if (!value) return;
+    const StoredMessage& message = value->message;
+    found.back().slot = slot_of(message.topic, message.key);
+    found.back().row = {std::string(message.topic), value->index, value->seq, label.second};
+  }));
+  found_ = std::move(found);
+  return {};
 }
 
 Result<> Keeper::open(Store& log) {
   log_ = &log;
-  for (auto& [source, table] : tables_) {
-    if (const EntryPtr newest = log.newest(source)) table.apply(*newest);
-    settled_[source] = table.at();
+  TRY(open_shelf());
+  for (const File& file : *found_) agendas_.try_emplace(file.label.first);
+  for (auto& [source, agenda] : agendas_) {
+    if (const EntryPtr newest = log.newest(source)) apply(*newest);
+    agenda.settled = table(source).at();
   }
-  return shelf_.open([this](Source source, const Value& value) {
-    const auto found = tables_.find(source);
-    if (found != tables_.end() && value.index <= found->second.at()) {
-      found->second.put(value, false);
+  for (File& file : *found_) take_file(std::move(file));
+  found_.reset();
+
+  table_limit_ = max_keys_;
+  for (auto& [source, table] : tables_) {
+    if (table.rows().size() > max_keys_) {
+      return fail(
+          "this node keeps {} keys of the state of source {}, but `max_state_keys` has been "
+          "lowered to {}; raise it again. No state has been deleted",
+          table.rows().size(), source, max_keys_);
     }
-  });
+    table.set_max_keys(max_keys_);
+    std::ignore = table.fingerprint();
+  }
+  return {};
+}
+
+void Keeper::take_file(File file) {
+  const Source source = file.label.first;
+  if (!file.is_damaged() && table(source).has_reached(file.row) &&
+      table(source).would_take(file.slot, file.row)) {
+    tables_.at(source).put(file.slot, std::move(file.row), tracker(source));
+  } else {
+    agendas_[source].strays.emplace(file.row.index, std::move(file));
+  }
 }
 
 Time Keeper::step(Time now) {
-  if (tables_.empty() && shelf_.saved().empty()) return Time::max();
+  if (tables_.empty()) return Time::max();
+  if (!std::exchange(has_recorded_limit_, true)) shelf_.record_limit(max_keys_);
   if (now < next_round_) return next_round_;
   // Either of these is the disk's to mend, and a turn follows each of its commits and chores.
-  // Filling the shelf looks at every row, so it waits until the shelf has room for a full load.
   if (log_->durable() < round_lsn_ || !shelf_.is_all_saved()) return Time::max();
 
-  for (const auto& [source, table] : tables_) {
-    if (expects_trimming_ && !shelve_settled(source, table)) return Time::max();
-  }
-  for (const auto& [source, table] : tables_) settled_[source] = table.at();
   clear_out();
+  for (const auto& [source, table] : tables_) {
+    if (expects_trimming_ && !shelve_settled(source)) return Time::max();
+  }
+  for (const auto& [source, table] : tables_) agendas_[source].settled = table.at();
+  to_remove_ = std::exchange(superseded_, {});
   round_lsn_ = log_->written();
   return next_round_ = now + kRound;
 }
 
-// False if the shelf had no room for them all. One entry may hold thousands of values, so they are
-// taken in the order of their seqs, and each entry is read and parsed once.
-bool Keeper::shelve_settled(Source source, const Table& table) {
-  const Index settled = settled_[source];
-  std::vector<const Rows::value_type*> due;
-  for (const auto& each : table.rows()) {
-    const Row& row = each.second;
-    if (row.logged && row.index <= settled && !shelf_.has({source, row.hash})) due.push_back(&each);
-  }
-  std::ranges::sort(due, {}, [](const auto* each) { return each->second.seq; });
-
+// False if the shelf had no room for them all. One entry may hold many values, so they are taken in
+// the order of their seqs, and each entry is read and parsed once.
+bool Keeper::shelve_settled(Source source) {
+  if (!first_unsaved(source)) return true;
+  Agenda& agenda = agendas_[source];
   EntryPtr entry;
   std::vector<StoredMessage> messages;
-  for (const auto* each : due) {
-    const auto& [slot, row] = *each;
+  for (auto next = agenda.unsaved.begin(); next != agenda.unsaved.end();) {
+    const auto current = next++;
+    const Slot slot = current->second;
+    const Row& row = table(source).rows().at(slot);
+    if (row.index > agenda.settled) break;
+    if (shelf_.saved().contains({source, row.hash})) {
+      agenda.unsaved.erase(current);
+      continue;
+    }
     if (!shelf_.has_room()) return false;
     if (!entry || entry->index() != row.index) {
       entry = log_->read(source, row.index);
@@ -84,23 +163,32 @@ bool Keeper::shelve_settled(Source source, const Table& table) {
       const StoredMessage& message = messages[row.seq - entry->header().first_seq];
       shelf_.add({source, row.hash}, encode_value({row.index, row.seq, message}));
     } else {
-      tables_.at(source).note_unreadable(slot);
+      note_unreadable(source, slot);
     }
   }
   return true;
 }
 
-// A file goes in the second round that finds it superseded. By then its successor is on disk.
+// A file goes in the second round after it was superseded. By then its successor is on disk.
 void Keeper::clear_out() {
-  std::set<Shelf::Label> superseded = shelf_.saved();
+  for (const File& file : std::exchange(to_remove_, {})) {
+    const Rows& rows = table(file.label.first).rows();
+    const auto row = rows.find(file.slot);
+    if (row == rows.end() || row->second.hash != file.label.second) shelf_.remove(file.label);
+  }
   for (const auto& [source, table] : tables_) {
-    if (superseded.empty()) break;
-    for (const auto& [slot, row] : table.rows()) superseded.erase({source, row.hash});
+    Agenda& agenda = agendas_[source];
+    if (agenda.strays.empty() || !agenda.lacking.empty() || !table.is_proven()) continue;
+    const auto end = agenda.strays.upper_bound(table.at());
+    for (auto stray = agenda.strays.begin(); stray != end; stray = agenda.strays.erase(stray)) {
+      File& file = stray->second;
+      if (!file.is_damaged()) {
+        superseded_.push_back(std::move(file));
+      } else if (!shelf_.has(file.label)) {
+        shelf_.remove(file.label);
+      }
+    }
   }
-  for (const Shelf::Label& label : superseded) {
-    if (superseded_.contains(label)) shelf_.remove(label);
-  }
-  superseded_ = std::move(superseded);
 }
 
 const Table& Keeper::table(Source source) const {
@@ -112,13 +200,17 @@ std::optional<Bytes> Keeper::read(Source source, const Slot& slot) {
   const auto found = table(source).rows().find(slot);
   if (found == table(source).rows().end()) return std::nullopt;
   const Row& row = found->second;
-  if (auto value = shelf_.read({source, row.hash})) return value;
+  if (const Shelf::Label label{source, row.hash}; shelf_.has(label)) {
+    if (auto value = shelf_.read(label)) return value;
+    agendas_[source].strays.emplace(Index(), File{label});
+    enlist(source, slot, row);
+  }
   if (const EntryPtr entry = row.logged ? log_->read(source, row.index) : nullptr) {
     const StoredMessage message =
         *std::ranges::next(entry->messages().begin(), row.seq - entry->header().first_seq);
     return encode_value({row.index, row.seq, message});
   }
-  tables_.at(source).note_unreadable(slot);
+  note_unreadable(source, slot);
   return std::nullopt;
 }
 
@@ -134,6 +226,12 @@ bool Keeper::lacks_value(Source source, const Row& row) const {
   return !row.logged && !shelf_.has({source, row.hash});
 }
 
+const std::set<Slot>& Keeper::lacking(Source source) const {
+  static const std::set<Slot> kNone;
+  const auto found = agendas_.find(source);
+  return found == agendas_.end() ? kNone : found->second.lacking;
+}
+
 bool Keeper::offer_rows(Source source, const Rows& rows) {
   Rows news;
   for (const auto& [slot, row] : rows) {
@@ -143,7 +241,8 @@ bool Keeper::offer_rows(Source source, const Rows& rows) {
     news.emplace_hint(news.end(), slot, row);
   }
   if (!table(source).would_be_proven_by(news)) return false;
-  for (auto& [slot, row] : news) tables_.at(source).put(slot, std::move(row));
+  const Table::OnChange track = tracker(source);
+  for (auto& [slot, row] : news) tables_.at(source).put(slot, std::move(row), track);
   return true;
 }
 
@@ -157,6 +256,7 @@ bool Keeper::offer_value(Source source, ByteSpan bytes) {
     return false;
   }
   shelf_.add({source, row->second.hash}, {bytes.begin(), bytes.end()});
+  agendas_[source].lacking.erase(row->first);
   return true;
 }
 

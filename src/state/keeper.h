@@ -9,17 +9,17 @@ namespace toruscast::state {
 
 // A value is at first only in the log, which keeps it for as long as keep_from() says. If it is
 // still the newest after a second or two, it is copied to the shelf. So a busy key costs no writes.
+// All work after the start is in proportion to the rows that change, and not to those that stay.
 //
 // Until an entry has a stamp this holds nothing, and does nothing.
 class Keeper {
  public:
-  explicit Keeper(Disk& disk, size_t max_keys = kDefaultStateKeys)
-      : shelf_(disk), empty_(max_keys), max_keys_(max_keys) {}
+  explicit Keeper(Disk& disk, size_t max_keys = kDefaultStateKeys);
 
   // The log calls these two, also while it is being opened.
   void apply(const Entry& entry);
   Index keep_from(Source source);
-  // Once the log is open.
+  // Once the log is open. It fails if the limit has been lowered below the keys that the disk has.
   Result<> open(Store& log);
 
   // A log that is never trimmed keeps the values itself, so nothing is copied until this is called.
@@ -40,24 +40,56 @@ class Keeper {
   bool is_at_hand(Source source, const Slot& slot);
 
   bool lacks_value(Source source, const Row& row) const;
+  // The slots of all such rows.
+  const std::set<Slot>& lacking(Source source) const;
   // From anybody at all: these take only what the controller's fingerprint vouches for.
   bool offer_rows(Source source, const Rows& rows);
   bool offer_value(Source source, ByteSpan bytes);
 
  private:
-  bool shelve_settled(Source source, const Table& table);
+  // A file that may hold no current value. If it has been read, this is the row that it would make.
+  struct File {
+    Shelf::Label label;
+    Slot slot{};
+    Row row;
+
+    bool is_damaged() const { return row.index == Index(); }
+  };
+
+  // What is left to do about one source's values.
+  struct Agenda {
+    // Rows whose value is in the log. Those that have since been saved are dropped from the front.
+    std::set<std::pair<Seq, Slot>> unsaved;
+    std::set<Slot> lacking;
+    // Files that are damaged, or that the table had no row for at the start, by their indexes. They
+    // may be the last copies of what the table lacks, so they stay until it is whole up to there.
+    std::multimap<Index, File> strays;
+    Index settled;  // the table's newest entry at the last round
+  };
+
+  Table::OnChange tracker(Source source);
+  void enlist(Source source, const Slot& slot, const Row& row);
+  void note_unreadable(Source source, const Slot& slot);
+  Result<> open_shelf();
+  void take_file(File file);
+  const Row* first_unsaved(Source source);
+  bool shelve_settled(Source source);
   void clear_out();
 
   Store* log_ = nullptr;
   Shelf shelf_;
-  std::map<Source, Table> tables_;
-  const Table empty_;
   const size_t max_keys_;
+  // During the start the earlier limit holds, so that the log trims nothing that it allowed.
+  size_t table_limit_;
+  std::map<Source, Table> tables_;
+  std::map<Source, Agenda> agendas_;  // for each source that has a table or a file
+  const Table empty_;
   bool expects_trimming_ = false;
+  bool has_recorded_limit_;
 
-  // As of the last round.
-  std::map<Source, Index> settled_;
-  std::set<Shelf::Label> superseded_;
+  std::optional<std::vector<File>> found_;  // on the shelf, until the log is open
+  std::vector<File> superseded_;            // since the last round
+  std::vector<File> to_remove_;             // superseded before it
   Lsn round_lsn_;
   Time next_round_ = Time::min();
 };

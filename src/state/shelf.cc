@@ -1,14 +1,20 @@
 #include "state/shelf.h"
 
 #include <charconv>
+#include <utility>
 
 #include "base/limits.h"
+#include "base/parse_number.h"
 #include "wire/codec.h"
 
 namespace toruscast::state {
 namespace {
 
 constexpr std::string_view kPrefix = "state-";
+// A value's file until it is synced.
+constexpr char kDraftName[] = "draft-of-state";
+// An empty file, whose name ends in the number.
+constexpr std::string_view kLimitPrefix = "max-state-keys-";
 // At most one chore begins in a turn. So the files of a large table take a small part of many
 // turns, and the log's own chores do not wait behind hundreds of syncs.
 constexpr size_t kFilesPerChore = 16;
@@ -21,6 +27,40 @@ std::string name_of(const Shelf::Label& label) {
   return fmt::format("{}{}-{}", kPrefix, label.first, to_hex(label.second));
 }
 
+// Nothing if no value's file has such a name.
+std::optional<Shelf::Label> label_of(const std::string& name) {
+  Shelf::Label label;
+  constexpr size_t kDigits = 2 * sizeof(Digest);
+  if (!name.starts_with(kPrefix) || name.size() < kPrefix.size() + kDigits) return std::nullopt;
+  const char* digits = name.data() + name.size() - kDigits;
+  std::from_chars(name.data() + kPrefix.size(), digits, label.first.value);
+  for (uint8_t& byte : label.second) {
+    std::from_chars(digits, digits + 2, byte, 16);
+    digits += 2;
+  }
+  return name == name_of(label) ? std::optional(label) : std::nullopt;
+}
+
+// Those that the folder's files record. There is more than one only after a crash.
+std::set<size_t> recorded_limits(Disk& disk) {
+  std::set<size_t> limits;
+  for (const std::string& name : disk.list().value_or(std::vector<std::string>())) {
+    if (!name.starts_with(kLimitPrefix)) continue;
+    size_t limit = 0;
+    if (parse_number(name.substr(kLimitPrefix.size()), limit)) limits.insert(limit);
+  }
+  return limits;
+}
+
+Result<> write_limit(Disk& disk, size_t limit) {
+  const auto name = [](size_t keys) { return fmt::format("{}{}", kLimitPrefix, keys); };
+  std::set<size_t> others = recorded_limits(disk);
+  if (others.erase(limit) == 0) (void)disk.create(name(limit));  // the state is safe without it
+  TRY(disk.sync_directory());
+  for (const size_t other : others) (void)disk.remove(name(other));
+  return {};
+}
+
 // A file is the value's length as a u32, the value, and zeros to the end of the block.
 Result<> write_file(Disk& disk, const std::string& name, ByteSpan value) {
   Bytes content;
@@ -29,11 +69,12 @@ Result<> write_file(Disk& disk, const std::string& name, ByteSpan value) {
   auto* aligned = reinterpret_cast<uint8_t*>(blocks.data());
   copy_bytes(content, aligned);
 
-  (void)disk.remove(name);  // there may be a rotten one
-  const auto file = disk.create(name);
+  (void)disk.remove(kDraftName);  // a crash may have left one
+  const auto file = disk.create(kDraftName);
   TRY(file);
   TRY((*file)->write(0, {aligned, blocks.size() * kBlockBytes}));
-  return (*file)->sync();
+  TRY((*file)->sync());
+  return disk.rename(kDraftName, name);
 }
 
 // Empty if it cannot be read.
@@ -51,6 +92,7 @@ struct Shelf::Chore final : Commit {
   explicit Chore(Disk& disk) : disk(disk) {}
 
   Result<> run() override {
+    if (limit) TRY(with_advice(write_limit(disk, *limit)));
     for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
     for (const auto& [label, value] : to_write) {
       TRY(with_advice(write_file(disk, name_of(label), *value)));
@@ -61,26 +103,30 @@ struct Shelf::Chore final : Commit {
   Disk& disk;
   decltype(unsaved_) to_write;
   std::vector<Label> to_remove;
+  std::optional<size_t> limit;
 };
 
-Result<> Shelf::open(const std::function<void(Source, const Value&)>& on_value) {
+Result<> Shelf::open(const OnFile& on_file) {
   const auto names = disk_.list();
   TRY(names);
-  for (const std::string& name : *names) {
-    if (!name.starts_with(kPrefix)) continue;
-    const Bytes bytes = read_file(disk_, name);
-    Label label{Source(), sha256(bytes)};
-    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), label.first.value);
-    if (const auto value = decode_value(bytes); value && name == name_of(label)) {
-      // The last run may have been killed between the write and the sync.
-      TRY(disk_.open(name).and_then([](auto file) { return file->sync(); }));
-      saved_.insert(label);
-      on_value(label.first, *value);
-    } else {
-      TRY(disk_.remove(name));
-    }
+  // The last run may have been killed before it synced their names.
+  if (std::ranges::any_of(*names, [](const auto& name) { return name.starts_with(kPrefix); })) {
+    TRY(disk_.sync_directory());
   }
-  return saved_.empty() ? Result<>() : disk_.sync_directory();
+  for (const std::string& name : *names) {
+    const std::optional<Label> label = label_of(name);
+    if (!label) continue;
+    const Bytes bytes = read_file(disk_, name);
+    const auto value = sha256(bytes) == label->second ? decode_value(bytes) : std::nullopt;
+    if (value) saved_.insert(*label);
+    on_file(*label, value ? &*value : nullptr);
+  }
+  return {};
+}
+
+size_t Shelf::recorded_limit() const {
+  const std::set<size_t> limits = recorded_limits(disk_);
+  return limits.empty() ? 0 : *limits.rbegin();
 }
 
 std::optional<Bytes> Shelf::read(const Label& label) {
@@ -88,7 +134,7 @@ std::optional<Bytes> Shelf::read(const Label& label) {
   if (!saved_.contains(label)) return std::nullopt;
   Bytes value = read_file(disk_, name_of(label));
   if (sha256(value) == label.second) return value;
-  remove(label);
+  saved_.erase(label);
   return std::nullopt;
 }
 
@@ -110,12 +156,14 @@ void Shelf::add(const Label& label, Bytes value) {
 }
 
 void Shelf::remove(const Label& label) {
-  if (saved_.erase(label) > 0) unwanted_.push_back(label);
+  saved_.erase(label);
+  unwanted_.push_back(label);
 }
 
 std::unique_ptr<Commit> Shelf::begin_chore() {
-  if (busy_ || (unsaved_.empty() && unwanted_.empty())) return nullptr;
+  if (busy_ || (unsaved_.empty() && unwanted_.empty() && !limit_to_record_)) return nullptr;
   auto chore = std::make_unique<Chore>(disk_);
+  chore->limit = std::exchange(limit_to_record_, {});
   // All removals go first, since a file that was found rotten may be waiting to be written again.
   const size_t removals = std::min(unwanted_.size(), kFilesPerChore);
   chore->to_remove.assign(unwanted_.end() - removals, unwanted_.end());

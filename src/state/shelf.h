@@ -9,19 +9,26 @@
 
 namespace toruscast::state {
 
-// A file is believed only if it has the hash in its name. So it needs no checksum and no rename,
-// and one that is torn or rotten is simply not there.
+// A file is believed only if it has the hash in its name, so it needs no checksum. It gets that
+// name only once it is synced, so a start need not sync it. The shelf deletes no file unasked.
 class Shelf {
  public:
   using Label = std::pair<Source, Digest>;
+  // The value is null if the file is damaged, or cannot be read just now.
+  using OnFile = std::function<void(const Label&, const Value*)>;
 
   explicit Shelf(Disk& disk) : disk_(disk) {}
-  // Shows each intact file, and removes the others.
-  Result<> open(const std::function<void(Source, const Value&)>& on_value);
+  Result<> open(const OnFile& on_file);
+
+  // The `max_state_keys` under which the folder was last used for state, or 0.
+  size_t recorded_limit() const;
+  // The next chore does it.
+  void record_limit(size_t max_keys) { limit_to_record_ = max_keys; }
 
   const std::set<Label>& saved() const { return saved_; }
   // Saved, or waiting to be.
   bool has(const Label& label) const { return saved_.contains(label) || unsaved_.contains(label); }
+  // A file that fails no longer counts as saved.
   std::optional<Bytes> read(const Label& label);
   // False if read() would wait for the disk, which has then been asked.
   bool is_at_hand(const Label& label);
@@ -29,6 +36,7 @@ class Shelf {
   bool has_room() const;
   bool is_all_saved() const { return unsaved_.empty(); }
   void add(const Label& label, Bytes value);
+  // The file need not be intact. It must not be waiting to be written.
   void remove(const Label& label);
 
   // The disk's share of a few of the adds and removes that wait. Null if there is none, or while a
@@ -44,6 +52,7 @@ class Shelf {
   std::map<Label, std::shared_ptr<const Bytes>> unsaved_;
   size_t unsaved_bytes_ = 0;
   std::vector<Label> unwanted_;
+  std::optional<size_t> limit_to_record_;
   bool busy_ = false;
 };
 

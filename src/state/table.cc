@@ -1,7 +1,5 @@
 #include "state/table.h"
 
-#include <utility>
-
 #include "wire/codec.h"
 
 namespace toruscast::state {
@@ -57,26 +55,27 @@ Digest leaf_digest(Covered known, Covered news) {
 
 }  // namespace
 
-void Table::apply(const Entry& entry) {
+void Table::apply(const Entry& entry, const OnChange& on_change) {
   if (entry.index() > at_) {
     at_ = entry.index();
     last_seq_ = entry.header().last_seq();
     Stamp stamp = decode_stamp(entry.stamp());
     stamp_.fingerprint = stamp.fingerprint;
-    keep_only(std::move(stamp.topics));
+    keep_only(std::move(stamp.topics), on_change);
   }
   Seq seq = entry.header().first_seq;
   for (const StoredMessage& message : entry.messages()) {
-    put({entry.index(), seq, message}, true);
+    put({entry.index(), seq, message}, true, on_change);
     ++seq;
   }
 }
 
-void Table::put(const Value& value, bool logged) {
+void Table::put(const Value& value, bool logged, const OnChange& on_change) {
   const StoredMessage& message = value.message;
   if (!keeps(message.topic, value.index)) return;
   put(slot_of(message.topic, message.key),
-      {std::string(message.topic), value.index, value.seq, sha256(encode_value(value)), logged});
+      {std::string(message.topic), value.index, value.seq, sha256(encode_value(value)), logged},
+      on_change);
 }
 
 bool Table::would_take(const Slot& slot, const Row& row) const {
@@ -85,23 +84,24 @@ bool Table::would_take(const Slot& slot, const Row& row) const {
   return known == rows_.end() ? rows_.size() < max_keys_ : known->second.seq < row.seq;
 }
 
-void Table::put(const Slot& slot, Row row) {
+void Table::put(const Slot& slot, Row row, const OnChange& on_change) {
   const auto known = rows_.find(slot);
+  Row* before = known == rows_.end() ? nullptr : &known->second;
   if (would_take(slot, row)) {
-    known == rows_.end() ? forget_digests(slot) : unlist(slot, known->second);
+    if (on_change) on_change(slot, before, &row);
+    before ? unlist(slot, *before) : forget_digests(slot);
     auto& keys = by_seq_[row.topic];
     keys.emplace_hint(keys.end(), row.seq, slot);
-    unlogged_ += !row.logged;
     rows_.insert_or_assign(known, slot, std::move(row));
-  } else if (known != rows_.end() && known->second.hash == row.hash && row.logged) {
-    unlogged_ -= !std::exchange(known->second.logged, true);
+  } else if (before && before->hash == row.hash && row.logged && !before->logged) {
+    if (on_change) on_change(slot, before, &row);
+    before->logged = true;
   }
 }
 
 // Before the row is replaced or erased.
 void Table::unlist(const Slot& slot, const Row& row) {
   by_seq_[row.topic].erase({row.seq, slot});
-  unlogged_ -= !row.logged;
   forget_digests(slot);
 }
 
@@ -113,19 +113,24 @@ void Table::forget_digests(const Slot& slot) {
   }
 }
 
-void Table::note_unreadable(const Slot& slot) {
-  unlogged_ += std::exchange(rows_.at(slot).logged, false);
+void Table::note_unreadable(const Slot& slot, const OnChange& on_change) {
+  Row& row = rows_.at(slot);
+  if (!row.logged) return;
+  const Row before = row;
+  row.logged = false;
+  on_change(slot, &before, &row);
 }
 
 // A controller may change its topics in every entry, so this must not visit the rows that stay.
 // Seqs rise with indexes, so the rows that go are the first of each topic.
-void Table::keep_only(Topics topics) {
+void Table::keep_only(Topics topics, const OnChange& on_change) {
   if (topics == stamp_.topics) return;
   stamp_.topics = std::move(topics);
   for (auto& [topic, keys] : by_seq_) {
     while (!keys.empty()) {
       const auto oldest = rows_.find(keys.begin()->second);
       if (keeps(topic, oldest->second.index)) break;
+      if (on_change) on_change(oldest->first, &oldest->second, nullptr);
       unlist(oldest->first, oldest->second);
       rows_.erase(oldest);
     }

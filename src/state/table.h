@@ -1,6 +1,7 @@
 // For one controller: which message is the newest for each key.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "base/limits.h"
@@ -32,18 +33,22 @@ using Rows = std::map<Slot, Row, SlotOrder>;
 // fingerprint in the newest entry.
 class Table {
  public:
+  // Told of each row that comes, goes or changes. `before` or `after` is null if there is none.
+  using OnChange = std::function<void(const Slot&, const Row* before, const Row* after)>;
+
   explicit Table(size_t max_keys = kDefaultStateKeys) : max_keys_(max_keys) {}
+  void set_max_keys(size_t max_keys) { max_keys_ = max_keys; }
 
   // A decided entry.
-  void apply(const Entry& entry);
+  void apply(const Entry& entry, const OnChange& on_change = {});
   // False if the row is of a topic or a time that is not kept, if the table has as new a row for
   // its slot, or if the table is full. Then put() leaves the fingerprint as it is.
   bool would_take(const Slot& slot, const Row& row) const;
-  void put(const Slot& slot, Row row);
-  void put(const Value& value, bool logged);
-  void note_unreadable(const Slot& slot);
+  void put(const Slot& slot, Row row, const OnChange& on_change = {});
+  void put(const Value& value, bool logged, const OnChange& on_change = {});
+  void note_unreadable(const Slot& slot, const OnChange& on_change);
   // Drops the rows of other topics and times. Its cost does not depend on the rows that stay.
-  void keep_only(Topics topics);
+  void keep_only(Topics topics, const OnChange& on_change = {});
 
   // The newest entry applied.
   Index at() const { return at_; }
@@ -51,8 +56,6 @@ class Table {
   bool has_reached(const Row& row) const { return row.index <= at_ && row.seq <= last_seq_; }
   const Topics& topics() const { return stamp_.topics; }
   const Rows& rows() const { return rows_; }
-  // If so, no value can be lacking, and there is no need to look through the rows for one.
-  bool is_all_logged() const { return unlogged_ == 0; }
   // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
   std::vector<std::pair<Seq, Slot>> changed_after(std::string_view topic, Seq after,
                                                   size_t count) const;
@@ -80,7 +83,6 @@ class Table {
   Rows rows_;
   // The same rows again, for each topic in the order of their seqs.
   std::map<std::string, std::set<std::pair<Seq, Slot>>, std::less<>> by_seq_;
-  size_t unlogged_ = 0;
   // The inner nodes of the fingerprint's Merkle tree, by depth and prefix.
   mutable std::map<std::pair<uint32_t, uint32_t>, Children> digests_;
 };

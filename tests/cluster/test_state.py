@@ -10,7 +10,7 @@ import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
                     wait_status, wipe)
-from harness import message_line, wait_until
+from harness import BIN, PATIENCE_S, message_line, wait_until
 from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
@@ -145,6 +145,21 @@ class StateTest(StateCluster):
         self.settle([node])
         self.assert_has_state([node], kept)
         self.assert_fails(node.try_command("get", "routes", "7"), "does not keep it")
+
+    def test_a_limit_below_the_keys_that_it_has_stops_the_start_and_deletes_nothing(self):
+        self.put_some_twice()
+        node = self.nodes[13]
+        self.outlast_retention([node])
+        stop([node])
+        configure(node, max_state_keys=len(self.newest) - 1)
+        refused = subprocess.run([BIN / "toruscastd", "--config", node.config], capture_output=True,
+                                 timeout=PATIENCE_S)
+        self.assertEqual(refused.returncode, 1)
+        self.assertIn(b"`max_state_keys` has been lowered to 13", refused.stderr)
+        self.assertGreaterEqual(len(list(node.data.glob("state-*"))), len(self.newest))
+        configure(node, max_state_keys=len(self.newest))
+        start([node])
+        self.assert_has_state([node])
 
 
 class RejoinTest(StateCluster):

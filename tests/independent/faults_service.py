@@ -194,6 +194,8 @@ class ServiceFaults(ControllerFaults):
         """A node that may keep one key cannot hold the state of a controller that has more."""
         node, limit = self._restarted, f"max_state_keys = {self._restarted.config['max_state_keys']}\n"
         wait_until(lambda: any(kept["keys"] > 1 for kept in node.status()["kept"]))
+        for record in node.data.glob("max-state-keys-*"):  # or it would refuse to start
+            record.unlink()
         self._reconfigure([node], [(limit, "max_state_keys = 1\n")])
         self._await_check(node, "missing state", 1, "state")
         self._reconfigure([node], [("max_state_keys = 1\n", limit)])

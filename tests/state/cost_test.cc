@@ -102,7 +102,7 @@ TEST(Cost, OfAFalseRowIsNoCopyOfTheTable) {
   EXPECT_LT(allocations, 200u);
   EXPECT_EQ(node.table().fingerprint(), before);
   EXPECT_EQ(node.table().changed_after("routes", Seq(), 2000).size(), 1500u);
-  EXPECT_TRUE(node.table().is_all_logged());
+  EXPECT_TRUE(node.keeper->lacking(kKeeping).empty());
 }
 
 TEST(Cost, OfSavingTheValuesOfOneEntryIsOneRead) {
@@ -137,6 +137,23 @@ TEST(Cost, OfSavingATableIsSpreadOverManyChores) {
   }
   EXPECT_EQ(shelf.saved().size(), 1000u);
   EXPECT_LE(fillings, 3u);
+}
+
+TEST(Cost, OfASecondDoesNotGrowWithTheKeysThatStay) {
+  Holder node;
+  const EntryPtr many = stamped(nullptr, 1500);
+  ASSERT_TRUE(node.deliver(many));
+  for (int second = 0; second < 10; ++second) ASSERT_TRUE(node.pass_a_second());
+  ASSERT_EQ(node.keeper->shelf().saved().size(), 1500u);
+
+  ASSERT_TRUE(node.deliver(stamped(many, 1)));
+  for (int second = 0; second < 3; ++second) {
+    allocations = 0;
+    node.keeper->step(node.now += 1s);
+    EXPECT_LT(allocations, 100u);
+    ASSERT_TRUE(node.pass_a_second());
+  }
+  EXPECT_EQ(node.keeper->shelf().saved().size(), 1501u);
 }
 
 TEST(Cost, OfAValueThatNobodyAskedForIsNoHash) {

@@ -51,15 +51,17 @@ struct Author {
 struct Holder {
   explicit Holder(uint64_t seed = 1) : disk(seed) { open(); }
 
-  void open() {
+  void open() { INVARIANT(try_open()); }
+
+  Result<> try_open() {
     log.reset();
-    keeper.emplace(disk);
+    keeper.emplace(disk, max_keys);
     keeper->expect_trimming();
     LogOptions options{.limits = limits, .salt = ++starts};
     options.on_entry = options.on_append = [this](const Entry& entry) { keeper->apply(entry); };
     options.keep_from = [this](Source source) { return keeper->keep_from(source); };
     log = *Log::open(disk, options, wall);
-    INVARIANT(keeper->open(*log));
+    return keeper->open(*log);
   }
 
   // Skips to it if it must.
@@ -97,6 +99,7 @@ struct Holder {
 
   SimDisk disk;
   LogLimits limits{.retain_bytes = 128 * KiB, .retain_age = 1h};
+  size_t max_keys = kDefaultStateKeys;
   std::optional<Keeper> keeper;
   std::unique_ptr<Log> log;
   uint64_t starts = 0;
