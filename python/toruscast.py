@@ -16,11 +16,12 @@ import socket
 import struct
 from typing import NamedTuple
 
-__all__ = ["Error", "Refused", "Unknown", "Delivery", "Publisher", "Subscriber", "status"]
+__all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "status"]
 
 _GREETING = b"TCC1"
-_PUBLISH, _SUBSCRIBE, _ASK_STATUS, _LIMIT_WAIT = 1, 2, 3, 11
+_PUBLISH, _ASK_STATUS, _LIMIT_WAIT, _FOLLOW = 1, 3, 11, 12
 _ACKNOWLEDGED, _REFUSED, _UNKNOWN, _DONE, _DELIVERY, _STATUS, _GOODBYE = range(1, 8)
+_FOLLOWING, _GAP = 10, 11
 _MAX_REPLY_BYTES = 16 << 20
 
 
@@ -48,6 +49,13 @@ class Delivery(NamedTuple):
     data: bytes
 
 
+class Gap(NamedTuple):
+    """Messages that the node has trimmed, skipped or lost, whatever their topics were."""
+    source: int
+    first_seq: int
+    last_seq: int
+
+
 def _sized(value):
     if isinstance(value, str):
         value = value.encode(errors="surrogateescape")
@@ -61,6 +69,7 @@ def _listed(items):
 class _Fields:
     def __init__(self, frame):
         self._frame, self._at = frame, 0
+        (self.kind,) = self.numbers("B")
 
     def numbers(self, layout):
         try:
@@ -116,7 +125,7 @@ class _Connection:
                 raise Error(f"no answer from the daemon: {error}") from None
             raise
 
-    def _receive(self, wanted):
+    def _receive(self, *wanted):
         self._fill(4)
         end = 4 + int.from_bytes(self._unread[:4], "little")
         if end > _MAX_REPLY_BYTES:
@@ -124,8 +133,8 @@ class _Connection:
         self._fill(end)
         fields = _Fields(bytes(self._unread[4:end]))
         del self._unread[:end]
-        (kind,) = fields.numbers("B")
-        if kind == wanted:
+        kind = fields.kind
+        if kind in wanted:
             return fields
         failure = {_REFUSED: Refused, _UNKNOWN: Unknown, _GOODBYE: Error}.get(kind)
         raise failure(fields.text()) if failure else Error(f"unexpected reply {kind}")
@@ -159,27 +168,46 @@ class Publisher(_Connection):
 
 
 class Subscriber(_Connection):
-    """Iterates over deliveries from now on, or from the start, or `after` {source: seq}."""
+    """Iterates over deliveries from now on, or from the start, or `after` {source: seq}.
 
-    def __init__(self, path=None, *, from_start=False, after=None, topics=(), with_data=True):
-        places = [struct.pack("<IQ", *place) for place in (after or {}).items()]
+    `on_gap` is called inside next(), in order, with each Gap. Without it, a gap shows only on the
+    source's next Delivery, and a quiet source may never have one.
+
+    The attribute `after` is where it stands in every source, even one that has sent nothing yet.
+    To go on from there, give a new Subscriber `from_start=True, after=old.after`.
+    """
+
+    def __init__(self, path=None, *, from_start=False, after=None, topics=(), with_data=True,
+                 on_gap=None):
+        self.after, self._on_gap = dict(after or {}), on_gap
+        places = [struct.pack("<IQ", *place) for place in self.after.items()]
         topics = [topics] if isinstance(topics, str) else topics
         request = (struct.pack("<??", from_start, with_data) + _listed(places)
                    + _listed([_sized(topic) for topic in topics]))
         super().__init__(path)
-        self._ask(_SUBSCRIBE, request, _DONE, timeout=30)
+        fields = self._ask(_FOLLOW, request, _FOLLOWING, timeout=30)
+        self.after.update(fields.numbers("IQ") for _ in range(*fields.numbers("I")))
 
     def next(self, timeout=None):
         """The next Delivery, or None after `timeout` seconds of silence."""
+        while fields := self._next_reply(timeout):
+            if fields.kind == _DELIVERY:
+                delivery = Delivery(*fields.numbers("IQQQ"), fields.text(), fields.text(),
+                                    fields.text(), *fields.numbers("Q"), fields.bytes())
+                self.after[delivery.source] = delivery.seq
+                return delivery
+            if self._on_gap:
+                self._on_gap(Gap(*fields.numbers("IQQ")))
+        return None
+
+    def _next_reply(self, timeout):
         try:
             self._socket.settimeout(timeout)
-            fields = self._receive(_DELIVERY)
+            return self._receive(_DELIVERY, _GAP)
         except (socket.timeout, BlockingIOError):
             return None
         except OSError as error:
             raise Error(f"the connection to the daemon was lost: {error}") from None
-        return Delivery(*fields.numbers("IQQQ"), fields.text(), fields.text(), fields.text(),
-                        *fields.numbers("Q"), fields.bytes())
 
     def __iter__(self):
         return iter(self.next, None)

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -70,11 +71,21 @@ struct Delivery {
   Message message;
 };
 
+// Messages that the node has trimmed, skipped or lost, whatever their topics were.
+struct Gap {
+  uint32_t source = 0;
+  uint64_t first_seq = 0;
+  uint64_t last_seq = 0;
+};
+
 struct Subscription {
   bool from_start = false;             // otherwise from now on
   std::map<uint32_t, uint64_t> after;  // for these sources: resume after this seq
   std::vector<std::string> topics;     // empty: all
   bool with_data = true;
+  // Called inside next(), in order, for each gap. Without it, a gap shows only on the source's next
+  // Delivery, and a quiet source may never have one.
+  std::function<void(const Gap&)> on_gap;
 };
 
 class Subscriber {
@@ -85,6 +96,10 @@ class Subscriber {
   Delivery next();
   std::optional<Delivery> next(std::chrono::milliseconds timeout);
   int fd() const;  // for poll(), once next() has timed out
+
+  // The same subscription, from where this one stands. It misses nothing in silence, even of a
+  // source that has sent nothing yet. It can still be had after the connection is lost.
+  const Subscription& resumption() const;
 
  private:
   struct Parts;

@@ -21,19 +21,6 @@ constexpr auto kReconnectEvery = 250ms;
 constexpr auto kFetchPatience = 30s;
 constexpr size_t kNoticesInBatch = 1024;
 
-// Waits for the first until the deadline, and then takes those that have already arrived.
-std::vector<Delivery> read_notices(client::Subscriber& subscriber, Time deadline) {
-  const Time now = steady_clock::now();
-  auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now);
-  std::vector<Delivery> notices;
-  while (notices.size() < kNoticesInBatch) {
-    std::optional<Delivery> notice = subscriber.next(std::exchange(patience, 0ms));
-    if (!notice) break;
-    notices.push_back(std::move(*notice));
-  }
-  return notices;
-}
-
 // It follows every topic, without the data. A cursor that moved only with its own topics would be
 // overtaken by retention while they are quiet, and could not tell that from a loss. On a
 // state topic a message is only a prompt for that topic's Reconciler to look at the state.
@@ -97,7 +84,28 @@ class Applier {
     for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over();
     held_back_.clear();
     connected_ = true;
-    return {options_.socket, {.from_start = true, .after = bookmark_.after(), .with_data = false}};
+    notices_.clear();
+    const auto note_gap = [this](const client::Gap& gap) {
+      notices_.push_back(
+          {.source = gap.source, .seq = gap.last_seq, .gap = gap.last_seq + 1 - gap.first_seq});
+    };
+    return {
+        options_.socket,
+        {.from_start = true, .after = bookmark_.after(), .with_data = false, .on_gap = note_gap}};
+  }
+
+  // Waits for the first until the deadline, and then takes those that have already arrived. A gap
+  // is a notice of its own, with no topic, and with the last seq that is missing.
+  std::vector<Delivery> read_notices(client::Subscriber& subscriber, Time deadline) {
+    const Time now = steady_clock::now();
+    auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now);
+    while (notices_.size() < kNoticesInBatch) {
+      std::optional<Delivery> notice = subscriber.next(std::exchange(patience, 0ms));
+      if (!notice) break;
+      notice->gap = 0;
+      notices_.push_back(std::move(*notice));
+    }
+    return std::exchange(notices_, {});
   }
 
   Time due_at() const {
@@ -131,7 +139,7 @@ class Applier {
     const Source source(notice.source);
     if (notice.gap > 0 && plan.has_mode(source, kOrdered)) {
       const std::string loss = fmt::format("this node lacks {} messages of source {} before seq {}",
-                                           notice.gap, notice.source, notice.seq);
+                                           notice.gap, notice.source, notice.seq + 1);
       if (!options_.accept_gaps) return fail("{}; --accept-gaps goes on without them", loss);
       warn(loss);
     }
@@ -171,6 +179,7 @@ class Applier {
   std::map<std::string, Reconciler> reconcilers_;  // by topic; idle unless a source keeps it
   // Sources whose notices this subscription drops, because their mode was unknown when one came.
   std::set<Source> held_back_;
+  std::vector<Delivery> notices_;  // the batch that is being read
   uint64_t handed_ = 0;
   bool connected_ = true;
 };

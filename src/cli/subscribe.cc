@@ -33,18 +33,18 @@ std::string to_text(const client::Delivery& delivery) {
 }  // namespace
 
 Result<> subscribe(const SubscribeOptions& options) {
-  const auto subscription = to_subscription(options);
+  auto subscription = to_subscription(options);
   TRY(subscription);
+  subscription->on_gap = [](const client::Gap& gap) {
+    warn(fmt::format("gap: this node lacks {} messages of source {} before seq {}",
+                     gap.last_seq + 1 - gap.first_seq, gap.source, gap.last_seq + 1));
+  };
   client::Subscriber subscriber(options.socket, *subscription);
   for (uint64_t shown = 0; shown < options.count; ++shown) {
     std::optional<client::Delivery> delivery = subscriber.next(0ms);
     if (!delivery) {
       TRY(flush_output());  // before each wait, and not for each line of a backlog
       delivery = subscriber.next();
-    }
-    if (delivery->gap > 0) {
-      warn(fmt::format("gap: this node lacks {} messages of source {} before seq {}", delivery->gap,
-                       delivery->source, delivery->seq));
     }
     print_line(options.jsonl ? to_json(*delivery) : to_text(*delivery));
   }

@@ -32,16 +32,21 @@ std::optional<Delivery> ask_for_value(const std::string& socket, const Request& 
 
 struct Subscriber::Parts {
   Connection connection;
+  Subscription resumption;
 };
 
 // Waits for the daemon's word, so that "from now on" misses nothing that is published next.
 Subscriber::Subscriber(const std::string& socket, const Subscription& subscription)
-    : parts_(new Parts{Connection(socket)}) {
+    : parts_(new Parts{Connection(socket), subscription}) {
   request::Subscribe request{.from_start = subscription.from_start,
                              .with_data = subscription.with_data};
   for (const auto& [source, seq] : subscription.after) request.after.emplace_back(source, seq);
   request.topics.assign(subscription.topics.begin(), subscription.topics.end());
-  expect<reply::Done>(parts_->connection, parts_->connection.ask(request, kSubscribeTimeout));
+  auto& [connection, resumption] = *parts_;
+  const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
+  const auto following = expect<reply::Following>(connection, reply);
+  for (const auto& [source, seq] : following.after) resumption.after[source.value] = seq.value;
+  resumption.from_start = true;  // for a source that the node comes to know only later
 }
 
 Subscriber::~Subscriber() = default;
@@ -49,10 +54,22 @@ Subscriber::~Subscriber() = default;
 Delivery Subscriber::next() { return *next(std::chrono::milliseconds::max()); }
 
 std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
-  const std::optional<Reply> reply = parts_->connection.read(deadline_after(timeout));
-  if (!reply) return std::nullopt;
-  return to_delivery(expect<reply::Delivery>(parts_->connection, *reply));
+  auto& [connection, resumption] = *parts_;
+  const Time deadline = deadline_after(timeout);
+  while (const std::optional<Reply> reply = connection.read(deadline)) {
+    if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
+      if (resumption.on_gap)
+        resumption.on_gap({gap->source.value, gap->first.value, gap->last.value});
+      continue;
+    }
+    Delivery delivery = to_delivery(expect<reply::Delivery>(connection, *reply));
+    resumption.after[delivery.source] = delivery.seq;
+    return delivery;
+  }
+  return std::nullopt;
 }
+
+const Subscription& Subscriber::resumption() const { return parts_->resumption; }
 
 int Subscriber::fd() const { return parts_->connection.fd(); }
 

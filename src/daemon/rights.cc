@@ -20,6 +20,7 @@ enum class Right { kRead, kPublish, kOperate };
 // A kind of request that has no line here does not compile.
 Right needed_for(const request::Publish&) { return Right::kPublish; }
 Right needed_for(const request::Subscribe&) { return Right::kRead; }
+Right needed_for(const request::Follow&) { return Right::kRead; }
 Right needed_for(const request::Status&) { return Right::kRead; }
 Right needed_for(const request::SkipGaps&) { return Right::kOperate; }
 Right needed_for(const request::ForgetIds&) { return Right::kOperate; }

@@ -195,7 +195,9 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
 
 void Session::answer(const Request& request, Time now) {
   if (const auto* subscription = std::get_if<request::Subscribe>(&request)) {
-    subscribe(*subscription);
+    subscribe(*subscription, /*follows=*/false);
+  } else if (const auto* follow = std::get_if<request::Follow>(&request)) {
+    subscribe(follow->subscription, /*follows=*/true);
   } else if (std::holds_alternative<request::Status>(request)) {
     socket_.queue(reply::Status{status_json(core_, now)});
   } else if (const auto* limit = std::get_if<request::LimitWait>(&request)) {
@@ -214,13 +216,13 @@ void Session::answer(const Request& request, Time now) {
   }
 }
 
-void Session::subscribe(const request::Subscribe& request) {
+void Session::subscribe(const request::Subscribe& request, bool follows) {
   if (request.topics.size() > kMaxSubscribedTopics) {
     return socket_.queue(reply::Refused{
         fmt::format("name at most {} topics, or none for all of them", kMaxSubscribedTopics)});
   }
-  subscription_.emplace(request, core_);
-  socket_.queue(reply::Done{});
+  subscription_.emplace(request, /*announces_gaps=*/follows, core_);
+  socket_.queue(follows ? Reply(reply::Following{subscription_->after()}) : reply::Done{});
 }
 
 void Session::acknowledge(Time now) {

@@ -73,7 +73,7 @@ class Session {
   Progress skip_input(Time now);
 
   Progress publish(const MessageView& message, Time now);
-  void subscribe(const request::Subscribe& request);
+  void subscribe(const request::Subscribe& request, bool follows);
   void answer(const Request& request, Time now);
   void say_goodbye(std::string_view reason, Time now);
 

@@ -26,8 +26,10 @@ std::set<Source> all_sources(const Core& core) {
 
 }  // namespace
 
-Subscription::Subscription(const request::Subscribe& request, const Core& core)
-    : topics_(request.topics.begin(), request.topics.end()), with_data_(request.with_data) {
+Subscription::Subscription(const request::Subscribe& request, bool announces_gaps, const Core& core)
+    : topics_(request.topics.begin(), request.topics.end()),
+      with_data_(request.with_data),
+      announces_gaps_(announces_gaps) {
   std::ranges::sort(topics_);
   for (const std::string& topic : topics_) topic_bytes_ += sizeof(std::string) + topic.size();
 
@@ -49,10 +51,19 @@ Subscription::Subscription(const request::Subscribe& request, const Core& core)
   }
 }
 
+std::vector<std::pair<Source, Seq>> Subscription::after() const {
+  std::vector<std::pair<Source, Seq>> after;
+  after.reserve(positions_.size());
+  for (const Position& position : positions_)
+    after.emplace_back(position.source, position.next - 1);
+  return after;
+}
+
 size_t Subscription::feed(size_t budget, const Core& core, ClientSocket& socket, Time now) {
   size_t work = 0;
   if (!socket.has_room()) socket.flush(now);
   find_sources_with_news(core);
+  pass_gaps_at_the_end(core, socket);
   waits_for_disk_ = false;
   while (work < budget && socket.has_room() && may_have_more(core) && !waits_for_disk_) {
     const NextEntry next = core.log().try_read_next(behind_);
@@ -62,7 +73,8 @@ size_t Subscription::feed(size_t budget, const Core& core, ClientSocket& socket,
       if (next.is_from_disk) work += next.entry->bytes().size();
       work += queue_messages(*next.entry, core, socket, now);
     }
-    const bool is_at_end = next.entry ? behind_.empty() : !waits_for_disk_;
+    if (!next.entry) pass_gaps_at_the_end(core, socket);
+    const bool is_at_end = next.entry ? behind_.empty() : !waits_for_disk_ && socket.has_room();
     if (is_at_end) ended_at_version_ = core.log_version();
   }
   if (socket.queued_bytes() > 0) work += kWorkPerWrite;
@@ -77,7 +89,7 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
   const Source source = entry.source();
   Position& position = *find(source);
   Seq seq = entry.header().first_seq;
-  if (seq > position.next) position.gap += seq - position.next;
+  if (seq > position.next) pass_gap(position, seq, socket);
 
   size_t work = 0;
   Bytes scratch;
@@ -103,6 +115,26 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
   position.is_behind = position.next <= core.log().delivered(source);
   if (!position.is_behind) behind_.erase(cursor);
   return work;
+}
+
+void Subscription::pass_gap(Position& position, Seq end, ClientSocket& socket) const {
+  if (announces_gaps_) socket.queue(reply::Gap{position.source, position.next, end - 1});
+  position.gap += end - position.next;
+  position.next = end;
+}
+
+// No later message would show these, for as long as their controller is quiet.
+void Subscription::pass_gaps_at_the_end(const Core& core, ClientSocket& socket) {
+  for (auto cursor = behind_.begin(); cursor != behind_.end() && socket.has_room();) {
+    if (!core.log().lacks_all_from(*cursor)) {
+      ++cursor;
+      continue;
+    }
+    Position& position = *find(cursor->source);
+    pass_gap(position, core.log().delivered(position.source) + 1, socket);
+    position.is_behind = false;
+    cursor = behind_.erase(cursor);
+  }
 }
 
 Subscription::Rank Subscription::rank(Time now) {

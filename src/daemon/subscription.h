@@ -12,7 +12,10 @@ class Subscription {
   // What it keeps for each source.
   static constexpr size_t kBytesPerSource = 40;
 
-  Subscription(const request::Subscribe& request, const Core& core);
+  Subscription(const request::Subscribe& request, bool announces_gaps, const Core& core);
+
+  // For each source, the last seq that it has passed.
+  std::vector<std::pair<Source, Seq>> after() const;
 
   // Whether feed() may have something to send, now or once the disk has been read.
   bool may_have_more(const Core& core) const { return ended_at_version_ != core.log_version(); }
@@ -35,11 +38,13 @@ class Subscription {
     Source source;
     bool is_behind = false;
     Seq next;
-    uint64_t gap = 0;  // not yet shown, because no message has followed
+    uint64_t gap = 0;  // for the next Delivery
   };
   static_assert(sizeof(Position) + sizeof(Cursor) <= kBytesPerSource);
 
   size_t queue_messages(const Entry& entry, const Core& core, ClientSocket& socket, Time now);
+  void pass_gap(Position& position, Seq end, ClientSocket& socket) const;
+  void pass_gaps_at_the_end(const Core& core, ClientSocket& socket);
   void find_sources_with_news(const Core& core);
   Position* find(Source source);
   bool wants(std::string_view topic) const;
@@ -51,6 +56,7 @@ class Subscription {
   std::vector<std::string> topics_;  // sorted
   size_t topic_bytes_ = 0;
   bool with_data_;
+  bool announces_gaps_;
   bool waits_for_disk_ = false;
   uint64_t ended_at_version_ = 0;
   std::optional<Time> behind_since_;

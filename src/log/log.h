@@ -150,6 +150,10 @@ class Log : public Store {
   // The same for the event loop's thread, which must not wait for the disk.
   virtual NextEntry try_read_next(std::span<const Cursor> cursors) = 0;
 
+  // Whether messages from the cursor on have been delivered, and every one of them has since been
+  // trimmed, skipped or lost. read_next() has nothing to show that with.
+  virtual bool lacks_all_from(Cursor cursor) const = 0;
+
   // What was found at the start or since: damage, a torn tail, an empty disk. A sentence each.
   virtual const std::vector<std::string>& findings() const = 0;
   // Whether entries are missing that have been neither fetched again nor given up.

@@ -111,6 +111,13 @@ NextEntry SegmentedLog::find_next(std::span<const Cursor> cursors, bool may_wait
   }
 }
 
+bool SegmentedLog::lacks_all_from(Cursor cursor) const {
+  const LoggedStream& from = stream(cursor.source);
+  return cursor.next <= from.delivered.last_seq && !from.held().find(cursor.next) &&
+         !from.held().missing_page(cursor.next) &&
+         !from.has_open_hole_between(cursor.next, from.next());
+}
+
 void SegmentedLog::append(EntryPtr entry) {
   LoggedStream& to = streams_[entry->source()];
   INVARIANT(entry->index() == to.next());

@@ -37,6 +37,7 @@ void fields(auto& io, Is<request::Subscribe> auto& frame) {
   list(io, frame.after);
   list(io, frame.topics);
 }
+void fields(auto& io, Is<request::Follow> auto& frame) { fields(io, frame.subscription); }
 void fields(auto&, Is<request::Status> auto&) {}
 void fields(auto&, Is<request::SkipGaps> auto&) {}
 void fields(auto&, Is<request::ForgetIds> auto&) {}
@@ -65,6 +66,8 @@ void fields(auto& io, Is<reply::Status> auto& frame) { io(frame.json); }
 void fields(auto& io, Is<reply::Goodbye> auto& frame) { io(frame.reason); }
 void fields(auto& io, Is<reply::Roll> auto& frame) { io(frame.answers); }
 void fields(auto& io, Is<reply::Keys> auto& frame) { list(io, frame.keys); }
+void fields(auto& io, Is<reply::Following> auto& frame) { list(io, frame.after); }
+void fields(auto& io, Is<reply::Gap> auto& frame) { io(frame.source, frame.first, frame.last); }
 
 template <class Variant>
 void append_frame(Bytes& bytes, const Variant& variant) {

@@ -63,13 +63,17 @@ struct ForceRecovery {};
 struct LimitWait {
   uint32_t milliseconds = 0;
 };
+// Subscribe, for a client that is also to be told where each source begins, and of each Gap.
+struct Follow {
+  Subscribe subscription;
+};
 
 }  // namespace request
 
 using Request =
     std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
                  request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
-                 request::ForgetIds, request::ForceRecovery, request::LimitWait>;
+                 request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow>;
 
 namespace reply {
 
@@ -109,12 +113,22 @@ struct Roll {
 struct Keys {
   std::vector<std::pair<Seq, Digest>> keys;
 };
+// The seq after which each source begins.
+struct Following {
+  std::vector<std::pair<Source, Seq>> after;
+};
+// These messages will never be sent. The source's next Delivery counts them too, if one comes.
+struct Gap {
+  Source source;
+  Seq first;
+  Seq last;
+};
 
 }  // namespace reply
 
-using Reply =
-    std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done, reply::Delivery,
-                 reply::Status, reply::Goodbye, reply::Roll, reply::Keys>;
+using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
+                           reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
+                           reply::Following, reply::Gap>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

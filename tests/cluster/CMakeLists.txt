@@ -38,6 +38,11 @@ foreach(name back_pressure clock forgery miswiring renumbering restarts consensu
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
+add_executable(resuming_subscriber resuming_subscriber.cc)
+target_link_libraries(resuming_subscriber PRIVATE toruscast_client)
+toruscast_cluster_test(cluster/subscriptions -B test_subscriptions.py -v)
+set_tests_properties(cluster/subscriptions PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
 foreach(group Subscribers Publishers Connections)
   toruscast_cluster_test(cluster/crowds/${group} -B test_crowds.py -v ${group})
   set_tests_properties(cluster/crowds/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -189,5 +189,21 @@ TEST_F(RepairTest, RunningOutOfDescriptorsIsNoDamage) {
   expect_whole_now_and_after_a_power_cut();
 }
 
+TEST_F(RepairTest, TheLastMessagesAreMissingOnlyOnceTheirHoleIsLost) {
+  log->append(entry_after(kFar, entry(kFar, kEntries), /*messages=*/0));
+  commit();
+  reopen();
+  const Cursor at_last{kFar, Seq(kEntries)};
+  EXPECT_FALSE(log->lacks_all_from({kFar, Seq(1)}));
+  EXPECT_FALSE(log->lacks_all_from(at_last));
+  rot(entry(kFar, kEntries));
+  EXPECT_THAT(subscribe(kFar, at_last.next), IsEmpty());
+  EXPECT_FALSE(log->lacks_all_from(at_last));
+  log->give_up(kFar, Index(kEntries));
+  EXPECT_TRUE(log->lacks_all_from(at_last));
+  EXPECT_FALSE(log->lacks_all_from({kFar, Seq(kEntries - 1)}));
+  EXPECT_FALSE(log->lacks_all_from({kFar, Seq(kEntries + 1)}));
+}
+
 }  // namespace
 }  // namespace toruscast
