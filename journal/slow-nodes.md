@@ -5,6 +5,8 @@ is one **simulated** run of `bench/overload/block.toml`, in which eight nodes ma
 
 ## Skipping to the present
 
+**This was undone,** because it [lost messages](bug-skip-to-the-present.md). Only the last paragraph of this section still stands.
+
 A node used to skip to the oldest entry that a majority of its trees still kept, which is the next to be trimmed. Under load it fell off again at once.
 It now skips to the third highest head, which two liars cannot have invented.
 

@@ -211,7 +211,13 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
                   std::vector<Source>& sources, Duration bound, Duration& slowest) {
   if (outcome_.stranded) return;
   const Time start = world_.clock().now();
+  const size_t faulty = world_.shape().nodes() - nodes.size();
+  // Some node has been waiting to see whether the faults last, before it asks to leap.
+  bool has_waited_to_leap = false;
   const auto done = [&] {
+    if (trims() && faulty > 0 && world_.clock().now() >= start + bound / 2) {
+      for (Source source : sources) has_waited_to_leap |= is_outrun(source, nodes);
+    }
     if (trims()) consent_to_gaps(nodes);
     return world_.unfinished(nodes, sources).empty();
   };
@@ -219,19 +225,16 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
     slowest = std::max(slowest, world_.clock().now() - start);
     return;
   }
+  if (has_waited_to_leap && world_.run_until(done, 2 * kCatchUpBound)) return;
   // A stream that waits for the operator gives the others no more time.
   std::map<Source, NodeId> locked;
   for (Source source : sources) {
     if (const auto liar = locked_liar(source, nodes)) locked[source] = *liar;
   }
   std::erase_if(sources, [&](Source source) { return locked.contains(source); });
-  const size_t faulty = world_.shape().nodes() - nodes.size();
   const size_t stranded = std::erase_if(sources, [&](Source s) { return is_stranded(s, nodes); });
   outcome_.stranded = stranded > 0 && faulty == 0;
-  if (faulty > 0) {
-    const size_t outrun = std::erase_if(sources, [&](Source s) { return is_outrun(s, nodes); });
-    outcome_.excused = outcome_.excused || stranded + outrun > 0;
-  }
+  outcome_.excused = outcome_.excused || (stranded > 0 && faulty > 0);
   if (const std::string left = world_.unfinished(nodes, sources); !left.empty()) {
     world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
                             bound / 1ms, faulty, left);
@@ -302,8 +305,8 @@ void Storm::seed(NodeId node, Source source, const std::vector<NodeId>& healthy)
   outcome_.seeded = true;
 }
 
-// To a node that is behind, a neighbour that has trimmed what it needs is one more fault. That
-// excuses a stall only if it takes the faults past the budget.
+// To a node that is behind, a neighbour that has trimmed what it needs is one more fault. This is
+// true if that takes some node's faults past the budget.
 bool Storm::is_outrun(Source source, const std::vector<NodeId>& healthy) {
   const size_t faulty = world_.shape().nodes() - healthy.size();
   return std::ranges::any_of(healthy, [&](NodeId node) {

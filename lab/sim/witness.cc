@@ -189,12 +189,10 @@ void Witness::skip_to(Source source, Index index) {
   if (!ledger_.entry(source, index - 1)) {
     ledger_.violate("n{} skipped to {}/{}, past the stream's end", settings_.self, source, index);
   }
-  // A hole that no entry follows goes with the skip. A node that must skip at all may go on to the
-  // present, except in its own stream.
+  // A hole that no entry follows goes with the skip.
   const std::vector<Hole>& holes = store_.holes(source);
   const Index next = store_.next(source);
-  const Index from = !holes.empty() && holes.back().to == next ? holes.back().from : next;
-  check_gap(source, from, controller(source)->node == settings_.self ? index : next + 1);
+  check_gap(source, !holes.empty() && holes.back().to == next ? holes.back().from : next, index);
   store_.skip_to(source, index);
 }
 

@@ -20,8 +20,8 @@ std::string SourceStatus::obstacle() const {
   }
   if (state == State::kBehindRetention) {
     return fmt::format(
-        "the neighbours no longer keep what follows seq {} of source {}; `toruscast skip-gap` goes "
-        "on without it",
+        "too few neighbours still keep what follows seq {} of source {}; `toruscast skip-gap` goes "
+        "on without whatever they cannot supply",
         delivered, source);
   }
   if (news_is_late) {

@@ -249,6 +249,7 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   has_decided_own_nonce_ |= nonce != 0 && nonce == context_.settings.nonce;
   if (entry->header().backlogged) puller_.fall_behind();
   context_.store.append(entry);
+  undecided_since_.reset();
   follow_store();
   lag_balancer_.note_decided(*entry, is_outpaced());
 }

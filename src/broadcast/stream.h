@@ -121,7 +121,7 @@ class Stream final : public Flow {
   void track_head(Time now);
   void mind_retention(Time now);
   bool is_left_behind() const;
-  Index skip_target() const;
+  bool is_short_leap(Index to) const;
   void resume_after_gap(Time now);
   void wake_by(Time time) { agenda_.wake_at = std::min(agenda_.wake_at, time); }
   bool has_room(Port port);
@@ -162,6 +162,9 @@ class Stream final : public Flow {
 
   const Time started_;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
+  // Since when it has decided nothing while a tree lacked next(), however often it has skipped.
+  std::optional<Time> undecided_since_;
+  Time leap_wait_began_;  // at the last leap, or the first of several skips in a row
   Lsn caught_up_at_;
   bool behind_retention_ = false;
   bool may_skip_ = false;

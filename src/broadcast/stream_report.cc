@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kSourceGrace = 1s;
 // Trees that lack an entry may yet get it, so a stream waits this long before it does without them.
 constexpr Duration kPatience = 1s;
+// After this long without a majority, it takes the trees that do not vote for faults that last.
+constexpr Duration kLongPatience = 4s;
 // A node that keeps up draws level with the heads that it hears of sooner than this.
 constexpr Duration kOutpacedLag = 150ms;
 // A node that is two ticks behind need not hear of each entry as its neighbours decide it.
@@ -203,27 +205,48 @@ void Stream::mind_retention(Time now) {
   const Index nearest = heads_.nearest_start_after(next());
   if (!window_open_ || !waiting_since_ || nearest == next()) return;
 
-  const Time stuck_at = *waiting_since_ + kPatience;
-  const bool stuck = now >= stuck_at || is_left_behind();
-  if (!stuck) wake_by(stuck_at);
+  if (!undecided_since_) undecided_since_ = now;
+  const auto has_waited = [&](Time since, Duration patience) {
+    if (now < since + patience) wake_by(since + patience);
+    return now >= since + patience;
+  };
+  const bool stuck = has_waited(*waiting_since_, kPatience) || is_left_behind();
+  // Within the budget, only an honest tree that lacks the entry keeps a majority from voting. The
+  // nearest start is then no further than that tree's.
+  const bool is_cornered = has_waited(*undecided_since_, kLongPatience) && heads_.in_touch() &&
+                           !own_.tally().majority_for(next());
   const Index on_offer = heads_.first_on_offer();
+  const Index leap_target = std::max(nearest, on_offer);
   const Index high_water_mark = context_.store.high_water_mark(source());
-  behind_retention_ = stuck && on_offer > high_water_mark;
+  behind_retention_ =
+      (stuck && on_offer > high_water_mark) || (is_cornered && nearest > high_water_mark);
   // Consent lasts until it has caught up, since the floors may move on. A controller needs none for
   // its own stream, which nobody else could continue.
   may_skip_ = may_skip_ || (behind_retention_ && (context_.settings.skip_gaps || is_own()));
 
-  // A node may leap over entries that it had delivered before damage took them. While it skips, it
-  // may also leap to where one more tree can take part, because a dead parent and two that have
-  // skipped a little further would stop it for good.
-  const Index leap_target = std::max(nearest, on_offer);
   if (may_skip_ && heads_.first_within_reach() > high_water_mark) {
-    context_.store.skip_to(source(), skip_target());
-    resume_after_gap(now);
-  } else if (stuck && (may_skip_ || leap_target <= high_water_mark)) {
+    if (previous_ || next() == Index{1}) leap_wait_began_ = now;
+    context_.store.skip_to(source(), heads_.first_within_reach());
+    return resume_after_gap(now);
+  }
+  // A node may leap over entries that it had delivered before damage took them. With consent it may
+  // also leap to where one more tree can take part, because a dead parent and two that have trimmed
+  // further would stop it for good. Only a first skip puts that off, or it might never leap.
+  const bool may_leap =
+      leap_target <= high_water_mark || (may_skip_ && (is_cornered || is_short_leap(leap_target)));
+  if (may_leap && (stuck || has_waited(std::max(*undecided_since_, leap_wait_began_), kPatience))) {
     context_.store.leap_to(source(), leap_target);
+    leap_wait_began_ = now;
     resume_after_gap(now);
   }
+}
+
+// The floor may be a liar's, and the neighbours go on trimming during a long backfill. Leaps in a
+// row count as one, or a liar could lead the node on step by step.
+bool Stream::is_short_leap(Index to) const {
+  const std::vector<Hole>& holes = context_.store.holes(source());
+  const Index from = !holes.empty() && holes.back().to == next() ? holes.back().from : next();
+  return to - from <= std::max<uint64_t>(kWindowEntries, (heads_.head() - from) / 4);
 }
 
 // So many neighbours have gone past the next entry, and no longer keep it, that the others are no
@@ -234,16 +257,6 @@ bool Stream::is_left_behind() const {
            heads_.floor(routes().in[port.value]) > next();
   });
   return context_.ports.size() - gone < context_.settings.shape.majority();
-}
-
-// A node skips to the present, since the oldest entry on offer is the next to be trimmed. There are
-// two exceptions. A controller gives up no more of its own stream than it must, because its
-// neighbours may need those entries from it. And a node that has decided nothing since its last
-// skip goes only as far as its trees have, or nodes that skip together would overtake each other
-// for as long as the stream moves.
-Index Stream::skip_target() const {
-  const bool has_just_skipped = next() > Index{1} && next() == context_.store.floor(source());
-  return is_own() || has_just_skipped ? heads_.first_within_reach() : heads_.head();
 }
 
 // The heads that the parents have named may be a tick old, and the gap may end right at them. If

@@ -81,7 +81,7 @@ DOCTORINGS = [
     ("rights_hold", "forced", {"code": 1}),
     ("retries_outlive_retention", "ack a again", {"seq": 5}),
     ("retries_outlive_retention", "ack a again", None),
-    ("skips_are_needed", "final 1", {"messages": [LOG[0], LOG[3]]}),
+    ("gaps_are_narrow", "final 1", {"messages": [LOG[0], LOG[3]]}),
     ("old_rot_stops_nothing", "rotten but moving", {"heads": {"0": 3}}),
     ("old_rot_stops_nothing", "final 1", {"messages": LOG[1:]}),
     ("vanished_log_stops", "vanished", {"code": -9}),

@@ -29,8 +29,8 @@ def retries_outlive_retention(record):
 
 
 @promise
-def skips_are_needed(record):
-    """A node does not skip while four sound neighbours keep its next message, whatever the other two say."""
+def gaps_are_narrow(record):
+    """A skip leaves out nothing that four sound neighbours still keep, whatever the other two say."""
     dumps = by_node(record["dump"])
     for skip in record["skipped"]:
         kept = [{(source, seq) for source, seq, _ in dump["messages"]} for node in skip["sound"]
@@ -38,8 +38,8 @@ def skips_are_needed(record):
         later = next(dump for dump in dumps[skip["node"]] if dump["t"] > skip["t"] and dump["when"] != "rotten")
         everywhere = set.intersection(*kept)
         for source, before, after in holes(later["messages"]):
-            needless = (source, before + 1) in everywhere
-            yield f"node {skip['node']} skipped {source}:{before + 1} to {after - 1}" if needless else None
+            needless = [seq for seq in range(before + 1, after) if (source, seq) in everywhere]
+            yield f"node {skip['node']} skipped {source}:{needless[0]} to {needless[-1]}" if needless else None
         yield None if everywhere else f"the neighbours {skip['sound']} had nothing in common, so nothing was shown"
 
 

@@ -41,7 +41,7 @@ NEEDED = {
     "controllers": """agreement outlives_its_controller controller_returns force_needs_consent
         fork_is_told floods_keep_nobody_from_ready rate_is_enforced vanished_log_stops apply_converges""",
     "revocations": "agreement revocation_is_clean controller_returns apply_converges",
-    "history": "retries_outlive_retention skips_are_needed old_rot_stops_nothing apply_converges",
+    "history": "retries_outlive_retention gaps_are_narrow old_rot_stops_nothing apply_converges",
     "spares": """box_stalls_nobody box_delays_nobody ready_on_spares spares_are_shown spares_close forecast_is_true
         lying_root_forges_nothing bounded_tallies controller_returns state_returns""",
     "data-path": """entries_come_once two_faults_stall_nothing outlives_its_controller controller_returns sent_once

@@ -1,5 +1,5 @@
-// A node skips only if no majority of its trees can supply its next entry. It then goes to the
-// stream's true end, whatever liars say and whoever else is away.
+// A node that is behind retention gives up only the entries that no majority of its trees can
+// supply, whatever liars say and whoever else is away.
 #include <gtest/gtest.h>
 
 #include "lab/sim/campaigns.h"
@@ -50,8 +50,15 @@ class GapTest : public testing::TestWithParam<std::tuple<bool, uint8_t>> {
   Machine& victim = world.machine(kVictim);
 };
 
-TEST_P(GapTest, ItEndsAtTheTrueHeadThoughLiarsNameAnotherAndParentsRestart) {
+TEST_P(GapTest, LiarsCannotWidenItWhileOtherParentsRestart) {
   const auto [by_itself, liars] = GetParam();
+  Index honest_floor;
+  for (uint8_t port = 0; port < 6; ++port) {
+    honest_floor = std::max(honest_floor, parent(port).store().floor(kSource));
+  }
+  ASSERT_GT(honest_floor, Index(1));
+  ASSERT_LT(honest_floor + 50, kFalseFloor);
+
   for (uint8_t port = 0; port < liars; ++port) lie_on(port);
   for (uint8_t port : {2, 4}) parent(port).lose_power();
   victim.start();
@@ -62,9 +69,12 @@ TEST_P(GapTest, ItEndsAtTheTrueHeadThoughLiarsNameAnotherAndParentsRestart) {
   }
   world.run_for(3s);
   for (uint8_t port : {2, 4}) parent(port).start();
+  // A start may trim one more segment.
+  for (uint8_t port : {2, 4})
+    honest_floor = std::max(honest_floor, parent(port).store().floor(kSource));
 
   EXPECT_TRUE(world.run_until([&] { return victim.delivered(kSource) == Seq(200); }, 10s));
-  EXPECT_EQ(victim.store().floor(kSource), last_index());
+  EXPECT_LE(victim.store().floor(kSource), honest_floor);
   EXPECT_EQ(world.violation(), "");
 }
 
@@ -91,40 +101,61 @@ TEST_P(GapTest, LiarsCannotCauseOneWhileOtherParentsRestart) {
   EXPECT_EQ(world.violation(), "");
 }
 
-// The victim has skipped, and has had no copy yet. Meanwhile two parents skip further. With one
-// more dead, no majority has the entry that the victim waits for, though that entry is not lost.
+// Two parents keep less than the others. With one more dead, no majority has the entry that the
+// node skips to, though that entry is not lost.
 TEST_P(GapTest, DeadParentsNeitherStopTheNodeNorWidenIt) {
   const auto [by_itself, dead] = GetParam();
-  victim.intercept({.on_receive = [](Port, const Frame& frame) {
-    return !std::holds_alternative<Copy>(frame);
-  }});
+  for (uint8_t port = 0; port < dead; ++port) parent(port).lose_power();
+  for (uint8_t port : {2, 4}) {
+    parent(port).kill();
+    parent(port).set_log_limits({.segment_bytes = 256 * KiB, .retain_bytes = 4 * MiB / port});
+    parent(port).start();
+  }
+  Index honest_floor;
+  for (uint8_t port : {1, 3, 5}) {
+    if (port >= dead) honest_floor = std::max(honest_floor, parent(port).store().floor(kSource));
+  }
+  ASSERT_LT(honest_floor, parent(2).store().floor(kSource));
+  ASSERT_LT(parent(2).store().floor(kSource), parent(4).store().floor(kSource));
+
   victim.start();
   world.run_for(2s);
   if (!by_itself) victim.skip_gaps();
-  world.run_for(100ms);
-  const Index skipped_to = last_index();
-  ASSERT_EQ(victim.store().next(kSource), skipped_to);
+  EXPECT_TRUE(world.run_until([&] { return victim.delivered(kSource) == Seq(200); }, 10s));
+  EXPECT_LE(victim.store().floor(kSource), honest_floor);
+  EXPECT_EQ(world.violation(), "");
+}
 
-  for (uint8_t port : {2, 4}) {
-    for (int i = 0; i < 5; ++i, world.run_for(2ms)) world.publish(kSource);
-    world.run_for(300ms);
+// The dead parents and those that keep less come to three, so no majority has the next entry. But
+// three parents have all that the victim lacks.
+TEST_P(GapTest, ANodeBesideDeadParentsAndAShortLogAsksForConsentAndLosesNothing) {
+  const auto [by_itself, dead] = GetParam();
+  victim.start();
+  world.run_for(2s);
+  victim.skip_gaps();
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const Index floor = victim.store().floor(kSource);
+  victim.lose_power();
+  for (uint8_t port = 0; port < 6; ++port) {
+    const bool keeps_less = port >= dead && port < 3;
     parent(port).kill();
-    parent(port).damage_disk().wipe();
-    parent(port).settings().skip_gaps = true;
+    parent(port).set_log_limits(
+        {.segment_bytes = 256 * KiB, .retain_bytes = keeps_less ? 1 * MiB : 0});
     parent(port).start();
-    ASSERT_TRUE(world.run_until(
-        [&] { return parent(port).delivered(kSource) == world.ledger().last_seq(kSource); }, 3s));
-    ASSERT_GT(parent(port).store().floor(kSource), skipped_to);
   }
+  for (int i = 0; i < 600; ++i, world.run_for(2ms)) world.publish(kSource, 1 * KiB);
   for (uint8_t port = 0; port < dead; ++port) parent(port).lose_power();
-  victim.intercept({});
-  for (Port port : world.ports()) world.network().reset(kVictim, port);
 
-  const auto has_all = [&] {
-    return victim.delivered(kSource) == Seq(210) && victim.store().holes(kSource).empty();
-  };
-  EXPECT_TRUE(world.run_until(has_all, 10s));
-  EXPECT_EQ(victim.store().floor(kSource), skipped_to);
+  victim.start();
+  ASSERT_GT(parent(2).store().floor(kSource), victim.store().next(kSource) + kWindowEntries);
+  if (!by_itself) {
+    ASSERT_TRUE(
+        world.run_until([&] { return victim.status().state == State::kBehindRetention; }, 10s));
+    victim.skip_gaps();
+  }
+  EXPECT_TRUE(world.run_until([&] { return victim.status().state == State::kReady; }, 10s));
+  EXPECT_EQ(victim.delivered(kSource), Seq(800));
+  EXPECT_EQ(victim.store().floor(kSource), floor);
   EXPECT_EQ(world.violation(), "");
 }
 
@@ -166,9 +197,9 @@ RangeAdvert last_advert(const Solo& node, Port port) {
   return last;
 }
 
-// Two honest parents keep from entry 100, three are silent, and the liar raises its floor and its
-// head each time.
-TEST(Gap, ALiarCannotLeadANodePastTheHead) {
+// Two honest parents keep from entry 100, three are silent, and the liar raises its floor each
+// time.
+TEST(Gap, ALiarCannotLeadANodeOnLeapByLeap) {
   Settings settings = Solo::settings_of(NodeId(13));
   settings.skip_gaps = true;
   Solo node(settings);
@@ -178,25 +209,29 @@ TEST(Gap, ALiarCannotLeadANodePastTheHead) {
   }
   for (int i = 0; i < 100; ++i) {
     node.turn(300ms);
-    const Index floor = node.log->next(kSource) + 100;
-    node.hear(Port(0), RangeAdvert{kSource, floor, floor + 3000});
+    node.hear(Port(0), RangeAdvert{kSource, node.log->next(kSource) + 100, Index(2100)});
   }
-  EXPECT_EQ(node.log->floor(kSource), Index(2100));
-  EXPECT_EQ(node.log->next(kSource), Index(2100));
+  EXPECT_EQ(node.log->floor(kSource), Index(100));
+  EXPECT_EQ(node.log->next(kSource), Index(600));
 }
 
-TEST(Gap, ANodeThatHasJustSkippedFollowsItsTreesAndDoesNotOvertakeThem) {
+// One parent is dead, and two keep much less than the other three. All of them trim twice a second.
+TEST(Gap, SkipsDoNotPutOffTheLeapThatBringsAMajority) {
   Settings settings = Solo::settings_of(kVictim);
   settings.skip_gaps = true;
   Solo node(settings);
-  const auto position_after = [&](Index floor, Index head) {
-    for (Port port; port.value < 3; ++port) node.hear(port, RangeAdvert{kSource, floor, head});
-    for (int i = 0; i < 6; ++i) node.turn(200ms);
-    return node.log->next(kSource);
-  };
-  for (Port port; port.value < 3; ++port) node.reconnect(port);
-  EXPECT_EQ(position_after(Index(100), Index(200)), Index(200));
-  EXPECT_EQ(position_after(Index(210), Index(300)), Index(210));
+  for (Port port; port.value < 5; ++port) node.reconnect(port);
+  bool has_majority = false;
+  for (uint64_t trimmed = 100; trimmed < 300; trimmed += 10) {
+    for (Port port; port.value < 5; ++port) {
+      const Index floor(port.value < 3 ? trimmed : trimmed + 1000);
+      node.hear(port, RangeAdvert{kSource, floor, Index(trimmed + 2000)});
+    }
+    for (int i = 0; i < 5; ++i) node.turn(100ms);
+    has_majority |= node.log->next(kSource) == Index(trimmed + 1000);
+    EXPECT_LE(node.log->floor(kSource), Index(trimmed));
+  }
+  EXPECT_TRUE(has_majority);
 }
 
 // Three neighbours keep only entries 100 to 200.
@@ -220,12 +255,12 @@ class ThreeHaveTrimmed : public testing::Test {
 
 // With a short retention, a wait before each skip would hold up the whole stream.
 TEST_F(ThreeHaveTrimmed, TheNodeSkipsAtOnce) {
-  EXPECT_EQ(position(kVictim, Index(201), 1ms), Index(200));
+  EXPECT_EQ(position(kVictim, Index(201), 1ms), Index(100));
 }
 
 TEST_F(ThreeHaveTrimmed, ItWaitsIfTheyOnlyPassThatOnAndMayYetGetTheEntry) {
   EXPECT_EQ(position(kVictim, Index(1), 900ms), Index(1));
-  EXPECT_EQ(position(kVictim, Index(1), 1s), Index(200));
+  EXPECT_EQ(position(kVictim, Index(1), 1s), Index(100));
 }
 
 TEST_F(ThreeHaveTrimmed, AControllerGivesUpNoMoreOfItsOwnStreamThanItMust) {
@@ -279,7 +314,7 @@ class Consent : public testing::Test {
 TEST_F(Consent, OutlastsAHeadThatWasOutOfDate) {
   EXPECT_EQ(state(), State::kCatchingUp);
   advertise(Index(150), Index(160));
-  EXPECT_EQ(node.log->next(kSource), Index(160));
+  EXPECT_EQ(node.log->next(kSource), Index(150));
 }
 
 TEST_F(Consent, EndsOnceTheNodeHasCaughtUp) {
