@@ -29,6 +29,8 @@ constexpr size_t kFeedBytesPerMicrosecond = 2000;
 
 // A client that holds memory which another one needs has this long to finish its request.
 constexpr Duration kStallPatience = 1s;
+// While sockets that are yet to be closed take up the room for clients, it looks again this often.
+constexpr Duration kCloserPatience = 10ms;
 
 }  // namespace
 
@@ -45,8 +47,11 @@ size_t ClientServer::most_bytes(size_t sources) {
   return kAllClientsBytes + kOverrunBytes + kMaxClients * per_client;
 }
 
+// Connections that were never accepted may hold passed descriptors. So the listener is left to the
+// end of the process, when the kernel does not linger.
 ClientServer::~ClientServer() {
-  if (listener_) loop_.forget(listener_.get());
+  for (const auto& session : sessions_) closer_.close(session->socket().release());
+  if (listener_) loop_.forget(listener_.release());
 }
 
 Result<> ClientServer::listen(const std::filesystem::path& file, uint32_t mode) {
@@ -93,8 +98,10 @@ Time ClientServer::serve(Time now) {
   }
   if (has_finished) {
     std::erase_if(sessions_, [this](const auto& session) {
-      if (session->finished()) held_bytes_ -= session->memory_bytes();
-      return session->finished();
+      if (!session->finished()) return false;
+      held_bytes_ -= session->memory_bytes();
+      closer_.close(session->socket().release());
+      return true;
     });
   }
   if (is_full()) wake = now;
@@ -117,6 +124,11 @@ Time ClientServer::accept_clients(Time now) {
     loop_.change(listener_.get(), EPOLLIN);
   }
   for (size_t accepted = 0; callers_waiting_ && accepted < kAcceptsPerTurn; ++accepted) {
+    if (const size_t closing = closer_.waiting();
+        closing > 0 && sessions_.size() + closing >= max_clients_) {
+      pause_accepting(now + kCloserPatience);
+      break;
+    }
     if (Fd fd{::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
       // A newcomer is never turned away, since it may be an operator.
       if (sessions_.size() >= max_clients_) {
@@ -133,10 +145,15 @@ Time ClientServer::accept_clients(Time now) {
     // The whole machine is out of descriptors or memory. The caller stays in the backlog, and would
     // spin the loop.
     spdlog::warn("cannot accept a client: {}", std::strerror(errno));
-    accept_again_at_ = now + 1s;
-    loop_.change(listener_.get(), 0);
+    pause_accepting(now + 1s);
   }
   return accept_again_at_.value_or(Time::max());
+}
+
+void ClientServer::pause_accepting(Time until) {
+  callers_waiting_ = false;
+  accept_again_at_ = until;
+  loop_.change(listener_.get(), 0);
 }
 
 // Idle connections cost a turn no more than this one look.
@@ -289,6 +306,7 @@ void ClientServer::evict(size_t place, std::string_view reason, Time now) {
   if (warnings_.try_spend(now)) spdlog::warn("dropped a client: {}", reason);
   held_bytes_ -= sessions_[place]->memory_bytes();
   sessions_[place]->evict(reason, now);
+  closer_.close(sessions_[place]->socket().release());
   sessions_.erase(sessions_.begin() + std::ptrdiff_t(place));
 }
 

@@ -31,6 +31,7 @@ class ClientServer {
 
  private:
   Time accept_clients(Time now);
+  void pause_accepting(Time until);
   void find_awake_sessions();
   bool admit_publishes(Time now);
   bool take_other_requests(Time now);
@@ -53,6 +54,7 @@ class ClientServer {
   const size_t max_clients_;
   OwnedFile socket_file_;
   Fd listener_;
+  SocketCloser closer_;
   bool callers_waiting_ = false;
   std::optional<Time> accept_again_at_;
   RateLimit warnings_{1s, 10};

@@ -42,6 +42,7 @@ ClientSocket::ClientSocket(Fd fd, EventLoop& loop, Time now)
       events_(EPOLLIN),
       last_active_(now),
       send_buffer_bytes_(send_buffer_bytes(fd_.get())) {
+  keep_urgent_data_in_line(fd_.get());
   loop_.watch(fd_.get(), events_, [this](uint32_t events) {
     has_news_ = true;
     if (events & EPOLLIN) readable_ = true;
@@ -50,7 +51,14 @@ ClientSocket::ClientSocket(Fd fd, EventLoop& loop, Time now)
   });
 }
 
-ClientSocket::~ClientSocket() { loop_.forget(fd_.get()); }
+ClientSocket::~ClientSocket() {
+  if (fd_) loop_.forget(fd_.get());
+}
+
+Fd ClientSocket::release() {
+  loop_.forget(fd_.get());
+  return std::move(fd_);
+}
 
 void ClientSocket::consume(size_t bytes) {
   has_news_ = true;
@@ -87,7 +95,7 @@ size_t ClientSocket::discard(size_t bytes, Time now) {
 }
 
 size_t ClientSocket::receive(std::span<uint8_t> into) {
-  const ssize_t got = ::recv(fd_.get(), into.data(), into.size(), MSG_DONTWAIT);
+  const ssize_t got = receive_unless_descriptors(fd_.get(), into);
   readable_ = got == std::ssize(into);  // after a short read, the loop will say if there is more
   input_ended_ = got == 0;
   if (got < 0 && errno != EAGAIN) gone_ = true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/fd.h"
+#include "daemon/passed_descriptors.h"
 #include "net/event_loop.h"
 #include "wire/client_frames.h"
 
@@ -17,6 +18,8 @@ class ClientSocket {
   ClientSocket(Fd fd, EventLoop& loop, Time now);
   ClientSocket(const ClientSocket&) = delete;
   ~ClientSocket();
+  // For a SocketCloser. Nothing else may be called afterwards.
+  Fd release();
 
   ByteSpan input() const { return {input_.get() + consumed_, received_ - consumed_}; }
   void consume(size_t bytes);

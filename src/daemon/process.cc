@@ -17,6 +17,7 @@
 #include "base/time.h"
 #include "base/unix_socket.h"
 #include "config/files.h"
+#include "daemon/passed_descriptors.h"
 
 namespace toruscast {
 namespace {
@@ -148,6 +149,7 @@ Result<Fd> listen_at(const std::filesystem::path& file, uint32_t mode, OwnedFile
   TRY(remove_stale_socket(file));
   Fd fd = unix_socket();
   if (!fd) return failed(errno);
+  forbid_passed_descriptors(fd.get());
   if (const int error = at_unix_path(::bind, fd.get(), file)) return failed(error);
   owner.adopt(file);
   // Nobody can connect before listen(), so the permissions hold from the first client on.

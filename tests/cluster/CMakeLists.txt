@@ -38,10 +38,14 @@ foreach(name back_pressure clock forgery miswiring renumbering restarts consensu
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
+add_library(old_kernel MODULE old_kernel.cc)
+set_target_properties(old_kernel PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 add_executable(resuming_subscriber resuming_subscriber.cc)
 target_link_libraries(resuming_subscriber PRIVATE toruscast_client)
-toruscast_cluster_test(cluster/subscriptions -B test_subscriptions.py -v)
-set_tests_properties(cluster/subscriptions PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+foreach(name subscriptions passed_descriptors)
+  toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
+  set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
 
 foreach(group Subscribers Publishers Connections)
   toruscast_cluster_test(cluster/crowds/${group} -B test_crowds.py -v ${group})

@@ -1,0 +1,19 @@
+# A local reader could freeze the daemon with a passed descriptor
+
+**How it showed.** A user who could only read passed a TCP socket with unsent data and `SO_LINGER` over the client socket. The daemon's links fell, and
+SIGTERM did nothing.
+
+**Found by** an independent tester.
+
+**Cause.** The thread that drops the last reference to a socket does its lingering. The loop's thread dropped passed descriptors in four places: in a read, in the
+discarding of an out-of-band byte, in closing a client with unread bytes, and in closing the listener with connections that it had not accepted.
+
+**Fix.** Where the kernel has `SO_PASSRIGHTS` (6.16), descriptors are refused. Debian 12's lacks it, so the daemon also peeks before each read, and hangs up
+on a client whose next bytes carry descriptors. Out-of-band bytes are kept in line. Before a socket is closed it is shut down and emptied, and one that
+holds descriptors is closed on another thread, where a signal cuts the lingering short. The listener is left to the process's exit, which does not linger.
+Receiving the descriptors and closing them elsewhere would not do: the kernel drops those for which the process has no room.
+
+**Cost.** Two system calls and two copies for each read from a client, and up to 64 short-lived threads. By reading, one case is left on kernels before 6.16. A reader that
+finds a close which no signal interrupts, and repeats it over a thousand times, can keep *new* clients out and delay the process's exit. It cannot hold up the links or the clients that are connected.
+
+**Test.** `tests/cluster/test_passed_descriptors.py` has a case for each place, with `SO_PASSRIGHTS` taken away by a preloaded library. It has not been run on a real Linux 6.1.

@@ -1,0 +1,111 @@
+"""A reader passes the daemon a socket that takes a day to close, at every point where it could be dropped."""
+
+import array
+import contextlib
+import os
+import resource
+import signal
+import socket
+import struct
+import unittest
+from pathlib import Path
+
+import raw_client as raw
+from harness import BIN, PATIENCE_S, ClusterTest, wait_until
+from raw_client import RawClient
+
+MAX_CLIENTS = 16  # under a limit of 128 open files
+
+
+class PassedDescriptors(ClusterTest):
+    SHAPE = "3"
+    CONTROLLERS = (0,)
+
+    def setUp(self):
+        super().setUp()
+        self.node = self.nodes[0]
+        self.node.stop()
+        self.node.start(env=os.environ | {"LD_PRELOAD": BIN / "libold_kernel.so"},
+                        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
+        self.node.wait_ready()
+        self.never_reads = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=256))
+        self.never_reads.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+
+    def threads(self):
+        return list(Path(f"/proc/{self.node.pid()}/task").iterdir())
+
+    @contextlib.contextmanager
+    def paused(self):
+        """So that the daemon, and not the test, is left with the last reference."""
+        self.node.send_signal(signal.SIGSTOP)
+        wait_until(lambda: all("State:\tT" in (thread / "status").read_text() for thread in self.threads()),
+                   "the daemon has stopped")
+        yield
+        self.node.send_signal(signal.SIGCONT)
+
+    def pass_lingering_socket(self, client, flags=0):
+        with socket.create_connection(self.never_reads.getsockname()) as lingering:
+            lingering.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    lingering.send(bytes(65536), socket.MSG_DONTWAIT)
+            rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [lingering.fileno()])
+            client.socket.sendmsg([b"\0"], [rights], flags)
+            lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 86400))
+
+    def client_that_is_no_longer_read(self):
+        client = self.enterContext(RawClient(self.node))
+        client.send(raw.frame(raw.STATUS) * 4000)
+        client.expect(raw.REPORT)
+        return client
+
+    def assert_goes_on_and_stops(self):
+        self.assertEqual(self.node.publish(b"")["seq"], 1)
+        self.node.send_signal(signal.SIGTERM)
+        self.assertEqual(self.node.by_hand.wait(PATIENCE_S), 0)
+
+    def test_with_bytes_that_are_read_by_more_clients_than_there_are_places_and_threads(self):
+        with self.paused():
+            for _ in range(100):
+                self.pass_lingering_socket(self.enterContext(RawClient(self.node)))
+        self.node.status()
+        wait_until(lambda: len(self.threads()) < 10, "the threads that close sockets have ended")
+        self.assert_goes_on_and_stops()
+
+    def test_with_a_byte_that_is_out_of_band(self):
+        client = self.enterContext(RawClient(self.node))
+        with self.paused(), contextlib.suppress(OSError):  # not every kernel has them
+            self.pass_lingering_socket(client, socket.MSG_OOB)
+            client.send(raw.frame(raw.STATUS))
+        self.assert_goes_on_and_stops()
+
+    def test_unread_when_the_client_hangs_up(self):
+        with self.client_that_is_no_longer_read() as client, self.paused():
+            self.pass_lingering_socket(client)
+        self.assert_goes_on_and_stops()
+
+    def test_unread_when_the_client_is_evicted(self):
+        client = self.client_that_is_no_longer_read()
+        with self.paused():
+            self.pass_lingering_socket(client)
+        for _ in range(2 * MAX_CLIENTS):
+            self.client_that_is_no_longer_read()
+        self.assertRaises(BrokenPipeError, client.send, b"\0")
+        self.assert_goes_on_and_stops()
+
+    def test_unread_when_the_daemon_stops(self):
+        client = self.client_that_is_no_longer_read()
+        with self.paused():
+            self.pass_lingering_socket(client)
+        self.assert_goes_on_and_stops()
+
+    def test_on_connections_that_are_never_accepted(self):
+        with self.paused():
+            for _ in range(100):
+                self.pass_lingering_socket(self.enterContext(RawClient(self.node)))
+            self.node.send_signal(signal.SIGTERM)
+        self.assertEqual(self.node.by_hand.wait(PATIENCE_S), 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
