@@ -7,6 +7,7 @@
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "cli/reconciler.h"
+#include "wire/hash.h"
 
 namespace toruscast::cli {
 namespace {
@@ -19,7 +20,15 @@ using std::chrono::steady_clock;
 constexpr auto kSaveEvery = 1s;
 constexpr auto kReconnectEvery = 250ms;
 constexpr auto kFetchPatience = 30s;
+constexpr auto kLongerThanAnyLag = 5s;  // of a node that says `ready`
 constexpr size_t kNoticesInBatch = 1024;
+
+std::string fingerprint(const Delivery& delivery) {
+  const client::Message& message = delivery.message;
+  const std::string all = fmt::format("{} {} {}{}{}", message.topic.size(), message.key.size(),
+                                      message.topic, message.key, message.data);
+  return to_hex(sha256(as_bytes(all)));
+}
 
 // It follows every topic, without the data. A cursor that moved only with its own topics would be
 // overtaken by retention while they are quiet, and could not tell that from a loss. On a
@@ -60,6 +69,7 @@ class Applier {
       }
       TRY(take_all(notices, plan));
       if (tick) {
+        TRY(check_streams_reach_cursor(plan));
         for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh(plan);
         TRY(bookmark_.save());
         tick_at = steady_clock::now() + kSaveEvery;
@@ -83,6 +93,8 @@ class Applier {
     }
     for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over();
     held_back_.clear();
+    checked_.clear();
+    short_since_.clear();
     connected_ = true;
     notices_.clear();
     const auto note_gap = [this](const client::Gap& gap) {
@@ -137,6 +149,7 @@ class Applier {
 
   Result<> take(const Delivery& notice, const ApplyPlan& plan) {
     const Source source(notice.source);
+    if (plan.has_mode(source, kOrdered)) TRY(check_last_handed(source));
     if (notice.gap > 0 && plan.has_mode(source, kOrdered)) {
       const std::string loss = fmt::format("this node lacks {} messages of source {} before seq {}",
                                            notice.gap, notice.source, notice.seq + 1);
@@ -144,22 +157,59 @@ class Applier {
       warn(loss);
     }
     if (plan.mode(source, notice.message.topic) == kOrdered && !pass_over_if_expired(notice)) {
-      return hand_over(with_data(notice));
+      const std::optional<Delivery> message = fetch(source, Seq(notice.seq));
+      if (!message) throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));
+      // The fetch may have waited for a paused node.
+      if (!pass_over_if_expired(*message)) return hand_over(*message);
     }
     bookmark_.advance(notice.source, notice.seq);
     return {};
   }
 
-  Delivery with_data(const Delivery& notice) const {
-    client::Subscriber subscriber(options_.socket, {.after = {{notice.source, notice.seq - 1}}});
-    const Time give_up = steady_clock::now() + kFetchPatience;
-    while (steady_clock::now() < give_up) {
-      const auto found = subscriber.next(1s);
-      if (!found || found->source != notice.source) continue;
-      if (found->seq == notice.seq) return *found;
-      break;
+  // Nothing if the log has lost it.
+  std::optional<Delivery> fetch(Source source, Seq seq) const {
+    bool is_lost = false;
+    const auto note_gap = [&](const client::Gap& gap) { is_lost |= gap.source == source.value; };
+    client::Subscriber subscriber(options_.socket,
+                                  {.after = {{source.value, seq.value - 1}}, .on_gap = note_gap});
+    for (const Time give_up = steady_clock::now() + kFetchPatience; !is_lost;) {
+      std::optional<Delivery> found = subscriber.next(1s);
+      if (found && found->source == source.value && found->seq == seq.value) return found;
+      if (steady_clock::now() > give_up) {
+        throw client::Error(fmt::format("the node has not sent {}:{}", source, seq));
+      }
     }
-    throw client::Error(fmt::format("{}:{} has left the log", notice.source, notice.seq));
+    return std::nullopt;
+  }
+
+  // A stream begins anew if all its disks are emptied, and an old cursor would then pass over its
+  // first messages. While the new stream is the shorter, that shows in its length.
+  Result<> check_streams_reach_cursor(const ApplyPlan& plan) {
+    const std::map<Source, Time> before = std::exchange(short_since_, {});
+    for (const auto& [source, delivered] : plan.delivered()) {
+      const auto place = bookmark_.after().find(source.value);
+      if (place == bookmark_.after().end() || delivered.value >= place->second) continue;
+      if (!plan.has_mode(source, kOrdered) || !plan.is_ready(source)) continue;
+      const Time now = steady_clock::now();
+      const Time since = short_since_[source] = before.contains(source) ? before.at(source) : now;
+      if (now - since > kLongerThanAnyLag) return stream_differs(source);
+    }
+    return {};
+  }
+
+  // Once it is the longer, it shows in the last message that was handed over, if the log has that.
+  Result<> check_last_handed(Source source) {
+    const std::optional<Bookmark::Handed> handed = bookmark_.last_handed(source.value);
+    if (!checked_.insert(source).second || !handed) return {};
+    const std::optional<Delivery> now = fetch(source, Seq(handed->seq));
+    return !now || fingerprint(*now) == handed->fingerprint ? Result<>() : stream_differs(source);
+  }
+
+  Result<> stream_differs(Source source) const {
+    return fail(
+        "source {}'s stream is not the one that {} was kept for, as when every log has been "
+        "emptied. Remove that file to hand over this stream from its start",
+        source, options_.cursor);
   }
 
   Result<> hand_over(const Delivery& delivery) {
@@ -170,7 +220,7 @@ class Applier {
                   delivery.source, delivery.seq);
     }
     ++handed_;
-    bookmark_.advance(delivery.source, delivery.seq);
+    bookmark_.note_handed(delivery.source, {delivery.seq, fingerprint(delivery)});
     return bookmark_.save();
   }
 
@@ -179,7 +229,9 @@ class Applier {
   std::map<std::string, Reconciler> reconcilers_;  // by topic; idle unless a source keeps it
   // Sources whose notices this subscription drops, because their mode was unknown when one came.
   std::set<Source> held_back_;
-  std::vector<Delivery> notices_;  // the batch that is being read
+  std::vector<Delivery> notices_;       // the batch that is being read
+  std::set<Source> checked_;            // by check_last_handed(), for this subscription
+  std::map<Source, Time> short_since_;  // `ready`, and yet below the cursor
   uint64_t handed_ = 0;
   bool connected_ = true;
 };

@@ -32,6 +32,7 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
   for (const Json& source : status.at("sources")) {
     const Source id(source.at("source").get<uint32_t>());
     delivered_[id] = Seq(source.at("delivered").get<uint64_t>());
+    if (source.at("state") == "ready") ready_.insert(id);
     for (const std::string& name : options.topics) {
       Topic& topic = topics_[name];
       if (!names_topic(source, name) || options.source.value_or(id.value) != id.value) continue;

@@ -21,6 +21,7 @@ class ApplyPlan {
 
   // The last seq in the node's log, for each configured source.
   const std::map<Source, Seq>& delivered() const { return delivered_; }
+  bool is_ready(Source source) const { return ready_.contains(source); }
   ApplyMode mode(Source source, const std::string& topic) const;
   // Whether any of the topics has this mode for the source.
   bool has_mode(Source source, ApplyMode mode) const;
@@ -32,6 +33,7 @@ class ApplyPlan {
   };
 
   std::map<Source, Seq> delivered_;
+  std::set<Source> ready_;
   std::map<std::string, Topic> topics_;
 };
 

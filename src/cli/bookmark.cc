@@ -58,6 +58,9 @@ Result<> Bookmark::load() try {
                 json.at("topics").dump(), json.at("cluster").dump());
   }
   for (const auto& place : json.at("after")) after_[place.at("source")] = place.at("seq");
+  for (const auto& each : json.value("last_handed", nlohmann::json::array())) {
+    last_handed_[each.at("source")] = {each.at("seq"), each.at("fingerprint")};
+  }
   is_new_ = false;
   saved_ = true;
   return {};
@@ -71,12 +74,26 @@ void Bookmark::advance(uint32_t source, uint64_t seq) {
   saved_ = false;
 }
 
+void Bookmark::note_handed(uint32_t source, Handed handed) {
+  advance(source, handed.seq);
+  last_handed_[source] = std::move(handed);
+}
+
+std::optional<Bookmark::Handed> Bookmark::last_handed(uint32_t source) const {
+  const auto handed = last_handed_.find(source);
+  return handed == last_handed_.end() ? std::nullopt : std::optional(handed->second);
+}
+
 Result<> Bookmark::save() {
   if (saved_) return {};
   nlohmann::json json{
       {"cluster", cluster_}, {"topics", topics_}, {"after", nlohmann::json::array()}};
   for (const auto& [source, seq] : after_)
     json["after"].push_back({{"source", source}, {"seq", seq}});
+  for (const auto& [source, handed] : last_handed_) {
+    json["last_handed"].push_back(
+        {{"source", source}, {"seq", handed.seq}, {"fingerprint", handed.fingerprint}});
+  }
 
   const fs::path draft = file_.string() + ".next";
   TRY(write_small_file(draft, json.dump() + "\n", 0644));

@@ -122,8 +122,9 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot) {
     }
     if (value->seq < seq.value) throw client::Error("this node has gone back to an older state");
     newest[source] = Seq(value->seq);
-    if (!pass_over_if_expired(*value)) values.push_back(std::move(*value));
+    values.push_back(std::move(*value));
   }
+  std::erase_if(values, pass_over_if_expired);  // only now, since any fetch may have waited
   return values;
 }
 

@@ -9,8 +9,8 @@ import signal
 import time
 import unittest
 
-from faults import configure, read_config, start, stop
-from harness import PATIENCE_S, ClusterTest, is_running, json_lines, message_line, wait_until
+from faults import configure, read_config, start, stop, wipe
+from harness import PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 
 # Notes each message in the file $1, and then does what the message says.
 HANDLER = 'order=$(cat); echo "$TORUSCAST_SOURCE:$TORUSCAST_SEQ $TORUSCAST_KEY" >>"$1"; eval "$order"'
@@ -120,6 +120,36 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed(), ["0:1 k", "0:4 fresh"])
         last = json_lines(self.node.command("subscribe", "--after", "0:3", "--count", "1", "--jsonl"))
         self.assertAlmostEqual(last[0]["expires_unix_ms"] / 1000, time.time() + 3600, delta=PATIENCE_S)
+
+    def test_a_message_that_expires_while_its_node_is_paused_is_passed_over(self):
+        go, expires = self.dir / "go", time.time() + 2
+        self.nodes[0].publish_lines([message_line(f"until test -e {go}; do sleep 0.05; done".encode()),
+                                     message_line(b":", key="stale", expires_unix_ms=int(expires * 1000)),
+                                     message_line(b":", key="fresh")])
+        self.node.wait_delivered(0, 3)
+        self.start_apply()
+        self.wait_handed(1)
+        self.node.send_signal(signal.SIGSTOP)
+        go.touch()
+        time.sleep(max(0, expires - time.time()) + 0.1)
+        self.node.send_signal(signal.SIGCONT)
+        self.wait_handed(2)
+        self.assertEqual(self.handed(), ["0:1 k", "0:3 fresh"])
+
+    def test_it_refuses_a_stream_that_has_begun_anew(self):
+        self.nodes[0].publish_lines([message_line(b": old")] * 3)
+        self.assertEqual(self.apply("--count", "3").returncode, 0)
+        stop(self.nodes)
+        for node in self.nodes:
+            wipe(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        for length in (2, 4):  # shorter than the cursor, and then longer
+            self.nodes[0].publish_lines([message_line(b": new")] * 2)
+            self.node.wait_delivered(0, length)
+            self.assert_fails(self.apply("--count", "1"), "is not the one that")
+        self.assertEqual(len(self.handed()), 3)
 
     def test_retention_is_a_gap_only_if_it_overtakes_the_cursor(self):
         def oldest_kept():
