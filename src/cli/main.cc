@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/parse_number.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 
@@ -59,6 +60,16 @@ void add_socket(CLI::App* command, std::string& socket) {
       ->required();
 }
 
+// CLI11 would read 010 as eight, and hosts are often numbered with leading zeros.
+CLI::Option* add_number(CLI::App* command, const char* name, auto& number, const char* help) {
+  const auto in_decimal = [](const std::string& text) {
+    uint64_t value = 0;
+    if (!parse_number(text, value)) throw CLI::ValidationError(text + " is not a decimal number");
+    return std::to_string(value);
+  };
+  return command->add_option(name, number, help)->transform(in_decimal);
+}
+
 CLI::Option* add_seconds(CLI::App* command, const char* name, auto& seconds,
                          const std::string& help) {
   const std::map<std::string, double> units{{"ms", 0.001}, {"s", 1}, {"m", 60}, {"h", 3600}};
@@ -108,7 +119,7 @@ void define_subscribe(CLI::App& app, Commands& commands) {
   command->add_option("--after", options.after, "Resume a source after a seq")
       ->type_name("SOURCE:SEQ");
   command->add_option("--topic", options.topics, "Only these topics");
-  command->add_option("--count", options.count, "Exit after this many messages");
+  add_number(command, "--count", options.count, "Exit after this many messages");
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");
 }
 
@@ -123,8 +134,8 @@ void define_apply(CLI::App& app, Commands& commands) {
   command->add_option("--cursor", options.cursor, "The file that keeps its place")->required();
   command->add_flag("--from-now", options.from_now, "A new cursor starts at the end of the log");
   command->add_flag("--accept-gaps", options.accept_gaps, "Go on past messages that the log lacks");
-  command->add_option("--source", options.source, "On state topics, only this controller's keys");
-  command->add_option("--count", options.count, "Exit after this many messages");
+  add_number(command, "--source", options.source, "On state topics, only this controller's keys");
+  add_number(command, "--count", options.count, "Exit after this many messages");
   options.command = commands.words_after_dashes();
   const auto must_follow_dashes = [&options](const std::vector<std::string>& parsed) {
     if (options.command.empty() || parsed.front() != options.command.front()) {
@@ -164,7 +175,7 @@ void define_key(CLI::App& app, Commands& commands) {
     if (step == KeyOptions::kAdd) {
       command->add_option("--algorithm", options.algorithm, "rsa or ed25519")->needs(signing);
     } else if (step == KeyOptions::kRevoke) {
-      command->add_option("--last-seq", options.last_seq, "The last seq that the old key signed")
+      add_number(command, "--last-seq", options.last_seq, "The last seq that the old key signed")
           ->needs(signing);
     }
   };
@@ -193,7 +204,7 @@ void define_get(CLI::App& app, Commands& commands) {
   add_socket(command, options.socket);
   command->add_option("topic", options.topic, "One of a controller's state_topics")->required();
   command->add_option("key", options.key, "What the message is about")->required();
-  command->add_option("--source", options.source, "Whose, if several controllers publish it");
+  add_number(command, "--source", options.source, "Whose, if several controllers publish it");
   command->add_flag("--json", options.json, "Answer in JSON, with the source and seq");
 }
 
@@ -262,7 +273,7 @@ void define_last_entry(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
       "last-entry", "Print the last entry of a source that this node has, as INDEX:DIGEST");
   auto& options = commands.bind(command, last_entry);
-  command->add_option("--source", options.source, "The controller's source")->required();
+  add_number(command, "--source", options.source, "The controller's source")->required();
   command->add_option("--socket", options.socket, "A running node's client socket")
       ->envname("TORUSCAST_SOCKET");
   command->add_option("--data", options.data, "Read a stopped node's data folder instead");
@@ -280,8 +291,8 @@ void define_trees(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand("trees", "Print and verify a source's independent trees");
   auto& options = commands.bind(command, trees);
   command->add_option("--shape", options.shape, "The torus, such as 16x16x16")->required();
-  command->add_option("--source", options.source, "The controller's node")->required();
-  command->add_option("--family", options.family, "0 for its own trees (the default), or a spare");
+  add_number(command, "--source", options.source, "The controller's node")->required();
+  add_number(command, "--family", options.family, "0 for its own trees (the default), or a spare");
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <cstring>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -166,20 +167,44 @@ uint64_t expiry(const PublishOptions& options) {
   return static_cast<uint64_t>((now + options.expires_in_s * 1s) / 1ms);
 }
 
+// What comes before the message is sent. It asks the daemon, which may be paused.
+struct Preparation {
+  std::optional<Arrival> arrival;
+  std::unique_ptr<client::Publisher> publisher;
+};
+
+Result<Preparation> prepare(const PublishOptions& options) {
+  Preparation done;
+  if (!options.wait.empty()) {
+    TRY(Arrival::plan(options).map([&](Arrival planned) { done.arrival = std::move(planned); }));
+  }
+  done.publisher = std::make_unique<client::Publisher>(options.socket, max_wait(options));
+  return done;
+}
+
+// It has no publisher if the deadline comes first.
+Result<Preparation> prepare_by(Time deadline, const PublishOptions& options) {
+  std::packaged_task<Result<Preparation>()> task([options] { return prepare(options); });
+  std::future<Result<Preparation>> done = task.get_future();
+  std::thread(std::move(task)).detach();
+  return done.wait_until(deadline) == std::future_status::ready ? done.get() : Preparation();
+}
+
 Result<> publish_one(const PublishOptions& options, Input& input) {
   if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
   const client::Message message{options.topic, options.key, input.all(kMaxDataBytes), options.id,
                                 expiry(options)};
   TRY(input.outcome());
-  std::optional<Arrival> arrival;
-  if (!options.wait.empty()) {
-    TRY(Arrival::plan(options).map([&](Arrival planned) { arrival = std::move(planned); }));
-  }
-  Answer answer = refusal(
-      fmt::format("the message is too long; shorten it to at most {} bytes", kMaxDataBytes));
-  if (message.data.size() <= kMaxDataBytes) {
-    client::Publisher publisher(options.socket, max_wait(options));
-    answer = publish_by(arrival ? arrival->deadline() : own_deadline(options), publisher, message);
+  const Time deadline = own_deadline(options);
+  const Result<Preparation> prepared = prepare_by(deadline, options);
+  TRY(prepared);
+  const auto& [arrival, publisher] = *prepared;
+  Answer answer{.outcome = Answer::kUnknown, .error = "not acknowledged within --timeout"};
+  if (message.data.size() > kMaxDataBytes) {
+    answer = refusal(
+        fmt::format("the message is too long; shorten it to at most {} bytes", kMaxDataBytes));
+  } else if (publisher) {
+    answer = publish_by(arrival ? arrival->deadline() : deadline, *publisher, message);
   }
   if (arrival && answer.outcome == Answer::kAcknowledged) return arrival->await(answer);
 

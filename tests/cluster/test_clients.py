@@ -50,6 +50,19 @@ class GoodInput(ClusterTest):
         self.assertEqual([(line["key"], base64.b64decode(line["data"])) for line in lines],
                          [("k", b"the table"), ("", b"the table")])
 
+    def test_a_number_with_a_leading_zero_is_decimal(self):
+        self.nodes[0].publish_lines([message_line(b"")] * 10)
+        self.assertEqual(len(self.nodes[0].command("subscribe", "--from-start", "--count", "010", "--jsonl").splitlines()), 10)
+
+    def test_a_timeout_holds_on_a_paused_daemon(self):
+        node = self.nodes[0]
+        node.send_signal(signal.SIGSTOP)
+        self.addCleanup(node.send_signal, signal.SIGCONT)
+        for option in (["--max-wait", "1"], ["--wait", "all"]):
+            done = node.try_command("publish", "--topic", "launch", "--json", "--timeout", "100ms", *option)
+            self.assert_fails(done, "within --timeout")
+            self.assertEqual(json.loads(done.stdout)["outcome"], "unknown")
+
     def test_pipes_get_each_line_without_waiting_for_the_next(self):
         subscriber = self.spawn("subscribe", "--socket", self.nodes[8].socket, "--from-start",
                                 "--jsonl", stdout=subprocess.PIPE)
