@@ -21,6 +21,19 @@ std::string describe(Source source, Seq seq, const MessageView& message, bool js
                      printable(message.key), message.data.size(), hash);
 }
 
+// A publish is acknowledged once it is staged, which may be before any node delivers it.
+void warn_of_staged(const Log& log) {
+  for (const Source source : log.sources()) {
+    const std::deque<StagedEntry>& staged = log.staged(source);
+    if (staged.empty()) continue;
+    const Seq first = staged.front().entry->header().first_seq;
+    const Seq end = staged.back().entry->header().next_seq();
+    if (first == end) continue;
+    warn(fmt::format("source {}: seq {} to {} are not yet delivered here, and may be acknowledged",
+                     source, first, end - 1));
+  }
+}
+
 void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
   for (const Source source : log.sources()) {
     if (std::ranges::count(cursors, source, &Cursor::source) == 0) cursors.push_back({source});
@@ -60,6 +73,7 @@ Result<> log_dump(const LogDumpOptions& options) {
     damaged = (*log)->has_holes() || !(*log)->losses().empty();
     dump(**log, cursors, options.jsonl);
   }
+  warn_of_staged(**log);
   if (damaged || (*log)->damage_events() > 0) {
     return fail(
         "the log is damaged, and only its intact entries are listed; a running node fetches the "

@@ -114,7 +114,7 @@ class Recovery {
     if (header.version != kLogFormatVersion) {
       return fail(
           "the log has format {} and this program reads format {}: run the version that "
-          "wrote it, or empty the data directory",
+          "wrote it. Before you empty the data directory, read the runbook on upgrading",
           header.version, kLogFormatVersion);
     }
     if (!options_) return {};

@@ -107,6 +107,27 @@ class Renumbering(FaultTest):
         self.publish_on_both(5)
         self.assert_delivered()
 
+    def test_after_a_power_cut_the_old_epoch_recovers_what_is_only_staged(self):
+        self.publish_on_both(5)
+        self.assert_delivered()
+        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
+        stop(self.others([controller, *acceptors]))
+        self.publish(3)
+        stop([controller, *acceptors])
+        wipe(controller)
+        said = b"".join(run("toruscast", "log", "dump", "--data", node.data).stderr for node in acceptors)
+        self.assertIn(b"source 0: seq 6 to 8 are not yet delivered here", said)
+
+        start(self.nodes)
+        self.publish_on_both(1)
+        self.assert_delivered()
+        stop(self.nodes, signal.SIGTERM)
+        for node, config in self.new_configs(random.Random(1).sample(range(27), 27)).items():
+            write_config(node, config)
+        start(self.nodes)
+        self.publish_on_both(5)
+        self.assert_delivered()
+
     def test_a_controller_does_not_start_a_later_epoch_without_knowing_where_the_last_ended(self):
         controller = self.nodes[0]
         stop([controller])

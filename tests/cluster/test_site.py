@@ -124,6 +124,11 @@ class Init(SiteTest):
         (self.dir / "site/keys/cn5.toml").unlink()
         self.assert_fails(run("toruscast", "init", self.inventory), "restore it")
 
+    def test_it_takes_over_the_configs_of_an_earlier_release(self):
+        for file in self.dir.glob("site/hosts/*/config.toml"):
+            file.write_text("full_parity_bytes_per_s = 20000000\n" + file.read_text())
+        self.assertEqual(self.change("init", self.inventory), self.nodes)
+
     def test_a_grant_goes_only_to_the_hosts_where_it_has_an_effect(self):
         def add(text):
             self.inventory.write_text(self.inventory.read_text() + text)
