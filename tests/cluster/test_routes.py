@@ -56,8 +56,14 @@ class Routes(FaultTest):
             wait_status(node, lambda status: links_up(status) == 6, "the liars are linked")
         installers = {node: self.start_installer(node) for node in healthy}
 
+        def outvoted():
+            return sum(link["bad_copies"] for node in healthy for link in node.status()["links"])
+
+        # A forgery counts only if it comes before the decision, which a liar on a busy machine may miss.
         wanted = ""
-        for seq, table in enumerate(TABLES, 1):
+        for seq, table in enumerate(TABLES * 25, 1):
+            if seq > len(TABLES) and outvoted() > 0:
+                break
             text = "".join(f"{destination} via {via}\n" for destination, via in table.items())
             self.nodes[0].publish(text.encode(), topic="routes", key="table")
             wanted += f"installed table 0:{seq}\n"
@@ -66,8 +72,7 @@ class Routes(FaultTest):
                 wait_until(lambda: len(output.read_text()) >= len(wanted) or installer.poll(), "it has run")
                 self.assertEqual(output.read_text(), wanted)
                 self.assertEqual(self.routes(installer), table)
-        outvoted = sum(link["bad_copies"] for node in healthy for link in node.status()["links"])
-        self.assertGreater(outvoted, 0, "the liars sent no forgery")
+        self.assertGreater(outvoted(), 0, "the liars sent no forgery")
 
 
 def via(host):
