@@ -29,6 +29,9 @@ The lag is instead the time since the node was last level, times the share that 
 A source waits by not deciding, as it does for a slow disk, so its lanes fill and its parents stop. Weights in the puller would not have done: a source that needs less than its share never feels them.
 At first no source was held below its guaranteed rate. Eight guarantees then took most of the slow nodes' links, so it is now a quarter.
 
+Sources first waited only when their lags differed by a second. The test allows 1.5 s, and it failed when entries grew by a few bytes. With 12 seeds the widest difference
+was then 1.1 to 1.7 s, so the test had passed by luck. They now wait from half a second on, and the same seeds give 0.7 to 1.1 s.
+
 ## Using the links that it has
 
 The other nodes were never harmed: their p99 was 8.5 ms, against 8.3 without a cap. But the block delivered only 41% of its cap.
