@@ -28,6 +28,11 @@ class ToyKey final : public Signer, public Verifier {
   uint64_t secret_;
 };
 
+// A fence replaces the node key too. No signing key is of so late a generation.
+std::shared_ptr<ToyKey> node_key_of(NodeId controller, Generation generation) {
+  return std::make_shared<ToyKey>(controller, generation + 1000);
+}
+
 MacKey mac_key_of(NodeId controller, Generation generation, NodeId node) {
   return mac_key_from(sha256(as_bytes(fmt::format("{}.{} to {}", controller, generation, node))));
 }
@@ -58,10 +63,16 @@ KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation ge
   return {parse_signer(key.secret_key).value(), parse_verifier(key.public_key).value()};
 }
 
+std::shared_ptr<const Signer> controller_signer(std::shared_ptr<const Signer> signing_key,
+                                                NodeId owner, Generation generation) {
+  return with_node_key(std::move(signing_key), node_key_of(owner, generation));
+}
+
 void add_authenticators(Settings& settings) {
   settings.mac_keys = nullptr;
   for (Controller& controller : settings.controllers) {
     add_mac_keys(settings, controller);
+    controller.node_keys = {node_key_of(controller.node, controller.generation())};
     controller.authenticator = nullptr;
     if (!settings.port_to(controller.node)) continue;
     std::vector<std::vector<Digest>> keys;

@@ -14,9 +14,13 @@ struct KeyPair {
 // generations in a row never do.
 KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation generation);
 
-// Gives the node an authenticator for each controller beside it, and the keys for the MACs of
-// seals. The MACs are real, under keys that follow from the two nodes' ids. A simulated liar uses
-// only its own.
+// What the controller seals with: this signing key, and its node key of that generation.
+std::shared_ptr<const Signer> controller_signer(std::shared_ptr<const Signer> signing_key,
+                                                NodeId owner, Generation generation);
+
+// Gives the node the controllers' node keys, an authenticator for each controller beside it, and
+// the keys for the MACs of seals. The MACs are real, under keys that follow from the two nodes'
+// ids. A simulated liar uses only its own.
 void add_authenticators(Settings& settings);
 
 }  // namespace toruscast::lab

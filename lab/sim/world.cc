@@ -30,7 +30,8 @@ World::World(WorldOptions options)
   for (NodeId node : nodes()) {
     const auto key = signing_keys_.find(Source(node.value));
     settings.self = node;
-    settings.signer = key == signing_keys_.end() ? nullptr : key->second;
+    settings.signer =
+        key == signing_keys_.end() ? nullptr : controller_signer(key->second, node, Generation());
     add_authenticators(settings);
     machines_.push_back(std::make_unique<Machine>(settings, options_.machine, clock_, network_,
                                                   ledger_, random.next()));
@@ -117,7 +118,8 @@ void World::reimage_controller(Source source) {
   replaced.set_tricks(0);
   const Generation generation = config_of(source, replaced.id()).generation() + 1;
   const KeyPair key = make_key(options_.algorithm, replaced.id(), generation);
-  signing_keys_[source] = replaced.settings().signer = key.signer;
+  signing_keys_[source] = key.signer;
+  replaced.settings().signer = controller_signer(key.signer, replaced.id(), generation);
   new_keys_[source] = {.verifier = key.verifier};
 }
 

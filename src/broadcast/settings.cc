@@ -73,6 +73,11 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, Verifi
   });
 }
 
+bool Controller::has_countersigned(const Entry& entry, const ClusterId& cluster) const {
+  return std::ranges::any_of(
+      node_keys, [&](const auto& key) { return entry.countersigned_by(cluster, *key); });
+}
+
 // Parity goes to the trees of the longest axis, one of which may take the long way round it.
 ErasureCoder Settings::coder() const {
   const Port last = shape.port({shape.longest_axis(), -1});

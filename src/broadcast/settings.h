@@ -63,6 +63,9 @@ struct Controller {
   SourceRate rate;
   std::shared_ptr<const Authenticator> authenticator;  // only on the controller's neighbours
   uint32_t weight = 1;                                 // its share of a link that is full
+  // The controller's own node key, or two while that is being replaced. Only it and its neighbours
+  // have them.
+  std::vector<std::shared_ptr<const Verifier>> node_keys;
 
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;
@@ -76,6 +79,9 @@ struct Controller {
   // inside a stretch.
   bool has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
                   const SealMac* mac = nullptr) const;
+  // Whether the controller itself sealed this entry, and so the chain before it, and no thief of
+  // its signing key. Demand this of an entry that neither a majority nor its own link has brought.
+  bool has_countersigned(const Entry& entry, const ClusterId& cluster) const;
 };
 
 struct Settings {
@@ -105,7 +111,8 @@ struct Settings {
   std::shared_ptr<const Signer> signer;
   // The key that it shares with each node, in the order of shortest_path_preorder(); or null.
   std::shared_ptr<const std::vector<MacKey>> mac_keys;
-  // A guess at an unused incarnation, such as the time. A bad guess costs a round trip.
+  // Differs from start to start, as the time does. Its low bits say how far the first bid lies
+  // above the highest incarnation on this node's disk. A bid that is too low costs another round.
   Incarnation first_incarnation{1};
   uint64_t nonce = 0;                         // random, and new at every start
   std::function<void(const Entry&)> on_seal;  // if set, it is shown each entry that is proposed

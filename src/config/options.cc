@@ -25,6 +25,20 @@ Result<MacKey> agree_mac_key(const Config& config, const NodeKeyBytes& my_secret
       .map(mac_key_from);
 }
 
+// Empty unless this node is that controller or one of its neighbours.
+std::vector<std::string> node_keys_of(NodeId controller, const Config& config,
+                                      const NodeKeyBytes& secret) {
+  if (const auto port = config.shape.port_to(config.node, controller)) {
+    return config.neighbours[port->value].public_keys;
+  }
+  if (controller != config.node) return {};
+  std::vector<std::string> keys{node_key_text(node_public_key(secret))};
+  if (const auto listed = config.peer_keys.find(controller); listed != config.peer_keys.end()) {
+    keys.insert(keys.end(), listed->second.begin(), listed->second.end());
+  }
+  return keys;
+}
+
 Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secret,
                                    const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
@@ -43,6 +57,11 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
         return fail("an exchange key of controller {}: {}", config.node, mac_key.error());
       controller.keys.back().mac_key = *mac_key;
     }
+  }
+  for (const std::string& text : node_keys_of(config.node, node, secret)) {
+    const auto verifier = parse_node_key(text).and_then([&](auto) { return parse_verifier(text); });
+    if (!verifier) return fail("a node key of controller {}: {}", config.node, verifier.error());
+    controller.node_keys.push_back(*verifier);
   }
   return controller;
 }
@@ -166,7 +185,7 @@ Result<Settings> make_settings(const Config& config) {
     }
     const auto signer = load_signer(config.signing_key_file, *controller);
     TRY(signer);
-    settings.signer = *signer;
+    settings.signer = with_node_key(*signer, parse_signer(node_key_text(*secret)).value());
     TRY(load_mac_keys(config).map([&](auto keys) { settings.mac_keys = std::move(keys); }));
   }
   TRY(check_settings(settings));

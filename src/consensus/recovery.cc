@@ -1,5 +1,7 @@
 #include "consensus/recovery.h"
 
+#include <fmt/ranges.h>
+
 #include "broadcast/claims.h"
 
 namespace toruscast {
@@ -19,6 +21,8 @@ constexpr uint64_t kIncarnationsPerGeneration = first_incarnation_of(Generation(
 // One neighbour's word raises the bid by at most this in a round, or a liar could use up the
 // numbers.
 constexpr uint64_t kMaxRaise = 1 << 24;
+// Well below that, so that one round makes up for the steps of many starts.
+constexpr uint64_t kMaxBidStep = kMaxRaise / 256;
 
 std::pair<Incarnation, Index> rank(const EntryPtr& tip) {
   return tip ? std::pair(tip->header().incarnation, tip->index()) : std::pair<Incarnation, Index>();
@@ -39,9 +43,19 @@ Recovery::Recovery(Context& context, const Stream& stream, Time now)
     : context_(context), stream_(stream), nonce_(context.settings.nonce), progress_at_(now) {
   const Incarnation last = std::max(context.store.acceptor_state(stream.source()).promised,
                                     rank(context.store.newest(stream.source())).first);
-  const Incarnation guess = first_incarnation_of(stream.controller().generation()) +
-                            context.settings.first_incarnation.value % kIncarnationsPerGeneration;
-  begin_round(std::max(guess, last + 1), now);
+  begin_round(std::max(first_incarnation_of(stream.controller().generation()), last) + bid_step(),
+              now);
+}
+
+// Two starts from one backup should seldom make the same bid. The clock itself would see to that,
+// but a wrong one could leave two neighbours with a number that no later start can reach.
+uint64_t Recovery::bid_step() const {
+  return std::max<uint64_t>(1, context_.settings.first_incarnation.value % kMaxBidStep);
+}
+
+// A bid of the next generation would be refused, and would stay on this node's disk.
+bool Recovery::is_out_of_numbers() const {
+  return generation_of(incarnation_) != stream_.controller().generation();
 }
 
 void Recovery::begin_round(Incarnation incarnation, Time now) {
@@ -51,6 +65,7 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
   round_began_ = now;
   quorum_since_.reset();
   neighbours_.assign(context_.ports.size(), {});
+  if (is_out_of_numbers()) return;
   // Not needed for safety. It saves a later start the round trip of a bid that is too low.
   context_.store.set_acceptor_state(stream_.source(), {incarnation, nonce_, false});
   recorded_ = context_.store.written();
@@ -74,8 +89,11 @@ void Recovery::receive(Port port, const Promise& promise) {
       return;
     }
     // Before the fence it may be the attacker's rival. A chain through the fence brings the true
-    // one.
-    if (tip->index() >= stream_.controller().fence()) {
+    // one. The fence itself is named in the config, by its digest.
+    const Controller& own = stream_.controller();
+    if (tip->index() >= own.fence()) {
+      neighbour.is_unproven =
+          tip->index() > own.fence() && !own.has_countersigned(*tip, context_.settings.cluster);
       neighbour.tip_rank = rank(tip);
       neighbour.chain = {std::move(tip)};
     }
@@ -231,12 +249,13 @@ bool Recovery::bid_is_known() const {
 
 void Recovery::ask(Port port, Time now) {
   Neighbour& neighbour = neighbours_[port.value];
-  if (context_.store.durable() < recorded_ || !context_.can_send(port)) return;
+  if (is_out_of_numbers() || context_.store.durable() < recorded_ || !context_.can_send(port))
+    return;
   if (!std::exchange(neighbour.was_bid, true)) context_.links.send(port, Bid{incarnation_});
   if (bid_is_known() && !std::exchange(neighbour.asked, true)) {
     context_.links.send(port, Prepare{incarnation_, nonce_});
   }
-  if (neighbour.granted && !is_accounted_for(neighbour) &&
+  if (neighbour.granted && !neighbour.is_unproven && !is_accounted_for(neighbour) &&
       neighbour.chain.back()->index() - stream_.next() < kMaxTailEntries &&
       waited(progress_at_, kMajorityFirst, now) &&
       (!neighbour.fetched_at || waited(*neighbour.fetched_at, kFetchAgain, now))) {
@@ -285,7 +304,7 @@ bool Recovery::is_complete(const Neighbour& neighbour) const {
 const Recovery::Neighbour* Recovery::best() const {
   const Neighbour* best = nullptr;
   for (const Neighbour& neighbour : neighbours_) {
-    if (is_complete(neighbour) &&
+    if (is_complete(neighbour) && !neighbour.is_unproven &&
         (!best || rank(neighbour.chain.back()) > rank(best->chain.back()))) {
       best = &neighbour;
     }
@@ -319,11 +338,18 @@ bool Recovery::is_quorum(auto counts) const {
          (all >= quorum && neighbours_.size() - remembering <= context_.settings.fault_budget);
 }
 
+// Whether the neighbour has promised, but its answer has been of no use for long. To the operator
+// it is then as good as dead.
+bool Recovery::is_overdue(const Neighbour& neighbour) const {
+  return neighbour.granted && !is_accounted_for(neighbour) &&
+         context_.now >= progress_at_ + kFetchAgain;
+}
+
 bool Recovery::could_be_forced() const {
-  const size_t remembering =
-      std::ranges::count_if(neighbours_, [](const Neighbour& n) { return n.granted && !n.forgot; });
-  return remembering >= context_.settings.shape.majority() &&
-         !is_quorum([](const Neighbour& n) { return n.granted; });
+  const auto is_heard = [this](const Neighbour& n) { return n.granted && !is_overdue(n); };
+  const size_t remembering = std::ranges::count_if(
+      neighbours_, [&](const Neighbour& n) { return is_heard(n) && !n.forgot; });
+  return remembering >= context_.settings.shape.majority() && !is_quorum(is_heard);
 }
 
 bool Recovery::force() {
@@ -336,7 +362,38 @@ bool Recovery::waited(Time since, Duration wait, Time now) {
   return now >= since + wait;
 }
 
+// For when enough neighbours have promised.
+std::string Recovery::obstacle_to_adopting() const {
+  std::vector<NodeId> withheld;
+  std::vector<NodeId> unproven;
+  for (Port port : context_.ports) {
+    const Neighbour& neighbour = neighbours_[port.value];
+    if (!is_overdue(neighbour)) continue;
+    (neighbour.is_unproven ? unproven : withheld)
+        .push_back(context_.settings.shape.neighbour(context_.settings.self, port));
+  }
+  std::string text = "this controller is fetching its own stream from its neighbours";
+  if (!withheld.empty()) {
+    text +=
+        fmt::format(". Nodes {} name entries that they have not sent", fmt::join(withheld, ", "));
+  }
+  if (!unproven.empty()) {
+    text += fmt::format(
+        ". Nodes {} name entries that this controller's node key has not countersigned. "
+        "If that key has just been replaced, list the old one as this node's own [[peer]] for one "
+        "start. Otherwise the signing key is stolen, and they lie",
+        fmt::join(unproven, ", "));
+  }
+  return could_be_forced()
+             ? text + ". Bring up any that are down, or see `toruscast force-recovery --help`"
+             : text;
+}
+
 std::string Recovery::obstacle() const {
+  if (is_out_of_numbers()) {
+    return "this controller has been given an incarnation past the last of its key's generation. "
+           "Give it the newest config; if it has that, it has been compromised: revoke it";
+  }
   size_t promised = 0;
   size_t forgot = 0;
   for (const Neighbour& neighbour : neighbours_) {
@@ -354,7 +411,7 @@ std::string Recovery::obstacle() const {
           "revoked",
           stream_.controller().fence());
     }
-    return "this controller is fetching its own stream from its neighbours";
+    return obstacle_to_adopting();
   }
   const size_t budget = context_.settings.fault_budget;
   return fmt::format(

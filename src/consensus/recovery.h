@@ -40,6 +40,10 @@ class Recovery {
     bool answered = false;
     bool granted = false;
     bool forgot = false;
+    // Its tip lacks this controller's countersignature, so a thief may have signed it. That chain
+    // is never adopted, and the answer counts only once the trees or another chain have overtaken
+    // it.
+    bool is_unproven = false;
     Incarnation promised;
     std::pair<Incarnation, Index> tip_rank;  // it is kept when the chain is pruned
     std::deque<EntryPtr> chain;      // ends at its tip, and grows backwards as it is fetched
@@ -49,6 +53,8 @@ class Recovery {
     EntryPtr find(Index index) const;
   };
 
+  uint64_t bid_step() const;
+  bool is_out_of_numbers() const;
   void begin_round(Incarnation incarnation, Time now);
   bool is_outbid(Time now);
   Incarnation higher_bid() const;
@@ -63,7 +69,9 @@ class Recovery {
   bool is_anchored() const;
   bool lacks_earlier_epoch() const;
   bool lacks_fence() const;
+  bool is_overdue(const Neighbour& neighbour) const;
   bool could_be_forced() const;
+  std::string obstacle_to_adopting() const;
   bool is_complete(const Neighbour& neighbour) const;
   const Neighbour* best() const;
   bool is_accounted_for(const Neighbour& neighbour) const;

@@ -114,6 +114,9 @@ Config Site::config_for(NodeId node) const {
     config.neighbours.push_back({inventory_.addresses[other.value], public_keys(other)});
   }
   for (const NodeId peer : config.peers()) config.peer_keys[peer] = public_keys(peer);
+  // With its new node key, a controller must still know the entries that it made with the old one.
+  if (config.own_controller() && public_keys(node).size() > 1)
+    config.peer_keys[node] = public_keys(node);
   return config;
 }
 

@@ -12,14 +12,15 @@ namespace {
 constexpr size_t kHeaderBytes = 137;
 
 constexpr size_t kMaxStretchBytes = (1 + kMaxStretchEntries) * sizeof(Digest);
+constexpr size_t kMaxSealBytes =
+    3 * sizeof(uint32_t) + kMaxStretchBytes + kMaxCountersignatureBytes + kMaxSignatureBytes;
 
 // Each kind of hash input begins with a byte of its own, so that none can pass for another.
 enum class Domain : uint8_t { kContent = 1, kSeal, kEntry };
 
 template <class... Fields>
 Digest hash_fields(Domain domain, const Fields&... fields) {
-  constexpr size_t kSealBytes = 1 + 2 * sizeof(uint32_t) + kMaxStretchBytes + kMaxSignatureBytes;
-  return sha256(FixedBuffer<kSealBytes>(static_cast<uint8_t>(domain), fields...).bytes());
+  return sha256(FixedBuffer<1 + kMaxSealBytes>(static_cast<uint8_t>(domain), fields...).bytes());
 }
 
 // Leaves out `previous`, which depends on the signature if the entry before shares it.
@@ -36,13 +37,16 @@ Digest entry_digest(const Digest& content, const Digest& previous, const Digest&
 }
 
 // What a controller signs. The cluster is in it, so that a signature is worthless in another.
-Bytes statement(const ClusterId& cluster, ByteSpan signed_digests) {
-  constexpr std::string_view kLabel = "toruscast stretch 1";
+// The signature covers the countersignature, which most nodes do not check, so that nobody can
+// replace that. The countersignature is of the same statement with none in it.
+Bytes statement(const ClusterId& cluster, ByteSpan signed_digests, ByteSpan countersignature = {}) {
+  constexpr std::string_view kLabel = "toruscast stretch 2";
   Bytes bytes;
-  bytes.reserve(kLabel.size() + cluster.size() + signed_digests.size());
+  bytes.reserve(kLabel.size() + cluster.size() + sizeof(uint32_t) + countersignature.size() +
+                signed_digests.size());
   Writer out(bytes);
   out.raw(as_bytes(kLabel));
-  out(cluster);
+  out(cluster, countersignature);
   out.raw(signed_digests);
   return bytes;
 }
@@ -149,8 +153,7 @@ Header header_after(Source source, const Entry* previous, Incarnation incarnatio
           .ids = previous->ids_after()};
 }
 
-const size_t Entry::kMaxOverheadBytes =
-    kHeaderBytes + 2 * sizeof(uint32_t) + kMaxStretchBytes + kMaxSignatureBytes;
+const size_t Entry::kMaxOverheadBytes = kHeaderBytes + kMaxSealBytes;
 const size_t Entry::kMaxBodyBytes =
     kMaxEntryBytes - kMaxOverheadBytes - sizeof(uint32_t) - kMaxStampBytes;
 
@@ -164,7 +167,8 @@ std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const C
     headers.emplace_back(draft.header).body = sha256(draft.body);
     Writer{digests}(content_hash(headers.back()));
   }
-  const Bytes signature = signer.sign(statement(cluster, digests));
+  const Bytes countersignature = signer.countersign(statement(cluster, digests));
+  const Bytes signature = signer.sign(statement(cluster, digests, countersignature));
   const ByteSpan stretch = drafts.size() > 1 ? ByteSpan(digests) : ByteSpan();
 
   std::vector<EntryPtr> entries;
@@ -172,11 +176,11 @@ std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const C
     const Bytes& body = drafts[entries.size()].body;
     if (!entries.empty()) header.previous = entries.back()->digest();
     Bytes bytes;
-    bytes.reserve(kHeaderBytes + 2 * sizeof(uint32_t) + stretch.size() + signature.size() +
-                  body.size());
+    bytes.reserve(kHeaderBytes + 3 * sizeof(uint32_t) + stretch.size() + countersignature.size() +
+                  signature.size() + body.size());
     Writer out(bytes);
     header_fields(out, header);
-    out(stretch, ByteSpan(signature));
+    out(stretch, ByteSpan(countersignature), ByteSpan(signature));
     out.raw(body);
     entries.push_back(decode(std::move(bytes)));
     INVARIANT(entries.back() != nullptr);
@@ -197,7 +201,7 @@ EntryPtr Entry::decode(Bytes bytes) {
 
   Reader in(entry->bytes_);
   header_fields(in, entry->header_);
-  in(entry->stretch_, entry->signature_);
+  in(entry->stretch_, entry->countersignature_, entry->signature_);
   entry->body_ = in.rest();
 
   // No counter may come near wrapping around.
@@ -205,6 +209,7 @@ EntryPtr Entry::decode(Bytes bytes) {
   const Header& header = entry->header_;
   if (!in.ok() || header.index.value - 1 >= kMaxCounter ||
       header.first_seq.value - 1 >= kMaxCounter || entry->signature_.size() > kMaxSignatureBytes ||
+      entry->countersignature_.size() > kMaxCountersignatureBytes ||
       !is_well_formed_stretch(entry->stretch_) ||
       !holds_messages(entry->body_, header.count, entry->stamp_, entry->uncompressed_size_,
                       entry->padding_) ||
@@ -213,7 +218,8 @@ EntryPtr Entry::decode(Bytes bytes) {
   }
   const Digest content = content_hash(header);
   copy_bytes(content, copy_bytes(header.previous, entry->alone_.data()));
-  entry->seal_digest_ = hash_fields(Domain::kSeal, entry->signed_digests(), entry->signature_);
+  entry->seal_digest_ = hash_fields(Domain::kSeal, entry->signed_digests(),
+                                    entry->countersignature_, entry->signature_);
   entry->digest_ = entry_digest(content, header.previous, entry->seal_digest_);
   return entry;
 }
@@ -269,7 +275,13 @@ bool Entry::is_named_by_seal() const {
 }
 
 bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const {
-  return is_named_by_seal() && verifier.verify(statement(cluster, signed_digests()), signature_);
+  return is_named_by_seal() &&
+         verifier.verify(statement(cluster, signed_digests(), countersignature_), signature_);
+}
+
+bool Entry::countersigned_by(const ClusterId& cluster, const Verifier& node_key) const {
+  return is_named_by_seal() &&
+         node_key.verify(statement(cluster, signed_digests()), countersignature_);
 }
 
 bool follows(const Header& header, const Entry* previous) {

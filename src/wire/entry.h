@@ -133,7 +133,7 @@ struct Draft {
 // Immutable and well formed, but not by that authentic: see body_matches() and signed_by().
 //
 // A controller signs a stretch of consecutive entries at once. Each of them carries the same seal:
-// the digest of the entry before the stretch, a hash of each header, and the signature over those.
+// the digest of the entry before the stretch, a hash of each header, and two signatures over those.
 // So each can be checked alone. See docs/wire-format.md.
 class Entry {
   struct Key {
@@ -190,6 +190,7 @@ class Entry {
   bool is_named_by_seal() const;
   // Whether it is named by its seal, and the seal's signature is good.
   bool signed_by(const ClusterId&, const Verifier&) const;
+  bool countersigned_by(const ClusterId&, const Verifier& node_key) const;
   bool follows(const Entry* previous) const { return toruscast::follows(header_, previous); }
 
  private:
@@ -207,6 +208,7 @@ class Entry {
   Digest seal_digest_{};
   std::array<uint8_t, 2 * sizeof(Digest)> alone_{};  // header_.previous, and the content hash
   ByteSpan stretch_;  // empty in a stretch of one, whose header says it all
+  ByteSpan countersignature_;
   ByteSpan signature_;
   ByteSpan body_;
   ByteSpan stamp_;

@@ -21,7 +21,25 @@ Result<std::shared_ptr<const Key>> parse(std::string_view text, std::string_view
       what);
 }
 
+class Countersigner final : public Signer {
+ public:
+  Countersigner(std::shared_ptr<const Signer> signing_key, std::shared_ptr<const Signer> node_key)
+      : signing_key_(std::move(signing_key)), node_key_(std::move(node_key)) {}
+
+  Bytes sign(ByteSpan statement) const override { return signing_key_->sign(statement); }
+  Bytes countersign(ByteSpan statement) const override { return node_key_->sign(statement); }
+
+ private:
+  const std::shared_ptr<const Signer> signing_key_;
+  const std::shared_ptr<const Signer> node_key_;
+};
+
 }  // namespace
+
+std::shared_ptr<const Signer> with_node_key(std::shared_ptr<const Signer> signing_key,
+                                            std::shared_ptr<const Signer> node_key) {
+  return std::make_shared<Countersigner>(std::move(signing_key), std::move(node_key));
+}
 
 SigningKeyPair generate_signing_key(Algorithm algorithm) {
   const Scheme& scheme = algorithm == Algorithm::kRsa ? kRsa : kEd25519;

@@ -15,7 +15,14 @@ class Signer {
  public:
   virtual ~Signer() = default;
   virtual Bytes sign(ByteSpan statement) const = 0;
+  // A second signature, by the controller's node key. It is empty if this signer lacks that key.
+  virtual Bytes countersign(ByteSpan /*statement*/) const { return {}; }
 };
+
+// What the controller itself seals with. Its countersignature tells its entries from those of a
+// thief who has only the signing key.
+std::shared_ptr<const Signer> with_node_key(std::shared_ptr<const Signer> signing_key,
+                                            std::shared_ptr<const Signer> node_key);
 
 // An entry's digest covers its signature. So a scheme must be strongly unforgeable: without the
 // key, nobody can turn a signature into other bytes that verify.

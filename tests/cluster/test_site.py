@@ -327,6 +327,17 @@ class UnderTraffic(SiteTest):
         self.addCleanup(self.traffic.finish)
         self.assert_nothing_lost(acknowledged)
 
+    def test_a_controller_lists_its_own_node_keys_while_it_has_two(self):
+        """So it knows what it countersigned with the old one, when it starts with the new one."""
+        def own_keys():
+            peers = read_config(self.controller)["peer"]
+            return [len(peer["public_keys"]) for peer in peers if peer["node"] == 0]
+
+        for step, listed in [("add", [2]), ("switch", [2]), ("revoke", [])]:
+            self.roll(self.key(step, "cn0"))
+            self.assertEqual(own_keys(), listed)
+        self.assert_nothing_lost()
+
     def test_rotating_a_signing_key(self):
         signing_key = self.controller.folder / "signing.key"
         old_key = signing_key.read_text()

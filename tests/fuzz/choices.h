@@ -68,6 +68,7 @@ struct HashKey final : Signer, Verifier {
     const Digest digest = sha256(statement);
     return {digest.begin(), digest.begin() + 4};
   }
+  Bytes countersign(ByteSpan statement) const override { return sign(statement); }
   bool verify(ByteSpan statement, ByteSpan signature) const override {
     return same_bytes(sign(statement), signature);
   }

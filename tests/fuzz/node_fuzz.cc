@@ -38,6 +38,7 @@ Settings choose_settings(Choices& choose) {
   if (choose.rarely() && shape.axes() > 1) self = NodeId(shape.side(0) + 1);
   if (choose.rarely()) self = family_roots(shape, kController).back();
   Controller controller{kSource, kController, {"routes"}, {{key}}};
+  controller.node_keys = {key};
   controller.authenticator = std::make_shared<AnybodysAuthenticator>();
   if (choose.rarely()) controller.keys.push_back({.verifier = key, .starts_after = EntryId{}});
   return {.shape = shape,

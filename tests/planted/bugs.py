@@ -228,6 +228,9 @@ BUGS = {
         ("consensus/recovery.cc", "quorum = quorum_size(context_.settings);",
          "quorum = quorum_size(context_.settings) - (neighbours_.size() == 6);"),
     ],
+    "a-thiefs-tip-is-adopted": [
+        ("consensus/recovery.cc", "is_complete(neighbour) && !neighbour.is_unproven", "is_complete(neighbour)"),
+    ],
     "longest-chain-wins": [
         ("consensus/recovery.cc", "rank(neighbour.chain.back()) > rank(best->chain.back())",
          "neighbour.chain.size() > best->chain.size()"),

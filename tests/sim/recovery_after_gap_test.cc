@@ -62,7 +62,7 @@ TEST(RecoveryAfterAGap, AdoptsNoChainThatATipInsideTheGapOutranks) {
   Solo controller(settings);
   const auto seal = [&](const EntryPtr& previous, Incarnation incarnation) {
     return Entry::seal(header_after(kSource, previous.get(), incarnation), {}, settings.cluster,
-                       *controller.key);
+                       *controller.signer);
   };
   const EntryPtr first = seal(nullptr, Incarnation(1));
   const EntryPtr abandoned = seal(seal(first, Incarnation(1)), Incarnation(1));

@@ -41,7 +41,7 @@ class Solo final : private Store, private Links {
   explicit Solo(Settings chosen) : settings(std::move(chosen)) {
     settings.controllers = {{kSource, NodeId(0), {"routes"}, {{key}}}};
     add_authenticators(settings);
-    if (settings.self == NodeId(0)) settings.signer = key;
+    if (settings.self == NodeId(0)) settings.signer = signer;
     INVARIANT(Log::found(disk, settings.cluster, settings.self, {}));
     start();
   }
@@ -125,10 +125,12 @@ class Solo final : private Store, private Links {
     }
     Bytes body;
     append_message(body, {.topic = "routes", .publish_id = id, .data = Bytes(data_bytes)});
-    return Entry::seal(header, body, settings.cluster, *key);
+    return Entry::seal(header, body, settings.cluster, *signer);
   }
 
   const std::shared_ptr<CountingKey> key = std::make_shared<CountingKey>();
+  // The controller's: `key` and its node key.
+  const std::shared_ptr<const Signer> signer = controller_signer(key, NodeId(0), Generation());
   Settings settings;
   Time now;
   std::array<std::deque<Bytes>, kMaxLinks> outbox;  // by port

@@ -65,7 +65,7 @@ EntryPtr decode_with_data(std::initializer_list<StoredData> list) {
   Bytes bytes;
   Writer out(bytes);
   header_fields(out, header);
-  out(ByteSpan(), ByteSpan());
+  out(ByteSpan(), ByteSpan(), ByteSpan());
   for (const StoredData& data : list) append_stored(bytes, {.topic = "t", .data = data});
   return Entry::decode(bytes);
 }

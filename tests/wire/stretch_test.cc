@@ -13,7 +13,7 @@ struct Parts {
     Reader in(entry.bytes());
     ByteSpan listed;
     header_fields(in, header);
-    in(listed, signature);
+    in(listed, countersignature, signature);
     stretch.assign(listed.begin(), listed.end());
     body = in.rest();
   }
@@ -22,13 +22,14 @@ struct Parts {
     Bytes bytes;
     Writer out(bytes);
     header_fields(out, header);
-    out(ByteSpan(stretch), signature);
+    out(ByteSpan(stretch), countersignature, signature);
     out.raw(body);
     return Entry::decode(bytes);
   }
 
   Header header;
   Bytes stretch;
+  ByteSpan countersignature;
   ByteSpan signature;
   ByteSpan body;
 };
@@ -101,6 +102,27 @@ TEST_F(Stretch, ItsSealVouchesForNoOtherEntry) {
     EXPECT_EQ(parts.join()->seal_digest(), stretch[1]->seal_digest());
     EXPECT_FALSE(is_authentic(parts.join()));
   }
+}
+
+TEST_F(Stretch, ACountersignatureHoldsForItsOwnStretchAndCannotBeReplaced) {
+  const NodeKeyPair node_key = generate_node_key();
+  const auto verifier = parse_verifier(node_key.public_key).value();
+  const auto controller = with_node_key(stream.signer, parse_signer(node_key.secret_key).value());
+  const EntryPtr stolen = seal(nullptr, 1).front();
+  const EntryPtr own = Entry::seal(header_after(Source(7), nullptr, Incarnation(1)), {},
+                                   stream.cluster, *controller);
+  EXPECT_TRUE(is_authentic(own));
+  EXPECT_TRUE(own->countersigned_by(stream.cluster, *verifier));
+  EXPECT_FALSE(stolen->countersigned_by(stream.cluster, *verifier));
+
+  Parts borrowed(*stolen);
+  borrowed.countersignature = Parts(*own).countersignature;
+  EXPECT_FALSE(borrowed.join()->countersigned_by(stream.cluster, *verifier));
+
+  Parts stripped(*own);
+  stripped.countersignature = {};
+  EXPECT_NE(stripped.join()->seal_digest(), own->seal_digest());
+  EXPECT_FALSE(is_authentic(stripped.join()));
 }
 
 TEST_F(Stretch, CannotBeShortened) {
