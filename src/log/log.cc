@@ -36,6 +36,24 @@ void gather_ids(LogOptions& options, IdSnapshots& ids) {
   };
 }
 
+// A start reads only the end of the log, and takes older ids from their file. A node that has just
+// become the source's controller has no such file, and its neighbours may have none either.
+Result<> gather_older_ids(Disk& disk, LogOptions options, const Recovered& recovered, WallTime now,
+                          IdSnapshots& ids) {
+  if (!options.own_source || !ids.history(*options.own_source).missing()) return {};
+  std::set<SegmentNumber> unread;
+  for (const auto& [number, name] : recovered.listing.segments) {
+    if (number < recovered.scan_from) unread.insert(number);
+  }
+  if (unread.empty()) return {};
+  ids = {};
+  options.on_entry = nullptr;
+  gather_ids(options, ids);
+  TRY(recover(disk, &options, now, unread));
+  ids.load(disk);
+  return {};
+}
+
 }  // namespace
 
 // The first-boot record is a first segment whose checkpoint has nothing forgotten in it.
@@ -56,6 +74,7 @@ Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime 
   TRY(recovered);
   settle_acceptor_states(*recovered, options.staging_for);
   std::ranges::move(ids.load(disk), std::back_inserter(recovered->findings));
+  TRY(gather_older_ids(disk, options, *recovered, now, ids));
   const Listing listing = std::move(recovered->listing);
   const std::optional<SegmentHeader> resumable = recovered->resumable;
   options.on_entry = nullptr;

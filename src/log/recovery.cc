@@ -408,8 +408,9 @@ class Recovery {
 
 }  // namespace
 
-Result<Recovered> recover(Disk& disk, const LogOptions* options, WallTime now) {
-  for (std::set<SegmentNumber> suspects;;) {
+Result<Recovered> recover(Disk& disk, const LogOptions* options, WallTime now,
+                          std::set<SegmentNumber> suspects) {
+  while (true) {
     const size_t before = suspects.size();
     Result<Recovered> recovered = Recovery(disk, options, now, suspects).run();
     if (suspects.size() == before) return recovered;

@@ -31,7 +31,9 @@ struct Recovered {
 };
 
 // It scans the end of the log, and takes the older segments from their summaries. Without options
-// it scans all of it, and accepts the log of any cluster and node.
-Result<Recovered> recover(Disk& disk, const LogOptions* options, WallTime now);
+// it scans all of it, and accepts the log of any cluster and node. It scans the `suspects` in any
+// case.
+Result<Recovered> recover(Disk& disk, const LogOptions* options, WallTime now,
+                          std::set<SegmentNumber> suspects = {});
 
 }  // namespace toruscast

@@ -69,6 +69,17 @@ TEST_F(PublishIdsTest, AreAllKnownAfterAStartThatReadsOnlyTheEndOfTheLog) {
   EXPECT_LT(shown, last->index().value / 3);
 }
 
+TEST_F(PublishIdsTest, AreReadFromTheWholeLogByANodeThatHasBecomeTheController) {
+  options.limits = {.segment_bytes = 64 * KiB, .retain_bytes = 0, .scanned_bytes = 64 * KiB};
+  options.staging_for.clear();
+  reopen();
+  append(200);
+  options.own_source = kNear;
+  reopen();
+  ASSERT_FALSE(log->id_history(kNear).missing());
+  EXPECT_EQ(find("1").value(), Seq(1));
+}
+
 TEST_F(PublishIdsTest, AreSavedOnceTheLogIsHalfWayToItsLimitAndBeforeItTrims) {
   options.limits.retain_bytes = 1 * MiB;
   reopen();
