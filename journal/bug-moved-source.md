@@ -8,7 +8,7 @@ stalled at the stream's first entry.
 **Cause.** A site keeps keys by host, so `init` made a new first key for the new host. If every host was renamed, it compared nothing at all.
 
 **Fix.** `init` refuses, before it writes anything, until the source's keys are with its new host, and says what to move. It cannot move
-them itself, because the secret need not be kept in the site's folder. If every host is new, it compares with a former host's config.
+them itself, because the secret need not be kept in the site's folder. Former hosts' configs count too.
 
 **Cost.** Two steps by hand, in [renumbering.md](../docs/renumbering.md).
 

@@ -20,6 +20,8 @@ Result<> write_and_name_hosts(Site& site, std::optional<NodeId> has_new_secret =
   std::vector<std::string> names;
   for (const NodeId node : *changed) names.push_back(site.inventory().hosts[node.value]);
   if (!names.empty()) print_line(fold_hostlist(names));
+  TRY(flush_output());
+  site.note_hosts_named();
   return {};
 }
 

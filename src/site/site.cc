@@ -43,19 +43,23 @@ Result<Site> Site::open(const fs::path& inventory_file, bool forget) {
   return site;
 }
 
-// Any host's config tells what the inventory said last time. If every host is new, that of a former
-// host does.
+// A config of the highest epoch tells what the inventory said last time. Any other is that of a
+// host which has left the torus, even if it is now coming back.
 std::optional<fs::path> Site::earlier_config() const {
-  for (const std::string& host : inventory_.hosts) {
-    const fs::path file = folder_ / "hosts" / host / "config.toml";
-    if (fs::exists(file)) return file;
-  }
+  constexpr std::string_view kLine = "\nepoch = ";
   std::optional<fs::path> newest;
+  uint64_t highest = 0;
   std::error_code no_folder;
   for (const auto& host : fs::directory_iterator(folder_ / "hosts", no_folder)) {
     const fs::path file = host.path() / "config.toml";
     if (!fs::exists(file)) continue;
-    if (!newest || fs::last_write_time(file) > fs::last_write_time(*newest)) newest = file;
+    const std::string text = read_small_file(file).value_or("");
+    const size_t at = text.find(kLine);
+    const uint64_t epoch =
+        at == text.npos ? 0 : std::strtoull(&text[at + kLine.size()], nullptr, 10);
+    if (newest && epoch <= highest) continue;
+    newest = file;
+    highest = epoch;
   }
   return newest;
 }
@@ -128,10 +132,12 @@ Result<std::vector<NodeId>> Site::write() {
     const std::string text =
         "# Written by `toruscast init`. Change the inventory, not this file.\n" +
         to_toml(config_for(node));
-    if (read_small_file(file) == text) continue;
-    fs::create_directories(file.parent_path());
-    TRY(write_small_file(file, text, 0644));
-    changed.push_back(node);
+    if (read_small_file(file) != text) {
+      fs::create_directories(file.parent_path());
+      fs::create_directories(unnamed_hosts() / inventory_.hosts[node.value]);
+      TRY(write_small_file(file, text, 0644));
+    }
+    if (fs::exists(unnamed_hosts() / inventory_.hosts[node.value])) changed.push_back(node);
   }
   if (::syncfs(lock_.get()) != 0) {
     return fail("cannot sync {}: {}", folder_.string(), std::strerror(errno));

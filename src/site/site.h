@@ -18,9 +18,12 @@ class Site {
   Keyring& keyring(NodeId node) { return keyrings_[node.value]; }
 
   // Makes the keys that are missing, and syncs. Returns the nodes whose config is new or changed.
+  // It returns them again, also in a later run, until note_hosts_named().
   Result<std::vector<NodeId>> write();
+  void note_hosts_named() { std::filesystem::remove_all(unnamed_hosts()); }
 
  private:
+  std::filesystem::path unnamed_hosts() const { return folder_ / "hosts-to-roll"; }
   std::optional<std::filesystem::path> earlier_config() const;
   Result<> check_change(bool forget) const;
   Result<> check_signing_keys_kept(const Config& before) const;

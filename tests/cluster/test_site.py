@@ -129,6 +129,26 @@ class Init(SiteTest):
             file.write_text("full_parity_bytes_per_s = 20000000\n" + file.read_text())
         self.assertEqual(self.change("init", self.inventory), self.nodes)
 
+    def test_the_hosts_that_an_interrupted_run_changed_are_named_by_the_next(self):
+        readers = self.key("add", "cn1")
+        self.key("switch", "cn1")
+        obstacle = self.dir / "site/hosts/cn7/config.toml"
+        obstacle.unlink()
+        (obstacle / "full").mkdir(parents=True)
+        self.assertEqual(run("toruscast", "key", "revoke", self.inventory, "cn1").returncode, 1)
+        shutil.rmtree(obstacle)
+        self.assertEqual(self.change("init", self.inventory), readers)
+        self.assertEqual(self.change("init", self.inventory), [])
+
+    def test_the_stale_config_of_a_returning_host_does_not_let_the_epoch_fall(self):
+        first = self.inventory.read_text().replace('host = "cn0"', 'host = "cn1"\nresume_after = 0')
+        self.inventory.write_text(first)
+        self.change("init", self.inventory, "--forget")
+        self.edit('hosts = "cn[0-8]"', 'epoch = 2\nhosts = "cn9,cn[1-8]"')
+        succeed("toruscast", "init", self.inventory)
+        self.inventory.write_text(first)
+        self.assert_fails(run("toruscast", "init", self.inventory), "`epoch` must be 3")
+
     def test_a_grant_goes_only_to_the_hosts_where_it_has_an_effect(self):
         def add(text):
             self.inventory.write_text(self.inventory.read_text() + text)
