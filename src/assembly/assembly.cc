@@ -40,8 +40,7 @@ void Assembly::start(Store& store, Links& links, Time now) {
                                                        [this] { return courier_->is_fetching(); });
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *node_, *reporter_);
   if (clerk_->back_pressure()) node_->set_admission_control(*clerk_->back_pressure());
-  courier_ =
-      std::make_unique<state::Courier>(*keeper_, settings_.shape.links(), node_->links(), *clerk_);
+  courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links(), *clerk_);
 
   const auto own = std::ranges::find(settings_.controllers, settings_.self, &Controller::node);
   if (own == settings_.controllers.end() || options_.state_topics.empty()) return;

@@ -17,6 +17,16 @@ bool is_about_state(ByteSpan frame) {
 
 }  // namespace
 
+Courier::Courier(const Settings& settings, Keeper& keeper, Links& links, LinkListener& protocol)
+    : keeper_(keeper),
+      links_(links),
+      protocol_(protocol),
+      witnesses_(settings, keeper),
+      peers_(settings.shape.links()) {
+  for (Port port; port.value < peers_.size(); ++port)
+    inquiries_.emplace_back(keeper, witnesses_, port);
+}
+
 void Courier::link_up(Port port) {
   peers_[port.value].up = true;
   protocol_.link_up(port);
@@ -56,6 +66,7 @@ bool Courier::take(Port port, const Frame& frame) {
 Time Courier::step(Time now) {
   if (keeper_.tables().empty() && !questioned_) return Time::max();
   questioned_ = false;
+  witnesses_.forget_proven();
   Time wake = Time::max();
   for (Port port; port.value < peers_.size(); ++port) {
     wake = std::min({wake, ask_for_rows(port, now), answer(port, now), ask_for_value(port, now)});
@@ -79,15 +90,10 @@ Time Courier::answer(Port port, Time now) {
     return peer.allowance.available_at() <= now && links_.has_room_for_repair(port);
   };
   if (peer.wants_rows && may_answer()) {
-    const auto [source, after] = *std::exchange(peer.wants_rows, {});
-    const Rows& rows = keeper_.table(source).rows();
-    Bytes page;
-    auto row = rows.upper_bound(after);
-    for (size_t count = 0; count < kRowsInPage && row != rows.end(); ++count, ++row) {
-      append_row(page, row->first, row->second);
-    }
-    peer.allowance.spend(kCostPerEntryBytes + page.size(), now);
-    links_.send(port, RowsSent{source, page});
+    Bytes rows;
+    const RowsSent page = witnesses_.answer(*std::exchange(peer.wants_rows, {}), rows);
+    peer.allowance.spend(kCostPerEntryBytes + rows.size(), now);
+    links_.send(port, page);
   }
   Time wake = Time::max();
   if (peer.wants_value && may_answer()) {

@@ -12,12 +12,8 @@ namespace toruscast::state {
 // Stands between the links and the protocol, and takes out the frames that are its own.
 class Courier final : public LinkListener {
  public:
-  Courier(Keeper& keeper, size_t ports, Links& links, LinkListener& protocol)
-      : keeper_(keeper),
-        links_(links),
-        protocol_(protocol),
-        peers_(ports),
-        inquiries_(ports, Inquiry(keeper)) {}
+  // The settings must outlive it.
+  Courier(const Settings& settings, Keeper& keeper, Links& links, LinkListener& protocol);
 
   void link_up(Port port) override;
   void link_down(Port port) override;
@@ -49,6 +45,7 @@ class Courier final : public LinkListener {
   Keeper& keeper_;
   Links& links_;
   LinkListener& protocol_;
+  Witnesses witnesses_;
   std::vector<Peer> peers_;         // by port
   std::vector<Inquiry> inquiries_;  // by port
   // Where the search for a lacking value goes on.

@@ -17,14 +17,13 @@ std::optional<RowsWanted> Inquiry::step(Time now) {
   if (phase_ == Phase::kMoreToAsk) {
     if (!keeper_.table(source_).is_proven()) return ask(now);
     end(now);  // another neighbour was quicker
-  } else if (phase_ == Phase::kAllReceived && !keeper_.offer_rows(source_, offered_)) {
+  } else if (phase_ == Phase::kAllReceived && !offer()) {
     phase_ = Phase::kLingering;
     wake_at_ = now + kLinger;
-  } else if (phase_ == Phase::kAllReceived) {
-    end(now);
-  } else if (phase_ == Phase::kFailed || (now >= wake_at_ && phase_ != Phase::kIdle)) {
-    const bool succeeded = phase_ == Phase::kLingering && keeper_.offer_rows(source_, offered_);
-    if (!succeeded) {
+  } else if (phase_ == Phase::kAllReceived || phase_ == Phase::kFailed ||
+             (now >= wake_at_ && phase_ != Phase::kIdle)) {
+    if (phase_ == Phase::kLingering) offer();
+    if (!keeper_.table(source_).is_proven()) {
       retry_at_[source_] = now + kLookEvery + kPausePerRow * std::min(received_, kDefaultStateKeys);
     }
     end(now);
@@ -59,6 +58,7 @@ void Inquiry::end(Time begin_again_at) {
   received_ = 0;
   last_slot_ = {};
   offered_.clear();
+  heard_on_ = 0;
   wake_at_ = begin_again_at;
   ++source_;
 }
@@ -82,6 +82,7 @@ void Inquiry::receive(const RowsSent& page) {
     return found != known.end() && found->second.seq >= row.second.seq;
   });
   offered_.merge(*rows);
+  heard_on_ |= page.heard_on;
 }
 
 }  // namespace toruscast::state

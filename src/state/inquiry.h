@@ -1,20 +1,17 @@
 // Getting back the rows of a table that does not have its controller's fingerprint.
 #pragma once
 
-#include "state/keeper.h"
-#include "wire/frames.h"
+#include "state/witnesses.h"
 
 namespace toruscast::state {
 
-// A full answer to RowsWanted. A shorter one is the last.
-constexpr size_t kRowsInPage = 256;
-
-// Asks one neighbour for one table, page by page, offers the keeper what is new, and goes on to the
-// next table. Each neighbour has an inquiry of its own, and the first true answer counts. So one
-// that lies or is slow delays nothing, and costs at most one table's worth of memory.
+// Asks one neighbour for one table, page by page, offers what is new, and goes on to the next
+// table. Each neighbour has an inquiry of its own, and the first true answers count. So one that
+// lies or is slow delays nothing, and costs at most one table's worth of memory.
 class Inquiry {
  public:
-  explicit Inquiry(Keeper& keeper) : keeper_(keeper) {}
+  Inquiry(const Keeper& keeper, Witnesses& witnesses, Port port)
+      : keeper_(keeper), witnesses_(witnesses), port_(port) {}
 
   // Call it only while the link is up. Returns the next question for the neighbour, if one is due.
   std::optional<RowsWanted> step(Time now);
@@ -26,17 +23,21 @@ class Inquiry {
  private:
   enum class Phase { kIdle, kAsked, kMoreToAsk, kAllReceived, kLingering, kFailed };
 
+  bool offer() { return witnesses_.offer(source_, port_, heard_on_, offered_); }
   bool choose_table(Time now);
   RowsWanted ask(Time now);
   void end(Time begin_again_at);
 
-  Keeper& keeper_;
+  const Keeper& keeper_;
+  Witnesses& witnesses_;
+  const Port port_;
   Phase phase_ = Phase::kIdle;
   Source source_;
   // Of the answer so far: how many rows it has, its last slot, and the rows that this node lacks.
   size_t received_ = 0;
   Slot last_slot_{};
   Rows offered_;
+  uint8_t heard_on_ = 0;  // of all its pages
   std::map<Source, Time> retry_at_;
   Time wake_at_ = Time::min();
 };

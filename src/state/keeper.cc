@@ -232,17 +232,23 @@ const std::set<Slot>& Keeper::lacking(Source source) const {
   return found == agendas_.end() ? kNone : found->second.lacking;
 }
 
-bool Keeper::offer_rows(Source source, const Rows& rows) {
+std::optional<Rows> Keeper::proving_rows(Source source, const Rows& rows) const {
   Rows news;
   for (const auto& [slot, row] : rows) {
     if (!table(source).would_take(slot, row)) continue;
     // A compromised controller could vouch for one that outranks all later messages for its key.
-    if (!table(source).has_reached(row)) return false;
+    if (!table(source).has_reached(row)) return std::nullopt;
     news.emplace_hint(news.end(), slot, row);
   }
-  if (!table(source).would_be_proven_by(news)) return false;
+  if (!table(source).would_be_proven_by(news)) return std::nullopt;
+  return news;
+}
+
+bool Keeper::offer_rows(Source source, const Rows& rows) {
+  std::optional<Rows> news = proving_rows(source, rows);
+  if (!news) return false;
   const Table::OnChange track = tracker(source);
-  for (auto& [slot, row] : news) tables_.at(source).put(slot, std::move(row), track);
+  for (auto& [slot, row] : *news) tables_.at(source).put(slot, std::move(row), track);
   return true;
 }
 
@@ -252,7 +258,7 @@ bool Keeper::offer_value(Source source, ByteSpan bytes) {
   const Rows& rows = table(source).rows();
   const auto row = rows.find(slot_of(value->message.topic, value->message.key));
   if (row == rows.end() || row->second.hash != sha256(bytes) || row->second.index != value->index ||
-      row->second.seq != value->seq) {
+      row->second.seq != value->seq || row->second.topic != value->message.topic) {
     return false;
   }
   shelf_.add({source, row->second.hash}, {bytes.begin(), bytes.end()});

@@ -42,8 +42,11 @@ class Keeper {
   bool lacks_value(Source source, const Row& row) const;
   // The slots of all such rows.
   const std::set<Slot>& lacking(Source source) const;
-  // From anybody at all: these take only what the controller's fingerprint vouches for.
+  // Those of the rows that are new, if they would give the table its controller's fingerprint.
+  std::optional<Rows> proving_rows(Source source, const Rows& rows) const;
+  // Takes them, if so. That does not show that any entry held them: see Witnesses.
   bool offer_rows(Source source, const Rows& rows);
+  // From anybody at all: it takes only a value that is the one which its row names.
   bool offer_value(Source source, ByteSpan bytes);
 
  private:

@@ -60,6 +60,13 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
   }
   auto value = keeper.read(sources->front(), slot);
   if (!value) return fail("this node lacks that key's message, and is asking its neighbours");
+  // Within the fault budget this cannot fail. Past it, a row may name the value of any other row.
+  const std::optional<Value> decoded = decode_value(*value);
+  if (!decoded || decoded->message.topic != question.topic ||
+      slot_of(question.topic, decoded->message.key) != slot) {
+    return fail("source {} has put another key's message under this key, so it is compromised",
+                sources->front());
+  }
   return Found{sources->front(), std::move(*value)};
 }
 

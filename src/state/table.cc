@@ -93,7 +93,7 @@ void Table::put(const Slot& slot, Row row, const OnChange& on_change) {
     auto& keys = by_seq_[row.topic];
     keys.emplace_hint(keys.end(), row.seq, slot);
     rows_.insert_or_assign(known, slot, std::move(row));
-  } else if (before && before->hash == row.hash && row.logged && !before->logged) {
+  } else if (before && before->is_same_message(row) && row.logged && !before->logged) {
     if (on_change) on_change(slot, before, &row);
     before->logged = true;
   }

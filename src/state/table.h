@@ -16,6 +16,10 @@ struct Row {
   Seq seq;
   Digest hash{};        // of the encoded value
   bool logged = false;  // this node's log has the message. No part of the fingerprint
+
+  bool is_same_message(const Row& other) const {
+    return hash == other.hash && index == other.index && seq == other.seq && topic == other.topic;
+  }
 };
 
 // The order of the bytes. Slots are hashes, so the first two nearly always settle it without a

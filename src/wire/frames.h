@@ -305,7 +305,9 @@ struct RowsWanted {
 struct RowsSent {
   Source source;
   ByteSpan rows;
-  auto fields() { return std::tie(source, rows); }
+  // If some are not yet in my table: a bit for my port to the neighbour whose table has them.
+  uint8_t heard_on = 0;
+  auto fields() { return std::tie(source, rows, heard_on); }
 };
 
 struct ValueWanted {

@@ -18,8 +18,9 @@ Bytes spoilt_frame(fuzz::Choices& choose, Holder& truth) {
   }
   rows = choose.near(rows);
   const Bytes value = choose.near(truth.keeper->read(kKeeping, slot).value_or(Bytes()));
-  const std::array<Frame, 4> frames{RowsSent{source, rows}, ValueSent{source, value},
-                                    RowsWanted{source, slot}, ValueWanted{source, slot}};
+  const std::array<Frame, 4> frames{RowsSent{source, rows, choose.near(uint8_t{0})},
+                                    ValueSent{source, value}, RowsWanted{source, slot},
+                                    ValueWanted{source, slot}};
   Bytes bytes;
   encode_frame(frames[choose.below(frames.size())], bytes);
   return choose.near(bytes);
@@ -41,7 +42,8 @@ FUZZ(input) {
   INVARIANT(node.deliver(author.publish("launch", "", "")));
 
   Void outside;
-  Courier courier(*node.keeper, 2, outside, outside);
+  const Settings settings{.shape = *Shape::parse("3x3x3"), .fault_budget = choose.below(3)};
+  Courier courier(settings, *node.keeper, outside, outside);
   for (const Port port : {Port(0), Port(1)}) courier.link_up(port);
   while (!choose.used_up()) {
     const Port port(choose.below(2));

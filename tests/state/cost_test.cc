@@ -32,12 +32,6 @@ EntryPtr stamped(const EntryPtr& previous, uint32_t keys, Topics topics = {{"rou
   return Entry::seal(header, body, ClusterId{}, Unsigned());
 }
 
-Bytes encoded(const Frame& frame) {
-  Bytes bytes;
-  encode_frame(frame, bytes);
-  return bytes;
-}
-
 TEST(Cost, OfAnEntryThatChangesTheTopicsDoesNotGrowWithTheTable) {
   Table table;
   EntryPtr last = stamped(nullptr, 1500);
@@ -168,7 +162,7 @@ TEST(Cost, OfAValueThatNobodyAskedForIsNoHash) {
   ASSERT_TRUE(node.keeper->offer_rows(kKeeping, rows));
 
   Void outside;
-  Courier courier(*node.keeper, 1, outside, outside);
+  Courier courier(kOnARing, *node.keeper, outside, outside);
   courier.link_up(Port(0));
   courier.receive(Port(0), encoded(ValueSent{kKeeping, value}));
   EXPECT_TRUE(node.keeper->shelf().is_all_saved());  // even a true value was not looked at
@@ -190,7 +184,7 @@ TEST(Courier, NeverWaitsForTheDiskOnANeighboursBehalf) {
     ASSERT_EQ(node.keeper->shelf().saved().size(), size_t(from_its_file));
 
     Void outside;
-    Courier courier(*node.keeper, 1, outside, outside);
+    Courier courier(kOnARing, *node.keeper, outside, outside);
     courier.link_up(Port(0));
     node.disk.set_cold(true);
     courier.receive(Port(0), encoded(ValueWanted{kKeeping, slot_of("routes", "a")}));
@@ -245,7 +239,7 @@ TEST(Courier, ANeighbourThatTricklesItsPagesDelaysNothing) {
     SlowNeighbours neighbours;
     neighbours.delays[liar] = 2900ms;
     Void protocol;
-    Courier courier(*reimaged.keeper, 2, neighbours, protocol);
+    Courier courier(kOnARing, *reimaged.keeper, neighbours, protocol);
     for (const Port port : {Port(0), Port(1)}) courier.link_up(port);
     for (int step = 0; step < 10; ++step) {
       courier.step(neighbours.now += 1ms);
@@ -260,7 +254,7 @@ TEST(Cost, OfAFalseStampIsAboutAThousandRowsASecondOnEachLink) {
   ASSERT_TRUE(node.deliver(stamped(nullptr, 1500)));
   SlowNeighbours neighbours;
   Void protocol;
-  Courier courier(*node.keeper, 2, neighbours, protocol);
+  Courier courier(kOnARing, *node.keeper, neighbours, protocol);
   courier.link_up(Port(0));
   for (int step = 0; step < 2000; ++step) {
     courier.step(neighbours.now += 10ms);

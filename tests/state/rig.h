@@ -107,6 +107,15 @@ struct Holder {
   WallTime wall{1h};
 };
 
+// A ring has no fault budget, so the word of one neighbour is enough there.
+inline const Settings kOnARing{.shape = *Shape::parse("3")};
+
+inline Bytes encoded(const Frame& frame) {
+  Bytes bytes;
+  encode_frame(frame, bytes);
+  return bytes;
+}
+
 // All that is around a courier.
 struct Void final : Links, LinkListener {
   void send(Port, const Frame& frame) override {

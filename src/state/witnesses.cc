@@ -1,0 +1,86 @@
+#include "state/witnesses.h"
+
+#include <bit>
+#include <ranges>
+
+namespace toruscast::state {
+namespace {
+
+bool includes(const Rows& all, const Rows& part) {
+  return std::ranges::all_of(part, [&](const auto& each) {
+    const auto found = all.find(each.first);
+    return found != all.end() && found->second.is_same_message(each.second);
+  });
+}
+
+}  // namespace
+
+bool Witnesses::offer(Source source, Port port, uint8_t heard_on, const Rows& rows) {
+  if (settings_.fault_budget == 0) return keeper_.offer_rows(source, rows);
+  std::optional<Rows> news = keeper_.proving_rows(source, rows);
+  if (!news) return false;
+
+  const Shape& shape = settings_.shape;
+  const NodeId neighbour = shape.neighbour(settings_.self, port);
+  Nodes nodes{neighbour};
+  for (Port far; far.value < shape.links(); ++far) {
+    if (heard_on >> far.value & 1) nodes.insert(shape.neighbour(neighbour, far));
+  }
+  const auto controller = std::ranges::find(settings_.controllers, source, &Controller::source);
+  if (controller != settings_.controllers.end() && nodes.contains(controller->node)) return true;
+
+  // The rows that are lacking only become fewer, unless there is a new gap or the controller lies.
+  Candidate& candidate = candidates_[source];
+  if (!includes(candidate.rows, *news)) candidate = {};
+  candidate.rows = std::move(*news);
+  candidate.rests_on[port] = std::move(nodes);
+  if (heard_on == 0) candidate.first_hand = port;
+  if (most_independent(candidate) < settings_.fault_budget) return true;
+  return keeper_.offer_rows(source, candidates_.extract(source).mapped().rows);
+}
+
+// It tries every choice of the neighbours, of which there are at most 256.
+size_t Witnesses::most_independent(const Candidate& candidate) {
+  size_t most = 0;
+  for (uint32_t choice = 1; choice < 1u << candidate.rests_on.size(); ++choice) {
+    std::multiset<NodeId> used;
+    uint32_t place = 0;
+    for (const auto& [port, nodes] : candidate.rests_on) {
+      if (choice >> place++ & 1) used.insert(nodes.begin(), nodes.end());
+    }
+    if (std::ranges::adjacent_find(used) != used.end()) continue;
+    most = std::max<size_t>(most, std::popcount(choice));
+  }
+  return most;
+}
+
+RowsSent Witnesses::answer(const RowsWanted& question, Bytes& bytes) const {
+  const Table& table = keeper_.table(question.source);
+  const auto page_of = [&](const Rows& rows) {
+    const auto first = rows.upper_bound(question.after);
+    return std::ranges::subrange(first, std::ranges::next(first, kRowsInPage, rows.end()));
+  };
+  const auto candidate = candidates_.find(question.source);
+  if (candidate == candidates_.end() || !candidate->second.first_hand) {
+    for (const auto& [slot, row] : page_of(table.rows())) append_row(bytes, slot, row);
+    return {question.source, bytes};
+  }
+
+  std::map<Slot, const Row*> newest;
+  for (const Rows* rows : {&table.rows(), &candidate->second.rows}) {
+    for (const auto& [slot, row] : page_of(*rows)) {
+      if (const Row*& known = newest[slot]; !known || known->seq < row.seq) known = &row;
+    }
+  }
+  for (const auto& [slot, row] : newest | std::views::take(kRowsInPage)) {
+    append_row(bytes, slot, *row);
+  }
+  return {question.source, bytes, static_cast<uint8_t>(1 << candidate->second.first_hand->value)};
+}
+
+void Witnesses::forget_proven() {
+  std::erase_if(candidates_,
+                [this](const auto& each) { return keeper_.table(each.first).is_proven(); });
+}
+
+}  // namespace toruscast::state
