@@ -159,6 +159,15 @@ class ScriptTest(unittest.TestCase):
                 self.assertEqual(done.returncode, 0, done.stderr)
                 self.assertEqual(self.kernel_table(self.machine), self.kernel_table(fresh))
 
+    def test_it_leaves_the_routes_of_others_and_those_before_a_rejected_table(self):
+        self.machine.ip("route", "add", "default", "via", "10.1.0.9")
+        before = self.kernel_table(self.machine)
+        self.assertEqual(self.install(["10.1.0.0/16 dev eth0", "default via 10.1.0.1"]).returncode, 0)
+        self.assertNotEqual(self.install(["default via 10.1.0.2", "nonsense"]).returncode, 0)
+        self.assertIn(b"via 10.1.0.1 ", self.machine.ip("route", "get", "192.0.2.1"))
+        self.assertEqual(self.install([]).returncode, 0)
+        self.assertEqual(self.kernel_table(self.machine), before)
+
     def test_it_fails_on_a_table_that_it_cannot_install_as_written(self):
         for lines in (["10.8.0.0/16 via 10.1.0.1", "10.8.0.0/16 via 10.1.0.2"], ["10.8.0.0/16 dev eth0 table 5"],
                       ["10.8.0.0/16 dev eth0 proto static"], ["fd00::/8 dev eth0"]):
