@@ -247,9 +247,9 @@ Result<> apply(const ApplyOptions& options) {
     if (node.json.at("state") != "ready") {
       return fail("the node's log has not reached the present; use --from-now once it is ready");
     }
-    for (const Json& source : node.json.at("sources")) {
-      bookmark->advance(source.at("source"), source.at("delivered"));
-    }
+    // The log may know sources that the config has forgotten.
+    const client::Subscriber from_now(options.socket, {.with_data = false});
+    for (const auto& [source, seq] : from_now.resumption().after) bookmark->advance(source, seq);
   }
   TRY(bookmark->save());
   return Applier(options, std::move(*bookmark)).run();

@@ -58,9 +58,10 @@ void end_descendants() {
   } while (::waitpid(-1, nullptr, WNOHANG) >= 0);
 }
 
-// Runs between `apply` and the program, and writes the program's wait status to `report`. If either
-// of the two is killed, it ends all that the program has started, which could otherwise install an
-// old message after a newer one. It shares the cursor's lock, so the next `apply` waits for that.
+// Runs between `apply` and the program, and writes the program's wait status to `report`. If
+// `apply` is killed or the program fails, it ends all that the program has started, which could
+// otherwise install an old message after a newer one. It shares the cursor's lock, so the next
+// `apply` waits for that.
 [[noreturn]] void guard(std::vector<std::string>& command, int input, int report, pid_t apply) {
   sigset_t all;
   sigfillset(&all);
@@ -78,7 +79,7 @@ void end_descendants() {
   while (::getppid() == apply && ::waitpid(program, &status, WNOHANG) == 0) {
     ::sigwaitinfo(&all, nullptr);
   }
-  if (::getppid() != apply || WIFSIGNALED(status)) end_descendants();
+  if (::getppid() != apply || status != 0) end_descendants();
   ::_exit(::write(report, &status, sizeof status) == sizeof status ? 0 : 1);
 }
 

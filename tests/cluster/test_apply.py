@@ -79,6 +79,26 @@ class Apply(ClusterTest):
             self.assertEqual(self.apply("--count", "0").returncode, 0)
             self.assertFalse(is_running(descendant), "it runs beside the next `apply`")
 
+    def test_nothing_that_the_program_started_outlives_its_failure(self):
+        pid = self.dir / "pid"
+        self.nodes[0].publish(f"setsid sleep {2 * PATIENCE_S} >/dev/null 2>&1 & echo $! >{pid}; exit 124".encode())
+        self.assert_fails(self.apply(), "exited with 124")
+        self.assertFalse(is_running(int(pid.read_text())))
+
+    def test_from_now_covers_a_controller_that_only_the_log_still_knows(self):
+        self.nodes[4].publish(b"exit 1")
+        self.node.wait_delivered(4, 1)
+        stop(self.nodes)
+        for node in self.nodes:
+            config = read_config(node)
+            configure(node, controller=[each for each in config["controller"] if each["node"] != 4])
+        start([node for node in self.nodes if node != self.nodes[4]])
+        self.node.wait_ready()
+        self.assertEqual(self.apply("--from-now", "--count", "0").returncode, 0)
+        self.nodes[0].publish(b":")
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:1 k"])
+
     def test_a_failure_stops_it_and_the_message_comes_again(self):
         mended = self.dir / "mended"
         self.nodes[0].publish_lines(map(message_line, [b":", f"test -e {mended}".encode(), b":"]))
