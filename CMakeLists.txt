@@ -36,6 +36,9 @@ endif()
 
 toruscast_program(toruscastd daemon)
 toruscast_program(toruscast  cli)
+foreach(program toruscastd toruscast)
+  target_compile_definitions(${program} PRIVATE TORUSCAST_VERSION="${PROJECT_VERSION}")
+endforeach()
 
 include(cmake/install.cmake)
 

@@ -69,7 +69,7 @@ def _listed(items):
 class _Fields:
     def __init__(self, frame):
         self._frame, self._at = frame, 0
-        (self.kind,) = self.numbers("B")
+        self.kind = None  # of the reply, once that has been read
 
     def numbers(self, layout):
         try:
@@ -132,6 +132,7 @@ class _Connection:
             raise Error("that is not a toruscast socket")
         self._fill(end)
         fields = _Fields(bytes(self._unread[4:end]))
+        (fields.kind,) = fields.numbers("B")
         del self._unread[:end]
         kind = fields.kind
         if kind in wanted:

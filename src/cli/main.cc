@@ -298,6 +298,7 @@ void define_trees(CLI::App& app, Commands& commands) {
 
 int dispatch(int argc, char** argv) {
   CLI::App app("Broadcast on a torus that outvotes faulty nodes and links.", "toruscast");
+  app.set_version_flag("--version", "toruscast " TORUSCAST_VERSION);
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
   for (auto* define : {define_publish, define_subscribe, define_get, define_apply, define_status,

@@ -9,6 +9,10 @@ toruscast::Result<> run(const std::vector<std::string_view>& arguments) {
     fmt::print("{}\nRuns one node until SIGTERM or SIGINT.\n", kUsage);
     return {};
   }
+  if (arguments.size() == 1 && arguments[0] == "--version") {
+    fmt::print("toruscastd {}\n", TORUSCAST_VERSION);
+    return {};
+  }
   if (arguments.size() != 2 || arguments[0] != "--config") return toruscast::fail("{}", kUsage);
   const auto config = toruscast::load_config(arguments[1]);
   TRY(config);

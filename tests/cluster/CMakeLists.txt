@@ -71,6 +71,7 @@ string(REPLACE "kTreeRuleVersion = " "kTreeRuleVersion = 1 + " header "${header}
 file(CONFIGURE OUTPUT other-rule/torus/trees.h CONTENT "${header}")
 add_executable(toruscastd-other-rule ../../src/daemon/main.cc ../../src/net/topology_validator.cc)
 target_include_directories(toruscastd-other-rule BEFORE PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/other-rule)
+target_compile_definitions(toruscastd-other-rule PRIVATE TORUSCAST_VERSION="other-rule")
 target_link_libraries(toruscastd-other-rule PRIVATE toruscast_daemon)
 set_target_properties(toruscastd-other-rule PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 

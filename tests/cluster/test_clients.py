@@ -63,6 +63,10 @@ class GoodInput(ClusterTest):
             self.assert_fails(done, "within --timeout")
             self.assertEqual(json.loads(done.stdout)["outcome"], "unknown")
 
+    def test_both_programs_say_their_version(self):
+        for program in ("toruscast", "toruscastd"):
+            self.assertRegex(run(program, "--version").stdout.decode(), rf"^{program} \d+\.\d+\.\d+\n$")
+
     def test_pipes_get_each_line_without_waiting_for_the_next(self):
         subscriber = self.spawn("subscribe", "--socket", self.nodes[8].socket, "--from-start",
                                 "--jsonl", stdout=subprocess.PIPE)
