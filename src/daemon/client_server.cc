@@ -166,7 +166,8 @@ void ClientServer::find_awake_sessions() {
 
 // Publishes go in the order of the fair queue. None may pass one that finds the controller busy,
 // so many small messages cannot starve a large one either. Only one whose client will wait no
-// longer is tried out of turn, and refused if it does not fit.
+// longer is tried out of turn, and refused if it does not fit. So those that wait are not
+// read, and hold no memory.
 bool ClientServer::admit_publishes(Time now) {
   using Waiting = std::pair<FairQueue::FinishTime, size_t>;  // and the place in `awake_`
   std::priority_queue<Waiting, std::vector<Waiting>, std::greater<>> waiting;
@@ -179,21 +180,22 @@ bool ClientServer::admit_publishes(Time now) {
   for (size_t place = 0; place < awake_.size(); ++place) line_up(place);
 
   size_t taken = 0;
-  bool is_busy = false;
+  std::optional<Session::Progress> obstacle;
   while (!waiting.empty() && taken < kPublishesPerTurn && !is_full()) {
     const size_t place = waiting.top().second;
     Session& session = *awake_[place];
     waiting.pop();
-    if (is_busy && !session.is_out_of_patience(now)) continue;
+    if (obstacle && !session.goes_out_of_turn(*obstacle, now)) continue;
     Session::Progress progress{};
     counting_memory(session,
                     [&] { progress = session.take_publish(publishers_, held_bytes_, now); });
-    is_busy |= progress == Session::Progress::kBusy;
+    if (progress == Session::Progress::kBusy || progress == Session::Progress::kNotReady)
+      obstacle = progress;
     if (progress != Session::Progress::kTaken) continue;
     ++taken;
     line_up(place);
   }
-  if (waiting.empty() && !is_busy) publishers_.note_idle();
+  if (waiting.empty() && !obstacle) publishers_.note_idle();
   return taken > 0;
 }
 

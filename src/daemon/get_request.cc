@@ -27,29 +27,38 @@ bool GetRequests::handles(const Request& request) {
          std::holds_alternative<request::ListKeys>(request);
 }
 
-bool GetRequests::answer(const Request& request, Core& core, ClientSocket& socket, Time now) {
+bool GetRequests::answer(const Request& request, size_t room_bytes, Core& core,
+                         ClientSocket& socket, Time now) {
   if (const auto* list = std::get_if<request::ListKeys>(&request)) {
     list_keys(*list, core, socket, now);
     return true;
   }
-  if (found_ && core.node().disk_lags(now))
-    found_.reset();  // the lookup then refuses, and says why
-  if (!found_) {
+  const auto is_awaited = [&] { return core.log().delivered(source_) < seq_; };
+  if (core.node().disk_lags(now)) {
+    *this = {};  // the lookup then refuses, and says why
+  } else if (is_awaited()) {
+    return false;
+  }
+  if (value_.empty()) {
     auto found =
         look_up(to_question(request), core.node().status(now), core.settings(), core.keeper());
     if (!found || !*found) {
       socket.queue(found ? Reply(reply::Done{}) : reply::Refused{found.error()});
       return true;
     }
-    found_ = std::move(*found);
+    source_ = (*found)->source;
+    value_ = std::move((*found)->value);
   }
-  const Source source = found_->source;
-  const state::Value value = *state::decode_value(found_->value);
-  if (core.log().delivered(source) < value.seq) return false;
+  const state::Value value = *state::decode_value(value_);
+  seq_ = value.seq;
+  if (is_awaited()) {
+    if (memory_bytes() > room_bytes) value_ = Bytes();
+    return false;
+  }
   Bytes scratch;
   socket.queue(reply::Delivery{
-      .source = source, .seq = value.seq, .message = decompress(value.message, scratch)});
-  found_.reset();
+      .source = source_, .seq = value.seq, .message = decompress(value.message, scratch)});
+  *this = {};
   return true;
 }
 

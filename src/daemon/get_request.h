@@ -12,11 +12,17 @@ class GetRequests {
   // Whether this is a Get, a GetSlot or a ListKeys.
   static bool handles(const Request& request);
   // False until the answer is delivered, that is, on disk: offer the request again in each turn.
-  bool answer(const Request& request, Core& core, ClientSocket& socket, Time now);
-  size_t memory_bytes() const { return found_ ? found_->value.capacity() : 0; }
+  // Meanwhile it keeps the answer only if that takes no more than `room_bytes`.
+  bool answer(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,
+              Time now);
+  size_t memory_bytes() const { return value_.capacity(); }
 
  private:
-  std::optional<state::Found> found_;  // kept, or a busy key would never have an answer
+  // The answer that waits for the disk. Its value is kept if there is room, or a busy key might
+  // never have an answer.
+  Source source_;
+  Seq seq_;
+  Bytes value_;
 };
 
 }  // namespace toruscast

@@ -45,7 +45,14 @@ Session::Progress Session::take_publish(FairQueue& queue, size_t held_bytes, Tim
       (needs_memory && held_bytes > kAllClientsBytes / 4)) {
     return Progress::kWaiting;
   }
-  const Progress progress = take_request(bytes, held_bytes, now);
+  Progress progress = take_request(bytes, held_bytes, now);
+  if (lacks_memory_ && is_out_of_patience(now) && can_answer()) {
+    turn_down_unread("the node has no memory left for publishes that wait");
+    socket_.flush(now);
+    skipping_ = bytes;
+    lacks_memory_ = false;
+    progress = Progress::kTaken;
+  }
   if (progress == Progress::kTaken) {
     is_queued_ = false;
     queue.note_served(finish_time_, bytes);
@@ -53,12 +60,24 @@ Session::Progress Session::take_publish(FairQueue& queue, size_t held_bytes, Tim
   return progress;
 }
 
+// A publish that is read and cannot be answered would tie up its buffer.
+bool Session::goes_out_of_turn(Progress ahead, Time now) {
+  if (ahead == Progress::kNotReady && !hold_until_) hold_until_ = now + kRecoveryPatience;
+  const bool is_hold_over = ahead == Progress::kNotReady && now >= *hold_until_;
+  return (is_out_of_patience(now) || is_hold_over) && can_answer();
+}
+
+// With an id it may be a retry, whose first try has been admitted.
+void Session::turn_down_unread(std::string_view reason) {
+  const bool may_be_retry = may_have_publish_id(socket_.input().subspan(kLengthBytes));
+  socket_.queue(may_be_retry ? Reply(reply::Unknown{reason}) : reply::Refused{reason});
+}
+
 Session::Progress Session::take_other_request(size_t held_bytes, Time now) {
   if (skipping_ > 0) return skip_input(now);
   const std::optional<size_t> bytes = next_request_bytes(now);
   if (!bytes || is_for_controller(*bytes)) return Progress::kWaiting;
-  // The answers to earlier publishes come first.
-  if (!unanswered_.empty() || !socket_.has_room()) return Progress::kWaiting;
+  if (!can_answer()) return Progress::kWaiting;
   if (*bytes > kLengthBytes + kMaxRequestBytes) return take_oversized(*bytes, now);
   return take_request(*bytes, held_bytes, now);
 }
@@ -126,7 +145,7 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
   if (allowed && request && std::holds_alternative<request::Publish>(*request)) {
     const Progress progress = publish(std::get<request::Publish>(*request).message, now);
     if (progress != Progress::kTaken) return progress;
-  } else if (!unanswered_.empty() || !socket_.has_room()) {
+  } else if (!can_answer()) {
     return Progress::kWaiting;
   } else if (!allowed) {
     socket_.queue(reply::Refused{allowed.error()});
@@ -135,7 +154,10 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
   } else if (const auto* roll = std::get_if<request::CallRoll>(&*request)) {
     if (!roll_.answer(*roll, core_, socket_)) return Progress::kWaiting;
   } else if (GetRequests::handles(*request)) {
-    if (!get_.answer(*request, core_, socket_, core_.time_for_answer())) return Progress::kWaiting;
+    constexpr size_t kMostBytes = kAllClientsBytes / 4 * 3;
+    const size_t room_bytes = kMostBytes - std::min(kMostBytes, held_bytes);
+    if (!get_.answer(*request, room_bytes, core_, socket_, core_.time_for_answer()))
+      return Progress::kWaiting;
   } else {
     answer(*request, core_.time_for_answer());
   }
@@ -178,11 +200,12 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
   }
   const auto& [kind, reason] = seq.error();
   const bool may_wait = !is_out_of_patience(now);
-  if (kind == Refusal::kBusy && may_wait) return Progress::kBusy;
+  if (kind == Refusal::kBusy && (may_wait || !can_answer())) return Progress::kBusy;
   // One wait serves a whole pipeline, not one for each of its messages.
   if (kind == Refusal::kNotReady && !hold_until_) hold_until_ = now + kRecoveryPatience;
-  if (kind == Refusal::kNotReady && may_wait && now < *hold_until_) return Progress::kWaiting;
-  if (!unanswered_.empty() || !socket_.has_room()) return Progress::kWaiting;
+  if (kind == Refusal::kNotReady && ((may_wait && now < *hold_until_) || !can_answer()))
+    return Progress::kNotReady;
+  if (!can_answer()) return Progress::kWaiting;
 
   // With an id it may be a retry, and the recovery may yet turn up the first try.
   if (kind != Refusal::kInvalid && kind != Refusal::kBusy && !message.publish_id.empty()) {
@@ -275,10 +298,10 @@ void Session::say_goodbye(std::string_view reason, Time now) {
   leaving_ = true;
 }
 
-// A publish that has not been admitted is refused, so that its outcome is not left unknown.
+// A publish that has not been admitted is refused if it can be, so that its outcome is known.
 void Session::evict(std::string_view reason, Time now) {
   settle_publishes(reason);
-  if (is_queued_ && !starved_ && !leaving_) socket_.queue(reply::Refused{reason});
+  if (is_queued_ && !starved_ && !leaving_) turn_down_unread(reason);
   say_goodbye(reason, now);
 }
 

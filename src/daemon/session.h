@@ -16,9 +16,10 @@ namespace toruscast {
 class Session {
  public:
   enum class Progress {
-    kTaken,    // one request, or a piece of one that is too long
-    kWaiting,  // for the client, for memory, for the disk or for the controller's recovery
-    kBusy,     // the controller has no room for this publish
+    kTaken,     // one request, or a piece of one that is too long
+    kWaiting,   // for the client, for memory or for the disk
+    kBusy,      // the controller has no room for this publish
+    kNotReady,  // the controller is recovering, and this publish is held
   };
 
   // Any client may hold this much of unanswered publishes, or of the topics that it subscribes to.
@@ -32,8 +33,8 @@ class Session {
   std::optional<FairQueue::FinishTime> queue_publish(FairQueue& queue, Time now);
   // Takes the publish that has that place. All clients together hold `held_bytes`.
   Progress take_publish(FairQueue& queue, size_t held_bytes, Time now);
-  // That publish has waited as long as its client allows, so take_publish() would not leave it.
-  bool is_out_of_patience(Time now) const { return now >= refuse_at_; }
+  // Whether to take it although one before it was kBusy or kNotReady: it has waited long enough.
+  bool goes_out_of_turn(Progress ahead, Time now);
   // Takes the next request if it is of any other kind.
   Progress take_other_request(size_t held_bytes, Time now);
 
@@ -63,6 +64,10 @@ class Session {
   ClientSocket& socket() { return socket_; }
 
  private:
+  bool is_out_of_patience(Time now) const { return now >= refuse_at_; }
+  // The answers to earlier publishes come first.
+  bool can_answer() const { return unanswered_.empty() && socket_.has_room(); }
+  void turn_down_unread(std::string_view reason);
   std::optional<size_t> next_request_bytes(Time now);
   bool is_for_controller(size_t request_bytes) const;
   bool has_buffer_for(size_t request_bytes) const;
@@ -85,7 +90,7 @@ class Session {
   bool starved_ = true;  // the next request has not arrived whole
   bool lacks_memory_ = false;
   bool leaving_ = false;
-  size_t skipping_ = 0;  // the rest of an oversized publish
+  size_t skipping_ = 0;  // the rest of a publish that was turned down unread
 
   bool is_queued_ = false;
   FairQueue::FinishTime finish_time_ = 0;  // of the publish that is queued, or else of the last one

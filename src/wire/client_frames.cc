@@ -114,6 +114,14 @@ std::optional<size_t> peek_length(ByteSpan stream) {
 std::optional<Request> decode_request(ByteSpan frame) { return decode_frame<Request>(frame); }
 std::optional<Reply> decode_reply(ByteSpan frame) { return decode_frame<Reply>(frame); }
 
+bool may_have_publish_id(ByteSpan frame_start) {
+  Reader in(frame_start);
+  uint8_t type = 0;
+  MessageView message;
+  in(type, message.topic, message.key, message.publish_id);
+  return !in.ok() || !message.publish_id.empty();
+}
+
 bool is_publish(ByteSpan frame_start) {
   return !frame_start.empty() && frame_start[0] == Request(request::Publish{}).index() + 1;
 }

@@ -143,5 +143,7 @@ std::optional<Reply> decode_reply(ByteSpan frame);
 
 // Whether a frame that starts so is a publish. For frames that are too long to be read whole.
 bool is_publish(ByteSpan frame_start);
+// False only if this much of a publish shows that it has no id.
+bool may_have_publish_id(ByteSpan frame_start);
 
 }  // namespace toruscast

@@ -7,6 +7,7 @@ import struct
 from harness import PATIENCE_S
 
 PUBLISH, SUBSCRIBE, STATUS, SKIP_GAPS = range(1, 5)
+GET, LIMIT_WAIT = 6, 11
 ACKNOWLEDGED, REFUSED, UNKNOWN, DONE, DELIVERY, REPORT, GOODBYE = range(1, 8)
 
 Delivery = collections.namedtuple("Delivery", "source seq gap durable_unix_ns topic key data")

@@ -3,10 +3,12 @@
 These tests count turns and places in line. bench/clients measures the times.
 """
 
+import contextlib
 import fcntl
 import json
 import os
 import resource
+import select
 import signal
 import socket
 import struct
@@ -16,7 +18,7 @@ import threading
 import unittest
 
 import raw_client as raw
-from faults import configure, read_config, send_signal
+from faults import configure, read_config, send_signal, stream, wait_status
 from harness import BIN, PATIENCE_S, ClusterTest, message_line
 from raw_client import RawClient
 
@@ -155,6 +157,117 @@ class Publishers(CrowdTest):
         self.send_in_background(narrow, table)
         seqs = [pipeline.acknowledged_seq() for _ in range(20)] + [narrow.acknowledged_seq()]
         self.assertEqual(sorted(seqs), [*range(1, 22)])
+
+
+class SharedMemory(CrowdTest):
+    """Requests that wait for the node must not use up the memory in which the others are read."""
+
+    def impatient(self):
+        client = self.connect()
+        client.send(raw.frame(raw.LIMIT_WAIT, bytes(4)))
+        client.expect(raw.DONE)
+        return client
+
+    def fill_the_controller(self):
+        self.connect().send(raw.publish_frame(b"", id=b"admitted"))
+        self.pass_turns(0, 2)
+        filler = self.connect()
+        filler.socket.setblocking(False)
+        unsent = memoryview(raw.publish_frame(os.urandom(LARGEST)) * 2 * MOST_TABLES_ADMITTED)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                unsent = unsent[filler.socket.send(unsent):]
+                self.pass_turns(0, 20)
+
+    def is_refused_at_once(self):
+        client = self.impatient()
+        client.send(raw.publish_frame(os.urandom(LARGEST)))
+        self.pass_turns(0, 2)
+        return select.select([client.socket], [], [], 0)[0] and client.expect(raw.REFUSED)
+
+    def assert_reads_a_long_request(self):
+        client = self.connect()
+        client.send(raw.frame(raw.GET, raw.string(b"launch") + raw.string(bytes(600)) + bytes(5)))
+        client.expect(raw.REFUSED)
+
+    def test_impatient_publishes_that_are_behind_unanswered_ones(self):
+        self.hold_up_the_controller()
+        crowd = [self.impatient() for _ in range(30)]
+        for client in crowd:
+            client.send(raw.publish_frame(b""))
+        self.pass_turns(0, 5)
+        self.fill_the_controller()
+        for client in crowd:
+            client.send(raw.publish_frame(os.urandom(LARGEST)))
+        self.pass_turns(0, 50)
+        self.assertTrue(any(self.is_refused_at_once() for _ in range(MOST_TABLES_ADMITTED + 1)))
+        self.assert_reads_a_long_request()
+
+    def test_an_impatient_publish_is_answered_even_if_it_cannot_be_read(self):
+        self.hold_up_the_controller()
+        for _ in range(30):  # each refusal is kept until the publish before it has its answer
+            self.connect().send(raw.publish_frame(b"") + raw.publish_frame(bytes(LARGEST), topic=b"gossip"))
+        self.pass_turns(0, 50)
+        client = self.impatient()
+        for id, answer in [(b"", raw.REFUSED), (b"retry", raw.UNKNOWN)]:
+            client.send(raw.publish_frame(bytes(LARGEST), id=id))
+            self.assertIn(b"memory", client.expect(answer))
+
+    def test_publishes_that_wait_for_a_recovery_do_so_together(self):
+        for node in self.nodes:
+            node.stop()
+        self.nodes[0].start()
+        crowd = [self.connect() for _ in range(1000)]  # in batches, they would outlast the patience
+        for client in crowd:
+            client.send(raw.publish_frame(bytes(LARGEST)))
+        crowd[-1].expect(raw.REFUSED)
+
+    def test_a_retry_that_is_evicted_is_not_refused(self):
+        self.nodes[0].stop()
+        self.nodes[0].start(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
+        self.nodes[0].wait_ready()
+        self.hold_up_the_controller()
+        self.fill_the_controller()
+        retries = []
+        for _ in range(40):
+            self.connect().send(raw.publish_frame(os.urandom(LARGEST)))  # this one is ahead of it
+            self.pass_turns(0, 2)
+            retries.append(self.connect())
+            retries[-1].send(raw.publish_frame(os.urandom(LARGEST), id=b"admitted"))
+            self.pass_turns(0, 2)
+        self.let_the_controller_go_on()
+        answers = {retry.reply()[0] for retry in retries}
+        self.assertEqual(answers & {raw.UNKNOWN, raw.REFUSED}, {raw.UNKNOWN})
+
+
+class Getters(CrowdTest):
+    SHAPE = "3x3"
+    CONTROLLERS = (0, 4)
+
+    def test_a_crowd_that_waits_for_one_value_to_reach_the_disk_is_answered(self):
+        node, control = self.nodes[4], self.dir / "faulty-disk"
+        control.write_bytes(b"q-")
+        node.stop()
+        node.start(env=os.environ | {"LD_PRELOAD": BIN / "libfaulty_disk.so", "FAULTY_DISK": control})
+        node.wait_ready()
+        crowd = [self.connect(4) for _ in range(60)]
+        for client in crowd:
+            client.send(raw.publish_frame(b""))
+            client.acknowledged_seq()
+        node.wait_delivered(0, self.nodes[0].publish(b"", topic="routes")["seq"])
+        last_entry = stream(node.status())["last_entry"]
+
+        with open(control, "r+b", buffering=0) as disk:
+            disk.write(b"h")
+            self.nodes[0].publish(os.urandom(LARGEST), topic="routes")
+            wait_status(node, lambda status: stream(status)["last_entry"] != last_entry, "it is decided")
+            for client in crowd:
+                client.send(raw.frame(raw.GET, raw.string(b"routes") + raw.string(b"k") + bytes(5)))
+            self.pass_turns(4, 10)
+            disk.seek(0)
+            disk.write(b"q")
+        for client in crowd:  # a node whose disk has lagged for long refuses
+            self.assertIn(client.reply()[0], (raw.DELIVERY, raw.REFUSED))
 
 
 class Connections(CrowdTest):
