@@ -72,6 +72,8 @@ These were tried and dropped:
 
 ## Not solved: the node that is a little slower
 
+[A backstop](bug-overload-loses-messages.md) has since solved this, at a price.
+
 A node that takes 5% less than the pace-setter falls behind for as long as the overload lasts. To follow it is to follow any liar that claims the same. Three ideas were thought through, and none was built.
 
 - Follow the slowest node down to 85% of the rate at which the others last filled up. Each controller would have to measure that again from time to time, and while it does, it takes the room that the others have left.

@@ -1,6 +1,6 @@
 # A node that cannot keep up
 
-Back-pressure does not wait for the slowest sixteenth of the nodes, so such a node must look after itself. Unless it says otherwise, each figure
+Back-pressure does not wait for the slowest sixteenth of the nodes, until [retention is about to pass them](bug-overload-loses-messages.md), so such a node must look after itself. Unless it says otherwise, each figure
 is one **simulated** run of `bench/overload/block.toml`, in which eight nodes may receive half of the load for 8 s.
 
 ## Skipping to the present

@@ -25,6 +25,7 @@ struct WorldOptions {
   size_t tally_bytes = Settings().tally_bytes;
   bool prefer_pull = false;
   bool skip_gaps = false;
+  uint64_t guaranteed_bytes_per_s = SourceRate().guaranteed_bytes_per_s;  // of each controller
   std::optional<Algorithm> algorithm;  // of the signatures; by default, a keyed checksum
   bool trace = false;                  // every event, to standard output
 };

@@ -158,6 +158,7 @@ Result<Settings> make_settings(const Config& config) {
       .tally_bytes = config.memory_bytes - std::min(config.memory_bytes, kFixedMemoryBytes),
       .replay_bytes = std::max(Settings().replay_bytes, 2 * config.log.retain_bytes),
       .retain_bytes = config.log.retain_bytes,
+      .retain_age = config.log.retain_age,
       .prefer_pull = config.prefer_pull,
       .skip_gaps = config.skip_gaps,
   };

@@ -13,7 +13,7 @@ class AdmissionControl {
 
   // If not, ask again after the next step.
   virtual bool may_admit() = 0;
-  virtual void note_admitted(Seq seq, size_t bytes) = 0;
+  virtual void note_admitted(Seq seq, size_t bytes, bool opens_entry) = 0;
 };
 
 }  // namespace toruscast

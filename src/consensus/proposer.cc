@@ -64,7 +64,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     ids_after_batch_.extend(seq, hash_publish_id(message.topic, message.publish_id));
   }
   ids_.remember(message, seq);
-  if (admission_) admission_->note_admitted(seq, size);
+  if (admission_) admission_->note_admitted(seq, size, batch_.header.count == 1);
   return seq;
 }
 

@@ -21,6 +21,14 @@ constexpr size_t kSlowMinority = 16;
 constexpr size_t kSilentMinority = 3;
 // Any other node that is silent, or stands still, is left out after this long.
 constexpr Duration kAwayAfter = 3s;
+// The backstop waits longer for a node that answers, or that was lagging when it last did.
+constexpr Duration kGoneAfter = 10s;
+// A node may lack as much as it takes in this part of the time for which the logs keep an entry.
+constexpr int kPartOfRetainAge = 4;
+// An entry may be alone in its write, which the log pads to a whole block.
+constexpr size_t kEntryPaddingBytes = 4 * KiB;
+// The padding is averaged over this part of a source's share of the logs.
+constexpr float kPaddingSamples = 8;
 // The window grows with the time that a round takes, up to this multiple of the usual.
 constexpr int kLongestRound = 8;
 // There is no trial for this long after one has failed, or the controller has been held back.
@@ -53,6 +61,7 @@ void BackPressure::Follower::note_progress(float bytes, Duration time, float new
 BackPressure::BackPressure(const Options& options)
     : options_(options),
       guarantee_bytes_(double(options.guaranteed_bytes_per_s)),
+      backstop_(options.most_window_bytes),
       round_time_(options.usual_round) {}
 
 size_t BackPressure::most_bytes(size_t nodes) {
@@ -67,8 +76,11 @@ bool BackPressure::may_admit() {
 }
 
 // The debt is at most one message, so a quiet controller does not pay for an earlier storm.
-void BackPressure::note_admitted(Seq seq, size_t bytes) {
+void BackPressure::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
   admitted_.add(seq, bytes);
+  const auto logged = float(bytes + (opens_entry ? kEntryPaddingBytes : 0));
+  const float weight = std::min(1.0f, kPaddingSamples * logged / float(options_.most_window_bytes));
+  payload_part_ += (float(bytes) / logged - payload_part_) * weight;
   guarantee_bytes_ = std::max(guarantee_bytes_, 0.0) - double(bytes);
 }
 
@@ -83,6 +95,7 @@ Time BackPressure::step(Time now, Seq committed) {
   if (is_blocked_) held_back_at_ = now;
   limit_ = limit_of(pace_setter_, now);
   step_trial(now, committed_ > committed_before);
+  limit_ = std::min(limit_, backstop_);
   is_blocked_ &= !is_within_guarantee() && admitted_.end() >= limit_;
   wants_round_ |= is_blocked_;
 
@@ -91,7 +104,7 @@ Time BackPressure::step(Time now, Seq committed) {
     return now + std::chrono::ceil<Duration>((bytes + 1) / per_s * 1.0s);
   };
   Time wake = time_for(-guarantee_bytes_, rate);
-  if (admitted_.end() < limit_of(pace_setter_, Time::max())) {
+  if (admitted_.end() < std::min(backstop_, limit_of(pace_setter_, Time::max()))) {
     wake = std::min(wake, time_for(double(admitted_.end() - limit_), pace_setter_.rate()));
   }
   return wake;
@@ -165,6 +178,17 @@ uint64_t BackPressure::limit_of(const Follower& node, Time now) const {
   return node.position + std::min(uint64_t(lead), options_.most_window_bytes);
 }
 
+// Unlike a limit, it does not move on between reports.
+uint64_t BackPressure::backstop_of(const Follower& node) const {
+  if (node.is_gone) return UINT64_MAX;
+  float share = payload_part_ * float(options_.most_window_bytes);
+  if (options_.retain_age > 0s && node.lag > window_of(node)) {
+    const float in_time = node.rate() * seconds(options_.retain_age) / kPartOfRetainAge;
+    share = std::min(share, std::max(in_time, window_of(node)));
+  }
+  return admitted_.after(node.decided) + uint64_t(std::max(share, node.allowed_lag));
+}
+
 bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
   wants_round_ = false;
   round_time_ = std::max(round_time_ * 7 / 8, options_.usual_round);
@@ -182,11 +206,13 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     const std::optional<Position>& position = positions[id];
     if (!position || !take_report(node, position->decided, last_round_ - position->rounds_ago)) {
       silent.push_back(&node);
+      node.is_gone |= node.waited_s >= seconds(kAwayAfter) && node.lag < window_of(node) / 2;
     } else {
       late += position->rounds_ago > 0;
       lagging += is_followed(node) && !keeps_up(node);
     }
     node.is_away |= node.waited_s >= seconds(kAwayAfter);
+    node.is_gone |= node.waited_s >= seconds(kGoneAfter);
   }
   // When more than a minority are silent, the reports may be stuck in queues. But a plane that is
   // off can hide half of a small torus too, and then the nodes that answer are up to date.
@@ -206,6 +232,7 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   const Round* earlier = find_round(std::exchange(node.round, round_number));
   const uint64_t before = admitted_.after(node.decided);
   const uint64_t position = admitted_.after(decided);
+  const bool has_advanced = decided > node.decided;
   const bool has_lost_its_log = std::exchange(node.decided, decided) > decided;
   const auto lag = float(excess(round->committed, position));
 
@@ -218,9 +245,12 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   if (is_back || has_lost_its_log) node.forgiven = lag + most;
   node.forgiven = lag < window_of(node) ? 0 : std::min(node.forgiven, lag + most);
   node.position = excess(round->committed, uint64_t(std::max<float>(0, lag - node.forgiven)));
-  if (taken > 0 || lag == 0) {
+  const float lag_with_slack = lag + payload_part_ * most / 2;
+  node.allowed_lag = node.is_gone || has_lost_its_log ? lag_with_slack
+                                                      : std::min(node.allowed_lag, lag_with_slack);
+  if (has_advanced || lag == 0) {
     node.waited_s = 0;
-    node.is_away = false;
+    node.is_away = node.is_gone = false;
   }
   return true;
 }
@@ -231,7 +261,9 @@ size_t BackPressure::slow_minority() const {
 
 void BackPressure::choose_pace_setter(Time now) {
   std::vector<std::pair<uint64_t, size_t>> limits;
+  backstop_ = UINT64_MAX;
   for (size_t id = 0; id < followers_.size(); ++id) {
+    backstop_ = std::min(backstop_, backstop_of(followers_[id]));
     if (is_followed(followers_[id])) limits.emplace_back(limit_of(followers_[id], now), id);
   }
   if (limits.empty()) return;
@@ -239,7 +271,8 @@ void BackPressure::choose_pace_setter(Time now) {
   std::ranges::nth_element(limits, chosen);
   pace_setter_ = followers_[chosen->second];
   // It calls again when half of what this report can allow is used, so that the answer is in time.
-  call_at_bytes_ = std::midpoint(rounds_.back().admitted, limit_of(pace_setter_, Time::max()));
+  call_at_bytes_ = std::midpoint(rounds_.back().admitted,
+                                 std::min(backstop_, limit_of(pace_setter_, Time::max())));
 }
 
 BackPressure::Status BackPressure::status() const {
@@ -247,16 +280,21 @@ BackPressure::Status BackPressure::status() const {
                 .held_back_for = held_back_for_,
                 .window_bytes = uint64_t(window_of(pace_setter_)),
                 .rounds = last_round_};
+  const auto binding = [this](NodeId id) {
+    const Follower& node = followers_[id.value];
+    return std::min(backstop_of(node), is_followed(node) ? limit_of(node, now_) : UINT64_MAX);
+  };
+  // A node that merely lags is not named beside one that the backstop waits for.
+  const bool is_at_backstop = backstop_ < limit_of(pace_setter_, now_);
   for (NodeId id; id.value < followers_.size(); ++id) {
     const Follower& node = followers_[id.value];
-    if (!is_followed(node)) {
-      status.left_out.push_back(id);
-    } else if (status.is_held_back && limit_of(node, now_) <= limit_of(pace_setter_, now_)) {
+    if (!is_followed(node)) status.left_out.push_back(id);
+    if (status.is_held_back &&
+        (is_at_backstop ? backstop_of(node) : binding(id)) <= limit_of(pace_setter_, now_)) {
       status.held_back_by.push_back(id);
     }
   }
-  std::ranges::stable_sort(status.held_back_by, {},
-                           [this](NodeId id) { return limit_of(followers_[id.value], now_); });
+  std::ranges::stable_sort(status.held_back_by, {}, binding);
   return status;
 }
 

@@ -16,8 +16,9 @@ namespace toruscast::rollcall {
 // A sliding window over the whole cluster. Each node's report gives a limit on the bytes that the
 // controller may admit: the node's position, plus what it has shown that it takes in a fraction of
 // a second. Until the next report, the limit moves on at that node's rate. The controller obeys the
-// lowest limit, leaving out a slow minority and the nodes that are away. Whatever the limit is, it
-// may send at its guaranteed rate.
+// lowest limit, leaving out a slow minority and the nodes that are away. Those may lag, but only by
+// a share of what the logs keep: that is the backstop. Whatever the limits are, the controller may
+// send at its guaranteed rate.
 class BackPressure final : public AdmissionControl {
  public:
   struct Options {
@@ -25,6 +26,7 @@ class BackPressure final : public AdmissionControl {
     size_t fault_budget = 0;
     uint64_t guaranteed_bytes_per_s = 0;
     uint64_t most_window_bytes = 0;  // this source's share of what the logs keep
+    Duration retain_age{};           // or 0 if the logs have no such limit
     Duration usual_round{};          // the longest that a roll call takes while hops are quick
   };
 
@@ -41,7 +43,7 @@ class BackPressure final : public AdmissionControl {
   static size_t most_bytes(size_t nodes);
 
   bool may_admit() override;
-  void note_admitted(Seq seq, size_t bytes) override;
+  void note_admitted(Seq seq, size_t bytes, bool opens_entry) override;
 
   // Call in every step, with the last seq that the controller has committed. Returns when to call
   // it again.
@@ -74,7 +76,10 @@ class BackPressure final : public AdmissionControl {
     // So much of its lag is overlooked, because it is catching up from an outage.
     float forgiven = 0;
     float waited_s = 0;  // since it was last seen to advance or to be up to date
+    // The lag at which the backstop holds, if it came back with nearly its share or more.
+    float allowed_lag = 0;
     bool is_away = false;
+    bool is_gone = false;  // not even the backstop waits for it
 
     void note_progress(float bytes, Duration time, float new_lag);
     float rate() const { return took_s > 0 ? taken / took_s : 0; }
@@ -90,10 +95,12 @@ class BackPressure final : public AdmissionControl {
   bool keeps_up(const Follower& node) const;
   bool is_followed(const Follower& node) const;
   uint64_t limit_of(const Follower& node, Time now) const;
+  uint64_t backstop_of(const Follower& node) const;
   Duration report_lifetime() const;
 
   const Options options_;
   ByteOffsets admitted_;
+  float payload_part_ = 1;  // of what the latest messages may take in a log
   uint64_t committed_ = 0;
   Time now_;
 
@@ -101,6 +108,7 @@ class BackPressure final : public AdmissionControl {
   double guarantee_bytes_;  // a token bucket
   uint64_t limit_ = 0;      // on admitted_.end()
 
+  uint64_t backstop_;     // the lowest of any node, which `limit_` never exceeds
   Follower pace_setter_;  // the node whose limit it obeys
   std::optional<Time> trial_began_;
   uint64_t call_at_bytes_ = 0;

@@ -47,6 +47,7 @@ Clerk::Clerk(const Settings& settings, Links& links, LinkListener& protocol, Rep
       .fault_budget = settings.fault_budget,
       .guaranteed_bytes_per_s = own->rate.guaranteed_bytes_per_s,
       .most_window_bytes = most_window_bytes(settings),
+      .retain_age = settings.retain_age,
       .usual_round = std::max(Branch::kLeastPatience * levels_, Branch::kLeastInterval + kSlack)});
 }
 

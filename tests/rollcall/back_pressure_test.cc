@@ -46,11 +46,12 @@ class Pressure : public testing::Test {
   double lag_bytes(size_t id) const {
     return (double(admitted_) - nodes_[id].decided) * kMessageBytes;
   }
-  void start_with_most_window(uint64_t bytes) {
+  void start_with_most_window(uint64_t bytes, Duration retain_age = {}) {
     pressure_.emplace(BackPressure::Options{.nodes = kNodes,
                                             .fault_budget = 2,
                                             .guaranteed_bytes_per_s = kGuarantee,
                                             .most_window_bytes = bytes,
+                                            .retain_age = retain_age,
                                             .usual_round = 80ms});
   }
   void SetUp() override { start_with_most_window(100 * MiB); }
@@ -67,7 +68,7 @@ class Pressure : public testing::Test {
     waiting_ += offered_bytes_per_s_ * (kTick / 1.0s) / kMessageBytes;
     pressure_->step(now_, Seq(admitted_));
     for (; waiting_ >= 1 && pressure_->may_admit(); --waiting_) {
-      pressure_->note_admitted(Seq(++admitted_), size_t(kMessageBytes));
+      pressure_->note_admitted(Seq(++admitted_), size_t(kMessageBytes), /*opens_entry=*/false);
     }
     for (size_t id = 0; id < kNodes; ++id) {
       Node& node = nodes_[id];
@@ -129,11 +130,53 @@ TEST_F(Pressure, NothingHoldsItBelowItsGuarantee) {
   EXPECT_NEAR(run_for(60s), kGuarantee, kGuarantee / 50.0);
 }
 
-TEST_F(Pressure, ASlowMinorityDoesNotSlowIt) {
+TEST_F(Pressure, ASlowMinorityDoesNotSlowItWhileTheLogsKeepWhatTheyLack) {
+  start_with_most_window(200 * MiB);
   offered_bytes_per_s_ = 0.9 * kCapacity;
   set(10, 6, kCapacity / 3);
   run_for(20s);
   EXPECT_EQ(pressure_->status().held_back_for, 0s);
+}
+
+TEST_F(Pressure, ASingleSlowNodeNeverLacksMoreThanItsShareAndIsNamed) {
+  start_with_most_window(10 * MiB);
+  set(10, 1, kCapacity / 20);
+  run_for(10s);
+  EXPECT_NEAR(run_for(60s), kCapacity / 20, kCapacity / 400);
+  EXPECT_LT(worst_lag_s_[10] * kCapacity / 20, 10.1 * MiB);
+  ASSERT_THAT(pressure_->status().held_back_by, testing::SizeIs(1));
+  EXPECT_EQ(pressure_->status().held_back_by[0].value, 10u);
+}
+
+TEST_F(Pressure, NorMoreThanItCanTakeWithinTheAgeOfRetention) {
+  start_with_most_window(100 * MiB, 20s);
+  set(10, 1, kCapacity / 20);
+  run_for(60s);
+  EXPECT_LT(worst_lag_s_[10], 10);
+}
+
+// The nodes that answer are up to date, so this looks like an outage.
+TEST_F(Pressure, NorDoesASlowHalfWhoseReportsAreStuckForSecondsAtATime) {
+  start_with_most_window(10 * MiB);
+  offered_bytes_per_s_ = kCapacity / 2;
+  run_for(2s);
+  for (int spell = 0; spell < 10; ++spell) {
+    set(32, 32, kCapacity / 20, /*is_silent=*/true);
+    run_for(spell == 0 ? 2s : 6s);
+    set(32, 32, kCapacity / 20);
+    run_for(200ms);
+    EXPECT_LT(lag_bytes(32), 10.5 * MiB) << spell;
+  }
+}
+
+TEST_F(Pressure, LiarsThatCreepCannotHoldItBelowItsGuaranteeNorOnceTheyAreStopped) {
+  start_with_most_window(10 * MiB);
+  set(10, 2, kMessageBytes / 5);
+  run_for(5s);
+  EXPECT_NEAR(run_for(60s), kGuarantee, kGuarantee / 50.0);
+  set(10, 2, 0, /*is_silent=*/true);
+  run_for(15s);
+  EXPECT_GT(run_for(5s), kCapacity * 0.95);
 }
 
 TEST_F(Pressure, OneSlowNodeMoreDoesAndTheyAreNamed) {

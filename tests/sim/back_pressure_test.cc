@@ -14,11 +14,11 @@ constexpr uint64_t kSlowBytesPerS = 1'000'000;
 
 class Overload : public testing::Test {
  protected:
-  explicit Overload(NetworkOptions network = {})
+  explicit Overload(NetworkOptions network = {}, uint64_t retain_bytes = 6 * MiB)
       : world_({.shape = *Shape::parse("4x3x3"),
                 .controllers = {NodeId(0)},
                 .network = network,
-                .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 6 * MiB}}}) {}
+                .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = retain_bytes}}}) {}
 
   // The nodes with x = 2 or 3. The controller has only one neighbour among them.
   std::vector<NodeId> far_half() {
@@ -56,19 +56,32 @@ class SlowHops : public Overload {
   SlowHops() : Overload({.delay = 30ms}) {}
 };
 
+// No node comes to lack its share of what the logs keep.
+class AmpleRetention : public Overload {
+ protected:
+  AmpleRetention() : Overload({}, 32 * MiB) {}
+};
+
 TEST_F(Overload, ASlowHalfIsFollowedAndNeverFallsPastRetention) {
   slow_down(far_half());
   offer(4 * kSlowBytesPerS, 5s);
   EXPECT_TRUE(status().is_held_back);
   EXPECT_THAT(status().held_back_by, testing::Not(testing::IsEmpty()));
   for (const NodeId node : far_half()) {
-    // The controller's own neighbour is the slowest, and as a minority of one it is not followed.
+    // The controller's own neighbour is the slowest, and only the backstop waits for it.
     const uint64_t least_bytes_per_s =
         node == NodeId(3) ? SourceRate().guaranteed_bytes_per_s : kSlowBytesPerS / 2;
     EXPECT_GT(bytes_at(node), 5 * least_bytes_per_s) << node.value;
     EXPECT_LT(bytes_at(NodeId(0)) - bytes_at(node), 3 * kSlowBytesPerS / 2) << node.value;
   }
   EXPECT_TRUE(world_.settle(10s)) << world_.violation();
+}
+
+TEST_F(Overload, ASingleSlowNodeNeverFallsPastRetention) {
+  slow_down({NodeId(18)});
+  offer(4 * kSlowBytesPerS, 4s);
+  EXPECT_EQ(status().held_back_by, std::vector{NodeId(18)});
+  EXPECT_TRUE(world_.settle(10s)) << world_.unfinished(world_.nodes(), {kSource});
 }
 
 // The roll call then hears nothing of about half of the nodes, although they deliver.
@@ -83,7 +96,7 @@ TEST(DeadPlane, HoldsNoControllerBack) {
   }
 }
 
-TEST_F(Overload, LiarsThatMakeAllBelowThemLookSlowHoldNothingBack) {
+TEST_F(AmpleRetention, LiarsThatMakeAllBelowThemLookSlowHoldNothingBack) {
   for (const NodeId liar : {NodeId(1), NodeId(4)}) {
     world_.machine(liar).intercept({.on_send = [this, liar](Port port, const Frame& frame) {
       const auto* answer = std::get_if<RollAnswer>(&frame);
@@ -97,7 +110,7 @@ TEST_F(Overload, LiarsThatMakeAllBelowThemLookSlowHoldNothingBack) {
   EXPECT_EQ(status().held_back_for, 0s);
 }
 
-TEST_F(Overload, NorDoADeadPlaneAndASlowNode) {
+TEST_F(AmpleRetention, NorDoADeadPlaneAndASlowNode) {
   slow_down({NodeId(17)});
   offer(2 * kSlowBytesPerS, 500ms);
   for (const NodeId node : world_.nodes()) world_.machine(node).set_paused(node.value % 4 == 2);

@@ -16,7 +16,8 @@ constexpr Index kFalseHead{1000};
 // The parameters are `skip_gaps`, and the number of faulty parents.
 class GapTest : public testing::TestWithParam<std::tuple<bool, uint8_t>> {
  protected:
-  // The victim is down while 200 entries pass, of which the others keep about half.
+  // The victim is down while 200 entries pass, of which the others keep about half. The
+  // controller is set not to wait for it.
   GapTest() {
     EXPECT_TRUE(world.settle(kCatchUpBound));
     victim.lose_power();
@@ -46,7 +47,8 @@ class GapTest : public testing::TestWithParam<std::tuple<bool, uint8_t>> {
   World world{{.shape = *Shape::parse("3x3x3"),
                .controllers = {NodeId(0)},
                .machine = {.log = {.segment_bytes = 256 * KiB, .retain_bytes = 3 * MiB}},
-               .skip_gaps = std::get<0>(GetParam())}};
+               .skip_gaps = std::get<0>(GetParam()),
+               .guaranteed_bytes_per_s = SourceRate::kUnlimited}};
   Machine& victim = world.machine(kVictim);
 };
 

@@ -142,7 +142,14 @@ TEST_F(SlowBlock, HarmsNobodyAndUsesMostOfItsLinks) {
 class SlowNodeWithShortRetention : public SlowNode, public testing::WithParamInterface<int> {
  protected:
   SlowNodeWithShortRetention()
-      : SlowNode("4x4x3", {.segment_bytes = 512 * KiB, .retain_bytes = 14 * MiB}) {}
+      : SlowNode("4x4x3", {.segment_bytes = 512 * KiB, .retain_bytes = 14 * MiB}) {
+    // Controllers that knew how little the others keep would wait for the node.
+    for (Source source : world.sources()) {
+      world.controller(source).kill();
+      world.controller(source).set_log_limits({.segment_bytes = 512 * KiB, .retain_bytes = 0});
+      world.controller(source).start();
+    }
+  }
 };
 
 TEST_P(SlowNodeWithShortRetention, ForetellsWhenRetentionWillPassIt) {
