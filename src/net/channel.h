@@ -48,7 +48,8 @@ class Channel {
   // Leaves out a batch that the pool is writing, so that the next can be queued meanwhile.
   size_t queued_bytes() const { return tls_.queued_bytes(); }
   bool has_room() const {
-    return queued_bytes() < kLinkQueueBytes && queued_bytes() + lent_bytes_ < kMaxUnsentBytes;
+    return is_open() && queued_bytes() < kLinkQueueBytes &&
+           queued_bytes() + lent_bytes_ < kMaxUnsentBytes;
   }
 
   // Writes what is queued, and begins a new turn of reading, in which it may at once pass on frames

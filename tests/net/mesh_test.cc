@@ -176,6 +176,15 @@ TEST_F(Meshes, AnOversizedFrameDropsOnlyItsOwnLink) {
   EXPECT_TRUE(node.is_up(kPlusX));
 }
 
+// It drops what it is given, so a sender that waited for it to fill would never stop.
+TEST_F(Meshes, AClosedLinkHasNoRoomEvenBeforeItIsReportedDown) {
+  TestNode& node = start(5);
+  start(6);
+  ASSERT_TRUE(eventually([&] { return node.mesh->has_room(kPlusX); }));
+  node.mesh->reset(kPlusX);
+  EXPECT_FALSE(node.mesh->has_room(kPlusX));
+}
+
 TEST_F(Meshes, ANeighbourThatNeverReadsIsDroppedBeforeItFillsMemory) {
   TestNode& node = start(5);
   puppet(options(4), kPlusX).greet();
