@@ -42,6 +42,7 @@ struct Node::Parts {
   void decide(size_t place);
   void bound_tallies();
   void date_bad_frames(Time now);
+  void date_writes(Time now);
   void notice_damage();
   Duration disk_wait(Time now) const;
   void judge_own_source(Status& status) const;
@@ -68,6 +69,7 @@ struct Node::Parts {
   // The log had written this much at that time. The two move on once it is durable.
   Lsn awaited;
   Time awaited_since;
+  std::optional<Time> later_writes_since;  // when it first wrote more than `awaited`
   std::optional<Time> other_disk_wait_since;
 
   struct BadFrames {
@@ -129,7 +131,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (requires(Acceptor acceptor) { acceptor.receive(frame); }) {
     Acceptor* acceptor = wake_acceptor(port);
     if (acceptor) acceptor->receive(frame);
-    return acceptor != nullptr;
+    return true;  // the controller may be in the middle of being added or retired
   } else if constexpr (Receives<Recovery, Kind> || Receives<Replicator, Kind>) {
     if (!proposer) return false;
     if constexpr (Receives<Recovery, Kind>) {
@@ -142,7 +144,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (Receives<IdSync, Kind>) {
     const auto sync = std::ranges::find(id_syncs, frame.source, &IdSync::source);
     if (sync != id_syncs.end()) sync->receive(port, frame);
-    return sync != id_syncs.end();
+    return sync != id_syncs.end() || !find(frame.source);
   } else {
     return false;  // of the roll call or the state, whose sound frames never get here
   }
@@ -263,9 +265,21 @@ void Node::Parts::notice_damage() {
   for (Stream* stream : streams) stream->stir();
 }
 
+// What was written while the last commit waited for the disk has been waiting too.
+void Node::Parts::date_writes(Time now) {
+  if (context.store.written() > awaited && !later_writes_since) later_writes_since = now;
+  if (context.store.durable() < awaited) return;
+  awaited = context.store.written();
+  awaited_since = std::exchange(later_writes_since, std::nullopt).value_or(now);
+}
+
 // Other work holds up no message, so it counts only once the disk is taken to hang.
 Duration Node::Parts::disk_wait(Time now) const {
-  const Duration commit = context.store.durable() < awaited ? now - awaited_since : Duration();
+  const Lsn durable = context.store.durable();
+  const Duration commit = durable < awaited ? now - awaited_since
+                          : durable < context.store.written()
+                              ? now - later_writes_since.value_or(now)
+                              : Duration();
   const Duration other = now - other_disk_wait_since.value_or(now);
   return other >= kDiskHung ? std::max(commit, other) : commit;
 }
@@ -402,10 +416,7 @@ Time Node::step(Time now) {
   wake = std::min(wake, parts.step_acceptors());
   for (IdSync& sync : parts.id_syncs) sync.step();
   wake = std::min(wake, std::exchange(parts.context.retry_at, Time::max()));
-  if (parts.context.store.durable() >= parts.awaited) {
-    parts.awaited = parts.context.store.written();
-    parts.awaited_since = now;
-  }
+  parts.date_writes(now);
   return parts.wake_at = std::max(wake, now);
 }
 

@@ -152,6 +152,13 @@ TEST_F(Staleness, ANodeWhoseDiskHangsIsNotReadyThoughItDecidesEveryEntry) {
   EXPECT_EQ(world.machine(kFar).status().sources[0].state, State::kCatchingUp);
 }
 
+TEST_F(Staleness, NorIsItReadyWhenItsDiskHasFinishedOnlyTheFirstOfItsWrites) {
+  world.machine(kFar).set_extra_sync_time(3s);
+  run(5s);
+  EXPECT_GT(most_behind_ms, 4000);
+  EXPECT_LT(most_behind_while_ready_ms, 1300);
+}
+
 TEST_F(Staleness, ANodeThatWakesBehindSilentCablesIsNeverReady) {
   world.machine(kFar).set_paused(true);
   for_links_into([](NodeId node) { return node == kFar; },
