@@ -108,15 +108,21 @@ Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findin
       judgement.worsen(kWarning, but + " is among them");
       continue;
     }
+    stalled.merge(findings.stalled_without(node.shape, root, leaving));
     const Condition condition = findings.conditions[root.value];
     if (condition == Condition::kDead || condition == Condition::kSilent) continue;
-    for (const NodeId victim : would_stall(node.shape, root, outage)) stalled.insert(victim);
     if (outage.usable_links(node.shape, root) + 1 < node.shape.links()) {
       judgement.worsen(kWarning, but + " might not recover from a restart");
     }
   }
   if (!findings.nodes_that_are(Condition::kSuspect).empty()) {
     judgement.worsen(kWarning, all_clear + ", leaving aside a liar that is not yet traced");
+  }
+  std::vector<NodeId> silent = findings.nodes_that_are(Condition::kSilent);
+  std::erase_if(silent, [&](NodeId one) { return std::ranges::binary_search(leaving, one); });
+  if (!silent.empty()) {
+    judgement.worsen(kWarning, fmt::format("{}, leaving aside {}, which cannot be heard", all_clear,
+                                           node.hosts.fold(silent)));
   }
   if (stalled.empty()) return judgement;
   const std::vector<std::string> already = describe(findings, node.hosts);

@@ -98,6 +98,7 @@ Json to_json(const Findings& findings) {
           {"beyond_budget", findings.blame.beyond_budget},
           {"alarms", ids(findings.alarms)},
           {"lacking_state", ids(findings.lacking_state)},
+          {"other_sources", ids(findings.other_sources)},
           {"cables_down", cables}};
 }
 

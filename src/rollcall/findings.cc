@@ -1,5 +1,8 @@
 #include "rollcall/findings.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace toruscast::rollcall {
 namespace {
 
@@ -29,6 +32,8 @@ Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<c
                                          : by_its_neighbours(shape, node, survey));
     if (report.alarm) alarms.push_back(node);
     if (report.lacks_state) lacking_state.push_back(node);
+    if (report.answered && report.sources != survey[caller.value].sources)
+      other_sources.push_back(node);
     outage.cut.push_back(report.links_down);
     for (Port port; report.answered && port.value < shape.links(); ++port) {
       const NodeId neighbour = shape.neighbour(node, port);
@@ -59,6 +64,30 @@ std::vector<Suspicion> Findings::open_suspicions() const {
     return one.nodes.size() == 1 && conditions[one.nodes[0].value] == Condition::kLiar;
   });
   return open;
+}
+
+// A node that is silent, lagging or stuck cannot be counted on to relay. But it may be delivering,
+// and then it has something to lose. So the model is asked both ways.
+std::set<NodeId> Findings::stalled_without(const Shape& shape, NodeId root,
+                                           std::span<const NodeId> leaving) const {
+  const auto stalled = [&](Outage gone, std::span<const NodeId> also_gone) {
+    for (const NodeId node : also_gone) gone.gone[node.value] = true;
+    return would_stall(shape, root, gone);
+  };
+  std::set<NodeId> victims;
+  if (conditions[root.value] == Condition::kDead) return victims;
+  if (conditions[root.value] != Condition::kSilent) {
+    std::ranges::copy(stalled(outage, leaving), std::inserter(victims, victims.end()));
+  }
+  Outage certain = outage;
+  for (NodeId node; node.value < conditions.size(); ++node) {
+    certain.gone[node.value] = conditions[node.value] >= Condition::kDead;
+  }
+  if (certain.gone != outage.gone) {
+    std::ranges::set_difference(stalled(certain, leaving), stalled(certain, {}),
+                                std::inserter(victims, victims.end()));
+  }
+  return victims;
 }
 
 std::vector<NodeId> Findings::nodes_that_are(Condition condition) const {

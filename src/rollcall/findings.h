@@ -1,6 +1,8 @@
 // What a survey of the whole torus comes to.
 #pragma once
 
+#include <set>
+
 #include "rollcall/blame.h"
 #include "rollcall/outage.h"
 
@@ -23,10 +25,14 @@ struct Findings {
   std::vector<NodeId> nodes_that_are(Condition condition) const;
   // Those that have not come down to one proven liar.
   std::vector<Suspicion> open_suspicions() const;
+  // The nodes that could not go on with the stream of `root`, if these were gone as well.
+  std::set<NodeId> stalled_without(const Shape& shape, NodeId root,
+                                   std::span<const NodeId> leaving) const;
 
   std::vector<Condition> conditions;  // by node
   std::vector<NodeId> alarms;
   std::vector<NodeId> lacking_state;
+  std::vector<NodeId> other_sources;  // their configs list other controllers than the caller's
   std::vector<std::pair<NodeId, NodeId>> cables_down;  // between nodes that both answer
   Blame blame;
   Outage outage;  // all that cannot be counted on to relay

@@ -16,6 +16,11 @@ static_assert(bytes_of(static_cast<decltype(Report().fields())*>(nullptr)) == Re
 static_assert(bytes_of(static_cast<decltype(PositionReport().fields())*>(nullptr)) ==
               PositionReport::kBytes);
 
+// Never 0, so the sums of two lists that differ by one controller always differ.
+uint8_t checksum_of(const SourceStatus& source) {
+  return 1 + ((source.source.value * 65599 + source.node.value) * 2654435761u >> 16) % UINT8_MAX;
+}
+
 uint8_t at_most_a_byte(uint64_t number) { return std::min<uint64_t>(number, UINT8_MAX); }
 
 template <class T>
@@ -45,7 +50,7 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
   if (status.disk_hangs()) report.stuck_s = at_most_a_byte(status.disk_wait / 1s);
   std::vector<const SourceStatus*> others;
   for (const SourceStatus& source : status.sources) {
-    report.lag_entries = std::max(report.lag_entries, at_most_a_byte(source.lag_entries));
+    report.sources += checksum_of(source);
     report.stuck_s = std::max(report.stuck_s, at_most_a_byte(source.stuck_for / 1s));
     report.alarm |= !source.alarm.empty();
     if (source.node == caller) {
@@ -100,8 +105,8 @@ Report believe(std::span<const Report> versions, size_t enough) {
   if (versions.size() < enough) return {};
   Report believed{.answered = static_cast<uint8_t>(versions.size())};
   believed.delivered = believe_number(versions, &Report::delivered, enough);
-  for (auto number : {&Report::state, &Report::lag_entries, &Report::stuck_s, &Report::alarm,
-                      &Report::lacks_state}) {
+  for (auto number :
+       {&Report::state, &Report::sources, &Report::stuck_s, &Report::alarm, &Report::lacks_state}) {
     believed.*number = believe_number(versions, number, enough);
   }
   for (auto ports : {&Report::links_down, &Report::bad_frames, &Report::forged}) {

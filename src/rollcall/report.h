@@ -25,9 +25,9 @@ struct Report {
   Seq delivered;
   uint32_t held = 0;
 
-  uint8_t state = 0;        // a State
-  uint8_t lag_entries = 0;  // the most of any source; this and the next stop at 255
-  uint8_t stuck_s = 0;
+  uint8_t state = 0;    // a State
+  uint8_t sources = 0;  // a checksum of the controllers that its config lists
+  uint8_t stuck_s = 0;  // the most of any source, up to 255
   uint8_t alarm = 0;
   uint8_t lacks_state = 0;  // it has yet to fetch part of the current state
   Ports links_down = 0;
@@ -39,8 +39,8 @@ struct Report {
   uint32_t other_root = 0;  // that other controller's node
 
   auto fields() {
-    return std::tie(round, answered, delivered, held, state, lag_entries, stuck_s, alarm,
-                    links_down, bad_frames, forged, other_forged, other_root, lacks_state);
+    return std::tie(round, answered, delivered, held, state, sources, stuck_s, alarm, links_down,
+                    bad_frames, forged, other_forged, other_root, lacks_state);
   }
   bool holds(Seq seq) const { return seq <= delivered && delivered - seq < held; }
 };

@@ -11,13 +11,14 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
-from faults import FaultTest, send_signal, start, start_rogue, stop, stream
+from faults import FaultTest, configure, read_config, send_signal, start, start_rogue, stop, stream
 from harness import BIN, ClusterTest, Node, message_line, wait_until
 
 OK, WARNING, CRITICAL, UNKNOWN = range(4)
 RULES = Path(__file__).resolve().parents[2] / "packaging/prometheus/alerts.yml"
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
-                 "beyond_budget": False, "alarms": [], "lacking_state": [], "cables_down": []}
+                 "beyond_budget": False, "alarms": [], "lacking_state": [], "other_sources": [],
+                 "cables_down": []}
 
 
 def wait_for_view(test, controller, faulty, meanwhile=lambda: None, **wanted):
@@ -87,6 +88,18 @@ class Seeing(FaultTest):
         start(gone)
         wait_for_view(self, controller, [])
         wait_for_check(victim, OK, "ready")
+
+    def test_a_node_whose_config_lacks_a_controller_is_shown_and_blames_nobody(self):
+        controller, beside = self.nodes[0], self.nodes[25]
+        stop([beside])
+        configure(beside, controller=[one for one in read_config(beside)["controller"] if one["node"] != 26])
+        start([beside])
+        beside.wait_ready()
+        wait_until(lambda: all(link["up"] for link in beside.status()["links"]), "its links are up")
+        self.publish(1, source=26)
+        wait_for_view(self, controller, [], other_sources=[25])
+        wait_for_check(controller, WARNING, r"config lists other controllers: \[25\]$", "--torus")
+        wait_for_check(beside, OK, "ready")
 
     def test_two_liars_are_named_and_frame_nobody(self):
         stop(self.at(13, 14))

@@ -49,6 +49,31 @@ struct Scene {
   std::vector<Report> survey;
 };
 
+// Node 13 is beyond the roll call's reach, and has four live neighbours.
+TEST(Without, NamesAVictimThatIsSilent) {
+  Scene scene("3x3x3");
+  for (const uint32_t dead : {12, 14}) {
+    scene.survey[dead] = {};
+    for (Port port; port.value < 6; ++port) {
+      scene.survey[scene.shape.neighbour(NodeId(dead), port).value].links_down |=
+          1 << scene.shape.opposite(port).value;
+    }
+  }
+  scene.survey[13] = {};
+  const Findings findings = scene.findings();
+  ASSERT_EQ(findings.conditions[13], Condition::kSilent);
+  EXPECT_TRUE(
+      findings.stalled_without(scene.shape, kCaller, std::array{NodeId(16)}).contains(NodeId(13)));
+  EXPECT_TRUE(findings.stalled_without(scene.shape, kCaller, std::array{NodeId(26)}).empty());
+}
+
+TEST(Without, NamesTheVictimsEvenWhileEveryNodeIsLagging) {
+  Scene scene("3x3x3");
+  for (Report& report : scene.survey) report.state = static_cast<uint8_t>(State::kCatchingUp);
+  const std::array neighbours{NodeId(1), NodeId(3), NodeId(9)};
+  EXPECT_EQ(scene.findings().stalled_without(scene.shape, kCaller, neighbours).size(), 23u);
+}
+
 TEST(Blame, TwoLiarsNeverGetAHealthyNodeNamed) {
   std::mt19937 random(1);
   size_t named = 0;
