@@ -48,8 +48,9 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
   if (const auto seq = look_up(hash_publish_id(message.topic, id))) return seq;
 
   const std::optional<Seq> bound = lower_bound_of(id);
+  // This may be an old copy of the controller, whose replacement has sent the first try.
   if (bound && *bound >= next_seq) {
-    return refuse(Refusal::kInvalid,
+    return refuse(Refusal::kForgotten,
                   fmt::format("the id names seq {}, which this controller has not sent", *bound));
   }
   if (bound && *bound < complete_after_) {

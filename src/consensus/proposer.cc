@@ -28,15 +28,17 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     return refuse(Refusal::kInvalid, checked.error());
   }
   if (!stream_.controller().may_publish(message.topic)) {
+    if (const auto earlier = first_try(message); !earlier || *earlier)
+      return earlier.map([](auto seq) { return *seq; });
     return refuse(Refusal::kInvalid,
                   fmt::format("this controller may publish only these topics: {}",
                               fmt::join(stream_.controller().topics, ", ")));
   }
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
   const Seq seq = batch_.header.next_seq();
-  const auto first_try = ids_.find(message, seq);
-  if (!first_try) return tl::unexpected(first_try.error());
-  if (*first_try) return **first_try;
+  const auto earlier = ids_.find(message, seq);
+  if (!earlier) return tl::unexpected(earlier.error());
+  if (*earlier) return **earlier;
   if (admission_ && !admission_->may_admit()) {
     batch_.header.backlogged = true;
     return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
@@ -66,6 +68,16 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   ids_.remember(message, seq);
   if (admission_) admission_->note_admitted(seq, size, batch_.header.count == 1);
   return seq;
+}
+
+tl::expected<std::optional<Seq>, Refusal> Proposer::first_try(const MessageView& message) {
+  if (message.publish_id.empty() || !check_limits(message) ||
+      !stream_.controller().could_publish(message.topic, Seq())) {
+    return std::nullopt;
+  }
+  if (auto reason = obstacle())
+    return tl::unexpected(Refusal{Refusal::kNotReady, std::move(*reason)});
+  return ids_.find(message, batch_.header.next_seq());
 }
 
 // The message may close the batch and open another, and the next stretch must have room for both.

@@ -27,6 +27,9 @@ class Proposer {
   Replicator* replicator() { return replicator_ ? &*replicator_ : nullptr; }
 
   tl::expected<Seq, Refusal> publish(const MessageView& message);
+  // For a message that may no longer be sent: the seq of an earlier try with its id, or nothing if
+  // there was none. The error says why it cannot tell.
+  tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);
   // Begins a new chain of publish ids. Returns false unless missing ids are all that it waits for.
   bool forget_ids();
   void set_stamper(Stamper& stamper) { stamper_ = &stamper; }

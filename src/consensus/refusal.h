@@ -10,7 +10,7 @@ struct Refusal {
     kBusy,       // back-pressure: offer it again after the next step()
     kNotReady,   // the controller is recovering
     kInvalid,    // it will never be admitted
-    kForgotten,  // it may be a retry from before the oldest id that the controller remembers
+    kForgotten,  // it may be a retry of a try that this controller does not remember
   };
   Kind kind;
   std::string reason;

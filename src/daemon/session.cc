@@ -148,7 +148,11 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
   } else if (!can_answer()) {
     return Progress::kWaiting;
   } else if (!allowed) {
-    socket_.queue(reply::Refused{allowed.error()});
+    // The right may have been taken away since an earlier try.
+    const auto* publish = std::get_if<request::Publish>(&*request);
+    socket_.queue(publish && core_.node().may_be_retry(publish->message)
+                      ? Reply(reply::Unknown{allowed.error()})
+                      : reply::Refused{allowed.error()});
   } else if (!request) {
     say_goodbye(kNotOurProtocol, now);
   } else if (const auto* roll = std::get_if<request::CallRoll>(&*request)) {

@@ -339,6 +339,12 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
                                              parts_->context.settings.self)});
 }
 
+bool Node::may_be_retry(const MessageView& message) {
+  if (!parts_->proposer) return false;
+  const auto earlier = parts_->proposer->first_try(message);
+  return !earlier || earlier->has_value();
+}
+
 std::unique_ptr<SealJob> Node::begin_seal(Time now) {
   parts_->context.now = now;
   return parts_->proposer ? parts_->proposer->begin_seal() : nullptr;

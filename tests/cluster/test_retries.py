@@ -3,7 +3,7 @@
 import json
 import unittest
 
-from faults import FaultTest, configure, start, stop, wait_status, wipe
+from faults import FaultTest, configure, read_config, start, stop, wait_status, wipe, write_config
 from harness import message_line, wait_until
 
 SHORT_RETENTION = {"segment_bytes": 128 << 10, "retain_bytes": 1 << 20}
@@ -57,6 +57,18 @@ class Retries(FaultTest):
         self.turn_logs_over(self.others([self.controller]))
         start([self.controller])
         self.assert_retries_get_their_first_seqs()
+
+    def test_after_its_topic_has_been_retired(self):
+        stop([self.controller])
+        config = read_config(self.controller)
+        own = next(each for each in config["controller"] if each["node"] == 0)
+        own["topics"].remove("launch")
+        own["retired_topics"] = [{"topic": "launch"}]
+        write_config(self.controller, config)
+        start([self.controller])
+        self.controller.wait_ready()
+        self.assertEqual([self.try_publish(line) for line in self.lines], self.answers)
+        self.assertEqual(self.try_publish(message_line(b"", id="fresh"))["outcome"], "refused")
 
     def test_when_no_node_has_the_ids_it_takes_none_until_told_to_forget_them(self):
         self.assert_fails(self.controller.try_command("forget-ids"), "nothing to forget")

@@ -130,6 +130,15 @@ class Rights(ClusterTest):
         self.assertEqual([message["topic"] for message in self.nodes[8].dump()],
                          ["launch", "policy", "routes", "routes", "routes"])
 
+    def test_a_retry_is_not_refused_after_the_grant_of_its_first_try_has_gone(self):
+        def publish(id):
+            return json_lines(self.ask(SCHEDULER, "publish", "--topic", "launch", "--id", id, "--json").stdout)[0]
+
+        self.grant({"users": [str(SCHEDULER.uid)], "publish": ["launch"]})
+        self.assertEqual(publish("first")["seq"], 1)
+        self.grant({"users": [str(SCHEDULER.uid)], "publish": ["policy"]})
+        self.assertEqual([publish(id)["outcome"] for id in ("first", "second")], ["unknown", "refused"])
+
     def test_names_are_looked_up_and_an_unknown_one_grants_nothing(self):
         self.grant({"users": ["no-such-user", "daemon"], "publish": ["launch"]},
                    {"groups": ["mail", "no-such-group"], "publish": ["routes"]})

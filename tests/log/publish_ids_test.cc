@@ -149,7 +149,7 @@ TEST_F(PublishIdsTest, OnlyTheLatestAreKeptAndAnIdWithABoundKnowsIt) {
   EXPECT_EQ(find("1024").value(), std::nullopt);
   EXPECT_EQ(find("after:1023:job").error().kind, Refusal::kForgotten);
   EXPECT_EQ(find("after:1024:job").value(), std::nullopt);
-  EXPECT_EQ(find("after:99999:job").error().kind, Refusal::kInvalid);
+  EXPECT_EQ(find("after:99999:job").error().kind, Refusal::kForgotten);
 }
 
 TEST_F(PublishIdsTest, ARetryWithABoundIsNotFreshOnceLaterIdsHavePushedItOut) {
