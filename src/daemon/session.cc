@@ -16,6 +16,8 @@ constexpr std::string_view kNotOurProtocol =
     "that is not version 1 of the toruscast client protocol; use the toruscast command or the "
     "client library of this release";
 
+constexpr std::string_view kForked = "this controller has forked, and has stopped; see its status";
+
 constexpr std::string_view kNoIdsMissing =
     "nothing to forget: the node is not a controller that waits only for its publish ids";
 
@@ -257,8 +259,11 @@ void Session::acknowledge(Time now) {
   const Source own = *core_.node().own_source();
   const Seq durable = core_.log().delivered(own);
   auto next = unanswered_.begin();
-  for (; next != unanswered_.end() && *next <= durable && socket_.has_room(); ++next) {
-    socket_.queue(reply::Acknowledged{own, *next});
+  const bool is_forked = core_.node().is_forked_controller();
+  for (; next != unanswered_.end() && (*next <= durable || is_forked) && socket_.has_room();
+       ++next) {
+    socket_.queue(*next <= durable ? Reply(reply::Acknowledged{own, *next})
+                                   : reply::Unknown{kForked});
     if (!socket_.has_room()) socket_.flush(now);
   }
   if (next == unanswered_.begin()) return;

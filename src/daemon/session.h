@@ -39,6 +39,7 @@ class Session {
   Progress take_other_request(size_t held_bytes, Time now);
 
   // Acknowledges the publishes that the log now has on disk, as far as the socket has room.
+  // A controller that has forked answers the others "unknown".
   void acknowledge(Time now);
   // The others' seqs no longer mean anything: answers them "unknown".
   void settle_publishes(std::string_view reason);

@@ -339,6 +339,10 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
                                              parts_->context.settings.self)});
 }
 
+bool Node::is_forked_controller() const {
+  return parts_->proposer && parts_->proposer->is_forked();
+}
+
 bool Node::may_be_retry(const MessageView& message) {
   if (!parts_->proposer) return false;
   const auto earlier = parts_->proposer->first_try(message);

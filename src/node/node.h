@@ -30,6 +30,8 @@ class Node final : public LinkListener {
   // The message's seq. Acknowledge it once store.delivered(*own_source()) has reached that. A
   // publish id that was seen before gives its first seq again.
   tl::expected<Seq, Refusal> publish(const MessageView& message);
+  // If so, it will acknowledge nothing more, and what it has admitted may or may not be delivered.
+  bool is_forked_controller() const;
   // False only if no earlier try with this message's id can have been sent. It sends nothing.
   bool may_be_retry(const MessageView& message);
   // What has been published goes out once it is sealed. Ask for a job before each step(), run it

@@ -1,13 +1,15 @@
 """What docs/consensus.md promises of a controller that dies, restarts or is rolled back."""
 
 import json
+import shutil
 import signal
 import subprocess
 import unittest
 
-from faults import (FaultTest, copy_folder, links_up, read_config, send_signal, start, stop, stream,
+import raw_client as raw
+from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop, stream,
                     wait_status, wipe, write_config)
-from harness import PATIENCE_S
+from harness import PATIENCE_S, Node
 
 
 class Rack(FaultTest):
@@ -125,6 +127,42 @@ class RestoredRack(Rack):
             self.expect_it_to_say_that_it_has_forked()
         self.publish(1)
         self.assert_delivered()
+
+
+class ReplacedController(Rack):
+    def test_the_old_copy_answers_what_it_had_admitted_once_it_has_forked(self):
+        self.publish(1)
+        stop(self.acceptors)
+        client = self.enterContext(raw.RawClient(self.controller))
+        client.send(raw.publish_frame(b"admitted, and never sent"))
+        wait_status(self.controller, lambda status: links_up(status) == 0, "it is alone")
+        self.controller.status()  # so a whole turn has passed since the publish
+        send_signal([self.controller], signal.SIGSTOP)
+        self.addCleanup(send_signal, [self.controller], signal.SIGCONT)
+
+        # The replacement has another port, and the neighbours are told so only while it runs.
+        replacement = Node(self.dir / "replacement")
+        replacement.folder.mkdir()
+        for name in ("config.toml", "node.key", "signing.key"):
+            shutil.copy(self.controller.folder / name, replacement.folder)
+        old = read_config(self.controller)["listen"]
+        host, port = old.rsplit(":", 1)
+        new = f"{host}:{int(port) + 1}"
+        configure(replacement, listen=new)
+        self.redirect(old, new)
+        self.addCleanup(replacement.reap)
+        replacement.start()
+        replacement.wait_ready()
+        stop([replacement, *self.acceptors])
+        self.redirect(new, old)
+
+        send_signal([self.controller], signal.SIGCONT)
+        self.assertIn(b"forked", client.expect(raw.UNKNOWN))
+
+    def redirect(self, old, new):
+        for node in self.acceptors:
+            node.config.write_text(node.config.read_text().replace(f'"{old}"', f'"{new}"'))
+        start(self.acceptors)
 
 
 class DeadController(Rack):
