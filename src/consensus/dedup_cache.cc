@@ -19,12 +19,6 @@ std::optional<Seq> lower_bound_of(std::string_view id) {
   return seq;
 }
 
-uint16_t hash_of(const ShortDigest& key) {
-  uint16_t hash;
-  Reader{key}(hash);
-  return hash;
-}
-
 }  // namespace
 
 const size_t DedupCache::kMaxBytes = kRememberedPublishIds * (sizeof(Known) + 2 * sizeof(Place));
@@ -73,6 +67,13 @@ void DedupCache::load() {
     const IdRecord record = history_.record(number);
     insert(record.id, record.seq);
   }
+}
+
+// Multiply-shift hashing. Without the secret, a publisher could choose ids that all share a chain.
+uint16_t DedupCache::hash_of(const ShortDigest& key) const {
+  uint64_t word;
+  Reader{key}(word);
+  return word * (secret_ | 1) >> 48;
 }
 
 // A head that is out of date leads into some other chain, where the key is not found.

@@ -17,7 +17,8 @@ class DedupCache {
  public:
   static const size_t kMaxBytes;
 
-  explicit DedupCache(const IdHistory& history) : history_(history) {}
+  // `secret` is a random number that publishers do not know.
+  DedupCache(const IdHistory& history, uint64_t secret) : history_(history), secret_(secret) {}
 
   // Says why no publish with an id can be judged, if that is so.
   std::optional<std::string> obstacle() const;
@@ -36,10 +37,12 @@ class DedupCache {
   };
 
   void load();
+  uint16_t hash_of(const ShortDigest& key) const;
   std::optional<Seq> look_up(const ShortDigest& key) const;
   void insert(const ShortDigest& key, Seq seq);
 
   const IdHistory& history_;
+  const uint64_t secret_;
   bool loaded_ = false;
   // Hash chains over a ring, as in zlib's match finder. Each chain runs from newer ids to older.
   // Nothing is unlinked: a link to a place that has been overwritten leads to a newer id, and so

@@ -14,7 +14,7 @@ Proposer::Proposer(Context& context, Stream& stream, Time now)
     : context_(context),
       stream_(stream),
       recovery_(std::in_place, context, stream, now),
-      ids_(context.store.id_history(stream.source())) {}
+      ids_(context.store.id_history(stream.source()), context.settings.nonce) {}
 
 void Proposer::link_down(Port port) {
   recovery_ ? recovery_->link_down(port) : replicator_->link_down(port);

@@ -9,6 +9,8 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
+constexpr uint64_t kSecret = 0x9e3779b97f4a7c15;
+
 MessageView with_id(std::string_view id) { return {.topic = "t", .publish_id = id}; }
 
 // In the stream of kNear, the message with seq N has the id "N".
@@ -39,7 +41,7 @@ class PublishIdsTest : public LogTest {
 
   // What a controller that starts with this log makes of a publish.
   tl::expected<std::optional<Seq>, Refusal> find(std::string_view id) {
-    return DedupCache(log->id_history(kNear)).find(with_id(id), last->header().next_seq());
+    return DedupCache(log->id_history(kNear), kSecret).find(with_id(id), last->header().next_seq());
   }
 
   EntryPtr last;
@@ -153,7 +155,7 @@ TEST_F(PublishIdsTest, OnlyTheLatestAreKeptAndAnIdWithABoundKnowsIt) {
 }
 
 TEST_F(PublishIdsTest, ARetryWithABoundIsNotFreshOnceLaterIdsHavePushedItOut) {
-  DedupCache cache(log->id_history(kNear));
+  DedupCache cache(log->id_history(kNear), kSecret);
   Seq seq{1};
   ASSERT_EQ(cache.find(with_id("after:0:job"), seq).value(), std::nullopt);
   cache.remember(with_id("after:0:job"), seq);
@@ -166,9 +168,32 @@ TEST_F(PublishIdsTest, ARetryWithABoundIsNotFreshOnceLaterIdsHavePushedItOut) {
   EXPECT_EQ(cache.find(with_id("after:0:job"), seq + 2).error().kind, Refusal::kForgotten);
 }
 
+// A publisher can find ids whose digests agree in any 16 bits. If those chose the chain, each start
+// would take two billion steps to index the ids, where it takes about 65,536.
+TEST_F(PublishIdsTest, IdsWhoseDigestsLookAlikeAreIndexedAsFastAsOthers) {
+  const auto cpu_time_to_index = [&](bool alike) {
+    Header header = header_after(kNear, nullptr, Incarnation(1));
+    std::vector<IdRecord> records;
+    for (Seq& seq = header.first_seq; records.size() < kRememberedPublishIds; ++seq) {
+      ShortDigest id = hash_publish_id("t", std::to_string(seq.value));
+      if (alike) id[0] = id[1] = id[6] = id[7] = 0;
+      records.push_back(header.ids.extend(seq, id));
+    }
+    IdHistory history;
+    history.add(*Entry::seal(header, {}, options.cluster, NoSigner()));
+    for (; !records.empty(); records.pop_back()) history.fill(records.back());
+
+    const std::clock_t began = std::clock();
+    EXPECT_EQ(DedupCache(history, kSecret).find(with_id("new"), header.first_seq).value(),
+              std::nullopt);
+    return std::clock() - began;
+  };
+  EXPECT_LT(cpu_time_to_index(true), 100 * cpu_time_to_index(false) + CLOCKS_PER_SEC / 10);
+}
+
 TEST_F(PublishIdsTest, ExactlyTheLatestAreFoundAfterManyTurnsOfTheRing) {
   constexpr uint64_t kIds = 3 * kRememberedPublishIds + 1000;
-  DedupCache cache(log->id_history(kNear));
+  DedupCache cache(log->id_history(kNear), kSecret);
   ASSERT_EQ(cache.find(with_id("1"), Seq(1)).value(), std::nullopt);
   for (uint64_t n = 1; n <= kIds; ++n) cache.remember(with_id(std::to_string(n)), Seq(n));
   for (uint64_t n = 1; n <= kIds; ++n) {
