@@ -69,6 +69,8 @@ constexpr size_t kMaxProofBytes = 1 + 16 * kMaxKeysPerNode * kMaxLinks;
 // How many of a controller's latest publish ids it and its neighbours keep, at 40 bytes each.
 constexpr size_t kRememberedPublishIds = 65536;
 constexpr size_t kIdsPerFrame = 1024;
+// Seqs that the successor of a revoked controller may leave out. The roll call compares 32 bits.
+constexpr uint64_t kMostUnusedSeqs = 1'000'000'000;
 
 // Allowances. Once a neighbour has had Settings::replay_bytes of the log read out, it gets this
 // much and a multiple of the live traffic, so that it can still catch up.

@@ -67,6 +67,7 @@ struct Controller {
   // The controller's own node key, or two while that is being replaced. Only it and its neighbours
   // have them.
   std::vector<std::shared_ptr<const Verifier>> node_keys;
+  uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
 
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;

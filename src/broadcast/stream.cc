@@ -212,7 +212,7 @@ EntryPtr Stream::decide_by(TreeFamily& family) {
 Result<> Stream::check(const Entry& entry) {
   const bool after_gap = !previous_ && next() > Index{1};
   if (entry.source() != source() || entry.index() != next() ||
-      !(after_gap || entry.follows(previous_.get()))) {
+      !(after_gap ? !is_past_fence() : entry.follows(previous_.get()))) {
     return fail("it does not continue the stream");
   }
   Seq seq = entry.header().first_seq;

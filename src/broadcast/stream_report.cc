@@ -204,6 +204,7 @@ void Stream::mind_retention(Time now) {
   behind_retention_ = false;
   const Index nearest = heads_.nearest_start_after(next());
   if (!window_open_ || !waiting_since_ || nearest == next()) return;
+  if (is_past_fence()) return;  // a gap would join the void entries to the clean ones
 
   if (!undecided_since_) undecided_since_ = now;
   const auto has_waited = [&](Time since, Duration patience) {

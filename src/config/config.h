@@ -28,6 +28,7 @@ struct ControllerConfig {
   std::vector<std::string> state_topics;  // only the controller itself reads these
   std::vector<Key> keys;
   std::optional<Seq> resume_after;  // its last seq before the renumbering
+  uint64_t unused_seqs_after_fence = 0;
   std::vector<RetiredTopic> retired_topics;
   uint32_t weight = 1;
   SourceRate rate;

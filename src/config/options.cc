@@ -43,6 +43,7 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
                                    const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
   controller.resume_after = config.resume_after.value_or(Seq());
+  controller.unused_seqs_after_fence = config.unused_seqs_after_fence;
   controller.retired_topics = config.retired_topics;
   controller.rate = config.rate;
   controller.weight = config.weight;

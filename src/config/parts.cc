@@ -97,6 +97,10 @@ void read_stream(Section& section, ControllerConfig& controller) {
   controller.source = Source(section.has("source") ? section.number("source", 0, UINT32_MAX)
                                                    : controller.node.value);
   controller.resume_after = read_seq(section, "resume_after");
+  if (section.has("unused_seqs_after_fence")) {
+    controller.unused_seqs_after_fence =
+        section.number("unused_seqs_after_fence", 0, kMostUnusedSeqs);
+  }
   read_rate(section, controller.rate);
   if (section.has("weight")) controller.weight = section.number("weight", 1, kMostWeight);
   const bool has_retired = section.has("retired_topics");

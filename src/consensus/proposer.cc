@@ -180,8 +180,11 @@ void Proposer::lead(Recovery::Outcome outcome) {
   ids_after_batch_ = batch_.header.ids;
   last_sealed_ = batch_.header.previous;
   closing_ = batch_.header.index;
-  // A revoked predecessor may have used up ids of messages that are yet to come.
-  if (last && generation_of(last->header().incarnation) < generation_of(outcome.incarnation)) {
+  // A revoked predecessor may have used up seqs, and ids of messages that are yet to come.
+  if (generation_of(last ? last->header().incarnation : Incarnation()) <
+      generation_of(outcome.incarnation)) {
+    batch_.header.first_seq =
+        batch_.header.first_seq + stream_.controller().unused_seqs_after_fence;
     forget_ids_from_next_entry();
   }
   close_batch();

@@ -248,7 +248,9 @@ size_t Clerk::enough(NodeId node) const {
 std::vector<bool> Clerk::who_holds(Seq seq, Round since) const {
   std::vector<bool> holders;
   std::array<Report, kMaxLinks> room;
-  const auto holds = [seq](const Report& report) { return report.holds(seq); };
+  const auto holds = [&](const Report& report) {
+    return report.holds(seq) && report.generation == static_cast<uint8_t>(own_->generation().value);
+  };
   for (NodeId node; node.value < settings_.shape.nodes(); ++node) {
     const size_t say_so = std::ranges::count_if(versions(node, since, room), holds);
     holders.push_back(say_so >= (node == settings_.self ? 1 : settings_.shape.majority()));

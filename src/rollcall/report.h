@@ -16,7 +16,7 @@ constexpr bool has_port(Ports ports, Port port) { return (ports >> port.value) &
 
 // Any bytes at all are a report. Zeros are that of a node that has not answered.
 struct Report {
-  static constexpr size_t kBytes = 30;
+  static constexpr size_t kBytes = 31;
 
   Round round = 0;
   uint8_t answered = 0;  // 0 or 1 on the wire; once believed, by how many trees
@@ -24,6 +24,8 @@ struct Report {
   // Of the caller's stream, the disk holds the `held` messages up to `delivered`.
   Seq delivered;
   uint32_t held = 0;
+  // The low bits of its newest entry's. Past a fence, one seq can name two generations' messages.
+  uint8_t generation = 0;
 
   uint8_t state = 0;    // a State
   uint8_t sources = 0;  // a checksum of the controllers that its config lists
@@ -40,7 +42,7 @@ struct Report {
 
   auto fields() {
     return std::tie(round, answered, delivered, held, state, sources, stuck_s, alarm, links_down,
-                    bad_frames, forged, other_forged, other_root, lacks_state);
+                    bad_frames, forged, other_forged, other_root, lacks_state, generation);
   }
   bool holds(Seq seq) const { return seq <= delivered && delivered - seq < held; }
 };
@@ -71,7 +73,8 @@ struct Position {
   Seq decided;
 };
 
-// All but `round`, `delivered`, `held` and `lacks_state`, for the controller at `caller`.
+// All but `round`, `delivered`, `held`, `generation` and `lacks_state`, for the controller at
+// `caller`.
 Report report_health(const Status& status, NodeId self, NodeId caller);
 
 void append_report(Bytes& out, Report report);

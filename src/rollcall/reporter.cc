@@ -6,6 +6,9 @@ Report NodeReporter::make_report(const Controller& caller, Time now) {
   Report report = report_health(node_.status(now), self_, caller.node);
   report.lacks_state = lacks_state_();
   report.delivered = store_.delivered(caller.source);
+  if (const EntryPtr newest = store_.newest(caller.source)) {
+    report.generation = static_cast<uint8_t>(generation_of(newest->header().incarnation).value);
+  }
   // A node that has skipped a gap is past messages that it never had.
   if (const auto oldest = oldest_held(caller.source); oldest && *oldest <= report.delivered) {
     report.held = std::min<uint64_t>(report.delivered - *oldest + 1, UINT32_MAX);

@@ -288,14 +288,19 @@ bool follows(const Header& header, const Entry* previous) {
   // A controller may begin a new chain of ids. It may not name ids that it never sent, which its
   // successor would wait for in vain.
   const bool begins_ids = header.ids.count == 0 && header.ids.begins_after < header.first_seq;
+  // After a fence it may leave out seqs that some node has delivered from the revoked controller.
+  const auto continues = [&](Seq next, Incarnation before) {
+    const bool is_fence = generation_of(header.incarnation) > generation_of(before);
+    return header.first_seq >= next && header.first_seq - next <= (is_fence ? kMostUnusedSeqs : 0);
+  };
   if (previous == nullptr) {
-    return header.index == Index{1} && header.first_seq == Seq{1} && header.previous == Digest{} &&
-           begins_ids;
+    return header.index == Index{1} && continues(Seq{1}, Incarnation()) &&
+           header.previous == Digest{} && begins_ids;
   }
   const Header& before = previous->header();
   return header.source == before.source && header.index == before.index + 1 &&
-         header.first_seq == before.next_seq() && header.incarnation >= before.incarnation &&
-         header.previous == previous->digest() &&
+         continues(before.next_seq(), before.incarnation) &&
+         header.incarnation >= before.incarnation && header.previous == previous->digest() &&
          (begins_ids || header.ids == previous->ids_after());
 }
 

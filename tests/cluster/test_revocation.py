@@ -3,12 +3,13 @@
 import collections
 import hashlib
 import json
+import os
 import shutil
 import signal
 import unittest
 
-from faults import links_up, read_config, start_rogue, stream, wait_status, wipe
-from harness import run, succeed, wait_until
+from faults import copy_folder, links_up, read_config, start_rogue, stream, wait_status, wipe
+from harness import json_lines, run, succeed, wait_until
 from test_site import SiteTest, Traffic
 
 NOTHING = "0:" + "00" * 32
@@ -201,6 +202,95 @@ topics = ["launch"]
         self.key("fence", "cn0", highest, "--move")
         self.roll(self.acceptors)
         self.finish_and_expect_a_clean_controller()
+
+
+class PastTheFence(SiteTest):
+    """Node 4 has delivered seqs 2 to 4 of the attacker, and no other node has. An accomplice can bring that
+    about. Here the others are put back on copies of their disks."""
+
+    def setUp(self):
+        super().setUp()
+        self.edit("[[controller]]", "skip_gaps = true\n[log]\nsegment_bytes = 131072\nretain_bytes = 1048576\n[[controller]]")
+        self.change("init", self.inventory)
+        self.controller, self.forked = self.nodes[0], self.nodes[4]
+        self.rest = [node for node in self.nodes if node is not self.forked]
+        for node in self.nodes:
+            self.push(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+        self.run_until_all_have([b"good"])
+        self.fence = succeed("toruscast", "last-entry", "--source", 0, "--data", self.forked.data).decode().strip()
+        for node in self.rest:
+            copy_folder(node.data, node.folder / "copy")
+        self.run_until_all_have([b"evil"] * 3)
+        for node in self.rest:
+            copy_folder(node.folder / "copy", node.data)
+
+    def run_until_all_have(self, messages):
+        for node in self.nodes:
+            node.start()
+        self.controller.wait_ready()
+        last = [self.controller.publish(data)["seq"] for data in messages][-1]
+        for node in self.nodes:
+            node.wait_delivered(0, last)
+        for node in self.nodes:
+            node.stop(signal.SIGTERM)
+
+    def revoke(self, without=None):
+        self.key("fence", "cn0", self.fence)
+        wipe(self.controller)
+        for node in self.nodes:
+            if node is not without:
+                self.push(node)
+            node.start()
+        self.controller.wait_ready()
+
+    def give_the_fence_late(self):
+        self.forked.stop(signal.SIGTERM)
+        self.push(self.forked)
+        self.forked.start()
+
+    def assert_wait_leaves_it_out(self):
+        done = self.controller.try_command("publish", "--topic", "launch", "--wait", "all", "--timeout", "3s")
+        self.assertNotEqual(done.returncode, 0, done)
+        self.assertRegex(done.stdout + done.stderr, rb"[1-8] of 9")
+
+    def test_wait_does_not_count_its_other_message_of_the_same_seq(self):
+        self.revoke(without=self.forked)
+        self.assert_wait_leaves_it_out()
+        self.give_the_fence_late()
+        wait_status(self.forked, lambda status: status["state"] == "forked", "it says so")
+        self.assert_wait_leaves_it_out()
+
+    def test_it_stays_forked_when_retention_has_passed_it(self):
+        self.revoke()
+        for _ in range(60):
+            seq = self.controller.publish(os.urandom(60_000))["seq"]
+            for node in self.rest:
+                node.wait_delivered(0, seq)
+        # It would skip after a second or less.
+        wait_status(self.forked, lambda status: status["state"] != "forked" or (stream(status)["waiting_for"] or {}).get("age_ms", 0) > 3000,
+                    "it has waited for long")
+        self.assertEqual((self.forked.status()["state"], self.forked.delivered(0)), ("forked", 4))
+
+    def test_the_clean_controller_can_leave_those_seqs_unused(self):
+        self.edit('host = "cn0"', 'host = "cn0"\nunused_seqs_after_fence = 100000')
+        self.revoke()
+        self.assertEqual(self.controller.publish(b"clean", "--id", "a")["seq"], 100_002)
+
+        # The stream goes on from there, also on empty disks.
+        for node in (self.controller, self.nodes[8]):
+            node.stop()
+            wipe(node)
+            node.start()
+            node.wait_ready()
+        self.assertEqual(self.controller.publish(b"clean", "--id", "a")["seq"], 100_002)
+        self.assertEqual(self.controller.publish(b"more")["seq"], 100_003)
+        for node in self.rest:
+            node.wait_delivered(0, 100_003)
+            lines = json_lines(node.command("subscribe", "--from-start", "--count", 3, "--jsonl"))
+            self.assertEqual([(line["seq"], line.get("gap", 0)) for line in lines if "topic" in line],
+                             [(1, 0), (100_002, 100_000), (100_003, 0)])
+            self.assertEqual(stream(node.status())["alarm"], "")
 
 
 if __name__ == "__main__":
