@@ -64,7 +64,7 @@ bool SegmentReader::is_page_at_hand(Location location) {
   file.prefetch(location.offset, location.max_bytes);
   return (file.is_cached(location.offset) &&
           file.is_cached(location.offset + location.max_bytes - 1)) ||
-         ++misses_ % kMissesBeforeWaiting == 0;
+         is_out_of_patience();
 }
 
 bool SegmentReader::is_at_hand(const Segments& segments, Location location) {
@@ -79,7 +79,43 @@ bool SegmentReader::is_at_hand(const Segments& segments, Location location) {
   };
   const uint32_t end =
       std::min(location.offset + location.max_bytes, segment(segments, location.segment).bytes);
-  return (has_come(location.offset) && has_come(end - 1)) || ++misses_ % kMissesBeforeWaiting == 0;
+  if (has_come(location.offset) && has_come(end - 1)) return true;
+  if (!awaits_hint()) {
+    // The disk is idle, so these bytes came once and have left the cache, or they cannot be read.
+    const uint32_t first = location.offset / kChunkBytes;
+    const uint32_t bytes = segment(segments, location.segment).bytes;
+    for (uint32_t chunk = first; chunk < first + chunks_at_once() && chunk * kChunkBytes < bytes;
+         ++chunk) {
+      hint(*open_file, chunk, bytes);
+    }
+  }
+  return is_out_of_patience();
+}
+
+bool SegmentReader::is_out_of_patience() {
+  if (++misses_ % kMissesBeforeWaiting != 0) return false;
+  hinted_file_.reset();  // that may be the byte that never comes
+  return true;
+}
+
+// The byte is asked for again, in case it has come and gone unseen. On some kernels, Debian 12's
+// among them, looking for it starts no read.
+bool SegmentReader::awaits_hint() {
+  if (hinted_file_ && hinted_file_->is_cached(hinted_offset_)) hinted_file_.reset();
+  if (hinted_file_) hinted_file_->prefetch(hinted_offset_, 1);
+  return hinted_file_ != nullptr;
+}
+
+uint32_t SegmentReader::chunks_at_once() const {
+  return giving_way_ ? kFewestChunks : kPrefetchChunks;
+}
+
+void SegmentReader::hint(OpenFile& open, uint32_t chunk, uint32_t segment_bytes) {
+  const uint32_t size = std::min(kChunkBytes, segment_bytes - chunk * kChunkBytes);
+  open.file->prefetch(chunk * kChunkBytes, size);
+  open.prefetched[chunk] = true;
+  hinted_file_ = open.file;
+  hinted_offset_ = chunk * kChunkBytes + size - 1;
 }
 
 bool SegmentReader::is_damage(SegmentNumber number) {
@@ -112,17 +148,12 @@ void SegmentReader::prefetch(OpenFile& open, const Segments& segments, uint32_t 
   if (open.prefetched.size() < end) open.prefetched.resize(end);
   uint32_t chunk = first;
   while (chunk < end && open.prefetched[chunk]) ++chunk;
-  if (chunk >= end || (hinted_file_ && !hinted_file_->is_cached(hinted_offset_))) return;
+  if (chunk >= end || awaits_hint()) return;
 
-  for (uint32_t left = giving_way_ ? kFewestChunks : kPrefetchChunks; left > 0 && chunk < end;
-       ++chunk) {
+  for (uint32_t left = chunks_at_once(); left > 0 && chunk < end; ++chunk) {
     if (open.prefetched[chunk]) continue;
-    const uint32_t size = std::min(kChunkBytes, bytes - chunk * kChunkBytes);
-    open.file->prefetch(chunk * kChunkBytes, size);
-    open.prefetched[chunk] = true;
-    hinted_file_ = open.file;
+    hint(open, chunk, bytes);
     misses_ = 0;  // the disk is delivering, so no number of questions may force a wait
-    hinted_offset_ = chunk * kChunkBytes + size - 1;
     --left;
   }
 }

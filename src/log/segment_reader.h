@@ -36,6 +36,11 @@ class SegmentReader {
   std::optional<RecordView> read_record(const Segments& segments, OpenFile& open,
                                         Location location);
   void prefetch(OpenFile& open, const Segments& segments, uint32_t offset);
+  uint32_t chunks_at_once() const;
+  void hint(OpenFile& open, uint32_t chunk, uint32_t segment_bytes);
+  bool awaits_hint();
+  // Counts a question whose answer is no. True if a read is to be let through all the same.
+  bool is_out_of_patience();
 
   Disk& disk_;
   std::vector<OpenFile> files_;  // the last used last

@@ -333,5 +333,97 @@ TEST_F(StoreTest, OpeningShowsEveryEntryAndInspectingChangesNothing) {
   EXPECT_EQ(disk.changes(), before);
 }
 
+// A page cache as Linux 6.1 has it: a page comes only if it is asked for, and a question does not
+// ask. Unreadable pages never come.
+class CachingDisk final : public Disk {
+ public:
+  explicit CachingDisk(Disk& below) : below_(below) {}
+  void drop_cache() { cached_.clear(); }
+
+  Result<std::shared_ptr<File>> open(const std::string& name) override {
+    return below_.open(name).map([&](std::shared_ptr<File> file) -> std::shared_ptr<File> {
+      return std::make_shared<CachedFile>(std::move(file), name, cached_);
+    });
+  }
+  Result<std::vector<std::string>> list() override { return below_.list(); }
+  Result<std::shared_ptr<File>> create(const std::string& name) override {
+    return below_.create(name);
+  }
+  Result<> rename(const std::string& from, const std::string& to) override {
+    return below_.rename(from, to);
+  }
+  Result<> remove(const std::string& name) override { return below_.remove(name); }
+  Result<> sync_directory() override { return below_.sync_directory(); }
+  std::optional<uint64_t> free_bytes() override { return below_.free_bytes(); }
+
+ private:
+  using Pages = std::set<std::pair<std::string, uint64_t>>;
+  struct CachedFile final : File {
+    CachedFile(std::shared_ptr<File> file, std::string name, Pages& cached)
+        : file(std::move(file)), name(std::move(name)), cached(cached) {}
+
+    void prefetch(uint64_t offset, uint64_t size) override {
+      std::array<uint8_t, 1> byte{};
+      for (uint64_t page = offset / kBlockBytes; page * kBlockBytes < offset + size; ++page) {
+        if (file->read(page * kBlockBytes, byte)) cached.emplace(name, page);
+      }
+    }
+    bool is_cached(uint64_t offset) override {
+      return cached.contains({name, offset / kBlockBytes});
+    }
+    Result<uint64_t> size() override { return file->size(); }
+    Result<size_t> read(uint64_t offset, std::span<uint8_t> into) override {
+      return file->read(offset, into);
+    }
+    Result<> write(uint64_t offset, ByteSpan bytes) override { return file->write(offset, bytes); }
+    Result<> sync() override { return file->sync(); }
+    Result<> resize(uint64_t size) override { return file->resize(size); }
+    Result<> check_name(const std::string& wanted) override { return file->check_name(wanted); }
+
+    std::shared_ptr<File> file;
+    std::string name;
+    Pages& cached;
+  };
+
+  Disk& below_;
+  Pages cached_;
+};
+
+class PageCacheTest : public LogTest {
+ protected:
+  static constexpr uint64_t kEntries = 100;
+
+  PageCacheTest() {
+    fill(kFar, kEntries);
+    log.reset();
+    log = std::move(*Log::open(caching, options, now));
+  }
+  ~PageCacheTest() override { log.reset(); }
+
+  // How often a reader of all entries has to ask.
+  int questions() {
+    int asked = 0;
+    for (Index index(1); index.value <= kEntries; ++index) {
+      for (++asked; !log->is_at_hand(kFar, index);) ++asked;
+      log->read(kFar, index);
+    }
+    return asked;
+  }
+
+  CachingDisk caching{disk};
+};
+
+TEST_F(PageCacheTest, HistoryThatHasLeftTheCacheIsAskedForAgain) {
+  EXPECT_LE(questions(), 2 * kEntries);
+  caching.drop_cache();
+  EXPECT_LE(questions(), 2 * kEntries);
+}
+
+TEST_F(PageCacheTest, AnUnreadablePageCostsOneWaitAndNotOneForEachLaterEntry) {
+  const std::string first = segments().front();
+  disk.spoil_block(first, (contents(first).size() - 1) / kBlockBytes);
+  EXPECT_LE(questions(), 20'000);
+}
+
 }  // namespace
 }  // namespace toruscast
