@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kAskAgain = 250ms;
 // Once no majority can supply an entry, the neighbours that have not answered get this long.
 constexpr Duration kPatience = 2s;
+// Requests end at the source. If it lacks the entry too, it refuses them after this long without
+// progress. By then the entry would have come from node to node, if any had it.
+constexpr Duration kSharedHolePatience = 10s;
 // One neighbour's requests go up the tree at most this often, since the replies use up this node's
 // allowance at its parent.
 constexpr Duration kForwardEvery = 50ms;
@@ -114,7 +117,10 @@ void Backfill::choose_hole() {
 void Backfill::move_anchor(const EntryPtr& anchor) {
   anchor_ = anchor ? std::optional(anchor->header()) : std::nullopt;
   out_of_reach_since_.reset();
-  for (Neighbour& neighbour : neighbours_) neighbour.lacks_wanted = false;
+  for (Neighbour& neighbour : neighbours_) {
+    neighbour.lacks_wanted = false;
+    neighbour.shares_hole_since.reset();
+  }
 }
 
 Time Backfill::ask(Port port, Time now) {
@@ -142,12 +148,27 @@ Time Backfill::consider_giving_up(Time now) {
   if (may_have > 0 && now < *out_of_reach_since_ + kPatience) {
     return *out_of_reach_since_ + kPatience;
   }
+  return give_up() ? now : Time::max();
+}
+
+bool Backfill::give_up() {
   // What has been fetched leaves the hole only once it is on disk.
   const std::vector<Hole>& holes = context_.store.holes(source_);
-  if (std::ranges::find_if(holes, &Hole::is_open)->to != anchor_->index) return Time::max();
+  if (std::ranges::find_if(holes, &Hole::is_open)->to != anchor_->index) return false;
   context_.store.give_up(source_, hole_from_);
   anchor_.reset();
-  return now;
+  return true;
+}
+
+bool Backfill::give_up_shared_hole() {
+  choose_hole();
+  const auto in_vain = [this](const Neighbour& each) { return has_waited_in_vain(each); };
+  return std::ranges::any_of(neighbours_, in_vain) && give_up();
+}
+
+bool Backfill::has_waited_in_vain(const Neighbour& neighbour) const {
+  return anchor_ && neighbour.shares_hole_since &&
+         context_.now >= *neighbour.shares_hole_since + kSharedHolePatience;
 }
 
 Time Backfill::answer(Port port, Time now) {
@@ -164,10 +185,13 @@ Time Backfill::answer(Port port, Time now) {
     if (entries.size() + sizeof(uint32_t) + entry->bytes().size() > kMaxReplyEntriesBytes) break;
     Writer{entries}(entry->bytes());
   }
-  if (!entries.empty() || wants->last < context_.store.floor(source_)) {
+  Neighbour& asker = neighbours_[port.value];
+  const bool shares_hole = is_in_open_hole(wants->last);
+  if (shares_hole && !asker.shares_hole_since) asker.shares_hole_since = now;
+  const bool is_nowhere = at_source_ && shares_hole && has_waited_in_vain(asker);
+  if (!entries.empty() || wants->last < context_.store.floor(source_) || is_nowhere) {
     context_.links.send(port, BackfillReply{source_, wants->last, entries});
-  } else if ((wants->last >= context_.store.next(source_) || is_in_open_hole(wants->last)) &&
-             !at_source_) {
+  } else if ((wants->last >= context_.store.next(source_) || shares_hole) && !at_source_) {
     return forward(port, now);
   }
   wants.reset();

@@ -24,6 +24,9 @@ class Backfill {
   // Returns when to call it again. While it is busy, also call it at every step of the node.
   Time step(Time now);
   bool is_busy() const;
+  // For an operator. False unless a neighbour has long lacked entries that this node lacks too, and
+  // none has come in that time.
+  bool give_up_shared_hole();
 
  private:
   struct Neighbour {
@@ -35,6 +38,8 @@ class Backfill {
     Time asked_at;
     bool owes_reply = false;
     bool lacks_wanted = false;  // it has said that it no longer keeps wanted()
+    // When it first asked for an entry of an open hole, since the anchor last moved.
+    std::optional<Time> shares_hole_since;
   };
 
   // The entry that is needed next. Call it only while there is an anchor.
@@ -43,6 +48,8 @@ class Backfill {
   void move_anchor(const EntryPtr& anchor);
   Time ask(Port port, Time now);
   Time consider_giving_up(Time now);
+  bool give_up();
+  bool has_waited_in_vain(const Neighbour& neighbour) const;
   Time answer(Port port, Time now);
   bool is_in_open_hole(Index index) const;
   Time forward(Port port, Time now);

@@ -84,6 +84,7 @@ class Stream final : public Flow {
 
   // False if it is not behind retention.
   bool consent_to_skip();
+  bool give_up_shared_hole() { return backfill_.give_up_shared_hole(); }
   void raise_alarm(std::string alarm) { alarm_ = std::move(alarm); }
   void report_equivocation(const Entry& entry);
   void doubt(Time now);

@@ -241,7 +241,8 @@ void Session::answer(const Request& request, Time now) {
     socket_.queue(reply::Done{});
   } else {
     socket_.queue(
-        reply::Refused{"nothing to skip: the node is not behind its neighbours' retention"});
+        reply::Refused{"nothing to skip: the node is not behind its neighbours' retention, and has "
+                       "not waited 10 s for old entries that a neighbour lacks too"});
   }
 }
 

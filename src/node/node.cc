@@ -369,6 +369,8 @@ std::optional<Source> Node::own_source() const {
 bool Node::skip_gaps() {
   bool any = false;
   for (auto& stream : parts_->streams) any |= stream->consent_to_skip();
+  if (any) return true;
+  for (auto& stream : parts_->streams) any |= stream->give_up_shared_hole();
   return any;
 }
 
@@ -457,9 +459,10 @@ Status Node::status(Time now) const {
     if (source.state != State::kReady) status.worsen(source.state, source.obstacle());
     // The source's own state stays as it is, since its newest messages are all here.
     if (std::ranges::any_of(parts.context.store.holes(source.source), &Hole::is_open)) {
-      status.worsen(
-          State::kCatchingUp,
-          fmt::format("fetching old entries of source {} that the log lacks", source.source));
+      status.worsen(State::kCatchingUp,
+                    fmt::format("fetching old entries of source {} that the log lacks; if no node "
+                                "has them and their controller is down, run `toruscast skip-gap`",
+                                source.source));
     }
   }
   if (auto obstacle = parts.proposer ? parts.proposer->obstacle() : std::nullopt) {

@@ -271,5 +271,66 @@ TEST_F(BackfillTest, AChildThatWaitsForTheEntryGetsItOnceItIsBack) {
             2);
 }
 
+// Every node has lost the same old entry, so none has yet said that it no longer keeps it.
+class HoleEverywhere : public testing::Test {
+ protected:
+  void lose_an_entry(std::optional<NodeId> except = {}) {
+    for (int i = 0; i < 20; ++i) {
+      world.publish(kSource);
+      world.run_for(20ms);
+    }
+    world.run_for(2s);
+    for (NodeId node : world.nodes()) world.machine(node).kill();
+    for (NodeId node : world.nodes()) {
+      if (node == except) continue;
+      rot_entry(world.machine(node).damage_disk(),
+                world.ledger().entry(kSource, Index(5))->bytes());
+    }
+    world.repair();
+  }
+
+  void expect_holes(const std::vector<Hole>& holes) {
+    for (NodeId node : world.nodes()) {
+      if (!world.machine(node).running()) continue;
+      EXPECT_EQ(world.machine(node).store().holes(kSource), holes) << node.value;
+    }
+    EXPECT_EQ(world.violation(), "");
+  }
+
+  void skip_gaps() {
+    for (NodeId node : world.nodes()) world.machine(node).skip_gaps();
+    world.run_for(1s);
+  }
+
+  World world{{.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}}};
+  const Hole open{Index(5), Index(6)};
+  const Hole lost{Index(5), Index(6), true};
+};
+
+TEST_F(HoleEverywhere, BecomesAGapOnceTheControllerHasWaitedForIt) {
+  lose_an_entry();
+  world.run_for(8s);
+  expect_holes({open});
+  world.run_for(20s);
+  expect_holes({lost});
+}
+
+TEST_F(HoleEverywhere, IsFilledFromOneFarNodeThatHasIt) {
+  lose_an_entry(NodeId(13));
+  world.run_for(30s);
+  expect_holes({});
+}
+
+TEST_F(HoleEverywhere, TakesAnOperatorWhileTheControllerIsDown) {
+  lose_an_entry();
+  world.machine(NodeId(0)).kill();
+  world.run_for(2s);
+  skip_gaps();  // too early to tell
+  world.run_for(30s);
+  expect_holes({open});
+  skip_gaps();
+  expect_holes({lost});
+}
+
 }  // namespace
 }  // namespace toruscast::lab
