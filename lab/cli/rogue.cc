@@ -60,7 +60,7 @@ Result<> run_rogue(const std::string& config_file, const std::string& plan_file)
   TRY(config);
   const bool is_controller = config->own_controller() != nullptr;
   TRY(load_plan_now(plan_file, is_controller));
-  return run_daemon(*config, [&](const Settings& settings, Store& store, Mesh& mesh) {
+  return run_daemon(*config, config_file, [&](const Settings& settings, Store& store, Mesh& mesh) {
     return std::make_unique<PlannedRogue>(settings, store, mesh, plan_file, is_controller);
   });
 }

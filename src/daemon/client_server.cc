@@ -62,6 +62,11 @@ Result<> ClientServer::listen(const std::filesystem::path& file, uint32_t mode) 
   return {};
 }
 
+void ClientServer::set_policy(AccessPolicy policy) {
+  policy_ = std::move(policy);
+  for (const auto& session : sessions_) session->apply(policy_);
+}
+
 void ClientServer::counting_memory(Session& session, auto work) {
   const size_t before = session.memory_bytes();
   work();

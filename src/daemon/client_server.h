@@ -18,6 +18,8 @@ class ClientServer {
   ~ClientServer();
 
   Result<> listen(const std::filesystem::path& file, uint32_t mode);
+  // It also holds for the clients that are connected.
+  void set_policy(AccessPolicy policy);
 
   // Hands the controller the publishes that it has room for. False if there were none.
   bool take_publishes(Time now);
@@ -50,7 +52,7 @@ class ClientServer {
 
   Core& core_;
   EventLoop& loop_;
-  const AccessPolicy policy_;
+  AccessPolicy policy_;
   const size_t max_clients_;
   OwnedFile socket_file_;
   Fd listener_;

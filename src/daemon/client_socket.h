@@ -21,6 +21,8 @@ class ClientSocket {
   // For a SocketCloser. Nothing else may be called afterwards.
   Fd release();
 
+  int fd() const { return fd_.get(); }
+
   ByteSpan input() const { return {input_.get() + consumed_, received_ - consumed_}; }
   void consume(size_t bytes);
   // Reads until input() has `wanted` bytes. Returns false if they have not all arrived.

@@ -3,12 +3,15 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include <csignal>
+
 #include "config/options.h"
 #include "daemon/client_server.h"
 #include "daemon/committer.h"
 #include "daemon/core.h"
 #include "daemon/logging.h"
 #include "daemon/process.h"
+#include "daemon/reload.h"
 #include "daemon/sealer.h"
 #include "daemon/standby.h"
 #include "daemon/supervisor.h"
@@ -27,13 +30,17 @@ constexpr Duration kCheckFilesEvery = kLongestSleep / 2;
 class Daemon {
  public:
   Daemon(const Config& config, Settings settings, const LinkLayerFactory& layer, Disk& disk,
-         int stop_signals, size_t max_clients)
+         const ConfigReloader& reloader, int signals, size_t max_clients)
       : core_(config, std::move(settings), layer, disk, loop_),
         committer_(core_, loop_),
         sealer_(loop_),
         clients_(core_, loop_, max_clients),
-        pacer_(core_.assembly().pacer()) {
-    loop_.watch(stop_signals, EPOLLIN, [this](uint32_t) { stopping_ = true; });
+        pacer_(core_.assembly().pacer()),
+        reloader_(reloader) {
+    loop_.watch(signals, EPOLLIN, [this, signals](uint32_t) {
+      while (const int number = take_signal(signals))
+        (number == SIGHUP ? wants_reload_ : stopping_) = true;
+    });
   }
 
   Result<> run() {
@@ -68,6 +75,7 @@ class Daemon {
       } else {
         if (chore_worker_ && chore_worker_->done()) TRY(finish_chore());
         TRY(check_files(steady_clock::now()));
+        reload_config();
         wake_ = turn(steady_clock::now());
       }
     }
@@ -140,6 +148,33 @@ class Daemon {
     return {};
   }
 
+  // The file and the users' names may be on a slow server, so a thread reads them.
+  void reload_config() {
+    if (reload_worker_ && reload_worker_->done()) {
+      report_reload(reload_worker_->collect());
+      reload_worker_.reset();
+    }
+    if (reload_worker_ || !std::exchange(wants_reload_, false)) return;
+    reload_worker_.emplace(loop_).start([this] {
+      return reloader_.reload().map([this](auto reloaded) { reloaded_ = std::move(reloaded); });
+    });
+  }
+
+  void report_reload(const Result<>& read) {
+    if (!read) return spdlog::warn("nothing was reloaded: {}", read.error());
+    clients_.set_policy(std::move(reloaded_->policy));
+    const std::string file = reloader_.file().string();
+    if (reloaded_->needing_restart.empty()) {
+      spdlog::info(
+          "reloaded the grants from {}; its other settings are those in use, and key files are "
+          "read only at a start",
+          file);
+    } else {
+      spdlog::warn("reloaded only the grants from {}; restart the node to apply: {}", file,
+                   fmt::join(reloaded_->needing_restart, ", "));
+    }
+  }
+
   // A node with nothing to commit would otherwise go on vouching for a log that is gone.
   Result<> check_files(Time now) {
     if (now < next_check_of_files_) return {};
@@ -171,6 +206,10 @@ class Daemon {
   Sealer sealer_;
   ClientServer clients_;
   Pacer& pacer_;
+  const ConfigReloader& reloader_;
+  std::optional<ConfigReloader::Reloaded> reloaded_;  // outlasts the worker that sets it
+  std::optional<Worker> reload_worker_;
+  bool wants_reload_ = false;
   StateNews news_;
   Supervisor supervisor_;
   Time next_check_of_files_;
@@ -182,12 +221,13 @@ class Daemon {
 
 }  // namespace
 
-Result<> run_daemon(Config config, const LinkLayerFactory& layer) {
+Result<> run_daemon(Config config, const std::filesystem::path& config_file,
+                    const LinkLayerFactory& layer) {
   tame_allocator();
   ask_for_prompt_wake_ups();
   start_logging();
-  const Result<Fd> stop_signals = take_over_signals();
-  TRY(stop_signals);
+  const Result<Fd> signals = take_over_signals();
+  TRY(signals);
   const Result<size_t> max_clients = descriptors_for_clients();
   TRY(max_clients);
   // The lock comes first, so that a second daemon touches nothing of the first one's.
@@ -200,8 +240,9 @@ Result<> run_daemon(Config config, const LinkLayerFactory& layer) {
   }
   Result<Settings> settings = make_settings(config);
   TRY(settings);
+  const ConfigReloader reloader(config_file, config);
   config.peer_keys.clear();  // a controller lists every node, and has now derived what it needs
-  return Daemon(config, std::move(*settings), layer, **disk, stop_signals->get(), *max_clients)
+  return Daemon(config, std::move(*settings), layer, **disk, reloader, signals->get(), *max_clients)
       .run();
 }
 

@@ -22,7 +22,9 @@ class LinkLayer : public Links {
 using LinkLayerFactory =
     std::function<std::unique_ptr<LinkLayer>(const Settings&, Store&, Mesh& below)>;
 
-// Runs a node until SIGTERM or SIGINT, or until its disk fails or its log vanishes.
-Result<> run_daemon(Config config, const LinkLayerFactory& layer = {});
+// Runs a node until SIGTERM or SIGINT, or until its disk fails or its log vanishes. `config` is
+// what `config_file` holds, which SIGHUP has read again.
+Result<> run_daemon(Config config, const std::filesystem::path& config_file,
+                    const LinkLayerFactory& layer = {});
 
 }  // namespace toruscast

@@ -6,7 +6,7 @@ constexpr std::string_view kUsage = "usage: toruscastd --config FILE";
 
 toruscast::Result<> run(const std::vector<std::string_view>& arguments) {
   if (arguments.size() == 1 && (arguments[0] == "--help" || arguments[0] == "-h")) {
-    fmt::print("{}\nRuns one node until SIGTERM or SIGINT.\n", kUsage);
+    fmt::print("{}\nRuns one node until SIGTERM or SIGINT. SIGHUP reloads the config.\n", kUsage);
     return {};
   }
   if (arguments.size() == 1 && arguments[0] == "--version") {
@@ -16,7 +16,7 @@ toruscast::Result<> run(const std::vector<std::string_view>& arguments) {
   if (arguments.size() != 2 || arguments[0] != "--config") return toruscast::fail("{}", kUsage);
   const auto config = toruscast::load_config(arguments[1]);
   TRY(config);
-  return toruscast::run_daemon(std::move(*config));
+  return toruscast::run_daemon(std::move(*config), arguments[1]);
 }
 
 }  // namespace

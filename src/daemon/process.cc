@@ -119,11 +119,17 @@ Result<Fd> take_over_signals() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
 
-  const sigset_t stops = stop_signal_set();
-  pthread_sigmask(SIG_BLOCK, &stops, nullptr);
-  Fd fd(::signalfd(-1, &stops, SFD_NONBLOCK | SFD_CLOEXEC));
+  sigset_t signals = stop_signal_set();
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  Fd fd(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
   if (!fd) return fail("cannot watch for signals: {}", std::strerror(errno));
   return fd;
+}
+
+int take_signal(int signals) {
+  signalfd_siginfo signal{};
+  return ::read(signals, &signal, sizeof signal) > 0 ? int(signal.ssi_signo) : 0;
 }
 
 // A daemon that has just been killed keeps its lock until its last write returns.

@@ -39,8 +39,11 @@ class OwnedFile {
   std::filesystem::path file_;
 };
 
-// A descriptor that becomes readable on SIGTERM or SIGINT. Call it before starting a thread.
+// A descriptor that becomes readable on SIGTERM, SIGINT or SIGHUP. Call it before starting a
+// thread.
 Result<Fd> take_over_signals();
+// The next signal that has come on that descriptor, or 0.
+int take_signal(int signals);
 
 Result<std::unique_ptr<Disk>> lock_data_dir(const std::filesystem::path& data_dir);
 

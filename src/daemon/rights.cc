@@ -40,7 +40,7 @@ Result<> refuse(std::optional<uid_t> user, std::string_view action, std::string_
   }
   return fail(
       "user {} may not {}; add a [[grant]] with `{}` for that user, or for one of its groups, to "
-      "the inventory or the node's config, and restart the node",
+      "the inventory or the node's config, and send the daemon SIGHUP",
       *user, action, setting);
 }
 

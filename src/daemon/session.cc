@@ -27,6 +27,11 @@ constexpr std::string_view kNothingToForce =
 
 }  // namespace
 
+void Session::apply(const AccessPolicy& policy) {
+  rights_ = policy.rights_of_peer(socket_.fd());
+  is_queued_ = false;  // a publish that waits may no longer be for the controller
+}
+
 std::optional<FairQueue::FinishTime> Session::queue_publish(FairQueue& queue, Time now) {
   const std::optional<size_t> bytes = next_request_bytes(now);
   if (!bytes || !is_for_controller(*bytes)) {

@@ -29,6 +29,8 @@ class Session {
   Session(Fd fd, const AccessPolicy& policy, Core& core, EventLoop& loop, Time now)
       : rights_(policy.rights_of_peer(fd.get())), socket_(std::move(fd), loop, now), core_(core) {}
 
+  void apply(const AccessPolicy& policy);
+
   // If the next request is a publish that may go to the controller, this is its place in `queue`.
   std::optional<FairQueue::FinishTime> queue_publish(FairQueue& queue, Time now);
   // Takes the publish that has that place. All clients together hold `held_bytes`.
@@ -83,7 +85,7 @@ class Session {
   void answer(const Request& request, Time now);
   void say_goodbye(std::string_view reason, Time now);
 
-  const ClientRights rights_;
+  ClientRights rights_;
   ClientSocket socket_;
   Core& core_;
   bool greeted_ = false;

@@ -4,6 +4,7 @@ import collections
 import grp
 import os
 import pwd
+import re
 import shutil
 import signal
 import subprocess
@@ -12,8 +13,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from faults import configure
-from harness import BIN, PATIENCE_S, ClusterTest, Node, json_lines, message_line
+from faults import configure, read_config
+from harness import BIN, PATIENCE_S, ClusterTest, Node, json_lines, message_line, wait_until
 
 # These users and groups need no accounts. SOCKET_GROUP stands for the package's group toruscast.
 User = collections.namedtuple("User", "uid gid groups")
@@ -69,6 +70,13 @@ class Rights(ClusterTest):
         self.controller.start([*wrapper, PROGRAMS / "toruscastd"], **become(OWNER))
         self.controller.wait_ready()
 
+    def reload(self, wanted):
+        log = self.controller.folder / "by-hand.log"
+        before = len(log.read_text())
+        self.controller.send_signal(signal.SIGHUP)
+        said = wait_until(lambda: re.search(r".*reloaded.*\n", log.read_text()[before:]), "it has reloaded")
+        self.assertRegex(said[0], wanted)
+
     def ask(self, user, command, *arguments, input=b""):
         return run_as(user, "toruscast", command, "--socket", self.controller.socket, *arguments, input=input)
 
@@ -90,6 +98,29 @@ class Rights(ClusterTest):
         forced = self.ask(user, "force-recovery", "--accept-risk").stderr.decode()
         self.assertIn("nothing to force" if "nothing to skip" in error else "operate = true", forced)
         return "nothing to skip" in error
+
+    def test_sighup_applies_the_grants_and_names_what_needs_a_restart(self):
+        self.grant({"users": [str(SCHEDULER.uid)], "publish": ["launch"]})
+        connected = self.enterContext(subprocess.Popen(
+            [PROGRAMS / "toruscast", "publish", "--socket", self.controller.socket, "--jsonl"], bufsize=0,
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, **become(SCHEDULER)))
+
+        def may_launch():
+            connected.stdin.write(message_line(b""))
+            return b'"seq"' in connected.stdout.readline()
+
+        self.reload("its other settings are those in use")
+        config = self.controller.config.read_text()
+        self.controller.config.write_text("nonsense")
+        self.reload("nothing was reloaded")
+        self.assertTrue(may_launch())
+
+        self.controller.config.write_text(config)
+        configure(self.controller, grant=[{"users": [str(SCHEDULER.uid)], "publish": ["routes"]}], pace_us=700,
+                  log=read_config(self.controller)["log"] | {"retain_age_s": 3600})
+        self.reload("restart the node to apply: log.retain_age_s, pace_us$")
+        self.assertFalse(may_launch())
+        self.assertEqual(self.topics_of(SCHEDULER), ["routes"])
 
     def test_by_default_the_sockets_group_can_only_read(self):
         self.assertEqual(self.topics_of(READER), [])
