@@ -50,4 +50,3 @@ if(IPSEC_MB)
 endif()
 # Its CMake package would also bring in the push client, and libcurl with it.
 find_library(PROMETHEUS_CORE prometheus-cpp-core REQUIRED)
-find_library(PROMETHEUS_PULL prometheus-cpp-pull REQUIRED)

@@ -1,13 +1,16 @@
 // A process of its own that asks for the status at each scrape, so that the daemon has no port or
 // thread for it. Every label's values come from the config, and none from the traffic.
-#include <prometheus/exposer.h>
+#include <netinet/in.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
+#include <sys/signalfd.h>
 
 #include "base/signals.h"
 #include "cli/commands.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
+#include "cli/page_server.h"
+#include "net/socket.h"
 #include "toruscast/client.h"
 
 namespace toruscast::cli {
@@ -144,48 +147,46 @@ class Scrape {
   std::vector<MetricFamily> families;
 };
 
-class Exporter final : public prometheus::Collectable {
- public:
-  explicit Exporter(MetricsOptions options) : options_(std::move(options)) {}
-
-  // A daemon that does not answer is itself a measurement.
-  std::vector<MetricFamily> Collect() const override {
-    Scrape scrape;
-    try {
-      scrape.add_status(Json::parse(client::status(options_.socket)), options_.per_source);
-    } catch (const std::exception& error) {
-      warn(error.what());
-      scrape = {};
-    }
-    scrape.add("up", "1 if the daemon answered.", !scrape.families.empty());
-    return scrape.families;
+// A daemon that does not answer is itself a measurement.
+std::string collect(const MetricsOptions& options) {
+  Scrape scrape;
+  try {
+    scrape.add_status(Json::parse(client::status(options.socket)), options.per_source);
+  } catch (const std::exception& error) {
+    warn(error.what());
+    scrape = {};
   }
+  scrape.add("up", "1 if the daemon answered.", !scrape.families.empty());
+  return prometheus::TextSerializer().Serialize(scrape.families);
+}
 
- private:
-  MetricsOptions options_;
-};
+uint16_t port_of(const Fd& listener) {
+  sockaddr_in6 address{};  // an IPv4 address has its port in the same place
+  socklen_t size = sizeof address;
+  ::getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohs(address.sin6_port);
+}
 
-Result<> serve(const std::string& address, const std::shared_ptr<Exporter>& exporter) try {
-  const sigset_t stop = stop_signal_set();
-  pthread_sigmask(SIG_BLOCK, &stop, nullptr);  // before the server's threads inherit the mask
+Result<> serve(const MetricsOptions& options) {
+  const sigset_t stops = stop_signal_set();
+  pthread_sigmask(SIG_BLOCK, &stops, nullptr);
+  const Fd stop(::signalfd(-1, &stops, SFD_CLOEXEC));
+  INVARIANT(stop);
 
-  prometheus::Exposer exposer(address);
-  exposer.RegisterCollectable(exporter);
-  print_line(fmt::format("serving /metrics on port {}", exposer.GetListeningPorts().at(0)));
+  const bool has_host = options.listen.find(':') != std::string::npos;
+  Result<Fd> listener = listen_on(has_host ? options.listen : "0.0.0.0:" + options.listen);
+  if (!listener) return fail("cannot listen at {}; give a free PORT or IP:PORT", options.listen);
+  print_line(fmt::format("serving /metrics on port {}", port_of(*listener)));
   TRY(flush_output());
-  int signal = 0;
-  sigwait(&stop, &signal);
+  PageServer(std::move(*listener), "/metrics", [&] { return collect(options); }).run(stop.get());
   return {};
-} catch (const std::exception&) {
-  return fail("cannot listen at {}; give a free PORT or IP:PORT", address);
 }
 
 }  // namespace
 
 Result<> metrics(const MetricsOptions& options) {
-  const auto exporter = std::make_shared<Exporter>(options);
-  if (!options.listen.empty()) return serve(options.listen, exporter);
-  fmt::print("{}", prometheus::TextSerializer().Serialize(exporter->Collect()));
+  if (!options.listen.empty()) return serve(options);
+  fmt::print("{}", collect(options));
   return {};
 }
 

@@ -1,9 +1,11 @@
 """status, torus, check and the metrics, on clusters with known faults."""
 
+import http.client
 import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import tempfile
 import unittest
@@ -12,7 +14,7 @@ import urllib.request
 from pathlib import Path
 
 from faults import FaultTest, configure, read_config, send_signal, start, start_rogue, stop, stream
-from harness import BIN, ClusterTest, Node, message_line, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, Node, message_line, wait_until
 
 OK, WARNING, CRITICAL, UNKNOWN = range(4)
 RULES = Path(__file__).resolve().parents[2] / "packaging/prometheus/alerts.yml"
@@ -208,6 +210,20 @@ class Metrics(ClusterTest):
             self.assertRegex(plain, rf"\ntoruscast_{name}_seconds \d")
         for name in re.findall(r"toruscast_\w+", RULES.read_text()):
             self.assertRegex(plain, rf"\n{name}[ {{]")
+
+    def test_no_crowd_of_idle_connections_keeps_a_scrape_out(self):
+        exporter = self.spawn("metrics", "--socket", self.nodes[8].socket, "--listen", "127.0.0.1:0",
+                              stdout=subprocess.PIPE)
+        address = "127.0.0.1", int(exporter.stdout.readline().split()[-1])
+        for first_bytes in [b"", b"GET /metr"] * 300:
+            self.enterContext(socket.create_connection(address, PATIENCE_S)).sendall(first_bytes)
+        for path, status, text in [("/metrics", 200, b"\ntoruscast_up 1"), ("/other", 404, b"/metrics")]:
+            scraper = http.client.HTTPConnection(*address, timeout=PATIENCE_S)
+            self.addCleanup(scraper.close)
+            scraper.request("GET", path)
+            response = scraper.getresponse()
+            self.assertEqual(response.status, status)
+            self.assertIn(text, response.read())
 
     def test_prometheus_scrapes_them_and_fires_an_alert(self):
         exporter = self.spawn("metrics", "--socket", self.nodes[8].socket, "--per-source",
