@@ -87,17 +87,22 @@ class _Fields:
 
 
 class _Connection:
-    def __init__(self, path):
+    def __init__(self, path, timeout=5):
         path = os.fspath(path or os.environ.get("TORUSCAST_SOCKET", "/run/toruscast/client.sock"))
         self._socket = socket.socket(socket.AF_UNIX)
         self._unread = bytearray()
         try:
+            # connect() waits when a paused daemon's backlog is full. Only this option limits that.
+            if timeout is not None:
+                limit = struct.pack("ll", *divmod(max(1, round(timeout * 1e6)), 10**6))
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, limit)
             # Through its folder, since a socket's address holds only 107 bytes.
             folder = os.open(os.path.dirname(path) or ".", os.O_PATH)
             try:
                 self._socket.connect(f"/proc/self/fd/{folder}/{os.path.basename(path)}")
             finally:
                 os.close(folder)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", 0, 0))
             self._socket.sendall(_GREETING)
         except OSError as error:
             self.close()
@@ -216,5 +221,5 @@ class Subscriber(_Connection):
 
 def status(path=None, timeout=5):
     """What `toruscast status --json` prints, as a dict."""
-    with _Connection(path) as connection:
+    with _Connection(path, timeout) as connection:
         return json.loads(connection._ask(_ASK_STATUS, b"", _STATUS, timeout).bytes())

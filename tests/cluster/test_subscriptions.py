@@ -3,8 +3,10 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
+import tempfile
 import unittest
 from pathlib import Path
 
@@ -99,6 +101,19 @@ class Resuming(ClusterTest):
         self.assertEqual(program.stdout.readline(), "0:1\n")
         self.restart_the_node_around_a_message()
         self.assertEqual(program.communicate("\n", timeout=PATIENCE_S)[0], "4:2\n")
+
+
+class FullBacklog(unittest.TestCase):
+    def test_python_gives_up_on_a_daemon_that_accepts_nobody(self):
+        path = self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")) + "/socket"
+        paused, earlier = (self.enterContext(socket.socket(socket.AF_UNIX)) for _ in range(2))
+        paused.bind(path)
+        paused.listen(0)
+        earlier.connect(path)
+        signal.alarm(PATIENCE_S)  # a hang ends the test
+        self.addCleanup(signal.alarm, 0)
+        self.assertRaisesRegex(toruscast.Error, "cannot connect", toruscast.status, path, timeout=0.01)
+        self.assertRaisesRegex(toruscast.Error, "cannot connect", toruscast.Subscriber, path)
 
 
 if __name__ == "__main__":
