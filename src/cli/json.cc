@@ -44,14 +44,20 @@ std::string to_base64(std::string_view bytes) {
   return text;
 }
 
+std::string key_members(std::string_view key) {
+  const std::string text = json_string(key);
+  if (Json::parse(text).get_ref<const std::string&>() == key) return R"("key":)" + text;
+  return fmt::format(R"("key":{},"key_base64":"{}")", text, to_base64(key));
+}
+
 std::string to_json(const client::Delivery& delivery) {
   const client::Message& message = delivery.message;
   return fmt::format(
-      R"({{"source":{},"seq":{},{}{}"topic":{},"key":{},"data":"{}"}})", delivery.source,
-      delivery.seq, delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
+      R"({{"source":{},"seq":{},{}{}"topic":{},{},"data":"{}"}})", delivery.source, delivery.seq,
+      delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
       message.expires_unix_ms > 0 ? fmt::format(R"("expires_unix_ms":{},)", message.expires_unix_ms)
                                   : "",
-      json_string(message.topic), json_string(message.key), to_base64(message.data));
+      json_string(message.topic), key_members(message.key), to_base64(message.data));
 }
 
 Result<client::Message> parse_message(std::string_view line) {

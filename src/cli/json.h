@@ -11,6 +11,9 @@ std::string json_string(std::string_view text);
 
 std::string to_base64(std::string_view bytes);
 
+// The member "key". If that cannot hold the exact bytes, "key_base64" follows it.
+std::string key_members(std::string_view key);
+
 std::string to_json(const client::Delivery& delivery);
 
 // {"topic", "key", "data": base64}, and optionally "id" and "expires_unix_ms".

@@ -16,7 +16,7 @@ Result<std::string> ask_node(const std::string& socket, Source source) {
 
 // A log does not know the config, so an unknown source looks like one that has sent nothing.
 Result<std::string> read_log(const std::string& data, Source source) {
-  const auto disk = open_directory(data, Access::kReadOnly);
+  const auto disk = open_log_directory(data);
   TRY(disk);
   const auto log = Log::inspect(**disk);
   if (!log) return fail("{}: {}", data, log.error());

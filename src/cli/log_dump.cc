@@ -13,8 +13,8 @@ constexpr int kMostScans = 10;
 std::string describe(Source source, Seq seq, const MessageView& message, bool json) {
   const std::string hash = to_hex(sha256(message.data));
   if (json) {
-    return fmt::format(R"({{"source":{},"seq":{},"topic":{},"key":{},"bytes":{},"sha256":"{}"}})",
-                       source, seq, json_string(message.topic), json_string(message.key),
+    return fmt::format(R"({{"source":{},"seq":{},"topic":{},{},"bytes":{},"sha256":"{}"}})", source,
+                       seq, json_string(message.topic), key_members(message.key),
                        message.data.size(), hash);
   }
   return fmt::format("{}:{} {} {} ({} bytes) {}", source, seq, printable(message.topic),
@@ -58,7 +58,7 @@ void dump(Log& log, std::vector<Cursor>& cursors, bool json) {
 }  // namespace
 
 Result<> log_dump(const LogDumpOptions& options) {
-  const auto disk = open_directory(options.data, Access::kReadOnly);
+  const auto disk = open_log_directory(options.data);
   TRY(disk);
 
   // A running node may trim a segment between the scan and the read. A new scan tells that from

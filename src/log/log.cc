@@ -56,6 +56,15 @@ Result<> gather_older_ids(Disk& disk, LogOptions options, const Recovered& recov
 
 }  // namespace
 
+Result<std::unique_ptr<Disk>> open_log_directory(const std::string& path) {
+  auto disk = open_directory(path, Access::kReadOnly);
+  TRY(disk);
+  const auto listing = list_files(**disk);
+  if (!listing) return fail("{}: {}", path, listing.error());
+  if (listing->segments.empty()) return fail("{} holds no log; give a node's `data_dir`", path);
+  return disk;
+}
+
 // The first-boot record is a first segment whose checkpoint has nothing forgotten in it.
 Result<> Log::found(Disk& disk, const ClusterId& cluster, NodeId self, WallTime now) {
   const auto listing = list_files(disk);

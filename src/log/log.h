@@ -78,6 +78,9 @@ class Commit {
 // Tells the operator what to do about a write that has failed.
 Result<> with_advice(Result<> written);
 
+// For reading. It fails if there is no log there, which would otherwise look like an empty one.
+Result<std::unique_ptr<Disk>> open_log_directory(const std::string& path);
+
 // Where a reader of the log stands in one source's stream.
 struct Cursor {
   Source source;

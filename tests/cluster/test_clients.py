@@ -134,6 +134,8 @@ class BadInput(ClusterTest):
                 (node.try_command("subscribe", "--after", "7"), "SOURCE:SEQ"),
                 (node.try_command("skip-gap"), "nothing to skip"),
                 (run("toruscast", "log", "dump", "--data", self.dir / "no"), str(self.dir / "no")),
+                (run("toruscast", "log", "dump", "--data", node.folder), "holds no log"),
+                (run("toruscast", "last-entry", "--data", node.folder, "--source", 0), "holds no log"),
                 (run("toruscast", "trees", "--shape", "3x3", "--source", 9), "from 0 to 8"),
                 (run("toruscast", "trees", "--shape", "3x3", "--source", 0, "--family", 4), "from 0 to 3")]:
             self.assert_fails(done, advice)
@@ -175,6 +177,8 @@ class BadInput(ClusterTest):
         self.assertEqual(json.loads(self.nodes[0].command(*options, "--jsonl"))["key"],
                          '\ufffd"\n\x1b')
         self.assertEqual(self.nodes[0].dump()[0]["key"], '\ufffd"\n\x1b')
+        for line in json.loads(self.nodes[0].command(*options, "--jsonl")), self.nodes[0].dump()[0]:
+            self.assertEqual(base64.b64decode(line["key_base64"]), b'\xff"\n\x1b')
         self.assertNotIn(b"\x1b", self.nodes[0].command(*options))
 
 
