@@ -34,7 +34,7 @@ class AccessPolicy {
 
  private:
   struct ResolvedGrant {
-    const Grant& grant;
+    Grant grant;
     std::set<uid_t> users;
     std::set<gid_t> groups;
   };
