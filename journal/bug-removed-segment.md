@@ -7,7 +7,8 @@
 **Cause.** The chores failed on any file that they could not open.
 
 **Fix.** A file that the directory no longer lists counts as deleted. The chores remember each file's size, so the log's size stays right.
+The first version looked before each step, and an independent tester ended the daemon by removing a spare just after that look. Now it looks after a step has failed.
 
 **Cost.** None.
 
-**Test.** `RetentionTest.OldSegmentsAndSparesMayBeRemovedUnderARunningLog`.
+**Test.** `RetentionTest.OldSegmentsAndSparesMayBeRemovedUnderARunningLog` and `AFileMayBeRemovedJustAsAChoreComesToIt`.

@@ -53,7 +53,7 @@ struct SegmentedLog::PlannedChore final : Commit {
     if (to_tidy) TRY(with_advice(manager->tidy(*to_tidy)));
     if (ids) TRY(with_advice(ids->write(*disk)));
     if (to_prepare) {
-      const auto keep = [this](SegmentFile file) { prepared = std::move(file); };
+      const auto keep = [this](std::optional<SegmentFile> file) { prepared = std::move(file); };
       TRY(with_advice(manager->prepare(*to_prepare).map(keep)));
       free_bytes = disk->free_bytes();
     }

@@ -61,21 +61,11 @@ class RecordFinder {
       const size_t wanted = std::min<size_t>(std::max(size, kChunkBytes), limit_ - offset);
       if (window_.size() < wanted) window_.resize(wanted);
       start_ = offset;
-      loaded_ = read(offset, std::span(window_).first(wanted));
+      const BlocksRead got = read_blocks(file_, offset, std::span(window_).first(wanted));
+      loaded_ = got.bytes;
+      unreadable_until_ = std::max(unreadable_until_, got.unreadable_until);
     }
     return ByteSpan(window_).first(loaded_).subspan(offset - start_);
-  }
-
-  size_t read(uint32_t offset, std::span<uint8_t> into) {
-    if (const auto got = file_.read(offset, into)) return *got;
-    for (size_t done = 0, size; done < into.size(); done += size) {
-      size = std::min(into.size() - done, kBlockBytes - (offset + done) % kBlockBytes);
-      const std::span<uint8_t> block = into.subspan(done, size);
-      const auto got = file_.read(offset + done, block);
-      std::ranges::fill(block.subspan(got.value_or(0)), 0);
-      if (!got) unreadable_until_ = std::max<uint32_t>(unreadable_until_, offset + done + size);
-    }
-    return into.size();
   }
 
   File& file_;

@@ -14,6 +14,19 @@ Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number) {
   return disk.open(closed_name(number));
 }
 
+BlocksRead read_blocks(File& file, uint32_t offset, std::span<uint8_t> into) {
+  if (const auto got = file.read(offset, into)) return {*got};
+  BlocksRead read{into.size()};
+  for (size_t done = 0, size; done < into.size(); done += size) {
+    size = std::min(into.size() - done, kBlockBytes - (offset + done) % kBlockBytes);
+    const std::span<uint8_t> block = into.subspan(done, size);
+    const auto got = file.read(offset + done, block);
+    std::ranges::fill(block.subspan(got.value_or(0)), 0);
+    if (!got) read.unreadable_until = offset + done + size;
+  }
+  return read;
+}
+
 bool is_missing(Disk& disk, SegmentNumber number) {
   const auto listing = list_files(disk);
   return listing && !listing->segments.contains(number);

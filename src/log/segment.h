@@ -47,6 +47,14 @@ struct SegmentFile {
 // Under either name, while a writer may be renaming it.
 Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number);
 
+// Reads zeros in place of the blocks that cannot be read, and leaves it to the records' checksums
+// to tell whether they mattered.
+struct BlocksRead {
+  size_t bytes = 0;
+  uint32_t unreadable_until = 0;  // the end of the last such block
+};
+BlocksRead read_blocks(File& file, uint32_t offset, std::span<uint8_t> into);
+
 // Whether the directory certainly has no such segment. A file may also fail to open for a while, as
 // when descriptors run out.
 bool is_missing(Disk& disk, SegmentNumber number);

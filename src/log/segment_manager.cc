@@ -55,14 +55,15 @@ Result<> SegmentManager::write_spares(uint64_t total_bytes) {
 }
 
 Result<SegmentFile> SegmentManager::take_file(const SegmentHeader& header) {
-  for (; !spares_.empty() && is_gone(spare_name(spares_.back())); spares_.pop_back()) {
-    TRY(discard(spare_name(spares_.back())));
-  }
   const bool is_new = spares_.empty();
   taken_ = spare_name(is_new ? ++last_spare_number_ : spares_.back());
   if (!is_new) spares_.pop_back();
-  known_bytes_.erase(taken_);
   const auto file = is_new ? disk_.create(taken_) : disk_.open(taken_);
+  if (!file && !is_new && is_gone(taken_)) {
+    TRY(discard(taken_));
+    return take_file(header);
+  }
+  known_bytes_.erase(taken_);
   TRY(file);
   return (*file)->size().map([&](uint64_t bytes) { return SegmentFile{header, *file, bytes}; });
 }
@@ -89,7 +90,7 @@ Result<> SegmentManager::close_before(SegmentNumber number) {
   return {};
 }
 
-Result<SegmentFile> SegmentManager::prepare(const SegmentHeader& header) {
+Result<std::optional<SegmentFile>> SegmentManager::prepare(const SegmentHeader& header) {
   auto next = take_file(header);
   TRY(next);
   BlockBuffer buffer;
@@ -102,8 +103,14 @@ Result<SegmentFile> SegmentManager::prepare(const SegmentHeader& header) {
     bytes_ += blocks.size() - next->bytes;
     next->bytes = blocks.size();
   }
-  TRY(install(header.number));
-  return next;
+  const Result<> installed = install(header.number);
+  if (!installed && is_gone(taken_) && is_gone(open_name(header.number)) &&
+      !names_.contains(header.number)) {
+    bytes_ -= next->bytes;
+    return std::nullopt;
+  }
+  TRY(installed);
+  return *next;
 }
 
 Result<> SegmentManager::tidy(const SegmentHeader& header) {
@@ -134,16 +141,14 @@ bool SegmentManager::is_gone(const std::string& name) {
 
 // Retention counts only what a segment has used, so its file must be no longer than that.
 Result<> SegmentManager::shrink(const std::string& name, uint64_t used_bytes) {
-  if (is_gone(name)) {
-    known_bytes_.try_emplace(name, used_bytes);
-    return {};
-  }
+  known_bytes_.try_emplace(name, used_bytes);
   const auto bytes = size_of(name);
-  TRY(bytes);
+  if (!bytes) return unless_gone(name, tl::unexpected(bytes.error()));
   if (*bytes <= used_bytes) return {};
   bytes_ -= *bytes - used_bytes;
   known_bytes_[name] = used_bytes;
-  return disk_.open(name).and_then([&](const auto& file) { return file->resize(used_bytes); });
+  return unless_gone(
+      name, disk_.open(name).and_then([&](const auto& file) { return file->resize(used_bytes); }));
 }
 
 Result<> SegmentManager::retire(const std::string& name) {
@@ -153,14 +158,18 @@ Result<> SegmentManager::retire(const std::string& name) {
   spares_.push_back(++last_spare_number_);
   known_bytes_.erase(name);
   known_bytes_[spare_name(last_spare_number_)] = bytes;
-  return disk_.rename(name, spare_name(last_spare_number_));
+  return unless_gone(name, disk_.rename(name, spare_name(last_spare_number_)));
 }
 
 Result<> SegmentManager::discard(const std::string& name) {
   std::ignore = size_of(name);
   bytes_ -= known_bytes_[name];
   known_bytes_.erase(name);
-  return is_gone(name) ? Result<>() : disk_.remove(name);
+  return unless_gone(name, disk_.remove(name));
+}
+
+Result<> SegmentManager::unless_gone(const std::string& name, Result<> outcome) {
+  return outcome || !is_gone(name) ? outcome : Result<>();
 }
 
 }  // namespace toruscast

@@ -21,8 +21,9 @@ class SegmentManager {
   Result<> install(SegmentNumber number);
   // The last step of that, which a crash may have undone.
   Result<> close_before(SegmentNumber number);
-  // take_file() and install(), with nothing but the header in the file.
-  Result<SegmentFile> prepare(const SegmentHeader& header);
+  // take_file() and install(), with nothing but the header in the file. Nothing if somebody removed
+  // the file meanwhile.
+  Result<std::optional<SegmentFile>> prepare(const SegmentHeader& header);
   // Once this segment's opening is safe: trims, and frees the room that the one before left unused.
   Result<> tidy(const SegmentHeader& header);
   // Deletes a segment at once, ahead of the opening that will trim it.
@@ -34,6 +35,8 @@ class SegmentManager {
  private:
   Result<uint64_t> size_of(const std::string& name);
   bool is_gone(const std::string& name);
+  // Forgives a failure that the file's absence explains.
+  Result<> unless_gone(const std::string& name, Result<> outcome);
   Result<> shrink(const std::string& name, uint64_t used_bytes);
   Result<> retire(const std::string& name);
   Result<> discard(const std::string& name);

@@ -52,8 +52,9 @@ bool SegmentReader::load_page(const Segments& segments, Location location, Entry
 std::optional<RecordView> SegmentReader::read_record(const Segments& segments, OpenFile& open,
                                                      Location location) {
   if (buffer_.size() < location.max_bytes) buffer_.resize(location.max_bytes);
-  const auto got = open.file->read(location.offset, std::span(buffer_).first(location.max_bytes));
-  const ByteSpan bytes = ByteSpan(buffer_).first(got.value_or(0));
+  const auto got =
+      read_blocks(*open.file, location.offset, std::span(buffer_).first(location.max_bytes));
+  const ByteSpan bytes = ByteSpan(buffer_).first(got.bytes);
   return Framing(segment(segments, location.segment).salt).decode(bytes, location.offset);
 }
 

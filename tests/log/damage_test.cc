@@ -403,6 +403,24 @@ TEST_F(DamageTest, AStartTakesAnyUnreadableBlockForDamageAndHidesNoLoss) {
   }
 }
 
+// The index rounds an entry's length up, so a read of it may reach into the next block.
+TEST_F(DamageTest, AnUnreadableBlockJustAfterTheNewestEntryDoesNotStopAStart) {
+  for (size_t bytes = 3000; bytes < 3000 + kBlockBytes; bytes += 100) {
+    disk.wipe();
+    reopen();
+    const EntryPtr first = entry_after(kFar, nullptr);
+    const EntryPtr newest = entry_after(kFar, first, 1, bytes);
+    log->append(first);
+    log->append(newest);
+    commit();
+    stop_cleanly();
+    const auto [name, offset] = locate(newest->bytes());
+    disk.spoil_block(name, (offset + newest->bytes().size() - 1) / kBlockBytes + 1);
+    reopen();
+    ASSERT_TRUE(same(log->newest(kFar), newest)) << bytes;
+  }
+}
+
 TEST_F(DamageTest, ADiskOnWhichNoHeaderCanBeReadIsNotTakenForAnEmptyOne) {
   fill(kFar, 30);
   log.reset();

@@ -62,6 +62,27 @@ inline Result<> scrub(Log& log, WallTime& now) {
   return {};
 }
 
+// For tests that change what one or two of a disk's calls do.
+class ForwardingDisk : public Disk {
+ public:
+  explicit ForwardingDisk(Disk& below) : below_(below) {}
+
+  Result<std::shared_ptr<File>> open(const std::string& name) override { return below_.open(name); }
+  Result<std::vector<std::string>> list() override { return below_.list(); }
+  Result<std::shared_ptr<File>> create(const std::string& name) override {
+    return below_.create(name);
+  }
+  Result<> rename(const std::string& from, const std::string& to) override {
+    return below_.rename(from, to);
+  }
+  Result<> remove(const std::string& name) override { return below_.remove(name); }
+  Result<> sync_directory() override { return below_.sync_directory(); }
+  std::optional<uint64_t> free_bytes() override { return below_.free_bytes(); }
+
+ private:
+  Disk& below_;
+};
+
 inline LogOptions test_options() {
   return {cluster_id("test"), NodeId(7), {.segment_bytes = 64 * KiB}, {kNear}};
 }

@@ -219,6 +219,41 @@ TEST_F(RetentionTest, OldSegmentsAndSparesMayBeRemovedUnderARunningLog) {
   EXPECT_THAT(log->findings(), IsEmpty());
 }
 
+// Somebody removes every third spare or closed segment, just as the log renames or removes it.
+struct RacingDisk final : ForwardingDisk {
+  using ForwardingDisk::ForwardingDisk;
+
+  Result<> rename(const std::string& from, const std::string& to) override {
+    race_for(from);
+    return ForwardingDisk::rename(from, to);
+  }
+  Result<> remove(const std::string& name) override {
+    race_for(name);
+    return ForwardingDisk::remove(name);
+  }
+  void race_for(const std::string& name) {
+    if (is_racing && !name.ends_with(".open") && !name.starts_with("publish") &&
+        ++chances % 3 == 0) {
+      std::ignore = ForwardingDisk::remove(name);
+    }
+  }
+
+  bool is_racing = false;
+  int chances = 0;
+};
+
+TEST_F(RetentionTest, AFileMayBeRemovedJustAsAChoreComesToIt) {
+  options.limits.retain_bytes = 512 * KiB;
+  RacingDisk racing(disk);
+  log.reset();
+  log = std::move(*Log::open(racing, options, now));
+  racing.is_racing = true;
+  for (uint64_t i = 1; i <= 400 && !HasFatalFailure(); ++i) fill(kFar, i);
+  EXPECT_EQ(log->disk_bytes(), disk.used_bytes());
+  reopen();
+  EXPECT_THAT(log->findings(), IsEmpty());
+}
+
 // Each segment is closed one commit short of the end of its spare.
 TEST_F(RetentionTest, TheUnusedEndsOfSparesDoNotTakeTheFilesPastTheLimit) {
   options.limits.segment_bytes = 512 * KiB;

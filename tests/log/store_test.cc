@@ -335,26 +335,16 @@ TEST_F(StoreTest, OpeningShowsEveryEntryAndInspectingChangesNothing) {
 
 // A page cache as Linux 6.1 has it: a page comes only if it is asked for, and a question does not
 // ask. Unreadable pages never come.
-class CachingDisk final : public Disk {
+class CachingDisk final : public ForwardingDisk {
  public:
-  explicit CachingDisk(Disk& below) : below_(below) {}
+  using ForwardingDisk::ForwardingDisk;
   void drop_cache() { cached_.clear(); }
 
   Result<std::shared_ptr<File>> open(const std::string& name) override {
-    return below_.open(name).map([&](std::shared_ptr<File> file) -> std::shared_ptr<File> {
+    return ForwardingDisk::open(name).map([&](std::shared_ptr<File> file) -> std::shared_ptr<File> {
       return std::make_shared<CachedFile>(std::move(file), name, cached_);
     });
   }
-  Result<std::vector<std::string>> list() override { return below_.list(); }
-  Result<std::shared_ptr<File>> create(const std::string& name) override {
-    return below_.create(name);
-  }
-  Result<> rename(const std::string& from, const std::string& to) override {
-    return below_.rename(from, to);
-  }
-  Result<> remove(const std::string& name) override { return below_.remove(name); }
-  Result<> sync_directory() override { return below_.sync_directory(); }
-  std::optional<uint64_t> free_bytes() override { return below_.free_bytes(); }
 
  private:
   using Pages = std::set<std::pair<std::string, uint64_t>>;
@@ -385,7 +375,6 @@ class CachingDisk final : public Disk {
     Pages& cached;
   };
 
-  Disk& below_;
   Pages cached_;
 };
 
