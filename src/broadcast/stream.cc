@@ -35,6 +35,7 @@ void Stream::link_down(Port port) {
   pull_server_.link_down(port);
   // A dead source's last word stays true.
   if (port != source_port()) heads_.forget(routes().in[port.value]);
+  if (port == source_port()) source_leads_ = false;
   spares_.link_down(port);
   for (const SpareFamily& spare : spares_.families()) {
     heads_.hear(spare.trees().id(), spare.trees().routes().in[port.value], {});
@@ -109,6 +110,7 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
   const Index start = heads_.start(routes().in[port.value]);
   if (port == source_port()) {
     source_range_ = extent;
+    source_leads_ = true;
     // Or it could have all six trees count as silent.
     source_range_->hearsay = source_range_->delay = 0;
   } else {

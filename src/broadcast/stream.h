@@ -119,6 +119,7 @@ class Stream final : public Flow {
   bool is_outpaced() const;
   bool choose_demand();
   void weigh_source_range(Time now);
+  bool may_hide_acknowledged_entry() const;
   void track_head(Time now);
   void mind_retention(Time now);
   bool is_left_behind() const;
@@ -149,6 +150,7 @@ class Stream final : public Flow {
   EntryPtr previous_;
   VerifiedSeal verified_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
+  bool source_leads_ = false;                // that claim came on the present connection
 
   bool window_open_ = true;
   // The last entry had come whole from the controller, so the next will probably need no shards.

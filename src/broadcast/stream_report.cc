@@ -118,7 +118,7 @@ void Stream::report_range(Port port, bool tick) {
   RangeAdvert extent = range_for(port);
   const int change = extent.hearsay - told.hearsay;
   if (tick || outran_child || (change != 0 && change * since_tick.change >= 0)) {
-    if (change == 0 && extent.spares == told.spares &&
+    if (change == 0 && extent.spares == told.spares && extent.is_unbroken == told.is_unbroken &&
         (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
       return;
     }
@@ -148,6 +148,7 @@ RangeAdvert Stream::range_for(Port port) const {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
   if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
+  extent.is_unbroken |= source_port() && routes().out[port.value] == source_tree();
   for (const SpareFamily& spare : spares_.families()) {
     const TreeFamily& trees = spare.trees();
     extent.spares[trees.id().value - 1] =
@@ -164,7 +165,9 @@ RangeAdvert Stream::range_for(Port port) const {
 void Stream::weigh_source_range(Time now) {
   const AcceptorState acceptor = context_.store.acceptor_state(source());
   const bool trusts_own_log = !acceptor.forgot || acceptor.rejoined_at != Index();
-  if (source_range_) {
+  if (may_hide_acknowledged_entry()) {
+    heads_.forget(source_tree());
+  } else if (source_range_) {
     RangeAdvert range = *source_range_;
     if (trusts_own_log) {
       const Index confirmed = heads_.head_without(source_tree(), context_.settings.confirmations());
@@ -181,6 +184,17 @@ void Stream::weigh_source_range(Time now) {
   } else if (trusts_own_log) {
     wake_by(started_ + kSourceGrace);
   }
+}
+
+// Without a leader, the source's neighbours finish an acknowledged entry among themselves, even if
+// one of them is down. With two down they cannot, nor can they tell whether an entry that they have
+// vouched for was acknowledged. They must not then say that the stream ends before it.
+bool Stream::may_hide_acknowledged_entry() const {
+  const size_t too_many = std::max<size_t>(2, context_.settings.fault_budget);
+  if (source_leads_ || heads_.broken_besides(source_tree()) < too_many) return false;
+  return std::ranges::any_of(context_.store.staged(source()), [this](const StagedEntry& staged) {
+    return staged.vouched && !controller_.is_void(*staged.entry);
+  });
 }
 
 void Stream::track_head(Time now) {

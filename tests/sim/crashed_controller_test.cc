@@ -59,6 +59,77 @@ TEST_F(DeadController, AnAcknowledgedMessageOutlastsAPowerCutOfEveryNode) {
   EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
 }
 
+// Two acceptors that hold a message cannot tell whether the two that are down acknowledged it.
+class HiddenMessage : public ScriptedWorld {
+ protected:
+  HiddenMessage() : ScriptedWorld("4x4x4") {}
+
+  // Only the first `holders` acceptors get it, and no other node, before the power goes.
+  void publish_and_cut_the_power(uint8_t holders) {
+    for (uint8_t port = holders; port < 6; ++port) {
+      world.network().set_cut(kController, Port(port), true);
+    }
+    for (NodeId node : world.nodes()) {
+      if (node != kController && !world.shape().port_to(kController, node)) {
+        world.machine(node).lose_power();
+      }
+    }
+    publish(1);
+    for (NodeId node : world.nodes()) world.machine(node).lose_power();
+  }
+
+  void start_all_but(std::set<NodeId> down) {
+    for (NodeId node : world.nodes()) {
+      if (!down.contains(node)) world.machine(node).start();
+    }
+  }
+
+  std::vector<uint32_t> nodes_ready_at(Seq seq) {
+    return nodes_where([&](Machine& machine) {
+      return machine.status().state == State::kReady && machine.delivered(kSource) == seq;
+    });
+  }
+};
+
+TEST_F(HiddenMessage, KeepsEveryNodeFromBeingReadyWhileItMayHaveBeenAcknowledged) {
+  publish_and_cut_the_power(4);
+  ASSERT_EQ(world.ledger().acknowledgements(), 2u);
+  start_all_but({kController, acceptor(0).id(), acceptor(2).id()});
+  for (int looks = 0; looks < 100; ++looks, world.run_for(50ms)) {
+    if (looks == 50) controller().start();  // but it cannot recover
+    ASSERT_THAT(nodes_ready_at(Seq(1)), IsEmpty()) << looks;
+  }
+  world.repair();
+  EXPECT_TRUE(world.settle(kCatchUpBound));
+}
+
+// The copies of the two acceptors that die never leave them.
+TEST_F(HiddenMessage, SoonEndsTheReadinessOfNodesThatNeverStopped) {
+  for (uint8_t port : {4, 5}) world.network().set_extra_delay(kController, Port(port), 1h);
+  for (uint8_t dying : {0, 2}) {
+    acceptor(dying).intercept({.on_send = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Copy>(frame) && !std::holds_alternative<Detour>(frame);
+    }});
+  }
+  for (uint8_t port : {1, 3}) {
+    acceptor(port).intercept({.on_send = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Detour>(frame);
+    }});
+  }
+  publish(1);
+  ASSERT_EQ(world.ledger().acknowledgements(), 2u);
+  for (Machine* dying : {&controller(), &acceptor(0), &acceptor(2)}) dying->lose_power();
+  world.run_for(2s);
+  EXPECT_THAT(nodes_ready_at(Seq(1)), IsEmpty());
+}
+
+TEST_F(HiddenMessage, DoesNotIfOnlyOneAcceptorIsDown) {
+  publish_and_cut_the_power(2);
+  start_all_but({kController, acceptor(5).id()});
+  world.run_for(kCatchUpBound);
+  EXPECT_EQ(nodes_ready_at(Seq(1)).size(), world.shape().nodes() - 2);
+}
+
 // To an acceptor this looks just like the first test: its controller is gone, and three trees
 // agree.
 TEST_F(DeadController, ThreeLiarsWithItsKeyStillGetNoForgeryDelivered) {
