@@ -1,5 +1,6 @@
 #include "broadcast/source_limiter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace toruscast {
@@ -36,6 +37,17 @@ TEST(SourceLimiter, TheCapOnDebtNeverForgivesPartOfAnEntryThatWasAllowed) {
     now = std::max(now, limiter.paid_at());
   }
   EXPECT_GE(now, Time(60s - SourceLimiter::kBurst));
+}
+
+TEST(KnownIssue, ALowLimitOnEntriesKeepsAControllerBelowItsLimitOnBytes) {
+  constexpr SourceRate kRate{.bytes_per_s = 2'000'000, .entries_per_s = 2};
+  SourceLimiter limiter = SourceLimiter::at_controller(kRate);
+  size_t bytes = 0;
+  for (Time now; now < Time(10s); now = std::max(now, limiter.paid_at())) {
+    limiter.charge(kMaxEntryBytes, now);
+    bytes += kMaxEntryBytes;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(bytes / 10, 0.9 * kRate.bytes_per_s), "bytes_per_s");
 }
 
 }  // namespace

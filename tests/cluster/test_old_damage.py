@@ -6,7 +6,7 @@ import signal
 import threading
 import unittest
 
-from faults import configure, flip_a_bit_in, start, stop, wait_status
+from faults import FaultTest, configure, flip_a_bit_in, start, stop, wait_status
 from harness import wait_until
 from raw_client import RawClient
 from test_state import StateCluster
@@ -76,6 +76,23 @@ class OldDamageTest(StateCluster):
             finally:
                 done.set()
             publishing.result()
+
+
+class RotAtAController(FaultTest):
+    def test_it_keeps_its_lead_beside_two_dead_neighbours(self):
+        controller = self.nodes[0]
+        self.publish(20)
+        controller.stop(signal.SIGTERM)
+        controller.start()  # so that nothing is read from memory
+        controller.wait_ready()
+        self.publish(1)
+        stop(self.at(1, 3))  # too many for a new recovery
+        flip_a_bit_in(controller, self.sent[0][0])
+        with RawClient(controller) as subscriber:
+            subscriber.subscribe()
+            self.assertEqual([subscriber.delivery().data for _ in self.sent[0]], self.sent[0])
+        self.publish(1)
+        self.assertEqual(controller.status()["log"]["damaged_entries"], 1)
 
 
 if __name__ == "__main__":
