@@ -30,6 +30,7 @@ struct Totals {
   uint64_t stranded = 0;
   uint64_t excused = 0;
   uint64_t seeded = 0;
+  uint64_t forced = 0;
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
   uint64_t boxes_lost = 0;
@@ -50,6 +51,7 @@ struct Totals {
     stranded += outcome.stranded;
     excused += outcome.excused;
     seeded += outcome.seeded;
+    forced += outcome.forced;
     controllers_lost += outcome.controllers_lost;
     controllers_compromised += outcome.controllers_compromised;
     boxes_lost += outcome.boxes_lost;
@@ -132,10 +134,11 @@ Result<> simulate(Options options) {
     fmt::print("seed {} ({}): {}\n", seed, outcome.setting, outcome.violation);
   }
   fmt::print(
-      "{} runs, {} failed, {} stranded and {} excused by retention, {} needed a liar seeded; "
+      "{} runs, {} failed, {} stranded and {} excused by retention, {} needed a liar seeded and {} "
+      "a neighbour forced; "
       "{} messages acknowledged, {} frames\n",
       totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.seeded,
-      totals.acknowledged, totals.frames);
+      totals.forced, totals.acknowledged, totals.frames);
   fmt::print("{} controllers died for good, and {} were compromised and replaced\n",
              totals.controllers_lost, totals.controllers_compromised);
   fmt::print("{} boxes were taken out; {} runs needed spare trees, for {} decisions\n",

@@ -276,6 +276,7 @@ FrameFlood::FrameMaker FrameFlood::consensus_frame() {
           return Disowned{rising(), theirs(port), {}, proof};
         }},
        {"detour", [this](Port port) { return detour(port); }},
+       {"poll", [this](Port port) { return poll(port); }},
        {"ids-wanted",
         [=, this](Port port) {
           return IdsWanted{source_at(port), kRememberedPublishIds, blank};
@@ -326,6 +327,15 @@ Frame FrameFlood::detour(Port port) {
     return Detour{controller.source, *from, port, scratch_};
   }
   return Detour{own_, port, port};
+}
+
+// As if it passed that on for each of its other neighbours in turn.
+Frame FrameFlood::poll(Port port) {
+  const Port from(static_cast<uint8_t>(count_ % settings_.shape.links()));
+  scratch_.clear();
+  encode_frame(Poll{.from = from, .to = port, .proof = ByteSpan(zeros_).first(kMaxProofBytes)},
+               scratch_);
+  return Detour{own_, from, port, scratch_};
 }
 
 Source FrameFlood::any_source() const {

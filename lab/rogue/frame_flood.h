@@ -40,6 +40,7 @@ class FrameFlood final : private Stamper {
   FrameMaker consensus_frame();
   FrameMaker state_frame();
   Frame detour(Port port);
+  Frame poll(Port port);
   Source any_source() const;
   Source source_at(Port port) const;
   Index old_index(Source source) const;

@@ -138,7 +138,11 @@ OwnedProofs ByzantineController::proofs_of(const Statement& statement) {
     const Attestor attestor(
         accomplice_settings_,
         *std::ranges::find(accomplice_settings_.controllers, source_, &Controller::source));
-    proofs[attestor.self().value] = attestor.attest(statement);
+    Nonces nonces{};  // those that the others list
+    for (const Bytes& proof : proofs) {
+      if (!proof.empty()) nonces = attestor.nonces_in(proof);
+    }
+    proofs[attestor.self().value] = attestor.attest(statement, nonces);
   }
   if (random_.one_in(8)) {
     for (Bytes& proof : proofs) {

@@ -19,6 +19,7 @@ struct Outcome {
   bool stranded = false;  // it ended at the known limit of retention: see docs/testing.md
   bool excused = false;   // a stream met a limit of retention while faults lasted
   bool seeded = false;    // a restart waited until a neighbour that had lied was seeded
+  bool forced = false;    // a neighbour of a controller caught up only with force-recovery
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
   uint64_t boxes_lost = 0;

@@ -47,7 +47,7 @@ const char* frame_name(size_t kind) {
       "Bid",       "Noted",   "RowsWanted",      "RowsSent",      "ValueWanted", "ValueSent",
       "IdsWanted", "IdsSent", "BackfillRequest", "BackfillReply", "Certificate", "Progress",
       "Locked",    "Query",   "Disowned",        "Release",       "Detour",      "SealMacs",
-      "Ping",      "Pong",    "Retract",         "Pull",          "Pulled"};
+      "Ping",      "Pong",    "Retract",         "Pull",          "Pulled",      "Poll"};
   return kind < std::size(kNames) ? kNames[kind] : "Frame";
 }
 

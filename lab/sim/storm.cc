@@ -168,6 +168,13 @@ std::vector<NodeId> Storm::leave_some_faults() {
   return faulty;
 }
 
+bool Storm::abstains(NodeId node, Source source) {
+  Machine& machine = world_.machine(node);
+  return !machine.running() || std::ranges::any_of(machine.status().sources, [&](const auto& each) {
+    return each.source == source && each.abstains;
+  });
+}
+
 // Whether a stream must move despite these faults. A controller that leads needs only a majority
 // of its neighbours, but one that has restarted needs more.
 bool Storm::must_move(Source source, const std::vector<NodeId>& faulty) {
@@ -176,17 +183,18 @@ bool Storm::must_move(Source source, const std::vector<NodeId>& faulty) {
   if (std::ranges::count(faulty, controller)) return false;
   size_t absent = 0;
   size_t forgetful = 0;
-  size_t count_half = 0;
+  size_t abstaining = 0;
   for (NodeId node : world_.neighbours(controller)) {
     absent += std::ranges::count(faulty, node);
     forgetful += budget_.has_forgotten(node);
-    Machine& acceptor = world_.machine(node);
-    count_half += !std::ranges::count(faulty, node) && budget_.has_forgotten(node) &&
-                  acceptor.running() && acceptor.store().acceptor_state(source).forgot;
+    abstaining += !std::ranges::count(faulty, node) && abstains(node, source);
   }
-  // A neighbour that has lost its disk is half a fault until the stream has moved without it.
+  // A neighbour that has restarted is a fault until it has heard from enough of the others.
   const Shape& shape = world_.shape();
-  if (absent > 0 && 2 * (absent + shape.majority()) + count_half > 2 * shape.links()) return false;
+  const size_t poll_quorum = world_.machine(controller).settings().poll_quorum();
+  if (absent + poll_quorum >= shape.links() &&
+      absent + abstaining + shape.majority() > shape.links())
+    return false;
   // A controller without its history has to be sent it, like anybody else.
   if (budget_.has_forgotten(controller) && forgetful > 0) return false;
   const size_t spare = shape.majority() - 1 - shape.max_fault_budget();
@@ -233,6 +241,7 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
     if (world_.ledger().acknowledgements() == before) break;
   }
   if (has_waited_to_leap && world_.run_until(done, 2 * kCatchUpBound)) return;
+  if (force_acceptors(sources, nodes)) return await(what, nodes, sources, bound, slowest);
   // A stream that waits for the operator gives the others no more time.
   std::map<Source, NodeId> locked;
   for (Source source : sources) {
@@ -253,6 +262,32 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
   if (!locked.empty() && world_.violation().empty()) await(what, nodes, sources, bound, slowest);
 }
 
+// A neighbour that has restarted may have to wait for one that is absent, or be unable to take over
+// a lock that a liar or a lost disk has hidden. Its status then offers force-recovery. That is as
+// safe as the budget, which counts each spoilt disk until all is calm again.
+bool Storm::force_acceptors(const std::vector<Source>& sources,
+                            const std::vector<NodeId>& healthy) {
+  bool any = false;
+  for (Source source : sources) {
+    const std::vector<NodeId> acceptors = world_.neighbours(NodeId(source.value));
+    const auto is_healthy = [&](NodeId node) { return std::ranges::count(healthy, node) > 0; };
+    const auto is_a_fault = [&](NodeId node) {
+      return !is_healthy(node) || budget_.is_armed(node) || budget_.has_forgotten(node);
+    };
+    if (std::ranges::none_of(acceptors, is_a_fault)) continue;
+    for (NodeId node : acceptors) {
+      // To force a controller's own recovery would go past the budget.
+      Machine& machine = world_.machine(node);
+      if (is_healthy(node) && machine.running() && abstains(node, source) &&
+          machine.status().state != State::kRecovering) {
+        any |= machine.force_recovery();
+      }
+    }
+  }
+  outcome_.forced |= any;
+  return any;
+}
+
 // A neighbour that hid an entry from a restarting controller, by lying or by being rolled back
 // and forth, is still locked on it afterwards, and so still a fault. A node that has been neither
 // is never named, and nor is one that the protocol could have released or done without.
@@ -265,13 +300,10 @@ std::optional<NodeId> Storm::locked_liar(Source source, const std::vector<NodeId
   std::erase_if(stuck, [&](NodeId node) {
     return !std::ranges::count(live, node) || can_be_released(source, node, live);
   });
-  size_t halves = 0;
-  for (NodeId node : live) {
-    if (std::ranges::count(stuck, node)) continue;
-    const bool forgot = world_.machine(node).store().acceptor_state(source).forgot;
-    halves += budget_.has_forgotten(node) && forgot ? 1 : 2;
-  }
-  if (halves >= 2 * world_.shape().majority()) return {};
+  const size_t free = std::ranges::count_if(live, [&](NodeId node) {
+    return !std::ranges::count(stuck, node) && !abstains(node, source);
+  });
+  if (free >= world_.shape().majority()) return {};
   for (NodeId node : stuck) {
     if ((budget_.is_armed(node) || budget_.has_forgotten(node)) && budget_.forget(node))
       return node;
@@ -281,21 +313,20 @@ std::optional<NodeId> Storm::locked_liar(Source source, const std::vector<NodeId
 
 // Whether enough of `live` can disown each entry that the node has vouched for.
 bool Storm::can_be_released(Source source, NodeId node, const std::vector<NodeId>& live) {
-  const auto halves = [&](const EntryPtr& entry) {
+  const auto disowners = [&](const EntryPtr& entry) {
     size_t sum = 0;
     for (NodeId other : live) {
       const Store& store = world_.machine(other).store();
       const auto is_lock = [&](const StagedEntry& staged) {
-        return staged.vouched && staged.entry->id() == entry->id();
+        return staged.is_locked() && staged.entry->id() == entry->id();
       };
-      if (std::ranges::any_of(store.staged(source), is_lock)) continue;
-      sum += budget_.has_forgotten(other) && store.acceptor_state(source).forgot ? 1 : 2;
+      sum += std::ranges::none_of(store.staged(source), is_lock) && !abstains(other, source);
     }
     return sum;
   };
   Machine& machine = world_.machine(node);
   return std::ranges::all_of(machine.store().staged(source), [&](const StagedEntry& staged) {
-    return !staged.vouched || halves(staged.entry) >= 2 * machine.settings().release_quorum();
+    return !staged.is_locked() || disowners(staged.entry) >= machine.settings().release_quorum();
   });
 }
 

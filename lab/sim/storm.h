@@ -43,6 +43,8 @@ class Storm {
 
   // What must follow.
   void calm(const std::vector<NodeId>& faulty);
+  bool abstains(NodeId node, Source source);
+  bool force_acceptors(const std::vector<Source>& sources, const std::vector<NodeId>& healthy);
   bool must_move(Source source, const std::vector<NodeId>& faulty);
   void await(std::string_view what, const std::vector<NodeId>& nodes, std::vector<Source>& sources,
              Duration bound, Duration& slowest);

@@ -69,6 +69,12 @@ void Trickster::received(Port port, ByteSpan bytes) {
 }
 
 void Trickster::send(Port port, const Frame& frame) {
+  if (const auto* detour = std::get_if<Detour>(&frame)) {
+    if (const std::optional<Poll> poll = own_poll_in(*detour)) {
+      nonces_[detour->source][poll->from.value] = poll->nonce;
+      nonces_[detour->source][poll->to.value] = poll->your_nonce;
+    }
+  }
   if (interceptor_.on_send && !interceptor_.on_send(port, frame)) return;
   if (tricks_ == 0) return put(port, frame);
   if (plays(kShun) && (shunned_ports_ >> port.value & 1)) return;
@@ -93,10 +99,19 @@ std::optional<Attestor> Trickster::attestor_for(Source source) const {
   return Attestor(settings_, *controller);
 }
 
+std::optional<Poll> Trickster::own_poll_in(const Detour& detour) const {
+  const std::optional<Attestor> attestor = attestor_for(detour.source);
+  const auto frame =
+      attestor && is_frame<Poll>(detour.frame) ? decode_frame(detour.frame) : std::nullopt;
+  if (!frame || std::get<Poll>(*frame).from != attestor->self()) return std::nullopt;
+  return std::get<Poll>(*frame);
+}
+
 void Trickster::accept_falsely(Port port, const Entry& entry) {
   const std::optional<Attestor> attestor = attestor_for(source_behind(port));
   if (!attestor) return;
-  twist(port, Accepted{entry.index(), entry.digest(), attestor->attest({entry.id()})});
+  twist(port, Accepted{entry.index(), entry.digest(),
+                       attestor->attest({entry.id()}, nonces_[source_behind(port)])});
   put(port, Progress{entry.index(), entry.digest(), entry.index() - 1, entry.index()});
 }
 
@@ -104,7 +119,8 @@ void Trickster::disown_falsely(Port port, const Query& query) {
   const std::optional<Attestor> attestor = attestor_for(source_behind(port));
   if (!attestor) return;
   twist(port, Disowned{leader_, query.index, query.digest,
-                       attestor->attest({{query.index, query.digest}, leader_})});
+                       attestor->attest({{query.index, query.digest}, leader_},
+                                        nonces_[source_behind(port)])});
 }
 
 // Its own statement stands in for every acceptor's, or only for its own.
@@ -114,7 +130,7 @@ void Trickster::gossip_falsely(Port port) {
   const EntryPtr entry = random_.one_in(2) ? refuted(source) : any_proposal(source);
   if (!attestor || !entry) return;
   OwnedProofs proofs;
-  proofs[attestor->self().value] = attestor->attest({entry->id()});
+  proofs[attestor->self().value] = attestor->attest({entry->id()}, nonces_[source]);
   if (random_.one_in(4)) proofs.fill(Bytes(proofs[attestor->self().value]));
   Bytes inner;
   encode_frame(random_.pick(std::array<Frame, 3>{
@@ -144,6 +160,30 @@ void Trickster::twist(Port port, Progress progress) {
   }
   put(port, progress);
   if (entry && plays(kFalseLocks)) put(port, Locked{entry->index(), entry->digest()});
+}
+
+// To an acceptor that catches up, it denies its locks, or claims others.
+void Trickster::twist(Port port, Detour detour) {
+  std::optional<Poll> poll = own_poll_in(detour);
+  if (!poll || !(plays(kFalsePromise) || plays(kFalseLocks))) return put(port, detour);
+  AcceptorReport& report = poll->report;
+  report = {.standing = two_faced_ ? kSound : Standing(static_cast<uint8_t>(random_.below(5)))};
+  if (const EntryPtr entry = plays(kFalseLocks) ? any_proposal(detour.source) : nullptr) {
+    const Incarnation incarnation = entry->header().incarnation;
+    report = {report.standing, incarnation, incarnation, entry->index(), entry->digest()};
+  }
+  if (!two_faced_ && random_.one_in(4))
+    report.promised = Incarnation(false_index(Index(leader_.value)).value);
+  if (!two_faced_ && random_.one_in(8)) {
+    poll->nonce = random_.next();
+    poll->your_nonce = 0;  // so that the peer asks again, also when these tricks have ended
+  }
+  const Bytes proof = attestor_for(detour.source)->prove(*poll);
+  poll->proof = proof;
+  Bytes inner;
+  encode_frame(*poll, inner);
+  detour.frame = inner;
+  put(port, detour);
 }
 
 void Trickster::garble(Port port, const Frame& frame) {

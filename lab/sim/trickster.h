@@ -65,6 +65,7 @@ class Trickster final : public Links {
   void put(Port port, const Frame& frame) { network_.send(settings_.self, port, frame); }
   void accept_falsely(Port port, const Entry& entry);
   std::optional<Attestor> attestor_for(Source source) const;
+  std::optional<Poll> own_poll_in(const Detour& detour) const;
   void disown_falsely(Port port, const Query& query);
   void gossip_falsely(Port port);
   void garble(Port port, const Frame& frame);
@@ -93,6 +94,7 @@ class Trickster final : public Links {
   void twist(Port port, Accepted accepted);
   void twist(Port port, Disowned disowned);
   void twist(Port port, Progress progress);
+  void twist(Port port, Detour detour);
   void twist(Port port, const auto& other) { put(port, other); }
 
   const Settings& settings_;
@@ -107,6 +109,7 @@ class Trickster final : public Links {
   Incarnation asked_to_promise_;
   Incarnation leader_;
   EntryPtr shown_tip_;
+  std::map<Source, Nonces> nonces_;  // as its own Polls have named them
 };
 
 }  // namespace toruscast::lab

@@ -185,6 +185,10 @@ std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<S
       return fmt::format("n{} has an open hole in source {}", node, source);
     }
     for (const SourceStatus& stream : status.sources) {
+      // Beside faults, a neighbour of a controller that has restarted may have to wait for them.
+      if (stream.abstains && nodes.size() == shape().nodes() &&
+          std::ranges::count(sources, stream.source))
+        return fmt::format("n{} abstains for source {}: {}", node, stream.source, status.reason);
       if (stream.state == State::kReady || !std::ranges::count(sources, stream.source)) continue;
       return fmt::format("n{} is {} for source {}: {}", node, to_string(stream.state),
                          stream.source, status.reason);

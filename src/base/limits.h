@@ -62,10 +62,9 @@ constexpr size_t kMaxTailEntries = 4 * kWindowEntries;
 constexpr size_t kMaxTailBytes = kMaxProposedBytes + 3 * MiB / 2;
 // Unanswered questions about the other acceptors' locks. A controller has at most one for each.
 constexpr size_t kMaxQueries = 4 * kMaxLinks;
-// One acceptor's authenticator: a byte that says whether it has lost its disk, and 16 bytes for
-// each key of each acceptor.
+// One acceptor's proof: 8 bytes for the nonce of each acceptor, and 16 for each of its keys.
 constexpr size_t kMaxKeysPerNode = 4;
-constexpr size_t kMaxProofBytes = 1 + 16 * kMaxKeysPerNode * kMaxLinks;
+constexpr size_t kMaxProofBytes = (8 + 16 * kMaxKeysPerNode) * kMaxLinks;
 // How many of a controller's latest publish ids it and its neighbours keep, at 40 bytes each.
 constexpr size_t kRememberedPublishIds = 65536;
 constexpr size_t kIdsPerFrame = 1024;
@@ -96,6 +95,10 @@ constexpr size_t kRequestsPerS = 20;
 // others together may cause, so a liar cannot use up the answers.
 constexpr size_t kQueryBurst = 64;
 constexpr size_t kQueriesPerS = 20;
+// Polls of one acceptor that another reads, or passes on to a third, for each way that they come
+// by.
+constexpr size_t kPollBurst = 64;
+constexpr size_t kPollsPerS = 80;
 // What one neighbour may have forwarded or answered on the detour between two acceptors.
 constexpr size_t kDetourBurstBytes = 16 * MiB;
 constexpr size_t kDetourBytesPerS = 4 * MiB;

@@ -134,6 +134,12 @@ struct Settings {
   size_t release_quorum() const {
     return shape.links() - shape.majority() + std::max<size_t>(confirmations(), 1);
   }
+  // This many of the other acceptors include an honest one of every majority that an acceptor with
+  // an old disk was part of. That acceptor is itself one of the budget's faults.
+  size_t poll_quorum() const {
+    return std::min(shape.links() - 1,
+                    shape.links() - shape.majority() + std::max<size_t>(fault_budget, 1));
+  }
   std::optional<Port> port_to(NodeId neighbour) const { return shape.port_to(self, neighbour); }
 };
 

@@ -57,6 +57,8 @@ struct SourceStatus {
 
   // This node is a neighbour of the controller, and has lost what it promised and staged for it.
   bool forgot = false;
+  // It is such a neighbour, and has not caught up with the others since it started.
+  bool abstains = false;
 
   uint64_t signature_checks = 0;  // at a decision, for want of a MAC
   uint64_t late_macs = 0;         // that came after their entries were decided

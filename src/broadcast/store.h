@@ -21,8 +21,9 @@ struct AcceptorState {
   // The disk was lost or damaged, so this node may have promised or staged more than it knows.
   bool forgot = false;
   Incarnation bid;  // nothing lower will be promised
-  // If it forgot: the stream's next index when it first caught up afterwards, or 0 until then.
-  Index rejoined_at;
+  // This disk has every lock of an earlier incarnation that this node needs, however old it may be
+  // when it is next read. For a majority had promised this one while the node was caught up.
+  Incarnation complete_below;
   bool operator==(const AcceptorState&) const = default;
 };
 
@@ -30,6 +31,11 @@ struct StagedEntry {
   EntryPtr entry;
   // It came from the incarnation that sealed it, so this node says Accepted and is locked on it.
   bool vouched = false;
+  // This node took it over while it caught up, since it may have vouched for it with a disk that it
+  // has lost. So it is locked on it, but does not say Accepted.
+  bool inherited = false;
+
+  bool is_locked() const { return vouched || inherited; }
 };
 
 // The entries from `from` up to `to`, which lie before next() and which the log should hold but
@@ -93,7 +99,8 @@ class Store {
     return place < entries.size() ? &entries[place] : nullptr;
   }
   // Drops the staged entries from this one's index on, and adds it. If it does not follow what
-  // remains, as after a skip, it begins a new chain.
+  // remains, as after a skip, it begins a new chain. But if a staged entry only becomes
+  // `inherited`, or stops being so, those after it stay.
   virtual void stage(StagedEntry) = 0;
 
   // The publish ids up to newest(), which retention does not take. They are kept only for this

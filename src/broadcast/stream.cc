@@ -247,8 +247,6 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   if (source_port()) compare_with_staged(*entry);
   spares_.decided(*entry, by, context_.now);
   context_.round_trips.note_entry();
-  const uint64_t nonce = entry->header().rejoin_nonce;
-  has_decided_own_nonce_ |= nonce != 0 && nonce == context_.settings.nonce;
   if (entry->header().backlogged) puller_.fall_behind();
   context_.store.append(entry);
   undecided_since_.reset();

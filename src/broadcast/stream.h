@@ -40,8 +40,6 @@ class Stream final : public Flow {
   const EntryPtr& previous() const { return previous_; }
   // Whether a majority of the trees say that the stream ends about where this node is.
   bool is_caught_up() const { return heads_.caught_up(); }
-  // Whether it has decided an entry that must have been sealed after this node started.
-  bool has_decided_own_nonce() const { return has_decided_own_nonce_; }
   // Whether this node pulls all its entries, as every node does while the controller is held back.
   bool is_pulled() const { return puller_.is_behind(); }
   MacTree& macs() { return macs_; }
@@ -156,7 +154,6 @@ class Stream final : public Flow {
   // The last entry had come whole from the controller, so the next will probably need no shards.
   bool had_it_staged_ = false;
   std::pair<TreeSet, bool> demand_{TreeSet().set(), false};  // and whether it is pulling
-  bool has_decided_own_nonce_ = false;
   // What the extents depend on, as of the last look at them.
   std::pair<Index, uint64_t> floor_and_hearsay_;
   Index windows_seen_at_;

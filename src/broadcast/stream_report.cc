@@ -163,8 +163,7 @@ RangeAdvert Stream::range_for(Port port) const {
 // The exception is a neighbour that has lost its disk and has not caught up since. Its own log says
 // nothing of the stream, and a rack of such nodes would tell each other that the stream is empty.
 void Stream::weigh_source_range(Time now) {
-  const AcceptorState acceptor = context_.store.acceptor_state(source());
-  const bool trusts_own_log = !acceptor.forgot || acceptor.rejoined_at != Index();
+  const bool trusts_own_log = !context_.store.acceptor_state(source()).forgot;
   if (may_hide_acknowledged_entry()) {
     heads_.forget(source_tree());
   } else if (source_range_) {
@@ -193,7 +192,7 @@ bool Stream::may_hide_acknowledged_entry() const {
   const size_t too_many = std::max<size_t>(2, context_.settings.fault_budget);
   if (source_leads_ || heads_.broken_besides(source_tree()) < too_many) return false;
   return std::ranges::any_of(context_.store.staged(source()), [this](const StagedEntry& staged) {
-    return staged.vouched && !controller_.is_void(*staged.entry);
+    return staged.is_locked() && !controller_.is_void(*staged.entry);
   });
 }
 

@@ -115,7 +115,7 @@ constexpr const char* kForceRecoveryRisk =
     "This is safe if at most one of the controller's neighbours lies, or has lost or\n"
     "rolled back its disk (none, on a torus with four links). Otherwise an acknowledged\n"
     "message may be lost, and its seq used twice. A later restart may also have to wait\n"
-    "for one of the dead neighbours.";
+    "for one of the dead neighbours. If you suspect the controller, revoke it first.";
 Result<> force_recovery(const ForceRecoveryOptions& options);
 
 struct LastEntryOptions {

@@ -261,7 +261,8 @@ void define_forget_ids(CLI::App& app, Commands& commands) {
 
 void define_force_recovery(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
-      "force-recovery", "Let a restarting controller go on beside two dead neighbours");
+      "force-recovery",
+      "Let a restarted controller, or a neighbour of one, go on beside two dead neighbours");
   command->footer(kForceRecoveryRisk);
   auto& options = commands.bind(command, force_recovery);
   add_socket(command, options.socket);

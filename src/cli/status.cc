@@ -125,7 +125,7 @@ void print_sources(const NodeStatus& node) {
     if (source.at("forgot") == true) {
       fmt::print(
           "  forgot: this node lost its promises to that controller with its disk, and counts as a "
-          "fault until the controller has sent it a fresh entry\n");
+          "fault until it has caught up with the other neighbours\n");
     }
     if (source.at("alarm") != "") fmt::print("  ALARM: {}\n", text(source, "alarm"));
     const Json& undecided = source.at("waiting_for");

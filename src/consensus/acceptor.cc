@@ -12,6 +12,8 @@ constexpr uint64_t kProgressEntries = 8;
 constexpr Duration kProgressDelay = 200ms;
 // Locked is repeated, because a liar's queries may have crowded out this node's.
 constexpr Duration kLockedInterval = 500ms;
+// A liar can change its nonce at will, and each change has this node repeat a statement.
+constexpr Duration kRestateInterval = 50ms;
 
 }  // namespace
 
@@ -23,6 +25,8 @@ Acceptor::Acceptor(Context& context, Stream& stream, Port port)
       port_(port),
       log_(context, stream),
       termination_(context, stream, log_),
+      poll_(context, stream, log_),
+      catch_up_(context, stream, log_, poll_),
       requests_(RateLimit::per_second(kRequestsPerS, kRequestBurst)),
       queries_(RateLimit::per_second(kMaxLinks * kQueriesPerS, kMaxLinks * kQueryBurst)) {}
 
@@ -81,25 +85,50 @@ void Acceptor::receive(const Release& release) {
   }
 }
 
+void Acceptor::receive(Port via, const Detour& detour) {
+  if (is_frame<Poll>(detour.frame)) return poll_.receive(via, detour);
+  if (const std::optional<Fetched> fetched = termination_.receive(via, detour))
+    catch_up_.receive(*fetched);
+}
+
+std::optional<std::string> Acceptor::obstacle() const {
+  return log_.standing() == kSound ? std::nullopt : std::optional(catch_up_.obstacle());
+}
+
+Time Acceptor::catch_up() {
+  const bool abstained = log_.abstains();
+  const Time wake = catch_up_.step(leader_ ? &leader_->lead : nullptr);
+  poll_at_ = poll_.step(catch_up_.wants_answers());
+  if (leader_ && leader_->lead.incarnation < store_.acceptor_state(source_).promised) {
+    // It has inherited a promise to a later incarnation, so it refuses this leader after all.
+    receive(Lead(std::exchange(leader_, {})->lead));
+  }
+  // It can now vouch for the proposals that it has only inherited.
+  if (leader_ && abstained && !log_.abstains()) leader_->staged = 0;
+  return std::min(wake, poll_at_);
+}
+
 Time Acceptor::step() {
-  track_amnesia();
+  const Time catch_up_at = catch_up();
   leader_ ? follow_leader() : serve_candidate();
   send_fetched();
   const bool voted = cast_votes();
-  const Time wake = termination_.step(leader_.has_value());
+  const Time wake = std::min(catch_up_at, termination_.step(leader_.has_value()));
   if (leader_ && !leader_->unsynced.empty()) context_.urgency.disk = true;
   return voted ? context_.now : wake;
 }
 
 Time Acceptor::idle_until() const {
-  if (!leader_ || !leader_->proposals.empty() || !leader_->unsynced.empty() ||
-      !leader_->queries.empty() || leader_->lock || candidate_.fetch || !context_.can_send(port_) ||
+  if (!leader_ || catch_up_.wants_answers() || leader_->listed != log_.nonces() ||
+      !leader_->proposals.empty() || !leader_->unsynced.empty() || !leader_->queries.empty() ||
+      leader_->lock || candidate_.fetch || !context_.can_send(port_) ||
       store_.durable_next(source_) != stream_.next() ||
       (log_.highest() && log_.highest()->entry.index >= stream_.next())) {
     return Time::min();
   }
   const Time progress_at = leader_->told_at + kProgressDelay;
-  return std::min(termination_.gossip_at(), progress_at > context_.now ? progress_at : Time::max());
+  return std::min(
+      {poll_at_, termination_.gossip_at(), progress_at > context_.now ? progress_at : Time::max()});
 }
 
 void Acceptor::follow_leader() {
@@ -128,19 +157,22 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
 
   // Statements about an entry from two incarnations could add up to a certificate that no later
   // recovery is bound to find. So an older entry is staged, but nothing is said of it.
-  const bool vouched = entry->header().incarnation == leader_->lead.incarnation;
+  const bool vouched = entry->header().incarnation == leader_->lead.incarnation && !log_.abstains();
   const StagedEntry* held = log_.find_staged(entry->index());
-  if (held && held->entry->digest() == entry->digest() && (held->vouched || !vouched)) {
+  if (held && held->entry->digest() == entry->digest()) {
     entry = held->entry;  // to keep it in memory only once
+    if (vouched ? !held->vouched : log_.abstains() && !held->is_locked()) {
+      if (store_.congested(source_)) return false;
+      log_.stage({entry, vouched, /*inherited=*/!vouched});
+    }
   } else if (is_locked_against(*entry) || store_.congested(source_) || !stream_.within_rate() ||
              !check_signature(*entry)) {
     return false;
   } else {
     stream_.charge(*entry);
-    log_.stage({entry, vouched});
+    log_.stage({entry, vouched, /*inherited=*/log_.abstains()});
   }
-  if (vouched)
-    leader_->unsynced.push_back({store_.written(), entry->id(), log_.forgot(entry->index())});
+  if (vouched) leader_->unsynced.push_back({store_.written(), entry->id()});
   // A controller that reads no answers must not fill the memory. The oldest are long decided.
   if (leader_->unsynced.size() > kMaxProposedEntries) leader_->unsynced.pop_front();
   return true;
@@ -174,22 +206,29 @@ bool Acceptor::is_locked_against(const Entry& entry) {
 }
 
 // The trees may decide an entry before this node has staged it, and the others may still need its
-// word.
+// word. When a peer restarts, it says its last word again with that peer's new nonce. That is
+// enough, since one certificate commits all the entries before it.
 void Acceptor::send_accepted() {
-  const auto say = [this](const EntryId& entry, bool forgot) {
-    if (entry.index <= leader_->answered) return;
-    leader_->answered = entry.index;
+  const auto say = [this](const EntryId& entry) {
+    leader_->answered = entry;
+    leader_->listed = log_.nonces();
     if (entry.index > log_.committed().index) context_.urgency.to_write.set(port_.value);
-    context_.links.send(
-        port_, Accepted{entry.index, entry.digest, log_.attestor().attest({entry}, forgot)});
+    context_.links.send(port_, Accepted{entry.index, entry.digest, log_.attest({entry})});
   };
   auto& unsynced = leader_->unsynced;
   for (; !unsynced.empty() && unsynced.front().lsn <= store_.durable(); unsynced.pop_front()) {
     if (!context_.can_send(port_)) return;
-    say(unsynced.front().entry, unsynced.front().forgot);
+    const EntryId& entry = unsynced.front().entry;
+    if (entry.index > leader_->answered.index && log_.is_staged(entry)) say(entry);
   }
+  if (!context_.can_send(port_)) return;
   const EntryPtr newest = store_.newest(source_);
-  if (newest && context_.can_send(port_)) say(newest->id(), /*forgot=*/false);
+  if (newest && newest->index() > leader_->answered.index) say(newest->id());
+  if (leader_->listed == log_.nonces() || !context_.has_come(leader_->restate_at)) return;
+  leader_->restate_at = context_.now + kRestateInterval;
+  leader_->listed = log_.nonces();
+  const EntryId last = leader_->answered;
+  if (log_.is_staged(last) || (newest && newest->id() == last)) say(last);
 }
 
 void Acceptor::send_progress() {
@@ -200,8 +239,7 @@ void Acceptor::send_progress() {
       .digest = committed.digest,
       .decided = stream_.next() - 1,
       .delivered = store_.durable_next(source_) - 1,
-      .diverged = proposal && stream_.previous() && !proposal->follows(stream_.previous().get()),
-      .rejoin_nonce = store_.acceptor_state(source_).forgot ? context_.settings.nonce : 0};
+      .diverged = proposal && stream_.previous() && !proposal->follows(stream_.previous().get())};
 
   if (std::optional<Progress>& told = leader_->told) {
     const bool urgent = progress.committed != told->committed ||

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "consensus/catch_up.h"
 #include "consensus/termination.h"
 
 namespace toruscast {
@@ -23,7 +24,11 @@ class Acceptor {
   void receive(const Certificate& certificate);
   void receive(const Query& query);
   void receive(const Release& release);
-  Termination& termination() { return termination_; }
+  void receive(Port via, const Detour& detour);
+
+  // What keeps it from counting as a sound acceptor since it started, if anything.
+  std::optional<std::string> obstacle() const;
+  bool force_recovery() { return catch_up_.force(); }
 
   // Call it before the stream decides, and after. Returns when to call it again.
   Time step();
@@ -42,7 +47,6 @@ class Acceptor {
   struct Unsynced {
     Lsn lsn;
     EntryId entry;
-    bool forgot;  // as of the staging: the trees may decide a rival before the answer is sent
   };
 
   // A controller that recovers. It lasts as long as the link.
@@ -51,8 +55,10 @@ class Acceptor {
     std::optional<Prepare> prepare;
     std::optional<Lsn> noted;  // of a bid that is yet to be answered
     std::optional<Answer> answer;
+    std::optional<Answer> provisional;  // it was sent before this node had caught up
     std::optional<Fetch> fetch;
     bool refused_lead = false;  // and it has not been told yet
+    bool owes_excuse = false;   // its bid has to wait, and it has not been told yet
   };
 
   // A controller that leads. It lasts as long as the link.
@@ -68,7 +74,9 @@ class Acceptor {
     bool sent_garbage = false;     // in place of a proposal, so no more of them are parsed
 
     std::deque<Unsynced> unsynced;  // vouched for, and not yet answered
-    Index answered;                 // the highest that it has said Accepted of
+    EntryId answered;               // the highest that it has said Accepted of
+    Nonces listed{};                // in that statement
+    Time restate_at;                // when it may say that again, with other nonces
 
     std::optional<EntryId> lock;  // in the way of the next proposal
     Time lock_due;                // when to say Locked
@@ -79,21 +87,18 @@ class Acceptor {
     Time told_at;
   };
 
-  Incarnation promised() const;
+  Time catch_up();
   bool is_current(Incarnation incarnation);
 
   // For a candidate, in acceptor_recovery.cc.
   void serve_candidate();
   bool take_request();
+  bool may_note() const;
   void note(const Bid& bid);
   void promise(const Prepare& prepare);
-  void record_promise(Incarnation incarnation, uint64_t nonce);
   void send_noted();
   void send_promise();
   void send_fetched();  // also for a leader
-  // Clears AcceptorState::forgot once nothing that was lost with the disk can matter any more.
-  void track_amnesia();
-  bool is_past_what_it_forgot(Index rejoined_at) const;
 
   // For a leader.
   void follow_leader();
@@ -112,6 +117,9 @@ class Acceptor {
 
   AcceptorLog log_;
   Termination termination_;
+  PeerPoll poll_;
+  CatchUp catch_up_;
+  Time poll_at_;  // when the poll next has a peer to ask
   RateLimit requests_;
   RateLimit queries_;
   VerifiedSeal verified_;

@@ -8,7 +8,38 @@ AcceptorLog::AcceptorLog(Context& context, Stream& stream)
     : store_(context.store),
       stream_(stream),
       source_(stream.source()),
-      attestor_(context.settings, stream.controller()) {}
+      attestor_(context.settings, stream.controller()) {
+  nonces_[attestor_.self().value] = context.settings.nonce | 1;  // 0 stands for none
+}
+
+Standing AcceptorLog::standing() const {
+  if (store_.acceptor_state(source_).forgot) return abstains() ? kLostDisk : kRefilling;
+  return abstains() ? kRestarted : kSound;
+}
+
+AcceptorReport AcceptorLog::report() const {
+  EntryPtr last = store_.newest(source_);
+  for (const StagedEntry& staged : store_.staged(source_) | std::views::reverse) {
+    if (!staged.is_locked() || stream_.controller().is_void(*staged.entry)) continue;
+    last = staged.entry;
+    break;
+  }
+  if (!last) return {standing(), promised()};
+  return {standing(), promised(), last->header().incarnation, last->index(), last->digest()};
+}
+
+Incarnation AcceptorLog::promised() const {
+  const EntryPtr last = tip();
+  return std::max(store_.acceptor_state(source_).promised,
+                  last ? last->header().incarnation : Incarnation{});
+}
+
+void AcceptorLog::record_promise(Incarnation incarnation, uint64_t nonce) {
+  AcceptorState state = store_.acceptor_state(source_);
+  state.promised = incarnation;
+  state.nonce = nonce;
+  store_.set_acceptor_state(source_, state);
+}
 
 EntryPtr AcceptorLog::tip() const {
   for (const StagedEntry& staged : store_.staged(source_) | std::views::reverse) {
@@ -34,9 +65,12 @@ AcceptorLog::Stance AcceptorLog::stance(const EntryId& entry) {
     if (!decided || stream_.controller().is_void(*decided)) return Stance::kUnknown;
     return decided->digest() == entry.digest ? Stance::kAccepted : Stance::kDisowned;
   }
+  if (abstains()) return Stance::kUnknown;
   const auto locks = locks_from(entry.index);
   if (locks.empty() || locks.front()->id() != entry) return Stance::kDisowned;
-  return staged_at_ <= store_.durable() ? Stance::kAccepted : Stance::kUnknown;
+  const bool is_vouched = find_staged(entry.index)->vouched && staged_at_ <= store_.durable() &&
+                          locks.front()->header().incarnation >= *vouches_from_;
+  return is_vouched ? Stance::kAccepted : Stance::kUnknown;
 }
 
 // The first entry after a skip follows nothing that this node holds. It cannot wait to be decided,
@@ -55,7 +89,7 @@ std::vector<EntryPtr> AcceptorLog::locks_from(Index index) const {
   std::vector<EntryPtr> locks;
   for (const StagedEntry* staged; (staged = find_staged(index)); ++index) {
     const Incarnation incarnation = staged->entry->header().incarnation;
-    if (staged->vouched && generation_of(incarnation) == stream_.controller().generation() &&
+    if (staged->is_locked() && generation_of(incarnation) == stream_.controller().generation() &&
         (locks.empty() || locks.back()->header().incarnation != incarnation)) {
       locks.push_back(staged->entry);
     }
@@ -66,7 +100,7 @@ std::vector<EntryPtr> AcceptorLog::locks_from(Index index) const {
 std::vector<EntryPtr> AcceptorLog::last_accepted() const {
   std::vector<EntryPtr> last;
   if (EntryPtr newest = store_.newest(source_)) last.push_back(std::move(newest));
-  for (const auto& [entry, vouched] : store_.staged(source_)) {
+  for (const auto& [entry, vouched, inherited] : store_.staged(source_)) {
     if (!vouched) continue;
     if (!last.empty() && last.back()->header().incarnation == entry->header().incarnation)
       last.pop_back();

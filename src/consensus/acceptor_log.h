@@ -18,36 +18,42 @@ class AcceptorLog {
   enum class Stance {
     kAccepted,  // decided; or vouched for, and on disk
     kDisowned,  // neither decided nor vouched for
-    kUnknown,   // on its way to the disk, or no longer in the log
+    kUnknown,   // inherited, on its way to the disk, or no longer in the log; or it abstains
   };
 
   AcceptorLog(Context& context, Stream& stream);
 
   const Attestor& attestor() const { return attestor_; }
-  // Whether its word on this index counts only half. What it has decided is true in any case.
-  bool forgot(Index index) const {
-    return index >= stream_.next() && store_.acceptor_state(source_).forgot;
-  }
   // Its proof of a statement that is true now.
-  Bytes attest(const Statement& statement) const {
-    return attestor_.attest(statement, forgot(statement.entry.index));
-  }
+  Bytes attest(const Statement& statement) const { return attestor_.attest(statement, nonces_); }
+  const Nonces& nonces() const { return nonces_; }
+  void set_nonce(Port peer, uint64_t nonce) { nonces_[peer.value] = nonce; }
+
+  // From its start until it has caught up, it says nothing about an undecided entry.
+  bool abstains() const { return !vouches_from_; }
+  void stop_abstaining() { vouches_from_ = vouches_from_.value_or(promised()); }
+  Standing standing() const;
+  AcceptorReport report() const;
+
+  Incarnation promised() const;
+  void record_promise(Incarnation incarnation, uint64_t nonce);
 
   // The last entry of the chain, leaving out what a revocation has made void.
   EntryPtr tip() const;
   const StagedEntry* find_staged(Index index) const { return store_.find_staged(source_, index); }
+  bool is_staged(const EntryId& entry) const;
   // Staged or decided. It may wait for the disk.
   EntryPtr read(Index index);
   Stance stance(const EntryId& entry);
 
   // Whether the chain has a place for this entry: after its predecessor, or at the end of a gap.
   bool connects(const Entry& entry) const;
-  // The first entry of each incarnation that it has vouched for, from `index` on.
+  // The first entry of each incarnation that it is locked on, from `index` on.
   std::vector<EntryPtr> locks_from(Index index) const;
   // The last entry of each incarnation, of the newest decided one and those that it has vouched
   // for.
   std::vector<EntryPtr> last_accepted() const;
-  // Drops the staged entries from this one's index on.
+  // Drops the staged entries from this one's index on, unless it is one of them.
   void stage(StagedEntry staged);
 
   // Takes note of a certificate if it is valid, and returns the proofs that are.
@@ -60,7 +66,6 @@ class AcceptorLog {
   bool cast_votes();
 
  private:
-  bool is_staged(const EntryId& entry) const;
   void note_committed(const EntryId& entry);
 
   Store& store_;
@@ -68,6 +73,10 @@ class AcceptorLog {
   const Source source_;
   const Attestor attestor_;
 
+  Nonces nonces_{};
+  // What it had promised when it caught up. It no longer says Accepted of an entry of an earlier
+  // incarnation, since it may have disowned that entry while it ran on another copy of its disk.
+  std::optional<Incarnation> vouches_from_;
   Lsn staged_at_;  // of the last entry to be staged
   std::optional<Certified> highest_;
   EntryId certified_;  // the highest staged entry that had a certificate

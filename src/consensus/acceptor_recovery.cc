@@ -5,7 +5,9 @@ namespace toruscast {
 
 // A run that leads asks for nothing more, and the next run comes on another connection.
 void Acceptor::receive(const Bid& bid) {
-  if (!leader_ && is_current(bid.incarnation)) candidate_.bid = bid;
+  if (leader_ || !is_current(bid.incarnation)) return;
+  candidate_.bid = bid;
+  candidate_.owes_excuse = !may_note();
 }
 
 void Acceptor::receive(const Prepare& prepare) {
@@ -20,15 +22,15 @@ void Acceptor::receive(const Fetch& fetch) {
 // A promise binds even if its run has not led here: that run may be alive, and counting on it.
 void Acceptor::receive(const Lead& lead) {
   if (leader_ || !is_current(lead.incarnation)) return;
-  if (lead.incarnation < promised()) {
+  if (lead.incarnation < log_.promised()) {
     candidate_.refused_lead = true;
     return stream_.raise_alarm(fmt::format(
         "the controller leads as incarnation {}, but this node has promised {} and stages nothing "
         "for it, which is one fault. It may be running twice: stop one, and restart the other",
-        lead.incarnation, promised()));
+        lead.incarnation, log_.promised()));
   }
   if (lead.incarnation > store_.acceptor_state(source_).promised) {
-    record_promise(lead.incarnation, /*nonce=*/0);
+    log_.record_promise(lead.incarnation, /*nonce=*/0);
   }
   leader_ = Leader{lead, store_.written()};
   candidate_ = {};
@@ -47,12 +49,6 @@ bool Acceptor::is_current(Incarnation incarnation) {
   return false;
 }
 
-Incarnation Acceptor::promised() const {
-  const EntryPtr tip = log_.tip();
-  return std::max(store_.acceptor_state(source_).promised,
-                  tip ? tip->header().incarnation : Incarnation{});
-}
-
 void Acceptor::serve_candidate() {
   do {
     send_noted();
@@ -65,11 +61,18 @@ void Acceptor::serve_candidate() {
 
 // One at a time waits for the disk, and a later one takes the place of one that has had to wait.
 bool Acceptor::take_request() {
-  auto& [bid, prepare, noted, answer, fetch, refused_lead] = candidate_;
-  if (!(bid || prepare) || noted || answer || !context_.can_afford(requests_)) return false;
+  auto& [bid, prepare, noted, answer, provisional, fetch, refused_lead, owes_excuse] = candidate_;
+  if (!((bid && may_note()) || prepare) || noted || answer || !context_.can_afford(requests_))
+    return false;
   requests_.spend(1, context_.now);
   prepare ? promise(*std::exchange(prepare, {})) : note(*std::exchange(bid, {}));
   return true;
+}
+
+// A Prepare follows the bid, and the new promise would keep the acceptors from inheriting a lock
+// that one of them alone has. So after a power cut they catch up with each other first.
+bool Acceptor::may_note() const {
+  return log_.standing() != kRestarted || catch_up_.lacks_a_promise();
 }
 
 void Acceptor::note(const Bid& bid) {
@@ -82,65 +85,36 @@ void Acceptor::note(const Bid& bid) {
 
 void Acceptor::promise(const Prepare& prepare) {
   candidate_.fetch.reset();
+  candidate_.provisional.reset();
 
   const AcceptorState state = store_.acceptor_state(source_);
   const bool repeated = prepare.incarnation == state.promised && prepare.nonce == state.nonce;
-  const bool fresh = prepare.incarnation > promised() && prepare.incarnation >= state.bid;
-  if (fresh) record_promise(prepare.incarnation, prepare.nonce);
+  const bool fresh = prepare.incarnation > log_.promised() && prepare.incarnation >= state.bid;
+  if (fresh) log_.record_promise(prepare.incarnation, prepare.nonce);
   candidate_.answer = {store_.written(), prepare.nonce, fresh || repeated};
 }
 
-void Acceptor::record_promise(Incarnation incarnation, uint64_t nonce) {
-  AcceptorState state = store_.acceptor_state(source_);
-  state.promised = incarnation;
-  state.nonce = nonce;
-  store_.set_acceptor_state(source_, state);
-}
-
-void Acceptor::track_amnesia() {
-  AcceptorState state = store_.acceptor_state(source_);
-  if (!state.forgot) return;
-  if (state.rejoined_at == Index() && stream_.is_caught_up()) {
-    // A revocation that this node already knows of may be older than the loss of its disk. So the
-    // mark goes past the first entry after that fence, and only a later revocation counts.
-    const Controller& controller = stream_.controller();
-    state.rejoined_at = controller.generation() > Generation()
-                            ? std::max(stream_.next(), controller.fence() + 2)
-                            : stream_.next();
-    store_.set_acceptor_state(source_, state);
-  }
-  if (!is_past_what_it_forgot(state.rejoined_at)) return;
-  state.forgot = false;
-  state.rejoined_at = {};
-  store_.set_acceptor_state(source_, state);
-}
-
-// Whether nothing that it may have said with the lost disk can still matter. Deciding an entry with
-// the nonce of this run proves that. A compromised controller may never send one, but its
-// revocation makes all earlier statements void. No count of entries would do, since a controller
-// can collect statements about entries that lie any distance ahead.
-bool Acceptor::is_past_what_it_forgot(Index rejoined_at) const {
-  const Controller& controller = stream_.controller();
-  return stream_.has_decided_own_nonce() ||
-         (rejoined_at != Index() && controller.generation() > Generation() &&
-          rejoined_at <= controller.fence() + 1);
-}
-
 void Acceptor::send_noted() {
+  if (context_.can_send(port_) && std::exchange(candidate_.owes_excuse, false))
+    context_.links.send(port_, Noted{Incarnation(), log_.standing()});
   std::optional<Lsn>& noted = candidate_.noted;
   if (!noted || *noted > store_.durable() || !context_.can_send(port_)) return;
-  context_.links.send(port_, Noted{store_.acceptor_state(source_).bid});
+  context_.links.send(port_, Noted{store_.acceptor_state(source_).bid, log_.standing()});
   noted.reset();
 }
 
+// Until it has caught up, its answer counts as one of the controller's faults. It then answers
+// again.
 void Acceptor::send_promise() {
   std::optional<Answer>& answer = candidate_.answer;
+  const bool is_sound = log_.standing() == kSound;
+  if (is_sound && candidate_.provisional) answer = std::exchange(candidate_.provisional, {});
   if (!answer || answer->lsn > store_.durable() || !context_.can_send(port_)) return;
   const EntryPtr tip = log_.tip();
   const AcceptorState state = store_.acceptor_state(source_);
-  context_.links.send(
-      port_, Promise{answer->nonce, std::max(promised(), state.bid), answer->granted, state.forgot,
-                     tip ? tip->bytes() : ByteSpan{}});
+  context_.links.send(port_, Promise{answer->nonce, std::max(log_.promised(), state.bid),
+                                     answer->granted, !is_sound, tip ? tip->bytes() : ByteSpan{}});
+  if (!is_sound && answer->granted) candidate_.provisional = answer;
   answer.reset();
 }
 

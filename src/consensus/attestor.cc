@@ -3,20 +3,6 @@
 #include "wire/codec.h"
 
 namespace toruscast {
-namespace {
-
-bool says_forgot(ByteSpan proof) { return proof.front() != 0; }
-
-// Rounded down.
-size_t weight(const OwnedProofs& proofs) {
-  size_t halves = 0;
-  for (const Bytes& proof : proofs) {
-    if (!proof.empty()) halves += says_forgot(proof) ? 1 : 2;
-  }
-  return halves / 2;
-}
-
-}  // namespace
 
 Proofs views(const OwnedProofs& proofs) {
   Proofs spans;
@@ -33,19 +19,29 @@ Attestor::Attestor(const Settings& settings, const Controller& controller)
       controller_(controller),
       self_(*settings.shape.port_to(controller.node, settings.self)) {}
 
-Bytes Attestor::attest(const Statement& statement, bool forgot) const {
-  Bytes proof = controller_.authenticator->prove(encode(statement, self_, forgot));
-  proof.insert(proof.begin(), forgot);
+Bytes Attestor::attest(const Statement& statement, const Nonces& nonces) const {
+  Bytes proof;
+  Writer out(proof);
+  for (size_t port = 0; port < settings_.shape.links(); ++port) out(nonces[port]);
+  out.raw(controller_.authenticator->prove(encode(statement, self_, proof)));
   return proof;
+}
+
+Nonces Attestor::nonces_in(ByteSpan proof) const {
+  Nonces nonces{};
+  Reader in(proof);
+  for (size_t port = 0; port < settings_.shape.links(); ++port) in(nonces[port]);
+  return nonces;
 }
 
 OwnedProofs Attestor::valid(const Statement& statement, const Proofs& proofs) const {
   OwnedProofs kept;
   for (Port author; author.value < settings_.shape.links() && !is_certificate(kept); ++author) {
     const ByteSpan proof = proofs[author.value];
-    if (proof.size() > 1 && proof.size() <= kMaxProofBytes &&
-        controller_.authenticator->check(author, encode(statement, author, says_forgot(proof)),
-                                         proof.subspan(1))) {
+    if (proof.size() > nonce_bytes() && proof.size() <= kMaxProofBytes &&
+        controller_.authenticator->check(author,
+                                         encode(statement, author, proof.first(nonce_bytes())),
+                                         proof.subspan(nonce_bytes()))) {
       kept[author.value].assign(proof.begin(), proof.end());
     }
   }
@@ -53,20 +49,61 @@ OwnedProofs Attestor::valid(const Statement& statement, const Proofs& proofs) co
 }
 
 bool Attestor::is_certificate(const OwnedProofs& valid) const {
-  return weight(valid) >= settings_.shape.majority() || count(valid) == settings_.shape.links();
+  return has_agreeing(valid, settings_.shape.majority());
 }
 
 bool Attestor::is_release(const OwnedProofs& valid) const {
-  return weight(valid) >= settings_.release_quorum();
+  return has_agreeing(valid, settings_.release_quorum());
 }
 
-Bytes Attestor::encode(const Statement& statement, Port author, bool forgot) const {
+// There are few acceptors, so it tries every subset of the authors. A set is a mask of ports.
+bool Attestor::has_agreeing(const OwnedProofs& valid, size_t quorum) const {
+  if (count(valid) < quorum) return false;
+  std::array<Nonces, kMaxLinks> listed{};
+  unsigned authors = 0;
+  for (size_t author = 0; author < kMaxLinks; ++author) {
+    if (valid[author].empty()) continue;
+    listed[author] = nonces_in(valid[author]);
+    authors |= 1u << author;
+  }
+  std::array<unsigned, kMaxLinks> knows{};  // by author: those whose own nonce it lists
+  for (size_t author = 0; author < kMaxLinks; ++author) {
+    for (size_t other = 0; other < kMaxLinks; ++other)
+      knows[author] |= unsigned{listed[author][other] == listed[other][other]} << other;
+  }
+  for (unsigned set = authors; set != 0; set = (set - 1) & authors) {
+    unsigned known_to_all = set;
+    for (size_t author = 0; author < kMaxLinks; ++author) {
+      if ((set >> author & 1) != 0) known_to_all &= knows[author];
+    }
+    if (known_to_all == set && size_t(std::popcount(set)) >= quorum) return true;
+  }
+  return false;
+}
+
+Bytes Attestor::prove(const Poll& poll) const {
+  return controller_.authenticator->prove(encode(poll));
+}
+
+bool Attestor::is_authentic(const Poll& poll) const {
+  return controller_.authenticator->check(poll.from, encode(poll), poll.proof);
+}
+
+Bytes Attestor::encode(const Statement& statement, Port author, ByteSpan nonces) const {
   Bytes bytes;
-  bytes.reserve(128);
+  bytes.reserve(192);
   Writer out(bytes);
   out(std::string_view(statement.disowned_after ? "disowned" : "accepted"), settings_.cluster,
-      controller_.source, controller_.generation(), author, forgot, statement.entry.index,
+      controller_.source, controller_.generation(), author, nonces, statement.entry.index,
       statement.entry.digest, statement.disowned_after.value_or(Incarnation()));
+  return bytes;
+}
+
+Bytes Attestor::encode(Poll poll) const {
+  Bytes bytes;
+  Writer{bytes}(std::string_view("poll"), settings_.cluster, controller_.source);
+  poll.proof = {};
+  encode_frame(poll, bytes);
   return bytes;
 }
 

@@ -12,6 +12,9 @@ struct Statement {
   std::optional<Incarnation> disowned_after;
 };
 
+// The nonce of each acceptor's run, by the controller's port to it; 0 where it is not known.
+using Nonces = std::array<uint64_t, kMaxLinks>;
+
 using OwnedProofs = std::array<Bytes, kMaxLinks>;
 Proofs views(const OwnedProofs& proofs);
 size_t count(const OwnedProofs& proofs);
@@ -24,17 +27,25 @@ class Attestor {
 
   // The controller's port to this acceptor.
   Port self() const { return self_; }
-  // An acceptor that `forgot` may have said the opposite before it lost its disk. Its proof admits
-  // that, and counts half. So it takes four such acceptors to do what two liars can.
-  Bytes attest(const Statement& statement, bool forgot = false) const;
+  // The proof lists the nonces that its author holds.
+  Bytes attest(const Statement& statement, const Nonces& nonces) const;
+  Nonces nonces_in(ByteSpan proof) const;
   // Those of the proofs that hold, until they are a certificate.
   OwnedProofs valid(const Statement& statement, const Proofs& proofs) const;
-  // A majority, or else all the acceptors, however many of them forgot.
+  // Statements add up only if their authors list the same nonces for each other. So one from before
+  // a restart never meets one from a peer that has since told the new run that it had no such lock.
   bool is_certificate(const OwnedProofs& valid) const;
   bool is_release(const OwnedProofs& valid) const;
 
+  // A Poll is not bound to the generation, since the acceptors learn of a revocation one by one.
+  Bytes prove(const Poll& poll) const;
+  bool is_authentic(const Poll& poll) const;
+
  private:
-  Bytes encode(const Statement& statement, Port author, bool forgot) const;
+  size_t nonce_bytes() const { return sizeof(uint64_t) * settings_.shape.links(); }
+  bool has_agreeing(const OwnedProofs& valid, size_t quorum) const;
+  Bytes encode(const Statement& statement, Port author, ByteSpan nonces) const;
+  Bytes encode(Poll poll) const;
 
   const Settings& settings_;
   const Controller& controller_;

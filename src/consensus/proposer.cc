@@ -116,9 +116,7 @@ void Proposer::close_batch() {
              .ids = ids_after_batch_}};
 }
 
-bool Proposer::can_close_batch() {
-  return (batch_.header.count > 0 || batch_.header.rejoin_nonce != 0) && stream_.within_rate();
-}
+bool Proposer::can_close_batch() { return batch_.header.count > 0 && stream_.within_rate(); }
 
 bool Proposer::can_begin_seal() {
   return sealing_entries_ == 0 && (!drafts_.empty() || can_close_batch());
@@ -159,9 +157,6 @@ Time Proposer::step(Time now) {
   }
   commit();
   if (resume_stamper()) close_batch();
-  if (Header& open = batch_.header; open.rejoin_nonce == 0) {
-    open.rejoin_nonce = replicator_->take_rejoin_nonce(open.index);
-  }
   replicator_->step();
   return can_begin_seal() ? now : Time::max();
 }

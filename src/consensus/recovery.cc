@@ -75,10 +75,14 @@ void Recovery::link_down(Port port) { neighbours_[port.value] = {}; }
 
 void Recovery::receive(Port port, const Noted& noted) {
   neighbours_[port.value].noted |= noted.bid >= incarnation_;
+  neighbours_[port.value].standing = noted.standing;
 }
 
 void Recovery::receive(Port port, const Promise& promise) {
   Neighbour& neighbour = neighbours_[port.value];
+  if (neighbour.forgot && !promise.forgot && promise.nonce == nonce_) {
+    neighbour = {.was_bid = true, .noted = neighbour.noted, .asked = true};  // it has caught up
+  }
   if (!neighbour.asked || neighbour.answered || promise.nonce != nonce_) return;
   neighbour.answered = true;  // even if falsely, or a liar could have signatures checked for ever
   if (!promise.tip.empty()) {
@@ -396,9 +400,12 @@ std::string Recovery::obstacle() const {
   }
   size_t promised = 0;
   size_t forgot = 0;
+  bool is_any_restarted = false;
   for (const Neighbour& neighbour : neighbours_) {
-    promised += neighbour.asked ? neighbour.granted : neighbour.noted;
-    forgot += neighbour.granted && neighbour.forgot;
+    promised += neighbour.asked ? neighbour.granted : neighbour.standing.has_value();
+    forgot += neighbour.standing && has_forgotten(*neighbour.standing);
+    is_any_restarted |=
+        neighbour.standing == kRestarted && (!neighbour.granted || neighbour.forgot);
   }
   if (is_quorum([](const Neighbour& n) { return n.granted; })) {
     if (lacks_earlier_epoch()) {
@@ -422,6 +429,8 @@ std::string Recovery::obstacle() const {
                                     "node's data folder",
                                     forgot - budget)
       : could_be_forced() ? "Bring up the others, or see `toruscast force-recovery --help`"
+      : is_any_restarted  ? "Bring up the others. Some have restarted, and must catch up with each "
+                            "other first: see their status"
                           : "Bring up the others");
 }
 

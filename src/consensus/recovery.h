@@ -39,7 +39,8 @@ class Recovery {
     bool asked = false;
     bool answered = false;
     bool granted = false;
-    bool forgot = false;
+    std::optional<Standing> standing;  // as it last said
+    bool forgot = false;               // it has lost its disk or restarted, and has yet to catch up
     // Its tip lacks this controller's countersignature, so a thief may have signed it. That chain
     // is never adopted, and the answer counts only once the trees or another chain have overtaken
     // it.

@@ -8,6 +8,8 @@ namespace {
 // The neighbours count as slow while a proposal has been unsettled for this long, and for twice
 // a round trip across the torus: beside two faults, their trees may lead all the way round it.
 constexpr Duration kSlowToSettle = 100ms;
+// An acceptor that keeps changing its proof has the certificate sent again only so often.
+constexpr Duration kRestateInterval = 50ms;
 
 }  // namespace
 
@@ -64,8 +66,14 @@ void Replicator::link_down(Port port) {
 void Replicator::receive(Port port, const Accepted& accepted) {
   Proposal* proposal = find(accepted.index);
   if (!proposal || proposal->entry->digest() != accepted.digest) return;
+  Follower& follower = followers_[port.value];
+  if (accepted.index == follower.accepted && accepted.proof.size() <= kMaxProofBytes) {
+    proposal->accepted.proofs[port.value].assign(accepted.proof.begin(), accepted.proof.end());
+    follower.has_restated = true;
+  }
   proposal->accepted.add(port, accepted.proof);
-  std::optional<Lock>& lock = followers_[port.value].lock;
+  follower.accepted = std::max(follower.accepted, accepted.index);
+  std::optional<Lock>& lock = follower.lock;
   if (lock && proposal->entry->header().incarnation == incarnation_) lock.reset();
 }
 
@@ -140,23 +148,6 @@ bool Replicator::is_forked() const {
   return size_t(std::ranges::count_if(followers_, diverged)) > context_.settings.fault_budget;
 }
 
-// An honest acceptor asks again only if it has restarted, or has skipped the entry. A liar gets one
-// entry at a time, and each costs it a second's worth of queries.
-uint64_t Replicator::take_rejoin_nonce(Index index) {
-  for (Port port : context_.ports) {
-    const std::optional<Progress>& progress = followers_[port.value].progress;
-    if (!progress || progress->rejoin_nonce == 0 ||
-        std::min(progress->decided, settled()) < rejoins_at_[port.value] ||
-        context_.now < queries_[port.value].available_at()) {
-      continue;
-    }
-    queries_[port.value].spend(kQueriesPerS, context_.now);
-    rejoins_at_[port.value] = index;
-    return progress->rejoin_nonce;
-  }
-  return 0;
-}
-
 std::vector<NodeId> Replicator::locked() const {
   std::vector<NodeId> nodes;
   for (Port port : context_.ports) {
@@ -177,10 +168,19 @@ void Replicator::step() {
       context_.links.send(port, Lead{incarnation_, head()});
     }
   }
+  for (Port port : context_.ports) pass_on_restated(port);
   for (Port port : context_.ports) {
     send_certificates(port);
     resolve_lock(port);
   }
+}
+
+void Replicator::pass_on_restated(Port port) {
+  Follower& follower = followers_[port.value];
+  if (!follower.has_restated || !context_.has_come(restate_at_[port.value])) return;
+  follower.has_restated = false;
+  restate_at_[port.value] = context_.now + kRestateInterval;
+  if (Proposal* proposal = find(follower.accepted)) proposal->accepted.unsent.set();
 }
 
 // Some of the proofs may be false, so an acceptor gets them again whenever there are more.

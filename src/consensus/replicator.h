@@ -45,8 +45,6 @@ class Replicator final : public Flow {
     const std::optional<Progress>& progress = followers_[port.value].progress;
     return progress && !progress->diverged;
   }
-  // The nonce of an acceptor that has lost its disk, to go into the entry with this index; or 0.
-  uint64_t take_rejoin_nonce(Index index);
   // The acceptors that say they wait for a Release.
   std::vector<NodeId> locked() const;
 
@@ -77,7 +75,10 @@ class Replicator final : public Flow {
     Index cursor;                   // the next entry to propose
     std::deque<size_t> unanswered;  // the sizes of the undecided entries before the cursor
     size_t unanswered_bytes = 0;
-    Index certified;  // the highest entry whose certificate it has been sent
+    // The last entry that it has said Accepted of. It says so again when a peer has restarted.
+    Index accepted;
+    bool has_restated = false;  // and the others have yet to be sent that
+    Index certified;            // the highest entry whose certificate it has been sent
     std::optional<Lock> lock;
     Index asked_for;  // the last entry that it was sent a Fetch for
   };
@@ -86,6 +87,7 @@ class Replicator final : public Flow {
   Proposal* find(Index index);
   Index reached_by_majority(Index Progress::*field) const;
   bool is_ready_for(Collection& collection, size_t quorum, Port port);
+  void pass_on_restated(Port port);
   void send_certificates(Port port);
   void resolve_lock(Port port);
   EntryPtr read_for(Port port, Index index);
@@ -104,9 +106,9 @@ class Replicator final : public Flow {
   // give way only to proposals.
   std::deque<EntryPtr> trimmed_;
   size_t trimmed_bytes_ = 0;
-  std::vector<Follower> followers_;          // by port
-  std::vector<RateLimit> queries_;           // by the port that asks, across connections
-  std::array<Index, kMaxLinks> rejoins_at_;  // by port: the last entry with that acceptor's nonce
+  std::vector<Follower> followers_;           // by port
+  std::array<Time, kMaxLinks> restate_at_{};  // by port: when it may next have them sent again
+  std::vector<RateLimit> queries_;            // by the port that asks, across connections
 };
 
 }  // namespace toruscast

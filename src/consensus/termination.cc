@@ -20,6 +20,18 @@ bool pay_for(Context& context, Port via, const Detour& detour) {
 
 }  // namespace
 
+bool has_detour(const Shape& shape, Port one, Port other) {
+  return shape.direction(one).axis != shape.direction(other).axis;
+}
+
+void send_detour(Context& context, const Stream& stream, Port via, Port peer, const Frame& frame) {
+  if (!context.can_send(via)) return;
+  Bytes bytes;
+  encode_frame(frame, bytes);
+  const Port self = context.settings.shape.opposite(*stream.source_port());
+  context.links.send(via, Detour{stream.source(), self, peer, bytes});
+}
+
 bool forward(Context& context, const Controller& controller, Port via, const Detour& detour) {
   const Settings& settings = context.settings;
   const auto port_to_acceptor = [&](Port acceptor) {
@@ -35,34 +47,35 @@ Termination::Termination(Context& context, Stream& stream, AcceptorLog& log)
     : context_(context), stream_(stream), log_(log), gossip_at_(context.now + kGossipInterval) {
   const Shape& shape = context.settings.shape;
   for (Port port : context.ports) {
-    if (shape.direction(port).axis != shape.direction(log.attestor().self()).axis)
-      peers_.push_back(port);
+    if (has_detour(shape, log.attestor().self(), port)) peers_.push_back(port);
   }
 }
 
 // The way to the acceptor on the controller's port p begins at this node's own port p.
 void Termination::send(Port peer, const Frame& frame) {
-  if (!context_.can_send(peer)) return;
-  Bytes bytes;
-  encode_frame(frame, bytes);
-  context_.links.send(peer, Detour{stream_.source(), log_.attestor().self(), peer, bytes});
+  send_detour(context_, stream_, peer, peer, frame);
 }
 
 // The neighbour that forwarded it has not looked inside, so nothing here counts as its bad frame.
-void Termination::receive(Port via, const Detour& detour) {
-  if (via != detour.from || std::ranges::count(peers_, via) == 0 || !pay_for(context_, via, detour))
-    return;
+std::optional<Fetched> Termination::receive(Port via, const Detour& detour) {
+  const bool is_direct = via == detour.from && std::ranges::count(peers_, via) > 0;
+  // A leader supplies the entries itself, and its links have better things to carry.
+  const bool is_by_controller = via == stream_.source_port() && !has_leader_;
+  if (!(is_direct || is_by_controller) || !pay_for(context_, via, detour)) return {};
   const std::optional<Frame> frame = decode_frame(detour.frame);
-  if (!frame) return;
-  if (const auto* certificate = std::get_if<Certificate>(&*frame)) {
+  if (!frame) return {};
+  if (const auto* certificate = std::get_if<Certificate>(&*frame); certificate && is_direct) {
     receive(*certificate);
     // With three links, two acceptors that face each other are a majority, and have no other way to
     // talk.
     const Shape& shape = context_.settings.shape;
     if (shape.links() == 3 && shape.opposite(via) != via) send(shape.opposite(via), *certificate);
   }
-  if (const auto* fetch = std::get_if<Fetch>(&*frame)) serve(via, *fetch);
-  if (const auto* fetched = std::get_if<Fetched>(&*frame)) receive(*fetched);
+  if (const auto* fetch = std::get_if<Fetch>(&*frame)) serve(via, detour.from, *fetch);
+  const auto* fetched = std::get_if<Fetched>(&*frame);
+  if (!fetched) return {};
+  receive(*fetched);
+  return *fetched;
 }
 
 void Termination::receive(const Certificate& certificate) {
@@ -89,12 +102,12 @@ bool Termination::is_at_hand(Index index) {
   return context_.store.is_at_hand(stream_.source(), index);
 }
 
-void Termination::serve(Port peer, const Fetch& fetch) {
-  if (!context_.links.has_room_for_repair(peer) || !is_at_hand(fetch.last)) return;
+void Termination::serve(Port via, Port peer, const Fetch& fetch) {
+  if (!context_.links.has_room_for_repair(via) || !is_at_hand(fetch.last)) return;
   const EntryPtr entry = log_.read(fetch.last);
   if (!entry) return;
-  context_.detours[peer.value].spend(entry->bytes().size(), context_.now);
-  send(peer, Fetched{entry->bytes()});
+  context_.detours[via.value].spend(entry->bytes().size(), context_.now);
+  send_detour(context_, stream_, via, peer, Fetched{entry->bytes()});
 }
 
 void Termination::receive(const Fetched& fetched) {
@@ -112,17 +125,18 @@ void Termination::receive(const Fetched& fetched) {
 }
 
 Time Termination::step(bool has_leader) {
+  has_leader_ = has_leader;
   if (std::exchange(next_, stream_.next()) != stream_.next()) moved_at_ = context_.now;
-  if (context_.now >= gossip_at_) gossip(has_leader);
+  if (context_.now >= gossip_at_) gossip();
   return std::min(has_leader ? Time::max() : gossip_at_, fetch_missing());
 }
 
 // A leader normally supplies all the acceptors. But it may hang, or have trimmed what one of them
 // lacks, so an acceptor that is stuck on a staged entry does not rely on it.
-void Termination::gossip(bool has_leader) {
+void Termination::gossip() {
   gossip_at_ = context_.now + kGossipInterval;
   const bool stuck = log_.find_staged(next_) && context_.now >= moved_at_ + kGossipInterval;
-  if (has_leader && !stuck) return;
+  if (has_leader_ && !stuck) return;
 
   const auto& highest = log_.highest();
   if (highest) {

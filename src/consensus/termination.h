@@ -14,7 +14,8 @@ class Termination {
 
   Termination(Context& context, Stream& stream, AcceptorLog& log);
 
-  void receive(Port via, const Detour& detour);
+  // Returns the frame inside if it is a Fetched, which may be for another part of the acceptor.
+  std::optional<Fetched> receive(Port via, const Detour& detour);
   void note_proposal() { proposed_at_ = context_.now; }
   // Returns when to call it again.
   Time step(bool has_leader);
@@ -23,10 +24,10 @@ class Termination {
  private:
   void receive(const Certificate& certificate);
   bool is_at_hand(Index index);
-  void serve(Port peer, const Fetch& fetch);
+  void serve(Port via, Port peer, const Fetch& fetch);
   void receive(const Fetched& fetched);
 
-  void gossip(bool has_leader);
+  void gossip();
   void endorse(const EntryId& entry, OwnedProofs proofs);
   Time fetch_missing();
   void send(Port peer, const Frame& frame);
@@ -36,6 +37,7 @@ class Termination {
   AcceptorLog& log_;
   std::vector<Port> peers_;  // the acceptors on the other axes, by the controller's port to them
 
+  bool has_leader_ = false;  // at the last step
   Time gossip_at_;
   Time proposed_at_ = Time::min();  // when the leader last proposed an entry
   Index next_;                      // the stream's, at the last step
@@ -48,6 +50,10 @@ class Termination {
   Time fetch_at_;
 };
 
+// Whether two acceptors have a common neighbour besides the controller, by its ports to them.
+bool has_detour(const Shape& shape, Port one, Port other);
+// From an acceptor to another, by the link `via`. It is dropped if that link has no room.
+void send_detour(Context& context, const Stream& stream, Port via, Port peer, const Frame& frame);
 // For the common neighbour of two acceptors. False if the sender had no business with this frame.
 bool forward(Context& context, const Controller& controller, Port via, const Detour& detour);
 

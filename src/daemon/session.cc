@@ -22,8 +22,8 @@ constexpr std::string_view kNoIdsMissing =
     "nothing to forget: the node is not a controller that waits only for its publish ids";
 
 constexpr std::string_view kNothingToForce =
-    "nothing to force: the node is not a controller that waits for its neighbours while a majority "
-    "of them have answered and kept their disks; see its status";
+    "nothing to force: the node does not wait for a controller's neighbours while a majority of "
+    "them have answered and kept their disks; see its status";
 
 }  // namespace
 

@@ -9,19 +9,20 @@ constexpr int kInspectAttempts = 4;
 // Keeps only the staged entries that this node is to keep, and owns up to what it may have lost.
 // Only a new segment's checkpoint can record either.
 void settle_acceptor_states(Recovered& recovered, const std::vector<Source>& staging_for) {
-  for (auto& [source, stream] : recovered.streams) {
-    if (stream.staged().empty() || std::ranges::count(staging_for, source) > 0) continue;
-    stream.drop_staged();
-    recovered.resumable.reset();
-  }
   if (recovered.all_in_doubt || !recovered.lost_newest.empty()) recovered.resumable.reset();
   for (Source source : staging_for) {
-    if (!recovered.in_doubt(source)) continue;
-    LoggedStream& stream = recovered.streams[source];
+    if (recovered.in_doubt(source)) recovered.streams[source];
+  }
+  for (auto& [source, stream] : recovered.streams) {
+    const bool is_kept = std::ranges::count(staging_for, source) > 0;
+    const bool forgets = is_kept ? recovered.in_doubt(source) : !stream.staged().empty();
+    if (!forgets && !recovered.is_foreign) continue;
+    if (!is_kept) stream.drop_staged();
     AcceptorState acceptor = stream.facts().acceptor;
-    acceptor.forgot = true;
-    acceptor.rejoined_at = {};
+    acceptor.forgot |= forgets;
+    acceptor.complete_below = {};
     stream.set_acceptor_state(acceptor);
+    recovered.resumable.reset();
   }
 }
 

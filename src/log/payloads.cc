@@ -19,7 +19,7 @@ void checkpoint_fields(Codec& codec, LoggedStream& stream) {
   auto& facts = stream.facts;
   codec(stream.source, stream.newest, facts.first, facts.trimmed_seq, facts.highest,
         facts.acceptor.promised, facts.acceptor.nonce, facts.acceptor.forgot, facts.acceptor.bid,
-        facts.acceptor.rejoined_at);
+        facts.acceptor.complete_below);
 }
 
 void run_fields(auto& codec, auto& each) {
@@ -62,15 +62,16 @@ std::optional<Decided> parse_decided(ByteSpan payload) {
 }
 
 Record staged_record(const StagedEntry& staged) {
-  return make_record(RecordType::kStaged, staged.entry, staged.vouched);
+  const uint8_t lock = staged.vouched ? 1 : staged.inherited ? 2 : 0;
+  return make_record(RecordType::kStaged, staged.entry, lock);
 }
 
 std::optional<StagedEntry> parse_staged(ByteSpan payload) {
   Reader in(payload);
-  StagedEntry staged;
-  in(staged.vouched);
-  staged.entry = Entry::decode_copy(in.rest());
-  if (!in.ok() || !staged.entry) return {};
+  uint8_t lock;
+  in(lock);
+  StagedEntry staged{Entry::decode_copy(in.rest()), lock == 1, lock == 2};
+  if (!in.ok() || lock > 2 || !staged.entry) return {};
   return staged;
 }
 
@@ -122,7 +123,7 @@ std::optional<SegmentSummary> parse_summary(ByteSpan payload) {
 
 Record acceptor_state_record(Source source, const AcceptorState& acceptor) {
   return make_record(RecordType::kAcceptorState, {}, source, acceptor.promised, acceptor.nonce,
-                     acceptor.forgot, acceptor.bid, acceptor.rejoined_at);
+                     acceptor.forgot, acceptor.bid, acceptor.complete_below);
 }
 
 std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan payload) {
@@ -130,7 +131,7 @@ std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan pa
   Source source;
   AcceptorState acceptor;
   in(source, acceptor.promised, acceptor.nonce, acceptor.forgot, acceptor.bid,
-     acceptor.rejoined_at);
+     acceptor.complete_below);
   if (!in.done()) return {};
   return {{source, acceptor}};
 }

@@ -73,6 +73,7 @@ class Recovery {
         out_.scan_from = (*header)->scan_from;
         if (options_ && (*header)->node != options_->self) {
           note("The log was written by node {}. Its staged entries are dropped.", (*header)->node);
+          out_.is_foreign = true;
         }
       }
       headers_.emplace(file->first, **header);
@@ -362,6 +363,9 @@ class Recovery {
               index, source);
         }
       }
+      // A leap is not logged, so a chain that was begun at its end now follows nothing.
+      if (!stream.staged().empty() && stream.staged().front().entry->index() > stream.next())
+        out_.lost_newest.insert(source);
       stream.set_newest(std::move(newest));
       stream.find_holes();
       stream.delivered = stream.frontier();

@@ -23,6 +23,7 @@ struct Recovered {
   Streams streams;
   std::vector<std::string> findings;
   bool damaged = false;
+  bool is_foreign = false;  // another node wrote it, so its staged entries have been dropped
 
   // Whether a pledge, a staged entry or the newest entry of this source may have been lost.
   bool in_doubt(Source source) const { return all_in_doubt || lost_newest.contains(source); }

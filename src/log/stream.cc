@@ -33,6 +33,12 @@ void LoggedStream::set_newest(EntryPtr entry) {
 
 void LoggedStream::stage(StagedEntry staged) {
   const Index index = staged.entry->index();
+  const uint64_t place = staged_.empty() ? 0 : index - staged_.front().entry->index();
+  if (place < staged_.size() && staged_[place].entry->digest() == staged.entry->digest() &&
+      (staged.inherited || staged_[place].inherited)) {
+    staged_[place] = std::move(staged);
+    return;
+  }
   while (!staged_.empty() && staged_.back().entry->index() >= index) staged_.pop_back();
   // Only damage breaks the chain, by taking a record from the middle of it.
   if (!staged_.empty() && !staged.entry->follows(staged_.back().entry.get())) staged_.clear();

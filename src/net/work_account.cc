@@ -33,7 +33,7 @@ Duration price_of_frame(ByteSpan frame) {
   if (is_frame<RollCall, RowsWanted, ValueWanted, IdsWanted>(frame)) return kPerLookup;
   if (const auto decoded = is_frame<Detour>(frame) ? decode_frame(frame) : std::nullopt) {
     // An honest neighbour forwards these unread, so no content may raise the price further.
-    const bool is_checked = is_frame<Certificate>(std::get<Detour>(*decoded).frame);
+    const bool is_checked = is_frame<Certificate, Poll>(std::get<Detour>(*decoded).frame);
     return (is_checked ? 2 * kPerCheck : 2 * kPerFrame) + for_bytes(frame.size());
   }
   return kPerFrame;

@@ -159,7 +159,7 @@ bool Node::Parts::route_detour(Port port, const Detour& detour) {
   if (settings.shape.neighbour(controller.node, detour.to) != settings.self) {
     return forward(context, controller, port, detour);
   }
-  wake_acceptor(*stream->source_port())->termination().receive(port, detour);
+  wake_acceptor(*stream->source_port())->receive(port, detour);
   return true;
 }
 
@@ -377,7 +377,10 @@ bool Node::skip_gaps() {
 bool Node::forget_ids() { return parts_->proposer && parts_->proposer->forget_ids(); }
 
 bool Node::force_recovery() {
-  return parts_->proposer && parts_->proposer->recovery() && parts_->proposer->recovery()->force();
+  Recovery* recovery = parts_->proposer ? parts_->proposer->recovery() : nullptr;
+  bool any = recovery && recovery->force();
+  for (const auto& acceptor : parts_->acceptors) any |= acceptor && acceptor->force_recovery();
+  return any;
 }
 
 void Node::relay(Time now) {
@@ -464,6 +467,13 @@ Status Node::status(Time now) const {
                                 "has them and their controller is down, run `toruscast skip-gap`",
                                 source.source));
     }
+  }
+  // This too leaves the source's own state alone: the node lacks a voice, and no message.
+  for (size_t place = 0; place < parts.streams.size(); ++place) {
+    const std::optional<Port> port = parts.streams[place]->source_port();
+    auto obstacle = port ? parts.acceptors[port->value]->obstacle() : std::nullopt;
+    status.sources[place].abstains = obstacle.has_value();
+    if (obstacle) status.worsen(State::kCatchingUp, std::move(*obstacle));
   }
   if (auto obstacle = parts.proposer ? parts.proposer->obstacle() : std::nullopt) {
     status.worsen(parts.proposer->is_forked() ? State::kForked : State::kRecovering,

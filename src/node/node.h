@@ -50,7 +50,7 @@ class Node final : public LinkListener {
   // The operator's consent to go on without publish ids that are lost. False if none are missing.
   bool forget_ids();
   // The operator's consent that this controller recover from the answers of a bare majority of its
-  // neighbours. False unless that would help.
+  // neighbours, or that this neighbour of one catch up with so few. False unless that would help.
   bool force_recovery();
 
   // Call after any of the above, after store.durable() has moved, after a link that had no room

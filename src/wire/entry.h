@@ -87,9 +87,6 @@ struct Header {
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
   IdChain ids;  // the publish ids of the entries before this one
-  // Chosen by a neighbour of the controller that has lost its disk, or 0. No chain that this
-  // neighbour vouched for in its former life can contain this entry.
-  uint64_t rejoin_nonce = 0;
   // A publisher has had to wait for the cluster since the entry before. See docs/flow-control.md.
   bool backlogged = false;
 
@@ -101,7 +98,7 @@ struct Header {
 void header_fields(auto& io, auto& header) {
   io(header.source, header.index, header.incarnation, header.first_seq, header.count,
      header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after,
-     header.rejoin_nonce, header.backlogged);
+     header.backlogged);
 }
 
 // Names one entry of a source and, through the hash chain, all before it.

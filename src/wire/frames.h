@@ -203,18 +203,28 @@ struct Release {
 
 // From a controller's neighbours to it.
 
-// The answer to Bid: the highest bid on my disk.
+// How far an acceptor has come since it started. Within a run it only moves down this list.
+using Standing = Number<struct StandingTag, uint8_t>;
+constexpr Standing kLostDisk{0};   // it knows that it has forgotten, and abstains
+constexpr Standing kRefilling{1};  // it has forgotten, but may vote
+constexpr Standing kRestarted{2};  // its disk looks sound, but may be old, so it abstains
+constexpr Standing kSound{3};
+constexpr bool has_forgotten(Standing standing) { return standing < kRestarted; }
+
+// The answer to Bid: the highest bid on my disk. If I must catch up first, one with 0 comes before.
 struct Noted {
   Incarnation bid;
-  auto fields() { return std::tie(bid); }
+  Standing standing = kSound;  // for your status
+  auto fields() { return std::tie(bid, standing); }
 };
 
-// The answer to Prepare, once it is on disk.
+// The answer to Prepare, once it is on disk. One that says `forgot` is followed by one that does
+// not.
 struct Promise {
   uint64_t nonce = 0;    // of the Prepare that this answers
   Incarnation promised;  // the highest that I have promised or noted
   bool granted = false;
-  bool forgot = false;  // my disk was lost or damaged, so I may have staged more than `tip`
+  bool forgot = false;  // I have yet to catch up, so I may have staged more than `tip`
   ByteSpan tip;         // the last entry that I hold; empty if there is none
   auto fields() { return std::tie(nonce, promised, granted, forgot, tip); }
 };
@@ -240,8 +250,7 @@ struct Progress {
   Index decided;
   Index delivered;        // decided, and on my disk
   bool diverged = false;  // I cannot follow you: my history is another, or I have a later leader
-  uint64_t rejoin_nonce = 0;  // unless 0: I have lost my disk, so put this into your next entry
-  auto fields() { return std::tie(committed, digest, decided, delivered, diverged, rejoin_nonce); }
+  auto fields() { return std::tie(committed, digest, decided, delivered, diverged); }
 };
 
 // I cannot stage your chain, because I have vouched for this entry and your chain lacks it.
@@ -261,13 +270,42 @@ struct Disowned {
   auto fields() { return std::tie(promised, index, digest, proof); }
 };
 
-// Between two acceptors of one source, by way of their common neighbour that is not the controller.
+// Between two acceptors of one source, by way of a common neighbour. That may be the controller,
+// except for a Certificate.
 struct Detour {
   Source source;
   Port from;  // the controller's ports to the two
   Port to;
-  ByteSpan frame;  // a Certificate, a Fetch or a Fetched
+  ByteSpan frame;  // a Certificate, a Fetch, a Fetched or a Poll
   auto fields() { return std::tie(source, from, to, frame); }
+};
+
+// What an acceptor has on its disk.
+struct AcceptorReport {
+  Standing standing;
+  Incarnation promised;
+  // The last entry that it is locked on, or else the last that it has decided.
+  Incarnation incarnation;
+  Index index;
+  Digest digest{};
+};
+
+// From one acceptor to another, inside a Detour: this is my run, and this is what I hold.
+struct Poll {
+  Port from;  // the controller's ports to the two
+  Port to;
+  bool asks = false;    // answer with a Poll, by the way that this one came
+  uint64_t nonce = 0;   // of my run
+  uint64_t number = 0;  // counts the Polls of my run
+  uint64_t challenge = 0;
+  uint64_t echo = 0;        // your challenge
+  uint64_t your_nonce = 0;  // as my statements list it from now on
+  AcceptorReport report;
+  ByteSpan proof;
+  auto fields() {
+    return std::tie(from, to, asks, nonce, number, challenge, echo, your_nonce, report.standing,
+                    report.promised, report.incarnation, report.index, report.digest, proof);
+  }
 };
 
 // The roll call, between a parent and a child in one of the caller's trees.
@@ -346,7 +384,7 @@ using Frame = std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Acce
                            Fetched, Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted,
                            RowsSent, ValueWanted, ValueSent, IdsWanted, IdsSent, BackfillRequest,
                            BackfillReply, Certificate, Progress, Locked, Query, Disowned, Release,
-                           Detour, SealMacs, Ping, Pong, Retract, Pull, Pulled>;
+                           Detour, SealMacs, Ping, Pong, Retract, Pull, Pulled, Poll>;
 
 // Calls `function` with all that the frame is encoded from: its first byte, and then its fields.
 template <class Function>

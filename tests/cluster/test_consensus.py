@@ -41,7 +41,9 @@ class Restart(Rack):
         wipe(self.controller)
         self.restart_beside(3)
         self.assert_fails(self.force("--accept-risk"), "nothing to force")
-        start([self.acceptors[2]])
+        start([self.acceptors[2]])  # which cannot catch up beside two dead ones either
+        wait_status(self.acceptors[2], lambda status: "force-recovery" in status["reason"], "it names the way on")
+        self.acceptors[2].command("force-recovery", "--accept-risk")
         wait_status(self.controller, lambda status: "force-recovery" in status["reason"], "it names the way on")
         self.assert_fails(self.force(), "message may be lost, and its seq used twice")
         self.assert_refuses_to_publish(self.controller)
@@ -68,6 +70,36 @@ class Restart(Rack):
         self.controller.wait_ready()
         self.publish(50)
         self.assert_delivered(self.others([dead]))
+
+
+class RestartedNeighbour(Rack):
+    def test_all_neighbours_of_a_stopped_controller_can_be_replaced_one_by_one(self):
+        self.publish(5)
+        self.assert_delivered()
+        stop([self.controller])
+        for node in self.acceptors:
+            stop([node])
+            wipe(node)
+            start([node])
+            self.assert_catching_up_until_caught_up(self.others([self.controller]))
+            self.assertFalse(stream(node.status())["forgot"])
+        start([self.controller])
+        self.controller.wait_ready()
+        self.publish(5)
+        self.assert_delivered()
+
+    def test_beside_two_dead_neighbours_it_abstains_until_the_risk_is_accepted(self):
+        self.publish(5)
+        self.assert_delivered()
+        restarted, *dead = self.acceptors[:3]
+        stop([restarted, *dead])
+        start([restarted])
+        status = wait_status(restarted, lambda status: "force-recovery" in status["reason"], "it names the way on")
+        self.assertEqual(status["state"], "catching-up")
+        restarted.command("force-recovery", "--accept-risk")
+        restarted.wait_ready()
+        self.publish(5)
+        self.assert_delivered(self.others(dead))
 
 
 class RestoredRack(Rack):

@@ -24,10 +24,12 @@ constexpr size_t kKind = Frame(Kind()).index();
 
 EntryPtr copy_of(ByteSpan entry) { return Entry::decode({entry.begin(), entry.end()}); }
 
-// Any proof that begins with a 1 holds.
+// Any proof that ends with a 1 holds.
 struct AnybodysAuthenticator final : Authenticator {
   Bytes prove(ByteSpan) const override { return {1}; }
-  bool check(Port, ByteSpan, ByteSpan proof) const override { return proof.front() == 1; }
+  bool check(Port, ByteSpan, ByteSpan proof) const override {
+    return !proof.empty() && proof.back() == 1;
+  }
 };
 
 Settings choose_settings(Choices& choose) {
@@ -94,7 +96,7 @@ class Siege final : public Links {
         disturb();
         break;
       case 6:
-        offer_tail();
+        settings_.self == kController ? offer_tail() : offer_lock();
         break;
       case 7:
         choose_.flag() ? commit_entry() : break_lock();
@@ -132,6 +134,7 @@ class Siege final : public Links {
       up_[port.value] = true;
       node_->link_up(port);
     }
+    if (!choose_.rarely()) answer_polls({kSound});
     node_->step(now_);
     commit();
     node_->step(now_);
@@ -335,9 +338,51 @@ class Siege final : public Links {
   }
 
   ByteSpan proof() {
-    static constexpr uint8_t kProofs[] = {0, 1, 1, 0};  // whole, then half, then false
-    return ByteSpan(kProofs).subspan(choose_.rarely() + choose_.rarely(),
-                                     2 - choose_.rarely() - choose_.rarely());
+    // Nonces that are all 0, and then a 1. With a shift, the proof is false or the nonces differ.
+    static constexpr auto kProof = [] {
+      std::array<uint8_t, 8 * kMaxLinks + 4> bytes{};
+      bytes[8 * kMaxLinks] = bytes[8 * kMaxLinks + 2] = 1;
+      return bytes;
+    }();
+    return ByteSpan(kProof).subspan(8 * (kMaxLinks - links()) + 2 * choose_.rarely(),
+                                    8 * links() + 1 - choose_.rarely());
+  }
+
+  // By way of the controller, and mostly as the answer to this run's first question.
+  Poll poll(Port from, AcceptorReport report) {
+    const uint64_t own = settings_.nonce | 1;
+    const Port self = settings_.shape.port_to(kController, settings_.self).value_or(Port());
+    return {from,
+            choose_.near(self),
+            choose_.flag(),
+            choose_.near(own),
+            ++polls_,
+            choose_.below(4),
+            choose_.near(own),
+            choose_.near(own),
+            report,
+            proof()};
+  }
+
+  // An acceptor says nothing until its peers have answered.
+  void answer_polls(AcceptorReport report) {
+    const std::optional<Port> controller = settings_.port_to(kController);
+    for (Port from; controller && from.value < links(); ++from) {
+      const Poll answer = poll(from, choose_.rarely() ? AcceptorReport{kSound} : report);
+      Bytes inner;
+      encode_frame(answer, inner);
+      tell(*controller, Detour{kSource, from, answer.to, inner});
+    }
+  }
+
+  // The peers name a lock, which the acceptor then fetches.
+  void offer_lock() {
+    const EntryPtr entry = mint();
+    const Incarnation incarnation = entry->header().incarnation;
+    answer_polls({choose_.near(kSound), choose_.near(incarnation), incarnation, entry->index(),
+                  entry->digest()});
+    node_->step(now_ += 300ms);
+    attack(kKind<Detour>, entry);
   }
 
   Proofs proofs() {
@@ -419,6 +464,9 @@ class Siege final : public Links {
         return Disowned{asked, index, digest, proof()};
       case kKind<Release>:
         return Release{asked, index, digest, proofs()};
+      case kKind<Poll>:
+        return poll(Port(choose_.below(kMaxLinks + 1)),
+                    {kSound, asked, incarnation, index, digest});
       case kKind<IdsWanted>:
         return IdsWanted{source, choose_.near(entry.ids_after().count), entry.ids_after().last};
       case kKind<IdsSent>:
@@ -435,7 +483,8 @@ class Siege final : public Links {
   }
 
   Detour detour_about(const Entry& entry, ByteSpan bytes) {
-    constexpr std::array kinds{kKind<Certificate>, kKind<Fetch>, kKind<Fetched>, kKind<Accept>};
+    constexpr std::array kinds{kKind<Certificate>, kKind<Fetch>, kKind<Fetched>, kKind<Accept>,
+                               kKind<Poll>};
     nested_.clear();
     encode_frame(frame_about(entry, kinds[choose_.below(kinds.size())], bytes), nested_);
     return {choose_.near(kSource), Port(choose_.below(kMaxLinks + 1)),
@@ -454,6 +503,7 @@ class Siege final : public Links {
   std::array<bool, kMaxLinks> full_{};
   Prepare prepared_{Incarnation{1}};  // the last that the node sent
   uint64_t ids_wanted_ = 0;
+  uint64_t polls_ = 0;
   std::array<uint32_t, kMaxLinks> pinged_{};  // by port: the number of the last ping
   Bytes nested_;
   std::vector<EntryPtr> entries_;  // made up, or sent by the node

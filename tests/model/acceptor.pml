@@ -1,29 +1,26 @@
 /* An acceptor that does not lie: src/consensus/acceptor*.cc. Each option of its loop is one step.
  * The process is only a place in the sorted array, so it has no state between steps. */
 
-#define me acceptor[place]
-
 /* Bid. */
 #define MAY_NOTE(r) ((r) < RUNS && IS_ALIVE(r) && runs[r].phase == bidding && \
                      runs[r].incarnation > me.bid)
 
-/* Prepare. A run counts one answer from each link, even if that acceptor has forgotten it. */
+/* Prepare. A run counts one answer from each link, even if that acceptor has forgotten it. One that
+ * has inherited the promise answers the run's next round, which the model takes for the same. */
 #define MAY_PROMISE(r) ((r) < RUNS && IS_ALIVE(r) && runs[r].phase == preparing && \
-                        runs[r].incarnation > me.promised && runs[r].incarnation >= me.bid && \
-                        !HAS(me.answered, r))
+                        runs[r].incarnation + (IN_TURN > 0) > me.promised && \
+                        runs[r].incarnation >= me.bid && !ABSTAINS(place) && !HAS(me.answered, r))
 
 /* Lead. It raises the promise too. The error lets a promise yield until its run has staged here. */
 #ifdef PROMISE_YIELDS
 #define MAY_FOLLOW(n) (proposed_by[n] && ((n) > me.promised || \
                        (n) < me.promised && !(me.chain & SEALED_BY(me.promised))))
 #else
-#define MAY_FOLLOW(n) (proposed_by[n] && (n) > me.promised && !SAYS_ANYTHING(place))
+#define MAY_FOLLOW(n) (proposed_by[n] && (n) > me.promised)
 #endif
 
 /* Whether `e` follows an entry of this acceptor's chain, and is not in it yet. */
-#define FOLLOWS(e) (chain_of[e] && WITHIN(BEFORE(e), me.chain) && WITHIN(DECIDED(place), BEFORE(e)) && \
-                    !SAYS_ANYTHING(place))
-#define FITS(e) (FOLLOWS(e) && !HAS(me.chain, e))
+#define FITS(e) (chain_of[e] && WITHIN(BEFORE(e), me.chain) && !HAS(me.chain, e))
 
 /* Accept. An entry that is in the controller's log is proposed as well, to those that lack it. */
 #ifdef LOGGED_ONLY_AS_COPIES
@@ -48,41 +45,48 @@
 #ifdef NO_RELEASE
 #define MAY_DROP(e) false
 #else
-#define MAY_DROP(e) (HAS(me.locks & released & ~DECIDED(place), e) && IS_UNWANTED(e) && \
+#define MAY_DROP(e) (HAS(me.locks & released, e) && IS_UNWANTED(e) && \
                      WITHIN(me.locks & ~BEFORE(e), SEALED_BY(incarnation_of[e])))
 #endif
 
 /* It decides an entry by majority, or fetches it by a certificate, and drops any rival. A real
  * acceptor says Accepted of what it has decided, and never gives it up, as if it were locked on it.
- * Only progress depends on that, so the checks of safety leave it out, except for an amnesiac. */
-#define MAY_LEARN(e) (HAS(deliverable, e) && (SAYS_ANYTHING(place) -> BEARS_NONCE(place, e) : \
-                      (IS_AMNESIAC(place) -> (e) > 0 && FOLLOWS(e) : FITS(e) && !LAGGING)))
+ * Only progress depends on that, so the checks of safety leave it out. */
+#define MAY_LEARN(e) (HAS(deliverable, e) && FITS(e))
 
 /* An old disk is one from the moment at which it vouched for some entry, or from the start. */
-#define MAY_ROLL_BACK_TO(e) (ROLLBACKS && me.forgetful && !calm && HAS(me.accepted | committed, e))
+#define MAY_ROLL_BACK_TO(e) (MAY_LOSE_DISK && HAS(me.accepted | committed, e))
 
 inline end_chain_with(e) {
   me.chain = chain_of[e];
-  me.locks = me.locks & BEFORE(e)
+  me.locks = me.locks & BEFORE(e);
+  me.inherited = me.inherited & me.locks
 }
 
 inline restore_disk(e) {
+  me.standing = (IN_TURN -> SPOILT : SOUND);
+  me.inherited = 0;
+  me.complete_below = 0;
   me.bid = 0;
   me.promised = incarnation_of[e];
   me.chain = chain_of[e];
   me.locks = chain_of[e] & SEALED_BY(incarnation_of[e]) & ~ONLY(0)
 }
 
+#define COPY_DISK(to, from) to.promised = from.promised; to.chain = from.chain; to.locks = from.locks; \
+                            to.inherited = from.inherited; to.complete_below = from.complete_below
+
 inline promise(r) {
   me.promised = runs[r].incarnation;
-  me.answered = me.answered | (me.forgetful -> ONLY(r) : 0);
+  me.answered = me.answered | (me.forgetful || IN_TURN -> ONLY(r) : 0);
   runs[r].answers++;
   for (j : 0 .. sealed - 1) {
     runs[r].tips = runs[r].tips | (chain_of[j] == me.chain -> ONLY(j) : 0)
   }
 }
 
-mtype = { note, prepare, follow, stage, drop, learn, roll_back, wipe };
+mtype = { note, prepare, follow, stage, drop, learn, roll_back };
+mtype = { take_promise, take_lock, end_poll, vouch, mark, back_up, put_back };
 
 proctype acceptor_at(byte place) provided (!me.dead && !me.twin) {
   byte choice;
@@ -98,7 +102,16 @@ end:
        :: CHOOSE(choice, MAY_DROP); action = drop
        :: CHOOSE(choice, MAY_LEARN); action = learn
        :: CHOOSE(choice, MAY_ROLL_BACK_TO); action = roll_back
-       :: me.forgetful && !calm && (IS_AMNESIAC(place) || AMNESIACS < AT_ONCE) -> action = wipe
+#if IN_TURN
+       :: CHOOSE(choice, MAY_INHERIT_PROMISE); action = take_promise
+       :: MAY_BE_OUTBID -> choice = runs[newest_run].incarnation; action = take_promise
+       :: CHOOSE(choice, MAY_INHERIT); action = take_lock
+       :: MAY_CATCH_UP -> action = end_poll
+       :: CHOOSE(choice, MAY_VOUCH); action = vouch
+       :: MAY_MARK -> action = mark
+       :: MAY_BACK_UP -> action = back_up
+       :: MAY_LOSE_DISK && me.backup.promised != 0 -> action = put_back
+#endif
        fi;
        d_step {
          if
@@ -114,26 +127,47 @@ end:
          :: action == stage ->
               printf("acceptor %d stages entry %d (vouched: %d)\n", name[place], choice, VOUCHES_FOR(choice));
               end_chain_with(choice);
-              me.locks = me.locks | (VOUCHES_FOR(choice) -> ONLY(choice) : 0)
+              me.inherited = me.inherited | (ABSTAINS(place) -> ONLY(choice) : 0);
+              me.locks = me.locks | me.inherited | (VOUCHES_FOR(choice) -> ONLY(choice) : 0)
          :: action == drop ->
               printf("acceptor %d drops entry %d on a Release\n", name[place], choice);
               me.chain = BEFORE(choice);
-              me.locks = me.locks & me.chain
+              me.locks = me.locks & me.chain;
+              me.inherited = me.inherited & me.chain
          :: action == learn ->
               printf("acceptor %d learns entry %d\n", name[place], choice);
               if
               :: !HAS(me.chain, choice) -> end_chain_with(choice)
               :: else
               fi;
-              me.locks = me.locks | (PROGRESS -> ONLY(choice) : 0);
-              decide_as_amnesiac(place, choice)
+              me.locks = me.locks | (PROGRESS -> ONLY(choice) : 0)
          :: action == roll_back ->
               printf("acceptor %d is rolled back to entry %d\n", name[place], choice);
               restore_disk(choice)
-         :: action == wipe ->
-              printf("acceptor %d loses its disk\n", name[place]);
-              begin_amnesia(place);
-              restore_disk(0)
+#if IN_TURN
+         :: action == take_promise ->
+              printf("acceptor %d takes over promise %d\n", name[place], choice);
+              me.promised = choice
+         :: action == take_lock ->
+              printf("acceptor %d inherits entry %d\n", name[place], choice);
+              inherit(choice)
+         :: action == end_poll ->
+              printf("acceptor %d has caught up\n", name[place]);
+              catch_up()
+         :: action == vouch ->
+              printf("acceptor %d vouches for the inherited entry %d\n", name[place], choice);
+              me.inherited = me.inherited & ~ONLY(choice)
+         :: action == mark ->
+              printf("acceptor %d marks its disk as complete below %d\n", name[place], me.promised);
+              me.complete_below = me.promised - 1
+         :: action == back_up ->
+              printf("acceptor %d is backed up\n", name[place]);
+              COPY_DISK(me.backup, me)
+         :: action == put_back ->
+              printf("acceptor %d gets its backup\n", name[place]);
+              me.standing = SPOILT;
+              COPY_DISK(me, me.backup)
+#endif
          fi;
          choice = 0;
          action = 0;

@@ -1,4 +1,4 @@
-"""The configurations of consensus.pml that are checked, and what each must show."""
+"""The configurations of the models that are checked, and what each must show."""
 
 from typing import NamedTuple
 
@@ -9,17 +9,19 @@ class Check(NamedTuple):
     # "holds", "incomplete", or the name of the assertion that must fail.
     outcome: str = "holds"
     max_depth: int = 1_000_000
+    model: str = "consensus.pml"
 
 
 LYING = "LYING_CONTROLLER"
 REVOKED = f"{LYING} REVOCATION RESTARTS=1 OVERLAP=0"
 CALM = "PROGRESS OVERLAP=0 DURABILITY=0"
-# A lost disk comes back empty, and its acceptor marks its statements.
-WIPED = "ROLLBACKS=0"
+# Every acceptor may lose its disk, again and again, once the one before has caught up.
+IN_TURN = "IN_TURN=1 OVERLAP=0"
+POWER_CUT = f"{CALM} POWER_CUT IN_TURN=1"
 ONE_INCARNATION = "INCARNATIONS=1"
-FOUR_LINKS = "ACCEPTORS=4 CONFIRMATIONS=1 RELEASE_QUORUM=2"
-THREE_LINKS = "ACCEPTORS=3 CONFIRMATIONS=1 RELEASE_QUORUM=2"
-FIVE_LINKS = "ACCEPTORS=5 CONFIRMATIONS=1 RELEASE_QUORUM=3"
+FOUR_LINKS = "ACCEPTORS=4 CONFIRMATIONS=1 RELEASE_QUORUM=2 POLL_QUORUM=2"
+THREE_LINKS = "ACCEPTORS=3 CONFIRMATIONS=1 RELEASE_QUORUM=2 POLL_QUORUM=2"
+FIVE_LINKS = "ACCEPTORS=5 CONFIRMATIONS=1 RELEASE_QUORUM=3 POLL_QUORUM=4"
 BUDGET_OF_ONE = "CONFIRMATIONS=1 RELEASE_QUORUM=3"
 FORCED = "ANSWERS=4"
 # A lost acknowledgement would be found first, so this makes the search go on to two deliveries.
@@ -33,17 +35,15 @@ PROMISES = [
     Check("lying-controller-and-lost-disk", f"{LYING} FORGETFUL=1 ENTRIES=2"),
     # With `fault_budget = 1` the quorums are smaller. Its restart is the same as a forced one.
     Check("lying-controller-in-a-budget-of-one", f"{LYING} {BUDGET_OF_ONE} ENTRIES=2"),
-    Check("liar-and-amnesiac", f"{LYING} {WIPED} LIARS=1 FORGETFUL=1 ENTRIES=2"),
-    Check("liar-and-nonces", f"{LYING} {WIPED} LIARS=1 FORGETFUL=1 ENTRIES=2 NONCES=2 {ONE_INCARNATION}"),
-    Check("three-amnesiacs", f"{LYING} {WIPED} FORGETFUL=3 ENTRIES=2 {ONE_INCARNATION}"),
+    Check("disks-in-turn", f"{IN_TURN} LIARS=1 ENTRIES=1 RESTARTS=1"),
+    Check("lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2 {ONE_INCARNATION}"),
+    Check("nonces", "", model="nonces.pml"),
     Check("revocation", f"{REVOKED} PROGRESS LIARS=1 ENTRIES=2"),
     Check("forced-with-liar", f"{FORCED} LIARS=1 ENTRIES=1 RESTARTS=2"),
     Check("forced-with-lost-disk", f"{FORCED} FORGETFUL=1 ENTRIES=1 RESTARTS=1"),
     Check("bids", "BIDS OVERLAP=0 LIARS=2 ENTRIES=1 RESTARTS=2"),
     Check("progress-with-liar", f"{CALM} LIARS=1 ENTRIES=1 RESTARTS=2"),
-    Check("progress-with-dead-and-wiped",
-          f"{CALM} {WIPED} DEAD=1 UNLESS_LOCKED FORGETFUL=1 ENTRIES=1 RESTARTS=1"),
-    Check("progress-with-all-wiped", f"{CALM} {WIPED} FORGETFUL=6 ENTRIES=1"),
+    Check("power-cut", f"{POWER_CUT} ENTRIES=2 RESTARTS=1"),
 ]
 
 ERRORS = [
@@ -61,8 +61,9 @@ ERRORS = [
     Check("lock-needs-no-release", f"LOCK_NEEDS_NO_RELEASE {LYING}", "agreement"),
     Check("release-by-three", f"RELEASE_QUORUM=3 {LYING} LIARS=1", "agreement"),
     Check("release-in-same-incarnation", f"RELEASE_IN_SAME_INCARNATION {LYING} LIARS=1", "agreement"),
-    Check("no-marks", f"NO_MARKS {LYING} {WIPED} FORGETFUL=2 {ONE_INCARNATION}", "agreement"),
-    Check("only-lost-locks-count", f"ONLY_LOST_LOCKS_COUNT {LYING} {WIPED} LIARS=1 FORGETFUL=1", "agreement"),
+    Check("three-peers-polled", f"POLL_QUORUM=3 {IN_TURN} LIARS=1 ENTRIES=1 RESTARTS=1", "durability"),
+    Check("no-nonces", f"NO_NONCES {LYING} {IN_TURN} {ONE_INCARNATION}", "agreement"),
+    Check("challenge-is-kept", "CHALLENGE_IS_KEPT", "freshness", model="nonces.pml"),
     Check("adopted-past-the-fence", f"ADOPT_PAST_FENCE {REVOKED} LIARS=1", "fencing"),
     Check("prepare-without-bid", "PREPARE_WITHOUT_BID BIDS OVERLAP=0 LIARS=1 ENTRIES=1 RESTARTS=2", "inclusion"),
     Check("logged-only-as-copies", f"LOGGED_ONLY_AS_COPIES {CALM} LIARS=1 ENTRIES=1 RESTARTS=1", "progress"),
@@ -73,9 +74,7 @@ LIMITS = [
     Check("forced-with-two-lost-disks", f"{FORCED} {TO_A_FORK} FORGETFUL=2 ENTRIES=1 RESTARTS=1", "agreement"),
     # A repaired liar that has vouched for an undecided entry is such a lost disk.
     Check("lying-controller-and-two-faults", f"{LYING} LIARS=1 FORGETFUL=1", "agreement"),
-    Check("liar-and-two-amnesiacs", f"{LYING} {WIPED} LIARS=1 FORGETFUL=2 {ONE_INCARNATION}", "agreement"),
-    Check("four-amnesiacs", f"{LYING} {WIPED} FORGETFUL=4 {ONE_INCARNATION}", "agreement"),
-    Check("locked-with-dead-and-wiped", f"{CALM} {WIPED} DEAD=1 FORGETFUL=1 ENTRIES=1 RESTARTS=1", "progress"),
+    Check("power-cut-with-two-dead", f"{POWER_CUT} DEAD=2 ENTRIES=1 RESTARTS=1", "progress"),
     Check("locked-with-two-dead", f"{CALM} DEAD=2 ENTRIES=1 RESTARTS=1", "progress"),
     Check("locked-with-dead-and-rolled-back", f"{CALM} DEAD=1 FORGETFUL=1 ENTRIES=1 RESTARTS=1", "progress"),
     Check("locked-after-forced-recovery", f"{CALM} {FORCED} DEAD=1 ENTRIES=1 RESTARTS=1", "progress"),
@@ -86,34 +85,22 @@ RUNNER = [Check("cut-short", "LIARS=2 ENTRIES=1 RESTARTS=1", "incomplete", max_d
 
 QUICK = PROMISES + ERRORS + LIMITS + RUNNER
 
-# The rest of what is known about amnesiacs. Most are small, but each takes seconds to compile.
-AMNESIA = [
-    Check("large-liar-and-nonce", f"{LYING} {WIPED} LIARS=1 FORGETFUL=1 ENTRIES=2 NONCES=1"),
-    Check("large-three-amnesiacs", f"{LYING} {WIPED} FORGETFUL=3 ENTRIES=2"),
-    Check("amnesiac-on-three-links", f"{LYING} {WIPED} {THREE_LINKS} FORGETFUL=1 NONCES=1"),
-    Check("amnesiac-on-four-links", f"{LYING} {WIPED} {FOUR_LINKS} FORGETFUL=1 NONCES=1"),
-    Check("amnesiac-on-five-links", f"{LYING} {WIPED} {FIVE_LINKS} FORGETFUL=1 NONCES=1"),
-    Check("amnesiac-in-a-budget-of-one", f"{LYING} {WIPED} {BUDGET_OF_ONE} FORGETFUL=1"),
-    Check("restart-with-two-wiped", f"{CALM} {WIPED} FORGETFUL=2 ENTRIES=1 RESTARTS=1"),
-    Check("progress-with-dead-and-two-wiped", f"{CALM} {WIPED} DEAD=1 FORGETFUL=2 ENTRIES=2"),
-    Check("seven-halves-free-a-restart", f"RELEASE_HALVES=7 {CALM} {WIPED} DEAD=1 FORGETFUL=1 ENTRIES=1 RESTARTS=1"),
+# The rest of what is known about catching up.
+CATCH_UP = [
+    Check("large-disks-in-turn", f"{IN_TURN} LIARS=1 ENTRIES=2 RESTARTS=1"),
+    Check("large-two-disks-at-a-time", "IN_TURN=2 OVERLAP=0 ENTRIES=1 RESTARTS=1"),
+    Check("large-lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2"),
+    Check("large-lying-controller-and-chains", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=3 {ONE_INCARNATION}"),
+    Check("large-disks-put-back", f"{LYING} {IN_TURN} BACKUP LIARS=1 ENTRIES=2"),
+    Check("in-turn-on-three-links", f"{LYING} {IN_TURN} {THREE_LINKS}"),
+    Check("in-turn-on-four-links", f"{LYING} {IN_TURN} {FOUR_LINKS}"),
+    Check("in-turn-on-five-links", f"{LYING} {IN_TURN} {FIVE_LINKS}"),
+    Check("progress-after-disks-in-turn", f"{CALM} IN_TURN=1 ENTRIES=1 RESTARTS=1"),
+    Check("power-cut-with-one-dead", f"{POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1"),
     # Errors.
-    Check("any-entry-ends-amnesia",
-          f"ANY_ENTRY_ENDS_AMNESIA {LYING} {WIPED} LIARS=1 FORGETFUL=1 ENTRIES=3 {ONE_INCARNATION}", "agreement"),
-    Check("marks-count-nothing", f"MARKS_COUNT_NOTHING {CALM} {WIPED} FORGETFUL=2 ENTRIES=1 RESTARTS=1", "progress"),
-    Check("no-certificate-of-all", f"NO_CERTIFICATE_OF_ALL {CALM} {WIPED} FORGETFUL=6 ENTRIES=1", "progress"),
-    # The price of a Release that would free a restart beside one dead and one wiped acceptor.
-    Check("release-by-seven-halves", f"RELEASE_HALVES=7 {LYING} {WIPED} LIARS=1 FORGETFUL=1", "agreement"),
-    # Limits.
-    Check("liar-and-two-amnesiacs-in-turn",
-          f"{LYING} {WIPED} LIARS=1 FORGETFUL=2 AT_ONCE=1 NONCES=1 LAGGING", "agreement"),
-    Check("two-amnesiacs-on-three-links", f"{LYING} {WIPED} {THREE_LINKS} FORGETFUL=2", "agreement"),
-    Check("two-amnesiacs-on-four-links", f"{LYING} {WIPED} {FOUR_LINKS} FORGETFUL=2", "agreement"),
-    Check("two-amnesiacs-on-five-links", f"{LYING} {WIPED} {FIVE_LINKS} FORGETFUL=2", "agreement"),
-    Check("two-amnesiacs-in-a-budget-of-one", f"{LYING} {WIPED} {BUDGET_OF_ONE} FORGETFUL=2", "agreement"),
-    Check("locked-with-liar-and-wiped", f"{CALM} {WIPED} LIARS=1 FORGETFUL=1 ENTRIES=1 RESTARTS=1", "progress"),
-    Check("wiped-with-two-dead", f"{CALM} {WIPED} DEAD=2 FORGETFUL=1 ENTRIES=1", "progress"),
-    Check("three-wiped-with-one-dead", f"{CALM} {WIPED} DEAD=1 FORGETFUL=3 ENTRIES=1", "progress"),
+    Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),
+    Check("mark-without-a-majority", f"MARK_WITHOUT_A_MAJORITY {LYING} {IN_TURN} BACKUP LIARS=1", "agreement"),
+    Check("old-locks-stay-vouched", f"OLD_LOCKS_STAY_VOUCHED {LYING} {IN_TURN} BACKUP LIARS=1", "agreement"),
 ]
 
 LARGE = [
@@ -128,8 +115,6 @@ LARGE = [
     Check("large-revocation-and-lost-disk", f"{REVOKED} PROGRESS FORGETFUL=1 ENTRIES=2"),
     Check("large-forced-with-liar", f"{FORCED} LIARS=1 ENTRIES=2 RESTARTS=2"),
     Check("large-progress-with-liar", f"{CALM} LIARS=1 ENTRIES=1 RESTARTS=3"),
-    Check("large-progress-with-dead-and-wiped",
-          f"{CALM} {WIPED} DEAD=1 UNLESS_LOCKED FORGETFUL=1 ENTRIES=1 RESTARTS=2"),
     # It takes three restarts to lock two acceptors, and only then does progress need a Release.
     Check("large-no-release", f"NO_RELEASE {CALM} LIARS=1 ENTRIES=1 RESTARTS=3", "progress"),
-] + AMNESIA
+] + CATCH_UP

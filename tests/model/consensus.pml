@@ -25,14 +25,11 @@
 #ifndef REPAIRED      /* Acceptors that put lies into their trees before it starts, and made no statement. */
 #define REPAIRED 0
 #endif
-#ifndef ROLLBACKS     /* Whether such a disk may also come back old. If not, it is empty and knows it. */
-#define ROLLBACKS 1
+#ifndef IN_TURN       /* Any acceptor may lose its disk while fewer than this many have yet to catch up. */
+#define IN_TURN 0
 #endif
-#ifndef AT_ONCE       /* How many of those that know it may be amnesiacs at one time. */
-#define AT_ONCE FORGETFUL
-#endif
-#ifndef LAGGING       /* Whether none but amnesiacs ever decide an entry. */
-#define LAGGING 0
+#ifndef BACKUP        /* Whether one of those may also get back a copy of its disk from any moment. */
+#define BACKUP 0
 #endif
 #ifndef OVERLAP       /* Whether earlier runs of an honest controller go on beside later ones. */
 #define OVERLAP 1
@@ -49,8 +46,8 @@
 #ifndef DEAD          /* Acceptors that are down in the calm, besides the liars, which are silent. */
 #define DEAD 0
 #endif
-#ifndef UNLESS_LOCKED /* Whether it may wait beside an amnesiac, if another is locked on an abandoned entry. */
-#define UNLESS_LOCKED 0
+#ifndef POWER_CUT     /* Whether the calm begins with a restart of the controller and of all acceptors. */
+#define POWER_CUT 0
 #endif
 #ifndef DURABILITY    /* Turned off to follow a planted error all the way to two deliveries. */
 #define DURABILITY 1
@@ -60,9 +57,6 @@
 
 #ifndef ENTRIES       /* How many are sealed before the first restart, or by a lying controller. */
 #define ENTRIES 2
-#endif
-#ifndef NONCES        /* How many more a lying controller may seal once a disk has been lost. */
-#define NONCES 0
 #endif
 #ifndef RESTARTS      /* How often an honest controller starts, with any disk. */
 #define RESTARTS 0
@@ -84,12 +78,12 @@
 #define ANSWERS 5
 #endif
 
-#if 1 + ENTRIES + NONCES + RESTARTS * (1 + PUBLISHES) > 8 || INCARNATIONS + RESTARTS > 7
+#if 1 + ENTRIES + RESTARTS * (1 + PUBLISHES) > 8 || INCARNATIONS + RESTARTS > 7
 #error "Sets are bytes, so there is room for eight entries and seven incarnations."
 #endif
 
 #include "state.pml"
-#include "amnesia.pml"
+#include "catch_up.pml"
 #include "derived.pml"
 #include "acceptor.pml"
 #include "controller.pml"

@@ -25,7 +25,7 @@ inline propose_next(r) {
 #else
 #define IS_NEXT_NUMBER(n) ((n) == PREVIOUS + 1 || (n) == PREVIOUS && OVERLAP && newest_run > 0)
 #endif
-#define MAY_START_AS(n) (newest_run < RESTARTS && !controller_lies && !calm && IS_NEXT_NUMBER(n))
+#define MAY_START_AS(n) (newest_run < RESTARTS - POWER_CUT && !controller_lies && !calm && IS_NEXT_NUMBER(n))
 
 #if defined(BIDS) && !defined(PREPARE_WITHOUT_BID)
 #define FIRST_PHASE bidding
@@ -55,7 +55,7 @@ inline start(number) {
 
 /* Answers from acceptors that forgot count like any others. The real controller asks for more. */
 #define MAY_ADOPT(r) ((r) < RUNS && IS_ALIVE(r) && runs[r].phase == preparing && \
-                      runs[r].answers + LIARS >= ANSWERS)
+                      runs[r].answers + ACTIVE_LIARS >= ANSWERS)
 
 /* Its log, old or new or fetched by majority, ends at any entry that it could ever have logged. */
 #define MAY_BE_LOGGED(e) HAS(committed | delivered, e)

@@ -22,13 +22,12 @@ inline count(set) {
 
 /* ---- Accepted, and Commit ---- */
 
-#define ACCEPTS(a) acceptor[a].locks
+#define ACCEPTS(a) (ABSTAINS(a) -> 0 : acceptor[a].locks & ~acceptor[a].inherited)
 
 inline derive_commits() {
-  for (i : 0 .. N - 1) { acceptor[i].accepted = acceptor[i].accepted | ACCEPTS(i) & UNMARKED(i) }
-  COUNT_WITH_MARKS(accepted, ACCEPTS);
+  for (i : 0 .. N - 1) { acceptor[i].accepted = acceptor[i].accepted | ACCEPTS(i) }
   count(acceptor[i].accepted);
-  spare = WEIGHING(2 * MAJORITY) | SAID_BY_ALL;
+  spare = SUPPORTED_BY(MAJORITY);
   for (j : 1 .. sealed - 1) {
     if
     :: HAS(spare & ~committed, j) ->
@@ -45,9 +44,6 @@ inline derive_commits() {
 #ifndef RELEASE_QUORUM
 #define RELEASE_QUORUM MAJORITY
 #endif
-#ifndef RELEASE_HALVES
-#define RELEASE_HALVES (2 * RELEASE_QUORUM)
-#endif
 
 #ifdef RELEASE_IN_SAME_INCARNATION
 #define LEFT_BEHIND(a) sealed_up_to[acceptor[a].promised]
@@ -56,14 +52,13 @@ inline derive_commits() {
 #endif
 
 /* A Release needs four statements that name the same incarnation. Only progress depends on that. */
-#define DISOWNS(a) (calm && acceptor[a].promised != runs[newest_run].incarnation -> 0 : \
-                    LEFT_BEHIND(a) & ~acceptor[a].locks & ~DECIDED(a) & ~ONLY(0))
+#define DISOWNS(a) (ABSTAINS(a) || calm && acceptor[a].promised != runs[newest_run].incarnation -> 0 : \
+                    LEFT_BEHIND(a) & ~acceptor[a].locks & ~ONLY(0))
 
 inline derive_releases() {
-  for (i : 0 .. N - 1) { acceptor[i].disowned = acceptor[i].disowned | DISOWNS(i) & UNMARKED(i) }
-  COUNT_WITH_MARKS(disowned, DISOWNS);
+  for (i : 0 .. N - 1) { acceptor[i].disowned = acceptor[i].disowned | DISOWNS(i) }
   count(acceptor[i].disowned);
-  released = released | WEIGHING(RELEASE_HALVES)
+  released = released | SUPPORTED_BY(RELEASE_QUORUM)
 }
 
 /* ---- The trees ---- */
@@ -147,8 +142,10 @@ inline check_safety() {
 #define DISK(a) (acceptor[a].chain << 23 | acceptor[a].locks << 15 | acceptor[a].promised << 4 | acceptor[a].bid)
 #define REST(a) (acceptor[a].accepted << 23 | acceptor[a].disowned << 15 | acceptor[a].answered << 3 | \
                  acceptor[a].forgetful << 2 | acceptor[a].tainted << 1 | acceptor[a].dead)
+#define POLL(a) (HAS_BACKUP(a, 0) << 16 | acceptor[a].inherited << 8 | acceptor[a].complete_below << 2 | \
+                 acceptor[a].standing)
 #define SORTS_AFTER(a, b) (DISK(a) > DISK(b) || DISK(a) == DISK(b) && \
-                           (REST(a) > REST(b) || REST(a) == REST(b) && AMNESIA(a) > AMNESIA(b)))
+                           (REST(a) > REST(b) || REST(a) == REST(b) && POLL(a) > POLL(b)))
 #define SWAP_FIELD(field) SWAP(acceptor[j].field, acceptor[j - 1].field)
 
 inline sort_acceptors() {
@@ -159,7 +156,13 @@ inline sort_acceptors() {
          SWAP_FIELD(bid); SWAP_FIELD(promised); SWAP_FIELD(chain); SWAP_FIELD(locks);
          SWAP_FIELD(accepted); SWAP_FIELD(disowned); SWAP_FIELD(answered);
          SWAP_FIELD(forgetful); SWAP_FIELD(tainted); SWAP_FIELD(dead); SWAP(name[j], name[j - 1]);
-         swap_amnesia(j, j - 1);
+#if IN_TURN
+         SWAP_FIELD(inherited); SWAP_FIELD(complete_below); SWAP_FIELD(standing);
+#endif
+#if BACKUP
+         SWAP_FIELD(backup.promised); SWAP_FIELD(backup.chain); SWAP_FIELD(backup.locks);
+         SWAP_FIELD(backup.inherited); SWAP_FIELD(backup.complete_below);
+#endif
          j--
     :: else -> break
     od
@@ -177,8 +180,7 @@ inline settle() {
   /* Once there is a certificate, it no longer matters whose statements made it. */
   for (i : 0 .. N - 1) {
     acceptor[i].accepted = acceptor[i].accepted & ~committed;
-    acceptor[i].disowned = acceptor[i].disowned & ~released;
-    forget_marked(i, committed, released)
+    acceptor[i].disowned = acceptor[i].disowned & ~released
   }
   sort_acceptors();
   skip  /* A d_step may not end with a loop. */

@@ -27,9 +27,6 @@ inline propose_everything() {
   }
 }
 
-/* Only an entry that bears a nonce, or follows one, cannot be signed in advance. */
-#define MAY_SEAL_NONCE_AFTER(e) (controller_lies && sealed <= ENTRIES + NONCES && AMNESIACS > 0 && IS_SEALED(e))
-
 /* The operator names the last entry that any node has delivered, which may be any deliverable one. */
 #define MAY_BE_FENCE(e) (controller_lies && HAS(delivered, e))
 
@@ -62,16 +59,11 @@ inline forget_statements() {
   deliverable = ONLY(0);
   for (i : 0 .. N - 1) {
     acceptor[i].accepted = 0;
-    acceptor[i].disowned = 0;
-    forget_marked(i, ALL_ENTRIES, ALL_ENTRIES)
+    acceptor[i].disowned = 0
   }
 }
 
 #define MAY_DIE(a) ((a) < N && !acceptor[a].dead)
-#define IS_LOCKED(a) ((a) < N && !acceptor[a].dead && !IS_AMNESIAC(a) && \
-                      !WITHIN(acceptor[a].locks, chain_of[runs[newest_run].last]))
-#define MAY_WAIT (UNLESS_LOCKED && AMNESIACS > 0 && (IS_LOCKED(0) || IS_LOCKED(1) || IS_LOCKED(2) || \
-                                                     IS_LOCKED(3) || IS_LOCKED(4) || IS_LOCKED(5)))
 
 /* The calm begins as badly as it can: a power cut takes every certificate and vote that was only in
  * memory, and the liars never speak again. After that nothing fails. */
@@ -85,6 +77,12 @@ inline begin_calm() {
 #endif
   printf("the calm begins\n");
   calm = true
+}
+
+inline cut_power() {
+  for (i : 0 .. N - 1) { acceptor[i].standing = (ABSTAINS(i) -> acceptor[i].standing : RESTARTED) }
+  best = runs[newest_run].incarnation + 1;
+  start(best)
 }
 
 init {
@@ -119,26 +117,22 @@ init {
   }
 end:
   do
-#if NONCES > 0
-  :: atomic {
-       CHOOSE(choice, MAY_SEAL_NONCE_AFTER);
-       CHOOSE(number, MAY_SEAL_AS);
-       d_step { seal(choice, number); propose_everything(); choice = 0; number = 0; settle() }
-     }
-#endif
 #if REVOCATION
   :: atomic { CHOOSE(choice, MAY_BE_FENCE); d_step { revoke(choice); choice = 0; settle() } }
 #endif
 #if PROGRESS
   :: atomic {
-       !calm && runs[newest_run].phase == leading ->
+       !calm && (POWER_CUT -> newest_run == RESTARTS - 1 : HAS_LEADER) ->
        begin_calm();
+#if POWER_CUT
+       d_step { cut_power() }
+#endif
        d_step { forget_statements(); choice = 0; number = 0; settle() }
      }
   :: atomic {
        calm && timeout ->
        /* Nobody can do anything more, so everything that was proposed must have been delivered. */
-       progress = HAS(deliverable, runs[newest_run].last) || MAY_WAIT;
+       progress = HAS_LEADER && HAS(deliverable, runs[newest_run].last);
        assert(progress)
      }
 #endif

@@ -33,14 +33,21 @@ byte proposed_by[8];                /* The chain of each incarnation that leads.
 #define ALL_ENTRIES (ONLY(sealed) - 1)
 #define BEFORE(e) (chain_of[e] & ~ONLY(e))
 
+typedef Backup { byte promised, chain, locks, inherited, complete_below }
+
 typedef Acceptor {
   /* Its disk. */
   byte bid;
   byte promised;
   byte chain;      /* The entries that it has decided or staged. */
-  byte locks;      /* Those of them that it has vouched for. */
+  byte locks;      /* Those of them that it has vouched for, or inherited. */
+  byte inherited;
+  byte complete_below;
 
-  /* What it has ever said without a mark, which no loss of its disk takes back. */
+  byte standing;
+  Backup backup;   /* There is none while its promise is 0. */
+
+  /* What it has ever said, which no loss of its disk takes back. */
   byte accepted;
   byte disowned;
   byte answered;   /* The runs that have counted its promise. */
@@ -52,6 +59,7 @@ typedef Acceptor {
 }
 #define N (ACCEPTORS - LIARS)
 Acceptor acceptor[N];
+#define me acceptor[place]  /* In the steps of one of them. */
 
 /* One start of an honest controller. Run 0 leads when the model starts. */
 mtype = { bidding, preparing, leading, outbid };
@@ -82,6 +90,6 @@ byte revoked;            /* The other entries of that generation, but for those 
 #define ACTIVE_LIARS (calm -> 0 : LIARS)
 
 /* Scratch space, which has no meaning between steps. */
-hidden byte i, j, k, best, spare, with_marks[8], tree_of[N], by_at_least[7];
+hidden byte i, j, k, best, spare, tree_of[N], by_at_least[7];
 hidden byte agreement, durability, fencing, inclusion, progress;  /* These name the assertions. */
 hidden byte name[6] = { 1, 2, 3, 4, 5, 6 };  /* Only for telling a counterexample. */

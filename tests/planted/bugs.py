@@ -200,20 +200,19 @@ BUGS = {
          "to.set_newest(entry); to.delivered = to.frontier();"),
     ],
     "relay-before-staging": [
-        ("consensus/acceptor.cc", "log_.stage({entry, vouched});",
-         "log_.stage({entry, vouched}); if (vouched) stream_.vote(*entry);"),
+        ("consensus/acceptor.cc", "stream_.charge(*entry);",
+         "stream_.charge(*entry); if (vouched) stream_.vote(*entry);"),
     ],
     "accepted-before-the-sync": [
         ("consensus/acceptor.cc", " && unsynced.front().lsn <= store_.durable()", ""),
     ],
     "vote-before-the-certificate": [
-        ("consensus/acceptor.cc", "say(unsynced.front().entry, unsynced.front().forgot);",
-         "say(unsynced.front().entry, unsynced.front().forgot); "
+        ("consensus/acceptor.cc", "const EntryId& entry = unsynced.front().entry;",
+         "const EntryId& entry = unsynced.front().entry; "
          "if (auto* own = log_.find_staged(unsynced.front().entry.index)) stream_.vote(*own->entry);"),
     ],
     "acknowledged-when-three-have-staged": [
-        ("consensus/attestor.cc", "  return kept;",
-         "  if (2 * count(kept) == settings_.shape.links()) kept[kMaxLinks - 1] = {1}; return kept;"),
+        ("consensus/attestor.cc", "settings_.shape.majority()", "(settings_.shape.links() + 1) / 2"),
         ("consensus/replicator.cc", "is_ready_for(accepted, context_.settings.shape.majority(), port)",
          "is_ready_for(accepted, (context_.ports.size() + 1) / 2, port)"),
     ],
@@ -237,7 +236,7 @@ BUGS = {
     ],
     "old-incarnation-vouched-for": [
         ("consensus/acceptor.cc",
-         "vouched = entry->header().incarnation == leader_->lead.incarnation;", "vouched = true;"),
+         "vouched = entry->header().incarnation == leader_->lead.incarnation &&", "vouched ="),
     ],
     "signature-without-its-leading-zero": [
         ("wire/rsa.cc", "if (signature.size() != signature_bytes_) return false;", ""),
@@ -270,11 +269,12 @@ BUGS = {
         ("consensus/acceptor.cc", "release.promised > locked", "release.promised >= locked"),
     ],
     "release-by-three": [
-        ("consensus/attestor.cc", "settings_.release_quorum();",
-         "settings_.release_quorum() - (settings_.shape.links() == 6);"),
+        ("consensus/attestor.cc", "settings_.release_quorum()",
+         "settings_.release_quorum() - (settings_.shape.links() == 6)"),
     ],
     "no-termination": [
-        ("consensus/termination.cc", "if (!context_.can_send(peer)) return;", "return;"),
+        ("consensus/termination.cc", "send_detour(context_, stream_, peer, peer, frame);",
+         "(void)peer, (void)frame;"),
     ],
     "no-fence": [
         ("broadcast/settings.cc", "return generation_of(entry.header().incarnation) != owner;",

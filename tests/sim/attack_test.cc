@@ -271,7 +271,7 @@ TEST_F(Attack, AnotherAcceptorAsksAboutOldEntries) {
   const Solo liar(Solo::settings_of(victim.settings.shape.neighbour(NodeId(0), peer)));
   const EntryId first = victim.log->read(kSource, Index(1))->id();
   OwnedProofs proofs;
-  proofs[peer.value] = Attestor(liar.settings, liar.settings.controllers[0]).attest({first});
+  proofs[peer.value] = Attestor(liar.settings, liar.settings.controllers[0]).attest({first}, {});
 
   for (const Frame& question : {Frame(Fetch{first.index, first.index}),
                                 Frame(Certificate{first.index, first.digest, views(proofs)})}) {

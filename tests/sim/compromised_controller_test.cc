@@ -62,6 +62,8 @@ class CompromisedController : public ScriptedWorld {
       accepted[said->digest][port.value].assign(said->proof.begin(), said->proof.end());
     } else if (const auto* denied = std::get_if<Disowned>(&frame)) {
       disowned[denied->digest][port.value].assign(denied->proof.begin(), denied->proof.end());
+    } else if (const auto* detour = std::get_if<Detour>(&frame); detour && port == Port(0)) {
+      encode_frame(frame, polls.emplace_back(detour->to, Bytes()).second);
     }
   }
 
@@ -70,13 +72,20 @@ class CompromisedController : public ScriptedWorld {
     return {entry->index(), entry->digest(), views(accepted[entry->digest()])};
   }
 
+  // Those of the acceptors' present runs.
+  Nonces nonces() {
+    Nonces nonces{};
+    for (uint8_t port : everybody) nonces[port] = acceptor(port).settings().nonce | 1;
+    return nonces;
+  }
+
   // The acceptor on `port` says all that the attacker wants of it, and votes for nothing by itself.
   void recruit(uint8_t port, std::vector<EntryPtr> entries) {
     acceptor(port).intercept({.on_send = [](Port, const Frame&) { return false; }});
     const Attestor attestor(acceptor(port).settings(), acceptor(port).settings().controllers[0]);
     for (const EntryPtr& entry : entries) {
-      accepted[entry->digest()][port] = attestor.attest({entry->id()});
-      disowned[entry->digest()][port] = attestor.attest({entry->id(), incarnation + 1});
+      accepted[entry->digest()][port] = attestor.attest({entry->id()}, nonces());
+      disowned[entry->digest()][port] = attestor.attest({entry->id(), incarnation + 1}, nonces());
     }
   }
 
@@ -89,8 +98,10 @@ class CompromisedController : public ScriptedWorld {
     for (uint8_t port : {0, 1, 2}) {
       constexpr size_t kTagBytes = 16;
       Certificate certificate = commit(a);
-      const ByteSpan tag = certificate.proofs[5].subspan(1 + port * kTagBytes, kTagBytes);
-      Bytes for_this_reader = {certificate.proofs[5].front()};
+      constexpr size_t kNonceBytes = 6 * 8;
+      const ByteSpan proof = certificate.proofs[5];
+      const ByteSpan tag = proof.subspan(kNonceBytes + port * kTagBytes, kTagBytes);
+      Bytes for_this_reader(proof.begin(), proof.begin() + kNonceBytes);
       for_this_reader.insert(for_this_reader.end(), tag.begin(), tag.end());
       certificate.proofs[5] = for_this_reader;
       tell({port}, certificate);
@@ -109,6 +120,7 @@ class CompromisedController : public ScriptedWorld {
 
   std::map<Digest, OwnedProofs> accepted;
   std::map<Digest, OwnedProofs> disowned;
+  std::vector<std::pair<Port, Bytes>> polls;  // from the acceptor on port 0, and for whom
 
   const std::vector<uint8_t> everybody{0, 1, 2, 3, 4, 5};
   EntryPtr last;
@@ -145,95 +157,174 @@ TEST_F(CompromisedController, CannotSplitTheNodesByReplacingItsCopies) {
   EXPECT_TRUE(holders(a).empty() || holders(b).empty());
 }
 
-// The controller holds an entry undecided, with three acceptors for each rival. Whenever one of
-// them is reimaged, it offers that one the other rival, and it keeps every statement.
-class HeldEntry : public CompromisedController {
+enum class Loss { kEmptyDisk, kOldDisk };
+
+// The controller keeps every statement, and offers a rival to each acceptor that has lost its
+// memory.
+class HeldEntry : public CompromisedController, public testing::WithParamInterface<Loss> {
  protected:
   void SetUp() override {
     CompromisedController::SetUp();
-    a = sign("A");
-    b = sign("B");
+    a = countersign("A");
+    b = countersign("B");
     tell(everybody, Lead{incarnation, last->index()});
-    tell({0, 2, 4}, Accept{a->bytes()});
-    tell({1, 3, 5}, Accept{b->bytes()});
+    for (uint8_t port : everybody) backups.push_back(acceptor(port).disk().snapshot());
   }
 
-  void reimage(uint8_t port) {
+  // With both of the controller's keys.
+  EntryPtr countersign(std::string_view data) {
+    Bytes body;
+    append_message(body, {.topic = "routes", .key = "forged", .data = as_bytes(data)});
+    const Settings& settings = controller().settings();
+    return Entry::seal(sign(data)->header(), body, settings.cluster, *settings.signer);
+  }
+
+  void restart_on(uint8_t port, const std::optional<SimDisk::Snapshot>& disk, Incarnation leader) {
     acceptor(port).lose_power();
-    acceptor(port).damage_disk().wipe();
+    disk ? acceptor(port).damage_disk().restore(*disk) : acceptor(port).damage_disk().wipe();
     acceptor(port).start();
-    world.run_for(100ms);
-    tell({port}, Lead{incarnation, last->index()});
     world.run_for(3s);
-    ASSERT_EQ(acceptor(port).status().state, State::kReady);
+    tell({port}, Lead{leader, last->index()});
   }
 
-  void reimage_in_turn(const std::vector<uint8_t>& ports) {
-    for (uint8_t port : ports) {
-      reimage(port);
-      const EntryPtr& other = port % 2 ? a : b;
-      tell({port}, Accept{other->bytes()});
-      ASSERT_FALSE(accepted[other->digest()][port].empty());
-    }
+  void lose_memory(uint8_t port) {
+    restart_on(port, GetParam() == Loss::kOldDisk ? std::optional(backups[port]) : std::nullopt,
+               incarnation);
   }
 
-  int certificates() {
+  bool is_ready(uint8_t port) { return acceptor(port).status().state == State::kReady; }
+
+  // An acceptor's later statement takes the place of its earlier one, so a test saves those.
+  bool is_certified(const EntryPtr& entry, const OwnedProofs& saved = {}) {
     const Attestor reader(acceptor(4).settings(), acceptor(4).settings().controllers[0]);
-    return std::ranges::count_if(std::array{a, b}, [&](const EntryPtr& entry) {
-      return reader.is_certificate(reader.valid({entry->id()}, commit(entry).proofs));
-    });
+    for (unsigned choice = 0; choice < 1 << 6; ++choice) {
+      OwnedProofs proofs = accepted[entry->digest()];
+      for (uint8_t port : everybody) {
+        if (choice >> port & 1) proofs[port] = saved[port];
+      }
+      if (reader.is_certificate(reader.valid({entry->id()}, views(proofs)))) return true;
+    }
+    return false;
   }
 
   EntryPtr a;
   EntryPtr b;
+  std::vector<SimDisk::Snapshot> backups;
 };
 
-TEST_F(HeldEntry, GetsNoCertificateFromTwoReimagedNeighbours) {
-  reimage_in_turn({0, 1});
-  EXPECT_EQ(certificates(), 0);
-}
+INSTANTIATE_TEST_SUITE_P(After, HeldEntry, testing::Values(Loss::kEmptyDisk, Loss::kOldDisk),
+                         [](const auto& info) {
+                           return info.param == Loss::kOldDisk ? "OldDisks" : "EmptyDisks";
+                         });
 
-TEST_F(HeldEntry, GetsOneCertificateFromThreeReimagedNeighbours) {
-  reimage_in_turn({0, 1, 2});
-  EXPECT_EQ(certificates(), 1);
-}
-
-TEST_F(HeldEntry, GetsOneCertificateFromAReimagedNeighbourAndALiar) {
-  reimage_in_turn({0});
-  recruit(1, {a, b});
-  EXPECT_EQ(certificates(), 1);
-}
-
-TEST_F(HeldEntry, CannotRemoveTheMarkFromAStatement) {
-  reimage_in_turn({0, 1});
-  accepted[b->digest()][0].front() = accepted[a->digest()][1].front() = 0;
-  EXPECT_EQ(certificates(), 0);
-}
-
-// The controller does not read, so the answer waits until the index has been decided.
-TEST_F(HeldEntry, GetsNoWholeStatementForTheLoserFromAReimagedNeighbour) {
-  reimage(0);
-  recruit(1, {a, b});
-  world.network().set_paused(kController, true);
-  const Port to_controller = *world.shape().port_to(acceptor(0).id(), kController);
-  while (world.network().has_room(acceptor(0).id(), to_controller)) {
-    acceptor(0).inject(to_controller, Fetched{last->bytes()});
+TEST_P(HeldEntry, GetsNoRivalOfACertificateHoweverManyNeighboursForgetInTurn) {
+  tell({0, 1, 2, 3}, Accept{a->bytes()});
+  ASSERT_TRUE(is_certified(a));
+  for (uint8_t port : {0, 1, 2, 3, 0, 4}) {
+    lose_memory(port);
+    ASSERT_TRUE(is_ready(port)) << acceptor(port).status().reason;
+    tell({port}, Accept{b->bytes()});
   }
-  tell({0}, Accept{b->bytes()});
-  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
-  tell({2, 4}, commit(a));
-  copy({3, 5}, a);
-  ASSERT_THAT(holders(a), testing::Contains(acceptor(0).id().value));
-  world.network().set_paused(kController, false);
-  world.run_for(1s);
-  EXPECT_EQ(certificates(), 1);
+  tell({5}, Accept{b->bytes()});
+  EXPECT_EQ(count(accepted[b->digest()]), 1u);
 }
 
-// This is the limit: five faults at once, of which four show in `status`.
-TEST_F(HeldEntry, GetsTwoCertificatesOnceFourNeighboursSayThatTheyForgot) {
-  reimage_in_turn({0, 1, 2, 3});
-  for (uint8_t port : {0, 1, 2, 3}) EXPECT_TRUE(acceptor(port).status().sources[0].forgot);
-  EXPECT_EQ(certificates(), 2);
+// Nobody else has the entry when its acceptor asks, so it is rightly forgotten.
+TEST_P(HeldEntry, CannotAddAStatementFromBeforeARestartToLaterOnes) {
+  for (uint8_t port : {0, 1}) {
+    tell({port}, Accept{a->bytes()});
+    lose_memory(port);
+    ASSERT_TRUE(is_ready(port)) << acceptor(port).status().reason;
+  }
+  const OwnedProofs saved = accepted[a->digest()];
+  tell({2, 3}, Accept{a->bytes()});
+  tell({0, 1, 4, 5}, Accept{b->bytes()});
+  ASSERT_EQ(count(accepted[a->digest()]), 4u);
+  EXPECT_TRUE(is_certified(b));
+  EXPECT_FALSE(is_certified(a, saved));
+}
+
+TEST_P(HeldEntry, CannotCompleteAForgottenCertificateWithALaterLiar) {
+  tell({0, 1, 2}, Accept{a->bytes()});
+  recruit(5, {a});
+  ASSERT_TRUE(is_certified(a));
+  acceptor(5).repair();
+  lose_memory(0);
+  ASSERT_TRUE(is_ready(0)) << acceptor(0).status().reason;
+  recruit(5, {b});
+  tell({0, 3, 4}, Accept{b->bytes()});
+  EXPECT_FALSE(is_certified(b));
+}
+
+// Two peers name it, but a thief of the signing key could have made it.
+TEST_P(HeldEntry, IsNotTakenOverWithoutTheControllersCountersignature) {
+  tell({1, 2}, Accept{sign("stolen")->bytes()});
+  lose_memory(0);
+  EXPECT_THAT(acceptor(0).store().staged(kSource), IsEmpty());
+  EXPECT_FALSE(is_ready(0));
+}
+
+TEST_P(HeldEntry, GetsNoWordFromANeighbourThatCannotTellWhichRivalItVouchedFor) {
+  tell({0, 2, 4}, Accept{a->bytes()});
+  tell({1, 3, 5}, Accept{b->bytes()});
+  lose_memory(0);
+  tell({0}, Accept{b->bytes()});
+  tell({0}, Query{a->index(), a->digest()});
+  world.run_for(3s);
+  EXPECT_TRUE(accepted[b->digest()][0].empty());
+  EXPECT_TRUE(disowned[a->digest()][0].empty());
+  EXPECT_THAT(acceptor(0).status().reason, testing::HasSubstr("entries or promises that it lacks"));
+  expect_a_clean_start(Seq(1));
+}
+
+TEST_P(HeldEntry, GetsNoStatementForAnEntryThatANeighbourHasDisownedAndForgotten) {
+  reconnect();
+  tell({0, 1, 2, 3}, Lead{incarnation + 1, last->index()});
+  tell({0, 1, 2, 3}, Query{a->index(), a->digest()});
+  ASSERT_EQ(count(disowned[a->digest()]), 4u);
+  tell({4, 5}, Lead{incarnation, last->index()});
+  for (uint8_t port : {0, 1}) {
+    lose_memory(port);
+    ASSERT_TRUE(is_ready(port)) << acceptor(port).status().reason;
+  }
+  tell(everybody, Accept{a->bytes()});
+  EXPECT_EQ(count(accepted[a->digest()]), 2u);
+}
+
+// Each of two acceptors vouches, disowns on an earlier disk, and then gets the later disk back.
+TEST_P(HeldEntry, GetsNoCertificateForAReleasedEntryFromDisksThatArePutBack) {
+  std::vector<SimDisk::Snapshot> later;
+  for (uint8_t port : {0, 1}) {
+    tell({port}, Accept{a->bytes()});
+    later.push_back(acceptor(port).disk().snapshot());
+    lose_memory(port);
+  }
+  tell({4, 5}, Accept{a->bytes()});
+  reconnect();
+  tell({0, 1, 2, 3}, Lead{incarnation + 1, last->index()});
+  tell({0, 1, 2, 3}, Query{a->index(), a->digest()});
+  ASSERT_EQ(count(disowned[a->digest()]), 4u);
+  for (uint8_t port : {0, 1}) restart_on(port, later[port], incarnation);
+  controller().lose_power();
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(holders(a), IsEmpty());
+}
+
+// The controller has overheard the Polls that it carried for the run that vouched.
+TEST_P(HeldEntry, CannotBringBackTheNonceOfAnEarlierRunByReplayingItsPolls) {
+  lose_memory(0);
+  tell({0}, Accept{a->bytes()});
+  const OwnedProofs saved = accepted[a->digest()];
+  const std::vector<std::pair<Port, Bytes>> earlier = polls;
+  ASSERT_FALSE(earlier.empty());
+  lose_memory(0);
+  for (const auto& [to, frame] : earlier) {
+    world.network().send_bytes(kController, to, frame);
+    world.run_for(20ms);
+  }
+  tell({1, 2, 3}, Accept{a->bytes()});
+  ASSERT_EQ(count(accepted[a->digest()]), 4u);
+  EXPECT_FALSE(is_certified(a, saved));
 }
 
 // Two trees confirm the digest of its plain copies, and nothing confirms their shards.

@@ -233,6 +233,7 @@ TEST_F(RestartedController, ReleasesAcceptorsThatAreLockedOnEntriesOfDeadStarts)
   }
   ASSERT_EQ(acceptor(1).store().staged(kSource).size(), 1u);
   acceptor(0).start();
+  world.run_for(1s);  // it catches up with the others, or it would be a third fault
   ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
 
   // The third start adopts the second's chain. It needs the first holder, since one acceptor is

@@ -50,23 +50,6 @@ class ReimagedAcceptor : public MendedFault {
     }});
   }
 
-  // Nor does it ever hear of a nonce.
-  void keep_them_forgetful() {
-    overstate_the_head();
-    for (uint8_t port : {0, 1, 2}) ask_with(port, 0);
-  }
-
-  void ask_with(uint8_t port, uint64_t nonce) {
-    acceptor(port).intercept({.on_send = [=, this](Port out, const Frame& frame) {
-      const Progress* sent = std::get_if<Progress>(&frame);
-      if (!sent) return true;
-      Progress progress = *sent;
-      progress.rejoin_nonce = nonce;
-      acceptor(port).inject(out, progress);
-      return false;
-    }});
-  }
-
   // The controller claims that its stream is endless, and dies.
   void leave_a_false_head() {
     world.run_for(100ms);
@@ -110,7 +93,7 @@ class ReimagedAcceptor : public MendedFault {
 };
 
 TEST_F(ReimagedAcceptor, DoesNotPassOnTheControllersCopiesOnceItHasCaughtUp) {
-  keep_them_forgetful();
+  overstate_the_head();
   reimage_in_turn({0, 1});
   const Seq last = world.ledger().last_seq(kSource);
   sign_rivals();
@@ -128,7 +111,7 @@ TEST_F(ReimagedAcceptor, DoesNotPassThemOnWhileItCatchesUpEither) {
 }
 
 TEST_F(ReimagedAcceptor, DoesNotPassOnAFalseHeadEvenAfterARestart) {
-  keep_them_forgetful();
+  overstate_the_head();
   reimage_in_turn({0, 1, 2});
   silence(controller());
   for (uint8_t port : {0, 1, 2}) acceptor(port).lose_power();
@@ -139,22 +122,11 @@ TEST_F(ReimagedAcceptor, DoesNotPassOnAFalseHeadEvenAfterARestart) {
 }
 
 TEST_F(ReimagedAcceptor, DoesNotBlockTheSuccessorOfARevokedController) {
-  keep_them_forgetful();
+  overstate_the_head();
   reimage_in_turn({0, 1, 2});
   world.replace_controller(kSource);
   publish(1);
   EXPECT_TRUE(world.settle(kCatchUpBound)) << controller().status().reason;
-  EXPECT_FALSE(forgot(0));
-}
-
-TEST_F(ReimagedAcceptor, SaysThatItForgotUntilAControllerThatIgnoresItsNonceIsRevoked) {
-  keep_them_forgetful();
-  reimage_in_turn({0});
-  publish(2 * kMaxProposedEntries);
-  EXPECT_TRUE(forgot(0));
-  EXPECT_FALSE(forgot(1));
-  world.replace_controller(kSource);
-  world.run_for(2s);
   EXPECT_FALSE(forgot(0));
 }
 
@@ -164,64 +136,20 @@ TEST_F(ReimagedAcceptor, CountsInFullAgainWhateverHeadTheControllerNames) {
   EXPECT_FALSE(forgot(0));
 }
 
-// It has vouched for the last entry with half a voice, just before its nonce was decided.
-TEST_F(ReimagedAcceptor, SaysItAgainInFullIfTwoOthersThenDie) {
-  const Index rejoin = controller().store().next(kSource);
-  bool holds_back = true;
-  controller().intercept({.on_send = [&](Port port, const Frame& frame) {
-    const Accept* accept = std::get_if<Accept>(&frame);
-    if (accept && port >= Port(4)) return Entry::decode_copy(accept->entry)->index() <= rejoin;
-    return !(holds_back && std::holds_alternative<Certificate>(frame));
-  }});
-  reimage_together({acceptor(0).id()});
-  world.run_for(100ms);
-  publish(1);
-  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 2u);
-  ASSERT_TRUE(forgot(0));
-
-  ASSERT_TRUE(world.run_until([&] { return !forgot(0); }, kCatchUpBound));
-  holds_back = false;
-  for (uint8_t port : {4, 5}) acceptor(port).lose_power();
-  world.run_for(kCatchUpBound);
-  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
-}
-
-TEST_F(ReimagedAcceptor, CountsInFullAgainAfterOneEmptyEntryOnAQuietStream) {
-  const Index next = controller().store().next(kSource);
+TEST_F(ReimagedAcceptor, CountsInFullAgainOnAQuietStream) {
   for (uint8_t port : {0, 1}) {
     reimage_together({acceptor(port).id()});
     world.run_for(1s);
     EXPECT_FALSE(forgot(port));
   }
-  EXPECT_EQ(controller().store().next(kSource), next + 2);
   for (uint8_t port : {2, 3}) acceptor(port).lose_power();
   publish(1);
   world.run_for(kDeliveryBound);
   EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
 }
 
-TEST_F(ReimagedAcceptor, CannotBeImitatedForMoreThanAnEntryASecond) {
-  const Index next = controller().store().next(kSource);
-  ask_with(0, 7);
-  publish(1);
-  world.run_for(20s);
-  EXPECT_THAT(controller().store().next(kSource) - next,
-              testing::AllOf(testing::Gt(10u), testing::Le(25u)));
-}
-
-TEST_F(ReimagedAcceptor, StillSaysThatItForgotWhileItsControllerIsDead) {
-  controller().lose_power();
-  reimage_together({acceptor(0).id()});
-  world.run_for(10s);
-  EXPECT_EQ(acceptor(0).status().state, State::kReady);
-  EXPECT_TRUE(forgot(0));
-  controller().start();
-  ASSERT_TRUE(world.settle(kCatchUpBound));
-  EXPECT_FALSE(forgot(0));
-}
-
 // Its successor's first entry comes right after the fence, and may be as undecided as any other.
-TEST_F(ReimagedAcceptor, StillSaysThatItForgotIfTheRevocationCameBeforeItLostItsDisk) {
+TEST_F(ReimagedAcceptor, GetsItsLockBackIfTheRevocationCameBeforeItLostItsDisk) {
   world.replace_controller(kSource);
   controller().intercept({.on_send = [](Port port, const Frame& frame) {
     return port < Port(3) || !std::holds_alternative<Accept>(frame);
@@ -234,7 +162,8 @@ TEST_F(ReimagedAcceptor, StillSaysThatItForgotIfTheRevocationCameBeforeItLostIts
   reimage_together({acceptor(0).id()});
   world.run_for(5s);
   EXPECT_EQ(acceptor(0).status().state, State::kReady);
-  EXPECT_TRUE(forgot(0));
+  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
+  EXPECT_TRUE(acceptor(0).store().staged(kSource).front().is_locked());
 }
 
 // This is a limit: three trees then carry the claim, which is more than the budget.

@@ -5,6 +5,7 @@
 #include <bitset>
 #include <deque>
 
+#include "consensus/attestor.h"
 #include "lab/disk/sim_disk.h"
 #include "lab/sim/keys.h"
 #include "log/log.h"
@@ -52,6 +53,34 @@ class Solo final : private Store, private Links {
     log = std::move(*Log::open(disk, {settings.cluster, settings.self, {}, {kSource}}, {}));
     node = std::make_unique<Node>(settings, static_cast<Store&>(*this), static_cast<Links&>(*this),
                                   now);
+    if (settings.port_to(NodeId(0))) catch_up();
+  }
+
+  // For a neighbour of the controller: it asks the other acceptors, and they say that they hold
+  // nothing.
+  void catch_up() {
+    const Port self = *settings.shape.port_to(NodeId(0), settings.self);
+    const Port controller = *settings.port_to(NodeId(0));
+    const uint64_t nonce = settings.nonce | 1;
+    for (Port peer; peer.value < 6; ++peer) {
+      if (peer == self) continue;
+      Settings theirs = settings;
+      theirs.self = settings.shape.neighbour(NodeId(0), peer);
+      add_authenticators(theirs);
+      Poll poll{.from = peer,
+                .to = self,
+                .nonce = 1,
+                .number = 1,
+                .echo = nonce,
+                .your_nonce = nonce,
+                .report = {kSound}};
+      const Bytes proof = Attestor(theirs, theirs.controllers[0]).prove(poll);
+      poll.proof = proof;
+      Bytes bytes;
+      encode_frame(poll, bytes);
+      hear(controller, Detour{kSource, peer, self, bytes});
+    }
+    turn();
   }
 
   void reconnect(Port port) {

@@ -57,8 +57,9 @@ TEST(StalledController, RecoversWhenTheBestChainHasAHoleThatOtherNeighboursCanFi
   // The recovery must not depend on that hole being filled, or on the acceptors finishing alone.
   for (NodeId node : neighbours) {
     world.machine(node).intercept({.on_receive = [](Port, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
       return !std::holds_alternative<BackfillReply>(frame) &&
-             !std::holds_alternative<Detour>(frame);
+             !(detour && is_frame<Certificate>(detour->frame));
     }});
   }
   EXPECT_TRUE(

@@ -1,0 +1,69 @@
+// What an acceptor does at every start, before it vouches, disowns or promises anything. See
+// docs/consensus.md.
+#pragma once
+
+#include "consensus/peer_poll.h"
+
+namespace toruscast {
+
+// It cannot tell whether its disk is old. So it asks the other acceptors, and abstains until its
+// own disk covers the promises and the locks of enough of them. Whatever it has forgotten is then
+// either on its disk again, or can never become part of a certificate.
+class CatchUp {
+ public:
+  CatchUp(Context& context, Stream& stream, AcceptorLog& log, const PeerPoll& poll);
+
+  void receive(const Fetched& fetched);
+  // `lead` is that of the controller which it follows, or null. Returns when to call it again.
+  Time step(const Lead* lead);
+  // The operator's consent to go on with the answers of a bare majority, this node included, and
+  // without the locks that it cannot take over. False unless it waits, and has those answers.
+  bool force();
+  bool wants_answers() const;
+  // Whether a peer has promised more than this node, which the controller can mend.
+  bool lacks_a_promise() const;
+  std::string obstacle() const;
+
+ private:
+  // A peer's last lock and the entries below it, on their way to this node's disk.
+  struct Transfer {
+    Port peer;
+    EntryId wanted;              // the next to be fetched
+    std::deque<EntryPtr> chain;  // from the one after that
+    size_t bytes = 0;
+    Time moved_at;
+    Time fetch_at;
+  };
+
+  size_t needed() const;
+  size_t count_answers(auto counts) const;
+  bool covers(const AcceptorReport& report) const;
+  bool is_covered(const PeerPoll::Answer& answer) const;
+  bool is_quorum(auto test) const;
+  bool covers_a_quorum() const;
+  bool is_vouched_for_by(const Lead* lead) const;
+  Incarnation promised_by(size_t peers) const;
+  void inherit_promise();
+  void mark_complete();
+  bool may_inherit(const AcceptorReport& report) const;
+  bool is_seconded(const AcceptorReport& report) const;
+  void begin_transfer();
+  Time continue_transfer();
+  void add_to_transfer(EntryPtr entry);
+  void stage_transfer();
+
+  Context& context_;
+  Stream& stream_;
+  AcceptorLog& log_;
+  const PeerPoll& poll_;
+
+  std::optional<Time> forced_at_;
+  std::optional<Lsn> covered_at_;  // the log had been written up to here when it covered a quorum
+  Index next_;                     // the stream's, at the last step
+  Time moved_at_;                  // when that last changed
+  std::optional<Transfer> transfer_;
+  size_t failed_transfers_ = 0;
+  VerifiedSeal verified_;
+};
+
+}  // namespace toruscast

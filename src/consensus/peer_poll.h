@@ -1,0 +1,62 @@
+// How the acceptors of one source learn each other's nonces, and what each has promised and locked.
+// See docs/consensus.md.
+#pragma once
+
+#include "consensus/acceptor_log.h"
+
+namespace toruscast {
+
+// A Poll goes by every short way at once: through the controller, by a Detour, and by way of a
+// third acceptor. Any of those may drop it or replay it, so it is repeated until it is answered.
+class PeerPoll {
+ public:
+  // What a peer said after it had learnt this run's nonce.
+  struct Answer {
+    // The first since the peer last changed its standing. On a busy stream this node may never draw
+    // level with the latest.
+    AcceptorReport first;
+    AcceptorReport latest;
+  };
+
+  PeerPoll(Context& context, Stream& stream, AcceptorLog& log);
+
+  void receive(Port via, const Detour& detour);
+  // Asks the peers that do not know this run yet, or all of them if it `wants_answers`. Returns
+  // when to call it again.
+  Time step(bool wants_answers);
+  const std::optional<Answer>& answer(Port peer) const { return peers_[peer.value].answer; }
+
+ private:
+  struct Peer {
+    // A Poll that echoes this was made after the peer's nonce last changed here. Only such a one
+    // changes the nonce again, so no replay can bring back that of an earlier run.
+    uint64_t challenge = 0;
+    uint64_t echo = 0;    // the peer's own challenge
+    uint64_t number = 0;  // of the Poll that brought the latest answer
+    std::optional<Answer> answer;
+    Time asked_at = Time::min();
+    RateLimit questions;
+  };
+
+  void hear(const Poll& poll);
+  void ask(Port peer);
+  Bytes make_poll(Port peer, uint64_t echo, bool asks);
+  void send(Port via, Port to, ByteSpan poll);
+
+  Context& context_;
+  Stream& stream_;
+  AcceptorLog& log_;
+  const Port self_;
+  const Port controller_port_;
+  std::array<Peer, kMaxLinks> peers_;  // by the controller's port to them
+  uint64_t polls_made_ = 0;
+  size_t links_up_ = 0;  // at the last step
+  size_t turn_ = 0;      // the peer to be asked first, since full links drop the Polls of the last
+  // By the port that a Poll came in on, and then by its author or by its addressee. So a liar uses
+  // up only the allowances of the ways that lead through it.
+  using Allowances = std::array<std::array<RateLimit, kMaxLinks>, kMaxLinks>;
+  Allowances to_read_;
+  Allowances to_pass_on_;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,82 @@
+/* An acceptor that has restarted, and abstains until it has caught up: src/consensus/catch_up.cc.
+ * Only the checks with IN_TURN have this. In the others a forgetful acceptor goes on at once, which
+ * gives an attacker more, and is what `force-recovery` may come to.
+ *
+ * It sees all its peers at one moment. nonces.pml has the exchange that stands behind that. */
+
+#define SOUND 0
+#define RESTARTED 1  /* On its own disk, which is no fault. */
+#define SPOILT 2
+
+#ifndef POLL_QUORUM
+#define POLL_QUORUM 4
+#endif
+
+#define ABSTAINS(a) (acceptor[a].standing != SOUND)
+#define SUM(test, x) (test(0, x) + test(1, x) + test(2, x) + test(3, x) + test(4, x) + test(5, x))
+#define IS(a, x) ((a) < N && acceptor[a].standing == (x))
+#define HAS_BACKUP(a, x) ((a) < N && acceptor[a].backup.promised != 0)
+#define MAY_LOSE_DISK (!calm && (IN_TURN -> me.standing == SPOILT || SUM(IS, SPOILT) < IN_TURN : me.forgetful))
+
+#define IS_PEER(a) ((a) < N && (a) != place && !acceptor[a].dead)
+#define IS_COVERED(a, x) (IS_PEER(a) && acceptor[a].promised <= me.promised && \
+                          WITHIN(acceptor[a].locks & ~sealed_up_to[me.complete_below], me.locks))
+#define HAS_PROMISED(a, n) (IS_PEER(a) && acceptor[a].promised >= (n))
+#define HAS_NOT_PROMISED(a, n) (IS_PEER(a) && acceptor[a].promised < (n))
+#define HOLDS(a, e) (IS_PEER(a) && HAS(acceptor[a].locks, e))
+#define DENIES(a, e) (IS_PEER(a) && !HAS(acceptor[a].locks, e))
+#define ENDS_WITH(a, e) (HOLDS(a, e) && WITHIN(acceptor[a].locks, chain_of[e]))
+
+#define MAY_CATCH_UP (ABSTAINS(place) && SUM(IS_COVERED, 0) + ACTIVE_LIARS >= POLL_QUORUM)
+#define MAY_INHERIT_PROMISE(n) (ABSTAINS(place) && (n) > me.promised && SUM(HAS_PROMISED, n) + ACTIVE_LIARS >= 3)
+
+/* A controller that recovers outbids a promise that too few have. */
+#define MAY_BE_OUTBID (ABSTAINS(place) && runs[newest_run].phase == preparing && \
+                       runs[newest_run].incarnation > me.promised && SUM(HAS_PROMISED, me.promised + 1) > 0)
+
+/* Safety does not depend on which lock it takes over. Progress does. */
+#define HAS_LEADER (runs[newest_run].phase == leading)
+#define HAS_LATER_LOCK(a, e) (IS_PEER(a) && !WITHIN(acceptor[a].locks, sealed_up_to[incarnation_of[e]]))
+#define IS_WORTH_IT(e) (!HAS_LEADER && !MAY_CATCH_UP && SUM(HAS_LATER_LOCK, e) == 0 && \
+                        (incarnation_of[e] == me.promised || SUM(HOLDS, e) > 1 || DEAD + LIARS == 0))
+#define MAY_INHERIT(e) (ABSTAINS(place) && (e) > 0 && (e) < sealed && !HAS(me.locks, e) && \
+                        SUM(ENDS_WITH, e) + ACTIVE_LIARS > 0 && incarnation_of[e] <= me.promised && \
+                        (HAS(me.chain, e) || WITHIN(me.locks, chain_of[e])) && (!PROGRESS || IS_WORTH_IT(e)))
+
+/* It vouches for an inherited entry once the incarnation that sealed it proposes it. */
+#define MAY_VOUCH(e) (!ABSTAINS(place) && HAS(me.inherited & proposed_by[me.promised], e) && \
+                      incarnation_of[e] == me.promised)
+
+/* `complete_below` is kept as the last incarnation before it. It is of use only on a disk that has
+ * not been rolled back to before it, so the checks without such disks leave it out. */
+#ifdef MARK_WITHOUT_A_MAJORITY
+#define IS_COMMON(n) true
+#else
+#define IS_COMMON(n) (SUM(HAS_PROMISED, n) + ACTIVE_LIARS >= MAJORITY - 1)
+#endif
+#define MAY_MARK (BACKUP && !ABSTAINS(place) && me.complete_below < me.promised - 1 && IS_COMMON(me.promised))
+
+/* One acceptor may keep a copy of its disk, and get it back after it has run on an older one. */
+#define MAY_BACK_UP (BACKUP && !calm && SUM(HAS_BACKUP, 0) == 0 && (me.locks || me.complete_below))
+
+inline inherit(e) {
+  me.chain = (HAS(me.chain, e) -> me.chain : chain_of[e]);
+  me.inherited = me.inherited | chain_of[e] & ~me.locks & ~ONLY(0);
+  me.locks = me.locks | me.inherited
+}
+
+/* Its earlier statements list its earlier nonce. A peer that has answered lists the new one from
+ * then on, so what a quorum has denied can no longer be completed. */
+inline catch_up() {
+#ifndef NO_NONCES
+  for (j : 1 .. sealed - 1) {
+    me.accepted = me.accepted & ~(SUM(DENIES, j) + ACTIVE_LIARS >= POLL_QUORUM -> ONLY(j) : 0);
+    me.disowned = me.disowned &
+                  ~(SUM(HAS_NOT_PROMISED, incarnation_of[j] + 1) + ACTIVE_LIARS >= POLL_QUORUM -> ONLY(j) : 0)
+  }
+#endif
+#ifndef OLD_LOCKS_STAY_VOUCHED
+  me.inherited = me.inherited | me.locks & sealed_up_to[me.promised - 1];
+#endif
+  me.standing = SOUND
+}

@@ -1,0 +1,211 @@
+// An honest controller's neighbours restart, on their own disks, on old ones or on empty ones.
+#include "consensus/attestor.h"
+#include "tests/sim/scripted_world.h"
+
+namespace toruscast::lab {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class CatchUpTest : public ScriptedWorld {
+ protected:
+  explicit CatchUpTest(std::string_view shape = "3x3x3") : ScriptedWorld(shape) {}
+
+  std::vector<uint32_t> unready() {
+    return nodes_where([](Machine& machine) { return machine.status().state != State::kReady; });
+  }
+
+  bool abstains(uint8_t port) { return acceptor(port).status().sources[0].abstains; }
+
+  // The power fails when the first `holders` acceptors have the messages, and no other node has.
+  void cut_power_after(int messages, uint8_t holders) {
+    for (NodeId node : world.nodes()) {
+      world.machine(node).intercept({.on_send = [=](Port port, const Frame& frame) {
+        return !std::holds_alternative<Copy>(frame) && !std::holds_alternative<Detour>(frame) &&
+               !(std::holds_alternative<Accept>(frame) && port.value >= holders);
+      }});
+    }
+    for (; messages > 0; --messages) {
+      world.publish(kSource, 64, /*with_publish_id=*/false);
+      world.run_for(10ms);
+    }
+    for (NodeId node : world.nodes()) {
+      world.machine(node).lose_power();
+      world.machine(node).intercept({});
+    }
+  }
+
+  void start_all_but(std::vector<NodeId> dead) {
+    for (NodeId node : world.nodes()) {
+      if (std::ranges::count(dead, node) == 0 && !world.machine(node).running())
+        world.machine(node).start();
+    }
+    world.run_for(3s);
+  }
+
+  // The acceptor says this in each of its Polls.
+  void lie(uint8_t port, AcceptorReport report) {
+    Machine& liar = acceptor(port);
+    liar.intercept({.on_send = [&liar, port, report](Port out, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      if (!detour || !is_frame<Poll>(detour->frame)) return true;
+      Poll poll = std::get<Poll>(*decode_frame(detour->frame));
+      if (poll.from != Port(port)) return false;
+      poll.report = report;
+      const Bytes proof = Attestor(liar.settings(), liar.settings().controllers[0]).prove(poll);
+      poll.proof = proof;
+      Bytes bytes;
+      encode_frame(poll, bytes);
+      liar.inject(out, Detour{kSource, detour->from, detour->to, bytes});
+      return false;
+    }});
+  }
+};
+
+TEST_F(CatchUpTest, AcknowledgedMessagesOutliveTheDisksOfAllWhoHadThem) {
+  std::vector<SimDisk::Snapshot> backups;
+  for (uint8_t port : {0, 1, 2, 3}) backups.push_back(acceptor(port).disk().snapshot());
+  cut_power_after(3, 4);
+  ASSERT_EQ(world.ledger().acknowledgements(), 4u);
+  for (uint8_t port : {0, 1, 2, 3}) {
+    acceptor(port).lose_power();
+    acceptor(port).damage_disk().restore(backups[port]);
+    start_all_but({kController});
+    ASSERT_THAT(unready(), IsEmpty());
+  }
+  controller().damage_disk().wipe();
+  controller().start();
+  publish(1);
+  EXPECT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_THAT(nodes_not_at(Seq(5)), IsEmpty());
+}
+
+TEST_F(CatchUpTest, TheyDoSoWhileALiarDeniesThem) {
+  const SimDisk::Snapshot backup = acceptor(0).disk().snapshot();
+  cut_power_after(1, 4);
+  ASSERT_EQ(world.ledger().acknowledgements(), 2u);
+  acceptor(0).damage_disk().restore(backup);
+  lie(1, {kSound});
+  start_all_but({kController, acceptor(2).id(), acceptor(3).id()});
+  EXPECT_TRUE(abstains(0));
+  start_all_but({kController, acceptor(3).id()});
+  EXPECT_FALSE(abstains(0));
+  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
+  EXPECT_TRUE(acceptor(0).store().staged(kSource).front().is_locked());
+}
+
+TEST_F(CatchUpTest, AllNeighboursOfAStoppedControllerCanBeReplacedInTurn) {
+  controller().lose_power();
+  for (uint8_t port = 0; port < 6; ++port) {
+    acceptor(port).lose_power();
+    acceptor(port).damage_disk().wipe();
+    start_all_but({kController});
+    ASSERT_THAT(unready(), IsEmpty());
+    EXPECT_FALSE(acceptor(port).status().sources[0].forgot);
+  }
+  controller().start();
+  publish(1);
+  EXPECT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+TEST_F(CatchUpTest, APowerCutEndsByItselfBesideADeadNeighbourHoweverFewHaveTheLastEntries) {
+  for (uint8_t holders = 1; holders <= 5; ++holders) {
+    cut_power_after(2, holders);
+    start_all_but({acceptor(5).id()});
+    ASSERT_THAT(unready(), IsEmpty()) << int{holders};
+    EXPECT_EQ(controller().status().state, State::kReady);
+    start_all_but({});
+    ASSERT_TRUE(world.settle(kCatchUpBound));
+  }
+}
+
+TEST_F(CatchUpTest, BesideTwoDeadNeighboursItAbstainsUntilItIsForced) {
+  for (uint8_t port : {0, 1, 2}) acceptor(port).lose_power();
+  acceptor(0).start();
+  publish(1);
+  world.run_for(3s);
+  EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
+  EXPECT_EQ(unready(), std::vector{acceptor(0).id().value});
+  EXPECT_THAT(acceptor(0).status().reason, HasSubstr("3 have answered"));
+  EXPECT_FALSE(acceptor(3).force_recovery());
+
+  ASSERT_TRUE(acceptor(0).force_recovery());
+  world.run_for(1s);
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+// The three that kept running vouched while they still listed the fourth's earlier run.
+TEST_F(CatchUpTest, AnEntryThatWaitedForARestartedNeighbourIsCommitted) {
+  for (uint8_t port : {0, 1, 2}) acceptor(port).lose_power();
+  publish(1);
+  controller().intercept({.on_send = [](Port port, const Frame& frame) {
+    return port != Port(1) || !std::holds_alternative<Accept>(frame);
+  }});
+  start_all_but({acceptor(2).id()});
+  EXPECT_EQ(world.ledger().acknowledgements(), 2u);
+}
+
+TEST_F(CatchUpTest, TwoLiarsCannotMakeItPromiseAnything) {
+  const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
+  for (uint8_t port : {1, 2}) lie(port, {kSound, promised + 1000});
+  acceptor(0).kill();
+  start_all_but({});
+  EXPECT_TRUE(abstains(0));
+  EXPECT_EQ(acceptor(0).store().acceptor_state(kSource).promised, promised);
+  acceptor(1).intercept({});
+  world.run_for(1s);
+  EXPECT_THAT(unready(), IsEmpty());
+}
+
+// Otherwise the lock would spread, and too few would be left to release it.
+TEST_F(CatchUpTest, OnItsOwnDiskItTakesOverNoLockOfAnEarlierIncarnation) {
+  cut_power_after(1, 1);
+  const EntryPtr lost = [&] {
+    acceptor(0).start();
+    const EntryPtr staged = acceptor(0).store().staged(kSource).at(0).entry;
+    acceptor(0).kill();
+    return staged;
+  }();
+  for (Port port : world.ports()) world.network().ration_stages(kController, port, 0);
+  start_all_but({acceptor(0).id()});
+  controller().lose_power();
+  for (Port port : world.ports()) world.network().ration_stages(kController, port, std::nullopt);
+
+  const Incarnation incarnation = lost->header().incarnation;
+  lie(1, {kSound, incarnation, incarnation, lost->index(), lost->digest()});
+  acceptor(2).kill();
+  start_all_but({kController});
+  EXPECT_FALSE(abstains(2));
+  EXPECT_THAT(acceptor(2).store().staged(kSource), IsEmpty());
+}
+
+class CatchUpOnAnyTorus : public CatchUpTest, public testing::WithParamInterface<const char*> {
+ protected:
+  CatchUpOnAnyTorus() : CatchUpTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Of, CatchUpOnAnyTorus,
+                         testing::Values("2", "5", "2x2", "2x3", "2x2x2", "3x3", "3x3x2",
+                                         "3x3x3x3"));
+
+TEST_P(CatchUpOnAnyTorus, APowerCutEndsByItself) {
+  cut_power_after(2, 1);
+  start_all_but({});
+  publish(1);
+  EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
+}
+
+TEST_P(CatchUpOnAnyTorus, EachNeighbourCanBeReplacedInTurn) {
+  for (Port port : world.ports()) {
+    acceptor(port.value).lose_power();
+    acceptor(port.value).damage_disk().wipe();
+    acceptor(port.value).start();
+    publish(1);
+    ASSERT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
+  }
+}
+
+}  // namespace
+}  // namespace toruscast::lab
