@@ -32,6 +32,9 @@ class Shards : public DataPathWorld {
     });
   }
 
+  // The node then pulls, and may ask a liar that does not have the entry yet, which costs a timeout.
+  void deliver_past_the_budget(int messages) { deliver(messages, 20ms, kDeliveryBound); }
+
   // These are the roots of two trees whose shards are plain parts of the entry.
   const NodeId root_a = world.shape().node_at({0, 1, 0});
   const NodeId root_b = world.shape().node_at({0, 0, 1});
@@ -130,7 +133,7 @@ TEST_F(Shards, AreGivenUpWhenThreeParentsClaimToBeFarAheadAndNotWhenTwoDo) {
   EXPECT_EQ(received[far].bare_votes, 0u);
 
   claim_lead(world.neighbours(far)[0]);
-  deliver(20, 20ms);
+  deliver_past_the_budget(20);
   EXPECT_THAT(nodes_that_pulled(), testing::Contains(far.value));
 }
 
@@ -138,7 +141,7 @@ TEST_F(Shards, AreGivenUpWhenThreeParentsClaimToBeFarAheadAndNotWhenTwoDo) {
 TEST_F(Shards, FollowBareVotesOnceANodeAsksForThemAgain) {
   const std::vector<NodeId> parents = world.neighbours(far);
   for (size_t i = 0; i < 3; ++i) claim_lead(parents[i]);
-  deliver(20, 20ms);
+  deliver_past_the_budget(20);
   for (NodeId parent : parents) replace<Pulled>(parent, [](Port, Pulled) {});
   deliver(1, 0ms, kCatchUpBound);
   EXPECT_EQ(received[far].pulled_pieces, 0u);
