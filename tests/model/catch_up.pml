@@ -16,7 +16,9 @@
 #define SUM(test, x) (test(0, x) + test(1, x) + test(2, x) + test(3, x) + test(4, x) + test(5, x))
 #define IS(a, x) ((a) < N && acceptor[a].standing == (x))
 #define HAS_BACKUP(a, x) ((a) < N && acceptor[a].backup.promised != 0)
-#define MAY_LOSE_DISK (!calm && (IN_TURN -> me.standing == SPOILT || SUM(IS, SPOILT) < IN_TURN : me.forgetful))
+#define IS_TOO_LATE (LOSSES_UNTIL <= newest_run && (LOSSES_UNTIL < newest_run || HAS_LEADER))
+#define ITS_TURN ((me.standing == SPOILT || SUM(IS, SPOILT) < IN_TURN) && !IS_TOO_LATE)
+#define MAY_LOSE_DISK (!calm && (IN_TURN -> ITS_TURN : me.forgetful))
 
 #define IS_PEER(a) ((a) < N && (a) != place && !acceptor[a].dead)
 #define IS_COVERED(a, x) (IS_PEER(a) && acceptor[a].promised <= me.promised && \

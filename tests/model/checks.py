@@ -17,7 +17,7 @@ REVOKED = f"{LYING} REVOCATION RESTARTS=1 OVERLAP=0"
 CALM = "PROGRESS OVERLAP=0 DURABILITY=0"
 # Every acceptor may lose its disk, again and again, once the one before has caught up.
 IN_TURN = "IN_TURN=1 OVERLAP=0"
-POWER_CUT = f"{CALM} POWER_CUT IN_TURN=1"
+POWER_CUT = f"{CALM} POWER_CUT IN_TURN=1 LOSSES_UNTIL=0"
 ONE_INCARNATION = "INCARNATIONS=1"
 FOUR_LINKS = "ACCEPTORS=4 CONFIRMATIONS=1 RELEASE_QUORUM=2 POLL_QUORUM=2"
 THREE_LINKS = "ACCEPTORS=3 CONFIRMATIONS=1 RELEASE_QUORUM=2 POLL_QUORUM=2"
@@ -35,7 +35,7 @@ PROMISES = [
     Check("lying-controller-and-lost-disk", f"{LYING} FORGETFUL=1 ENTRIES=2"),
     # With `fault_budget = 1` the quorums are smaller. Its restart is the same as a forced one.
     Check("lying-controller-in-a-budget-of-one", f"{LYING} {BUDGET_OF_ONE} ENTRIES=2"),
-    Check("disks-in-turn", f"{IN_TURN} LIARS=1 ENTRIES=1 RESTARTS=1"),
+    Check("disks-in-turn", f"{IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=1 RESTARTS=1"),
     Check("lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2 {ONE_INCARNATION}"),
     Check("nonces", "", model="nonces.pml"),
     Check("revocation", f"{REVOKED} PROGRESS LIARS=1 ENTRIES=2"),
@@ -61,7 +61,7 @@ ERRORS = [
     Check("lock-needs-no-release", f"LOCK_NEEDS_NO_RELEASE {LYING}", "agreement"),
     Check("release-by-three", f"RELEASE_QUORUM=3 {LYING} LIARS=1", "agreement"),
     Check("release-in-same-incarnation", f"RELEASE_IN_SAME_INCARNATION {LYING} LIARS=1", "agreement"),
-    Check("three-peers-polled", f"POLL_QUORUM=3 {IN_TURN} LIARS=1 ENTRIES=1 RESTARTS=1", "durability"),
+    Check("three-peers-polled", f"POLL_QUORUM=3 {IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=1 RESTARTS=1", "durability"),
     Check("no-nonces", f"NO_NONCES {LYING} {IN_TURN} {ONE_INCARNATION}", "agreement"),
     Check("challenge-is-kept", "CHALLENGE_IS_KEPT", "freshness", model="nonces.pml"),
     Check("adopted-past-the-fence", f"ADOPT_PAST_FENCE {REVOKED} LIARS=1", "fencing"),
@@ -87,15 +87,15 @@ QUICK = PROMISES + ERRORS + LIMITS + RUNNER
 
 # The rest of what is known about catching up.
 CATCH_UP = [
-    Check("large-disks-in-turn", f"{IN_TURN} LIARS=1 ENTRIES=2 RESTARTS=1"),
-    Check("large-two-disks-at-a-time", "IN_TURN=2 OVERLAP=0 ENTRIES=1 RESTARTS=1"),
+    Check("large-disks-in-turn", f"{IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=2 RESTARTS=1"),
+    Check("large-two-disks-at-a-time", "IN_TURN=2 OVERLAP=0 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("large-lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2"),
     Check("large-lying-controller-and-chains", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=3 {ONE_INCARNATION}"),
     Check("large-disks-put-back", f"{LYING} {IN_TURN} BACKUP LIARS=1 ENTRIES=2"),
     Check("in-turn-on-three-links", f"{LYING} {IN_TURN} {THREE_LINKS}"),
     Check("in-turn-on-four-links", f"{LYING} {IN_TURN} {FOUR_LINKS}"),
     Check("in-turn-on-five-links", f"{LYING} {IN_TURN} {FIVE_LINKS}"),
-    Check("progress-after-disks-in-turn", f"{CALM} IN_TURN=1 ENTRIES=1 RESTARTS=1"),
+    Check("progress-after-disks-in-turn", f"{CALM} IN_TURN=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("power-cut-with-one-dead", f"{POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1"),
     # Errors.
     Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),

@@ -28,6 +28,9 @@
 #ifndef IN_TURN       /* Any acceptor may lose its disk while fewer than this many have yet to catch up. */
 #define IN_TURN 0
 #endif
+#ifndef LOSSES_UNTIL  /* None is lost once this run of an honest controller leads. Run 0 does from the start. */
+#define LOSSES_UNTIL 8
+#endif
 #ifndef BACKUP        /* Whether one of those may also get back a copy of its disk from any moment. */
 #define BACKUP 0
 #endif
