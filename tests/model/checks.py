@@ -61,7 +61,7 @@ ERRORS = [
     Check("lock-needs-no-release", f"LOCK_NEEDS_NO_RELEASE {LYING}", "agreement"),
     Check("release-by-three", f"RELEASE_QUORUM=3 {LYING} LIARS=1", "agreement"),
     Check("release-in-same-incarnation", f"RELEASE_IN_SAME_INCARNATION {LYING} LIARS=1", "agreement"),
-    Check("three-peers-polled", f"POLL_QUORUM=3 {IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=1 RESTARTS=1", "durability"),
+    Check("three-peers-polled", f"POLL_QUORUM=3 {LYING} {IN_TURN} LIARS=1 {ONE_INCARNATION}", "agreement"),
     Check("no-nonces", f"NO_NONCES {LYING} {IN_TURN} {ONE_INCARNATION}", "agreement"),
     Check("challenge-is-kept", "CHALLENGE_IS_KEPT", "freshness", model="nonces.pml"),
     Check("adopted-past-the-fence", f"ADOPT_PAST_FENCE {REVOKED} LIARS=1", "fencing"),
@@ -98,6 +98,8 @@ CATCH_UP = [
     Check("progress-after-disks-in-turn", f"{CALM} IN_TURN=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("power-cut-with-one-dead", f"{POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1"),
     # Errors.
+    Check("bid-noted-while-abstaining",
+          f"BID_NOTED_WHILE_ABSTAINING {POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1", "progress"),
     Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),
     Check("mark-without-a-majority", f"MARK_WITHOUT_A_MAJORITY {LYING} {IN_TURN} BACKUP LIARS=1", "agreement"),
     Check("old-locks-stay-vouched", f"OLD_LOCKS_STAY_VOUCHED {LYING} {IN_TURN} BACKUP LIARS=1", "agreement"),
