@@ -43,9 +43,8 @@ void Assembly::start(Store& store, Links& links, Time now) {
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links(), *clerk_);
 
   const auto own = std::ranges::find(settings_.controllers, settings_.self, &Controller::node);
-  if (own == settings_.controllers.end() || options_.state_topics.empty()) return;
-  notary_ = std::make_unique<state::Notary>(*keeper_, own->source, options_.state_topics,
-                                            own->generation());
+  if (own == settings_.controllers.end()) return;
+  notary_ = std::make_unique<state::Notary>(*keeper_, *own, options_.state_topics);
   node_->set_stamper(*notary_);
 }
 

@@ -58,7 +58,7 @@ class Assembly {
 
   std::unique_ptr<state::Keeper> keeper_;
   std::unique_ptr<Log> log_;
-  std::unique_ptr<state::Notary> notary_;  // on a controller with state topics
+  std::unique_ptr<state::Notary> notary_;  // on a controller
   std::unique_ptr<Node> node_;
   std::unique_ptr<rollcall::Reporter> reporter_;
   std::unique_ptr<rollcall::Clerk> clerk_;

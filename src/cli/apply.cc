@@ -147,6 +147,16 @@ class Applier {
     return {};
   }
 
+  bool pass_over_if_dropped(const Delivery& notice, const ApplyPlan& plan) {
+    const std::string& topic = notice.message.topic;
+    if (!plan.is_dropped_state(Source(notice.source), topic, Seq(notice.seq))) return false;
+    if (reported_dropped_.emplace(notice.source, topic).second) {
+      warn(fmt::format("passing over what source {} sent on {} before it dropped that state",
+                       notice.source, topic));
+    }
+    return true;
+  }
+
   Result<> take(const Delivery& notice, const ApplyPlan& plan) {
     const Source source(notice.source);
     if (plan.has_mode(source, kOrdered)) TRY(check_last_handed(source));
@@ -156,7 +166,8 @@ class Applier {
       if (!options_.accept_gaps) return fail("{}; --accept-gaps goes on without them", loss);
       warn(loss);
     }
-    if (plan.mode(source, notice.message.topic) == kOrdered && !pass_over_if_expired(notice)) {
+    if (plan.mode(source, notice.message.topic) == kOrdered &&
+        !pass_over_if_dropped(notice, plan) && !pass_over_if_expired(notice)) {
       const std::optional<Delivery> message = fetch(source, Seq(notice.seq));
       if (!message) throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));
       // The fetch may have waited for a paused node.
@@ -232,6 +243,7 @@ class Applier {
   std::vector<Delivery> notices_;       // the batch that is being read
   std::set<Source> checked_;            // by check_last_handed(), for this subscription
   std::map<Source, Time> short_since_;  // `ready`, and yet below the cursor
+  std::set<std::pair<uint32_t, std::string>> reported_dropped_;  // by source and topic
   uint64_t handed_ = 0;
   bool connected_ = true;
 };

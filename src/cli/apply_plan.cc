@@ -12,13 +12,25 @@ bool names_topic(const Json& object, const std::string& topic) {
   return std::find(topics.begin(), topics.end(), topic) != topics.end();
 }
 
+// What the source's newest stamp says, as far as the node has the stream.
+Json kept_by(const Json& status, const Json& source) {
+  for (const Json& kept : status.at("kept")) {
+    if (kept.at("source") == source.at("source")) return kept;
+  }
+  return {{"topics", Json::array()}};
+}
+
+// The last seq of the time in which the source kept this topic. It is null if the topic is retired.
+std::optional<Json> dropped_after(const Json& kept, const std::string& topic) {
+  for (const Json& dropped : kept.value("dropped", Json::array())) {
+    if (dropped.at("topic") == topic) return dropped.at("last_seq");
+  }
+  return std::nullopt;
+}
+
 // A node learns from a stream which topics are state. One with an empty or old disk does not know
 // yet, and to hand over its history in order could install values that have long been replaced.
-ApplyMode publisher_mode(const Json& status, const Json& source, const std::string& topic,
-                         const Bookmark& cursor) {
-  for (const Json& kept : status.at("kept")) {
-    if (kept.at("source") == source.at("source") && names_topic(kept, topic)) return kState;
-  }
+ApplyMode unkept_mode(const Json& source, const Bookmark& cursor) {
   const auto place = cursor.after().find(source.at("source"));
   const bool has_reached_cursor =
       place != cursor.after().end() && place->second > 0 && source.at("delivered") >= place->second;
@@ -32,15 +44,38 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
   for (const Json& source : status.at("sources")) {
     const Source id(source.at("source").get<uint32_t>());
     delivered_[id] = Seq(source.at("delivered").get<uint64_t>());
-    if (source.at("state") == "ready") ready_.insert(id);
+    const Json kept = kept_by(status, source);
     for (const std::string& name : options.topics) {
       Topic& topic = topics_[name];
-      if (!names_topic(source, name) || options.source.value_or(id.value) != id.value) continue;
-      const ApplyMode mode = topic.publishers[id] = publisher_mode(status, source, name, cursor);
-      if (mode == kState) topic.others = kIgnored;
-      if (mode == kUnknown && topic.others == kOrdered) topic.others = kUnknown;
+      const bool keeps = names_topic(kept, name);
+      const std::optional<Json> dropped = dropped_after(kept, name);
+      if (dropped && !dropped->is_null()) topic.state_until[id] = Seq(dropped->get<uint64_t>());
+      if ((keeps && !names_topic(source, name)) || (dropped && dropped->is_null())) {
+        topic.publishers[id] = kIgnored;
+      } else if (names_topic(source, name)) {
+        const ApplyMode mode = topic.publishers[id] = keeps ? kState : unkept_mode(source, cursor);
+        if (mode == kState) topic.others = kIgnored;
+        if (mode == kUnknown && topic.others == kOrdered) topic.others = kUnknown;
+      }
     }
   }
+  if (options.source) take_state_only_from(Source(*options.source));
+}
+
+void ApplyPlan::take_state_only_from(Source chosen) {
+  for (auto& [name, topic] : topics_) {
+    const ApplyMode own = topic.publishers.contains(chosen) ? topic.publishers[chosen] : kIgnored;
+    for (auto& [source, mode] : topic.publishers) {
+      if (source == chosen) continue;
+      if (own == kState || mode == kState) mode = kIgnored;
+      if (own == kUnknown && mode == kOrdered) mode = kUnknown;
+    }
+  }
+}
+
+bool ApplyPlan::is_dropped_state(Source source, const std::string& name, Seq seq) const {
+  const std::map<Source, Seq>& until = topics_.at(name).state_until;
+  return until.contains(source) && seq <= until.at(source);
 }
 
 ApplyMode ApplyPlan::mode(Source source, const std::string& name) const {

@@ -23,14 +23,19 @@ class ApplyPlan {
   const std::map<Source, Seq>& delivered() const { return delivered_; }
   bool is_ready(Source source) const { return ready_.contains(source); }
   ApplyMode mode(Source source, const std::string& topic) const;
+  // Whether the source sent this message as state that it has since dropped.
+  bool is_dropped_state(Source source, const std::string& topic, Seq seq) const;
   // Whether any of the topics has this mode for the source.
   bool has_mode(Source source, ApplyMode mode) const;
 
  private:
   struct Topic {
     std::map<Source, ApplyMode> publishers;
+    std::map<Source, Seq> state_until;       // for those that no longer keep it
     ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
   };
+
+  void take_state_only_from(Source chosen);
 
   std::map<Source, Seq> delivered_;
   std::set<Source> ready_;

@@ -115,6 +115,10 @@ Json describe(const state::Keeper& keeper) {
                     {"keys", table.rows().size()},
                     {"lacks_keys", !table.is_proven()},
                     {"lacking_values", keeper.lacking(source).size()}});
+    for (const auto& [topic, last] : table.dropped_topics()) {
+      kept.back()["dropped"].push_back(
+          {{"topic", topic}, {"last_seq", last == state::kRetired ? Json() : Json(last.value)}});
+    }
   }
   return kept;
 }

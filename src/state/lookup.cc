@@ -5,6 +5,11 @@
 namespace toruscast::state {
 namespace {
 
+bool has_retired(const Table& table, std::string_view topic) {
+  const auto dropped = table.dropped_topics().find(topic);
+  return dropped != table.dropped_topics().end() && dropped->second == kRetired;
+}
+
 // The controllers whose word on the topic counts, if this node has all of it.
 Result<std::vector<Source>> authorities(const Question& question, const Status& status,
                                         const Settings& settings, const Keeper& keeper) {
@@ -22,7 +27,7 @@ Result<std::vector<Source>> authorities(const Question& question, const Status& 
     }
     const Table& table = keeper.table(source);
     if (!table.topics().contains(question.topic)) {
-      if (stream->delivered == Seq()) continue;
+      if (stream->delivered == Seq() || has_retired(table, question.topic)) continue;
       return fail(
           "source {} may publish this topic and does not keep it; add it to that controller's "
           "state_topics, or name another source",

@@ -8,25 +8,46 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   if (last) last_stamp_.assign(last->stamp().begin(), last->stamp().end());
   // Until the first entry after a gap is logged, the table is proven only for an older entry.
   const bool after_gap = !decided && last && proposed.front()->index() > Index(1);
-  if (last && generation_of(last->header().incarnation) < generation_) {
+  const bool is_successor =
+      last && generation_of(last->header().incarnation) < controller_.generation();
+  const Table& table = keeper_.table(controller_.source);
+  if (is_successor || topics_.empty()) {
     draft_.emplace(keeper_.max_keys());
-  } else if (!after_gap && keeper_.table(source_).is_proven()) {
-    draft_ = keeper_.table(source_);
+  } else if (!after_gap && table.is_proven()) {
+    draft_ = table;
     for (const EntryPtr& entry : proposed) draft_->apply(*entry);
   } else {
     return false;
   }
 
+  // A topic is kept from entry 1 if no message came before, so that an absent key is certain.
+  const Seq last_seq = last ? last->header().last_seq() : Seq();
+  const Stamp earlier = is_successor ? Stamp{} : decode_stamp(last_stamp_);
   Topics topics;
   for (const std::string& topic : topics_) {
-    const auto kept = draft_->topics().find(topic);
-    topics[topic] = kept != draft_->topics().end() ? kept->second
-                    : last                         ? last->index() + 1
-                                                   : Index(1);
+    const auto kept = earlier.topics.find(topic);
+    topics[topic] = kept != earlier.topics.end() ? kept->second
+                    : last_seq > Seq()           ? last->index() + 1
+                                                 : Index(1);
   }
-  const bool changed = topics != draft_->topics();
+  dropped_ = dropped_since(earlier, last_seq);
+  const bool changed = topics != earlier.topics || dropped_ != earlier.dropped;
   draft_->keep_only(std::move(topics));
   return changed;
+}
+
+// If the stamp has no room for them all, those that were dropped first are forgotten.
+DroppedTopics Notary::dropped_since(const Stamp& earlier, Seq last_seq) const {
+  DroppedTopics dropped = earlier.dropped;
+  for (const auto& [topic, since] : earlier.topics) dropped[topic] = last_seq;
+  for (const std::string& topic : topics_) dropped.erase(topic);
+  for (auto& [topic, last] : dropped) {
+    last = controller_.may_publish(topic) ? std::min(last, last_seq) : kRetired;
+  }
+  while (!dropped.empty() && dropped.size() + topics_.size() > kMaxStateTopics) {
+    dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
+  }
+  return dropped;
 }
 
 std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, Seq seq) {
@@ -35,8 +56,10 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
         !decode_stamp(last_stamp_).topics.contains(message.topic)) {
       return std::nullopt;
     }
-    return Refusal{Refusal::kNotReady,
-                   "this controller lacks part of its state, and is asking its neighbours"};
+    return Refusal{
+        Refusal::kNotReady,
+        "this controller lacks part of its state, and is asking its neighbours. If no node has it, "
+        "restart this controller once with no state_topics"};
   }
   if (!draft_->topics().contains(message.topic)) return std::nullopt;
   if (draft_->rows().size() >= keeper_.max_keys() &&
@@ -52,7 +75,9 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
 }
 
 Bytes Notary::stamp() const {
-  return draft_ ? encode_stamp({draft_->topics(), draft_->fingerprint()}) : last_stamp_;
+  if (!draft_) return last_stamp_;
+  if (draft_->topics().empty() && dropped_.empty()) return {};
+  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_});
 }
 
 }  // namespace toruscast::state

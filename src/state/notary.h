@@ -12,23 +12,26 @@ namespace toruscast::state {
 //
 // The successor of a revoked controller begins with an empty table. The stamps before the fence may
 // vouch for rows that were never sent, or for a table that nobody has.
+//
+// A controller that has never kept state has an empty stamp.
 class Notary final : public Stamper {
  public:
-  Notary(const Keeper& keeper, Source source, std::vector<std::string> topics,
-         Generation generation = {})
-      : keeper_(keeper), source_(source), topics_(std::move(topics)), generation_(generation) {}
+  Notary(const Keeper& keeper, const Controller& controller, std::vector<std::string> topics)
+      : keeper_(keeper), controller_(controller), topics_(std::move(topics)) {}
 
   bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) override;
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
   Bytes stamp() const override;
 
  private:
+  DroppedTopics dropped_since(const Stamp& earlier, Seq last_seq) const;
+
   const Keeper& keeper_;
-  const Source source_;
+  const Controller& controller_;
   const std::vector<std::string> topics_;  // as configured
-  const Generation generation_;
   Bytes last_stamp_;
   std::optional<Table> draft_;
+  DroppedTopics dropped_;
 };
 
 }  // namespace toruscast::state

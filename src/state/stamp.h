@@ -12,9 +12,17 @@ namespace toruscast::state {
 // The topics that are kept, each with the index of the first entry that counts towards it.
 using Topics = std::map<std::string, Index, std::less<>>;
 
+// The topics that used to be kept, each with the last seq that was sent while it was. Those
+// messages may have been replaced or withdrawn, so they must not be replayed as if they were
+// orders.
+using DroppedTopics = std::map<std::string, Seq, std::less<>>;
+// In place of that seq, if the controller no longer publishes the topic at all.
+constexpr Seq kRetired{UINT64_MAX};
+
 struct Stamp {
   Topics topics;
   Digest fingerprint{};  // of the controller's table, with this entry in it
+  DroppedTopics dropped;
 };
 
 Bytes encode_stamp(const Stamp& stamp);

@@ -61,6 +61,7 @@ void Table::apply(const Entry& entry, const OnChange& on_change) {
     last_seq_ = entry.header().last_seq();
     Stamp stamp = decode_stamp(entry.stamp());
     stamp_.fingerprint = stamp.fingerprint;
+    stamp_.dropped = std::move(stamp.dropped);
     keep_only(std::move(stamp.topics), on_change);
   }
   Seq seq = entry.header().first_seq;

@@ -262,6 +262,57 @@ class Apply(ClusterTest):
         self.wait_handed(1)
         self.assertEqual(self.handed(), ["0:2 fresh"])
 
+    def restart_controller(self, source, **changes):
+        stop([self.nodes[source]])
+        controllers = read_config(self.nodes[source])["controller"]
+        next(each for each in controllers if each["node"] == source).update(changes)
+        configure(self.nodes[source], controller=controllers)
+        self.nodes[source].start()
+        self.nodes[source].wait_ready()
+
+    def move_a_key(self):
+        """From source 0 to source 4."""
+        self.nodes[0].publish_lines([message_line(b":", "routes", "moved")] * 2 +
+                                    [message_line(b":", "routes", "moved", expires_unix_ms=1)])
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", topic="routes", key="moved")["seq"])
+
+    def handed_up_to_a_last_order(self, *options, source=0):
+        """What a new cursor gets of `routes`. The order shows that it is through the source's log."""
+        order = self.nodes[source].publish(b":", key="last")
+        self.node.wait_delivered(source, order["seq"])
+        self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "routes", *options))
+        line = f"{source}:{order['seq']} last"
+        wait_until(lambda: line in self.handed(), "it has come to the order")
+        return lambda: sorted(each for each in self.handed() if each != line)
+
+    def test_a_topic_that_is_being_retired_is_not_replayed(self):
+        self.move_a_key()
+        self.restart_controller(0, topics=["launch", "policy"], state_topics=["policy"],
+                                retired_topics=[{"topic": "routes"}])
+        handed = self.handed_up_to_a_last_order()
+        self.assertEqual(wait_until(handed, "it has the key"), ["4:1 moved"])
+        self.node.wait_ready()
+        self.assertEqual(json.loads(self.node.command("get", "routes", "moved", "--json"))["source"], 4)
+
+    def test_a_topic_that_is_no_longer_kept_is_ordered_only_from_then_on(self):
+        self.move_a_key()
+        self.restart_controller(0, state_topics=["policy"])
+        self.nodes[0].publish(b":", topic="routes", key="ordered")
+        handed = self.handed_up_to_a_last_order()
+        wait_until(lambda: "4:1 moved" in handed(), "it has the key")
+        self.assertEqual(handed(), ["0:4 ordered", "4:1 moved"])
+
+    def test_with_a_source_it_replays_no_state_of_another_controller(self):
+        self.nodes[4].publish_lines([message_line(b":", "routes")] * 2)
+        self.node.stop()
+        controllers = read_config(self.node)["controller"]
+        without_routes = {"topics": ["launch", "policy"], "state_topics": ["policy"]}
+        controllers[0] |= without_routes
+        configure(self.node, controller=controllers)
+        self.restart_controller(0, **without_routes)
+        self.node.start()
+        self.assertEqual(self.handed_up_to_a_last_order("--source", "0", source=4)(), [])
+
     def test_a_cluster_from_up_takes_a_new_state_key_for_each_message(self):
         answers = self.nodes[0].publish_lines(message_line(b"%d" % n, "routes", str(n)) for n in range(20000))
         self.assertEqual(answers[-1], {"source": 0, "seq": 20000})

@@ -32,7 +32,10 @@ class StateCluster(FaultTest):
 
     def keep(self, source, *topics):
         controllers = read_config(self.nodes[source])["controller"]
-        next(each for each in controllers if each["node"] == source)["state_topics"] = list(topics)
+        own = next(each for each in controllers if each["node"] == source)
+        own["state_topics"] = list(topics)
+        if not topics:
+            del own["state_topics"]
         configure(self.nodes[source], controller=controllers)
 
     def put(self, keys, topic="routes", size=300):
@@ -206,6 +209,15 @@ class RejoinTest(StateCluster):
         wait_for_check(node, 1, "lacks part of the state of source 0")
         self.assertIn(b"\ntoruscast_state_missing 1", node.command("metrics"))
         wait_for_check(self.nodes[26], 1, r"lacking state: \[0-26\]", "--torus")
+
+        # The runbook's way out.
+        for topics in ((), ("routes", "policy")):
+            stop([self.nodes[0]])
+            self.keep(0, *topics)
+            start([self.nodes[0]])
+            self.nodes[0].wait_ready()
+        self.put(["rack-3"])
+        self.assert_has_state([node])
 
     def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
         self.put_some_twice()

@@ -263,12 +263,40 @@ TEST(Notary, WithoutItsStateItRepeatsItsStampAndAdmitsOnlyOtherTopics) {
   Holder reimaged;
   ASSERT_TRUE(reimaged.deliver(author.publish("launch", "", "")));
 
-  Notary notary(*reimaged.keeper, kKeeping, {"policy"});
+  Notary notary(*reimaged.keeper, kController, {"policy"});
   EXPECT_FALSE(notary.resume(author.last, {}));
   EXPECT_TRUE(notary.admit({.topic = "routes"}, Index(3), Seq(3)));
   EXPECT_TRUE(notary.admit({.topic = "policy"}, Index(3), Seq(3)));
   EXPECT_FALSE(notary.admit({.topic = "launch"}, Index(3), Seq(3)));
   EXPECT_TRUE(same_bytes(notary.stamp(), author.last->stamp()));
+}
+
+TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
+  Author author;
+  const auto dropped = [&] {
+    return decode_stamp(author.publish("launch", "", "")->stamp()).dropped;
+  };
+  author.publish("routes", "a", "1");
+  author.restart({});
+  EXPECT_EQ(dropped(), (DroppedTopics{{"routes", Seq(1)}}));
+  author.restart({"policy"});
+  EXPECT_EQ(dropped(), (DroppedTopics{{"routes", Seq(1)}}));
+  author.controller.topics = {"launch", "routes"};
+  author.restart({"routes"});
+  EXPECT_EQ(dropped(), (DroppedTopics{{"policy", kRetired}}));
+  author.controller = kController;
+  author.restart({"routes"});
+  EXPECT_EQ(dropped(), (DroppedTopics{{"policy", Seq(4)}}));
+
+  std::vector<std::string> most;
+  while (most.size() < kMaxStateTopics) most.emplace_back(kMaxTopicBytes, 'a' + most.size());
+  author.restart(most);
+  EXPECT_TRUE(dropped().empty());
+  EXPECT_EQ(author.keeper.table(kKeeping).topics().size(), kMaxStateTopics);
+}
+
+TEST(Notary, StampsNothingIfItHasNeverKeptState) {
+  EXPECT_TRUE(Author(std::vector<std::string>()).publish("launch", "", "")->stamp().empty());
 }
 
 // The empty table of a new disk matches its own empty stamp, but it is not the state at the gap.
@@ -278,7 +306,7 @@ TEST(Notary, BuildsNoTableOnATailThatFollowsAGap) {
   const EntryPtr tail = author.publish("routes", "b", "2");
 
   Holder reimaged;
-  Notary notary(*reimaged.keeper, kKeeping, {"routes"});
+  Notary notary(*reimaged.keeper, kController, {"routes"});
   EXPECT_FALSE(notary.resume(nullptr, {tail}));
   EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
 }
@@ -290,7 +318,7 @@ TEST(Notary, CountsTheUndecidedTailThatItAdopts) {
   ASSERT_TRUE(restarted.deliver(decided));
   const EntryPtr tail = author.publish("routes", "b", "2");
 
-  Notary notary(*restarted.keeper, kKeeping, {"routes"});
+  Notary notary(*restarted.keeper, kController, {"routes"});
   EXPECT_FALSE(notary.resume(decided, {tail}));
   EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
 }

@@ -10,6 +10,8 @@ namespace toruscast::state {
 
 constexpr Source kKeeping{1};
 
+inline const Controller kController{kKeeping, NodeId(0), {"launch", "policy", "routes"}};
+
 struct Unsigned : Signer {
   Bytes sign(ByteSpan) const override { return {0}; }
 };
@@ -18,7 +20,7 @@ struct Author {
   explicit Author(std::vector<std::string> topics = {"routes"}) { restart(std::move(topics)); }
 
   void restart(std::vector<std::string> topics) {
-    notary.emplace(keeper, kKeeping, std::move(topics));
+    notary.emplace(keeper, controller, std::move(topics));
     notary->resume(last, {});
   }
 
@@ -42,6 +44,7 @@ struct Author {
 
   const Rows& rows() const { return keeper.table(kKeeping).rows(); }
 
+  Controller controller = kController;
   SimDisk disk{0};
   Keeper keeper{disk};
   std::optional<Notary> notary;

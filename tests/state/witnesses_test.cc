@@ -11,7 +11,6 @@ namespace toruscast::state {
 namespace {
 
 const Slot kSlot = slot_of("routes", "table");
-const NodeId kController(0);
 
 class Torus {
  public:
@@ -21,7 +20,7 @@ class Torus {
           settings{.shape = torus.shape,
                    .self = self,
                    .fault_budget = torus.shape.max_fault_budget(),
-                   .controllers = {{kKeeping, kController, {"launch", "routes"}}}},
+                   .controllers = {kController}},
           courier(settings, *holder.keeper, *this, protocol) {
       for (Port port; port.value < torus.shape.links(); ++port) courier.link_up(port);
     }
@@ -93,7 +92,7 @@ TEST(Witnesses, NoNodeTakesARowThatTheControllerAndOneLiarHaveInvented) {
         ASSERT_TRUE(are_reimaged || member.holder.deliver(lie.genuine));
         ASSERT_TRUE(member.holder.deliver(lie.stamp));
       }
-      for (const uint32_t node : {kController.value, liar}) {
+      for (const uint32_t node : {kController.node.value, liar}) {
         Keeper& keeper = *torus.members[node].holder.keeper;
         ASSERT_TRUE(keeper.offer_rows(kKeeping, lie.rows));
         ASSERT_TRUE(keeper.offer_value(kKeeping, lie.value));
@@ -148,7 +147,7 @@ TEST(FalseRow, CannotBorrowTheValueOfAnother) {
   ASSERT_TRUE(node.deliver(stamp_over(lie.genuine, lie.rows)));
   ASSERT_TRUE(node.keeper->offer_rows(kKeeping, lie.rows));
   ASSERT_TRUE(node.keeper->offer_value(kKeeping, lie.value));
-  const Settings settings{.controllers = {{kKeeping, kController, {"launch"}}}};
+  const Settings settings{.controllers = {{kKeeping, NodeId(0), {"launch"}}}};
   const Status status{.sources = {{.source = kKeeping}}};
   EXPECT_FALSE(look_up({"launch", borrower}, status, settings, *node.keeper));
 }
