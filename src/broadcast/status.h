@@ -67,6 +67,10 @@ struct SourceStatus {
 
   bool news_is_late = false;  // slow links keep it from knowing where the stream ends
 
+  // Too few trees speak to tell where the stream ends, as when the controller's rack is off. But a
+  // majority of the neighbours have just what this node has, and none has more.
+  bool at_standstill = false;
+
   std::optional<Duration> idle_for;  // since the last entry, if this run has seen one
   Duration stuck_for{};              // on an entry that is known to exist; 0 unless that is long
   std::bitset<kMaxLinks> outvoted_lately;  // by port

@@ -132,6 +132,7 @@ class Stream final : public Flow {
   // In stream_status.cc.
   bool is_owed() const;
   uint64_t lag_entries() const;
+  bool is_at_standstill() const;
   std::optional<Duration> retention_left(Time now) const;
   bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;

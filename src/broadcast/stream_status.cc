@@ -38,6 +38,8 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
       .on_spares = window_open_ && (spares_.have_decided_lately(now) || heads_.is_on_spares()),
       .news_is_late = heads_.is_late(),
   };
+  status.at_standstill =
+      status.state == State::kCatchingUp && status.lag_entries == 0 && is_at_standstill();
   stats_.fill_in(status, now);
   return status;
 }
@@ -45,6 +47,18 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
 bool Stream::is_past_fence() const {
   const EntryPtr newest = context_.store.newest(source());
   return newest && controller_.is_void(*newest);
+}
+
+// Nodes that have none of the stream may all have lost their disks, so they prove nothing.
+bool Stream::is_at_standstill() const {
+  if (heads_.in_touch() || heads_.is_late() || !previous_) return false;
+  size_t level = 0;
+  for (Port port : context_.ports) {
+    const ChildProgress& neighbour = own_.relay().child(port);
+    if (neighbour.next() > next()) return false;
+    level += neighbour.next() == next();
+  }
+  return level >= context_.settings.shape.majority();
 }
 
 uint64_t Stream::lag_entries() const {

@@ -90,6 +90,25 @@ Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings
   return {grave ? kCritical : kWarning, fmt::format("{}", fmt::join(phrases, "; "))};
 }
 
+// The controllers that would be gone, with too few neighbours left to say where their streams end.
+std::vector<NodeId> unheard_without(const NodeStatus& node, const rollcall::Findings& findings,
+                                    const std::vector<NodeId>& leaving) {
+  const auto is_gone = [&](NodeId one) {
+    return findings.conditions[one.value] == Condition::kDead ||
+           std::ranges::binary_search(leaving, one);
+  };
+  std::set<NodeId> unheard;
+  for (const Json& source : node.json.at("sources")) {
+    const NodeId root(source.at("node").get<uint32_t>());
+    size_t left = 0;
+    for (Port port; port.value < node.shape.links(); ++port) {
+      left += !is_gone(node.shape.neighbour(root, port));
+    }
+    if (is_gone(root) && left < node.shape.majority()) unheard.insert(root);
+  }
+  return {unheard.begin(), unheard.end()};
+}
+
 // On top of what is wrong already.
 Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findings,
                         const std::vector<NodeId>& leaving) {
@@ -98,6 +117,12 @@ Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findin
   const std::string without = "without " + node.hosts.fold(leaving);
   Judgement judgement{kOk, without + " no other node would stall"};
   const std::string all_clear = judgement.reason;
+  if (const auto unheard = unheard_without(node, findings, leaving); !unheard.empty()) {
+    judgement.worsen(kWarning, fmt::format("{}, but the controller {} would be unheard. No node "
+                                           "would be ready, and `get` and `apply` "
+                                           "would refuse every key that may be its own",
+                                           all_clear, node.hosts.fold(unheard)));
+  }
 
   std::set<NodeId> stalled;
   for (const Json& source : node.json.at("sources")) {

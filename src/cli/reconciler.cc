@@ -19,7 +19,6 @@ constexpr Duration kSlowestRetry = 60s;
 
 void Reconciler::start_over() {
   for (auto& [source, seq] : listed_) seq.reset();
-  knows_every_source_ = false;
 }
 
 void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
@@ -27,6 +26,7 @@ void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
     const ApplyMode mode = plan.mode(source, topic_);
     if (mode != ApplyMode::kState && mode != ApplyMode::kUnknown) forget(source);
   }
+  unready_ = plan.unready();
   bool all_listed = true;
   for (const auto& [source, delivered] : plan.delivered()) {
     const ApplyMode mode = plan.mode(source, topic_);
@@ -115,6 +115,10 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot) {
   std::vector<Delivery> values;
   std::map<Source, Seq>& newest = keys_.at(slot).newest;
   for (const auto& [source, seq] : std::map(newest)) {
+    if (unready_.contains(source)) {  // thousands of keys may wait, and need not each ask the node
+      throw client::Error(
+          fmt::format("this node is not ready on source {}; see its status", source));
+    }
     std::optional<Delivery> value = client::get_slot(options_.socket, topic_, source, slot);
     if (!value) {
       newest.erase(source);  // the source has dropped its state since it was listed

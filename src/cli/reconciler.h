@@ -49,8 +49,9 @@ class Reconciler {
   // until the node has answered for that source on this connection.
   std::map<Source, std::optional<Seq>> listed_;
   // Nothing is handed over until every source has been listed once, because any of them may have
-  // published the same key.
+  // published the same key. What is known of that outlasts a restart of the daemon.
   bool knows_every_source_ = false;
+  std::set<Source> unready_;                 // at the last refresh
   std::map<std::string, Time> quiet_until_;  // for each reason to wait that has been reported
 };
 

@@ -10,52 +10,81 @@ bool has_retired(const Table& table, std::string_view topic) {
   return dropped != table.dropped_topics().end() && dropped->second == kRetired;
 }
 
-// The controllers whose word on the topic counts, if this node has all of it.
-Result<std::vector<Source>> authorities(const Question& question, const Status& status,
-                                        const Settings& settings, const Keeper& keeper) {
+// The controllers whose word on a topic counts.
+struct Authorities {
+  std::vector<Source> ready;
+  // The node has all of their word that is within its reach, but there may be more.
+  std::vector<Source> unheard;
+};
+
+Result<Authorities> authorities(const Question& question, const Status& status,
+                                const Settings& settings, const Keeper& keeper) {
   if (status.paused) return fail("this node has been paused, and is catching up");
-  std::vector<Source> sources;
+  // Until then a source may be unheard only because the links have just come up.
+  const bool is_linked =
+      std::ranges::count(status.sources, State::kReady, &SourceStatus::state) > 0;
+  Authorities found;
   for (const Controller& controller : settings.controllers) {
     const Source source = controller.source;
     if (question.source.value_or(source) != source || !controller.may_publish(question.topic)) {
       continue;
     }
     const auto stream = std::ranges::find(status.sources, source, &SourceStatus::source);
-    if (stream->state != State::kReady) {
+    const bool is_ready = stream->state == State::kReady;
+    if (!is_ready && !(stream->at_standstill && is_linked)) {
       return fail("this node is {} on source {}, so it may lack a newer message; see its status",
                   to_string(stream->state), source);
     }
     const Table& table = keeper.table(source);
     if (!table.topics().contains(question.topic)) {
-      if (stream->delivered == Seq() || has_retired(table, question.topic)) continue;
-      return fail(
-          "source {} may publish this topic and does not keep it; add it to that controller's "
-          "state_topics, or name another source",
-          source);
-    }
-    if (!table.is_proven()) {
+      if (stream->delivered > Seq() && !has_retired(table, question.topic)) {
+        return fail(
+            "source {} may publish this topic and does not keep it; add it to that controller's "
+            "state_topics, or name another source",
+            source);
+      }
+      if (is_ready) continue;
+    } else if (!table.is_proven()) {
       return fail("this node lacks part of source {}'s state, and is asking its neighbours",
                   source);
     }
-    sources.push_back(source);
+    (is_ready ? found.ready : found.unheard).push_back(source);
   }
-  if (sources.empty()) return fail("no such controller has this topic in its state_topics");
-  return sources;
+  if (found.ready.empty() && found.unheard.empty()) {
+    return fail("no such controller has this topic in its state_topics");
+  }
+  return found;
+}
+
+// Those that have published the key. Another source's message is the newest of that source whatever
+// an unheard one has sent, for there is no order between them. Any other answer could be wrong.
+Result<std::vector<Source>> publishers(const Question& question, const Authorities& sources,
+                                       const Keeper& keeper) {
+  const auto has_key = [&](Source source) {
+    const Rows& rows = keeper.table(source).rows();
+    const auto row = rows.find(question.slot);
+    return row != rows.end() && row->second.topic == question.topic;
+  };
+  std::vector<Source> found;
+  std::ranges::copy_if(sources.ready, std::back_inserter(found), has_key);
+  for (const Source source : sources.unheard) {
+    if (!found.empty() && !has_key(source)) continue;
+    return fail(
+        "this node is catching-up on source {}, so it may lack a newer message; see its status",
+        source);
+  }
+  return found;
 }
 
 }  // namespace
 
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper) {
-  auto sources = authorities(question, status, settings, keeper);
+  const auto all = authorities(question, status, settings, keeper);
+  TRY(all);
+  const auto sources = publishers(question, *all, keeper);
   TRY(sources);
   const Slot slot = question.slot;
-  const auto lacks_key = [&](Source source) {
-    const Rows& rows = keeper.table(source).rows();
-    const auto row = rows.find(slot);
-    return row == rows.end() || row->second.topic != question.topic;
-  };
-  std::erase_if(*sources, lacks_key);
   if (sources->empty()) return std::nullopt;
   if (sources->size() > 1) {
     return fail(

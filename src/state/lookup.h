@@ -22,6 +22,7 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
                                      const Settings& settings, Keeper& keeper);
 
 // The table of a source that keeps this topic, if the node is as sure of it as look_up() must be.
+// That of a source at a standstill serves only to tell which keys are known to be that source's.
 Result<const Table*> current_table(std::string_view topic, Source source, const Status& status,
                                    const Settings& settings, const Keeper& keeper);
 

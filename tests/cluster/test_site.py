@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import socket
+import subprocess
 import sys
 import tempfile
 import threading
@@ -416,6 +417,48 @@ class UnderTraffic(SiteTest):
         self.assertEqual(new.publish(b"table", topic="routes"), {"source": 4, "seq": 1})
         self.assert_nothing_lost({(4, 1): b"table"})
 
+    def share_a_state_topic(self):
+        """Starts `apply` on a node. Returns a function that waits for it to install a new table."""
+        self.edit('topics = ["launch", "policy"]', 'topics = ["launch", "policy"]\nstate_topics = ["policy"]')
+        self.change("init", self.inventory)
+        self.roll([self.controller])
+        installed = self.dir / "installed"
+        installed.touch()
+        self.spawn("apply", "--socket", self.nodes[8].socket, "--topic", "policy", "--cursor", self.dir / "cursor",
+                   "--", "sh", "-c", f"cat >{installed}", stderr=subprocess.DEVNULL)
+
+        def install(table):
+            self.controller.publish(table, topic="policy")
+            wait_until(lambda: installed.read_bytes() == table, "it has been installed")
+
+        install(b"first")
+        return install
+
+    def test_apply_goes_on_while_a_controller_that_shares_its_topic_is_added(self):
+        install = self.share_a_state_topic()
+        self.inventory.write_text(self.inventory.read_text() +
+                                  '[[controller]]\nhost = "cn4"\ntopics = ["policy"]\nstate_topics = ["policy"]\n')
+        self.change("init", self.inventory)
+        self.roll([self.nodes[8]])
+        install(b"second")
+        self.assert_fails(self.nodes[8].try_command("get", "policy", "k"), "catching-up on source 4")
+
+    def test_get_goes_on_too_if_the_shared_topic_is_added_in_a_second_roll(self):
+        install, new, node = self.share_a_state_topic(), self.nodes[4], self.nodes[8]
+
+        def roll_and_get(nodes):
+            for each in nodes:
+                self.roll([each])
+                wait_until(lambda: node.try_command("get", "policy", "k").stdout == b"first", "it answers")
+
+        self.inventory.write_text(self.inventory.read_text() + '[[controller]]\nhost = "cn4"\ntopics = ["other"]\n')
+        self.change("init", self.inventory)
+        roll_and_get([node, *self.nodes[:4], *self.nodes[5:8], new])
+        self.edit('["other"]', '["other", "policy"]\nstate_topics = ["policy"]')
+        self.change("init", self.inventory)
+        roll_and_get([new, node])
+        install(b"second")
+
     def test_retiring_a_topic(self):
         seq = self.controller.publish(b"old", topic="policy")["seq"]
         self.edit(', "policy"]', ']\nretired_topics = [{ topic = "policy" }]')
@@ -447,6 +490,8 @@ class FromEd25519(UnderTraffic):
     ROTATION = ["ed25519", "rsa"]
     test_replacing_nodes_and_rotating_a_node_key = None
     test_adding_a_controller = None
+    test_apply_goes_on_while_a_controller_that_shares_its_topic_is_added = None
+    test_get_goes_on_too_if_the_shared_topic_is_added_in_a_second_roll = None
     test_retiring_a_topic = None
 
 

@@ -284,7 +284,7 @@ class HostileTest(StateCluster):
         self.assert_has_state(block, options=["--source", 0])
         # The other controller went with three of its neighbours, so nobody here knows its word.
         for node in block:
-            self.assert_fails(node.try_command("get", "routes", "rack-3"), "on source 26")
+            self.assert_fails(node.try_command("get", "routes", "none"), "on source 26")
 
 
 class ControllerTest(StateCluster):
@@ -338,6 +338,65 @@ class BlockTest(StateCluster):
             wipe(node)
         start(block)
         self.assert_has_state([self.nodes[42], *block])  # the innermost first
+
+
+class RackTest(StateCluster):
+    """The rack holds the second controller at its corner, and so three of its neighbours."""
+
+    SHAPE = "4x4x4"
+    CONTROLLERS = (0, 42)
+    RACK = (42, 43, 46, 47, 58, 59, 62, 63)
+
+    def setUp(self):
+        super().setUp()
+        self.put(["live", "shared"])
+        self.node, self.handed = self.nodes[5], self.dir / "handed"
+        self.handed.touch()
+
+    def publish_in_the_rack(self, nodes, *keys):
+        for key in keys:
+            seq = self.nodes[42].publish(b"other", topic="routes", key=key)["seq"]
+        for node in nodes:
+            node.wait_delivered(42, seq)
+
+    def switch_it_off_and_start_the_node(self):
+        rack = self.at(*self.RACK)
+        stop(rack)
+        for node in self.others([self.node, *rack]):
+            wait_status(node, lambda status: status["sources"][1]["activity"] == "unheard", "it misses the rack")
+        start([self.node])
+
+    def test_only_the_keys_that_may_be_its_controllers_are_refused(self):
+        self.publish_in_the_rack(self.nodes, "shared", "own")
+        wait_for_check(self.nodes[0], 1, r"controller \[42\] would be unheard.*would refuse",
+                       "--without", ",".join(map(str, self.RACK)))
+        stop([self.node])
+        self.switch_it_off_and_start_the_node()
+        self.put(["live"])
+        self.settle([self.node])
+        self.assert_has_state([self.node], {("routes", "live"): self.newest["routes", "live"]})
+        for key in ("shared", "own", "none"):
+            self.assert_fails(self.node.try_command("get", "routes", key), "catching-up on source 42")
+
+        self.spawn("apply", "--socket", self.node.socket, "--topic", "routes", "--cursor", self.dir / "cursor",
+                   "--", "sh", "-c", f'echo "$TORUSCAST_KEY" >>{self.handed}', stderr=subprocess.DEVNULL)
+        self.put(["last"])
+        wait_until(lambda: "last" in self.handed.read_text(), "it has come to the last key")
+        wait_until(lambda: "live" in self.handed.read_text(), "it has the first")
+        self.assertEqual(sorted(self.handed.read_text().split()), ["last", "live"])
+
+    def test_a_node_that_has_missed_a_rival_chooses_no_winner(self):
+        stop([self.node])
+        self.publish_in_the_rack(self.others([self.node]), "shared")
+        self.switch_it_off_and_start_the_node()
+
+        def refuses_for_its_rival():
+            done = self.node.try_command("get", "routes", "shared")
+            self.assertEqual(done.returncode, 1, done)
+            return self.node.delivered(42) == 1 and self.node.try_command("get", "routes", "live").returncode == 0
+
+        wait_until(refuses_for_its_rival, "it has caught up as far as it can")
+        self.assert_fails(self.node.try_command("get", "routes", "shared"), "on source 42")
 
 
 if __name__ == "__main__":
