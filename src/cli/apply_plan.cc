@@ -44,7 +44,7 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
   for (const Json& source : status.at("sources")) {
     const Source id(source.at("source").get<uint32_t>());
     delivered_[id] = Seq(source.at("delivered").get<uint64_t>());
-    if (source.at("state") != "ready") unready_.insert(id);
+    if (source.at("state") == "ready") ready_.insert(id);
     const Json kept = kept_by(status, source);
     for (const std::string& name : options.topics) {
       Topic& topic = topics_[name];

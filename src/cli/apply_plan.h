@@ -22,7 +22,6 @@ class ApplyPlan {
   // The last seq in the node's log, for each configured source.
   const std::map<Source, Seq>& delivered() const { return delivered_; }
   bool is_ready(Source source) const { return ready_.contains(source); }
-  const std::set<Source>& unready() const { return unready_; }
   ApplyMode mode(Source source, const std::string& topic) const;
   // Whether the source sent this message as state that it has since dropped.
   bool is_dropped_state(Source source, const std::string& topic, Seq seq) const;
@@ -39,7 +38,6 @@ class ApplyPlan {
   void take_state_only_from(Source chosen);
 
   std::map<Source, Seq> delivered_;
-  std::set<Source> unready_;
   std::set<Source> ready_;
   std::map<std::string, Topic> topics_;
 };

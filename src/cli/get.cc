@@ -9,7 +9,7 @@ namespace toruscast::cli {
 Result<> get(const GetOptions& options) {
   const auto newest = client::get(options.socket, options.topic, options.key, options.source);
   if (options.json) print_line(newest ? to_json(*newest) : R"({"found":false})");
-  if (!newest) return fail("that key has not been published since its topic has been kept");
+  if (!newest) return fail("that key has not been published");
   const std::string& data = newest->message.data;
   if (!options.json) std::fwrite(data.data(), 1, data.size(), stdout);
   return {};

@@ -26,9 +26,10 @@ void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
     const ApplyMode mode = plan.mode(source, topic_);
     if (mode != ApplyMode::kState && mode != ApplyMode::kUnknown) forget(source);
   }
-  unready_ = plan.unready();
+  unready_.clear();
   bool all_listed = true;
   for (const auto& [source, delivered] : plan.delivered()) {
+    if (!plan.is_ready(source)) unready_.insert(source);
     const ApplyMode mode = plan.mode(source, topic_);
     if (mode == ApplyMode::kState) {
       if (only.value_or(source) == source) list_changes(source);

@@ -9,7 +9,8 @@ state::Question to_question(const Request& request) {
   }
   const auto& get = std::get<request::Get>(request);
   return {get.topic, state::slot_of(get.topic, get.key),
-          get.names_source ? std::optional(get.source) : std::nullopt};
+          get.names_source ? std::optional(get.source) : std::nullopt,
+          /*wants_certain_absence=*/true};
 }
 
 void list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket, Time now) {

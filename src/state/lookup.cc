@@ -73,6 +73,16 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
         "this node is catching-up on source {}, so it may lack a newer message; see its status",
         source);
   }
+  if (!found.empty() || !question.wants_certain_absence) return found;
+  for (const Source source : sources.ready) {
+    const Index since = keeper.table(source).topics().find(question.topic)->second;
+    if (since <= Index(1)) continue;
+    return fail(
+        "that key has not been published since source {} began to keep the topic, at entry {}. An "
+        "earlier "
+        "message is not kept: publish it again",
+        source, since);
+  }
   return found;
 }
 

@@ -10,6 +10,9 @@ struct Question {
   std::string_view topic;
   Slot slot{};
   std::optional<Source> source;  // by default, whichever controller has published the key
+  // Whether an empty answer is taken to mean that the key was never published, and not just that
+  // the table has no row for it.
+  bool wants_certain_absence = false;
 };
 
 struct Found {

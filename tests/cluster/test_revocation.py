@@ -159,7 +159,9 @@ topics = ["launch"]
             wait_status(node, lambda status: status["state"] == "ready" and links_up(status) == 6, "it is well")
             self.assertEqual(node.command("get", "routes", "table"), b"clean")
             self.assertEqual(node.command("get", "policy", "k"), b"deny")
-            self.assertEqual(node.try_command("get", "routes", "forged", "--json").stdout, b'{"found":false}\n')
+            forged = node.try_command("get", "routes", "forged", "--json")
+            self.assert_fails(forged, "has not been published since source 0 began to keep the topic")
+            self.assertEqual(forged.stdout, b"")
             self.assertEqual(node.try_command("check").stdout, b"TORUSCAST OK: ready, with all 6 links up\n")
         wait_until(lambda: self.controller.try_command("check", "--torus").returncode == 0, "the torus is well")
 

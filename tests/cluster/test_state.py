@@ -149,6 +149,23 @@ class StateTest(StateCluster):
         self.assert_has_state([node], kept)
         self.assert_fails(node.try_command("get", "routes", "7"), "does not keep it")
 
+    def test_a_key_from_before_its_topic_was_kept_is_not_said_to_be_absent(self):
+        self.put(["job"], "launch")
+        stop([self.nodes[0]])
+        self.keep(0, "launch", "routes")
+        start([self.nodes[0]])
+        self.nodes[0].wait_ready()
+        self.put(["rack-1"])
+        node = self.nodes[13]
+        self.settle([node])
+
+        def answer(topic):
+            done = node.try_command("get", topic, "job", "--json")
+            return b"has not been published" in done.stderr and [done.stdout]
+
+        self.assertEqual(wait_until(lambda: answer("launch"), "it answers"), [b""])
+        self.assertEqual(wait_until(lambda: answer("routes"), "it answers"), [b'{"found":false}\n'])
+
     def test_a_limit_below_the_keys_that_it_has_stops_the_start_and_deletes_nothing(self):
         self.put_some_twice()
         node = self.nodes[13]
