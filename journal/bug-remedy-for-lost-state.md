@@ -6,7 +6,7 @@
 
 **Cause.** A controller cannot stamp a table that it does not have. The steps that work were only in another document.
 
-**Fix.** The runbook and the refusal now say to restart the controller once with no `state_topics`.
+**Fix.** The runbook now says to drop the topics and add them again, and the refusal points there.
 
 **Cost.** None.
 

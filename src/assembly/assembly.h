@@ -13,7 +13,8 @@ namespace toruscast {
 struct AssemblyOptions {
   size_t max_state_keys = kDefaultStateKeys;
   std::vector<std::string> state_topics;  // those that this node's own controller keeps as state
-  std::optional<Duration> pace;           // a fixed interval between turns
+  std::vector<std::string> drop_state_topics;  // and those that it is to stop keeping
+  std::optional<Duration> pace;                // a fixed interval between turns
 };
 
 // Call open_log() and then start(). After that, tell listener() what the links bring, and take

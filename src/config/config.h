@@ -25,7 +25,9 @@ struct ControllerConfig {
   NodeId node;
   Source source;  // the node's id, unless the cluster has been renumbered
   std::vector<std::string> topics;
-  std::vector<std::string> state_topics;  // only the controller itself reads these
+  // Only the controller itself reads these two.
+  std::vector<std::string> state_topics;
+  std::vector<std::string> drop_state_topics;
   std::vector<Key> keys;
   std::optional<Seq> resume_after;  // its last seq before the renumbering
   uint64_t unused_seqs_after_fence = 0;

@@ -78,6 +78,15 @@ static void read_state_topics(Section& section, ControllerConfig& controller) {
   }
 }
 
+static void read_drop_state_topics(Section& section, ControllerConfig& controller) {
+  controller.drop_state_topics = section.texts("drop_state_topics");
+  for (const std::string& topic : controller.drop_state_topics) {
+    if (std::ranges::count(controller.state_topics, topic) == 0) continue;
+    section.reject("drop_state_topics",
+                   "names one of `state_topics`; remove it from one of the two");
+  }
+}
+
 static void read_rate(Section& section, SourceRate& rate) {
   if (section.has("max_bytes_per_s")) {
     rate.bytes_per_s =
@@ -110,6 +119,7 @@ void read_stream(Section& section, ControllerConfig& controller) {
     section.reject("topics", fmt::format("must each have 1 to {} bytes", kMaxTopicBytes));
   }
   if (section.has("state_topics")) read_state_topics(section, controller);
+  if (section.has("drop_state_topics")) read_drop_state_topics(section, controller);
   if (!has_retired) return;
   for (Section& retired : section.tables("retired_topics")) {
     controller.retired_topics.push_back({retired.text("topic"), read_seq(retired, "last_seq")});

@@ -95,6 +95,9 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   if (!controller.state_topics.empty()) {
     line(out, "state_topics = {}", toml_list(controller.state_topics));
   }
+  if (!controller.drop_state_topics.empty()) {
+    line(out, "drop_state_topics = {}", toml_list(controller.drop_state_topics));
+  }
   if (!controller.retired_topics.empty()) {
     line(out, "retired_topics = {}", inline_tables(controller.retired_topics));
   }

@@ -17,8 +17,10 @@ constexpr Duration kShortestSuspension = 100ms;
 
 AssemblyOptions make_assembly_options(const Config& config) {
   AssemblyOptions options{.max_state_keys = config.max_state_keys, .pace = config.pace};
-  if (const ControllerConfig* own = config.own_controller())
+  if (const ControllerConfig* own = config.own_controller()) {
     options.state_topics = own->state_topics;
+    options.drop_state_topics = own->drop_state_topics;
+  }
   return options;
 }
 

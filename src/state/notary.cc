@@ -10,8 +10,13 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   const bool after_gap = !decided && last && proposed.front()->index() > Index(1);
   const bool is_successor =
       last && generation_of(last->header().incarnation) < controller_.generation();
+  const Stamp earlier = is_successor ? Stamp{} : decode_stamp(last_stamp_);
+  const Seq last_seq = last ? last->header().last_seq() : Seq();
+  // A topic is kept from entry 1 if no message came before, so that an absent key is certain.
+  Topics topics = topics_after(earlier, last_seq > Seq() ? last->index() + 1 : Index(1));
+
   const Table& table = keeper_.table(controller_.source);
-  if (is_successor || topics_.empty()) {
+  if (is_successor || topics.empty()) {
     draft_.emplace(keeper_.max_keys());
   } else if (!after_gap && table.is_proven()) {
     draft_ = table;
@@ -19,32 +24,43 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   } else {
     return false;
   }
-
-  // A topic is kept from entry 1 if no message came before, so that an absent key is certain.
-  const Seq last_seq = last ? last->header().last_seq() : Seq();
-  const Stamp earlier = is_successor ? Stamp{} : decode_stamp(last_stamp_);
-  Topics topics;
-  for (const std::string& topic : topics_) {
-    const auto kept = earlier.topics.find(topic);
-    topics[topic] = kept != earlier.topics.end() ? kept->second
-                    : last_seq > Seq()           ? last->index() + 1
-                                                 : Index(1);
-  }
-  dropped_ = dropped_since(earlier, last_seq);
+  std::erase_if(topics, [this](const auto& each) {
+    return std::ranges::count(to_keep_, each.first) == 0 &&
+           draft_->changed_after(each.first, Seq(), 1).empty();
+  });
+  dropped_ = dropped_after(earlier, topics, last_seq);
   const bool changed = topics != earlier.topics || dropped_ != earlier.dropped;
   draft_->keep_only(std::move(topics));
   return changed;
 }
 
+bool Notary::is_retired(std::string_view topic) const {
+  return std::ranges::count(controller_.retired_topics, topic, &RetiredTopic::topic) > 0;
+}
+
+// If the stamp has no room for them all, those that it has come first.
+Topics Notary::topics_after(const Stamp& earlier, Index since) const {
+  Topics topics = earlier.topics;
+  std::erase_if(topics, [this](const auto& each) {
+    return is_retired(each.first) || std::ranges::count(to_drop_, each.first) > 0;
+  });
+  for (const std::string& topic : to_keep_) {
+    if (topics.size() < kMaxStateTopics) topics.emplace(topic, since);
+  }
+  return topics;
+}
+
 // If the stamp has no room for them all, those that were dropped first are forgotten.
-DroppedTopics Notary::dropped_since(const Stamp& earlier, Seq last_seq) const {
+DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const {
   DroppedTopics dropped = earlier.dropped;
   for (const auto& [topic, since] : earlier.topics) dropped[topic] = last_seq;
-  for (const std::string& topic : topics_) dropped.erase(topic);
+  for (const auto& [topic, since] : kept) dropped.erase(topic);
   for (auto& [topic, last] : dropped) {
-    last = controller_.may_publish(topic) ? std::min(last, last_seq) : kRetired;
+    if (is_retired(topic)) last = kRetired;
+    if (controller_.may_publish(topic)) last = std::min(last, last_seq);
   }
-  while (!dropped.empty() && dropped.size() + topics_.size() > kMaxStateTopics) {
+  std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
+  while (dropped.size() + kept.size() > kMaxStateTopics) {
     dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
   }
   return dropped;
@@ -52,14 +68,14 @@ DroppedTopics Notary::dropped_since(const Stamp& earlier, Seq last_seq) const {
 
 std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, Seq seq) {
   if (!draft_) {
-    if (std::ranges::count(topics_, message.topic) == 0 &&
+    if (std::ranges::count(to_keep_, message.topic) == 0 &&
         !decode_stamp(last_stamp_).topics.contains(message.topic)) {
       return std::nullopt;
     }
     return Refusal{
         Refusal::kNotReady,
         "this controller lacks part of its state, and is asking its neighbours. If no node has it, "
-        "restart this controller once with no state_topics"};
+        "see the runbook on ToruscastStateMissing"};
   }
   if (!draft_->topics().contains(message.topic)) return std::nullopt;
   if (draft_->rows().size() >= keeper_.max_keys() &&

@@ -13,22 +13,32 @@ namespace toruscast::state {
 // The successor of a revoked controller begins with an empty table. The stamps before the fence may
 // vouch for rows that were never sent, or for a table that nobody has.
 //
+// A config may be older than the stream, as after a restore from a backup. So a topic that has keys
+// stays, unless the config drops or retires it by name.
+//
 // A controller that has never kept state has an empty stamp.
 class Notary final : public Stamper {
  public:
-  Notary(const Keeper& keeper, const Controller& controller, std::vector<std::string> topics)
-      : keeper_(keeper), controller_(controller), topics_(std::move(topics)) {}
+  Notary(const Keeper& keeper, const Controller& controller, std::vector<std::string> to_keep,
+         std::vector<std::string> to_drop = {})
+      : keeper_(keeper),
+        controller_(controller),
+        to_keep_(std::move(to_keep)),
+        to_drop_(std::move(to_drop)) {}
 
   bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) override;
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
   Bytes stamp() const override;
 
  private:
-  DroppedTopics dropped_since(const Stamp& earlier, Seq last_seq) const;
+  bool is_retired(std::string_view topic) const;
+  Topics topics_after(const Stamp& earlier, Index since) const;
+  DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
 
   const Keeper& keeper_;
   const Controller& controller_;
-  const std::vector<std::string> topics_;  // as configured
+  const std::vector<std::string> to_keep_;
+  const std::vector<std::string> to_drop_;
   Bytes last_stamp_;
   std::optional<Table> draft_;
   DroppedTopics dropped_;

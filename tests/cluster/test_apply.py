@@ -296,7 +296,7 @@ class Apply(ClusterTest):
 
     def test_a_topic_that_is_no_longer_kept_is_ordered_only_from_then_on(self):
         self.move_a_key()
-        self.restart_controller(0, state_topics=["policy"])
+        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["routes"])
         self.nodes[0].publish(b":", topic="routes", key="ordered")
         handed = self.handed_up_to_a_last_order()
         wait_until(lambda: "4:1 moved" in handed(), "it has the key")

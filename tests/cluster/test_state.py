@@ -1,6 +1,7 @@
 """The newest message for each key outlives retention, lost disks, liars and its controller."""
 
 import base64
+import itertools
 import json
 import os
 import subprocess
@@ -30,12 +31,13 @@ class StateCluster(FaultTest):
         for node in self.nodes:
             node.wait_ready()
 
-    def keep(self, source, *topics):
+    def keep(self, source, *topics, drop=()):
         controllers = read_config(self.nodes[source])["controller"]
         own = next(each for each in controllers if each["node"] == source)
-        own["state_topics"] = list(topics)
-        if not topics:
-            del own["state_topics"]
+        for name, values in (("state_topics", topics), ("drop_state_topics", drop)):
+            own[name] = list(values)
+            if not values:
+                del own[name]
         configure(self.nodes[source], controller=controllers)
 
     def put(self, keys, topic="routes", size=300):
@@ -140,7 +142,7 @@ class StateTest(StateCluster):
         self.put(["7"])
 
         stop([controller])
-        self.keep(0, "policy")
+        self.keep(0, "policy", drop=["routes"])
         start([controller])
         controller.wait_ready()
         self.put(["one too many"], "policy")
@@ -228,9 +230,9 @@ class RejoinTest(StateCluster):
         wait_for_check(self.nodes[26], 1, r"lacking state: \[0-26\]", "--torus")
 
         # The runbook's way out.
-        for topics in ((), ("routes", "policy")):
+        for keep, drop in itertools.permutations([(), ("routes", "policy")]):
             stop([self.nodes[0]])
-            self.keep(0, *topics)
+            self.keep(0, *keep, drop=drop)
             start([self.nodes[0]])
             self.nodes[0].wait_ready()
         self.put(["rack-3"])
@@ -318,6 +320,17 @@ class ControllerTest(StateCluster):
         self.put(["rack-3", "new"])
         self.settle(self.nodes)
         self.assert_has_state(self.at(0, 13))
+
+    def test_a_controller_with_an_older_config_drops_no_topic(self):
+        self.put_some_twice()
+        controller = self.nodes[0]
+        stop([controller])
+        self.keep(0, "routes")
+        start([controller])
+        controller.wait_ready()
+        self.put(["job"], "launch")
+        self.settle(self.nodes)
+        self.assert_has_state(self.at(13))
 
     def test_a_controller_that_is_killed_in_mid_stream_stamps_what_survived(self):
         controller, node = self.at(0, 13)

@@ -282,6 +282,7 @@ TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
   author.restart({"policy"});
   EXPECT_EQ(dropped(), (DroppedTopics{{"routes", Seq(1)}}));
   author.controller.topics = {"launch", "routes"};
+  author.controller.retired_topics = {{"policy"}};
   author.restart({"routes"});
   EXPECT_EQ(dropped(), (DroppedTopics{{"policy", kRetired}}));
   author.controller = kController;
@@ -293,6 +294,24 @@ TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
   author.restart(most);
   EXPECT_TRUE(dropped().empty());
   EXPECT_EQ(author.keeper.table(kKeeping).topics().size(), kMaxStateTopics);
+}
+
+TEST(Notary, KeepsATopicThatAnOlderConfigDoesNotName) {
+  for (const auto& older : std::vector<std::vector<std::string>>{{"routes"}, {}}) {
+    Author author({"policy", "routes"});
+    author.publish("policy", "firewall", "deny all");
+    author.restart(older, {});
+    author.publish("launch", "", "");
+    EXPECT_TRUE(author.rows().contains(slot_of("policy", "firewall")));
+    EXPECT_TRUE(author.keeper.table(kKeeping).is_proven());
+  }
+}
+
+TEST(Notary, GivesUpATopicWithoutKeysThatItsConfigDoesNotName) {
+  Author author({"policy", "routes"});
+  author.publish("routes", "a", "1");
+  author.restart({"routes"}, {});
+  EXPECT_FALSE(decode_stamp(author.publish("launch", "", "")->stamp()).topics.contains("policy"));
 }
 
 TEST(Notary, StampsNothingIfItHasNeverKeptState) {

@@ -19,8 +19,15 @@ struct Unsigned : Signer {
 struct Author {
   explicit Author(std::vector<std::string> topics = {"routes"}) { restart(std::move(topics)); }
 
+  // It drops the topics that are not named.
   void restart(std::vector<std::string> topics) {
-    notary.emplace(keeper, controller, std::move(topics));
+    std::vector<std::string> to_drop = kController.topics;
+    std::erase_if(to_drop, [&](const auto& topic) { return std::ranges::count(topics, topic); });
+    restart(std::move(topics), std::move(to_drop));
+  }
+
+  void restart(std::vector<std::string> to_keep, std::vector<std::string> to_drop) {
+    notary.emplace(keeper, controller, std::move(to_keep), std::move(to_drop));
     notary->resume(last, {});
   }
 
