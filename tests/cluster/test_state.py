@@ -201,7 +201,7 @@ class RejoinTest(StateCluster):
         self.assertIn({"source": 0, "topics": ["policy", "routes"], "keys": len(self.newest),
                        "lacks_keys": False, "lacking_values": 0}, node.status()["kept"])
 
-    def test_a_node_that_may_skip_goes_to_the_present_and_gets_the_state_of_what_it_skipped(self):
+    def test_a_node_that_may_skip_gets_what_its_neighbours_keep_and_the_state_of_what_it_skipped(self):
         node = self.nodes[13]
         stop([node])
         self.put(["rack-1"])
@@ -214,7 +214,11 @@ class RejoinTest(StateCluster):
         time.sleep(0.5)  # They tell each other of the head five times a second.
         start([node])
         self.assert_has_state([node])
-        self.assertEqual([line["seq"] for line in node.dump() if line["source"] == 0], [self.seq])
+        self.settle([node])
+        logged = [line["seq"] for line in node.dump() if line["source"] == 0]
+        self.assertEqual(logged, list(range(logged[0], self.seq + 1)))
+        self.assertGreater(logged[0], 1)
+        self.assertLessEqual(logged[0], self.seq - 3)
 
     def test_check_and_the_metrics_show_state_that_is_still_missing(self):
         self.put(["rack-3"])
