@@ -6,9 +6,10 @@
 
 **Cause.** A node with the same hole passes a request up its tree, and the controller, where it ends, stayed silent. So nobody ever said that it lacked the entry.
 
-**Fix.** The controller refuses once a neighbour has asked for 10 s, and its own hole has not shrunk in that time. Other nodes do not, because a region that is only cut
-off from the entry would then give it up. While the controller is down, `skip-gap` gives up a hole that a neighbour has shared for 10 s.
+**Fix.** The first attempt had the controller refuse after 10 s without progress. An independent tester paused the only node that had the entries for 15 s, and all the others gave them up. So time is no
+evidence. Now each request says within how many hops all nodes lack the entry, and the controller refuses only once that covers the torus. A node that is away counts as having it.
+If such a node will not return, `skip-gap` gives the hole up, on a node where most neighbours lack the entry too.
 
-**Cost.** If the only node that has the entry is away for those 10 s, the others report a gap. Each of them tries again at its next start.
+**Cost.** A request is four bytes longer. With a node down or lying, a hole that all others have takes an operator, on each node.
 
 **Test.** `HoleEverywhere` in `tests/sim/backfill_test.cc`.

@@ -11,8 +11,7 @@ namespace {
 constexpr Duration kAskAgain = 250ms;
 // Once no majority can supply an entry, the neighbours that have not answered get this long.
 constexpr Duration kPatience = 2s;
-// Requests end at the source. If it lacks the entry too, it refuses them after this long without
-// progress. By then the entry would have come from node to node, if any had it.
+// A hole that neighbours share is given up only after this long without progress.
 constexpr Duration kSharedHolePatience = 10s;
 // One neighbour's requests go up the tree at most this often, since the replies use up this node's
 // allowance at its parent.
@@ -34,7 +33,9 @@ void Backfill::link_down(Port port) {
 }
 
 void Backfill::receive(Port port, const BackfillRequest& request) {
-  if (request.first <= request.last) neighbours_[port.value].wants = request;
+  if (request.first > request.last) return;
+  neighbours_[port.value].wants = request;
+  if (request.lacking_radius > 0) neighbours_[port.value].own_request = request;
 }
 
 // Only one reply to each request is looked at, which bounds the hashing that a liar can cause.
@@ -53,7 +54,10 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
   Neighbour& neighbour = neighbours_[port.value];
   if (!anchor_ || reply.last != neighbour.asked_for || !std::exchange(neighbour.owes_reply, false))
     return;
-  if (reply.entries.empty() && reply.last == wanted()) neighbour.lacks_wanted = true;
+  if (reply.entries.empty() && reply.last == wanted()) {
+    neighbour.lacks_wanted = true;
+    neighbour.own_request = {};  // it may have given the hole up. If not, it will ask again
+  }
   // Replies for all sources may come together, and must not overfill the backlog.
   if (!reply.entries.empty() && context_.store.congested(source_)) {
     neighbour.asked_for = {};  // so that it is asked again as soon as there is room
@@ -125,10 +129,12 @@ void Backfill::move_anchor(const EntryPtr& anchor) {
 
 Time Backfill::ask(Port port, Time now) {
   Neighbour& neighbour = neighbours_[port.value];
-  if (neighbour.lacks_wanted || !context_.can_send(port)) return Time::max();
+  // One that shares the hole needs the radius, even if it has passed a refusal on.
+  const bool is_done = neighbour.lacks_wanted && neighbour.own_request.last != wanted();
+  if (is_done || !context_.can_send(port)) return Time::max();
   const bool has_new_question = !neighbour.owes_reply && neighbour.asked_for != wanted();
   if (has_new_question || now >= neighbour.asked_at + kAskAgain) {
-    context_.links.send(port, BackfillRequest{source_, hole_from_, wanted()});
+    context_.links.send(port, BackfillRequest{source_, hole_from_, wanted(), own_lacking_radius()});
     neighbour.asked_for = wanted();
     neighbour.asked_at = now;
     neighbour.owes_reply = true;
@@ -163,7 +169,24 @@ bool Backfill::give_up() {
 bool Backfill::give_up_shared_hole() {
   choose_hole();
   const auto in_vain = [this](const Neighbour& each) { return has_waited_in_vain(each); };
-  return std::ranges::any_of(neighbours_, in_vain) && give_up();
+  const auto lacks = [this](const Neighbour& each) { return lacking_radius(each) > 0; };
+  return std::ranges::any_of(neighbours_, in_vain) &&
+         size_t(std::ranges::count_if(neighbours_, lacks)) >= context_.settings.shape.majority() &&
+         give_up();
+}
+
+// A neighbour that is silent or away may have wanted(). One that no longer keeps it will fetch it
+// for nobody, so what lies beyond that one does not count.
+uint32_t Backfill::lacking_radius(const Neighbour& neighbour) const {
+  if (neighbour.own_request.last == wanted()) return neighbour.own_request.lacking_radius;
+  return neighbour.lacks_wanted ? UINT32_MAX : 0;
+}
+
+// It is the least that counts, so a liar cannot hide a node that has the entry.
+uint32_t Backfill::own_lacking_radius() const {
+  uint32_t least = context_.settings.shape.diameter();
+  for (const Neighbour& neighbour : neighbours_) least = std::min(least, lacking_radius(neighbour));
+  return least + 1;
 }
 
 bool Backfill::has_waited_in_vain(const Neighbour& neighbour) const {
@@ -188,7 +211,9 @@ Time Backfill::answer(Port port, Time now) {
   Neighbour& asker = neighbours_[port.value];
   const bool shares_hole = is_in_open_hole(wants->last);
   if (shares_hole && !asker.shares_hole_since) asker.shares_hole_since = now;
-  const bool is_nowhere = at_source_ && shares_hole && has_waited_in_vain(asker);
+  // Requests end at the source, which refuses them once every node is known to lack the entry.
+  const bool is_nowhere = at_source_ && has_waited_in_vain(asker) && wants->last == wanted() &&
+                          own_lacking_radius() > context_.settings.shape.diameter();
   if (!entries.empty() || wants->last < context_.store.floor(source_) || is_nowhere) {
     context_.links.send(port, BackfillReply{source_, wants->last, entries});
   } else if ((wants->last >= context_.store.next(source_) || shares_hole) && !at_source_) {
@@ -208,7 +233,8 @@ Time Backfill::forward(Port port, Time now) {
   Neighbour& asker = neighbours_[port.value];
   if (now < asker.may_forward_at) return asker.may_forward_at;
   asker.may_forward_at = now + kForwardEvery;
-  const BackfillRequest request = *std::exchange(asker.wants, {});
+  BackfillRequest request = *std::exchange(asker.wants, {});
+  request.lacking_radius = 0;
   asker.forwarded = request.last;
   for (Port parent : context_.ports) {
     if (routes_.in[parent.value] == routes_.out[port.value] && context_.can_send(parent)) {

@@ -24,8 +24,7 @@ class Backfill {
   // Returns when to call it again. While it is busy, also call it at every step of the node.
   Time step(Time now);
   bool is_busy() const;
-  // For an operator. False unless a neighbour has long lacked entries that this node lacks too, and
-  // none has come in that time.
+  // For an operator. False unless most neighbours lack the same entry, and have long done so.
   bool give_up_shared_hole();
 
  private:
@@ -40,6 +39,7 @@ class Backfill {
     bool lacks_wanted = false;  // it has said that it no longer keeps wanted()
     // When it first asked for an entry of an open hole, since the anchor last moved.
     std::optional<Time> shares_hole_since;
+    BackfillRequest own_request;  // the latest that it did not just pass on
   };
 
   // The entry that is needed next. Call it only while there is an anchor.
@@ -49,6 +49,8 @@ class Backfill {
   Time ask(Port port, Time now);
   Time consider_giving_up(Time now);
   bool give_up();
+  uint32_t lacking_radius(const Neighbour& neighbour) const;
+  uint32_t own_lacking_radius() const;
   bool has_waited_in_vain(const Neighbour& neighbour) const;
   Time answer(Port port, Time now);
   bool is_in_open_hole(Index index) const;

@@ -247,7 +247,7 @@ void Session::answer(const Request& request, Time now) {
   } else {
     socket_.queue(
         reply::Refused{"nothing to skip: the node is not behind its neighbours' retention, and has "
-                       "not waited 10 s for old entries that a neighbour lacks too"});
+                       "not waited 10 s for old entries that most neighbours lack too"});
   }
 }
 

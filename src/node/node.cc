@@ -462,10 +462,12 @@ Status Node::status(Time now) const {
     if (source.state != State::kReady) status.worsen(source.state, source.obstacle());
     // The source's own state stays as it is, since its newest messages are all here.
     if (std::ranges::any_of(parts.context.store.holes(source.source), &Hole::is_open)) {
-      status.worsen(State::kCatchingUp,
-                    fmt::format("fetching old entries of source {} that the log lacks; if no node "
-                                "has them and their controller is down, run `toruscast skip-gap`",
-                                source.source));
+      status.worsen(
+          State::kCatchingUp,
+          fmt::format(
+              "fetching old entries of source {} that the log lacks; if no node "
+              "that is up has them and no other will return with them, run `toruscast skip-gap`",
+              source.source));
     }
   }
   // This too leaves the source's own state alone: the node lacks a voice, and no message.

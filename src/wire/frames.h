@@ -126,7 +126,9 @@ struct BackfillRequest {
   Source source;
   Index first;
   Index last;
-  auto fields() { return std::tie(source, first, last); }
+  // Every node that is fewer hops than this from me lacks `last`. 0 if the request is passed on.
+  uint32_t lacking_radius = 0;
+  auto fields() { return std::tie(source, first, last, lacking_radius); }
 };
 
 // The entries from `last` down, as many as fit, each after its length. None means that I no longer

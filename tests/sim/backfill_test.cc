@@ -322,6 +322,27 @@ TEST_F(HoleEverywhere, IsFilledFromOneFarNodeThatHasIt) {
   EXPECT_EQ(world.violation(), "");
 }
 
+TEST_F(HoleEverywhere, WaitsForTheOneNodeThatHasItWhileThatIsAway) {
+  lose_an_entry(NodeId(13));
+  world.machine(NodeId(13)).kill();
+  world.run_for(60s);
+  expect_holes({open});
+  world.repair();
+  world.run_for(10s);
+  expect_holes({});
+  EXPECT_EQ(world.violation(), "");
+}
+
+TEST_F(HoleEverywhere, IsNotGivenUpByAnOperatorOnNodesThatAreCutOff) {
+  lose_an_entry(NodeId(26));
+  for (NodeId node : world.nodes()) {
+    if (node != NodeId(12) && node != NodeId(13)) world.machine(node).kill();
+  }
+  world.run_for(30s);
+  skip_gaps();
+  expect_holes({open});
+}
+
 TEST_F(HoleEverywhere, TakesAnOperatorWhileTheControllerIsDown) {
   lose_an_entry();
   world.machine(NodeId(0)).kill();
