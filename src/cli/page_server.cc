@@ -23,7 +23,10 @@ void PageServer::run(int stop) {
   bool stopping = false;
   loop_.watch(stop, EPOLLIN, [&](uint32_t) { stopping = true; });
   loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_callers(); });
-  for (; !stopping; page_.reset()) loop_.poll(Time::max());
+  while (!stopping) {
+    loop_.poll(Time::max());
+    page_.reset();
+  }
 }
 
 void PageServer::accept_callers() {
