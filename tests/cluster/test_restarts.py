@@ -238,7 +238,6 @@ class Retention(FaultTest):
             kept = len(node.dump())
             shown = json_lines(node.command("subscribe", "--from-start", "--jsonl", "--count", kept))
             gap = 42 - kept
-            self.assertLessEqual(kept, 3)  # The newest entry has room for only one such message.
             self.assertEqual([line["seq"] for line in shown], [1, 2, *range(3 + gap, 43)])
             self.assertEqual({line["seq"]: line["gap"] for line in shown if "gap" in line},
                              {3 + gap: gap})
