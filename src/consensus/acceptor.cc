@@ -73,14 +73,19 @@ void Acceptor::receive(const Query& query) {
 }
 
 // Statements made in the lock's own incarnation prove nothing: their authors may have vouched
-// since.
+// since. A Release may have fewer authors than a majority, and one that restarts may then poll none
+// of the others. So the reader stands in for them: it has their promise, and knows their runs.
 void Acceptor::receive(const Release& release) {
   const EntryId entry{release.index, release.digest};
-  if (!leader_ || leader_->lock != entry) return;
+  if (!leader_ || leader_->lock != entry || release.promised > log_.promised()) return;
+  const Attestor& attestor = log_.attestor();
+  Proofs current = release.proofs;
+  for (size_t author = 0; author < current.size(); ++author) {
+    if (attestor.nonces_in(current[author])[author] != log_.nonces()[author]) current[author] = {};
+  }
   const StagedEntry* locked = log_.find_staged(entry.index);
   if (locked && release.promised > locked->entry->header().incarnation &&
-      log_.attestor().is_release(
-          log_.attestor().valid({entry, release.promised}, release.proofs))) {
+      attestor.is_release(attestor.valid({entry, release.promised}, current))) {
     leader_->released.push_back(*std::exchange(leader_->lock, {}));
   }
 }

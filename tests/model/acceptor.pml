@@ -46,6 +46,7 @@
 #define MAY_DROP(e) false
 #else
 #define MAY_DROP(e) (HAS(me.locks & released, e) && IS_UNWANTED(e) && \
+                     (RELEASES_LAST || me.promised > incarnation_of[e]) && \
                      WITHIN(me.locks & ~BEFORE(e), SEALED_BY(incarnation_of[e])))
 #endif
 

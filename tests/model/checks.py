@@ -95,11 +95,13 @@ CATCH_UP = [
     Check("in-turn-on-three-links", f"{LYING} {IN_TURN} {THREE_LINKS}"),
     Check("in-turn-on-four-links", f"{LYING} {IN_TURN} {FOUR_LINKS}"),
     Check("in-turn-on-five-links", f"{LYING} {IN_TURN} {FIVE_LINKS}"),
+    Check("in-turn-in-a-budget-of-one", f"{LYING} {IN_TURN} {BUDGET_OF_ONE} POLL_QUORUM=3"),
     Check("progress-after-disks-in-turn", f"{CALM} IN_TURN=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("power-cut-with-one-dead", f"{POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1"),
     # Errors.
     Check("bid-noted-while-abstaining",
           f"BID_NOTED_WHILE_ABSTAINING {POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1", "progress"),
+    Check("release-outlasts-its-authors", f"RELEASE_OUTLASTS_ITS_AUTHORS {LYING} {IN_TURN} {FOUR_LINKS}", "agreement"),
     Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),
     Check("mark-without-a-majority", f"MARK_WITHOUT_A_MAJORITY {LYING} {IN_TURN} BACKUP LIARS=1", "agreement"),
     Check("old-locks-stay-vouched", f"OLD_LOCKS_STAY_VOUCHED {LYING} {IN_TURN} BACKUP LIARS=1", "agreement"),

@@ -45,6 +45,14 @@ inline derive_commits() {
 #define RELEASE_QUORUM MAJORITY
 #endif
 
+/* A reader takes a Release only from the present runs of its authors, and only if it has promised as
+ * much. That matters only where a Release has fewer authors than a majority. */
+#ifdef RELEASE_OUTLASTS_ITS_AUTHORS
+#define RELEASES_LAST true
+#else
+#define RELEASES_LAST (!IN_TURN || RELEASE_QUORUM >= MAJORITY)
+#endif
+
 #ifdef RELEASE_IN_SAME_INCARNATION
 #define LEFT_BEHIND(a) sealed_up_to[acceptor[a].promised]
 #else
@@ -58,7 +66,7 @@ inline derive_commits() {
 inline derive_releases() {
   for (i : 0 .. N - 1) { acceptor[i].disowned = acceptor[i].disowned | DISOWNS(i) }
   count(acceptor[i].disowned);
-  released = released | SUPPORTED_BY(RELEASE_QUORUM)
+  released = (RELEASES_LAST -> released : 0) | SUPPORTED_BY(RELEASE_QUORUM)
 }
 
 /* ---- The trees ---- */
@@ -180,7 +188,7 @@ inline settle() {
   /* Once there is a certificate, it no longer matters whose statements made it. */
   for (i : 0 .. N - 1) {
     acceptor[i].accepted = acceptor[i].accepted & ~committed;
-    acceptor[i].disowned = acceptor[i].disowned & ~released
+    acceptor[i].disowned = acceptor[i].disowned & ~(RELEASES_LAST -> released : 0)
   }
   sort_acceptors();
   skip  /* A d_step may not end with a loop. */

@@ -10,7 +10,7 @@ using testing::IsEmpty;
 
 class CompromisedController : public ScriptedWorld {
  protected:
-  CompromisedController() : ScriptedWorld("5x5x5") {}
+  explicit CompromisedController(std::string_view shape = "5x5x5") : ScriptedWorld(shape) {}
 
   void SetUp() override {
     ScriptedWorld::SetUp();
@@ -325,6 +325,35 @@ TEST_P(HeldEntry, CannotBringBackTheNonceOfAnEarlierRunByReplayingItsPolls) {
   tell({1, 2, 3}, Accept{a->bytes()});
   ASSERT_EQ(count(accepted[a->digest()]), 4u);
   EXPECT_FALSE(is_certified(a, saved));
+}
+
+class CompromisedControllerOnFourLinks : public CompromisedController {
+ protected:
+  CompromisedControllerOnFourLinks() : CompromisedController("5x5") {}
+};
+
+// Two acceptors are a Release here, and one of them can catch up without hearing from the other.
+TEST_F(CompromisedControllerOnFourLinks, CannotUseAReleaseThatOneOfItsAuthorsHasForgotten) {
+  const EntryPtr a = sign("A");
+  const EntryPtr b = world.sign(kSource, last, incarnation + 1, "B");
+  const SimDisk::Snapshot backup = acceptor(0).disk().snapshot();
+  tell({0, 1}, Lead{incarnation + 1, last->index()});
+  tell({0, 1}, Query{a->index(), a->digest()});
+  ASSERT_EQ(count(disowned[a->digest()]), 2u);
+
+  acceptor(0).kill();
+  acceptor(0).damage_disk().restore(backup);
+  acceptor(0).start();
+  world.run_for(1s);
+  tell({0, 2, 3}, Lead{incarnation, last->index()});
+  tell({0, 2, 3}, Accept{a->bytes()});
+  ASSERT_EQ(count(accepted[a->digest()]), 3u);
+
+  reconnect();
+  tell({1, 2, 3}, Lead{incarnation + 1, last->index()});
+  tell({1, 2, 3}, Accept{b->bytes()});
+  tell({2, 3}, Release{incarnation + 1, a->index(), a->digest(), views(disowned[a->digest()])});
+  EXPECT_EQ(count(accepted[b->digest()]), 1u);
 }
 
 // Two trees confirm the digest of its plain copies, and nothing confirms their shards.
