@@ -50,6 +50,7 @@
 #define HAS_LEADER (runs[newest_run].phase == leading)
 #define HAS_LATER_LOCK(a, e) (IS_PEER(a) && !WITHIN(acceptor[a].locks, sealed_up_to[incarnation_of[e]]))
 #define IS_WORTH_IT(e) (!HAS_LEADER && !MAY_CATCH_UP && SUM(HAS_LATER_LOCK, e) == 0 && \
+                        SUM(HAS_NOT_PROMISED, me.promised + 1) >= POLL_QUORUM && \
                         (incarnation_of[e] == me.promised || SUM(HOLDS, e) > 1 || DEAD + LIARS == 0))
 #define MAY_INHERIT(e) (ABSTAINS(place) && (e) > 0 && (e) < sealed && !HAS(me.locks, e) && \
                         SUM(ENDS_WITH, e) + ACTIVE_LIARS > 0 && incarnation_of[e] <= me.promised && \

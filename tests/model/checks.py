@@ -91,7 +91,7 @@ CATCH_UP = [
     Check("large-two-disks-at-a-time", "IN_TURN=2 OVERLAP=0 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("large-lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2"),
     Check("large-lying-controller-and-chains", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=3 {ONE_INCARNATION}"),
-    Check("large-disks-put-back", f"{LYING} {IN_TURN} BACKUP LIARS=1 ENTRIES=2"),
+    Check("large-disks-put-back", f"{LYING} {IN_TURN} {THREE_LINKS} BACKUP"),
     Check("in-turn-on-three-links", f"{LYING} {IN_TURN} {THREE_LINKS}"),
     Check("in-turn-on-four-links", f"{LYING} {IN_TURN} {FOUR_LINKS}"),
     Check("in-turn-on-five-links", f"{LYING} {IN_TURN} {FIVE_LINKS}"),
@@ -103,8 +103,8 @@ CATCH_UP = [
           f"BID_NOTED_WHILE_ABSTAINING {POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1", "progress"),
     Check("release-outlasts-its-authors", f"RELEASE_OUTLASTS_ITS_AUTHORS {LYING} {IN_TURN} {FOUR_LINKS}", "agreement"),
     Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),
-    Check("mark-without-a-majority", f"MARK_WITHOUT_A_MAJORITY {LYING} {IN_TURN} BACKUP LIARS=1", "agreement"),
-    Check("old-locks-stay-vouched", f"OLD_LOCKS_STAY_VOUCHED {LYING} {IN_TURN} BACKUP LIARS=1", "agreement"),
+    Check("mark-without-a-majority", f"MARK_WITHOUT_A_MAJORITY {LYING} {IN_TURN} {THREE_LINKS} BACKUP", "agreement"),
+    Check("old-locks-stay-vouched", f"OLD_LOCKS_STAY_VOUCHED {LYING} {IN_TURN} {FOUR_LINKS} BACKUP", "agreement"),
 ]
 
 LARGE = [

@@ -32,7 +32,8 @@ class Shards : public DataPathWorld {
     });
   }
 
-  // The node then pulls, and may ask a liar that does not have the entry yet, which costs a timeout.
+  // The node then pulls, and may ask a liar that does not have the entry yet, which costs a
+  // timeout.
   void deliver_past_the_budget(int messages) { deliver(messages, 20ms, kDeliveryBound); }
 
   // These are the roots of two trees whose shards are plain parts of the entry.
