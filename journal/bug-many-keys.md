@@ -11,8 +11,7 @@ and the search for lacking values went through every row too.
 and the files that have been superseded, and looks at nothing else. With 163,840 keys an idle node now uses 0.01 of a core, and answered all of
 479 `get`s in 10 s.
 
-A start also synced every file. A file now gets its name only after its sync, so a start only reads it. The unit allows a start
-10 minutes. These are single runs on a busy machine, from the start of the process to its first answer:
+A start also synced every file. A file now gets its name only after its sync, so a start only reads it. These are single runs on a busy machine, from the start of the process to its first answer:
 
 | the folder holds | start |
 |---|---|
@@ -21,7 +20,7 @@ A start also synced every file. A file now gets its name only after its sync, so
 | 336 MB of log with 6,000,000 empty state messages under 1,000 keys, on tmpfs | 1.2 s |
 
 The last does not grow with the log, because a start scans only its end. The files are read one after another, so 163,840 of them
-would take 10 minutes on a disk that needs 3.7 ms for each. Raise `TimeoutStartSec` for so many keys on a rotating disk.
+would take 10 minutes on a disk that needs 3.7 ms for each. That was the systemd unit's limit, so the unit no longer has one.
 
 **Cost.** One more node of a set for each row whose value is only in the log, and a rename for each file.
 

@@ -12,7 +12,7 @@ namespace toruscast {
 
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
-constexpr uint32_t kLogFormatVersion = 10;
+constexpr uint32_t kLogFormatVersion = 11;
 
 constexpr uint64_t round_up_to_block(uint64_t bytes) {
   return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;

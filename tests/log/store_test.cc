@@ -2,6 +2,8 @@
 #include <numeric>
 
 #include "base/limits.h"
+#include "log/block_buffer.h"
+#include "log/segment.h"
 #include "tests/log/fixture.h"
 
 namespace toruscast {
@@ -317,6 +319,25 @@ TEST_F(StoreTest, AnotherClustersLogIsRefusedAndLeftAlone) {
   options.cluster = cluster_id("another");
   EXPECT_THAT(Log::open(disk, options, now).error(), testing::HasSubstr("another cluster"));
   EXPECT_EQ(disk.changes(), before);
+}
+
+TEST_F(StoreTest, ALogOfAnEarlierFormatIsRefusedAndLeftAlone) {
+  log.reset();
+  const auto file = *disk.open(list_files(disk)->segments.begin()->second);
+  BlockBuffer buffer;
+  const std::span<uint8_t> blocks = buffer.take(kFirstRecordOffset);
+  ASSERT_TRUE(file->read(0, blocks));
+  SegmentHeader header = decode_header(blocks).value();
+  for (const uint32_t version : {6, 10}) {
+    header.version = version;
+    encode_headers(header, blocks);
+    ASSERT_TRUE(file->write(0, blocks));
+    const uint64_t before = disk.changes();
+    const auto opened = Log::open(disk, options, now);
+    ASSERT_FALSE(opened) << version;
+    EXPECT_THAT(opened.error(), testing::HasSubstr("the log has format"));
+    EXPECT_EQ(disk.changes(), before);
+  }
 }
 
 TEST_F(StoreTest, OpeningShowsEveryEntryAndInspectingChangesNothing) {
