@@ -325,7 +325,7 @@ TEST_F(StoreTest, ALogOfAnEarlierFormatIsRefusedAndLeftAlone) {
   log.reset();
   const auto file = *disk.open(list_files(disk)->segments.begin()->second);
   BlockBuffer buffer;
-  const std::span<uint8_t> blocks = buffer.take(kFirstRecordOffset);
+  const std::span<uint8_t> blocks = buffer.take(2 * kBlockBytes);
   ASSERT_TRUE(file->read(0, blocks));
   SegmentHeader header = decode_header(blocks).value();
   for (const uint32_t version : {6, 10}) {
