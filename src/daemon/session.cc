@@ -214,8 +214,10 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
   if (kind == Refusal::kBusy && (may_wait || !can_answer())) return Progress::kBusy;
   // One wait serves a whole pipeline, not one for each of its messages.
   if (kind == Refusal::kNotReady && !hold_until_) hold_until_ = now + kRecoveryPatience;
-  if (kind == Refusal::kNotReady && ((may_wait && now < *hold_until_) || !can_answer()))
-    return Progress::kNotReady;
+  if (kind == Refusal::kNotReady && ((may_wait && now < *hold_until_) || !can_answer())) {
+    // Otherwise only this topic is held, or only publishes with ids, and the others must pass.
+    return core_.node().is_recovering() ? Progress::kNotReady : Progress::kWaiting;
+  }
   if (!can_answer()) return Progress::kWaiting;
 
   // With an id it may be a retry, and the recovery may yet turn up the first try.

@@ -339,6 +339,8 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
                                              parts_->context.settings.self)});
 }
 
+bool Node::is_recovering() const { return parts_->proposer && parts_->proposer->obstacle(); }
+
 bool Node::is_forked_controller() const {
   return parts_->proposer && parts_->proposer->is_forked();
 }

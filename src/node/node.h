@@ -32,6 +32,8 @@ class Node final : public LinkListener {
   tl::expected<Seq, Refusal> publish(const MessageView& message);
   // If so, it will acknowledge nothing more, and what it has admitted may or may not be delivered.
   bool is_forked_controller() const;
+  // It is a controller, and cannot publish on any topic just now.
+  bool is_recovering() const;
   // False only if no earlier try with this message's id can have been sent. It sends nothing.
   bool may_be_retry(const MessageView& message);
   // What has been published goes out once it is sealed. Ask for a job before each step(), run it

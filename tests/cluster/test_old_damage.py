@@ -2,10 +2,12 @@
 
 import concurrent.futures
 import contextlib
+import select
 import signal
 import threading
 import unittest
 
+import raw_client as raw
 from faults import FaultTest, configure, flip_a_bit_in, start, stop, wait_status
 from harness import wait_until
 from raw_client import RawClient
@@ -76,6 +78,30 @@ class OldDamageTest(StateCluster):
             finally:
                 done.set()
             publishing.result()
+
+
+class ControllerWithoutItsState(StateCluster):
+    def test_a_publish_that_is_held_for_that_holds_up_no_other_topic(self):
+        self.put(["table"])
+        self.outlast_retention(self.nodes)
+        stop(self.nodes, signal.SIGTERM)
+        for node in self.nodes:
+            for value in node.data.glob("state-*"):
+                value.unlink()
+        start(self.nodes)
+        controller = self.nodes[0]
+        wait_until(lambda: controller.try_command("publish", "--topic", "launch").returncode == 0, "it leads")
+
+        def passes_a_held_publish():
+            with RawClient(controller) as held, RawClient(controller) as other:
+                held.send(raw.frame(raw.STATUS) + raw.publish_frame(b"", topic=b"routes"))
+                held.expect(raw.REPORT)
+                other.send(raw.publish_frame(bytes(4000)))
+                other.acknowledged_seq()
+                return not select.select([held.socket], [], [], 0)[0]
+
+        # Only a stall of the whole hold, five seconds, can spoil an attempt.
+        self.assertTrue(any(passes_a_held_publish() for _ in range(5)))
 
 
 class RotAtAController(FaultTest):
