@@ -10,6 +10,8 @@ And a plane of 9 nodes in 36, behind cables of 1 Mbit/s, was taken for an outage
 **Fix.** A backstop beside the control law: a controller never leads any node by more than its share of retention. It gives a node up only after seconds without progress, so late reports forgive nothing.
 The share allows for the log's padding, and for `retain_age_s`. With it, both of the tester's cases ended with every message on every node.
 
+A tester then found that each restart of a controller granted a whole new share, and two or three of them lost messages again. What a node lacks from before the start now counts too, by an estimate of its size.
+
 We first counted the padding in the control law's own bytes. That changed how an unrelated slow node shared its links, so it now only scales the share. We also considered following the two slowest nodes only down to some fraction of the
 others' rate, which would bound what liars gain. But any such fraction loses the messages of a node that is honestly slower.
 

@@ -23,6 +23,10 @@ constexpr size_t kSilentMinority = 3;
 constexpr Duration kAwayAfter = 3s;
 // The backstop waits longer for a node that answers, or that was lagging when it last did.
 constexpr Duration kGoneAfter = 10s;
+// A node that has not reported yet may lack its share already, from before the controller's start.
+// It is trusted with only this part of another, until it has been silent for this long.
+constexpr uint64_t kPartBeforeReport = 8;
+constexpr Duration kFirstReportWait = 1s;
 // A node may lack as much as it takes in this part of the time for which the logs keep an entry.
 constexpr int kPartOfRetainAge = 4;
 // An entry may be alone in its write, which the log pads to a whole block.
@@ -61,7 +65,7 @@ void BackPressure::Follower::note_progress(float bytes, Duration time, float new
 BackPressure::BackPressure(const Options& options)
     : options_(options),
       guarantee_bytes_(double(options.guaranteed_bytes_per_s)),
-      backstop_(options.most_window_bytes),
+      backstop_(options.most_window_bytes / kPartBeforeReport),
       round_time_(options.usual_round) {}
 
 size_t BackPressure::most_bytes(size_t nodes) {
@@ -78,6 +82,7 @@ bool BackPressure::may_admit() {
 // The debt is at most one message, so a quiet controller does not pay for an earlier storm.
 void BackPressure::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
   admitted_.add(seq, bytes);
+  if (admitted_messages_++ == 0) first_admitted_ = seq;
   const auto logged = float(bytes + (opens_entry ? kEntryPaddingBytes : 0));
   const float weight = std::min(1.0f, kPaddingSamples * logged / float(options_.most_window_bytes));
   payload_part_ += (float(bytes) / logged - payload_part_) * weight;
@@ -178,19 +183,31 @@ uint64_t BackPressure::limit_of(const Follower& node, Time now) const {
   return node.position + std::min(uint64_t(lead), options_.most_window_bytes);
 }
 
+float BackPressure::earlier_bytes_lacking(Seq decided) const {
+  return earlier_message_bytes_ * float(excess(first_admitted_.value, decided.value + 1));
+}
+
 // Unlike a limit, it does not move on between reports.
 uint64_t BackPressure::backstop_of(const Follower& node) const {
   if (node.is_gone) return UINT64_MAX;
+  if (node.round == 0 && node.waited_s < seconds(kFirstReportWait)) {
+    return options_.most_window_bytes / kPartBeforeReport;
+  }
   float share = payload_part_ * float(options_.most_window_bytes);
   if (options_.retain_age > 0s && node.lag > window_of(node)) {
     const float in_time = node.rate() * seconds(options_.retain_age) / kPartOfRetainAge;
     share = std::min(share, std::max(in_time, window_of(node)));
   }
-  return admitted_.after(node.decided) + uint64_t(std::max(share, node.allowed_lag));
+  const float earlier = node.round == 0 ? 0 : earlier_bytes_lacking(node.decided);
+  return admitted_.after(node.decided) +
+         uint64_t(std::max({share, node.allowed_lag, earlier}) - earlier);
 }
 
 bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
   wants_round_ = false;
+  if (earlier_message_bytes_ == 0 && admitted_messages_ > 0) {
+    earlier_message_bytes_ = float(admitted_.end()) / float(admitted_messages_);
+  }
   round_time_ = std::max(round_time_ * 7 / 8, options_.usual_round);
   expect_round_time(now - rounds_.back().begun);
   // The time in which the controller was quiet, and did not call, is held against nobody.
@@ -229,6 +246,8 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
 bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_number) {
   const Round* round = find_round(round_number);
   if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
+  // What it lacks from before this controller's start it may go on lacking, but no more.
+  if (node.round == 0) node.allowed_lag = earlier_bytes_lacking(decided);
   const Round* earlier = find_round(std::exchange(node.round, round_number));
   const uint64_t before = admitted_.after(node.decided);
   const uint64_t position = admitted_.after(decided);
@@ -245,7 +264,7 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   if (is_back || has_lost_its_log) node.forgiven = lag + most;
   node.forgiven = lag < window_of(node) ? 0 : std::min(node.forgiven, lag + most);
   node.position = excess(round->committed, uint64_t(std::max<float>(0, lag - node.forgiven)));
-  const float lag_with_slack = lag + payload_part_ * most / 2;
+  const float lag_with_slack = earlier_bytes_lacking(decided) + lag + payload_part_ * most / 2;
   node.allowed_lag = node.is_gone || has_lost_its_log ? lag_with_slack
                                                       : std::min(node.allowed_lag, lag_with_slack);
   if (has_advanced || lag == 0) {

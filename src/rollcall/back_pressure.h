@@ -95,12 +95,18 @@ class BackPressure final : public AdmissionControl {
   bool keeps_up(const Follower& node) const;
   bool is_followed(const Follower& node) const;
   uint64_t limit_of(const Follower& node, Time now) const;
+  float earlier_bytes_lacking(Seq decided) const;
   uint64_t backstop_of(const Follower& node) const;
   Duration report_lifetime() const;
 
   const Options options_;
   ByteOffsets admitted_;
   float payload_part_ = 1;  // of what the latest messages may take in a log
+  // The sizes of the messages before `first_admitted_` are not known. They are taken to be those of
+  // the first that follow.
+  Seq first_admitted_;
+  uint64_t admitted_messages_ = 0;
+  float earlier_message_bytes_ = 0;
   uint64_t committed_ = 0;
   Time now_;
 

@@ -47,6 +47,7 @@ class Pressure : public testing::Test {
     return (double(admitted_) - nodes_[id].decided) * kMessageBytes;
   }
   void start_with_most_window(uint64_t bytes, Duration retain_age = {}) {
+    round_ends_ = Time::max();
     pressure_.emplace(BackPressure::Options{.nodes = kNodes,
                                             .fault_budget = 2,
                                             .guaranteed_bytes_per_s = kGuarantee,
@@ -146,6 +147,15 @@ TEST_F(Pressure, ASingleSlowNodeNeverLacksMoreThanItsShareAndIsNamed) {
   EXPECT_LT(worst_lag_s_[10] * kCapacity / 20, 10.1 * MiB);
   ASSERT_THAT(pressure_->status().held_back_by, testing::SizeIs(1));
   EXPECT_EQ(pressure_->status().held_back_by[0].value, 10u);
+}
+
+TEST_F(Pressure, NorHoweverOftenTheControllerRestarts) {
+  set(10, 1, kCapacity / 20);
+  for (int start = 0; start < 5; ++start) {
+    start_with_most_window(10 * MiB);
+    EXPECT_GT(run_for(5s), kCapacity / 25) << start;
+    EXPECT_LT(lag_bytes(10), 10.5 * MiB) << start;
+  }
 }
 
 TEST_F(Pressure, NorMoreThanItCanTakeWithinTheAgeOfRetention) {
