@@ -70,8 +70,9 @@ void Storm::compromise_a_controller() {
                                random_.next());
   attack_beside(attacker, source, faulty);
 
-  // With an accomplice it may leave its last entries undecided at some nodes. Nothing else that it
-  // has said may keep a node from being ready.
+  // With an accomplice it may leave its last entries undecided at some nodes. And no node may be
+  // ready without an entry that may have been acknowledged. Nothing else that it has said may keep
+  // a node from being ready.
   attacker.rest();
   if (random_.one_in(2)) world_.machine(controller).lose_power();
   world_.run_for(random_.one_in(2) ? 2s : 10ms);
@@ -84,6 +85,11 @@ void Storm::compromise_a_controller() {
         return machine.running() && machine.store().next(source) <= last;
       });
     }
+    if (may_have_acknowledged_more(source, faulty)) {
+      std::erase_if(healthy, [&](NodeId node) {
+        return world_.machine(node).delivered(source) == world_.ledger().last_seq(source);
+      });
+    }
     return world_.lagging(healthy, {source});
   });
 
@@ -92,6 +98,18 @@ void Storm::compromise_a_controller() {
   faulty.erase(faulty.begin());
   calm(faulty);
   clear_up();
+}
+
+// Whether too few trees are left that can say that the controller has acknowledged nothing more.
+// The first of `faulty` is the controller, and any other can spoil one tree.
+bool Storm::may_have_acknowledged_more(Source source, const std::vector<NodeId>& faulty) {
+  const size_t unsure = std::ranges::count_if(world_.neighbours(faulty[0]), [&](NodeId node) {
+    const Machine& machine = world_.machine(node);
+    return std::ranges::count(faulty, node) == 0 && machine.running() &&
+           machine.may_have_voted_past_its_log(source);
+  });
+  return unsure > 0 &&
+         unsure + faulty.size() - 1 > world_.shape().links() - world_.shape().majority();
 }
 
 // The attack runs through a storm, or in clear weather, and then through a calm in which the other

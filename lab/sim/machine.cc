@@ -33,6 +33,10 @@ rollcall::Clerk& Machine::clerk() {
 
 const state::Keeper& Machine::keeper() const { return process_->assembly->keeper(); }
 
+bool Machine::may_have_voted_past_its_log(Source source) const {
+  return process_->witness.may_have_voted_past_its_log(source);
+}
+
 Seq Machine::delivered(Source source) const {
   const auto found = delivered_.find(source);
   return found == delivered_.end() ? Seq() : found->second;

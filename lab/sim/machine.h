@@ -36,6 +36,7 @@ class Machine final : public Host {
   const RoundTrips& round_trips() const;
   const Store& store() const;
   const state::Keeper& keeper() const;
+  bool may_have_voted_past_its_log(Source source) const;
   // The node takes a step afterwards, so a round that is asked for begins.
   rollcall::Clerk& clerk();
   // What subscribers have been shown, unless it has since come back without it.

@@ -15,7 +15,10 @@ Witness::Witness(const Settings& settings, Store& store, Links& links, SimLedger
       may_skip_(settings.skip_gaps) {
   for (const Controller& controller : settings.controllers) {
     roots_[controller.source] = family_roots(settings.shape, controller.node);
-    for (const StagedEntry& staged : store.staged(controller.source)) note_staged(*staged.entry);
+    for (const StagedEntry& staged : store.staged(controller.source)) {
+      note_staged(*staged.entry);
+      note_possible_vote(controller.source, staged.entry->index());
+    }
     const auto in = settings.port_to(controller.node);
     if (!in) continue;
     const Routes routes = routes_at(settings.shape, controller.node, settings.self);
@@ -68,8 +71,19 @@ void Witness::note_staged(const Entry& entry) {
   votes_[{entry.source(), entry.index(), entry.digest()}][kOwnFamily.value].set(port.value);
 }
 
+void Witness::note_possible_vote(Source source, Index index) {
+  may_have_voted_up_to_[source] = std::max(may_have_voted_up_to_[source], index);
+}
+
+bool Witness::may_have_voted_past_its_log(Source source) const {
+  const auto found = may_have_voted_up_to_.find(source);
+  return found != may_have_voted_up_to_.end() && found->second >= store_.next(source) &&
+         !store_.staged(source).empty();
+}
+
 void Witness::stage(StagedEntry staged) {
   note_staged(*staged.entry);
+  if (staged.inherited) note_possible_vote(staged.entry->source(), staged.entry->index());
   store_.stage(std::move(staged));
 }
 
@@ -85,6 +99,7 @@ void Witness::send(Port port, const Frame& frame) {
     if (copy->family != kOwnFamily) ledger_.sent_spare_copy();
     if (copy->family == kOwnFamily && own_trees_.contains({copy->source, port})) {
       ledger_.voted(settings_.self, copy->source, {copy->index, copy->digest});
+      note_possible_vote(copy->source, copy->index);
     }
   }
   if (const Accept* stage = std::get_if<Accept>(&frame)) ledger_.proposed(stage->entry);

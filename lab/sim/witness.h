@@ -21,6 +21,9 @@ class Witness final : public Store, public Links {
   void allow_skipping() { may_skip_ = true; }
   // Before the node is given the frame.
   void received(Port port, ByteSpan frame);
+  // As the controller's neighbour, it holds an undecided entry that it has put into its tree, or
+  // that it may have put there before it started.
+  bool may_have_voted_past_its_log(Source source) const;
 
   void send(Port port, const Frame& frame) override;
   bool has_room(Port port) const override { return links_->has_room(port); }
@@ -72,6 +75,7 @@ class Witness final : public Store, public Links {
   bool is_vote(Port port, const Copy& copy) const;
   Carriers carriers(Source source, Index index, const Digest& digest) const;
   void note_staged(const Entry& entry);
+  void note_possible_vote(Source source, Index index);
   bool parent_has_refused(Port asker, const BackfillReply& reply) const;
   void check_relay(Port port, const Copy& copy);
   void check_gap(Source source, Index from, Index to);
@@ -86,6 +90,7 @@ class Witness final : public Store, public Links {
   Votes votes_;
   // The ports to its children in each of a source's own trees that begins at this node.
   std::set<std::pair<Source, Port>> own_trees_;
+  std::map<Source, Index> may_have_voted_up_to_;
   std::map<Source, Index> asked_;  // the highest entry that it has asked other acceptors for
   // The ports on which a request for that old entry has been refused.
   std::map<std::pair<Source, Index>, std::bitset<kMaxLinks>> refusals_;

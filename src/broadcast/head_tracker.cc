@@ -22,7 +22,6 @@ HeadTracker::HeadTracker(const Settings& settings)
 
 void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
   starts_[tree.value] = extent.hearsay < kUnknown ? Start{extent.floor, extent.hole_end} : Start{};
-  unbroken_[tree.value] = extent.is_unbroken;
   highest_start_ = {};
   for (Tree each; each.value < trees_; ++each)
     highest_start_ = std::max(highest_start_, start(each));
@@ -79,7 +78,6 @@ RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) c
   const bool can_patch = caught_up_ || own.head >= end_;
   own.hearsay = std::min<uint8_t>(parent.hearsay, can_patch ? hearsay_ + 1 : kUnknown);
   if (own.hearsay < kLate) own.delay = own.hearsay < parent.hearsay ? delay_ : parent.delay;
-  own.is_unbroken = unbroken_[tree.value];
   return own;
 }
 

@@ -68,10 +68,6 @@ class HeadTracker {
   Index head() const { return head_; }
   // The highest head that `count` trees other than `tree` claim at first hand.
   Index head_without(Tree tree, size_t count) const;
-  // How many trees other than `tree` do not lead from a running neighbour of the source to here.
-  size_t broken_besides(Tree tree) const {
-    return trees_ - TreeSet(unbroken_).set(tree.value).count();
-  }
 
   // So many trees no longer keep each entry before this one that the rest are no majority.
   Index first_within_reach() const;
@@ -129,7 +125,6 @@ class HeadTracker {
   std::array<Index, kMaxFamilies> ceilings_;
   std::array<FamilyClaims, kMaxFamilies> heard_;
   std::array<Start, kMaxLinks> starts_;  // of the source's own trees
-  TreeSet unbroken_;                     // likewise
 };
 
 }  // namespace toruscast

@@ -25,8 +25,10 @@ std::string SourceStatus::obstacle() const {
         delivered, source);
   }
   if (news_is_late) {
-    return fmt::format("news of source {} takes over a second to get here, through slow links",
-                       source);
+    return fmt::format(
+        "news of source {} takes over a second to get here, through slow links; or its neighbours "
+        "hold an entry that they cannot finish, and need the controller or more of its neighbours",
+        source);
   }
   if (lag_entries > 0) return fmt::format("{} entries behind source {}", lag_entries, source);
   return fmt::format("too few trees of source {} have been heard from", source);

@@ -25,6 +25,7 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
+  if (source_port()) unsure_up_to_ = last_staged();
 }
 
 void Stream::link_down(Port port) {
@@ -35,7 +36,6 @@ void Stream::link_down(Port port) {
   pull_server_.link_down(port);
   // A dead source's last word stays true.
   if (port != source_port()) heads_.forget(routes().in[port.value]);
-  if (port == source_port()) source_leads_ = false;
   spares_.link_down(port);
   for (const SpareFamily& spare : spares_.families()) {
     heads_.hear(spare.trees().id(), spare.trees().routes().in[port.value], {});
@@ -110,7 +110,6 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
   const Index start = heads_.start(routes().in[port.value]);
   if (port == source_port()) {
     source_range_ = extent;
-    source_leads_ = true;
     // Or it could have all six trees count as silent.
     source_range_->hearsay = source_range_->delay = 0;
   } else {
@@ -150,6 +149,11 @@ bool Stream::vote(const Entry& entry) {
 bool Stream::has_voted(Index index) const {
   const Tally::Vote* vote = own_.tally().find(source_tree(), index);
   return index < next() || (vote && vote->certified);
+}
+
+void Stream::set_committed(Index index) {
+  committed_ = index;
+  agenda_.news_for_tick |= committed_ >= next();
 }
 
 bool Stream::has_next(Port port) const {

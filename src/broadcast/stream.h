@@ -61,6 +61,13 @@ class Stream final : public Flow {
   // begins here. False if the lane has no room for it yet.
   bool vote(const Entry& entry);
   bool has_voted(Index index) const;
+  // At the controller's neighbour: it knows that the entries up to this one are committed.
+  void set_committed(Index index);
+  // It has taken over an entry that it may have held on a disk that it has lost.
+  void note_inherited(Index index) {
+    unsure_up_to_ = std::max(unsure_up_to_, index);
+    stir();
+  }
 
   // Logs and returns the next entry, if it has a majority in one family and the controller's
   // signature.
@@ -116,8 +123,9 @@ class Stream final : public Flow {
   // In stream_report.cc.
   bool is_outpaced() const;
   bool choose_demand();
+  Index last_staged() const;
+  bool may_lack_acknowledged(Time now);
   void weigh_source_range(Time now);
-  bool may_hide_acknowledged_entry() const;
   void track_head(Time now);
   void mind_retention(Time now);
   bool is_left_behind() const;
@@ -149,7 +157,6 @@ class Stream final : public Flow {
   EntryPtr previous_;
   VerifiedSeal verified_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
-  bool source_leads_ = false;                // that claim came on the present connection
 
   bool window_open_ = true;
   // The last entry had come whole from the controller, so the next will probably need no shards.
@@ -162,6 +169,14 @@ class Stream final : public Flow {
   bool heard_of_lag_ = false;  // since the last report, a tree has named a head far past the log
 
   const Time started_;
+  // At the controller's neighbour: what it knows to be committed now, at the last tick, and at the
+  // one before. Its tree names the oldest, so that entries which are merely on their way make no
+  // node take itself to lag.
+  Index committed_;
+  Index committed_at_tick_;
+  Index long_committed_;
+  // An earlier run of this node may have known the entries up to this one to be committed.
+  Index unsure_up_to_;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
   // Since when it has decided nothing while a tree lacked next(), however often it has skipped.
   std::optional<Time> undecided_since_;

@@ -1,6 +1,7 @@
 // What a stream tells its neighbours, its window to its parents and its extent to its children, and
 // what it makes of their extents: whether it has caught up, or fallen behind retention.
 #include <algorithm>
+#include <ranges>
 
 #include "broadcast/claims.h"
 #include "broadcast/stream.h"
@@ -29,6 +30,7 @@ constexpr int kMostHeadChangesPerTick = 2;
 void Stream::report(Time now, bool tick) {
   const bool woke = now >= std::exchange(agenda_.wake_at, Time::max());
   agenda_.blocked = false;
+  if (tick) long_committed_ = std::exchange(committed_at_tick_, committed_);
   track_head(now);
   stats_.date(now, next(), is_owed());
   stats_.note_lag(now, heads_.caught_up() ? 0 : lag_entries());
@@ -43,7 +45,7 @@ void Stream::report(Time now, bool tick) {
   const bool windows_have_moved = std::exchange(windows_seen_at_, next()) != next() ||
                                   demand_has_changed || !spares_.active().empty();
   agenda_.counted = yields_ || context_.store.congested(source());  // then decide() has not looked
-  agenda_.news_for_tick = !in_full;
+  agenda_.news_for_tick = !in_full || committed_ >= next();
   if (in_full) {
     wake_by(backfill_.step(now));
     agenda_.stirred = backfill_.is_busy();
@@ -118,7 +120,7 @@ void Stream::report_range(Port port, bool tick) {
   RangeAdvert extent = range_for(port);
   const int change = extent.hearsay - told.hearsay;
   if (tick || outran_child || (change != 0 && change * since_tick.change >= 0)) {
-    if (change == 0 && extent.spares == told.spares && extent.is_unbroken == told.is_unbroken &&
+    if (change == 0 && extent.spares == told.spares &&
         (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
       return;
     }
@@ -148,7 +150,6 @@ RangeAdvert Stream::range_for(Port port) const {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
   if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
-  extent.is_unbroken |= source_port() && routes().out[port.value] == source_tree();
   for (const SpareFamily& spare : spares_.families()) {
     const TreeFamily& trees = spare.trees();
     extent.spares[trees.id().value - 1] =
@@ -158,42 +159,50 @@ RangeAdvert Stream::range_for(Port port) const {
   return extent;
 }
 
+// It leaves out what a revocation has made void.
+Index Stream::last_staged() const {
+  for (const StagedEntry& staged : context_.store.staged(source()) | std::views::reverse) {
+    if (!controller_.is_void(*staged.entry)) return staged.entry->index();
+  }
+  return {};
+}
+
+// An entry is acknowledged once a majority of the source's neighbours have said that it is
+// committed. A neighbour that may have said so of an entry that it has not decided must not help to
+// make any node ready without it. It has forgotten what it said before it started. What it knows
+// now, it names as its head, but too few others may be left to name it too.
+bool Stream::may_lack_acknowledged(Time now) {
+  if (unsure_up_to_ >= next()) unsure_up_to_ = std::min(unsure_up_to_, last_staged());
+  if (unsure_up_to_ >= next()) return true;
+  if (committed_ < next()) return false;
+  if (long_committed_ >= next() && !context_.port_status[source_port()->value].up) return true;
+  const Time stuck_at = waiting_since_.value_or(now) + kPatience;
+  if (now < stuck_at) wake_by(stuck_at);
+  return now >= stuck_at;
+}
+
 // The source is the parent in all six trees, so one false claim of its own would be believed
 // everywhere. Its neighbour takes only as much of the claim as its own log or other trees bear out.
 // The exception is a neighbour that has lost its disk and has not caught up since. Its own log says
 // nothing of the stream, and a rack of such nodes would tell each other that the stream is empty.
 void Stream::weigh_source_range(Time now) {
   const bool trusts_own_log = !context_.store.acceptor_state(source()).forgot;
-  if (may_hide_acknowledged_entry()) {
-    heads_.forget(source_tree());
-  } else if (source_range_) {
-    RangeAdvert range = *source_range_;
-    if (trusts_own_log) {
-      const Index confirmed = heads_.head_without(source_tree(), context_.settings.confirmations());
-      range.head = std::min(range.head, std::max(next() - 1, confirmed));
-      range.floor = std::min(range.floor, range.head + 1);
-      range.hole_end = std::min(range.hole_end, range.head + 1);
-    }
-    // What rests on the word of others must not confirm them in turn, or it would outlast its
-    // origin.
-    range.hearsay = range.head >= next();
-    heads_.hear(source_tree(), range);
-  } else if (trusts_own_log && now >= started_ + kSourceGrace) {
-    heads_.hear(source_tree(), RangeAdvert{source()});
-  } else if (trusts_own_log) {
-    wake_by(started_ + kSourceGrace);
-  }
-}
+  if (!source_range_ && !trusts_own_log) return;
+  if (!source_range_ && now < started_ + kSourceGrace) return wake_by(started_ + kSourceGrace);
 
-// Without a leader, the source's neighbours finish an acknowledged entry among themselves, even if
-// one of them is down. With two down they cannot, nor can they tell whether an entry that they have
-// vouched for was acknowledged. They must not then say that the stream ends before it.
-bool Stream::may_hide_acknowledged_entry() const {
-  const size_t too_many = std::max<size_t>(2, context_.settings.fault_budget);
-  if (source_leads_ || heads_.broken_besides(source_tree()) < too_many) return false;
-  return std::ranges::any_of(context_.store.staged(source()), [this](const StagedEntry& staged) {
-    return staged.is_locked() && !controller_.is_void(*staged.entry);
-  });
+  RangeAdvert range = source_range_.value_or(RangeAdvert{source()});
+  if (trusts_own_log) {
+    const Index confirmed = heads_.head_without(source_tree(), context_.settings.confirmations());
+    range.head = std::min(range.head, std::max(next() - 1, confirmed));
+    range.floor = std::min(range.floor, range.head + 1);
+    range.hole_end = std::min(range.hole_end, range.head + 1);
+  }
+  const Index known = std::min(long_committed_, committed_);
+  range.head = std::max(range.head, known);
+  // What rests on the word of others must not confirm them in turn, or it would outlast its origin.
+  range.hearsay = range.head > std::max(next() - 1, known);
+  if (may_lack_acknowledged(now)) range.hearsay = HeadTracker::kLate;
+  heads_.hear(source_tree(), range);
 }
 
 void Stream::track_head(Time now) {

@@ -177,7 +177,8 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
     stream_.charge(*entry);
     log_.stage({entry, vouched, /*inherited=*/log_.abstains()});
   }
-  if (vouched) leader_->unsynced.push_back({store_.written(), entry->id()});
+  if (vouched)
+    leader_->unsynced.push_back({store_.written(), entry->id(), entry->header().previous});
   // A controller that reads no answers must not fill the memory. The oldest are long decided.
   if (leader_->unsynced.size() > kMaxProposedEntries) leader_->unsynced.pop_front();
   return true;
@@ -236,8 +237,14 @@ void Acceptor::send_accepted() {
   if (log_.is_staged(last) || (newest && newest->id() == last)) say(last);
 }
 
+// The controller acknowledges on this word. So it covers only entries that this node would find
+// again after a power cut, or the node would then tell its tree that the stream ends before them.
 void Acceptor::send_progress() {
-  const EntryId committed = log_.committed();
+  EntryId committed = log_.committed();
+  if (!leader_->unsynced.empty() && leader_->unsynced.front().entry.index <= committed.index) {
+    const Unsynced& first = leader_->unsynced.front();
+    committed = {first.entry.index - 1, first.previous};
+  }
   const Entry* proposal = leader_->proposals.empty() ? nullptr : leader_->proposals.front().get();
   Progress progress{
       .committed = committed.index,

@@ -47,6 +47,7 @@ class Acceptor {
   struct Unsynced {
     Lsn lsn;
     EntryId entry;
+    Digest previous;
   };
 
   // A controller that recovers. It lasts as long as the link.

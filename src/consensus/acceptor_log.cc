@@ -139,7 +139,9 @@ EntryId AcceptorLog::committed() const {
 
 bool AcceptorLog::cast_votes() {
   bool any = false;
-  for (Index index = stream_.next(), last = committed().index; index <= last; ++index) {
+  const Index last = committed().index;
+  stream_.set_committed(last);
+  for (Index index = stream_.next(); index <= last; ++index) {
     if (stream_.has_voted(index)) continue;
     if (!stream_.vote(*find_staged(index)->entry)) break;
     any = true;

@@ -88,12 +88,10 @@ struct RangeAdvert {
   std::array<HeadClaim, kMaxFamilies - 1> spares;  // the tree of each spare family on this link
   // How long news of the head may take to come down the tree to me, in units of 32 ms.
   uint8_t delay = 0;
-  // Every link from the source's neighbour down to me is up, whatever that neighbour claims.
-  bool is_unbroken = false;
   auto fields() {
     auto& [a, b, c] = spares;
     return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
-                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay, is_unbroken);
+                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay);
   }
 };
 

@@ -258,6 +258,12 @@ BUGS = {
     "a-retraction-is-not-passed-on": [
         ("broadcast/tree_family.cc", "  relay_.retract(tree, std::max(from, tally_.next()));\n", ""),
     ],
+    "committed-entries-are-no-head": [
+        ("broadcast/stream_report.cc", "range.head = std::max(range.head, known);", ""),
+    ],
+    "staged-entries-denied-after-a-start": [
+        ("broadcast/stream_report.cc", "if (unsure_up_to_ >= next()) return true;", ""),
+    ],
     "controllers-range-believed": [
         ("broadcast/stream_report.cc",
          "range.head = std::min(range.head, std::max(next() - 1, confirmed));", ""),
@@ -355,6 +361,8 @@ SCRIPTED = {
     "slow-links-go-unnoticed": ("sim_test", "Staleness.*"),
     "idle-links-are-not-pinged": ("sim_test", "*StalenessAfterALull.*"),
     "three-trees-confirm-an-arrival": ("rollcall_test", "RollCall.*ThreeLiars*"),
+    "committed-entries-are-no-head": ("sim_test", "Acknowledged.ABurst*"),
+    "staged-entries-denied-after-a-start": ("sim_test", "Acknowledged.TwoOfItsFour*"),
     "delays-do-not-add-up": ("sim_test", "StalenessOnALongTorus.*:*StalenessAfterALull.*"),
     "spare-heads-gain-no-hearsay": ("sim_test", "Spares.ABlockThat*"),
     "windows-reopened-without-a-limit": ("sim_test", "AttackOnARelay.ClosingAndOpening*"),

@@ -72,7 +72,8 @@ TEST_F(CatchUpTest, AcknowledgedMessagesOutliveTheDisksOfAllWhoHadThem) {
     acceptor(port).lose_power();
     acceptor(port).damage_disk().restore(backups[port]);
     start_all_but({kController});
-    ASSERT_THAT(unready(), IsEmpty());
+    for (uint8_t each = 0; each < 6; ++each) ASSERT_FALSE(abstains(each));
+    ASSERT_EQ(unready(), nodes_not_at(Seq(4)));
   }
   controller().damage_disk().wipe();
   controller().start();

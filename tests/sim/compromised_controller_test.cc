@@ -222,7 +222,7 @@ TEST_P(HeldEntry, GetsNoRivalOfACertificateHoweverManyNeighboursForgetInTurn) {
   ASSERT_TRUE(is_certified(a));
   for (uint8_t port : {0, 1, 2, 3, 0, 4}) {
     lose_memory(port);
-    ASSERT_TRUE(is_ready(port)) << acceptor(port).status().reason;
+    ASSERT_FALSE(acceptor(port).status().sources[0].abstains) << acceptor(port).status().reason;
     tell({port}, Accept{b->bytes()});
   }
   tell({5}, Accept{b->bytes()});

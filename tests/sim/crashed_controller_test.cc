@@ -123,11 +123,16 @@ TEST_F(HiddenMessage, SoonEndsTheReadinessOfNodesThatNeverStopped) {
   EXPECT_THAT(nodes_ready_at(Seq(1)), IsEmpty());
 }
 
-TEST_F(HiddenMessage, DoesNotIfOnlyOneAcceptorIsDown) {
+// The acceptor that is down may have it too, and another may have come back on an old disk.
+TEST_F(HiddenMessage, DoesSoUntilTheControllerIsBackThoughOnlyTwoHaveIt) {
   publish_and_cut_the_power(2);
   start_all_but({kController, acceptor(5).id()});
   world.run_for(kCatchUpBound);
-  EXPECT_EQ(nodes_ready_at(Seq(1)).size(), world.shape().nodes() - 2);
+  EXPECT_THAT(nodes_ready_at(Seq(1)), IsEmpty());
+  for (Port port : world.ports()) world.network().set_cut(kController, port, false);
+  controller().start();
+  world.run_for(kCatchUpBound);
+  EXPECT_EQ(nodes_ready_at(Seq(2)).size(), world.shape().nodes() - 2);
 }
 
 // To an acceptor this looks just like the first test: its controller is gone, and three trees

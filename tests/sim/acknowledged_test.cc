@@ -1,0 +1,180 @@
+// No node stays `ready` without a message that has been acknowledged, though the controller's
+// neighbours have not decided it. One that cannot have been acknowledged keeps no node from it.
+#include "tests/sim/scripted_world.h"
+
+namespace toruscast::lab {
+namespace {
+
+using testing::IsEmpty;
+
+class Acknowledged : public ScriptedWorld {
+ protected:
+  Acknowledged() : ScriptedWorld("4x4x4") {}
+
+  // Of each frame of these kinds, the machine sends nothing.
+  template <class... Kinds>
+  void withhold(Machine& machine) {
+    machine.intercept({.on_send = [](Port, const Frame& frame) {
+      return !(std::holds_alternative<Kinds>(frame) || ...);
+    }});
+  }
+
+  // The second message goes to the first `holders` acceptors, and no tree carries it.
+  void publish_to(uint8_t holders) {
+    controller().intercept(
+        {.on_send = [holders](Port port, const Frame&) { return port.value < holders; }});
+    for (uint8_t port = 0; port < holders; ++port) withhold<Copy, Detour>(acceptor(port));
+    publish(1);
+    world.run_for(20ms);
+    ASSERT_EQ(world.ledger().acknowledgements(), holders >= 4 ? 2u : 1u);
+    ASSERT_THAT(nodes_not_at(Seq(1)), IsEmpty());
+  }
+
+  // Afterwards the controller and the acceptors on these ports stay down.
+  void cut_the_power(const std::vector<uint8_t>& down) {
+    for (NodeId node : world.nodes()) world.machine(node).lose_power();
+    for (NodeId node : world.nodes()) world.machine(node).intercept({});
+    for (NodeId node : world.nodes()) {
+      const std::optional<Port> port = world.shape().port_to(kController, node);
+      if (node != kController && !(port && std::ranges::count(down, port->value) > 0))
+        world.machine(node).start();
+    }
+  }
+
+  // The nodes that at any time in the next 5 s would answer from the first message.
+  std::set<uint32_t> ever_stale() {
+    std::set<uint32_t> found;
+    for (int look = 0; look < 100; ++look) {
+      world.run_for(50ms);
+      for (uint32_t node : nodes_where([](Machine& machine) {
+             return is_ready(machine) && machine.delivered(kSource) < Seq(2);
+           })) {
+        found.insert(node);
+      }
+    }
+    return found;
+  }
+
+  static bool is_ready(Machine& machine) {
+    return machine.status().sources[0].state == State::kReady;
+  }
+
+  void TearDown() override {
+    world.repair();
+    EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
+    ScriptedWorld::TearDown();
+  }
+};
+
+// Each neighbour decides an entry every 200 ms, so none is ever stuck, and all keep in step.
+TEST_F(Acknowledged, ABurstThatTheNeighboursDecideSlowlyMakesThemUnready) {
+  constexpr int kBurst = 50;
+  Index allowed = controller().store().next(kSource);
+  for (NodeId node : world.neighbours(kController)) {
+    world.machine(node).intercept({.on_send = [&allowed](Port, const Frame& frame) {
+      const Copy* copy = std::get_if<Copy>(&frame);
+      return !copy || copy->index < allowed;
+    }});
+  }
+  const Index first = allowed;
+  publish(kBurst);
+  ASSERT_EQ(world.ledger().acknowledgements(), kBurst + 1u);
+  for (Index index = first; index < first + 8; ++index) {
+    allowed = index + 1;
+    const EntryPtr entry = acceptor(0).store().find_staged(kSource, index)->entry;
+    for (NodeId node : world.neighbours(kController)) {
+      for (Port port : world.ports()) world.machine(node).inject_copy(port, *entry);
+    }
+    world.run_for(200ms);
+    ASSERT_THAT(nodes_where([&](Machine& m) { return m.store().next(kSource) != allowed; }),
+                IsEmpty());
+  }
+  EXPECT_THAT(nodes_where(is_ready), IsEmpty());
+  for (NodeId node : world.neighbours(kController)) {
+    world.machine(node).intercept({});
+    world.machine(node).kill();
+  }
+}
+
+TEST_F(Acknowledged, TwoOfItsFourHoldersKeepAllUnreadyAfterAPowerCut) {
+  publish_to(4);
+  cut_the_power(/*down=*/{1, 2});
+  EXPECT_THAT(ever_stale(), IsEmpty());
+}
+
+TEST_F(Acknowledged, SoDoTwoBesideTwoThatComeBackOnOldDisks) {
+  const std::array backups{acceptor(1).disk().snapshot(), acceptor(2).disk().snapshot()};
+  publish_to(4);
+  cut_the_power(/*down=*/{1, 2});
+  for (uint8_t port : {1, 2}) {
+    acceptor(port).damage_disk().restore(backups[port - 1]);
+    acceptor(port).start();
+  }
+  EXPECT_THAT(ever_stale(), IsEmpty());
+}
+
+// Those that are up see just what they would if only two had ever had it.
+TEST_F(Acknowledged, SoDoTwoBesideOneThatIsDownAndOneOnAnOldDisk) {
+  const SimDisk::Snapshot backup = acceptor(1).disk().snapshot();
+  publish_to(4);
+  cut_the_power(/*down=*/{1, 2});
+  acceptor(1).damage_disk().restore(backup);
+  acceptor(1).start();
+  EXPECT_THAT(ever_stale(), IsEmpty());
+}
+
+TEST_F(Acknowledged, SoDoThreeBesideOneThatDeniesIt) {
+  publish_to(4);
+  cut_the_power(/*down=*/{});
+  for (uint8_t port : {0, 1, 2}) withhold<Detour>(acceptor(port));
+  Machine& liar = acceptor(3);
+  liar.intercept({.on_send = [&liar](Port port, const Frame& frame) {
+    if (std::holds_alternative<RangeAdvert>(frame)) liar.inject(port, RangeAdvert{kSource});
+    return !std::holds_alternative<RangeAdvert>(frame) && !std::holds_alternative<Detour>(frame);
+  }});
+  EXPECT_THAT(ever_stale(), IsEmpty());
+}
+
+// Two trees are too few to show a head, and the nodes that are ready stand in for the dead ones.
+TEST_F(Acknowledged, SoDoTwoThatKeepRunningAndCannotTellTheOthers) {
+  publish_to(4);
+  for (Machine* machine : {&controller(), &acceptor(1), &acceptor(2)}) machine->lose_power();
+  world.run_for(4s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  for (uint8_t port : {0, 3}) acceptor(port).kill();
+}
+
+// Two of the four that vouched never learn that it is committed. If the other two died and the slow
+// disks lost power, four trees would deny it.
+TEST_F(Acknowledged, NoMessageIsOnTheWordOfNeighboursThatHaveNotSyncedIt) {
+  controller().intercept({.on_send = [](Port port, const Frame& frame) {
+    return (port != Port(2) && port != Port(3)) || !std::holds_alternative<Certificate>(frame);
+  }});
+  for (uint8_t port : {0, 1, 4, 5}) withhold<Copy, Detour>(acceptor(port));
+  for (uint8_t port : {4, 5}) acceptor(port).set_extra_sync_time(500ms);
+  publish(1);
+  world.run_for(400ms);
+  EXPECT_EQ(world.ledger().acknowledgements(), 1u);
+  world.run_for(400ms);
+  EXPECT_EQ(world.ledger().acknowledgements(), 2u);
+  for (uint8_t port : {0, 1, 2, 3, 4, 5}) acceptor(port).kill();
+}
+
+TEST_F(Acknowledged, AControllerThatDiesInMidSendLeavesAllReady) {
+  publish_to(3);
+  controller().lose_power();
+  for (int look = 0; look < 100; ++look) {
+    world.run_for(50ms);
+    ASSERT_THAT(nodes_where(std::not_fn(is_ready)), IsEmpty());
+  }
+}
+
+TEST_F(Acknowledged, AnEntryOnOneDiskLeavesAllReadyAfterAPowerCut) {
+  publish_to(1);
+  cut_the_power(/*down=*/{});
+  world.run_for(3s);
+  EXPECT_THAT(nodes_where(std::not_fn(is_ready)), IsEmpty());
+}
+
+}  // namespace
+}  // namespace toruscast::lab
