@@ -44,7 +44,11 @@ bool forward(Context& context, const Controller& controller, Port via, const Det
 }
 
 Termination::Termination(Context& context, Stream& stream, AcceptorLog& log)
-    : context_(context), stream_(stream), log_(log), gossip_at_(context.now + kGossipInterval) {
+    : context_(context),
+      stream_(stream),
+      log_(log),
+      gossip_at_(context.now + kGossipInterval),
+      late_(context, stream, log) {
   const Shape& shape = context.settings.shape;
   for (Port port : context.ports) {
     if (has_detour(shape, log.attestor().self(), port)) peers_.push_back(port);
@@ -75,6 +79,7 @@ std::optional<Fetched> Termination::receive(Port via, const Detour& detour) {
   const auto* fetched = std::get_if<Fetched>(&*frame);
   if (!fetched) return {};
   receive(*fetched);
+  if (late_.receive(*fetched)) late_fetch_at_ = context_.now;
   return *fetched;
 }
 
@@ -82,7 +87,12 @@ void Termination::receive(const Certificate& certificate) {
   OwnedProofs proofs = log_.learn(certificate);
   const bool wants_more = count(proofs) > 0 && !log_.attestor().is_certificate(proofs);
   if (wants_more && proofs[log_.attestor().self().value].empty() && is_at_hand(certificate.index)) {
-    endorse({certificate.index, certificate.digest}, std::move(proofs));
+    const EntryId entry{certificate.index, certificate.digest};
+    const StagedEntry* held = log_.find_staged(entry.index);
+    // What fewer hold was never acknowledged, and may as well be dropped.
+    if (count(proofs) > context_.settings.fault_budget && !(held && held->vouched))
+      late_.begin(entry);
+    endorse(entry, std::move(proofs));
   }
 }
 
@@ -128,7 +138,21 @@ Time Termination::step(bool has_leader) {
   has_leader_ = has_leader;
   if (std::exchange(next_, stream_.next()) != stream_.next()) moved_at_ = context_.now;
   if (context_.now >= gossip_at_) gossip();
-  return std::min(has_leader ? Time::max() : gossip_at_, fetch_missing());
+  if (has_leader) late_.give_up();
+  return std::min({has_leader ? Time::max() : gossip_at_, fetch_missing(), accept_late()});
+}
+
+// Its own statement then goes round with the next gossip.
+Time Termination::accept_late() {
+  const std::optional<Index> wanted = late_.step();
+  if (!late_.is_busy()) return Time::max();
+  if (context_.now >= late_fetch_at_) {
+    if (wanted) {
+      for (Port peer : peers_) send(peer, Fetch{*wanted, *wanted});
+    }
+    late_fetch_at_ = context_.now + kFetchInterval;
+  }
+  return late_fetch_at_;
 }
 
 // A leader normally supplies all the acceptors. But it may hang, or have trimmed what one of them

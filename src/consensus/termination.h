@@ -1,7 +1,7 @@
 // Cooperative termination: the acceptors finish what their controller began, without it.
 #pragma once
 
-#include "consensus/acceptor_log.h"
+#include "consensus/late_accept.h"
 
 namespace toruscast {
 
@@ -30,6 +30,7 @@ class Termination {
   void gossip();
   void endorse(const EntryId& entry, OwnedProofs proofs);
   Time fetch_missing();
+  Time accept_late();
   void send(Port peer, const Frame& frame);
 
   Context& context_;
@@ -48,6 +49,9 @@ class Termination {
   std::deque<Digest> trail_;
   Index wanted_;
   Time fetch_at_;
+
+  LateAccept late_;
+  Time late_fetch_at_;
 };
 
 // Whether two acceptors have a common neighbour besides the controller, by its ports to them.

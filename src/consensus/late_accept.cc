@@ -1,0 +1,92 @@
+#include "consensus/late_accept.h"
+
+namespace toruscast {
+namespace {
+
+// A chain that has not moved for this long is dropped. The peers' next round begins it again.
+constexpr Duration kPatience = 1s;
+
+}  // namespace
+
+void LateAccept::begin(const EntryId& entry) {
+  if (wanted_ || log_.abstains() || entry.index < stream_.next() ||
+      entry.index - stream_.next() >= kMaxProposedEntries) {
+    return;
+  }
+  wanted_ = entry;
+  moved_at_ = context_.now;
+}
+
+void LateAccept::give_up() {
+  wanted_.reset();
+  chain_.clear();
+  bytes_ = 0;
+}
+
+bool LateAccept::receive(const Fetched& fetched) {
+  if (!wanted_ || wanted_->index < stream_.next()) return false;
+  EntryPtr entry = Entry::decode_copy(fetched.entry);
+  return entry && entry->id() == *wanted_ && entry->body_matches() && add(std::move(entry));
+}
+
+// It makes the checks that a proposal gets, and gives the chain up if one fails.
+bool LateAccept::add(EntryPtr entry) {
+  bytes_ += entry->bytes().size();
+  const Controller& controller = stream_.controller();
+  const ClusterId& cluster = context_.settings.cluster;
+  if (entry->source() != stream_.source() || entry->counted_size() > kMaxEntryBytes ||
+      bytes_ > kMaxProposedBytes ||
+      (chain_.empty() &&
+       !(may_vouch_for(*entry) && controller.has_countersigned(*entry, cluster))) ||
+      !controller.has_signed(*entry, cluster, verified_)) {
+    give_up();
+    return false;
+  }
+  wanted_ = {entry->index() - 1, entry->header().previous};
+  moved_at_ = context_.now;
+  chain_.push_front(std::move(entry));
+  return true;
+}
+
+// As for a Lead of the incarnation that sealed it.
+bool LateAccept::may_vouch_for(const Entry& last) const {
+  const Incarnation incarnation = last.header().incarnation;
+  return incarnation >= log_.promised() &&
+         generation_of(incarnation) == stream_.controller().generation();
+}
+
+std::optional<Index> LateAccept::step() {
+  if (context_.now >= moved_at_ + kPatience) give_up();
+  while (wanted_ && wanted_->index >= stream_.next()) {
+    if (!log_.is_staged(*wanted_)) return wanted_->index;
+    add(log_.find_staged(wanted_->index)->entry);
+  }
+  if (wanted_) stage();
+  return std::nullopt;
+}
+
+// It may have promised a new run of the controller since it took the last entry.
+void LateAccept::stage() {
+  if (chain_.empty() || !may_vouch_for(*chain_.back())) return give_up();
+  const Incarnation incarnation = chain_.back()->header().incarnation;
+  if (incarnation > context_.store.acceptor_state(stream_.source()).promised) {
+    log_.record_promise(incarnation, /*nonce=*/0);
+  }
+  for (; !chain_.empty(); chain_.pop_front()) {
+    const EntryPtr& entry = chain_.front();
+    const bool vouched = entry->header().incarnation == incarnation;
+    const bool is_held = log_.is_staged(entry->id());
+    if (entry->index() < stream_.next() ||
+        (is_held && (!vouched || log_.find_staged(entry->index())->vouched))) {
+      continue;
+    }
+    if (!log_.connects(*entry) || (!is_held && !log_.locks_from(entry->index()).empty())) break;
+    if (context_.store.congested(stream_.source()) || !(is_held || stream_.within_rate())) return;
+    if (!is_held) stream_.charge(*entry);
+    log_.stage({entry, vouched});
+    moved_at_ = context_.now;
+  }
+  give_up();
+}
+
+}  // namespace toruscast

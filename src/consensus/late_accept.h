@@ -1,0 +1,43 @@
+// How an acceptor joins the others on entries that their dead controller never got to it.
+#pragma once
+
+#include <deque>
+
+#include "consensus/acceptor_log.h"
+
+namespace toruscast {
+
+// It fetches the entries from its peers, and then does just what it would have done had the
+// controller's own Accepts come late. The countersignature shows that the controller made them. So
+// this allows nothing that the controller could not have brought about by itself.
+class LateAccept {
+ public:
+  LateAccept(Context& context, Stream& stream, AcceptorLog& log)
+      : context_(context), stream_(stream), log_(log) {}
+
+  // More acceptors than may lie have said Accepted of this entry, and they are too few.
+  void begin(const EntryId& entry);
+  // True if it was the one that was wanted.
+  bool receive(const Fetched& fetched);
+  // Stages the chain once it is whole. Until then it returns the entry to be fetched.
+  std::optional<Index> step();
+  bool is_busy() const { return wanted_.has_value(); }
+  void give_up();
+
+ private:
+  bool add(EntryPtr entry);
+  bool may_vouch_for(const Entry& last) const;
+  void stage();
+
+  Context& context_;
+  Stream& stream_;
+  AcceptorLog& log_;
+
+  std::optional<EntryId> wanted_;  // the entry before the chain
+  std::deque<EntryPtr> chain_;     // it grows downwards
+  size_t bytes_ = 0;
+  Time moved_at_;
+  VerifiedSeal verified_;
+};
+
+}  // namespace toruscast
