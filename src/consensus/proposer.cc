@@ -227,6 +227,13 @@ std::optional<std::string> Proposer::obstacle() const {
         "this controller, revoke it instead",
         fmt::join(locked, ", "));
   }
+  const auto is_empty = [](const EntryPtr& entry) { return entry->header().count == 0; };
+  if (stream_.next() + kMaxProposedEntries <= closing_ &&
+      size_t(std::ranges::count_if(proposed_, is_empty)) >= kWindowEntries) {
+    return "this controller has more undecided entries than its neighbours can stage. If that "
+           "lasts, it has restarted hundreds of times while too few of them could take its "
+           "entries. Revoke it, which drops those entries";
+  }
   if (stream_.next() <= closing_) {
     return "this controller waits for its neighbours to deliver the entry that ends its recovery";
   }
