@@ -15,7 +15,7 @@ class LateAccept {
   LateAccept(Context& context, Stream& stream, AcceptorLog& log)
       : context_(context), stream_(stream), log_(log) {}
 
-  // More acceptors than may lie have said Accepted of this entry, and they are too few.
+  // Other acceptors have said Accepted of this entry, and they are too few.
   void begin(const EntryId& entry);
   // True if it was the one that was wanted.
   bool receive(const Fetched& fetched);

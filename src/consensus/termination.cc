@@ -89,9 +89,11 @@ void Termination::receive(const Certificate& certificate) {
   if (wants_more && proofs[log_.attestor().self().value].empty() && is_at_hand(certificate.index)) {
     const EntryId entry{certificate.index, certificate.digest};
     const StagedEntry* held = log_.find_staged(entry.index);
-    // What fewer hold was never acknowledged, and may as well be dropped.
-    if (count(proofs) > context_.settings.fault_budget && !(held && held->vouched))
+    // A new lock is worth taking only on what may have been acknowledged.
+    const bool is_locked = log_.is_staged(entry) && held->inherited;
+    if (is_locked || (count(proofs) > context_.settings.fault_budget && !(held && held->vouched))) {
       late_.begin(entry);
+    }
     endorse(entry, std::move(proofs));
   }
 }

@@ -44,6 +44,17 @@ TEST_F(ThreeHolders, AreJoinedByTheOthersAfterAPowerCut) {
   EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
 }
 
+// The others take over the locks of the two that are left.
+TEST_F(ThreeHolders, AreNotEvenNeededIfTheOthersHaveRestarted) {
+  const SimDisk::Snapshot backup = acceptor(1).disk().snapshot();
+  acknowledge_on_four_acceptors(3);
+  cut_the_power();
+  acceptor(1).damage_disk().restore(backup);
+  start_all_but_the_controller_and(0);
+  world.run_for(2 * kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
+}
+
 // The late ones were only cut off. They have not restarted, so they take over nobody's locks.
 TEST_F(ThreeHolders, AreJoinedBesideALiarWhoseStatementsTheOthersCannotUse) {
   for (uint8_t late : {2, 4}) {
