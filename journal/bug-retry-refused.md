@@ -7,9 +7,9 @@ which says that it will never be delivered. So was a retry with an `after:` id t
 
 **Cause.** The topic and the grant were checked before the id was looked up. An `after:` id that named a seq beyond the controller's own was taken for a mistake.
 
-**Fix.** Before either refusal the id is looked up. On a retired topic a retry gets its first seq. A client without the grant gets *unknown*, as does any whose id cannot be judged yet.
+**Fix.** Before either refusal the id is looked up. On a retired or deleted topic a retry gets its first seq. A first version looked only on retired topics, but ids outlive those, as a tester showed. A client without the grant gets *unknown*, as does any whose id cannot be judged yet.
 An `after:` id beyond the controller's stream gets *unknown*.
 
-**Cost.** A mistyped `after:` id is now *unknown* and not refused. So is a publish with an id, on a retired topic or without a grant, while the controller recovers.
+**Cost.** A mistyped `after:` id is now *unknown* and not refused. So is a publish with an id, on a topic that is not allowed or without a grant, while the controller recovers.
 
 **Test.** `test_after_its_topic_has_been_retired` in `tests/cluster/test_retries.py`, the retry in `tests/cluster/test_rights.py`, and `tests/log/publish_ids_test.cc`, where one line had pinned the refusal.

@@ -71,10 +71,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
 }
 
 tl::expected<std::optional<Seq>, Refusal> Proposer::first_try(const MessageView& message) {
-  if (message.publish_id.empty() || !check_limits(message) ||
-      !stream_.controller().could_publish(message.topic, Seq())) {
-    return std::nullopt;
-  }
+  if (message.publish_id.empty() || !check_limits(message)) return std::nullopt;
   if (auto reason = obstacle())
     return tl::unexpected(Refusal{Refusal::kNotReady, std::move(*reason)});
   return ids_.find(message, batch_.header.next_seq());

@@ -70,6 +70,16 @@ class Retries(FaultTest):
         self.assertEqual([self.try_publish(line) for line in self.lines], self.answers)
         self.assertEqual(self.try_publish(message_line(b"", id="fresh"))["outcome"], "refused")
 
+    def test_after_its_topic_has_been_deleted(self):
+        self.turn_logs_over(self.nodes)
+        stop([self.controller])
+        config = read_config(self.controller)
+        next(each for each in config["controller"] if each["node"] == 0)["topics"].remove("launch")
+        write_config(self.controller, config)
+        start([self.controller])
+        self.controller.wait_ready()
+        self.assertEqual(self.try_publish(self.lines[0]), self.answers[0])
+
     def test_when_no_node_has_the_ids_it_takes_none_until_told_to_forget_them(self):
         self.assert_fails(self.controller.try_command("forget-ids"), "nothing to forget")
         self.turn_logs_over(self.nodes)
