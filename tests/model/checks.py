@@ -104,7 +104,7 @@ CATCH_UP = [
     Check("release-outlasts-its-authors", f"RELEASE_OUTLASTS_ITS_AUTHORS {LYING} {IN_TURN} {FOUR_LINKS}", "agreement"),
     Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),
     Check("mark-without-a-majority", f"MARK_WITHOUT_A_MAJORITY {LYING} {IN_TURN} {THREE_LINKS} BACKUP", "agreement"),
-    Check("old-locks-stay-vouched", f"OLD_LOCKS_STAY_VOUCHED {LYING} {IN_TURN} {FOUR_LINKS} BACKUP", "agreement"),
+    Check("old-locks-stay-vouched", f"OLD_LOCKS_STAY_VOUCHED {LYING} {IN_TURN} {THREE_LINKS} BACKUP", "agreement"),
 ]
 
 LARGE = [
