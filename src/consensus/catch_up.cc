@@ -220,6 +220,7 @@ void CatchUp::receive(const Fetched& fetched) {
        controller.has_countersigned(*entry, context_.settings.cluster))) {
     add_to_transfer(std::move(entry));
   } else {
+    has_refused_entry_ = true;
     transfer_->wanted.digest = {};
   }
 }
@@ -263,6 +264,13 @@ std::string CatchUp::obstacle() const {
       context_.ports.size() - 1, stream_.controller().node);
   const size_t answers = count_answers([](const Answer&) { return true; });
   const size_t remembering = count_answers(remembers);
+  if (has_refused_entry_) {
+    return fmt::format(
+        "{}. They hold an entry that it cannot verify. If that controller's node key has just been "
+        "replaced, list the old key here too until the controller is ready, or see `toruscast "
+        "force-recovery --help`",
+        subject);
+  }
   if (is_quorum([](const Answer&) { return true; })) {
     return fmt::format(
         "{}. They hold entries or promises that it lacks. If that lasts, bring up the controller "

@@ -63,6 +63,7 @@ class CatchUp {
   Time moved_at_;                  // when that last changed
   std::optional<Transfer> transfer_;
   size_t failed_transfers_ = 0;
+  bool has_refused_entry_ = false;  // for the status
   VerifiedSeal verified_;
 };
 

@@ -268,7 +268,10 @@ TEST_P(HeldEntry, IsNotTakenOverWithoutTheControllersCountersignature) {
   tell({1, 2}, Accept{sign("stolen")->bytes()});
   lose_memory(0);
   EXPECT_THAT(acceptor(0).store().staged(kSource), IsEmpty());
-  EXPECT_FALSE(is_ready(0));
+  EXPECT_THAT(acceptor(0).status().reason, testing::HasSubstr("node key has just been replaced"));
+  ASSERT_TRUE(acceptor(0).force_recovery());
+  world.run_for(4s);
+  EXPECT_TRUE(is_ready(0));
 }
 
 TEST_P(HeldEntry, GetsNoWordFromANeighbourThatCannotTellWhichRivalItVouchedFor) {
