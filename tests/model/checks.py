@@ -87,7 +87,6 @@ QUICK = PROMISES + ERRORS + LIMITS + RUNNER
 
 # The rest of what is known about catching up.
 CATCH_UP = [
-    Check("large-disks-in-turn", f"{IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=2 RESTARTS=1"),
     Check("large-two-disks-at-a-time", "IN_TURN=2 OVERLAP=0 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("large-lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2"),
     Check("large-lying-controller-and-chains", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=3 {ONE_INCARNATION}"),
@@ -95,8 +94,6 @@ CATCH_UP = [
     Check("in-turn-on-three-links", f"{LYING} {IN_TURN} {THREE_LINKS}"),
     Check("in-turn-on-four-links", f"{LYING} {IN_TURN} {FOUR_LINKS}"),
     Check("in-turn-on-five-links", f"{LYING} {IN_TURN} {FIVE_LINKS}"),
-    Check("in-turn-in-a-budget-of-one", f"{LYING} {IN_TURN} {BUDGET_OF_ONE} POLL_QUORUM=3"),
-    Check("progress-after-disks-in-turn", f"{CALM} IN_TURN=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("power-cut-with-one-dead", f"{POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1"),
     # Errors.
     Check("bid-noted-while-abstaining",

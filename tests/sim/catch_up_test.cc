@@ -144,7 +144,8 @@ TEST_F(CatchUpTest, AnEntryThatWaitedForARestartedNeighbourIsCommitted) {
   controller().intercept({.on_send = [](Port port, const Frame& frame) {
     return port != Port(1) || !std::holds_alternative<Accept>(frame);
   }});
-  start_all_but({acceptor(2).id()});
+  for (uint8_t port : {0, 1}) acceptor(port).start();
+  world.run_for(300ms);  // before the acceptors would try to finish it by themselves
   EXPECT_EQ(world.ledger().acknowledgements(), 2u);
 }
 

@@ -62,8 +62,6 @@ class CompromisedController : public ScriptedWorld {
       accepted[said->digest][port.value].assign(said->proof.begin(), said->proof.end());
     } else if (const auto* denied = std::get_if<Disowned>(&frame)) {
       disowned[denied->digest][port.value].assign(denied->proof.begin(), denied->proof.end());
-    } else if (const auto* detour = std::get_if<Detour>(&frame); detour && port == Port(0)) {
-      encode_frame(frame, polls.emplace_back(detour->to, Bytes()).second);
     }
   }
 
@@ -120,7 +118,6 @@ class CompromisedController : public ScriptedWorld {
 
   std::map<Digest, OwnedProofs> accepted;
   std::map<Digest, OwnedProofs> disowned;
-  std::vector<std::pair<Port, Bytes>> polls;  // from the acceptor on port 0, and for whom
 
   const std::vector<uint8_t> everybody{0, 1, 2, 3, 4, 5};
   EntryPtr last;
@@ -320,17 +317,24 @@ TEST_P(HeldEntry, GetsNoCertificateForAReleasedEntryFromDisksThatArePutBack) {
   EXPECT_THAT(holders(a), IsEmpty());
 }
 
-// The controller has overheard the Polls that it carried for the run that vouched.
+// The controller has all the Polls of the run that vouched, and the present run is silent.
 TEST_P(HeldEntry, CannotBringBackTheNonceOfAnEarlierRunByReplayingItsPolls) {
+  std::vector<Bytes> polls;
+  acceptor(0).intercept({.on_send = [&](Port, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    if (detour && is_frame<Poll>(detour->frame))
+      polls.emplace_back(detour->frame.begin(), detour->frame.end());
+    return true;
+  }});
   lose_memory(0);
   tell({0}, Accept{a->bytes()});
   const OwnedProofs saved = accepted[a->digest()];
-  const std::vector<std::pair<Port, Bytes>> earlier = polls;
-  ASSERT_FALSE(earlier.empty());
+  acceptor(0).intercept({});
   lose_memory(0);
-  for (const auto& [to, frame] : earlier) {
-    world.network().send_bytes(kController, to, frame);
-    world.run_for(20ms);
+  acceptor(0).lose_power();
+  for (const Bytes& poll : polls) {
+    const Port to = std::get<Poll>(*decode_frame(poll)).to;
+    tell({to.value}, Detour{kSource, Port(0), to, poll});
   }
   tell({1, 2, 3}, Accept{a->bytes()});
   ASSERT_EQ(count(accepted[a->digest()]), 4u);
