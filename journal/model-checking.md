@@ -47,6 +47,8 @@ changes nothing until the third restart. So random tests will seldom depend on o
 
 ## Amnesiacs
 
+The half weights of this section have since been [replaced](bug-old-disks-split.md), in the code and in the model.
+
 [Half a voice and a nonce](mended-faults.md#half-a-voice-and-a-nonce) were attacked on paper and in the model while they were being built.
 
 - **No count of entries can end amnesia.** We had asked only whether 1,024 covers what the lost disk had vouched for. But the disk also held a promise, and an

@@ -134,6 +134,27 @@ TEST_F(DamageTest, RotAfterOpeningIsNeverServedAndHoldsUpNoOtherSource) {
   EXPECT_GT(log->damage_events(), 0u);
 }
 
+TEST_F(DamageTest, OwnsUpToTheStagedEntriesOfAControllerThatOneStartDidNotKnow) {
+  log->stage({entry(kNear, 1), true});
+  commit();
+  const auto staging_for = std::exchange(options.staging_for, {});
+  reopen();
+  options.staging_for = staging_for;
+  reopen();
+  EXPECT_THAT(log->staged(kNear), IsEmpty());
+  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
+}
+
+TEST_F(DamageTest, OwnsUpToStagedEntriesThatFollowedALeap) {
+  fill(kNear, 1);
+  log->leap_to(kNear, Index(3));
+  log->stage({entry(kNear, 3), true});
+  commit();
+  reopen();
+  EXPECT_THAT(log->staged(kNear), IsEmpty());
+  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
+}
+
 TEST_F(DamageTest, KnownDamageIsForgottenOnlyOnce) {
   fill(kFar, 3);
   rot(entry(kFar, 1));

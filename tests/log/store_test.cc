@@ -435,5 +435,15 @@ TEST_F(PageCacheTest, AnUnreadablePageCostsOneWaitAndNotOneForEachLaterEntry) {
   EXPECT_LE(questions(), 20'000);
 }
 
+TEST_F(PageCacheTest, AStagedEntryThatIsInheritedOrThenVouchedForKeepsThoseAfterIt) {
+  for (uint64_t index : {1, 2}) log->stage({.entry = entry(kNear, index), .inherited = true});
+  log->stage({entry(kNear, 1), true});
+  commit();
+  reopen();
+  ASSERT_EQ(log->staged(kNear).size(), 2u);
+  EXPECT_TRUE(log->staged(kNear)[0].vouched && !log->staged(kNear)[0].inherited);
+  EXPECT_TRUE(log->staged(kNear)[1].inherited && !log->staged(kNear)[1].vouched);
+}
+
 }  // namespace
 }  // namespace toruscast
