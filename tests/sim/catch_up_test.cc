@@ -87,6 +87,7 @@ TEST_F(CatchUpTest, TheyDoSoWhileALiarDeniesThem) {
   cut_power_after(1, 4);
   ASSERT_EQ(world.ledger().acknowledgements(), 2u);
   acceptor(0).damage_disk().restore(backup);
+  prevent_termination();
   lie(1, {kSound});
   start_all_but({kController, acceptor(2).id(), acceptor(3).id()});
   EXPECT_TRUE(abstains(0));

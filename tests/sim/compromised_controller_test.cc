@@ -215,13 +215,7 @@ INSTANTIATE_TEST_SUITE_P(After, HeldEntry, testing::Values(Loss::kEmptyDisk, Los
                          });
 
 TEST_P(HeldEntry, GetsNoRivalOfACertificateHoweverManyNeighboursForgetInTurn) {
-  // Otherwise the acceptors would finish the entry by themselves, and no lock would be tested.
-  for (uint8_t port : everybody) {
-    acceptor(port).intercept({.on_send = [](Port, const Frame& frame) {
-      const auto* detour = std::get_if<Detour>(&frame);
-      return !detour || !is_frame<Certificate>(detour->frame);
-    }});
-  }
+  prevent_termination();
   tell({0, 1, 2, 3}, Accept{a->bytes()});
   ASSERT_TRUE(is_certified(a));
   for (uint8_t port : {0, 1, 2, 3, 0, 4}) {

@@ -125,6 +125,7 @@ TEST_F(HiddenMessage, SoonEndsTheReadinessOfNodesThatNeverStopped) {
 
 // The acceptor that is down may have it too, and another may have come back on an old disk.
 TEST_F(HiddenMessage, DoesSoUntilTheControllerIsBackThoughOnlyTwoHaveIt) {
+  prevent_termination();
   publish_and_cut_the_power(2);
   start_all_but({kController, acceptor(5).id()});
   world.run_for(kCatchUpBound);

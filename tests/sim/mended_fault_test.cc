@@ -150,6 +150,7 @@ TEST_F(ReimagedAcceptor, CountsInFullAgainOnAQuietStream) {
 
 // Its successor's first entry comes right after the fence, and may be as undecided as any other.
 TEST_F(ReimagedAcceptor, GetsItsLockBackIfTheRevocationCameBeforeItLostItsDisk) {
+  prevent_termination();
   world.replace_controller(kSource);
   controller().intercept({.on_send = [](Port port, const Frame& frame) {
     return port < Port(3) || !std::holds_alternative<Accept>(frame);

@@ -33,6 +33,17 @@ class ScriptedWorld : public testing::Test {
     }
   }
 
+  // The acceptors hear none of each other's statements, so an entry that they are locked on stays
+  // undecided without the controller.
+  void prevent_termination() {
+    for (Port port : world.ports()) {
+      acceptor(port.value).intercept({.on_receive = [](Port, const Frame& frame) {
+        const auto* detour = std::get_if<Detour>(&frame);
+        return !detour || !is_frame<Certificate>(detour->frame);
+      }});
+    }
+  }
+
   // The running nodes, other than the controller, for which `test` holds.
   std::vector<uint32_t> nodes_where(const std::function<bool(Machine&)>& test) {
     std::vector<uint32_t> found;
