@@ -12,11 +12,13 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
       last && generation_of(last->header().incarnation) < controller_.generation();
   const Stamp earlier = is_successor ? Stamp{} : decode_stamp(last_stamp_);
   const Seq last_seq = last ? last->header().last_seq() : Seq();
-  // A topic is kept from entry 1 if no message came before, so that an absent key is certain.
-  Topics topics = topics_after(earlier, last_seq > Seq() ? last->index() + 1 : Index(1));
+  Topics topics = earlier.topics;
+  std::erase_if(topics, [this](const auto& each) {
+    return is_retired(each.first) || std::ranges::count(to_drop_, each.first) > 0;
+  });
 
   const Table& table = keeper_.table(controller_.source);
-  if (is_successor || topics.empty()) {
+  if (is_successor || (topics.empty() && to_keep_.empty())) {
     draft_.emplace(keeper_.max_keys());
   } else if (!after_gap && table.is_proven()) {
     draft_ = table;
@@ -28,6 +30,11 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
     return std::ranges::count(to_keep_, each.first) == 0 &&
            draft_->changed_after(each.first, Seq(), 1).empty();
   });
+  // A topic is kept from entry 1 if no message came before, so that an absent key is certain.
+  const Index since = last_seq > Seq() ? last->index() + 1 : Index(1);
+  for (const std::string& topic : to_keep_) {
+    if (topics.size() < kMaxStateTopics) topics.emplace(topic, since);
+  }
   dropped_ = dropped_after(earlier, topics, last_seq);
   const bool changed = topics != earlier.topics || dropped_ != earlier.dropped;
   draft_->keep_only(std::move(topics));
@@ -36,18 +43,6 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
 
 bool Notary::is_retired(std::string_view topic) const {
   return std::ranges::count(controller_.retired_topics, topic, &RetiredTopic::topic) > 0;
-}
-
-// If the stamp has no room for them all, those that it has come first.
-Topics Notary::topics_after(const Stamp& earlier, Index since) const {
-  Topics topics = earlier.topics;
-  std::erase_if(topics, [this](const auto& each) {
-    return is_retired(each.first) || std::ranges::count(to_drop_, each.first) > 0;
-  });
-  for (const std::string& topic : to_keep_) {
-    if (topics.size() < kMaxStateTopics) topics.emplace(topic, since);
-  }
-  return topics;
 }
 
 // If the stamp has no room for them all, those that were dropped first are forgotten.
@@ -77,7 +72,14 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
         "this controller lacks part of its state, and is asking its neighbours. If no node has it, "
         "see the runbook on ToruscastStateMissing"};
   }
-  if (!draft_->topics().contains(message.topic)) return std::nullopt;
+  if (!draft_->topics().contains(message.topic)) {
+    if (std::ranges::count(to_keep_, message.topic) == 0) return std::nullopt;
+    return Refusal{
+        Refusal::kInvalid,
+        fmt::format("this controller already keeps {} other topics, which is the most; name one "
+                    "of them in drop_state_topics",
+                    kMaxStateTopics)};
+  }
   if (draft_->rows().size() >= keeper_.max_keys() &&
       !draft_->rows().contains(slot_of(message.topic, message.key))) {
     return Refusal{

@@ -32,7 +32,6 @@ class Notary final : public Stamper {
 
  private:
   bool is_retired(std::string_view topic) const;
-  Topics topics_after(const Stamp& earlier, Index since) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
 
   const Keeper& keeper_;

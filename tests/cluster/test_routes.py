@@ -3,11 +3,13 @@
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from faults import (FaultTest, configure, links_up, read_config, start, start_rogue, stop,
                     wait_status, wipe)
@@ -143,7 +145,8 @@ class ScriptTest(unittest.TestCase):
     def install(self, lines, key="table"):
         variables = {"TORUSCAST_KEY": key, "TORUSCAST_SOURCE": "0", "TORUSCAST_SEQ": "1"}
         return subprocess.run([*self.machine.enter, INSTALL_ROUTES], env=os.environ | variables,
-                              input="".join(f"{line}\n" for line in lines).encode(), capture_output=True)
+                              input="".join(f"{line}\n" for line in lines).encode(), capture_output=True,
+                              start_new_session=True)
 
     def kernel_table(self, machine):
         routes = json.loads(machine.ip("-4", "-json", "route", "show", "table", "all"))
@@ -167,6 +170,19 @@ class ScriptTest(unittest.TestCase):
         self.assertIn(b"via 10.1.0.1 ", self.machine.ip("route", "get", "192.0.2.1"))
         self.assertEqual(self.install([]).returncode, 0)
         self.assertEqual(self.kernel_table(self.machine), before)
+
+    def test_what_a_killed_run_left_does_not_take_the_place_of_the_whole_table(self):
+        table = ["10.8.0.0/16 via 10.1.0.1", "10.9.0.0/16 via 10.1.0.1"]
+        dying_ip = self.dir / "ip"  # it adds one route, and kills the script
+        ip = shutil.which("ip")
+        dying_ip.write_text(f'#!/bin/sh\n[ "$2" = -batch ] || exec {ip} "$@"\nhead -n 1 | {ip} "$@"; kill -9 0\n')
+        dying_ip.chmod(0o755)
+        for _ in range(3):
+            self.assertEqual(self.install(table).returncode, 0)
+            with mock.patch.dict(os.environ, PATH=f"{self.dir}:{os.environ['PATH']}"):
+                self.assertNotEqual(self.install(table).returncode, 0)
+            self.assertNotEqual(self.install(["nonsense"]).returncode, 0)
+            self.assertEqual(list(self.machine.routes()), ["10.8.0.0/16", "10.9.0.0/16"])
 
     def test_it_fails_on_a_table_that_it_cannot_install_as_written(self):
         for lines in (["10.8.0.0/16 via 10.1.0.1", "10.8.0.0/16 via 10.1.0.2"], ["10.8.0.0/16 dev eth0 table 5"],

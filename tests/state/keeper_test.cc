@@ -314,6 +314,23 @@ TEST(Notary, GivesUpATopicWithoutKeysThatItsConfigDoesNotName) {
   EXPECT_FALSE(decode_stamp(author.publish("launch", "", "")->stamp()).topics.contains("policy"));
 }
 
+TEST(Notary, KeepsANewTopicInThePlaceOfOneWithoutKeysAndOtherwiseRefusesIt) {
+  std::vector<std::string> topics;
+  while (topics.size() < kMaxStateTopics) topics.push_back(fmt::format("t{}", topics.size()));
+  Author author(topics);
+  author.publish("launch", "", "");
+  topics.back() = "routes";
+  author.restart(topics, {});
+  author.publish("routes", "a", "1");
+  EXPECT_TRUE(author.rows().contains(slot_of("routes", "a")));
+
+  topics.back() = "policy";
+  author.restart(topics, {});
+  StoredMessage message;
+  message.topic = "policy";
+  EXPECT_TRUE(author.notary->admit(message, Index(3), Seq(3)));
+}
+
 TEST(Notary, StampsNothingIfItHasNeverKeptState) {
   EXPECT_TRUE(Author(std::vector<std::string>()).publish("launch", "", "")->stamp().empty());
 }
