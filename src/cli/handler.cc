@@ -73,7 +73,9 @@ void end_descendants() {
   const pid_t program = ::getppid() == apply ? ::fork() : -1;
   if (program < 0) ::_exit(1);
   if (program == 0) become(command, input, self);
-  ::setpgid(0, 0);  // so that it outlives a kill of the whole group
+  // So that it outlives a kill of the whole group. In another group of the same session, it would
+  // make the program's exit look like the orphaning of that group, which the kernel hangs up on.
+  ::setsid();
 
   int status = 0;
   while (::getppid() == apply && ::waitpid(program, &status, WNOHANG) == 0) {

@@ -6,11 +6,12 @@ test_routes.py has most of the cases for state topics.
 import json
 import os
 import signal
+import subprocess
 import time
 import unittest
 
 from faults import configure, read_config, start, stop, wipe
-from harness import PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 
 # Notes each message in the file $1, and then does what the message says.
 HANDLER = 'order=$(cat); echo "$TORUSCAST_SOURCE:$TORUSCAST_SEQ $TORUSCAST_KEY" >>"$1"; eval "$order"'
@@ -84,6 +85,14 @@ class Apply(ClusterTest):
         self.nodes[0].publish(f"setsid sleep {2 * PATIENCE_S} >/dev/null 2>&1 & echo $! >{pid}; exit 124".encode())
         self.assert_fails(self.apply(), "exited with 124")
         self.assertFalse(is_running(int(pid.read_text())))
+
+    def test_a_stopped_process_in_its_group_is_not_woken_or_hung_up_on(self):
+        self.nodes[0].publish(b"sleep 0.2")
+        script = ('sleep 1000 >/dev/null 2>&1 & kill -STOP $!; trap "kill -9 $!" EXIT; '
+                  '"$@" && grep "^State" /proc/$!/status')
+        command = [BIN / "toruscast", "apply", "--socket", self.node.socket, *self.arguments("--count", "1")]
+        done = subprocess.run(["sh", "-c", script, "sh", *command], start_new_session=True, stdout=subprocess.PIPE)
+        self.assertIn(b"stopped", done.stdout)
 
     def test_from_now_covers_a_controller_that_only_the_log_still_knows(self):
         self.nodes[4].publish(b"exit 1")
