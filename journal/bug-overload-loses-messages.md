@@ -19,5 +19,5 @@ others' rate, which would bound what liars gain. But any such fraction loses the
 costs one wait of 3 or 10 s, if a controller uses up its share in less time. The controller keeps 8 more bytes for each node.
 
 **Test.** `Overload.ASingleSlowNodeNeverFallsPastRetention`, and in `tests/rollcall/back_pressure_test.cc` the single slow node, the limit by age, the half whose reports are stuck, and the liars that creep.
-Three tests that a slow or lying minority holds nothing back now have more retention than that minority comes to lack. In seed 1853 a faulty node held the controller back past the simulator's bound,
-so the simulator now waits for as long as a controller names a faulty node and still acknowledges.
+Three tests that a slow or lying minority holds nothing back now have more retention than that minority comes to lack. The backstop at first also
+[waited for nodes that it could not save](bug-backstop-waits-in-vain.md).

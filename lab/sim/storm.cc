@@ -233,13 +233,6 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
     slowest = std::max(slowest, world_.clock().now() - start);
     return;
   }
-  // A faulty node may hold a controller to its guaranteed rate, but never stop it.
-  const auto is_held = [&](Source source) { return is_held_back_by_a_fault(source, nodes); };
-  while (std::ranges::any_of(sources, is_held)) {
-    const size_t before = world_.ledger().acknowledgements();
-    if (world_.run_until(done, kCatchUpBound)) return;
-    if (world_.ledger().acknowledgements() == before) break;
-  }
   if (has_waited_to_leap && world_.run_until(done, 2 * kCatchUpBound)) return;
   if (force_acceptors(sources, nodes)) return await(what, nodes, sources, bound, slowest);
   // A stream that waits for the operator gives the others no more time.
@@ -341,13 +334,6 @@ void Storm::seed(NodeId node, Source source, const std::vector<NodeId>& healthy)
   world_.machine(node).damage_disk().restore(world_.machine(*donor).disk().snapshot());
   world_.machine(node).start();
   outcome_.seeded = true;
-}
-
-bool Storm::is_held_back_by_a_fault(Source source, const std::vector<NodeId>& healthy) {
-  Machine& controller = world_.controller(source);
-  return controller.running() &&
-         std::ranges::any_of(controller.clerk().back_pressure()->status().held_back_by,
-                             [&](NodeId node) { return std::ranges::count(healthy, node) == 0; });
 }
 
 // To a node that is behind, a neighbour that has trimmed what it needs is one more fault. This is

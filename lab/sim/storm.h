@@ -52,7 +52,6 @@ class Storm {
   std::optional<NodeId> locked_liar(Source source, const std::vector<NodeId>& healthy);
   bool can_be_released(Source source, NodeId node, const std::vector<NodeId>& live);
   void seed(NodeId node, Source source, const std::vector<NodeId>& healthy);
-  bool is_held_back_by_a_fault(Source source, const std::vector<NodeId>& healthy);
   bool is_outrun(Source source, const std::vector<NodeId>& healthy);
   bool is_stranded(Source source, const std::vector<NodeId>& healthy);
   void consent_to_gaps(const std::vector<NodeId>& nodes);

@@ -65,7 +65,7 @@ void BackPressure::Follower::note_progress(float bytes, Duration time, float new
 BackPressure::BackPressure(const Options& options)
     : options_(options),
       guarantee_bytes_(double(options.guaranteed_bytes_per_s)),
-      backstop_(options.most_window_bytes / kPartBeforeReport),
+      backstop_(backstop_of({})),
       round_time_(options.usual_round) {}
 
 size_t BackPressure::most_bytes(size_t nodes) {
@@ -189,7 +189,7 @@ float BackPressure::earlier_bytes_lacking(Seq decided) const {
 
 // Unlike a limit, it does not move on between reports.
 uint64_t BackPressure::backstop_of(const Follower& node) const {
-  if (node.is_gone) return UINT64_MAX;
+  if (node.is_gone || !options_.has_backstop) return UINT64_MAX;
   if (node.round == 0 && node.waited_s < seconds(kFirstReportWait)) {
     return options_.most_window_bytes / kPartBeforeReport;
   }

@@ -26,6 +26,7 @@ class BackPressure final : public AdmissionControl {
     size_t fault_budget = 0;
     uint64_t guaranteed_bytes_per_s = 0;
     uint64_t most_window_bytes = 0;  // this source's share of what the logs keep
+    bool has_backstop = true;        // false if the logs keep less than that share
     Duration retain_age{};           // or 0 if the logs have no such limit
     Duration usual_round{};          // the longest that a roll call takes while hops are quick
   };

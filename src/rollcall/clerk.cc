@@ -22,6 +22,12 @@ uint64_t most_window_bytes(const Settings& settings) {
                     kMostWindowBytes);
 }
 
+// In a smaller log, a node that lacks a whole share has lost messages already. To wait for it would
+// save none, and would keep the stream trickling past it for as long as the clients have a backlog.
+bool can_keep_a_share(const Settings& settings) {
+  return settings.retain_bytes == 0 || settings.retain_bytes >= kLeastShareBytes;
+}
+
 }  // namespace
 
 Clerk::Clerk(const Settings& settings, Links& links, LinkListener& protocol, Reporter& reporter)
@@ -47,6 +53,7 @@ Clerk::Clerk(const Settings& settings, Links& links, LinkListener& protocol, Rep
       .fault_budget = settings.fault_budget,
       .guaranteed_bytes_per_s = own->rate.guaranteed_bytes_per_s,
       .most_window_bytes = most_window_bytes(settings),
+      .has_backstop = can_keep_a_share(settings),
       .retain_age = settings.retain_age,
       .usual_round = std::max(Branch::kLeastPatience * levels_, Branch::kLeastInterval + kSlack)});
 }

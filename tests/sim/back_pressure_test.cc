@@ -62,6 +62,12 @@ class AmpleRetention : public Overload {
   AmpleRetention() : Overload({}, 32 * MiB) {}
 };
 
+// The logs keep less than the least share.
+class TinyRetention : public Overload {
+ protected:
+  TinyRetention() : Overload({}, 512 * KiB) {}
+};
+
 TEST_F(Overload, ASlowHalfIsFollowedAndNeverFallsPastRetention) {
   slow_down(far_half());
   offer(4 * kSlowBytesPerS, 5s);
@@ -82,6 +88,15 @@ TEST_F(Overload, ASingleSlowNodeNeverFallsPastRetention) {
   offer(4 * kSlowBytesPerS, 4s);
   EXPECT_EQ(status().held_back_by, std::vector{NodeId(18)});
   EXPECT_TRUE(world_.settle(10s)) << world_.unfinished(world_.nodes(), {kSource});
+}
+
+TEST_F(TinyRetention, ANodeThatLacksMoreThanTheLogsKeepHoldsNothingBack) {
+  const NodeId slow(18);
+  world_.network().set_receive_rate(slow, kSlowBytesPerS / 10);
+  offer(kSlowBytesPerS, 2s);
+  EXPECT_GT(bytes_at(NodeId(0)) - bytes_at(slow), 1 * MiB);
+  EXPECT_EQ(status().held_back_for, 0s);
+  EXPECT_EQ(world_.violation(), "");
 }
 
 // The roll call then hears nothing of about half of the nodes, although they deliver.
