@@ -12,6 +12,6 @@ still used `ip route replace`. Another tester showed that it took over the kerne
 `prepend` leaves others' routes alone. With only two numbers, a third tester showed that after a kill it could not tell which table was whole, so it now takes a free one of ten. It fails on what it cannot install as written: two routes with one destination and metric, a line that names a table or a
 protocol, IPv6, and table 0, which `ip` takes for all tables.
 
-**Cost.** The script owns protocol numbers 170 to 179, and not only 177.
+**Cost.** Each route is written twice, so that it ends under 177 as before. The script owns protocol numbers 170 to 179, and not only 177.
 
 **Test.** `ScriptTest` in `tests/cluster/test_routes.py` compares the kernel's table with what `ip route add` makes of the same lines.
