@@ -157,7 +157,7 @@ void define_init(CLI::App& app, Commands& commands) {
                     "Drop a controller or topic that no log holds any more");
 
   command = app.add_subcommand(
-      "first-boot", "Mark this node's disk as new, once, in a cluster that has never run");
+      "first-boot", "Mark this node's disk as new, once, in a new cluster or as the torus grows");
   command->add_option("--config", commands.bind(command, first_boot).config, "The node's config")
       ->required();
 }

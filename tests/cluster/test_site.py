@@ -359,6 +359,31 @@ class UnderTraffic(SiteTest):
             self.assertEqual(own_keys(), listed)
         self.assert_nothing_lost()
 
+    def test_growing_the_torus(self):
+        self.traffic.finish()
+        _, last = max(self.traffic.acknowledged)
+        for node in self.nodes:
+            node.wait_delivered(0, last)
+        for node in self.nodes:
+            node.stop(signal.SIGTERM)
+        # Four of the controller's six neighbours are new, which is more than may lose their disks.
+        self.edit('shape = "3x3"\nhosts = "cn[0-8]"', 'epoch = 2\nshape = "3x3x3"\nhosts = "cn[0,9-10,3-8,11-26,1-2]"')
+        self.edit(".[1-9]", ".[1-27]")
+        self.edit('host = "cn0"', f'host = "cn0"\nresume_after = {last}')
+        new = [Node(self.dir / f"cn{n}") for n in range(9, 27)]
+        self.nodes += new
+        for node in self.change("init", self.inventory):
+            self.addCleanup(node.reap)
+            self.push(node)
+        for node in new:
+            succeed("toruscast", "first-boot", "--config", node.config)
+        for node in self.nodes:
+            node.start()
+        acknowledged = self.traffic.acknowledged
+        self.traffic = Traffic(self.controller)
+        self.addCleanup(self.traffic.finish)
+        self.assert_nothing_lost(acknowledged)
+
     def test_rotating_a_signing_key(self):
         signing_key = self.controller.folder / "signing.key"
         old_key = signing_key.read_text()
