@@ -68,6 +68,11 @@ class Stream final : public Flow {
     unsure_up_to_ = std::max(unsure_up_to_, index);
     stir();
   }
+  // It has neither caught up with the other neighbours since its start, nor has it a leader. So
+  // nothing shows that its disk is not an old one.
+  void set_disk_in_doubt(bool in_doubt) {
+    if (std::exchange(is_disk_in_doubt_, in_doubt) != in_doubt) stir();
+  }
 
   // Logs and returns the next entry, if it has a majority in one family and the controller's
   // signature.
@@ -177,6 +182,7 @@ class Stream final : public Flow {
   Index long_committed_;
   // An earlier run of this node may have known the entries up to this one to be committed.
   Index unsure_up_to_;
+  bool is_disk_in_doubt_ = true;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
   // Since when it has decided nothing while a tree lacked next(), however often it has skipped.
   std::optional<Time> undecided_since_;

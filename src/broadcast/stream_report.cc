@@ -170,8 +170,10 @@ Index Stream::last_staged() const {
 // An entry is acknowledged once a majority of the source's neighbours have said that it is
 // committed. A neighbour that may have said so of an entry that it has not decided must not help to
 // make any node ready without it. It has forgotten what it said before it started. What it knows
-// now, it names as its head, but too few others may be left to name it too.
+// now, it names as its head, but too few others may be left to name it too. On an old disk it does
+// not even find the entry.
 bool Stream::may_lack_acknowledged(Time now) {
+  if (is_disk_in_doubt_) return true;
   if (unsure_up_to_ >= next()) unsure_up_to_ = std::min(unsure_up_to_, last_staged());
   if (unsure_up_to_ >= next()) return true;
   if (committed_ < next()) return false;

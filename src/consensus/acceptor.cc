@@ -110,6 +110,7 @@ Time Acceptor::catch_up() {
   }
   // It can now vouch for the proposals that it has only inherited.
   if (leader_ && abstained && !log_.abstains()) leader_->staged = 0;
+  stream_.set_disk_in_doubt(log_.abstains() && !leader_);
   return std::min(wake, poll_at_);
 }
 

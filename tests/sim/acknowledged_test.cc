@@ -9,7 +9,7 @@ using testing::IsEmpty;
 
 class Acknowledged : public ScriptedWorld {
  protected:
-  Acknowledged() : ScriptedWorld("4x4x4") {}
+  explicit Acknowledged(const char* shape = "4x4x4") : ScriptedWorld(shape) {}
 
   // Of each frame of these kinds, the machine sends nothing.
   template <class... Kinds>
@@ -123,6 +123,18 @@ TEST_F(Acknowledged, SoDoTwoBesideOneThatIsDownAndOneOnAnOldDisk) {
   EXPECT_THAT(ever_stale(), IsEmpty());
 }
 
+// No disk that is up has the entry. But none of those four can catch up, so none knows the end.
+TEST_F(Acknowledged, SoDoTwoOnOldDisksBesideTwoThatAreDown) {
+  const std::array backups{acceptor(1).disk().snapshot(), acceptor(2).disk().snapshot()};
+  publish_to(4);
+  cut_the_power(/*down=*/{0, 1, 2, 3});
+  for (uint8_t port : {1, 2}) {
+    acceptor(port).damage_disk().restore(backups[port - 1]);
+    acceptor(port).start();
+  }
+  EXPECT_THAT(ever_stale(), IsEmpty());
+}
+
 TEST_F(Acknowledged, SoDoThreeBesideOneThatDeniesIt) {
   publish_to(4);
   cut_the_power(/*down=*/{});
@@ -175,6 +187,27 @@ TEST_F(Acknowledged, AnEntryOnOneDiskLeavesAllReadyAfterAPowerCut) {
   world.run_for(3s);
   EXPECT_THAT(nodes_where(std::not_fn(is_ready)), IsEmpty());
 }
+
+// The shape, and the ports of the neighbours that stay down with the controller.
+using Outage = std::pair<const char*, std::vector<uint8_t>>;
+
+class PowerCutWithoutTheController : public Acknowledged,
+                                     public testing::WithParamInterface<Outage> {
+ protected:
+  PowerCutWithoutTheController() : Acknowledged(GetParam().first) {}
+};
+
+TEST_P(PowerCutWithoutTheController, EndsWithAllReadyIfItsNeighboursCanCatchUp) {
+  cut_the_power(GetParam().second);
+  world.run_for(5s);
+  EXPECT_THAT(nodes_where(std::not_fn(is_ready)), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, PowerCutWithoutTheController,
+                         testing::Values(Outage{"4x4x4", {0}}, Outage{"3x3x3", {3}},
+                                         Outage{"3x3x2", {}}, Outage{"3x3", {}}, Outage{"4x4", {0}},
+                                         Outage{"3x2", {}}, Outage{"2x2x2", {}}),
+                         [](const auto& info) { return std::string(info.param.first); });
 
 }  // namespace
 }  // namespace toruscast::lab
