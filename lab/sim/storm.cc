@@ -255,9 +255,9 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
   if (!locked.empty() && world_.violation().empty()) await(what, nodes, sources, bound, slowest);
 }
 
-// A neighbour that has restarted may have to wait for one that is absent, or be unable to take over
-// a lock that a liar or a lost disk has hidden. Its status then offers force-recovery. That is as
-// safe as the budget, which counts each spoilt disk until all is calm again.
+// Beside more faults than its poll can leave out, a neighbour that has restarted may have to wait,
+// or be unable to take over a lock that those have hidden. Its status then offers force-recovery.
+// That is as safe as the budget, which counts each spoilt disk until all is calm again.
 bool Storm::force_acceptors(const std::vector<Source>& sources,
                             const std::vector<NodeId>& healthy) {
   bool any = false;
@@ -267,7 +267,9 @@ bool Storm::force_acceptors(const std::vector<Source>& sources,
     const auto is_a_fault = [&](NodeId node) {
       return !is_healthy(node) || budget_.is_armed(node) || budget_.has_forgotten(node);
     };
-    if (std::ranges::none_of(acceptors, is_a_fault)) continue;
+    const size_t tolerated =
+        acceptors.size() - 1 - world_.controller(source).settings().poll_quorum();
+    if (size_t(std::ranges::count_if(acceptors, is_a_fault)) <= tolerated) continue;
     for (NodeId node : acceptors) {
       // To force a controller's own recovery would go past the budget.
       Machine& machine = world_.machine(node);

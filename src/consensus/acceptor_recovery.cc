@@ -103,13 +103,18 @@ void Acceptor::send_noted() {
   noted.reset();
 }
 
-// Until it has caught up, its answer counts as one of the controller's faults. It then answers
-// again.
+// It grants nothing until it has caught up, or the controller could pass over a lock that this node
+// has yet to cover. One that has lost its disk may have much to fetch, so it answers at once as one
+// of the controller's faults, and again afterwards.
 void Acceptor::send_promise() {
   std::optional<Answer>& answer = candidate_.answer;
   const bool is_sound = log_.standing() == kSound;
   if (is_sound && candidate_.provisional) answer = std::exchange(candidate_.provisional, {});
   if (!answer || answer->lsn > store_.durable() || !context_.can_send(port_)) return;
+  if (answer->granted && log_.standing() == kRestarted) {
+    candidate_.provisional = std::exchange(answer, {});
+    return;
+  }
   const EntryPtr tip = log_.tip();
   const AcceptorState state = store_.acceptor_state(source_);
   context_.links.send(port_, Promise{answer->nonce, std::max(log_.promised(), state.bid),

@@ -7,16 +7,30 @@ namespace toruscast {
 namespace {
 
 using Answer = PeerPoll::Answer;
+using Answers = PeerPoll::Answers;
 
 // The trees get this long to bring an entry by themselves, and a peer this long to answer a Fetch.
 constexpr Duration kFetchInterval = 200ms;
 // A peer that names a lock and withholds the entries wastes this long.
 constexpr Duration kTransferPatience = 1s;
+// It waits this long for another answer before it takes over a lock that may have lost.
+constexpr Duration kLoneLockPatience = 1s;
 // Once it is forced, it has this long to take over what it can.
 constexpr Duration kForcedPatience = 3s;
 
 // A peer that has lost its disk denies everything, so its denial proves nothing.
-bool remembers(const Answer& answer) { return !has_forgotten(answer.latest.standing); }
+bool remembers(const Answer& answer) { return !has_forgotten(answer.report.standing); }
+
+size_t count_where(const Answers& answers, auto test) {
+  return std::ranges::count_if(answers,
+                               [&](const auto& answer) { return answer && test(*answer); });
+}
+
+// The faults are limited at each moment, and not over time. So peers count together only if their
+// runs overlapped: each may else have answered while it alone was on an old disk.
+bool at_some_moment(const Answers& answers, auto test) {
+  return count_where(answers, [&](const Answer& answer) { return test(answer.until); }) > 0;
+}
 
 }  // namespace
 
@@ -27,50 +41,65 @@ size_t CatchUp::needed() const {
   return forced_at_ ? context_.settings.shape.majority() - 1 : context_.settings.poll_quorum();
 }
 
-size_t CatchUp::count_answers(auto counts) const {
-  return std::ranges::count_if(
-      context_.ports, [&](Port peer) { return poll_.answer(peer) && counts(*poll_.answer(peer)); });
-}
-
-// A revocation has made the statements of earlier generations void.
+// A peer names only its last lock, and may have others below it. So this node must be locked on the
+// whole chain, but for what its mark vouches for, and what a revocation has made void.
 bool CatchUp::covers(const AcceptorReport& report) const {
+  const Incarnation from =
+      std::max(first_incarnation_of(stream_.controller().generation()),
+               forced_at_ ? log_.promised()
+                          : context_.store.acceptor_state(stream_.source()).complete_below);
   if (report.promised > log_.promised()) return false;
-  const StagedEntry* staged = log_.find_staged(report.index);
-  const Incarnation complete_below =
-      forced_at_ ? log_.promised() : context_.store.acceptor_state(stream_.source()).complete_below;
-  return report.index < stream_.next() || report.incarnation < complete_below ||
-         generation_of(report.incarnation) < stream_.controller().generation() ||
-         (staged && staged->is_locked() && staged->entry->digest() == report.digest);
+  if (report.index < stream_.next() || report.incarnation < from) return true;
+  return log_.is_staged({report.index, report.digest}) &&
+         std::ranges::all_of(context_.store.staged(stream_.source()), [&](const StagedEntry& each) {
+           return each.is_locked() || each.entry->header().incarnation < from ||
+                  each.entry->index() < stream_.next() || each.entry->index() > report.index;
+         });
 }
 
-bool CatchUp::is_covered(const Answer& answer) const {
-  return covers(answer.first) || covers(answer.latest);
+void CatchUp::note_covered() {
+  for (Port peer : context_.ports) {
+    const std::optional<Answer>& latest = poll_.answers()[peer.value];
+    std::optional<Answer>& pending = pending_[peer.value];
+    if (pending && covers(pending->report)) covered_[peer.value] = std::exchange(pending, {});
+    if (latest && covers(latest->report)) {
+      covered_[peer.value] = latest;
+      pending.reset();
+    } else if (!pending) {
+      pending = latest;
+    }
+  }
 }
 
 // Whether the answers that pass `test` are enough. If all the peers answer, those that have lost
 // their disks only have to stay within the fault budget.
-bool CatchUp::is_quorum(auto test) const {
+bool CatchUp::is_quorum(const Answers& answers, auto test) const {
   const size_t peers = context_.ports.size() - 1;
   const size_t remembering =
-      count_answers([&](const Answer& a) { return remembers(a) && test(a); });
+      count_where(answers, [&](const Answer& a) { return remembers(a) && test(a); });
   return remembering >= needed() ||
-         (count_answers(test) == peers &&
+         (count_where(answers, test) == peers &&
           peers - remembering + has_forgotten(log_.standing()) <= context_.settings.fault_budget);
 }
 
 bool CatchUp::covers_a_quorum() const {
-  return is_quorum([&](const Answer& a) { return is_covered(a); });
+  return needed() == 0 || at_some_moment(covered_, [&](uint64_t moment) {
+           return is_quorum(covered_, [=](const Answer& a) { return a.was_running_at(moment); });
+         });
 }
 
 // When a rack is reimaged around a running controller, too few peers remember anything. The
 // controller does, and if it lies, all the peers together still include whoever kept a lock.
 bool CatchUp::is_vouched_for_by(const Lead* lead) const {
-  return lead &&
-         count_answers([&](const Answer& a) { return is_covered(a); }) + 1 == context_.ports.size();
+  return lead && at_some_moment(covered_, [&](uint64_t moment) {
+           const auto was_running = [=](const Answer& a) { return a.was_running_at(moment); };
+           return count_where(covered_, was_running) + 1 == context_.ports.size();
+         });
 }
 
 bool CatchUp::lacks_a_promise() const {
-  return count_answers([&](const Answer& a) { return a.latest.promised > log_.promised(); }) > 0;
+  return count_where(poll_.answers(),
+                     [&](const Answer& a) { return a.report.promised > log_.promised(); }) > 0;
 }
 
 Time CatchUp::step(const Lead* lead) {
@@ -81,10 +110,10 @@ Time CatchUp::step(const Lead* lead) {
   }
   if (std::exchange(next_, stream_.next()) != stream_.next()) moved_at_ = context_.now;
   const bool gives_up = forced_at_ && context_.has_come(*forced_at_ + kForcedPatience);
-  if (!covered_at_) {
-    inherit_promise();
-    if (covers_a_quorum() || gives_up || is_vouched_for_by(lead)) covered_at_ = store.written();
-  }
+  if (!covered_at_) inherit_promise();
+  note_covered();
+  if (!covered_at_ && (covers_a_quorum() || gives_up || is_vouched_for_by(lead)))
+    covered_at_ = store.written();
   // A leader proposes all that can still be committed, and the peers' other locks it will release.
   if (covered_at_ || lead) transfer_.reset();
   if (!covered_at_) return lead ? Time::max() : continue_transfer();
@@ -99,25 +128,21 @@ Time CatchUp::step(const Lead* lead) {
   return Time::max();
 }
 
-Incarnation CatchUp::promised_by(size_t peers) const {
-  Claims<Incarnation> promises;
-  for (Port peer : context_.ports) {
-    if (const auto& answer = poll_.answer(peer)) promises.add(answer->latest.promised);
-  }
-  return peers == 0 ? log_.promised() : promises.reached_by(peers);
-}
-
-// Once a majority has a promise, every later run of this node inherits it, on whatever disk. So
-// none of them can vouch for an earlier incarnation, and this disk will never lack such a lock.
-// Without that mark, a lock on an entry that has lost would spread at each restart, past any
-// Release.
+// Once a majority has a promise at one moment, every later run of this node inherits it, on
+// whatever disk. So none of them can vouch for an earlier incarnation, and this disk will never
+// lack such a lock. Without that mark, a lock on an entry that has lost would spread at each
+// restart, past any Release.
 void CatchUp::mark_complete() {
   AcceptorState state = context_.store.acceptor_state(stream_.source());
   if (state.complete_below == state.promised) return;
-  const Incarnation common =
-      std::min(state.promised, promised_by(context_.settings.shape.majority() - 1));
-  if (common <= state.complete_below) return;
-  state.complete_below = common;
+  const size_t peers = context_.settings.shape.majority() - 1;
+  const auto is_common_at = [&](uint64_t moment) {
+    return count_where(poll_.answers(), [&](const Answer& a) {
+             return a.report.promised >= state.promised && a.had_promised_at(moment);
+           }) >= peers;
+  };
+  if (peers > 0 && !at_some_moment(poll_.answers(), is_common_at)) return;
+  state.complete_below = state.promised;
   context_.store.set_acceptor_state(stream_.source(), state);
 }
 
@@ -129,48 +154,56 @@ bool CatchUp::wants_answers() const {
 // A promise bears no signature, and a false one could refuse every leader for good. So it takes the
 // word of more peers than may lie. What fewer have promised, only the controller can outbid.
 void CatchUp::inherit_promise() {
-  const Incarnation promised = promised_by(context_.settings.fault_budget + 1);
+  Claims<Incarnation> promises;
+  for (const std::optional<Answer>& answer : poll_.answers()) {
+    if (answer) promises.add(answer->report.promised);
+  }
+  const Incarnation promised = promises.reached_by(context_.settings.fault_budget + 1);
   if (promised > log_.promised() && generation_of(promised) == stream_.controller().generation())
     log_.record_promise(promised, /*nonce=*/0);
 }
 
 // An honest controller's entries of one incarnation are one chain.
 bool CatchUp::is_seconded(const AcceptorReport& report) const {
-  return count_answers([&](const Answer& a) {
-           return a.latest.incarnation == report.incarnation && a.latest.index >= report.index;
+  return count_where(poll_.answers(), [&](const Answer& a) {
+           return a.report.incarnation == report.incarnation && a.report.index >= report.index;
          }) > 1;
 }
 
-// A lock that one peer alone has may be on an entry that a later incarnation has passed over. If
-// that spread, too few would be left to release it. So it waits while another answer may yet make
-// that lock needless.
 bool CatchUp::may_inherit(const AcceptorReport& report) const {
-  if (std::max(report.promised, report.incarnation) > log_.promised() ||
-      report.index - stream_.next() >= kMaxProposedEntries) {
-    return false;
-  }
-  const size_t final_answers = count_answers(
-      [&](const Answer& a) { return remembers(a) || has_forgotten(log_.standing()); });
-  return report.incarnation == log_.promised() || is_seconded(report) ||
-         final_answers + 1 == context_.ports.size();
+  return std::max(report.promised, report.incarnation) <= log_.promised() &&
+         report.index - stream_.next() < kMaxProposedEntries;
 }
 
-// It tries the latest incarnation first, as a restarting controller would.
+// It tries the latest incarnation first, as a restarting controller would. A lock that one peer
+// alone has may be on an entry that a later incarnation has passed over. If that spread, too few
+// would be left to release it. So it first waits for another answer to make that lock needless.
 void CatchUp::begin_transfer() {
-  const auto can_count = [&](const Answer& a) { return is_covered(a) || may_inherit(a.latest); };
-  if (!is_quorum(can_count)) return;
+  const Answers& answers = poll_.answers();
+  const auto can_count = [&](const Answer& a) { return covers(a.report) || may_inherit(a.report); };
+  if (!is_quorum(answers, can_count)) return has_enough_since_.reset();
+  has_enough_since_ = has_enough_since_.value_or(context_.now);
+  const auto is_harmless = [&](const Answer& a) {
+    return covers(a.report) || (may_inherit(a.report) &&
+                                (a.report.incarnation == log_.promised() || is_seconded(a.report)));
+  };
+  // Answers that it covers already are only waiting to be confirmed.
+  if (is_quorum(answers, [&](const Answer& a) { return covers(a.report); }) ||
+      (!is_quorum(answers, is_harmless) && context_.now < *has_enough_since_ + kLoneLockPatience)) {
+    return;
+  }
   std::vector<Port> peers = context_.ports;
   std::erase_if(peers, [&](Port peer) {
-    const auto& answer = poll_.answer(peer);
-    return !answer || !can_count(*answer) || is_covered(*answer);
+    const std::optional<Answer>& answer = answers[peer.value];
+    return !answer || covers(answer->report) || !may_inherit(answer->report);
   });
   if (peers.empty()) return;
   std::ranges::sort(peers, std::greater(), [&](Port peer) {
-    const AcceptorReport& report = poll_.answer(peer)->latest;
+    const AcceptorReport& report = answers[peer.value]->report;
     return std::tuple(report.incarnation, is_seconded(report), report.index, peer);
   });
   const Port peer = peers[failed_transfers_ % peers.size()];
-  const AcceptorReport& report = poll_.answer(peer)->latest;
+  const AcceptorReport& report = answers[peer.value]->report;
   transfer_ = {.peer = peer, .wanted = {report.index, report.digest}, .moved_at = context_.now};
 }
 
@@ -252,7 +285,8 @@ void CatchUp::stage_transfer() {
 
 bool CatchUp::force() {
   const size_t bare = context_.settings.shape.majority() - 1;
-  if (log_.standing() == kSound || forced_at_ || count_answers(remembers) < bare) return false;
+  if (log_.standing() == kSound || forced_at_ || count_where(poll_.answers(), remembers) < bare)
+    return false;
   forced_at_ = context_.now;
   return true;
 }
@@ -262,8 +296,8 @@ std::string CatchUp::obstacle() const {
       "this node has {}, and must catch up with {} of the {} other neighbours of controller {}",
       has_forgotten(log_.standing()) ? "lost its disk" : "restarted", needed(),
       context_.ports.size() - 1, stream_.controller().node);
-  const size_t answers = count_answers([](const Answer&) { return true; });
-  const size_t remembering = count_answers(remembers);
+  const size_t answers = count_where(poll_.answers(), [](const Answer&) { return true; });
+  const size_t remembering = count_where(poll_.answers(), remembers);
   if (has_refused_entry_) {
     return fmt::format(
         "{}. They hold an entry that it cannot verify. If that controller's node key has just been "
@@ -271,7 +305,7 @@ std::string CatchUp::obstacle() const {
         "force-recovery --help`",
         subject);
   }
-  if (is_quorum([](const Answer&) { return true; })) {
+  if (is_quorum(poll_.answers(), [](const Answer&) { return true; })) {
     return fmt::format(
         "{}. They hold entries or promises that it lacks. If that lasts, bring up the controller "
         "and all its neighbours. If all are up, see `toruscast force-recovery --help`",

@@ -36,13 +36,11 @@ class CatchUp {
   };
 
   size_t needed() const;
-  size_t count_answers(auto counts) const;
   bool covers(const AcceptorReport& report) const;
-  bool is_covered(const PeerPoll::Answer& answer) const;
-  bool is_quorum(auto test) const;
+  void note_covered();
+  bool is_quorum(const PeerPoll::Answers& answers, auto test) const;
   bool covers_a_quorum() const;
   bool is_vouched_for_by(const Lead* lead) const;
-  Incarnation promised_by(size_t peers) const;
   void inherit_promise();
   void mark_complete();
   bool may_inherit(const AcceptorReport& report) const;
@@ -57,7 +55,11 @@ class CatchUp {
   AcceptorLog& log_;
   const PeerPoll& poll_;
 
+  PeerPoll::Answers covered_;  // each peer's last answer that this node's disk has covered
+  // Its first one after that. On a busy stream this node may never draw level with the latest.
+  PeerPoll::Answers pending_;
   std::optional<Time> forced_at_;
+  std::optional<Time> has_enough_since_;  // answers, if it took over every lock that they name
   std::optional<Lsn> covered_at_;  // the log had been written up to here when it covered a quorum
   Index next_;                     // the stream's, at the last step
   Time moved_at_;                  // when that last changed

@@ -50,22 +50,27 @@ void PeerPoll::receive(Port via, const Detour& detour) {
 
 void PeerPoll::hear(const Poll& poll) {
   Peer& peer = peers_[poll.from.value];
+  std::optional<Answer>& answer = answers_[poll.from.value];
   if (poll.echo == peer.challenge) {
     if (log_.nonces()[poll.from.value] != poll.nonce) {
       log_.set_nonce(poll.from, poll.nonce);
-      peer = {.challenge = peer.challenge + 1, .questions = peer.questions};
+      peer = {
+          .challenge = peer.challenge + 1, .known_at = polls_made_, .questions = peer.questions};
+      answer.reset();
+      has_news_ = true;
     }
-    if (!peer.answer && std::exchange(peer.echo, poll.challenge) != poll.challenge)
+    if (!answer && std::exchange(peer.echo, poll.challenge) != poll.challenge)
       peer.asked_at = Time::min();
   }
-  if (poll.nonce != log_.nonces()[poll.from.value] ||
-      poll.your_nonce != log_.nonces()[self_.value] || poll.number <= peer.number) {
-    return;
-  }
+  if (poll.nonce != log_.nonces()[poll.from.value] || poll.number <= peer.number) return;
   peer.number = poll.number;
-  if (!peer.answer || peer.answer->first.standing != poll.report.standing)
-    peer.answer = {poll.report};
-  peer.answer->latest = poll.report;
+  if (poll.your_nonce != log_.nonces()[self_.value]) return;
+  const bool has_same_promise = answer && answer->report.promised == poll.report.promised;
+  has_news_ |= !has_same_promise;
+  answer = {.report = poll.report,
+            .runs_since = peer.known_at,
+            .promised_since = has_same_promise ? answer->promised_since : polls_made_,
+            .until = poll.your_number};
 }
 
 // A staged entry may be waiting for two acceptors to learn each other's nonces.
@@ -74,13 +79,14 @@ Time PeerPoll::step(bool wants_answers) {
   const Duration interval = waits ? kAskWhileWaiting : kAskWhileIdle;
   const size_t links_up = std::ranges::count_if(context_.port_status, &PortStatus::up);
   const bool has_new_way = std::exchange(links_up_, links_up) < links_up;
+  const bool asks_again = std::exchange(has_news_, false) && wants_answers;
   Time wake = Time::max();
   std::optional<Port> first_asked;
   for (size_t i = 0; i < context_.ports.size(); ++i) {
     const Port port = context_.ports[(turn_ + i) % context_.ports.size()];
     Peer& peer = peers_[port.value];
-    if (port == self_ || (peer.answer && !wants_answers)) continue;
-    if (has_new_way && !peer.answer) peer.asked_at = Time::min();
+    if (port == self_ || (answers_[port.value] && !wants_answers)) continue;
+    if (answers_[port.value] ? asks_again : has_new_way) peer.asked_at = Time::min();
     if (context_.now >= peer.asked_at + interval && peer.questions.try_spend(context_.now)) {
       ask(port);
       first_asked = first_asked.value_or(port);
@@ -111,7 +117,8 @@ Bytes PeerPoll::make_poll(Port peer, uint64_t echo, bool asks) {
             .challenge = peers_[peer.value].challenge,
             .echo = echo,
             .your_nonce = log_.nonces()[peer.value],
-            .report = log_.report()};
+            .report = log_.report(),
+            .your_number = peers_[peer.value].number};
   const Bytes proof = log_.attestor().prove(poll);
   poll.proof = proof;
   Bytes bytes;

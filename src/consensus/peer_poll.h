@@ -10,13 +10,20 @@ namespace toruscast {
 // third acceptor. Any of those may drop it or replay it, so it is repeated until it is answered.
 class PeerPoll {
  public:
-  // What a peer said after it had learnt this run's nonce.
+  // What a peer last said, after it had learnt this run's nonce. Moments are told by the numbers of
+  // this node's own Polls, so that answers from different times are never added up.
   struct Answer {
-    // The first since the peer last changed its standing. On a busy stream this node may never draw
-    // level with the latest.
-    AcceptorReport first;
-    AcceptorReport latest;
+    AcceptorReport report;
+    uint64_t runs_since = 0;      // the peer's run had begun before any later Poll was made
+    uint64_t promised_since = 0;  // and it had the promise that it reports
+    uint64_t until = 0;           // it made the report after this Poll
+
+    bool was_running_at(uint64_t moment) const { return runs_since < moment && moment <= until; }
+    bool had_promised_at(uint64_t moment) const {
+      return promised_since < moment && moment <= until;
+    }
   };
+  using Answers = std::array<std::optional<Answer>, kMaxLinks>;  // by the controller's port
 
   PeerPoll(Context& context, Stream& stream, AcceptorLog& log);
 
@@ -24,16 +31,16 @@ class PeerPoll {
   // Asks the peers that do not know this run yet, or all of them if it `wants_answers`. Returns
   // when to call it again.
   Time step(bool wants_answers);
-  const std::optional<Answer>& answer(Port peer) const { return peers_[peer.value].answer; }
+  const Answers& answers() const { return answers_; }
 
  private:
   struct Peer {
     // A Poll that echoes this was made after the peer's nonce last changed here. Only such a one
     // changes the nonce again, so no replay can bring back that of an earlier run.
     uint64_t challenge = 0;
-    uint64_t echo = 0;    // the peer's own challenge
-    uint64_t number = 0;  // of the Poll that brought the latest answer
-    std::optional<Answer> answer;
+    uint64_t echo = 0;      // the peer's own challenge
+    uint64_t number = 0;    // the highest of the peer's Polls
+    uint64_t known_at = 0;  // how many Polls this node had made when it learnt the peer's nonce
     Time asked_at = Time::min();
     RateLimit questions;
   };
@@ -49,6 +56,8 @@ class PeerPoll {
   const Port self_;
   const Port controller_port_;
   std::array<Peer, kMaxLinks> peers_;  // by the controller's port to them
+  Answers answers_;
+  bool has_news_ = false;  // of a run or a promise, so the answers in hand may be too early
   uint64_t polls_made_ = 0;
   size_t links_up_ = 0;  // at the last step
   size_t turn_ = 0;      // the peer to be asked first, since full links drop the Polls of the last

@@ -402,7 +402,9 @@ std::string Recovery::obstacle() const {
   size_t forgot = 0;
   bool is_any_restarted = false;
   for (const Neighbour& neighbour : neighbours_) {
-    promised += neighbour.asked ? neighbour.granted : neighbour.standing.has_value();
+    promised += neighbour.asked
+                    ? neighbour.granted || (neighbour.standing == kRestarted && !neighbour.answered)
+                    : neighbour.standing.has_value();
     forgot += neighbour.standing && has_forgotten(*neighbour.standing);
     is_any_restarted |=
         neighbour.standing == kRestarted && (!neighbour.granted || neighbour.forgot);

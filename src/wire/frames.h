@@ -301,10 +301,12 @@ struct Poll {
   uint64_t echo = 0;        // your challenge
   uint64_t your_nonce = 0;  // as my statements list it from now on
   AcceptorReport report;
+  uint64_t your_number = 0;  // the highest that I have had from that run
   ByteSpan proof;
   auto fields() {
     return std::tie(from, to, asks, nonce, number, challenge, echo, your_nonce, report.standing,
-                    report.promised, report.incarnation, report.index, report.digest, proof);
+                    report.promised, report.incarnation, report.index, report.digest, your_number,
+                    proof);
   }
 };
 

@@ -361,6 +361,7 @@ class Siege final : public Links {
             choose_.near(own),
             choose_.near(own),
             report,
+            choose_.near(UINT64_MAX),
             proof()};
   }
 

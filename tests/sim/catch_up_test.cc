@@ -44,6 +44,17 @@ class CatchUpTest : public ScriptedWorld {
     world.run_for(3s);
   }
 
+  // The acceptor reads only the Polls of these peers.
+  void hear_only(uint8_t port, std::vector<uint8_t> peers) {
+    acceptor(port).intercept({.on_receive = [=](Port, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      if (!detour) return true;
+      if (!is_frame<Poll>(detour->frame)) return !is_frame<Certificate>(detour->frame);
+      const Poll poll = std::get<Poll>(*decode_frame(detour->frame));
+      return poll.to != Port(port) || std::ranges::count(peers, poll.from.value) > 0;
+    }});
+  }
+
   // The acceptor says this in each of its Polls.
   void lie(uint8_t port, AcceptorReport report) {
     Machine& liar = acceptor(port);
@@ -84,6 +95,7 @@ TEST_F(CatchUpTest, AcknowledgedMessagesOutliveTheDisksOfAllWhoHadThem) {
 
 TEST_F(CatchUpTest, TheyDoSoWhileALiarDeniesThem) {
   const SimDisk::Snapshot backup = acceptor(0).disk().snapshot();
+  const Index index = acceptor(0).store().next(kSource);
   cut_power_after(1, 4);
   ASSERT_EQ(world.ledger().acknowledgements(), 2u);
   acceptor(0).damage_disk().restore(backup);
@@ -93,8 +105,53 @@ TEST_F(CatchUpTest, TheyDoSoWhileALiarDeniesThem) {
   EXPECT_TRUE(abstains(0));
   start_all_but({kController, acceptor(3).id()});
   EXPECT_FALSE(abstains(0));
-  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
-  EXPECT_TRUE(acceptor(0).store().staged(kSource).front().is_locked());
+  const StagedEntry* staged = acceptor(0).store().find_staged(kSource, index);
+  EXPECT_TRUE(staged ? staged->is_locked() : acceptor(0).delivered(kSource) == Seq(2));
+}
+
+// It hears each of two holders only while that one is on an old disk.
+TEST_F(CatchUpTest, DenialsFromDifferentTimesDoNotAddUp) {
+  std::vector<SimDisk::Snapshot> backups;
+  for (uint8_t port : {0, 1, 2}) backups.push_back(acceptor(port).disk().snapshot());
+  cut_power_after(1, 4);
+  ASSERT_EQ(world.ledger().acknowledgements(), 2u);
+  acceptor(0).damage_disk().restore(backups[0]);
+  for (uint8_t port = 1; port < 6; ++port) hear_only(port, {0, 1, 2, 3, 4, 5});
+  hear_only(0, {4, 5});
+  start_all_but({kController});
+  for (uint8_t port : {1, 2}) {
+    acceptor(port).lose_power();
+    acceptor(port).damage_disk().restore(backups[port]);
+    hear_only(port, {0});
+    hear_only(0, {port, 4, 5});
+    start_all_but({kController});
+    hear_only(0, {4, 5});
+    hear_only(port, {0, 1, 2, 3, 4, 5});
+    world.run_for(3s);
+    ASSERT_FALSE(abstains(port));
+  }
+  EXPECT_TRUE(abstains(0));
+}
+
+// The holder of the last entry is down at first, and the liar then says nothing that is of use.
+TEST_F(CatchUpTest, OneLiarCannotHaveTheControllerPassOverALockThatANeighbourMustYetCover) {
+  cut_power_after(1, 1);
+  acceptor(5).intercept({.on_send = [](Port, const Frame& frame) {
+    return !std::holds_alternative<Accepted>(frame) && !std::holds_alternative<Disowned>(frame);
+  }});
+  for (uint8_t port : {0, 1}) hear_only(port, {0, 1, 2, 3, 4});
+  start_all_but({kController, acceptor(0).id()});
+  start_all_but({acceptor(0).id()});
+  start_all_but({});
+  EXPECT_EQ(controller().status().state, State::kReady) << controller().status().reason;
+}
+
+TEST_F(CatchUpTest, APowerCutEndsByItselfBesideALiarThatClaimsAHigherPromise) {
+  const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
+  cut_power_after(1, 1);
+  lie(5, {kLostDisk, promised + 1'000'000});
+  start_all_but({});
+  EXPECT_EQ(controller().status().state, State::kReady) << controller().status().reason;
 }
 
 TEST_F(CatchUpTest, AllNeighboursOfAStoppedControllerCanBeReplacedInTurn) {

@@ -162,18 +162,19 @@ class HeldEntry : public CompromisedController, public testing::WithParamInterfa
  protected:
   void SetUp() override {
     CompromisedController::SetUp();
-    a = countersign("A");
-    b = countersign("B");
+    a = countersign("A", last, incarnation);
+    b = countersign("B", last, incarnation);
     tell(everybody, Lead{incarnation, last->index()});
     for (uint8_t port : everybody) backups.push_back(acceptor(port).disk().snapshot());
   }
 
   // With both of the controller's keys.
-  EntryPtr countersign(std::string_view data) {
+  EntryPtr countersign(std::string_view data, const EntryPtr& previous, Incarnation sealer) {
     Bytes body;
     append_message(body, {.topic = "routes", .key = "forged", .data = as_bytes(data)});
     const Settings& settings = controller().settings();
-    return Entry::seal(sign(data)->header(), body, settings.cluster, *settings.signer);
+    return Entry::seal(world.sign(kSource, previous, sealer, data)->header(), body,
+                       settings.cluster, *settings.signer);
   }
 
   void restart_on(uint8_t port, const std::optional<SimDisk::Snapshot>& disk, Incarnation leader) {
@@ -252,6 +253,50 @@ TEST_P(HeldEntry, CannotCompleteAForgottenCertificateWithALaterLiar) {
   recruit(5, {b});
   tell({0, 3, 4}, Accept{b->bytes()});
   EXPECT_FALSE(is_certified(b));
+}
+
+// Its backup has the peers' last lock, but not the one below it.
+TEST_P(HeldEntry, GetsNoDenialOfALockThatLiesBelowThePeersLastOne) {
+  const EntryPtr closing = countersign("closing", a, incarnation + 1);
+  const auto close = [&](std::vector<uint8_t> ports) {
+    for (uint8_t port : ports) world.network().reset(kController, Port(port));
+    world.run_for(50ms);
+    tell(ports, Lead{incarnation + 1, closing->index()});
+    for (const EntryPtr& entry : {a, closing}) tell(ports, Accept{entry->bytes()});
+  };
+  close({0});
+  const SimDisk::Snapshot later = acceptor(0).disk().snapshot();
+  lose_memory(0);
+  tell({0, 1, 2, 3}, Accept{a->bytes()});
+  ASSERT_TRUE(is_certified(a));
+  acceptor(0).lose_power();
+  close({1, 2, 3});
+  restart_on(0, later, incarnation + 1);
+  ASSERT_TRUE(is_ready(0)) << acceptor(0).status().reason;
+  tell({0}, Query{a->index(), a->digest()});
+  EXPECT_TRUE(disowned[a->digest()][0].empty());
+}
+
+// Three peers have the promise one after another, and each loses it out of this acceptor's hearing.
+TEST_P(HeldEntry, GetsNoDiskMarkedCompleteByPromisesThatWereNeverHeldTogether) {
+  std::bitset<kMaxLinks> heard;
+  acceptor(0).intercept({.on_receive = [&](Port, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    return !detour || !is_frame<Poll>(detour->frame) ||
+           heard[std::get<Poll>(*decode_frame(detour->frame)).from.value];
+  }});
+  reconnect();
+  tell({0}, Lead{incarnation + 1, last->index()});
+  for (uint8_t port : {1, 2, 3}) {
+    tell({port}, Lead{incarnation + 1, last->index()});
+    heard.set(port);
+    world.run_for(200ms);
+    heard.reset();
+    lose_memory(port);
+    ASSERT_TRUE(is_ready(port)) << acceptor(port).status().reason;
+  }
+  EXPECT_LE(acceptor(0).store().acceptor_state(kSource).complete_below, incarnation);
+  acceptor(0).intercept({});
 }
 
 // Two peers name it, but a thief of the signing key could have made it.

@@ -142,7 +142,7 @@ TEST_F(Shards, AreGivenUpWhenThreeParentsClaimToBeFarAheadAndNotWhenTwoDo) {
 TEST_F(Shards, FollowBareVotesOnceANodeAsksForThemAgain) {
   const std::vector<NodeId> parents = world.neighbours(far);
   for (size_t i = 0; i < 3; ++i) claim_lead(parents[i]);
-  deliver_past_the_budget(20);
+  deliver(20, 20ms);
   for (NodeId parent : parents) replace<Pulled>(parent, [](Port, Pulled) {});
   deliver(1, 0ms, kCatchUpBound);
   EXPECT_EQ(received[far].pulled_pieces, 0u);

@@ -73,7 +73,8 @@ class Solo final : private Store, private Links {
                 .number = 1,
                 .echo = nonce,
                 .your_nonce = nonce,
-                .report = {kSound}};
+                .report = {kSound},
+                .your_number = 1};
       const Bytes proof = Attestor(theirs, theirs.controllers[0]).prove(poll);
       poll.proof = proof;
       Bytes bytes;
