@@ -17,9 +17,12 @@ What we tried on the way:
 | Take over a promise that two peers have | Not built. Two liars could refuse every leader for good. It takes three, or the controller's own word. |
 | Drop a peer's nonce on hearing another | Not built. A replay could then stop the stream. A nonce changes only on an echo of the present challenge. |
 | Take any complete `Release` | Our first version did. The model then split a torus with four links, where a `Release` has two authors and a poll can miss the second. The reader now checks their nonces and has their promise. |
+| Compare only a peer's last lock | An independent tester split real daemons through a lock below it, which a backup lacked. The whole chain must now be locked. |
+| Add up answers, whenever they were given | The tester lost an acknowledged message with it, and got a disk marked complete by promises that were never held together. The model had seen all peers at one moment. Now the code does too: the runs that count must overlap. |
+| Never inherit a lone lock of an earlier incarnation while a peer is silent, and let every restarted neighbour promise provisionally | With either, one liar or one dead neighbour could keep an honest controller `recovering`. The simulator had hidden that by forcing beside a single fault, which it no longer does. |
 
 **Cost.** On six links a proof is 47 bytes longer, and an entry's header is 8 shorter. Each start costs an exchange with five peers, and each restart of a controller one more round and a write. See also [the waits](bug-old-disks-lose-a-publish.md).
 A liar that merely stops lying still counts until it has a new key, and [no protocol can do better](../docs/fault-model.md#what-is-not-promised).
 
-**Test.** `HeldEntry` and `CompromisedControllerOnFourLinks` in `tests/sim/compromised_controller_test.cc`. We took out the poll, the nonces, the challenge, the mark, the repeated statement, the wait before a bid, the rule for old locks
+**Test.** `HeldEntry` and `CompromisedControllerOnFourLinks` in `tests/sim/compromised_controller_test.cc`. We took out the poll, the nonces, the challenge, the mark, the repeated statement, the rule for old locks
 and the reader's check, one at a time, and a test there or in `catch_up_test.cc` failed each time. The tester's attacker, ported to each format, splits real daemons before this change and not after it. It still collects four statements for each rival, but those for A do not add up.

@@ -8,6 +8,8 @@ namespace {
 // How often a peer is asked while this acceptor waits for something, and otherwise.
 constexpr Duration kAskWhileWaiting = 50ms;
 constexpr Duration kAskWhileIdle = 1s;
+// A full link drops a Poll, so the next peer is then asked this much later.
+constexpr Duration kDrainTime = 2ms;
 
 }  // namespace
 
@@ -81,20 +83,21 @@ Time PeerPoll::step(bool wants_answers) {
   const bool has_new_way = std::exchange(links_up_, links_up) < links_up;
   const bool asks_again = std::exchange(has_news_, false) && wants_answers;
   Time wake = Time::max();
-  std::optional<Port> first_asked;
+  const size_t first = turn_;
   for (size_t i = 0; i < context_.ports.size(); ++i) {
-    const Port port = context_.ports[(turn_ + i) % context_.ports.size()];
+    const Port port = context_.ports[(first + i) % context_.ports.size()];
     Peer& peer = peers_[port.value];
     if (port == self_ || (answers_[port.value] && !wants_answers)) continue;
     if (answers_[port.value] ? asks_again : has_new_way) peer.asked_at = Time::min();
-    if (context_.now >= peer.asked_at + interval && peer.questions.try_spend(context_.now)) {
+    if (context_.now >= std::max(peer.asked_at + interval, drained_at_) &&
+        peer.questions.try_spend(context_.now)) {
       ask(port);
-      first_asked = first_asked.value_or(port);
       peer.asked_at = context_.now;
+      turn_ = port.value + 1;
     }
-    wake = std::min(wake, std::max(peer.asked_at + interval, peer.questions.available_at()));
+    wake = std::min(
+        wake, std::max({peer.asked_at + interval, drained_at_, peer.questions.available_at()}));
   }
-  if (first_asked) turn_ = first_asked->value + 1;
   return wake;
 }
 
@@ -106,6 +109,10 @@ void PeerPoll::ask(Port peer) {
     if (has_detour(shape, self_, next) && (next == peer || has_detour(shape, next, peer)))
       send(next, next, poll);
   }
+  const auto is_full = [&](Port port) {
+    return context_.port_status[port.value].up && !context_.can_send(port);
+  };
+  if (std::ranges::any_of(context_.ports, is_full)) drained_at_ = context_.now + kDrainTime;
 }
 
 Bytes PeerPoll::make_poll(Port peer, uint64_t echo, bool asks) {

@@ -60,7 +60,8 @@ class PeerPoll {
   bool has_news_ = false;  // of a run or a promise, so the answers in hand may be too early
   uint64_t polls_made_ = 0;
   size_t links_up_ = 0;  // at the last step
-  size_t turn_ = 0;      // the peer to be asked first, since full links drop the Polls of the last
+  size_t turn_ = 0;      // the peer to be asked first
+  Time drained_at_;
   // By the port that a Poll came in on, and then by its author or by its addressee. So a liar uses
   // up only the allowances of the ways that lead through it.
   using Allowances = std::array<std::array<RateLimit, kMaxLinks>, kMaxLinks>;

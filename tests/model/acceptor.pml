@@ -9,7 +9,7 @@
  * has inherited the promise answers the run's next round, which the model takes for the same. */
 #define MAY_PROMISE(r) ((r) < RUNS && IS_ALIVE(r) && runs[r].phase == preparing && \
                         runs[r].incarnation + (IN_TURN > 0) > me.promised && \
-                        runs[r].incarnation >= me.bid && !ABSTAINS(place) && IS_PREPARED && !HAS(me.answered, r))
+                        runs[r].incarnation >= me.bid && !ABSTAINS(place) && !HAS(me.answered, r))
 
 /* Lead. It raises the promise too. The error lets a promise yield until its run has staged here. */
 #ifdef PROMISE_YIELDS

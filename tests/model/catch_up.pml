@@ -32,16 +32,6 @@
 #define MAY_CATCH_UP (ABSTAINS(place) && SUM(IS_COVERED, 0) + ACTIVE_LIARS >= POLL_QUORUM)
 #define MAY_INHERIT_PROMISE(n) (ABSTAINS(place) && (n) > me.promised && SUM(HAS_PROMISED, n) + ACTIVE_LIARS >= 3)
 
-/* After a power cut, a Prepare comes only once a majority have noted the bid. They do so when they
- * have caught up, or need a higher promise. */
-#define NOTES_BID(a, x) ((a) < N && !acceptor[a].dead && (!ABSTAINS(a) || acceptor[a].promised < (x)))
-#ifdef BID_NOTED_WHILE_ABSTAINING
-#define IS_PREPARED true
-#else
-#define IS_PREPARED (!POWER_CUT || !calm || runs[newest_run].answers > 0 || \
-                     SUM(NOTES_BID, me.promised) >= MAJORITY)
-#endif
-
 /* A controller that recovers outbids a promise that too few have. */
 #define MAY_BE_OUTBID (ABSTAINS(place) && runs[newest_run].phase == preparing && \
                        runs[newest_run].incarnation > me.promised && SUM(HAS_PROMISED, me.promised + 1) > 0)
@@ -50,8 +40,7 @@
 #define HAS_LEADER (runs[newest_run].phase == leading)
 #define HAS_LATER_LOCK(a, e) (IS_PEER(a) && !WITHIN(acceptor[a].locks, sealed_up_to[incarnation_of[e]]))
 #define IS_WORTH_IT(e) (!HAS_LEADER && !MAY_CATCH_UP && SUM(HAS_LATER_LOCK, e) == 0 && \
-                        SUM(HAS_NOT_PROMISED, me.promised + 1) >= POLL_QUORUM && \
-                        (incarnation_of[e] == me.promised || SUM(HOLDS, e) > 1 || DEAD + LIARS == 0))
+                        SUM(HAS_NOT_PROMISED, me.promised + 1) >= POLL_QUORUM)
 #define MAY_INHERIT(e) (ABSTAINS(place) && (e) > 0 && (e) < sealed && !HAS(me.locks, e) && \
                         SUM(ENDS_WITH, e) + ACTIVE_LIARS > 0 && incarnation_of[e] <= me.promised && \
                         (HAS(me.chain, e) || WITHIN(me.locks, chain_of[e])) && (!PROGRESS || IS_WORTH_IT(e)))

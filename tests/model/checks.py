@@ -96,8 +96,6 @@ CATCH_UP = [
     Check("in-turn-on-five-links", f"{LYING} {IN_TURN} {FIVE_LINKS}"),
     Check("power-cut-with-one-dead", f"{POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1"),
     # Errors.
-    Check("bid-noted-while-abstaining",
-          f"BID_NOTED_WHILE_ABSTAINING {POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1", "progress"),
     Check("release-outlasts-its-authors", f"RELEASE_OUTLASTS_ITS_AUTHORS {LYING} {IN_TURN} {FOUR_LINKS}", "agreement"),
     Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),
     Check("mark-without-a-majority", f"MARK_WITHOUT_A_MAJORITY {LYING} {IN_TURN} {THREE_LINKS} BACKUP", "agreement"),
