@@ -267,8 +267,10 @@ bool Storm::force_acceptors(const std::vector<Source>& sources,
     const auto is_a_fault = [&](NodeId node) {
       return !is_healthy(node) || budget_.is_armed(node) || budget_.has_forgotten(node);
     };
-    const size_t tolerated =
-        acceptors.size() - 1 - world_.controller(source).settings().poll_quorum();
+    // The neighbour that abstains is itself one of the controller's faults.
+    const Settings& settings = world_.controller(source).settings();
+    const size_t tolerated = std::min(acceptors.size() - 1 - settings.poll_quorum(),
+                                      std::max<size_t>(settings.fault_budget, 1) - 1);
     if (size_t(std::ranges::count_if(acceptors, is_a_fault)) <= tolerated) continue;
     for (NodeId node : acceptors) {
       // To force a controller's own recovery would go past the budget.

@@ -56,7 +56,8 @@ class Acceptor {
     std::optional<Prepare> prepare;
     std::optional<Lsn> noted;  // of a bid that is yet to be answered
     std::optional<Answer> answer;
-    std::optional<Answer> provisional;  // to be sent once this node has caught up
+    std::optional<Answer> withheld;
+    std::optional<Answer> provisional;  // it was sent before this node had caught up
     std::optional<Fetch> fetch;
     bool refused_lead = false;  // and it has not been told yet
     bool owes_excuse = false;   // its bid has to wait, and it has not been told yet

@@ -61,7 +61,8 @@ void Acceptor::serve_candidate() {
 
 // One at a time waits for the disk, and a later one takes the place of one that has had to wait.
 bool Acceptor::take_request() {
-  auto& [bid, prepare, noted, answer, provisional, fetch, refused_lead, owes_excuse] = candidate_;
+  auto& [bid, prepare, noted, answer, withheld, provisional, fetch, refused_lead, owes_excuse] =
+      candidate_;
   if (!((bid && may_note()) || prepare) || noted || answer || !context_.can_afford(requests_))
     return false;
   requests_.spend(1, context_.now);
@@ -86,6 +87,7 @@ void Acceptor::note(const Bid& bid) {
 void Acceptor::promise(const Prepare& prepare) {
   candidate_.fetch.reset();
   candidate_.provisional.reset();
+  candidate_.withheld.reset();
 
   const AcceptorState state = store_.acceptor_state(source_);
   const bool repeated = prepare.incarnation == state.promised && prepare.nonce == state.nonce;
@@ -104,17 +106,16 @@ void Acceptor::send_noted() {
 }
 
 // It grants nothing until it has caught up, or the controller could pass over a lock that this node
-// has yet to cover. One that has lost its disk may have much to fetch, so it answers at once as one
-// of the controller's faults, and again afterwards.
+// has yet to cover. But one that has lost its disk, or needs a Release, may wait for long. It
+// answers as one of the controller's faults, and again afterwards.
 void Acceptor::send_promise() {
   std::optional<Answer>& answer = candidate_.answer;
   const bool is_sound = log_.standing() == kSound;
   if (is_sound && candidate_.provisional) answer = std::exchange(candidate_.provisional, {});
+  const bool may_grant = log_.standing() != kRestarted || catch_up_.is_in_conflict();
+  if (answer && answer->granted && !may_grant) candidate_.withheld = std::exchange(answer, {});
+  if (may_grant && candidate_.withheld) answer = std::exchange(candidate_.withheld, {});
   if (!answer || answer->lsn > store_.durable() || !context_.can_send(port_)) return;
-  if (answer->granted && log_.standing() == kRestarted) {
-    candidate_.provisional = std::exchange(answer, {});
-    return;
-  }
   const EntryPtr tip = log_.tip();
   const AcceptorState state = store_.acceptor_state(source_);
   context_.links.send(port_, Promise{answer->nonce, std::max(log_.promised(), state.bid),

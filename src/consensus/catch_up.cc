@@ -273,7 +273,9 @@ void CatchUp::stage_transfer() {
     const StagedEntry* held = log_.find_staged(entry->index());
     const bool is_held = held && held->entry->digest() == entry->digest();
     if (entry->index() < stream_.next() || (is_held && held->is_locked())) continue;
-    if (!log_.connects(*entry) || (!is_held && !log_.locks_from(entry->index()).empty())) return;
+    const bool is_locked = !is_held && !log_.locks_from(entry->index()).empty();
+    is_in_conflict_ |= is_locked;
+    if (is_locked || !log_.connects(*entry)) return;
     transfer_->moved_at = context_.now;
     if (context_.store.congested(stream_.source())) return;
     log_.stage({.entry = entry, .inherited = true});

@@ -22,6 +22,8 @@ class CatchUp {
   bool wants_answers() const;
   // Whether a peer has promised more than this node, which the controller can mend.
   bool lacks_a_promise() const;
+  // Whether its own lock has kept it from taking over a peer's. Only a leader can release that.
+  bool is_in_conflict() const { return is_in_conflict_; }
   std::string obstacle() const;
 
  private:
@@ -65,6 +67,7 @@ class CatchUp {
   Time moved_at_;                  // when that last changed
   std::optional<Transfer> transfer_;
   size_t failed_transfers_ = 0;
+  bool is_in_conflict_ = false;
   bool has_refused_entry_ = false;  // for the status
   VerifiedSeal verified_;
 };

@@ -136,13 +136,29 @@ TEST_F(CatchUpTest, DenialsFromDifferentTimesDoNotAddUp) {
 // The holder of the last entry is down at first, and the liar then says nothing that is of use.
 TEST_F(CatchUpTest, OneLiarCannotHaveTheControllerPassOverALockThatANeighbourMustYetCover) {
   cut_power_after(1, 1);
-  acceptor(5).intercept({.on_send = [](Port, const Frame& frame) {
-    return !std::holds_alternative<Accepted>(frame) && !std::holds_alternative<Disowned>(frame);
-  }});
-  for (uint8_t port : {0, 1}) hear_only(port, {0, 1, 2, 3, 4});
   start_all_but({kController, acceptor(0).id()});
+  acceptor(5).intercept({.on_send = [](Port, const Frame& frame) {
+    return !std::holds_alternative<Accepted>(frame) && !std::holds_alternative<Disowned>(frame) &&
+           !std::holds_alternative<Detour>(frame);
+  }});
+  acceptor(1).kill();
   start_all_but({acceptor(0).id()});
   start_all_but({});
+  EXPECT_EQ(controller().status().state, State::kReady) << controller().status().reason;
+}
+
+// The others have the closing entry of a start that did not hear of its lock.
+TEST_F(CatchUpTest, ANeighbourWithALockThatHasLostDoesNotHoldUpARestartBesideADeadOne) {
+  cut_power_after(1, 1);
+  for (Port port : world.ports())
+    world.network().ration_stages(kController, port, port == Port(1) || port == Port(2));
+  start_all_but({acceptor(0).id()});
+  controller().lose_power();
+  for (Port port : world.ports()) world.network().ration_stages(kController, port, std::nullopt);
+  acceptor(5).lose_power();
+  start_all_but({kController, acceptor(5).id()});
+  ASSERT_TRUE(abstains(0));
+  start_all_but({acceptor(5).id()});
   EXPECT_EQ(controller().status().state, State::kReady) << controller().status().reason;
 }
 

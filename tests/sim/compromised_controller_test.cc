@@ -264,6 +264,13 @@ TEST_P(HeldEntry, GetsNoDenialOfALockThatLiesBelowThePeersLastOne) {
     tell(ports, Lead{incarnation + 1, closing->index()});
     for (const EntryPtr& entry : {a, closing}) tell(ports, Accept{entry->bytes()});
   };
+  // Or the acceptors would finish the entry by themselves.
+  for (uint8_t port : everybody) {
+    acceptor(port).intercept({.on_send = [](Port, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      return !detour || !is_frame<Certificate>(detour->frame);
+    }});
+  }
   close({0});
   const SimDisk::Snapshot later = acceptor(0).disk().snapshot();
   lose_memory(0);
@@ -273,6 +280,7 @@ TEST_P(HeldEntry, GetsNoDenialOfALockThatLiesBelowThePeersLastOne) {
   close({1, 2, 3});
   restart_on(0, later, incarnation + 1);
   ASSERT_TRUE(is_ready(0)) << acceptor(0).status().reason;
+  EXPECT_TRUE(acceptor(0).store().staged(kSource).at(0).is_locked());
   tell({0}, Query{a->index(), a->digest()});
   EXPECT_TRUE(disowned[a->digest()][0].empty());
 }
