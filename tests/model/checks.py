@@ -94,6 +94,12 @@ CATCH_UP = [
     Check("in-turn-on-three-links", f"{LYING} {IN_TURN} {THREE_LINKS}"),
     Check("in-turn-on-four-links", f"{LYING} {IN_TURN} {FOUR_LINKS}"),
     Check("in-turn-on-five-links", f"{LYING} {IN_TURN} {FIVE_LINKS}"),
+    Check("power-cut-with-liar", f"{POWER_CUT} LIARS=1 ENTRIES=2 RESTARTS=1"),
+    Check("progress-with-dead-and-disks-in-turn", f"{CALM} IN_TURN=1 DEAD=1 ENTRIES=1"),
+    Check("progress-with-two-disks-at-a-time", f"{CALM} IN_TURN=2 ENTRIES=1"),
+    Check("progress-with-all-disks-lost", f"{CALM} IN_TURN=6 ENTRIES=1"),
+    Check("three-peers-polled-for-an-honest-controller",
+          f"POLL_QUORUM=3 {IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=1 RESTARTS=1", "durability"),
     Check("power-cut-with-one-dead", f"{POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1"),
     # Errors.
     Check("release-outlasts-its-authors", f"RELEASE_OUTLASTS_ITS_AUTHORS {LYING} {IN_TURN} {FOUR_LINKS}", "agreement"),
