@@ -15,5 +15,6 @@ that on the signature alone, which let three liars with the signing key forge. T
 **Still open.** If the controller got promises in a restart and died again before it committed anything, the acceptors may not vouch for older entries. An acceptor cannot tell that from a run that is alive,
 has passed those entries over and is committing a rival with the help of two liars. Only a new leader can settle that, and the acceptors do not elect one.
 Nothing is lost: the messages are delivered once the controller, or a replacement on an empty disk, has started. `KnownIssueOfADeadController` shows it.
+Since restarted acceptors catch up with each other, [this takes no fault but the controller's](bug-promise-strands-acknowledged-messages.md).
 
 **Test.** `tests/sim/late_accept_test.cc`.

@@ -108,8 +108,14 @@ Time Acceptor::catch_up() {
     // It has inherited a promise to a later incarnation, so it refuses this leader after all.
     receive(Lead(std::exchange(leader_, {})->lead));
   }
-  // It can now vouch for the proposals that it has only inherited.
-  if (leader_ && abstained && !log_.abstains()) leader_->staged = 0;
+  // It can now vouch for the entries that it has only inherited.
+  if (abstained && !log_.abstains()) {
+    if (leader_) {
+      leader_->staged = 0;
+    } else {
+      termination_.vouch_for_inherited();
+    }
+  }
   stream_.set_disk_in_doubt(log_.abstains() && !leader_);
   return std::min(wake, poll_at_);
 }

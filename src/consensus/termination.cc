@@ -98,6 +98,16 @@ void Termination::receive(const Certificate& certificate) {
   }
 }
 
+// It does not wait for a peer's statement. A restarting controller may have its promise by then,
+// and if that run died too, the acceptors that could still vouch might be too few.
+void Termination::vouch_for_inherited() {
+  const AcceptorReport last = log_.report();
+  const StagedEntry* held = log_.find_staged(last.index);
+  if (!held || !held->inherited) return;
+  late_.begin({last.index, last.digest});
+  late_.step();
+}
+
 // Adds its own statement, if it can, and sends the result to those who can use it.
 void Termination::endorse(const EntryId& entry, OwnedProofs proofs) {
   if (log_.stance(entry) != AcceptorLog::Stance::kAccepted) return;

@@ -17,6 +17,8 @@ class Termination {
   // Returns the frame inside if it is a Fetched, which may be for another part of the acceptor.
   std::optional<Fetched> receive(Port via, const Detour& detour);
   void note_proposal() { proposed_at_ = context_.now; }
+  // For an acceptor that has just caught up, and has no leader.
+  void vouch_for_inherited();
   // Returns when to call it again.
   Time step(bool has_leader);
   Time gossip_at() const { return gossip_at_; }

@@ -137,8 +137,8 @@ class ThreeHoldersAndAPromise : public ThreeHolders {
   void SetUp() override {
     ThreeHolders::SetUp();
     acknowledge_on_four_acceptors(3);
-    controller().lose_power();
-    acceptor(0).lose_power();
+    const Incarnation before = acceptor(1).store().acceptor_state(kSource).promised;
+    cut_the_power();
     // Until then the acceptors hear none of each other's statements, and the trees carry nothing.
     for (NodeId node : world.nodes()) {
       world.machine(node).intercept({.on_send = [](Port, const Frame& frame) {
@@ -148,19 +148,34 @@ class ThreeHoldersAndAPromise : public ThreeHolders {
                !(detour && is_frame<Certificate>(detour->frame));
       }});
     }
-    const Incarnation before = acceptor(1).store().acceptor_state(kSource).promised;
     start_all_but_the_controller_and(0);
     controller().start();
     world.run_for(3s);
     ASSERT_GT(acceptor(2).store().acceptor_state(kSource).promised, before);
-    cut_the_power();
+    controller().lose_power();
+  }
+
+  void let_them_talk() {
     for (NodeId node : world.nodes()) world.machine(node).intercept({});
-    start_all_but_the_controller_and(0);
+  }
+
+  void restart_all_but_the_controller_and(uint8_t port) {
+    cut_the_power();
+    let_them_talk();
+    start_all_but_the_controller_and(port);
     world.run_for(kCatchUpBound);
   }
 };
 
+// The two that took over the locks vouched for them before they promised.
+TEST_F(ThreeHoldersAndAPromise, GetTheirMessagesDeliveredIfTheyKeepRunning) {
+  let_them_talk();
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
+}
+
 TEST_F(ThreeHoldersAndAPromise, GetTheirMessagesDeliveredOnceTheControllerIsBack) {
+  restart_all_but_the_controller_and(0);
   controller().start();
   world.run_for(kCatchUpBound);
   EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
@@ -168,7 +183,11 @@ TEST_F(ThreeHoldersAndAPromise, GetTheirMessagesDeliveredOnceTheControllerIsBack
 
 using KnownIssueOfADeadController = ThreeHoldersAndAPromise;
 
+// Every other node is up, and every disk is intact.
 TEST_F(KnownIssueOfADeadController, ItsLastMessagesWaitForItIfItDiedAgainWhileItRecovered) {
+  restart_all_but_the_controller_and(0);
+  acceptor(0).start();
+  world.run_for(kCatchUpBound);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty()), "nodes_not_at");
 }
 
