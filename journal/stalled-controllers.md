@@ -56,3 +56,8 @@ holds a chain at least as good.
 without the fixes. In one, a power cut let a hanging write through, and the extra copy healed the
 hole. In the other, the late neighbour had missed nothing that the controller had logged, so it
 staged the whole chain before it skipped.
+
+The first script lost its point again when restarted acceptors began to inherit each other's locks.
+The others fetched the best chain, and could then send all of it, so the test passed with fix 1 taken
+out. Now they catch up before the neighbour with the hole is back, and the script asserts that it alone
+has the last entry. It fails again without fix 1.

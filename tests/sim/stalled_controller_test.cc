@@ -43,18 +43,16 @@ TEST(StalledController, RecoversWhenTheBestChainHasAHoleThatOtherNeighboursCanFi
   for (Port port : world.ports()) world.network().set_cut(kController, port, port != Port(0));
   publish(world, 1);
 
-  // It loses the second entry. Another loses its disk and stays down, so this one's answer counts.
+  // It loses the second entry in a power cut. The others catch up with each other before it is
+  // back, or they would inherit its chain, and could send all of it.
   for (NodeId node : world.nodes()) {
     world.machine(node).lose_power();
     world.machine(node).intercept({});
   }
   rot_entry(foremost.damage_disk(), world.ledger().entry(kSource, hole)->bytes());
-  world.machine(neighbours[5]).damage_disk().wipe();
   world.repair();
-  world.machine(neighbours[5]).lose_power();
-  ASSERT_EQ(foremost.store().holes(kSource).at(0).from, hole);
-
-  // The recovery must not depend on that hole being filled, or on the acceptors finishing alone.
+  world.machine(kController).lose_power();
+  foremost.lose_power();
   for (NodeId node : neighbours) {
     world.machine(node).intercept({.on_receive = [](Port, const Frame& frame) {
       const auto* detour = std::get_if<Detour>(&frame);
@@ -62,6 +60,33 @@ TEST(StalledController, RecoversWhenTheBestChainHasAHoleThatOtherNeighboursCanFi
              !(detour && is_frame<Certificate>(detour->frame));
     }});
   }
+  const auto have_caught_up = [&] {
+    return std::ranges::none_of(neighbours, [&](NodeId node) {
+      return world.machine(node).running() && world.machine(node).status().sources[0].abstains;
+    });
+  };
+  ASSERT_TRUE(world.run_until(have_caught_up, kCatchUpBound));
+  foremost.start();
+  ASSERT_TRUE(world.run_until(have_caught_up, kCatchUpBound));
+
+  // Another loses its disk and stays down, so this one's answer counts.
+  world.machine(neighbours[5]).lose_power();
+  world.machine(neighbours[5]).damage_disk().wipe();
+  ASSERT_EQ(foremost.store().holes(kSource).at(0).from, hole);
+  ASSERT_EQ(foremost.store().staged(kSource).back().entry->index(), hole + 2);
+  for (size_t other = 1; other < 5; ++other) {
+    ASSERT_EQ(world.machine(neighbours[other]).store().staged(kSource).back().entry->index(),
+              hole + 1);
+  }
+
+  // The recovery must not depend on that hole being filled, or on the acceptors finishing alone.
+  for (NodeId node : neighbours) {
+    world.machine(node).intercept({.on_receive = [](Port, const Frame& frame) {
+      return !std::holds_alternative<BackfillReply>(frame) &&
+             !std::holds_alternative<Detour>(frame);
+    }});
+  }
+  world.machine(kController).start();
   EXPECT_TRUE(
       world.run_until([&] { return world.ledger().acknowledgements() == 4; }, kCatchUpBound));
   world.repair();
