@@ -1,4 +1,6 @@
 // An honest controller that dies, and comes back beside fewer neighbours or not at all.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/scripted_world.h"
 
 namespace toruscast::lab {
@@ -225,32 +227,140 @@ TEST_F(RestartedController, GoesOnBesideTwoDeadNeighboursOnlyWhenItIsToldTo) {
   EXPECT_EQ(controller().status().state, State::kRecovering);
 }
 
-TEST_F(RestartedController, ReleasesAcceptorsThatAreLockedOnEntriesOfDeadStarts) {
+class LocksOfDeadStarts : public RestartedController {
+ protected:
   // Each start reaches one acceptor with an entry, and the next start does not hear from that one.
-  for (uint8_t holder : {0, 1}) {
-    for (Port port : world.ports()) {
-      world.network().ration_stages(kController, port, port.value == holder ? 1 : 0);
+  void leave_two_locks(const std::function<void()>& hide_first_holder) {
+    for (uint8_t holder : {0, 1}) {
+      for (Port port : world.ports()) {
+        world.network().ration_stages(kController, port, port.value == holder ? 1 : 0);
+      }
+      holder == 0 ? void(world.publish(kSource, 64, false)) : controller().start();
+      world.run_for(1s);
+      controller().lose_power();
+      for (Port port : world.ports())
+        world.network().ration_stages(kController, port, std::nullopt);
+      if (holder == 0) hide_first_holder();
     }
-    holder == 0 ? void(world.publish(kSource, 64, false)) : controller().start();
-    world.run_for(1s);
-    controller().lose_power();
-    for (Port port : world.ports()) world.network().ration_stages(kController, port, std::nullopt);
-    if (holder == 0) acceptor(0).lose_power();
+    ASSERT_EQ(acceptor(1).store().staged(kSource).size(), 1u);
   }
-  ASSERT_EQ(acceptor(1).store().staged(kSource).size(), 1u);
-  acceptor(0).start();
-  world.run_for(1s);  // it catches up with the others, or it would be a third fault
-  ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
 
   // The third start adopts the second's chain. It needs the first holder, since one acceptor is
   // dead and another answers and then says nothing more.
-  acceptor(5).lose_power();
-  acceptor(4).intercept({.on_send = [](Port, const Frame& frame) {
-    return !std::holds_alternative<Accepted>(frame) && !std::holds_alternative<Detour>(frame);
-  }});
-  restart();
-  publish(1);
+  void start_beside_two_faults() {
+    ASSERT_EQ(acceptor(0).store().staged(kSource).size(), 1u);
+    acceptor(0).intercept({.on_receive = [this](Port, const Frame& frame) {
+      was_released |= std::holds_alternative<Release>(frame);
+      return true;
+    }});
+    acceptor(5).lose_power();
+    acceptor(4).intercept({.on_send = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Accepted>(frame) && !std::holds_alternative<Detour>(frame);
+    }});
+    restart();
+    publish(1);
+  }
+
+  bool was_released = false;
+};
+
+TEST_F(LocksOfDeadStarts, AreReleasedAtAnAcceptorThatWasCutOff) {
+  leave_two_locks([&] { world.network().set_cut(kController, Port(0), true); });
+  world.network().set_cut(kController, Port(0), false);
+  start_beside_two_faults();
+  EXPECT_TRUE(was_released);
   EXPECT_EQ(world.ledger().acknowledgements(), 2u);
+}
+
+TEST_F(LocksOfDeadStarts, AreReleasedAtAnAcceptorThatHasRestartedAndCaughtUp) {
+  leave_two_locks([&] { acceptor(0).lose_power(); });
+  acceptor(0).start();
+  ASSERT_TRUE(world.run_until([&] { return !acceptor(0).status().sources[0].abstains; }, 1s));
+  start_beside_two_faults();
+  EXPECT_TRUE(was_released);
+  EXPECT_EQ(world.ledger().acknowledgements(), 2u);
+}
+
+using KnownIssueOfARestartBesideTwoFaults = LocksOfDeadStarts;
+
+// See journal/bug-restart-beside-two-faults.md.
+TEST_F(KnownIssueOfARestartBesideTwoFaults, TheStreamWaitsUntilOneOfThemEnds) {
+  leave_two_locks([&] { acceptor(0).lose_power(); });
+  acceptor(0).start();
+  start_beside_two_faults();
+  const bool goes_on = world.ledger().acknowledgements() == 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on), "goes_on");
+  EXPECT_TRUE(acceptor(0).status().sources[0].abstains);
+
+  acceptor(5).start();
+  EXPECT_TRUE(
+      world.run_until([&] { return world.ledger().acknowledgements() == 2; }, kCatchUpBound));
+}
+
+// The controller dies in the middle of a restart, when only a few acceptors have had its Prepare.
+// Then the power fails. See journal/bug-promise-that-few-have.md.
+class PromiseThatFewHave : public ScriptedWorld {
+ protected:
+  using ScriptedWorld::ScriptedWorld;
+
+  void cut_power_after_promises_of(uint8_t holders) {
+    controller().lose_power();
+    controller().intercept({.on_send = [=](Port port, const Frame& frame) {
+      return port.value < holders || !std::holds_alternative<Prepare>(frame);
+    }});
+    controller().start();
+    world.run_for(50ms);
+    for (NodeId node : world.nodes()) world.machine(node).lose_power();
+    controller().intercept({});
+    for (NodeId node : world.nodes()) {
+      if (node != kController) world.machine(node).start();
+    }
+    world.run_for(kCatchUpBound);
+  }
+
+  bool all_are_ready() {
+    return nodes_where([](Machine& node) { return node.status().state != State::kReady; }).empty();
+  }
+};
+
+class PromiseThatFewOfSixHave : public PromiseThatFewHave {
+ protected:
+  PromiseThatFewOfSixHave() : PromiseThatFewHave("3x3x3") {}
+};
+
+TEST_F(PromiseThatFewOfSixHave, IsLeftOutIfOneHasIt) {
+  cut_power_after_promises_of(1);
+  EXPECT_TRUE(all_are_ready());
+}
+
+TEST_F(PromiseThatFewOfSixHave, IsInheritedIfThreeHaveIt) {
+  cut_power_after_promises_of(3);
+  EXPECT_TRUE(all_are_ready());
+}
+
+using KnownIssueOfAPromiseThatTwoOfSixHave = PromiseThatFewOfSixHave;
+
+TEST_F(KnownIssueOfAPromiseThatTwoOfSixHave, NodesAreNotReadyUntilTheControllerIsBack) {
+  cut_power_after_promises_of(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready()), "all_are_ready");
+  EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
+  controller().start();
+  publish(1);
+  EXPECT_TRUE(world.settle(kCatchUpBound));
+}
+
+class KnownIssueOfAPromiseThatOneOfFiveHas : public PromiseThatFewHave {
+ protected:
+  KnownIssueOfAPromiseThatOneOfFiveHas() : PromiseThatFewHave("2x3x4") {}
+};
+
+TEST_F(KnownIssueOfAPromiseThatOneOfFiveHas, NodesAreNotReadyUntilTheOthersAreForced) {
+  cut_power_after_promises_of(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready()), "all_are_ready");
+  EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
+  for (uint8_t port = 1; port < 5; ++port) EXPECT_TRUE(acceptor(port).force_recovery());
+  world.run_for(kCatchUpBound);
+  EXPECT_TRUE(all_are_ready());
 }
 
 // Three acceptors can neither certify the entries again nor outvote the others, so the controller
