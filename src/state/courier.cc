@@ -53,6 +53,7 @@ bool Courier::take(Port port, const Frame& frame) {
     peer.wants_value = *wanted;
     peer.looks_at_disk = 0;
   } else if (const auto* page = std::get_if<RowsSent>(&frame)) {
+    peer.is_clogged = false;
     inquiries_[port.value].receive(*page);
   } else if (const auto* sent = std::get_if<ValueSent>(&frame)) {
     if (!std::exchange(peer.owes_value, false)) return true;
@@ -75,11 +76,15 @@ Time Courier::step(Time now) {
 }
 
 // The question is small, and one at a time, so it need not wait for room: a busy link may seldom
-// have any.
+// have any. But no other follows it until it has been answered, or the link has room.
 Time Courier::ask_for_rows(Port port, Time now) {
-  if (!peers_[port.value].up) return Time::max();
+  Peer& peer = peers_[port.value];
+  if (!peer.up) return Time::max();
+  if (peer.is_clogged && !links_.has_room(port)) return now + kPause;
   Inquiry& inquiry = inquiries_[port.value];
-  if (const auto question = inquiry.step(now)) links_.send(port, *question);
+  const auto question = inquiry.step(now);
+  peer.is_clogged = question && !links_.has_room(port);
+  if (question) links_.send(port, *question);
   return inquiry.wake_at();
 }
 

@@ -32,6 +32,7 @@ class Courier final : public LinkListener {
     int looks_at_disk = 0;          // for `wants_value`, which was not at hand
     bool owes_value = false;        // it has been asked, so its next ValueSent is worth a hash
     std::optional<bool> had_value;  // its answer to this node's question, since the last step
+    bool is_clogged = false;        // a question for rows may still wait in the link's full queue
     Time ask_at = Time::min();
     RateLimit allowance = RateLimit::per_second(kReplayBytesPerS, kStateBurstBytes);
   };

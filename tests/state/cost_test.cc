@@ -228,6 +228,34 @@ struct SlowNeighbours final : Links {
   size_t rows_sent = 0;
 };
 
+// Neighbours that read nothing until their links are given room.
+struct FullLinks final : Links {
+  void send(Port port, const Frame&) override { ++sent[port.value]; }
+  bool has_room(Port) const override { return is_drained; }
+
+  bool is_drained = false;
+  std::array<size_t, 2> sent{};
+};
+
+TEST(Courier, QueuesOnlyOneQuestionOnAFullLink) {
+  Holder node;
+  ASSERT_TRUE(node.deliver(stamped(nullptr, 0)));
+  FullLinks links;
+  Void protocol;
+  Courier courier(kOnARing, *node.keeper, links, protocol);
+  courier.link_up(Port(0));
+  Time now{1h};
+  const auto sent_after_a_minute = [&] {
+    for (const Time end = now + 1min; now < end; now += 100ms) courier.step(now);
+    return links.sent[0];
+  };
+  EXPECT_EQ(sent_after_a_minute(), 1u);
+  courier.receive(Port(0), encoded(RowsSent{kKeeping, {}}));
+  EXPECT_EQ(sent_after_a_minute(), 2u);
+  links.is_drained = true;
+  EXPECT_GT(sent_after_a_minute(), 3u);
+}
+
 TEST(Courier, ANeighbourThatTricklesItsPagesDelaysNothing) {
   Author author;
   for (size_t key = 0; key < 4 * kRowsInPage; ++key) {
