@@ -11,7 +11,7 @@ struct EntryParts {
   explicit EntryParts(ByteSpan entry) {
     Reader in(entry);
     header_fields(in, header);
-    in(stretch, signature);
+    in(stretch, countersignature, signature);
     body = in.rest();
   }
 
@@ -19,13 +19,14 @@ struct EntryParts {
     Bytes bytes;
     Writer out(bytes);
     header_fields(out, header);
-    out(stretch, signature);
+    out(stretch, countersignature, signature);
     out.raw(body);
     return bytes;
   }
 
   Header header;
   ByteSpan stretch;
+  ByteSpan countersignature;
   ByteSpan signature;
   ByteSpan body;
 };
@@ -87,7 +88,7 @@ class Mutator {
     if (random_.one_in(4)) return respell_signature(entry);
     EntryParts parts(entry.bytes());
     random_.one_in(2) ? header_fields(*this, parts.header)
-                      : (*this)(parts.stretch, parts.signature, parts.body);
+                      : (*this)(parts.stretch, parts.countersignature, parts.signature, parts.body);
     return parts.join();
   }
 

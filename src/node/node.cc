@@ -477,6 +477,10 @@ Status Node::status(Time now) const {
     const std::optional<Port> port = parts.streams[place]->source_port();
     auto obstacle = port ? parts.acceptors[port->value]->obstacle() : std::nullopt;
     status.sources[place].abstains = obstacle.has_value();
+    // Its silence may be why the source is not ready, so its advice must not be hidden by that.
+    if (obstacle && status.reason == status.sources[place].obstacle()) {
+      status.reason += "; " + *obstacle;
+    }
     if (obstacle) status.worsen(State::kCatchingUp, std::move(*obstacle));
   }
   if (auto obstacle = parts.proposer ? parts.proposer->obstacle() : std::nullopt) {
