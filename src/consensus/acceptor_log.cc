@@ -39,6 +39,7 @@ void AcceptorLog::record_promise(Incarnation incarnation, uint64_t nonce) {
   state.promised = incarnation;
   state.nonce = nonce;
   store_.set_acceptor_state(source_, state);
+  promised_at_ = store_.written();
 }
 
 EntryPtr AcceptorLog::tip() const {

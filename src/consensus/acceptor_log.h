@@ -36,6 +36,7 @@ class AcceptorLog {
   AcceptorReport report() const;
 
   Incarnation promised() const;
+  bool is_promise_durable() const { return promised_at_ <= store_.durable(); }
   void record_promise(Incarnation incarnation, uint64_t nonce);
 
   // The last entry of the chain, leaving out what a revocation has made void.
@@ -77,6 +78,7 @@ class AcceptorLog {
   // What it had promised when it caught up. It no longer says Accepted of an entry of an earlier
   // incarnation, since it may have disowned that entry while it ran on another copy of its disk.
   std::optional<Incarnation> vouches_from_;
+  Lsn promised_at_;
   Lsn staged_at_;  // of the last entry to be staged
   std::optional<Certified> highest_;
   EntryId certified_;  // the highest staged entry that had a certificate

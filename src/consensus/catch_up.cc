@@ -187,9 +187,10 @@ void CatchUp::begin_transfer() {
     return covers(a.report) || (may_inherit(a.report) &&
                                 (a.report.incarnation == log_.promised() || is_seconded(a.report)));
   };
-  // Answers that it covers already are only waiting to be confirmed.
-  if (is_quorum(answers, [&](const Answer& a) { return covers(a.report); }) ||
-      (!is_quorum(answers, is_harmless) && context_.now < *has_enough_since_ + kLoneLockPatience)) {
+  // Answers that it covers already may yet be confirmed, unless a peer has died or lies.
+  if ((is_quorum(answers, [&](const Answer& a) { return covers(a.report); }) ||
+       !is_quorum(answers, is_harmless)) &&
+      context_.now < *has_enough_since_ + kLoneLockPatience) {
     return;
   }
   std::vector<Port> peers = context_.ports;

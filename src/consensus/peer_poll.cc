@@ -125,7 +125,7 @@ Bytes PeerPoll::make_poll(Port peer, uint64_t echo, bool asks) {
             .echo = echo,
             .your_nonce = log_.nonces()[peer.value],
             .report = log_.report(),
-            .your_number = peers_[peer.value].number};
+            .your_number = log_.is_promise_durable() ? peers_[peer.value].number : 0};
   const Bytes proof = log_.attestor().prove(poll);
   poll.proof = proof;
   Bytes bytes;

@@ -162,6 +162,22 @@ TEST_F(CatchUpTest, ANeighbourWithALockThatHasLostDoesNotHoldUpARestartBesideADe
   EXPECT_EQ(controller().status().state, State::kReady) << controller().status().reason;
 }
 
+// That peer's answer is covered, but its run did not overlap with those of the two that it hears
+// late.
+TEST_F(CatchUpTest, TheAnswerOfAPeerThatHasSinceDiedDoesNotHoldUpARestart) {
+  cut_power_after(1, 1);
+  start_all_but({kController, acceptor(0).id()});
+  start_all_but({kController});
+  acceptor(1).kill();
+  hear_only(1, {3, 4, 5});
+  start_all_but({kController});
+  acceptor(5).lose_power();
+  world.run_for(100ms);
+  acceptor(1).intercept({});
+  start_all_but({acceptor(5).id()});
+  EXPECT_EQ(controller().status().state, State::kReady) << controller().status().reason;
+}
+
 TEST_F(CatchUpTest, APowerCutEndsByItselfBesideALiarThatClaimsAHigherPromise) {
   const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
   cut_power_after(1, 1);

@@ -307,6 +307,18 @@ TEST_P(HeldEntry, GetsNoDiskMarkedCompleteByPromisesThatWereNeverHeldTogether) {
   acceptor(0).intercept({});
 }
 
+TEST_P(HeldEntry, GetsNoDiskMarkedCompleteByPromisesThatAreNotYetSynced) {
+  reconnect();
+  world.run_for(1s);
+  for (uint8_t port : {1, 2, 3}) acceptor(port).set_extra_sync_time(2s);
+  tell({0, 1, 2, 3}, Lead{incarnation + 1, last->index()});
+  world.run_for(500ms);
+  EXPECT_LE(acceptor(0).store().acceptor_state(kSource).complete_below, incarnation);
+  for (uint8_t port : {1, 2, 3}) acceptor(port).set_extra_sync_time({});
+  world.run_for(5s);
+  EXPECT_EQ(acceptor(0).store().acceptor_state(kSource).complete_below, incarnation + 1);
+}
+
 // Two peers name it, but a thief of the signing key could have made it.
 TEST_P(HeldEntry, IsNotTakenOverWithoutTheControllersCountersignature) {
   tell({1, 2}, Accept{sign("stolen")->bytes()});
