@@ -162,6 +162,7 @@ class Stream final : public Flow {
   EntryPtr previous_;
   VerifiedSeal verified_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
+  bool source_reaches_majority_ = false;     // of its neighbours, by its own word
 
   bool window_open_ = true;
   // The last entry had come whole from the controller, so the next will probably need no shards.

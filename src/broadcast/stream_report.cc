@@ -149,7 +149,16 @@ RangeAdvert Stream::range_for(Port port) const {
   for (const Hole& hole : context_.store.holes(source())) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
-  if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
+  if (is_own()) {
+    // A source has no hearsay. It says here whether it has lost touch with most of its neighbours.
+    const size_t in_touch = std::ranges::count_if(context_.ports, [this](Port each) {
+      return context_.port_status[each.value].up &&
+             context_.round_trips.delay(each) < HeadTracker::kMostLag;
+    });
+    extent.hearsay = in_touch < context_.settings.shape.majority();
+  } else {
+    extent = heads_.pass_on(routes().out[port.value], extent, child_next);
+  }
   for (const SpareFamily& spare : spares_.families()) {
     const TreeFamily& trees = spare.trees();
     extent.spares[trees.id().value - 1] =
@@ -177,7 +186,10 @@ bool Stream::may_lack_acknowledged(Time now) {
   if (unsure_up_to_ >= next()) unsure_up_to_ = std::min(unsure_up_to_, last_staged());
   if (unsure_up_to_ >= next()) return true;
   if (committed_ < next()) return false;
-  if (long_committed_ >= next() && !context_.port_status[source_port()->value].up) return true;
+  const bool has_source = context_.port_status[source_port()->value].up;
+  if (long_committed_ >= next() && !has_source) return true;
+  // The source tells all those neighbours of the entry, and their trees are enough to show a head.
+  if (has_source && source_reaches_majority_) return false;
   const Time stuck_at = waiting_since_.value_or(now) + kPatience;
   if (now < stuck_at) wake_by(stuck_at);
   return now >= stuck_at;

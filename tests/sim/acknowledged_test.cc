@@ -156,6 +156,16 @@ TEST_F(Acknowledged, SoDoTwoThatKeepRunningAndCannotTellTheOthers) {
   for (uint8_t port : {0, 3}) acceptor(port).kill();
 }
 
+TEST_F(Acknowledged, SoDoTwoWhoseControllerIsUpAndReachesNoOthers) {
+  publish_to(4);
+  for (uint8_t port : {4, 5}) world.network().set_cut(kController, Port(port), true);
+  for (uint8_t port : {1, 2}) acceptor(port).lose_power();
+  world.run_for(4s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  controller().intercept({});
+  for (uint8_t port : {0, 3}) acceptor(port).kill();
+}
+
 // Two of the four that vouched never learn that it is committed. If the other two died and the slow
 // disks lost power, four trees would deny it.
 TEST_F(Acknowledged, NoMessageIsOnTheWordOfNeighboursThatHaveNotSyncedIt) {

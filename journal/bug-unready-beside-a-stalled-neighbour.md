@@ -1,0 +1,13 @@
+# Nodes that had every message were not `ready` while a running controller's neighbours were stalled
+
+**How it showed.** With a quarter of 512 simulated nodes dead, some nodes delivered everything and still said `catching-up`.
+
+**Found by** the test `stalls_scattered`, in a full run of CI, after [the fix for a hidden acknowledged message](bug-ready-without-an-acknowledged-message.md).
+
+**Cause.** A neighbour that was stuck on a committed entry always had its tree count as silent. That is needed only if too few others can learn of the entry.
+
+**Fix.** The controller says in its extent whether it reaches a majority of its neighbours. While it does, they all name the entry as the head, and none needs to be silent.
+
+**Cost.** None. The field was unused in a source's extents.
+
+**Test.** `stalls_scattered`, unchanged. `Acknowledged.SoDoTwoWhoseControllerIsUpAndReachesNoOthers` shows that the silence is kept where it is needed.
