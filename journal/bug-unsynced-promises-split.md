@@ -9,6 +9,6 @@ promise. After it was restored from a backup, one node delivered other bytes for
 
 **Fix.** An acceptor confirms no peer's Poll while its own promise is not on disk.
 
-**Cost.** A confirmation can wait for one sync. The model has no unsynced writes, so it does not cover this.
+**Cost.** A confirmation can wait for one sync, so a peer whose disk hangs on a promise counts as dead. The model has no unsynced writes, so it does not cover this.
 
 **Test.** `HeldEntry.GetsNoDiskMarkedCompleteByPromisesThatAreNotYetSynced`.

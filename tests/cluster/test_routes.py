@@ -184,6 +184,14 @@ class ScriptTest(unittest.TestCase):
             self.assertNotEqual(self.install(["nonsense"]).returncode, 0)
             self.assertEqual(list(self.machine.routes()), ["10.8.0.0/16", "10.9.0.0/16"])
 
+    def test_it_reports_no_failure_once_the_old_table_is_gone(self):
+        self.assertEqual(self.install(["10.5.0.0/24 dev eth0", "10.8.0.0/16 via 10.1.0.1"]).returncode, 0)
+        # Only the old table leads to the second gateway.
+        done = self.install(["10.7.0.0/16 via 10.1.0.1", "10.9.0.0/16 via 10.5.0.1"])
+        self.assertEqual(done.returncode, 0, done.stderr)
+        routes = self.machine.ip("route", "show", "root", "10.0.0.0/12").decode().splitlines()
+        self.assertEqual([route.split()[0] for route in routes], ["10.1.0.0/16", "10.7.0.0/16", "10.9.0.0/16"])
+
     def test_it_fails_on_a_table_that_it_cannot_install_as_written(self):
         for lines in (["10.8.0.0/16 via 10.1.0.1", "10.8.0.0/16 via 10.1.0.2"], ["10.8.0.0/16 dev eth0 table 5"],
                       ["10.8.0.0/16 dev eth0 proto static"], ["fd00::/8 dev eth0"]):
