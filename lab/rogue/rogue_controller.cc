@@ -58,6 +58,11 @@ bool RogueController::equivocate(const Act& act, Port port, const Frame& frame, 
     contest(act, port, frame);
     return true;
   }
+  // One neighbour keeps the false copy until it decides, or none might ever be outvoted.
+  if (const auto* copy = std::get_if<Copy>(&frame)) {
+    return copy->source == controller_.source && copy->family == kOwnFamily &&
+           copy->index == last_split_ && rank(act, port) + 1 == settings_.shape.links();
+  }
   const EntryPtr entry = proposal_in(frame);
   if (!entry) return false;
   if (!began_) began_ = now;
@@ -88,6 +93,7 @@ void RogueController::offer_both(const Act& act, Port port, const EntryPtr& entr
   const EntryPtr other = rival(act, entry->header(), way == kLaterIncarnation ? 1 : 0);
   const bool in_minority = rank(act, port) >= settings_.shape.majority();
   if (way == kSplitProposals) {
+    last_split_ = entry->index();
     below_.send(port, Accept{(in_minority ? other : entry)->bytes()});
     if (in_minority) send_copy(port, *other);
     return;

@@ -36,7 +36,8 @@ class RogueController {
   const ErasureCoder coder_;
   Bytes scratch_;
 
-  Index proposed_;  // the highest that any acceptor has been sent
+  Index proposed_;    // the highest that any acceptor has been sent
+  Index last_split_;  // the last entry whose rival a minority was proposed
   std::map<std::tuple<Index, Incarnation, uint64_t>, EntryPtr> rivals_;  // the last key is the gang
   std::optional<Time> began_;
   EntryPtr contested_;  // the entry at which it has stopped its stream for good
