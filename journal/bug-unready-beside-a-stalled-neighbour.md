@@ -6,8 +6,9 @@
 
 **Cause.** A neighbour that was stuck on a committed entry always had its tree count as silent. That is needed only if too few others can learn of the entry.
 
-**Fix.** The controller says in its extent whether it reaches a majority of its neighbours. While it does, they all name the entry as the head, and none needs to be silent.
+**Fix.** At first the controller said whether it reached a majority of its neighbours, and none was silent while it did. That [gave wrong answers](bug-stand-ins-outvote-two-trees.md), and is gone.
+Now a tree counts as silent only at the nodes that lack the entry which it names.
 
-**Cost.** None. The field was unused in a source's extents.
+**Cost.** See that page.
 
 **Test.** `stalls_scattered`, unchanged. `Acknowledged.SoDoTwoWhoseControllerIsUpAndReachesNoOthers` shows that the silence is kept where it is needed.

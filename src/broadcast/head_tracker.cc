@@ -49,17 +49,25 @@ void HeadTracker::revise(Family family, Tree tree, Heard claim) {
   const Heard before = std::exchange(heard_[family.value][tree.value], claim);
   if (before == claim) return;
 
-  if (before.hearsay != claim.hearsay) {
-    ++hearsay_changes_;
-    best_ = kOwnFamily;
-    for (Family other; other.value < kMaxFamilies; ++other) {
-      if (hearsay(other) < hearsay(best_)) best_ = other;
-    }
-    hearsay_ = hearsay(best_);
-  }
-  if (before.hearsay != claim.hearsay || before.delay != claim.delay) delay_ = delay(best_);
-  head_ = is_on_spares() ? std::max(head(kOwnFamily), head(best_)) : head(kOwnFamily);
+  if (before.hearsay != claim.hearsay) choose_family();
+  if (before.delay != claim.delay) delay_ = delay(best_);
+  highest_head_ = std::max(highest_head_, claim.head);
   ceilings_[family.value] = ceiling(family);
+  find_end();
+}
+
+void HeadTracker::choose_family() {
+  ++hearsay_changes_;
+  best_ = kOwnFamily;
+  for (Family other; other.value < kMaxFamilies; ++other) {
+    if (hearsay(other) < hearsay(best_)) best_ = other;
+  }
+  hearsay_ = hearsay(best_);
+  delay_ = delay(best_);
+}
+
+void HeadTracker::find_end() {
+  head_ = is_on_spares() ? std::max(head(kOwnFamily), head(best_)) : head(kOwnFamily);
   end_ = std::max(head_, std::ranges::min(ceilings_));
 }
 
@@ -92,10 +100,15 @@ HeadClaim HeadTracker::pass_on(Family spare, Tree tree, Index own_head) const {
           hearsay < parent.hearsay ? delay_ : parent.delay};
 }
 
+uint8_t HeadTracker::witness(Family family, size_t tree) const {
+  const uint8_t hearsay = heard_[family.value][tree].hearsay;
+  return dissent_[family.value][tree] ? std::max(hearsay, kLate) : hearsay;
+}
+
 uint8_t HeadTracker::hearsay(Family family) const {
   Claims<uint8_t> freshness;
   for (size_t tree = 0; tree < trees_; ++tree) {
-    freshness.add(kUnknown - heard_[family.value][tree].hearsay);
+    freshness.add(kUnknown - witness(family, tree));
   }
   return kUnknown - freshness.reached_by(majority_);
 }
@@ -105,8 +118,7 @@ uint8_t HeadTracker::hearsay(Family family) const {
 uint8_t HeadTracker::delay(Family family) const {
   Claims<uint8_t> speed;
   for (size_t tree = 0; tree < trees_; ++tree) {
-    const Heard& claim = heard_[family.value][tree];
-    if (claim.hearsay < kLate) speed.add(kLateDelay - claim.delay);
+    if (witness(family, tree) < kLate) speed.add(kLateDelay - heard_[family.value][tree].delay);
   }
   return kLateDelay - speed.reached_by(majority_);
 }
@@ -161,9 +173,40 @@ Index HeadTracker::nearest_start_after(Index next) const {
   return std::max(next, std::min(starts.reached_by(starts.size()), head()));
 }
 
+// A node that has caught up patches with the end of its log, and any other with end_. A liar that
+// names too much only silences its own tree. Returns when the next head is overdue.
+Time HeadTracker::set_dissent_aside(Index next, Time now) {
+  std::array<TreeSet, kMaxFamilies> dissent;
+  Time wake_at = Time::max();
+  for (size_t family = 0; family < kMaxFamilies && highest_head_ >= next; ++family) {
+    for (size_t tree = 0; tree < trees_; ++tree) {
+      const Index named = heard_[family][tree].head;
+      Awaited& awaited = awaited_[family][tree];
+      if (awaited.head < next) awaited = {named, now + kMostLag};
+      awaited.head = std::min(awaited.head, named);
+      if (awaited.head < next) continue;
+      if (now < awaited.overdue_at) wake_at = std::min(wake_at, awaited.overdue_at);
+      dissent[family][tree] = now >= awaited.overdue_at && (caught_up_ || awaited.head > end_);
+    }
+  }
+  if (std::exchange(dissent_, dissent) != dissent) {
+    choose_family();
+    find_end();
+  }
+  return wake_at;
+}
+
 Time HeadTracker::update(Index next, Time now) {
-  if (!in_touch()) {
+  const Time overdue_at = set_dissent_aside(next, now);
+  if (caught_up_ && !in_touch()) {
     caught_up_ = false;
+    set_dissent_aside(next, now);  // it may be merely behind
+  }
+  return std::min(overdue_at, judge(next, now));
+}
+
+Time HeadTracker::judge(Index next, Time now) {
+  if (!in_touch()) {
     settled_at_.reset();
     return Time::max();
   }

@@ -24,6 +24,10 @@ namespace toruscast {
 // of what it lacks. Each claim therefore adds up the delays of the links that it has crossed. One
 // whose delay comes to kMostLag is late: it still tells of heads and floors, but for catching up
 // its tree counts as silent.
+//
+// So does a tree that has for kMostLag named an entry which this node lacks, unless the node admits
+// that it may be that far behind. Otherwise two trees that name an acknowledged entry and two that
+// know nothing of it would keep patches alive, and the patches would outvote the first two.
 class HeadTracker {
  public:
   // With this much hearsay a claim no longer shows that a node has caught up. The worst box that
@@ -100,7 +104,19 @@ class HeadTracker {
     Index hole_end;
   };
 
+  // The oldest head that a tree has named and this node has not reached.
+  struct Awaited {
+    Index head;
+    Time overdue_at;
+  };
+
   void revise(Family family, Tree tree, Heard claim);
+  void choose_family();
+  void find_end();
+  Time set_dissent_aside(Index next, Time now);
+  Time judge(Index next, Time now);
+  // The hearsay with which the tree bears out where this node says that the stream ends.
+  uint8_t witness(Family family, size_t tree) const;
   uint8_t hearsay(Family family) const;
   uint8_t delay(Family family) const;
   Index head(Family family) const;
@@ -111,6 +127,8 @@ class HeadTracker {
   Index head_;
   Index end_{UINT64_MAX};  // a node that has logged this entry has caught up
   Index highest_start_;
+  Index highest_head_;  // that any tree has ever named
+  std::array<TreeSet, kMaxFamilies> dissent_;
   Family best_ = kOwnFamily;
   uint8_t hearsay_ = kUnknown;  // of the best family
   uint8_t delay_ = 0;           // likewise
@@ -124,6 +142,7 @@ class HeadTracker {
   size_t fault_budget_;
   std::array<Index, kMaxFamilies> ceilings_;
   std::array<FamilyClaims, kMaxFamilies> heard_;
+  std::array<std::array<Awaited, kMaxLinks>, kMaxFamilies> awaited_;
   std::array<Start, kMaxLinks> starts_;  // of the source's own trees
 };
 

@@ -110,7 +110,6 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
   const Index start = heads_.start(routes().in[port.value]);
   if (port == source_port()) {
     source_range_ = extent;
-    source_reaches_majority_ = extent.hearsay == 0;
     // Or it could have all six trees count as silent.
     source_range_->hearsay = source_range_->delay = 0;
   } else {

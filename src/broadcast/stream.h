@@ -129,7 +129,7 @@ class Stream final : public Flow {
   bool is_outpaced() const;
   bool choose_demand();
   Index last_staged() const;
-  bool may_lack_acknowledged(Time now);
+  bool may_lack_acknowledged();
   void weigh_source_range(Time now);
   void track_head(Time now);
   void mind_retention(Time now);
@@ -162,7 +162,6 @@ class Stream final : public Flow {
   EntryPtr previous_;
   VerifiedSeal verified_;
   std::optional<RangeAdvert> source_range_;  // as the source claims it
-  bool source_reaches_majority_ = false;     // of its neighbours, by its own word
 
   bool window_open_ = true;
   // The last entry had come whole from the controller, so the next will probably need no shards.

@@ -149,16 +149,7 @@ RangeAdvert Stream::range_for(Port port) const {
   for (const Hole& hole : context_.store.holes(source())) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
-  if (is_own()) {
-    // A source has no hearsay. It says here whether it has lost touch with most of its neighbours.
-    const size_t in_touch = std::ranges::count_if(context_.ports, [this](Port each) {
-      return context_.port_status[each.value].up &&
-             context_.round_trips.delay(each) < HeadTracker::kMostLag;
-    });
-    extent.hearsay = in_touch < context_.settings.shape.majority();
-  } else {
-    extent = heads_.pass_on(routes().out[port.value], extent, child_next);
-  }
+  if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
   for (const SpareFamily& spare : spares_.families()) {
     const TreeFamily& trees = spare.trees();
     extent.spares[trees.id().value - 1] =
@@ -179,20 +170,14 @@ Index Stream::last_staged() const {
 // An entry is acknowledged once a majority of the source's neighbours have said that it is
 // committed. A neighbour that may have said so of an entry that it has not decided must not help to
 // make any node ready without it. It has forgotten what it said before it started. What it knows
-// now, it names as its head, but too few others may be left to name it too. On an old disk it does
-// not even find the entry.
-bool Stream::may_lack_acknowledged(Time now) {
+// now, it names as its head, which takes effect within a second. Without the source it does not
+// leave it that long. On an old disk it does not even find the entry.
+bool Stream::may_lack_acknowledged() {
   if (is_disk_in_doubt_) return true;
   if (unsure_up_to_ >= next()) unsure_up_to_ = std::min(unsure_up_to_, last_staged());
   if (unsure_up_to_ >= next()) return true;
-  if (committed_ < next()) return false;
-  const bool has_source = context_.port_status[source_port()->value].up;
-  if (long_committed_ >= next() && !has_source) return true;
-  // The source tells all those neighbours of the entry, and their trees are enough to show a head.
-  if (has_source && source_reaches_majority_) return false;
-  const Time stuck_at = waiting_since_.value_or(now) + kPatience;
-  if (now < stuck_at) wake_by(stuck_at);
-  return now >= stuck_at;
+  return std::min(long_committed_, committed_) >= next() &&
+         !context_.port_status[source_port()->value].up;
 }
 
 // The source is the parent in all six trees, so one false claim of its own would be believed
@@ -215,7 +200,7 @@ void Stream::weigh_source_range(Time now) {
   range.head = std::max(range.head, known);
   // What rests on the word of others must not confirm them in turn, or it would outlast its origin.
   range.hearsay = range.head > std::max(next() - 1, known);
-  if (may_lack_acknowledged(now)) range.hearsay = HeadTracker::kLate;
+  if (may_lack_acknowledged()) range.hearsay = HeadTracker::kLate;
   heads_.hear(source_tree(), range);
 }
 

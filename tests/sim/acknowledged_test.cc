@@ -20,9 +20,10 @@ class Acknowledged : public ScriptedWorld {
   }
 
   // The second message goes to the first `holders` acceptors, and no tree carries it.
-  void publish_to(uint8_t holders) {
-    controller().intercept(
-        {.on_send = [holders](Port port, const Frame&) { return port.value < holders; }});
+  void publish_to(uint8_t holders, bool others_hear_pings = false) {
+    controller().intercept({.on_send = [=](Port port, const Frame& frame) {
+      return port.value < holders || (others_hear_pings && std::holds_alternative<Ping>(frame));
+    }});
     for (uint8_t port = 0; port < holders; ++port) withhold<Copy, Detour>(acceptor(port));
     publish(1);
     world.run_for(20ms);
@@ -164,6 +165,51 @@ TEST_F(Acknowledged, SoDoTwoWhoseControllerIsUpAndReachesNoOthers) {
   EXPECT_THAT(ever_stale(), IsEmpty());
   controller().intercept({});
   for (uint8_t port : {0, 3}) acceptor(port).kill();
+}
+
+TEST_F(Acknowledged, SoDoTwoWhoseControllerHasRestartedAndCannotRecover) {
+  publish_to(4);
+  for (Machine* machine : {&controller(), &acceptor(1), &acceptor(2)}) machine->lose_power();
+  controller().intercept({});
+  controller().start();
+  world.run_for(3s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  for (uint8_t port : {0, 3}) acceptor(port).kill();
+}
+
+TEST_F(Acknowledged, SoDoTwoWhoseControllerIsPaused) {
+  publish_to(4);
+  controller().set_paused(true);
+  for (uint8_t port : {1, 2}) acceptor(port).lose_power();
+  world.run_for(3s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  controller().intercept({});
+  for (uint8_t port : {0, 3}) acceptor(port).kill();
+}
+
+// As when their disks hang.
+TEST_F(Acknowledged, SoDoTwoBesideTwoThatAnswerTheControllerAndStageNothing) {
+  publish_to(4, /*others_hear_pings=*/true);
+  for (uint8_t port : {1, 2}) acceptor(port).lose_power();
+  world.run_for(3s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  controller().intercept({});
+  for (uint8_t port : {0, 3}) acceptor(port).kill();
+}
+
+// The controller reaches all four holders, but no other node hears from two of them.
+TEST_F(Acknowledged, SoDoTwoBesideTwoThatReachOnlyTheController) {
+  publish_to(4, /*others_hear_pings=*/true);
+  for (uint8_t holder : {1, 2}) {
+    const NodeId node = world.shape().neighbour(kController, Port(holder));
+    for (Port port : world.ports()) {
+      world.network().set_cut(node, port, world.shape().neighbour(node, port) != kController);
+    }
+  }
+  world.run_for(3s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  controller().intercept({});
+  for (uint8_t port : {0, 1, 2, 3}) acceptor(port).kill();
 }
 
 // Two of the four that vouched never learn that it is committed. If the other two died and the slow
