@@ -1,3 +1,5 @@
+#include <poll.h>
+
 #include <thread>
 
 #include "base/time.h"
@@ -7,7 +9,8 @@
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "cli/reconciler.h"
-#include "wire/hash.h"
+#include "cli/stream_check.h"
+#include "client/state_keys.h"
 
 namespace toruscast::cli {
 namespace {
@@ -20,15 +23,9 @@ using std::chrono::steady_clock;
 constexpr auto kSaveEvery = 1s;
 constexpr auto kReconnectEvery = 250ms;
 constexpr auto kFetchPatience = 30s;
-constexpr auto kLongerThanAnyLag = 5s;  // of a node that says `ready`
 constexpr size_t kNoticesInBatch = 1024;
-
-std::string fingerprint(const Delivery& delivery) {
-  const client::Message& message = delivery.message;
-  const std::string all = fmt::format("{} {} {}{}{}", message.topic.size(), message.key.size(),
-                                      message.topic, message.key, message.data);
-  return to_hex(sha256(as_bytes(all)));
-}
+// Each batch of notices costs a status, so those of other topics are gathered for this long.
+constexpr auto kGatherFor = 100ms;
 
 // It follows every topic, without the data. A cursor that moved only with its own topics would be
 // overtaken by retention while they are quiet, and could not tell that from a loss. On a
@@ -36,15 +33,17 @@ std::string fingerprint(const Delivery& delivery) {
 class Applier {
  public:
   Applier(const ApplyOptions& options, Bookmark bookmark)
-      : options_(options), bookmark_(std::move(bookmark)) {
+      : options_(options), bookmark_(std::move(bookmark)), stream_check_(options.socket) {
     for (const std::string& topic : options.topics) reconcilers_.try_emplace(topic, options, topic);
   }
 
   Result<> run() {
     while (true) {
       try {
-        while (!is_done()) TRY(follow());
-        return {};
+        do {
+          TRY(follow());
+        } while (!is_done());
+        return bookmark_.save();
       } catch (const client::Error& error) {
         if (std::exchange(connected_, false)) warn(fmt::format("{}; trying again", error.what()));
       }
@@ -59,17 +58,22 @@ class Applier {
   // Returns when it is done, or needs a new subscription for a source that it has held back.
   Result<> follow() {
     ApplyPlan plan(options_, bookmark_);
-    client::Subscriber subscriber = subscribe(plan);
+    forget_checks();
+    TRY(check_streams(plan));
+    subscribe();
+    forget_checks();  // the subscription may have reached a later daemon
     for (Time tick_at = Time::min(); !is_done();) {
-      const std::vector<Delivery> notices = read_notices(subscriber, std::min(tick_at, due_at()));
+      const std::vector<Delivery> notices = read_notices(std::min(tick_at, due_at()));
       const bool tick = steady_clock::now() >= tick_at;
-      // The plan must be no older than the notices, for any entry can change what is state.
-      if (tick || std::ranges::any_of(notices, [&](auto& notice) { return matters(notice); })) {
+      // The plan must be no older than the notices, for any entry can change what is state, and
+      // the cursor must not pass its anchor.
+      if (tick || !notices.empty()) {
         plan = ApplyPlan(options_, bookmark_);
+        expect_same_daemon();
+        TRY(check_streams(plan));
       }
       TRY(take_all(notices, plan));
       if (tick) {
-        TRY(check_streams_reach_cursor(plan));
         for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh(plan);
         TRY(bookmark_.save());
         tick_at = steady_clock::now() + kSaveEvery;
@@ -79,42 +83,105 @@ class Applier {
           handed_ += reconciler.hand_over_next();
         }
       }
-      const auto is_known = [&](Source source) { return !plan.has_mode(source, kUnknown); };
-      if (std::ranges::any_of(held_back_, is_known)) break;
+      if (std::ranges::any_of(held_back_, [&](Source each) { return is_known(each, plan); })) break;
     }
     return {};
   }
 
-  // Where nothing is handed over in order, there is no need to read the log's history.
-  client::Subscriber subscribe(const ApplyPlan& plan) {
-    for (const auto& [source, delivered] : plan.delivered()) {
-      if (plan.has_mode(source, kOrdered) || plan.has_mode(source, kUnknown)) continue;
-      bookmark_.advance(source.value, delivered.value);
-    }
+  void subscribe() {
     for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over();
     held_back_.clear();
-    checked_.clear();
-    short_since_.clear();
-    connected_ = true;
     notices_.clear();
     const auto note_gap = [this](const client::Gap& gap) {
       notices_.push_back(
           {.source = gap.source, .seq = gap.last_seq, .gap = gap.last_seq + 1 - gap.first_seq});
     };
-    return {
-        options_.socket,
-        {.from_start = true, .after = bookmark_.after(), .with_data = false, .on_gap = note_gap}};
+    subscriber_.emplace(options_.socket, client::Subscription{.from_start = true,
+                                                              .after = bookmark_.after(),
+                                                              .with_data = false,
+                                                              .on_gap = note_gap});
+    connected_ = true;
   }
 
-  // Waits for the first until the deadline, and then takes those that have already arrived. A gap
-  // is a notice of its own, with no topic, and with the last seq that is missing.
-  std::vector<Delivery> read_notices(client::Subscriber& subscriber, Time deadline) {
-    const Time now = steady_clock::now();
-    auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now);
+  // While the subscription is open, all answers have come from its daemon, and so from its streams.
+  void expect_same_daemon() const {
+    pollfd hung_up{.fd = subscriber_->fd(), .events = POLLRDHUP};
+    if (::poll(&hung_up, 1, 0) != 0) {
+      throw client::Error(fmt::format("the connection to {} was lost", options_.socket));
+    }
+  }
+
+  void forget_checks() {
+    checked_.clear();
+    stream_check_ = StreamCheck(options_.socket);
+  }
+
+  // A source that only the log knows gets no new messages, and so is not checked.
+  bool is_known(Source source, const ApplyPlan& plan) const {
+    return !plan.has_mode(source, kUnknown) &&
+           (checked_.contains(source) || !plan.delivered().contains(source));
+  }
+
+  bool has_orders(Source source, const ApplyPlan& plan) const {
+    return plan.has_orders_from(source, bookmark_.after(source) + 1);
+  }
+
+  // Brings the cursor up to this plan, for each source whose stream is the one that it was kept
+  // for.
+  Result<> check_streams(const ApplyPlan& plan) {
+    for (const auto& [source, delivered] : plan.delivered()) {
+      if (plan.has_mode(source, kUnknown)) continue;
+      if (!checked_.contains(source)) TRY(check_stream(source, plan));
+      if (!checked_.contains(source)) continue;
+      bookmark_.set_anchor(source, plan.last_entry(source));
+      plan.note_ordered_topics(source, bookmark_);
+      // Where nothing is handed over in order, there is no need to read the log's history.
+      if (!has_orders(source, plan)) bookmark_.advance(source.value, delivered.value);
+    }
+    return {};
+  }
+
+  Result<> check_stream(Source source, const ApplyPlan& plan) {
+    const StreamCheck::Verdict verdict = stream_check_.check(source, bookmark_, plan);
+    if (verdict == StreamCheck::kNotYet) return {};
+    checked_.insert(source);
+    if (verdict == StreamCheck::kSame) return {};
+    for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over(source);
+    if (!has_orders(source, plan)) {
+      bookmark_.forget(source);
+      held_back_.insert(source);  // the subscription begins at the old place
+    } else if (verdict == StreamCheck::kDiffers) {
+      return fail(
+          "source {}'s stream is not the one that {} was kept for, as when every log has been "
+          "emptied. Remove that file to hand over this stream from its start",
+          source, options_.cursor);
+    } else if (verdict == StreamCheck::kUnproven) {
+      const std::string doubt = fmt::format(
+          "nothing shows that source {}'s stream is the one that {} was kept for, since the file "
+          "is of an earlier release or older than the log",
+          source, options_.cursor);
+      if (!options_.accept_gaps) {
+        return fail(
+            "{}. If the logs have not all been emptied since, run this once with "
+            "--accept-gaps --count 0. Otherwise remove the file",
+            doubt);
+      }
+      warn(doubt);
+    }
+    return {};
+  }
+
+  // Waits for one of its own topics until the deadline, and then takes those that have arrived. A
+  // gap is a notice of its own, with no topic, and with the last seq that is missing.
+  std::vector<Delivery> read_notices(Time deadline) {
     while (notices_.size() < kNoticesInBatch) {
-      std::optional<Delivery> notice = subscriber.next(std::exchange(patience, 0ms));
+      const Time now = steady_clock::now();
+      std::optional<Delivery> notice = subscriber_->next(
+          std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now));
       if (!notice) break;
       notice->gap = 0;
+      const bool is_urgent = reconcilers_.contains(notice->message.topic);
+      deadline = std::min(deadline, steady_clock::now() + (is_urgent ? 0ms : kGatherFor));
       notices_.push_back(std::move(*notice));
     }
     return std::exchange(notices_, {});
@@ -127,10 +194,6 @@ class Applier {
     return first;
   }
 
-  bool matters(const Delivery& notice) const {
-    return notice.gap > 0 || reconcilers_.contains(notice.message.topic);
-  }
-
   Result<> take_all(const std::vector<Delivery>& notices, const ApplyPlan& plan) {
     std::set<std::pair<std::string, Source>> changed;
     for (const Delivery& notice : notices) {
@@ -138,7 +201,7 @@ class Applier {
       if (plan.mode(source, notice.message.topic) == kState) {
         changed.emplace(notice.message.topic, source);
       }
-      if (plan.has_mode(source, kUnknown) && held_back_.insert(source).second) {
+      if (!is_known(source, plan) && held_back_.insert(source).second) {
         warn(fmt::format("waiting until this node has caught up with source {}", source));
       }
       if (!is_done() && !held_back_.contains(source)) TRY(take(notice, plan));
@@ -157,19 +220,32 @@ class Applier {
     return true;
   }
 
+  // While this cursor was not in use, the topic may have become state more than once.
+  bool was_sent_as_state(const Delivery& notice, const ApplyPlan& plan) const {
+    const Source source(notice.source);
+    if (plan.mode(source, notice.message.topic) != kLastOrders) return false;
+    const auto entry = client::find_entry(options_.socket, {source, Index(), Seq(notice.seq)});
+    if (!entry || entry->first_seq > Seq(notice.seq)) {
+      throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));
+    }
+    return std::ranges::count(entry->state_topics, notice.message.topic) > 0;
+  }
+
   Result<> take(const Delivery& notice, const ApplyPlan& plan) {
     const Source source(notice.source);
-    if (plan.has_mode(source, kOrdered)) TRY(check_last_handed(source));
-    if (notice.gap > 0 && plan.has_mode(source, kOrdered)) {
+    if (Seq(notice.seq) <= bookmark_.after(source)) return {};
+    if (notice.gap > 0 && has_orders(source, plan)) {
       const std::string loss = fmt::format("this node lacks {} messages of source {} before seq {}",
                                            notice.gap, notice.source, notice.seq + 1);
       if (!options_.accept_gaps) return fail("{}; --accept-gaps goes on without them", loss);
       warn(loss);
     }
-    if (plan.mode(source, notice.message.topic) == kOrdered &&
-        !pass_over_if_dropped(notice, plan) && !pass_over_if_expired(notice)) {
+    if (plan.is_ordered(source, Seq(notice.seq), notice.message.topic) &&
+        !was_sent_as_state(notice, plan) && !pass_over_if_dropped(notice, plan) &&
+        !pass_over_if_expired(notice)) {
       const std::optional<Delivery> message = fetch(source, Seq(notice.seq));
       if (!message) throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));
+      expect_same_daemon();
       // The fetch may have waited for a paused node.
       if (!pass_over_if_expired(*message)) return hand_over(*message);
     }
@@ -193,36 +269,6 @@ class Applier {
     return std::nullopt;
   }
 
-  // A stream begins anew if all its disks are emptied, and an old cursor would then pass over its
-  // first messages. While the new stream is the shorter, that shows in its length.
-  Result<> check_streams_reach_cursor(const ApplyPlan& plan) {
-    const std::map<Source, Time> before = std::exchange(short_since_, {});
-    for (const auto& [source, delivered] : plan.delivered()) {
-      const auto place = bookmark_.after().find(source.value);
-      if (place == bookmark_.after().end() || delivered.value >= place->second) continue;
-      if (!plan.has_mode(source, kOrdered) || !plan.is_ready(source)) continue;
-      const Time now = steady_clock::now();
-      const Time since = short_since_[source] = before.contains(source) ? before.at(source) : now;
-      if (now - since > kLongerThanAnyLag) return stream_differs(source);
-    }
-    return {};
-  }
-
-  // Once it is the longer, it shows in the last message that was handed over, if the log has that.
-  Result<> check_last_handed(Source source) {
-    const std::optional<Bookmark::Handed> handed = bookmark_.last_handed(source.value);
-    if (!checked_.insert(source).second || !handed) return {};
-    const std::optional<Delivery> now = fetch(source, Seq(handed->seq));
-    return !now || fingerprint(*now) == handed->fingerprint ? Result<>() : stream_differs(source);
-  }
-
-  Result<> stream_differs(Source source) const {
-    return fail(
-        "source {}'s stream is not the one that {} was kept for, as when every log has been "
-        "emptied. Remove that file to hand over this stream from its start",
-        source, options_.cursor);
-  }
-
   Result<> hand_over(const Delivery& delivery) {
     const StopsHeld stops_held;
     if (const Result<> done = run_handler(options_.command, delivery); !done) {
@@ -231,18 +277,19 @@ class Applier {
                   delivery.source, delivery.seq);
     }
     ++handed_;
-    bookmark_.note_handed(delivery.source, {delivery.seq, fingerprint(delivery)});
+    bookmark_.advance(delivery.source, delivery.seq);
     return bookmark_.save();
   }
 
   const ApplyOptions& options_;
   Bookmark bookmark_;
   std::map<std::string, Reconciler> reconcilers_;  // by topic; idle unless a source keeps it
-  // Sources whose notices this subscription drops, because their mode was unknown when one came.
+  std::optional<client::Subscriber> subscriber_;
+  // Sources whose notices this subscription drops, because they were not known when one came.
   std::set<Source> held_back_;
-  std::vector<Delivery> notices_;       // the batch that is being read
-  std::set<Source> checked_;            // by check_last_handed(), for this subscription
-  std::map<Source, Time> short_since_;  // `ready`, and yet below the cursor
+  std::vector<Delivery> notices_;  // the batch that is being read
+  StreamCheck stream_check_;
+  std::set<Source> checked_;                                     // by it, for this subscription
   std::set<std::pair<uint32_t, std::string>> reported_dropped_;  // by source and topic
   uint64_t handed_ = 0;
   bool connected_ = true;
@@ -262,6 +309,10 @@ Result<> apply(const ApplyOptions& options) {
     // The log may know sources that the config has forgotten.
     const client::Subscriber from_now(options.socket, {.with_data = false});
     for (const auto& [source, seq] : from_now.resumption().after) bookmark->advance(source, seq);
+    const ApplyPlan plan(options, *bookmark);
+    for (const auto& [source, delivered] : plan.delivered()) {
+      bookmark->set_anchor(source, plan.last_entry(source));
+    }
   }
   TRY(bookmark->save());
   return Applier(options, std::move(*bookmark)).run();

@@ -1,6 +1,6 @@
 #include "cli/apply_plan.h"
 
-#include "toruscast/client.h"
+#include "client/state_keys.h"
 
 namespace toruscast::cli {
 namespace {
@@ -44,6 +44,7 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
   for (const Json& source : status.at("sources")) {
     const Source id(source.at("source").get<uint32_t>());
     delivered_[id] = Seq(source.at("delivered").get<uint64_t>());
+    last_entries_[id] = parse_entry_id(text(source, "last_entry")).value();
     if (source.at("state") == "ready") ready_.insert(id);
     const Json kept = kept_by(status, source);
     for (const std::string& name : options.topics) {
@@ -55,12 +56,31 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
         topic.publishers[id] = kIgnored;
       } else if (names_topic(source, name)) {
         const ApplyMode mode = topic.publishers[id] = keeps ? kState : unkept_mode(source, cursor);
-        if (mode == kState) topic.others = kIgnored;
+        if (mode == kState) {
+          topic.others = kIgnored;
+          topic.kept_from[id] = Index(kept.at("kept_from").at(name).get<uint64_t>());
+        }
         if (mode == kUnknown && topic.others == kOrdered) topic.others = kUnknown;
       }
     }
   }
   if (options.source) take_state_only_from(Source(*options.source));
+  find_last_orders(options.socket, cursor);
+}
+
+void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& cursor) {
+  for (auto& [name, topic] : topics_) {
+    for (auto& [source, mode] : topic.publishers) {
+      if (mode != kState || !cursor.was_ordered(source, name)) continue;
+      const auto first_kept = client::find_entry(socket, {source, topic.kept_from.at(source)});
+      if (!first_kept) {
+        mode = kUnknown;
+      } else if (cursor.after(source) + 1 < first_kept->first_seq) {
+        mode = kLastOrders;
+        topic.orders_until[source] = first_kept->first_seq - 1;
+      }
+    }
+  }
 }
 
 void ApplyPlan::take_state_only_from(Source chosen) {
@@ -89,6 +109,25 @@ ApplyMode ApplyPlan::mode(Source source, const std::string& name) const {
 bool ApplyPlan::has_mode(Source source, ApplyMode wanted) const {
   return std::ranges::any_of(
       topics_, [&](const auto& topic) { return mode(source, topic.first) == wanted; });
+}
+
+bool ApplyPlan::is_ordered(Source source, Seq seq, const std::string& topic) const {
+  const ApplyMode its_mode = mode(source, topic);
+  return its_mode == kOrdered ||
+         (its_mode == kLastOrders && seq <= topics_.at(topic).orders_until.at(source));
+}
+
+bool ApplyPlan::has_orders_from(Source source, Seq seq) const {
+  return std::ranges::any_of(
+      topics_, [&](const auto& topic) { return is_ordered(source, seq, topic.first); });
+}
+
+void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
+  for (const auto& [name, topic] : topics_) {
+    cursor.set_ordered(
+        source, name,
+        topic.publishers.contains(source) && is_ordered(source, cursor.after(source) + 1, name));
+  }
 }
 
 }  // namespace toruscast::cli

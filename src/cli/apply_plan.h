@@ -9,6 +9,8 @@ namespace toruscast::cli {
 
 enum class ApplyMode {
   kOrdered,  // every message is handed over, in order
+  // The topic has become state, and the cursor has yet to pass what was sent while it was ordered.
+  kLastOrders,
   kState,    // the source keeps the topic as state, so only the newest messages count
   kIgnored,  // the topic is state, and this source may not publish it or --source names another
   kUnknown,  // the node has too little of the stream to tell
@@ -21,23 +23,33 @@ class ApplyPlan {
 
   // The last seq in the node's log, for each configured source.
   const std::map<Source, Seq>& delivered() const { return delivered_; }
+  const EntryId& last_entry(Source source) const { return last_entries_.at(source); }
   bool is_ready(Source source) const { return ready_.contains(source); }
   ApplyMode mode(Source source, const std::string& topic) const;
   // Whether the source sent this message as state that it has since dropped.
   bool is_dropped_state(Source source, const std::string& topic, Seq seq) const;
   // Whether any of the topics has this mode for the source.
   bool has_mode(Source source, ApplyMode mode) const;
+  // Whether this message of the source would be handed over in order, on the topic or on any.
+  bool is_ordered(Source source, Seq seq, const std::string& topic) const;
+  bool has_orders_from(Source source, Seq seq) const;
+  // Records in the cursor which topics the source publishes as orders.
+  void note_ordered_topics(Source source, Bookmark& cursor) const;
 
  private:
   struct Topic {
     std::map<Source, ApplyMode> publishers;
     std::map<Source, Seq> state_until;       // for those that no longer keep it
+    std::map<Source, Index> kept_from;       // for those that keep it
+    std::map<Source, Seq> orders_until;      // for those with kLastOrders
     ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
   };
 
   void take_state_only_from(Source chosen);
+  void find_last_orders(const std::string& socket, const Bookmark& cursor);
 
   std::map<Source, Seq> delivered_;
+  std::map<Source, EntryId> last_entries_;
   std::set<Source> ready_;
   std::map<std::string, Topic> topics_;
 };

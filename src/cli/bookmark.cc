@@ -58,8 +58,15 @@ Result<> Bookmark::load() try {
                 json.at("topics").dump(), json.at("cluster").dump());
   }
   for (const auto& place : json.at("after")) after_[place.at("source")] = place.at("seq");
-  for (const auto& each : json.value("last_handed", nlohmann::json::array())) {
-    last_handed_[each.at("source")] = {each.at("seq"), each.at("fingerprint")};
+  if (!json.contains("anchors")) {
+    for (const auto& [source, seq] : after_) anchors_[source] = {};
+  }
+  for (const auto& each : json.value("anchors", nlohmann::json::array())) {
+    const auto entry = parse_entry_id(each.at("entry").get<std::string>());
+    anchors_[each.at("source")] = entry.value_or(EntryId{});
+  }
+  for (const auto& each : json.value("ordered", nlohmann::json::array())) {
+    ordered_.emplace(each.at("source"), each.at("topic"));
   }
   is_new_ = false;
   saved_ = true;
@@ -68,31 +75,53 @@ Result<> Bookmark::load() try {
   return fail("{} is not a cursor; mend it, or remove it to start again", file_.string());
 }
 
+Seq Bookmark::after(Source source) const {
+  return Seq(after_.contains(source.value) ? after_.at(source.value) : 0);
+}
+
 void Bookmark::advance(uint32_t source, uint64_t seq) {
   if (seq <= after_[source]) return;
   after_[source] = seq;
   saved_ = false;
 }
 
-void Bookmark::note_handed(uint32_t source, Handed handed) {
-  advance(source, handed.seq);
-  last_handed_[source] = std::move(handed);
+void Bookmark::forget(Source source) {
+  after_.erase(source.value);
+  anchors_.erase(source.value);
+  saved_ = false;
 }
 
-std::optional<Bookmark::Handed> Bookmark::last_handed(uint32_t source) const {
-  const auto handed = last_handed_.find(source);
-  return handed == last_handed_.end() ? std::nullopt : std::optional(handed->second);
+std::optional<EntryId> Bookmark::anchor(Source source) const {
+  if (after(source) == Seq() || !anchors_.contains(source.value)) return std::nullopt;
+  return anchors_.at(source.value);
+}
+
+void Bookmark::set_anchor(Source source, const EntryId& entry) {
+  if (std::exchange(anchors_[source.value], entry) != entry) saved_ = false;
+}
+
+void Bookmark::set_ordered(Source source, const std::string& topic, bool is_ordered) {
+  if (is_ordered == was_ordered(source, topic)) return;
+  if (is_ordered) {
+    ordered_.emplace(source.value, topic);
+  } else {
+    ordered_.erase({source.value, topic});
+  }
+  saved_ = false;
 }
 
 Result<> Bookmark::save() {
   if (saved_) return {};
-  nlohmann::json json{
-      {"cluster", cluster_}, {"topics", topics_}, {"after", nlohmann::json::array()}};
-  for (const auto& [source, seq] : after_)
+  nlohmann::json json{{"cluster", cluster_}, {"topics", topics_}};
+  json["after"] = json["anchors"] = json["ordered"] = nlohmann::json::array();
+  for (const auto& [source, seq] : after_) {
     json["after"].push_back({{"source", source}, {"seq", seq}});
-  for (const auto& [source, handed] : last_handed_) {
-    json["last_handed"].push_back(
-        {{"source", source}, {"seq", handed.seq}, {"fingerprint", handed.fingerprint}});
+    if (const std::optional<EntryId> entry = anchor(Source(source))) {
+      json["anchors"].push_back({{"source", source}, {"entry", to_string(*entry)}});
+    }
+  }
+  for (const auto& [source, topic] : ordered_) {
+    json["ordered"].push_back({{"source", source}, {"topic", topic}});
   }
 
   const fs::path draft = file_.string() + ".next";

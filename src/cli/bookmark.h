@@ -8,28 +8,36 @@
 
 #include "base/fd.h"
 #include "base/result.h"
+#include "wire/entry.h"
 
 namespace toruscast::cli {
 
 class Bookmark {
  public:
-  // A message that the program has had. It tells this stream from another with the same seqs.
-  struct Handed {
-    uint64_t seq = 0;
-    std::string fingerprint;
-  };
-
   // Refuses a file that is in use, damaged, or that was kept for another cluster or other topics.
   static Result<Bookmark> open(const std::filesystem::path& file, const std::string& cluster,
                                const std::set<std::string>& topics);
 
   bool is_new() const { return is_new_; }
   const std::map<uint32_t, uint64_t>& after() const { return after_; }
-  // The cursor never moves back.
+  Seq after(Source source) const;
+  // Does nothing if the cursor is there already.
   void advance(uint32_t source, uint64_t seq);
-  // Advances to it, too.
-  void note_handed(uint32_t source, Handed handed);
-  std::optional<Handed> last_handed(uint32_t source) const;
+  // Back to before seq 1, for a stream that is not the one that the cursor was kept for.
+  void forget(Source source);
+
+  // An entry that is no older than the message at the cursor. Its digest covers all before it, and
+  // so tells this stream from another with the same seqs. It is missing if there is nothing to
+  // check, and has index 0 in the file of an earlier release, which did not record it.
+  std::optional<EntryId> anchor(Source source) const;
+  void set_anchor(Source source, const EntryId& entry);
+
+  // Whether the source's messages on this topic were being handed over in order.
+  bool was_ordered(Source source, const std::string& topic) const {
+    return ordered_.contains({source.value, topic});
+  }
+  void set_ordered(Source source, const std::string& topic, bool is_ordered);
+
   // Power loss leaves the old file or the new.
   Result<> save();
 
@@ -41,7 +49,8 @@ class Bookmark {
   std::string cluster_;
   std::set<std::string> topics_;
   std::map<uint32_t, uint64_t> after_;
-  std::map<uint32_t, Handed> last_handed_;
+  std::map<uint32_t, EntryId> anchors_;
+  std::set<std::pair<uint32_t, std::string>> ordered_;  // by source and topic
   bool is_new_ = true;
   bool saved_ = false;
 };

@@ -21,6 +21,11 @@ void Reconciler::start_over() {
   for (auto& [source, seq] : listed_) seq.reset();
 }
 
+void Reconciler::start_over(Source source) {
+  forget(source);
+  knows_every_source_ = false;
+}
+
 void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
   for (const auto& [source, seq] : std::map(listed_)) {
     const ApplyMode mode = plan.mode(source, topic_);
@@ -34,7 +39,7 @@ void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
     if (mode == ApplyMode::kState) {
       if (only.value_or(source) == source) list_changes(source);
       all_listed &= listed_[source].has_value();
-    } else if (mode == ApplyMode::kUnknown) {
+    } else if (mode == ApplyMode::kUnknown || mode == ApplyMode::kLastOrders) {
       all_listed = false;
     }
   }

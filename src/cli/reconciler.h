@@ -17,6 +17,8 @@ class Reconciler {
 
   // After a new connection, since the daemon may have come back with another disk.
   void start_over();
+  // The source's stream may be another one now, so all its keys are listed and handed over again.
+  void start_over(Source source);
   // Asks the node which keys have changed: for the source `only`, or for all.
   void refresh(const ApplyPlan& plan, std::optional<Source> only = std::nullopt);
 

@@ -1,4 +1,4 @@
-// Following a state topic, for `toruscast apply`. See docs/client-protocol.md.
+// The requests that are only for `toruscast apply`. See docs/client-protocol.md.
 #pragma once
 
 #include "toruscast/client.h"
@@ -6,7 +6,7 @@
 
 namespace toruscast::client {
 
-// Both throw Error if the node cannot be reached, or cannot be sure of the answer.
+// These throw Error if the node cannot be reached, or cannot be sure of the answer.
 
 // The seq and slot of every key whose newest message has a seq above `after`, by rising seq. A key
 // that changes during the call may be listed twice.
@@ -14,5 +14,8 @@ std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const s
                                               Source source, Seq after);
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
                                  const Digest& slot);
+// Nothing while the node has yet to fetch that entry.
+std::optional<reply::FoundEntry> find_entry(const std::string& socket,
+                                            const request::FindEntry& request);
 
 }  // namespace toruscast::client

@@ -85,6 +85,14 @@ std::optional<Delivery> get_slot(const std::string& socket, const std::string& t
   return ask_for_value(socket, request::GetSlot{topic, source, slot}, kStateTimeout);
 }
 
+std::optional<reply::FoundEntry> find_entry(const std::string& socket,
+                                            const request::FindEntry& request) {
+  Connection connection(socket);
+  const Reply reply = connection.ask(request, kStateTimeout);
+  if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
+  return expect<reply::FoundEntry>(connection, reply);
+}
+
 std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const std::string& topic,
                                               Source source, Seq after) {
   Connection connection(socket);

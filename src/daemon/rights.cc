@@ -30,6 +30,7 @@ Right needed_for(const request::CallRoll&) { return Right::kRead; }
 Right needed_for(const request::Get&) { return Right::kRead; }
 Right needed_for(const request::ListKeys&) { return Right::kRead; }
 Right needed_for(const request::GetSlot&) { return Right::kRead; }
+Right needed_for(const request::FindEntry&) { return Right::kRead; }
 
 Result<> refuse(std::optional<uid_t> user, std::string_view action, std::string_view setting) {
   if (!user) {

@@ -164,6 +164,9 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
     say_goodbye(kNotOurProtocol, now);
   } else if (const auto* roll = std::get_if<request::CallRoll>(&*request)) {
     if (!roll_.answer(*roll, core_, socket_)) return Progress::kWaiting;
+  } else if (const auto* find = std::get_if<request::FindEntry>(&*request)) {
+    waits_for_entry_ = !find_entry(*find);
+    if (waits_for_entry_) return Progress::kWaiting;
   } else if (GetRequests::handles(*request)) {
     constexpr size_t kMostBytes = kAllClientsBytes / 4 * 3;
     const size_t room_bytes = kMostBytes - std::min(kMostBytes, held_bytes);
@@ -227,6 +230,25 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
     socket_.queue(reply::Refused{reason});
   }
   return Progress::kTaken;
+}
+
+bool Session::find_entry(const request::FindEntry& request) {
+  const Cursor cursor{request.source, request.seq};
+  const NextEntry found = request.index > Index()
+                              ? core_.log().try_read_from(request.source, request.index)
+                              : core_.log().try_read_next({&cursor, 1});
+  if (found.waits_for_disk) return false;
+  if (!found.entry) {
+    socket_.queue(reply::Done{});
+    return true;
+  }
+  const Header& header = found.entry->header();
+  reply::FoundEntry reply{header.index, header.first_seq, found.entry->digest(), header.previous};
+  for (const auto& [topic, since] : state::decode_stamp(found.entry->stamp()).topics) {
+    reply.state_topics.push_back(topic);
+  }
+  socket_.queue(reply);
+  return true;
 }
 
 void Session::answer(const Request& request, Time now) {
@@ -304,7 +326,7 @@ Time Session::end_turn(Time now) {
     if (was_full) return now;
     if (is_hungry()) return subscription_->waits_for_disk() ? now + kLookAgainAfter : now;
   }
-  if (lacks_memory_) return now + kLookAgainAfter;
+  if (lacks_memory_ || waits_for_entry_) return now + kLookAgainAfter;
   return std::min(hold_until_ > now ? *hold_until_ : Time::max(),
                   refuse_at_ > now ? refuse_at_ : Time::max());
 }

@@ -82,6 +82,8 @@ class Session {
 
   Progress publish(const MessageView& message, Time now);
   void subscribe(const request::Subscribe& request, bool follows);
+  // False while the entry is on its way from the disk.
+  bool find_entry(const request::FindEntry& request);
   void answer(const Request& request, Time now);
   void say_goodbye(std::string_view reason, Time now);
 
@@ -92,6 +94,7 @@ class Session {
   bool has_published_ = false;
   bool starved_ = true;  // the next request has not arrived whole
   bool lacks_memory_ = false;
+  bool waits_for_entry_ = false;  // that a FindEntry has asked the disk for
   bool leaving_ = false;
   size_t skipping_ = 0;  // the rest of a publish that was turned down unread
 

@@ -109,9 +109,14 @@ Json describe(const state::Keeper& keeper) {
   Json kept = Json::array();
   for (const auto& [source, table] : keeper.tables()) {
     Json topics = Json::array();
-    for (const auto& [topic, since] : table.topics()) topics.push_back(topic);
+    Json kept_from = Json::object();
+    for (const auto& [topic, since] : table.topics()) {
+      topics.push_back(topic);
+      kept_from[topic] = since.value;
+    }
     kept.push_back({{"source", source.value},
                     {"topics", topics},
+                    {"kept_from", kept_from},
                     {"keys", table.rows().size()},
                     {"lacks_keys", !table.is_proven()},
                     {"lacking_values", keeper.lacking(source).size()}});

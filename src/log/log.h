@@ -153,6 +153,10 @@ class Log : public Store {
   // The same for the event loop's thread, which must not wait for the disk.
   virtual NextEntry try_read_next(std::span<const Cursor> cursors) = 0;
 
+  // The first entry from this index on that has not been trimmed, skipped or lost. It is null if
+  // that entry is in an open hole, or is yet to come. This does not wait for the disk either.
+  virtual NextEntry try_read_from(Source source, Index index) = 0;
+
   // Whether messages from the cursor on have been delivered, and every one of them has since been
   // trimmed, skipped or lost. read_next() has nothing to show that with.
   virtual bool lacks_all_from(Cursor cursor) const = 0;

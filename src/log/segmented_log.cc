@@ -111,6 +111,17 @@ NextEntry SegmentedLog::find_next(std::span<const Cursor> cursors, bool may_wait
   }
 }
 
+NextEntry SegmentedLog::try_read_from(Source source, Index index) {
+  const LoggedStream& from = stream(source);
+  const std::optional<Index> held = from.held().first_held(std::max(index, from.facts().first));
+  const auto is_between = [&](const Hole& hole) {
+    return hole.is_open() && hole.to > index && hole.from < *held;
+  };
+  if (!held || std::ranges::any_of(from.holes(), is_between)) return {};
+  if (!is_at_hand(source, *held)) return {.waits_for_disk = true};
+  return {read(source, *held)};
+}
+
 bool SegmentedLog::lacks_all_from(Cursor cursor) const {
   const LoggedStream& from = stream(cursor.source);
   return cursor.next <= from.delivered.last_seq && !from.held().find(cursor.next) &&

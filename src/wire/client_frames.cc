@@ -10,6 +10,12 @@ template <class T, class Frame>
 concept Is = std::same_as<std::remove_const_t<T>, Frame>;
 
 void fields(auto& io, Is<std::string_view> auto& text) { io(text); }
+void fields(Writer& out, const std::string& text) { out(std::string_view(text)); }
+void fields(Reader& in, std::string& text) {
+  std::string_view view;
+  in(view);
+  text = view;
+}
 void fields(auto& io, Is<std::pair<Source, Seq>> auto& place) { io(place.first, place.second); }
 void fields(auto& io, Is<std::pair<Seq, Digest>> auto& key) { io(key.first, key.second); }
 
@@ -53,6 +59,9 @@ void fields(auto& io, Is<request::ListKeys> auto& frame) {
 void fields(auto& io, Is<request::GetSlot> auto& frame) {
   io(frame.topic, frame.source, frame.slot);
 }
+void fields(auto& io, Is<request::FindEntry> auto& frame) {
+  io(frame.source, frame.index, frame.seq);
+}
 
 void fields(auto& io, Is<reply::Acknowledged> auto& frame) { io(frame.source, frame.seq); }
 void fields(auto& io, Is<reply::Refused> auto& frame) { io(frame.reason); }
@@ -68,6 +77,10 @@ void fields(auto& io, Is<reply::Roll> auto& frame) { io(frame.answers); }
 void fields(auto& io, Is<reply::Keys> auto& frame) { list(io, frame.keys); }
 void fields(auto& io, Is<reply::Following> auto& frame) { list(io, frame.after); }
 void fields(auto& io, Is<reply::Gap> auto& frame) { io(frame.source, frame.first, frame.last); }
+void fields(auto& io, Is<reply::FoundEntry> auto& frame) {
+  io(frame.index, frame.first_seq, frame.digest, frame.previous);
+  list(io, frame.state_topics);
+}
 
 template <class Variant>
 void append_frame(Bytes& bytes, const Variant& variant) {

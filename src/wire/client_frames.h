@@ -67,13 +67,20 @@ struct LimitWait {
 struct Follow {
   Subscribe subscription;
 };
+// The first entry that the log holds from `index` on, or if that is 0, from the message `seq` on.
+// Answered by a FoundEntry, or by Done while the node has yet to fetch it.
+struct FindEntry {
+  Source source;
+  Index index;
+  Seq seq;
+};
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
-                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
-                 request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow>;
+using Request = std::variant<request::Publish, request::Subscribe, request::Status,
+                             request::SkipGaps, request::CallRoll, request::Get, request::ListKeys,
+                             request::GetSlot, request::ForgetIds, request::ForceRecovery,
+                             request::LimitWait, request::Follow, request::FindEntry>;
 
 namespace reply {
 
@@ -123,12 +130,19 @@ struct Gap {
   Seq first;
   Seq last;
 };
+struct FoundEntry {
+  Index index;
+  Seq first_seq;
+  Digest digest{};
+  Digest previous{};
+  std::vector<std::string> state_topics;  // those that its stamp keeps
+};
 
 }  // namespace reply
 
 using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
                            reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
-                           reply::Following, reply::Gap>;
+                           reply::Following, reply::Gap, reply::FoundEntry>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

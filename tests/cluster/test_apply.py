@@ -10,7 +10,7 @@ import subprocess
 import time
 import unittest
 
-from faults import configure, read_config, start, stop, wipe
+from faults import configure, flip_a_bit_in, read_config, start, stop, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 
 # Notes each message in the file $1, and then does what the message says.
@@ -168,17 +168,82 @@ class Apply(ClusterTest):
     def test_it_refuses_a_stream_that_has_begun_anew(self):
         self.nodes[0].publish_lines([message_line(b": old")] * 3)
         self.assertEqual(self.apply("--count", "3").returncode, 0)
+        self.begin_anew()
+        for length in (2, 4):  # shorter than the cursor, and then longer
+            self.nodes[0].publish_lines([message_line(b": new")] * 2)
+            self.node.wait_delivered(0, length)
+            self.assert_fails(self.apply("--count", "1"), "is not the one that")
+        self.assertEqual(len(self.handed()), 3)
+
+    def begin_anew(self):
         stop(self.nodes)
         for node in self.nodes:
             wipe(node)
             succeed("toruscast", "first-boot", "--config", node.config)
         start(self.nodes)
         self.nodes[0].wait_ready()
-        for length in (2, 4):  # shorter than the cursor, and then longer
-            self.nodes[0].publish_lines([message_line(b": new")] * 2)
-            self.node.wait_delivered(0, length)
-            self.assert_fails(self.apply("--count", "1"), "is not the one that")
-        self.assertEqual(len(self.handed()), 3)
+
+    def publish_and_wait(self, *lines):
+        self.node.wait_delivered(0, self.nodes[0].publish_lines(lines)[-1]["seq"])
+        self.node.wait_ready()
+
+    def test_it_refuses_a_new_stream_although_it_had_handed_over_nothing(self):
+        self.publish_and_wait(*[message_line(b": old")] * 3)
+        self.assertEqual(self.apply("--from-now", "--count", "0").returncode, 0)
+        self.begin_anew()
+        for _ in range(4):
+            self.publish_and_wait(message_line(b": new"))
+        self.assert_fails(self.apply("--count", "1"), "is not the one that")
+
+    def test_it_refuses_a_new_stream_that_repeats_the_last_order(self):
+        self.publish_and_wait(message_line(b": old"), message_line(b": same"))
+        self.assertEqual(self.apply("--count", "2").returncode, 0)
+        self.begin_anew()
+        self.publish_and_wait(message_line(b": new"), message_line(b": same"), message_line(b": later"))
+        self.assert_fails(self.apply("--count", "1"), "is not the one that")
+
+    def test_it_refuses_a_stream_that_began_anew_while_its_program_ran(self):
+        go = self.dir / "go"
+        self.publish_and_wait(message_line(f"until test -e {go}; do sleep 0.05; done".encode()), message_line(b":"))
+        apply = self.spawn("apply", "--socket", self.node.socket, *self.arguments("--count", "2"))
+        self.wait_handed(1)
+        self.begin_anew()
+        self.publish_and_wait(*[message_line(b":", key="new")] * 3)
+        go.touch()
+        self.assertEqual((apply.wait(PATIENCE_S), self.handed()), (1, ["0:1 k"]))
+
+    def test_a_cursor_that_names_no_stream_needs_the_operators_word(self):
+        self.publish_and_wait(*[message_line(b":")] * 3)
+        self.cursor.write_text(json.dumps({"cluster": self.node.status()["cluster"], "topics": ["launch"],
+                                           "after": [{"source": 0, "seq": 2}]}))
+        self.assert_fails(self.apply("--count", "1"), "--accept-gaps --count 0")
+        self.assertEqual(self.apply("--accept-gaps", "--count", "0").returncode, 0)
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:3 k"])
+
+    def test_a_state_topic_converges_on_a_stream_that_has_begun_anew(self):
+        self.publish_and_wait(*[message_line(b":", "routes")] * 3)
+        apply = self.spawn("apply", "--socket", self.node.socket, *self.arguments(topic="routes"))
+        self.wait_handed(1)
+        apply.send_signal(signal.SIGSTOP)
+        self.begin_anew()
+        for key in ("k", "a", "b", "c"):
+            self.publish_and_wait(message_line(b":", "routes", key))
+        apply.send_signal(signal.SIGCONT)
+        wait_until(lambda: "0:4 c" in self.handed(), "it has come to the last key")
+        self.assertEqual(self.handed(), ["0:3 k", "0:1 k", "0:2 a", "0:3 b", "0:4 c"])
+
+    def test_the_repair_of_a_message_that_it_has_handed_over_holds_up_no_later_one(self):
+        rotten = os.urandom(3000).hex().encode()
+        self.publish_and_wait(message_line(b": " + rotten))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.publish_and_wait(message_line(b":", key="later"))
+        stop(self.nodes, signal.SIGTERM)
+        flip_a_bit_in(self.node, rotten)
+        self.node.start()  # alone, so that the hole stays open
+        self.assertTrue(self.node.status()["log"]["has_holes"])
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:1 k", "0:2 later"])
 
     def test_retention_is_a_gap_only_if_it_overtakes_the_cursor(self):
         def oldest_kept():
@@ -278,6 +343,29 @@ class Apply(ClusterTest):
         configure(self.nodes[source], controller=controllers)
         self.nodes[source].start()
         self.nodes[source].wait_ready()
+
+    def test_orders_that_wait_are_handed_over_although_their_topic_has_become_state(self):
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.publish_and_wait(*[message_line(b":", key="waiting")] * 2)
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(*[message_line(b":", key="state")] * 2)
+        self.start_apply()
+        wait_until(lambda: "0:5 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 waiting", "0:5 state"])
+
+    def test_dropped_state_is_not_taken_for_orders_that_wait(self):
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="dropped"))
+        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.restart_controller(0, state_topics=["launch"], drop_state_topics=["routes"])
+        self.publish_and_wait(message_line(b":", key="state"))
+        self.start_apply()
+        wait_until(lambda: "0:4 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed(), ["0:1 done", "0:3 waiting", "0:4 state"])
 
     def move_a_key(self):
         """From source 0 to source 4."""

@@ -1,0 +1,15 @@
+# `apply` dropped waiting orders in silence when their topic became state
+
+**How it showed.** Two orders were published while `apply` was stopped. Their controller then added the topic to `state_topics`. `apply` handed over the state, and never those orders.
+
+**Found by** a review.
+
+**Cause.** `apply` judged a whole stream by its newest stamp. State is kept only from the restart that adds the topic, so the earlier messages were in neither.
+
+**Fix.** The cursor records which topics it has been following in order. If such a topic has become state, `apply` goes on in order up to the first entry that keeps it,
+and hands over the state only after that, so that no old order follows a newer value. It asks for each such message's own stamp, since the topic may have been state for a while
+in between. A cursor that never followed the topic in order still gets only the state.
+
+**Cost.** One more request for each such order. The state waits for them, and a gap among them stops `apply` as on any ordered topic.
+
+**Test.** `test_orders_that_wait_are_handed_over_although_their_topic_has_become_state` and `test_dropped_state_is_not_taken_for_orders_that_wait` in `tests/cluster/test_apply.py`.

@@ -1,0 +1,30 @@
+// Tells whether a node's streams are those that the cursor of `toruscast apply` was kept for.
+#pragma once
+
+#include "cli/apply_plan.h"
+
+namespace toruscast::cli {
+
+// A stream begins anew if all its disks are emptied, and an old cursor would then pass over its
+// first messages. One check holds for as long as one daemon runs.
+class StreamCheck {
+ public:
+  enum Verdict {
+    kSame,
+    kNotYet,    // the node has yet to fetch the cursor's anchor
+    kGap,       // the log lacks the anchor, and also messages after the cursor
+    kUnproven,  // the log lacks the anchor but no message, or the cursor has no anchor
+    kDiffers,
+  };
+
+  explicit StreamCheck(std::string socket) : socket_(std::move(socket)) {}
+
+  // Throws if the node does not answer.
+  Verdict check(Source source, const Bookmark& cursor, const ApplyPlan& plan);
+
+ private:
+  std::string socket_;
+  std::map<Source, Time> short_since_;  // `ready`, and yet below the cursor or its anchor
+};
+
+}  // namespace toruscast::cli
