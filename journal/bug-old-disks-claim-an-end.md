@@ -8,7 +8,7 @@ old disks. All 24 nodes gave the table that had been replaced.
 **Cause.** A neighbour [counted as silent](bug-ready-without-an-acknowledged-message.md) only if it held an undecided entry, or knew that it had lost its disk. One on an old disk does neither.
 It abstained among the acceptors, but still told its tree that the stream ended where its log did.
 
-**Fix.** While a neighbour abstains and has no leader, its tree counts as silent. It still tells of heads and floors, and relays. With a leader it goes on as before, since that leader sends it what it lacks.
+**Fix.** While a neighbour abstains and has no leader, its tree counts as silent. It still tells of heads and floors, and relays. At first any leader ended the silence, which [was too soon](bug-old-disks-beside-a-leader.md).
 
 **Cost.** After a power cut that the controller does not come back from, no node is `ready` for that source until its neighbours have caught up with each other, although nothing may be missing.
 They cannot while two of them are down, or one on a torus with three or five links. On a ring they have no way to talk but through the controller. The remedy is to bring up the controller or those neighbours.

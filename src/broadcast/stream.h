@@ -68,7 +68,7 @@ class Stream final : public Flow {
     unsure_up_to_ = std::max(unsure_up_to_, index);
     stir();
   }
-  // It has neither caught up with the other neighbours since its start, nor has it a leader. So
+  // It has neither caught up with the other neighbours since its start, nor with a leader. So
   // nothing shows that its disk is not an old one.
   void set_disk_in_doubt(bool in_doubt) {
     if (std::exchange(is_disk_in_doubt_, in_doubt) != in_doubt) stir();

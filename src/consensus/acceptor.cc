@@ -116,7 +116,11 @@ Time Acceptor::catch_up() {
       termination_.vouch_for_inherited();
     }
   }
-  stream_.set_disk_in_doubt(log_.abstains() && !leader_);
+  // What its earlier runs have said counts only for what was acknowledged before this link came up.
+  // If it knows that it has lost its disk, its tree names the leader's end and not its own.
+  const bool is_reassured =
+      leader_ && (stream_.next() > leader_->lead.acknowledged || has_forgotten(log_.standing()));
+  stream_.set_disk_in_doubt(log_.abstains() && !is_reassured);
   return std::min(wake, poll_at_);
 }
 
@@ -184,6 +188,8 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
     stream_.charge(*entry);
     log_.stage({entry, vouched, /*inherited=*/log_.abstains()});
   }
+  if (log_.abstains() && entry->index() <= leader_->lead.acknowledged)
+    stream_.note_inherited(entry->index());
   if (vouched)
     leader_->unsynced.push_back({store_.written(), entry->id(), entry->header().previous});
   // A controller that reads no answers must not fill the memory. The oldest are long decided.

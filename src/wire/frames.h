@@ -164,7 +164,8 @@ struct Fetch {
 struct Lead {
   Incarnation incarnation;
   Index head;
-  auto fields() { return std::tie(incarnation, head); }
+  Index acknowledged;  // no later entry has been acknowledged yet, by any incarnation
+  auto fields() { return std::tie(incarnation, head, acknowledged); }
 };
 
 // Put this on your disk.

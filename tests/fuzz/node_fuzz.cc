@@ -448,7 +448,7 @@ class Siege final : public Links {
       case kKind<Fetched>:
         return Fetched{bytes};
       case kKind<Lead>:
-        return Lead{incarnation, index};
+        return Lead{incarnation, index, index};
       case kKind<Accept>:
         return Accept{bytes};
       case kKind<Accepted>:

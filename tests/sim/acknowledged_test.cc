@@ -136,6 +136,46 @@ TEST_F(Acknowledged, SoDoTwoOnOldDisksBesideTwoThatAreDown) {
   EXPECT_THAT(ever_stale(), IsEmpty());
 }
 
+TEST_F(Acknowledged, SoDoTwoOnOldDisksThatHaveALeaderAndCannotCatchUp) {
+  const std::array backups{acceptor(1).disk().snapshot(), acceptor(2).disk().snapshot()};
+  publish_to(4);
+  for (uint8_t port : {0, 1, 2, 3, 4, 5}) acceptor(port).lose_power();
+  withhold<Accept>(controller());
+  for (uint8_t port : {1, 2}) acceptor(port).damage_disk().restore(backups[port - 1]);
+  for (uint8_t port : {1, 2, 4, 5}) acceptor(port).start();
+  world.run_for(3s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  controller().intercept({});
+  for (uint8_t port : {1, 2}) acceptor(port).kill();
+}
+
+// They have the entry again, but not the certificate on which they had said that it is committed.
+TEST_F(Acknowledged, SoDoTwoOnOldDisksThatHaveCaughtUpThroughALeader) {
+  const std::array backups{acceptor(1).disk().snapshot(), acceptor(2).disk().snapshot()};
+  publish_to(4);
+  controller().intercept({.on_send = [](Port port, const Frame& frame) {
+    return !std::holds_alternative<Certificate>(frame) &&
+           (port.value < 4 || !std::holds_alternative<Accept>(frame));
+  }});
+  for (uint8_t port : {1, 2}) {
+    acceptor(port).lose_power();
+    acceptor(port).damage_disk().restore(backups[port - 1]);
+  }
+  for (uint8_t port : {0, 1, 2, 3}) {
+    acceptor(port).intercept({.on_send = [](Port, const Frame& frame) {
+      const Detour* detour = std::get_if<Detour>(&frame);
+      return detour ? is_frame<Poll>(detour->frame) : !std::holds_alternative<Copy>(frame);
+    }});
+  }
+  for (uint8_t port : {1, 2}) acceptor(port).start();
+  world.run_for(3s);
+  for (uint8_t port : {0, 3}) acceptor(port).lose_power();
+  world.run_for(3s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  controller().intercept({});
+  for (uint8_t port : {1, 2}) acceptor(port).kill();
+}
+
 TEST_F(Acknowledged, SoDoThreeBesideOneThatDeniesIt) {
   publish_to(4);
   cut_the_power(/*down=*/{});
