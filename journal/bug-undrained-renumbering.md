@@ -1,14 +1,23 @@
-# The documented way to renumber without draining lost acknowledged messages
+# A renumbering without draining lost acknowledged messages, and used their seqs again
 
-**How it showed.** After a power cut under load and the loss of the controller's disk, the steps lost 15 acknowledged messages, and used their seqs again.
+**How it showed.** After a power cut under load and the loss of the controller's disk, the steps that were then documented lost 15 acknowledged messages, and used their seqs again.
 
 **Found by** an independent tester.
 
-**Cause.** The steps took the stream's end from `log dump`, which showed only delivered messages. An acknowledged one may be only staged, and a new epoch drops what is staged.
+**Cause.** An acknowledged message may be only staged, and a new epoch drops what is staged. A log did not record its epoch, so the daemon could not tell a renumbering from a folder that was
+copied to seed a node. The controller took `resume_after` on trust.
 
-**Fix.** Those steps are gone. The cluster is first started in its old epoch, with a replacement controller if need be, which recovers the staged messages. `log dump` now names
-staged seqs. The daemon does not refuse an undrained renumbering: a log does not record its epoch, so it cannot tell that from a folder that was copied to seed a node.
+**Fix.** At first we only removed those steps and added a warning. Now a segment's header has the epoch, and a daemon refuses a log of another epoch that is locked on a message or has delivered past `resume_after`.
 
-**Cost.** One more start of the cluster, before such a renumbering.
+That alone would not do: at most six nodes refuse, and the others go on without them and use the seqs again. So the controller also needs proof. At a clean stop with nothing proposed, it marks its log. It leads
+in a new epoch only if that mark is at `resume_after` and it has not run since, or if a later message has been decided. No node brings such a message from the old epoch, so an earlier start of the new one has sent it.
+A log that was merely not damaged is no proof, since a controller proposes before it writes. The checks only add refusals and waits, so no argument for safety changes.
 
-**Test.** `test_after_a_power_cut_the_old_epoch_recovers_what_is_only_staged` in `tests/cluster/test_renumbering.py`.
+We did not put the mark into the stream. That would survive the controller's disk, but needs an epoch in every entry, and so a new cluster. [Two cases](../docs/renumbering.md#if-the-cluster-was-not-drained)
+are therefore guarded by the refusals alone.
+
+**Cost.** The log's format is 12. It reads format 11, but the older release refuses it. A controller that was killed after the draining, or that loses its disk before the new epoch's first message,
+needs `force-recovery`. A controller's neighbour that missed the draining with a message staged must be replaced.
+
+**Test.** `test_without_draining_no_seq_is_used_again_and_the_old_epoch_still_has_everything` and `test_only_a_clean_stop_proves_a_draining_and_the_proof_outlasts_a_crash` in
+`tests/cluster/test_renumbering.py`, and `tests/log/renumbering_test.cc`.

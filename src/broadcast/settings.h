@@ -68,6 +68,7 @@ struct Controller {
   // have them.
   std::vector<std::shared_ptr<const Verifier>> node_keys;
   uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
+  bool is_renumbered = false;  // its messages up to `resume_after` are of an earlier epoch
 
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;

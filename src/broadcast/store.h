@@ -23,6 +23,7 @@ struct AcceptorState {
   Incarnation bid;  // nothing lower will be promised
   // This disk has every lock of an earlier incarnation that this node needs, however old it may be
   // when it is next read. For a majority had promised this one while the node was caught up.
+  // Of a controller's own source: the log has all that the earlier incarnations have proposed.
   Incarnation complete_below;
   bool operator==(const AcceptorState&) const = default;
 };
@@ -102,6 +103,9 @@ class Store {
   // remains, as after a skip, it begins a new chain. But if a staged entry only becomes
   // `inherited`, or stops being so, those after it stay.
   virtual void stage(StagedEntry) = 0;
+  // Whether this log shows that the source sent nothing past `resume_after` in the earlier epoch.
+  // Only that of its controller can, and only after a clean stop.
+  virtual bool was_drained(Source) const = 0;
 
   // The publish ids up to newest(), which retention does not take. They are kept only for this
   // node's own source and for the neighbouring controllers.

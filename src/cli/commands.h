@@ -115,7 +115,9 @@ constexpr const char* kForceRecoveryRisk =
     "This is safe if at most one of the controller's neighbours lies, or has lost or\n"
     "rolled back its disk (none, on a torus with four links). Otherwise an acknowledged\n"
     "message may be lost, and its seq used twice. A later restart may also have to wait\n"
-    "for one of the dead neighbours. If you suspect the controller, revoke it first.";
+    "for one of the dead neighbours. If you suspect the controller, revoke it first.\n"
+    "If its status speaks of a renumbering, the risk is another: it is safe only if\n"
+    "the cluster was drained, and no daemon has refused to start for that reason.";
 Result<> force_recovery(const ForceRecoveryOptions& options);
 
 struct LastEntryOptions {

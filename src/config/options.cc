@@ -43,6 +43,7 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
                                    const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
   controller.resume_after = config.resume_after.value_or(Seq());
+  controller.is_renumbered = node.epoch > 1 && controller.resume_after > Seq();
   controller.unused_seqs_after_fence = config.unused_seqs_after_fence;
   controller.retired_topics = config.retired_topics;
   controller.rate = config.rate;
@@ -210,12 +211,14 @@ LogOptions make_log_options(const Config& config) {
   LogOptions options{.cluster = cluster_id(config.cluster),
                      .self = config.node,
                      .limits = config.log,
-                     .salt = random_number()};
+                     .salt = random_number(),
+                     .epoch = config.epoch};
   for (const ControllerConfig& controller : config.controllers) {
     if (config.shape.port_to(config.node, controller.node)) {
       options.staging_for.push_back(controller.source);
     }
     if (controller.node == config.node) options.own_source = controller.source;
+    options.resume_after[controller.source] = controller.resume_after.value_or(Seq());
   }
   return options;
 }

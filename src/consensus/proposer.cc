@@ -158,6 +158,13 @@ Time Proposer::step(Time now) {
   return can_begin_seal() ? now : Time::max();
 }
 
+void Proposer::stop() {
+  if (obstacle() || !proposed_.empty()) return;
+  AcceptorState state = context_.store.acceptor_state(source());
+  state.complete_below = state.promised + 1;
+  context_.store.set_acceptor_state(source(), state);
+}
+
 // It closes the adopted chain with an empty entry of the new incarnation. Once that is committed,
 // no later recovery can prefer another chain.
 void Proposer::lead(Recovery::Outcome outcome) {

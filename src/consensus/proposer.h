@@ -41,6 +41,8 @@ class Proposer {
 
   // Returns when to call it again.
   Time step(Time now);
+  // Notes in the log that it has all that was proposed, if so. Nothing may be called after this.
+  void stop();
 
   Source source() const { return stream_.source(); }
   bool is_forked() const { return replicator_ && replicator_->is_forked(); }

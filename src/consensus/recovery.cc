@@ -67,7 +67,10 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
   neighbours_.assign(context_.ports.size(), {});
   if (is_out_of_numbers()) return;
   // Not needed for safety. It saves a later start the round trip of a bid that is too low.
-  context_.store.set_acceptor_state(stream_.source(), {incarnation, nonce_, false});
+  const Incarnation complete_below = context_.store.acceptor_state(stream_.source()).complete_below;
+  context_.store.set_acceptor_state(
+      stream_.source(),
+      {.promised = incarnation, .nonce = nonce_, .complete_below = complete_below});
   recorded_ = context_.store.written();
 }
 
@@ -209,7 +212,8 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   for (Port port : context_.ports) ask(port, now);
 
   const auto counts = [&](const Neighbour& n) { return answer_counts(n); };
-  if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
+  if (stream_.is_past_fence() || lacks_earlier_epoch() || may_be_undrained() || lacks_fence() ||
+      !is_quorum(counts))
     return std::nullopt;
   if (!quorum_since_) quorum_since_ = now;
   if (!std::ranges::all_of(neighbours_, counts) && !waited(*quorum_since_, kWaitForAll, now)) {
@@ -282,14 +286,24 @@ void Recovery::prune(Neighbour& neighbour) const {
 
 bool Recovery::is_anchored() const { return stream_.previous() || stream_.next() == Index{1}; }
 
-// New neighbours staged nothing before the renumbering, and may all have been behind at the time.
 // After a gap, the best chain shows how many seqs were decided before it.
-bool Recovery::lacks_earlier_epoch() const {
-  if (!is_anchored() && best()) {
-    return best()->chain.front()->header().first_seq <= stream_.controller().resume_after;
-  }
+Seq Recovery::last_decided_seq() const {
+  if (!is_anchored() && best()) return best()->chain.front()->header().first_seq - 1;
   const EntryPtr& last = stream_.previous();
-  return (last ? last->header().next_seq() - 1 : Seq()) < stream_.controller().resume_after;
+  return last ? last->header().next_seq() - 1 : Seq();
+}
+
+// New neighbours staged nothing before the renumbering, and may all have been behind at the time.
+bool Recovery::lacks_earlier_epoch() const {
+  return last_decided_seq() < stream_.controller().resume_after;
+}
+
+// The former neighbours may hold later messages, and cannot be asked. No node brings a message past
+// `resume_after` into this epoch, so if one has been decided, an earlier start has settled this.
+bool Recovery::may_be_undrained() const {
+  const Controller& own = stream_.controller();
+  return own.is_renumbered && last_decided_seq() == own.resume_after &&
+         !context_.store.was_drained(own.source) && !is_declared_drained_;
 }
 
 bool Recovery::lacks_fence() const {
@@ -357,6 +371,8 @@ bool Recovery::could_be_forced() const {
 }
 
 bool Recovery::force() {
+  if (may_be_undrained() && is_quorum([](const Neighbour& n) { return n.granted; }))
+    return is_declared_drained_ = true;
   if (!could_be_forced()) return false;
   return forced_ = true;
 }
@@ -413,6 +429,13 @@ std::string Recovery::obstacle() const {
     if (lacks_earlier_epoch()) {
       return fmt::format("this controller waits to get its stream back as far as resume_after = {}",
                          stream_.controller().resume_after);
+    }
+    if (may_be_undrained()) {
+      return fmt::format(
+          "this controller's log does not show that it was drained and stopped cleanly before the "
+          "renumbering, so its former neighbours may hold messages past resume_after = {}. Go back "
+          "to the earlier epoch and drain it, or see `toruscast force-recovery --help`",
+          stream_.controller().resume_after);
     }
     if (lacks_fence()) {
       return fmt::format(

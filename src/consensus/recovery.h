@@ -26,8 +26,8 @@ class Recovery {
 
   // An outcome once it is safe to go on.
   std::optional<Outcome> step(Time now);
-  // The operator's consent to go on with the answers of a bare majority. False unless it has those,
-  // and lacks a quorum.
+  // The operator's consent to go on with the answers of a bare majority, or, if it has a quorum,
+  // without proof that the earlier epoch was drained. False unless it waits for one of these.
   bool force();
   Time wake_at() const { return wake_at_; }
   std::string obstacle() const;
@@ -68,7 +68,9 @@ class Recovery {
   void pass_turn(Time now);
   void prune(Neighbour& neighbour) const;
   bool is_anchored() const;
+  Seq last_decided_seq() const;
   bool lacks_earlier_epoch() const;
+  bool may_be_undrained() const;
   bool lacks_fence() const;
   bool is_overdue(const Neighbour& neighbour) const;
   bool could_be_forced() const;
@@ -96,6 +98,7 @@ class Recovery {
   Lsn recorded_;  // of the incarnation, on this node's own disk
   unsigned rounds_ = 0;
   bool forced_ = false;
+  bool is_declared_drained_ = false;
   Time round_began_;
   std::optional<Time> quorum_since_;
   Index next_seen_;

@@ -1,4 +1,5 @@
 // The three ways to open a log.
+#include "log/renumbering.h"
 #include "log/segmented_log.h"
 
 namespace toruscast {
@@ -8,7 +9,8 @@ constexpr int kInspectAttempts = 4;
 
 // Keeps only the staged entries that this node is to keep, and owns up to what it may have lost.
 // Only a new segment's checkpoint can record either.
-void settle_acceptor_states(Recovered& recovered, const std::vector<Source>& staging_for) {
+void settle_acceptor_states(Recovered& recovered, const LogOptions& options) {
+  const std::vector<Source>& staging_for = options.staging_for;
   if (recovered.all_in_doubt || !recovered.lost_newest.empty()) recovered.resumable.reset();
   for (Source source : staging_for) {
     if (recovered.in_doubt(source)) recovered.streams[source];
@@ -16,7 +18,8 @@ void settle_acceptor_states(Recovered& recovered, const std::vector<Source>& sta
   for (auto& [source, stream] : recovered.streams) {
     const bool is_kept = std::ranges::count(staging_for, source) > 0;
     const bool forgets = is_kept ? recovered.in_doubt(source) : !stream.staged().empty();
-    if (!forgets && !recovered.is_foreign) continue;
+    const bool is_drained = source == options.own_source && source == recovered.drained;
+    if (!forgets && (!recovered.is_foreign || is_drained)) continue;
     if (!is_kept) stream.drop_staged();
     AcceptorState acceptor = stream.facts().acceptor;
     acceptor.forgot |= forgets;
@@ -82,7 +85,8 @@ Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime 
   gather_ids(options, ids);
   auto recovered = recover(disk, &options, now);
   TRY(recovered);
-  settle_acceptor_states(*recovered, options.staging_for);
+  TRY(enter_epoch(disk, options, *recovered, now));
+  settle_acceptor_states(*recovered, options);
   std::ranges::move(ids.load(disk), std::back_inserter(recovered->findings));
   TRY(gather_older_ids(disk, options, *recovered, now, ids));
   const Listing listing = std::move(recovered->listing);

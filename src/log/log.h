@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "base/time.h"
@@ -51,6 +52,9 @@ struct LogOptions {
   std::optional<Source> own_source;
   // Told of each of the findings() that come after the start.
   std::function<void(const std::string&)> on_finding;
+  // Of the numbering. A log of another epoch is refused unless it was drained.
+  uint64_t epoch = 1;
+  std::map<Source, Seq> resume_after;  // where each source's stream ended in the earlier epoch
 };
 
 // A commit in two steps, with a write between them that the caller may make asynchronously.

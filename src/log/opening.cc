@@ -9,6 +9,8 @@ SegmentHeader SegmentedLog::next_header(WallTime now) const {
       .cluster = options_.cluster, .node = options_.self, .number = last_number_ + 1};
   header.first = segments_.empty() ? header.number : segments_.front().number;
   header.salt = salt_for(header.number, now);
+  header.epoch = options_.epoch;
+  header.drained = drained_;
   return header;
 }
 

@@ -12,7 +12,11 @@ namespace toruscast {
 
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
-constexpr uint32_t kLogFormatVersion = 11;
+constexpr uint32_t kLogFormatVersion = 12;
+// Format 11 differs only in that its headers have zeros in place of the epoch.
+constexpr bool is_readable_format(uint32_t version) {
+  return version == kLogFormatVersion || version == 11;
+}
 
 constexpr uint64_t round_up_to_block(uint64_t bytes) {
   return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
@@ -35,6 +39,9 @@ struct SegmentHeader {
   uint32_t summary_offset = 0;
   uint32_t summary_bytes = 0;
   SegmentNumber scan_from;  // a start may take the segments before this one from their summaries
+  uint64_t epoch = 0;       // of the numbering, or 0 if that is not known
+  // The source whose controller wrote this log, if it had been drained when the epoch began.
+  std::optional<Source> drained;
 };
 
 // A copy of the header starts each of the first two blocks. Records follow the second copy.

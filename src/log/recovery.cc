@@ -71,6 +71,9 @@ class Recovery {
         first_ = std::min((*header)->first, file->first);
         if (options_) out_.clock = RetentionClock(**header, options_->limits, now_);
         out_.scan_from = (*header)->scan_from;
+        out_.writer = (*header)->node;
+        out_.epoch = (*header)->epoch;
+        out_.drained = (*header)->drained;
         if (options_ && (*header)->node != options_->self) {
           note("The log was written by node {}. Its staged entries are dropped.", (*header)->node);
           out_.is_foreign = true;
@@ -98,7 +101,7 @@ class Recovery {
     }
     // A torn opening may have completed only one of them.
     const auto header = first && (first->opening_bytes > 0 || !second) ? first : second;
-    if (header && header->version == kLogFormatVersion && header->number != number) return {};
+    if (header && is_readable_format(header->version) && header->number != number) return {};
     return header;
   }
 
@@ -112,7 +115,7 @@ class Recovery {
   }
 
   Result<> check_identity(const SegmentHeader& header) {
-    if (header.version != kLogFormatVersion) {
+    if (!is_readable_format(header.version)) {
       return fail(
           "the log has format {} and this program reads format {}: run the version that "
           "wrote it. Before you empty the data directory, read the runbook on upgrading",

@@ -17,13 +17,17 @@ struct Recovered {
   Segments segments;
   SegmentNumber last_number;  // the highest that a segment is known to have had
   RetentionClock clock;
-  SegmentNumber scan_from;  // as the newest header has it
+  // These four are as the newest header has them.
+  SegmentNumber scan_from;
+  NodeId writer;
+  uint64_t epoch = 0;
+  std::optional<Source> drained;
   // The header of the last segment, if more groups may be added to that.
   std::optional<SegmentHeader> resumable;
   Streams streams;
   std::vector<std::string> findings;
   bool damaged = false;
-  bool is_foreign = false;  // another node wrote it, so its staged entries have been dropped
+  bool is_foreign = false;  // it was written by another node, or in another epoch
 
   // Whether a pledge, a staged entry or the newest entry of this source may have been lost.
   bool in_doubt(Source source) const { return all_in_doubt || lost_newest.contains(source); }

@@ -378,6 +378,10 @@ bool Node::skip_gaps() {
 
 bool Node::forget_ids() { return parts_->proposer && parts_->proposer->forget_ids(); }
 
+void Node::stop() {
+  if (parts_->proposer) parts_->proposer->stop();
+}
+
 bool Node::force_recovery() {
   Recovery* recovery = parts_->proposer ? parts_->proposer->recovery() : nullptr;
   bool any = recovery && recovery->force();

@@ -54,6 +54,8 @@ class Node final : public LinkListener {
   // The operator's consent that this controller recover from the answers of a bare majority of its
   // neighbours, or that this neighbour of one catch up with so few. False unless that would help.
   bool force_recovery();
+  // For a clean stop. It may write to the store, and there must be no step after it.
+  void stop();
 
   // Call after any of the above, after store.durable() has moved, after a link that had no room
   // has drained, and at the time returned.

@@ -2,11 +2,12 @@
 
 import random
 import signal
+import subprocess
 import unittest
 
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, start, stop, stream,
                     wait_status, wipe, write_config)
-from harness import run
+from harness import BIN, run, wait_until
 
 
 def neighbour(node, port):
@@ -38,6 +39,26 @@ class Renumbering(FaultTest):
         for source in self.CONTROLLERS:
             self.nodes[source].wait_ready()
             self.publish(count, source)
+
+    def assert_waits_for_proof(self, controller):
+        status = wait_status(controller, lambda status: "drained" in status["reason"] or status["state"] == "ready",
+                             "it has its stream and its neighbours' answers")
+        self.assertEqual(status["state"], "recovering")
+        self.assert_refuses_to_publish(controller)
+
+    def refuses_to_start(self, node):
+        """Starts it. If it refuses, it must say why, and leave its log as it was."""
+        before = {file: file.read_bytes() for file in node.data.glob("*")}
+        node.reap()
+        with open(node.folder / "start.log", "wb") as log:
+            node.by_hand = subprocess.Popen([BIN / "toruscastd", "--config", node.config], stderr=log)
+        wait_until(lambda: node.by_hand.poll() is not None or node.try_command("status").returncode == 0,
+                   "it answers or exits")
+        if node.by_hand.poll() is None:
+            return False
+        self.assertIn("was not drained", (node.folder / "start.log").read_text())
+        self.assertEqual({file: file.read_bytes() for file in node.data.glob("*")}, before)
+        return True
 
     def test_streams_go_on_and_a_node_that_missed_it_all_is_refused_until_it_is_told(self):
         self.publish_on_both(5)
@@ -104,6 +125,8 @@ class Renumbering(FaultTest):
         self.assertEqual(waiting["state"], "recovering")
 
         start(self.others([controller, *behind]))
+        self.assert_waits_for_proof(controller)
+        controller.command("force-recovery", "--accept-risk")
         self.publish_on_both(5)
         self.assert_delivered()
 
@@ -126,6 +149,60 @@ class Renumbering(FaultTest):
             write_config(node, config)
         start(self.nodes)
         self.publish_on_both(5)
+        self.assert_delivered()
+
+    def test_without_draining_no_seq_is_used_again_and_the_old_epoch_still_has_everything(self):
+        self.publish_on_both(5)
+        self.assert_delivered()
+        controller, other, acceptors = self.nodes[0], self.nodes[26], self.neighbours(self.nodes[0])
+        stop([other], signal.SIGTERM)
+        stop(self.others([controller, other, *acceptors]))
+        self.publish(3)
+        stop([controller, *acceptors])
+        wipe(controller)
+
+        # The former neighbours are moved far enough apart for the others to do without them.
+        new_id = list(range(27))
+        for old, beside_it in zip((4, 8, 10, 13, 15, 21), (1, 2, 3, 6, 9, 18)):
+            new_id[old], new_id[beside_it] = beside_it, old
+        old_configs = {node: read_config(node) for node in self.nodes}
+        for node, config in self.new_configs(new_id).items():
+            config["controller"][0]["resume_after"] = 5  # the highest that any node has delivered
+            write_config(node, config)
+        refused = [node for node in self.nodes if self.refuses_to_start(node)]
+        self.assertGreaterEqual(len(refused), 4)
+        self.assertLessEqual(set(refused), set(acceptors))
+        self.assert_waits_for_proof(controller)
+
+        stop(self.others(refused), signal.SIGTERM)
+        for node, config in old_configs.items():
+            write_config(node, config)
+        start(self.nodes)
+        self.publish_on_both(1)
+        self.assert_delivered()
+
+    def test_only_a_clean_stop_proves_a_draining_and_the_proof_outlasts_a_crash(self):
+        self.publish_on_both(5)
+        self.assert_delivered()
+        killed, stopped = self.at(0, 26)
+        stop([killed])
+        stop(self.others([killed]), signal.SIGTERM)
+        for node, config in self.new_configs(random.Random(1).sample(range(27), 27)).items():
+            write_config(node, config)
+        start(self.nodes)
+        self.assert_waits_for_proof(killed)
+        killed.command("force-recovery", "--accept-risk")
+        stopped.wait_ready()
+        stop([stopped])
+        start([stopped])
+        self.publish_on_both(1)
+        self.assert_delivered()
+
+        # Once the new epoch has a message, a controller needs no proof.
+        stop([killed])
+        wipe(killed)
+        start([killed])
+        self.publish_on_both(1)
         self.assert_delivered()
 
     def test_a_controller_does_not_start_a_later_epoch_without_knowing_where_the_last_ended(self):

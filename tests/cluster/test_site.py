@@ -14,7 +14,7 @@ import threading
 import unittest
 from pathlib import Path
 
-from faults import links_up, read_config, stream, wait_status, wipe, write_config
+from faults import copy_folder, links_up, read_config, stream, wait_status, wipe, write_config
 from harness import PATIENCE_S, ClusterTest, Node, run, succeed, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -339,6 +339,7 @@ class UnderTraffic(SiteTest):
         with open(site / "keys/cn4.toml", "a") as record:
             record.write(line + signing_keys)
         (site / "hosts/cn0/signing.key").rename(site / "hosts/cn4/signing.key")
+        copy_folder(self.nodes[0].data, self.nodes[4].data)
         wipe(self.nodes[8])  # it needs the old messages
         for node in self.change("init", self.inventory):
             self.push(node)

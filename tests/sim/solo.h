@@ -228,6 +228,7 @@ class Solo final : private Store, private Links {
     log->set_acceptor_state(source, state);
   }
   void stage(StagedEntry staged) override { log->stage(std::move(staged)); }
+  bool was_drained(Source source) const override { return log->was_drained(source); }
   IdHistory& id_history(Source source) override { return log->id_history(source); }
   Lsn written() const override { return log->written(); }
   Lsn durable() const override { return log->durable(); }
