@@ -31,6 +31,10 @@ std::string SourceStatus::obstacle() const {
         source);
   }
   if (lag_entries > 0) return fmt::format("{} entries behind source {}", lag_entries, source);
+  if (lacks_up_to) {
+    return fmt::format("this node has source {} up to seq {}, but its `resume_after` is {}", source,
+                       delivered, *lacks_up_to);
+  }
   return fmt::format("too few trees of source {} have been heard from", source);
 }
 

@@ -65,7 +65,8 @@ struct SourceStatus {
   Index last_mac;                 // the highest entry for which one has come
   bool on_spares = false;  // spare trees have lately decided its entries, or tell where it ends
 
-  bool news_is_late = false;  // slow links keep it from knowing where the stream ends
+  std::optional<Seq> lacks_up_to;  // `resume_after`, if it has not delivered that far
+  bool news_is_late = false;       // slow links keep it from knowing where the stream ends
 
   // Too few trees speak to tell where the stream ends, as when the controller's rack is off. But a
   // majority of the neighbours have just what this node has, and none has more.

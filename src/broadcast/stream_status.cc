@@ -38,8 +38,14 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
       .on_spares = window_open_ && (spares_.have_decided_lately(now) || heads_.is_on_spares()),
       .news_is_late = heads_.is_late(),
   };
-  status.at_standstill =
-      status.state == State::kCatchingUp && status.lag_entries == 0 && is_at_standstill();
+  // The trees may not know of an earlier epoch's messages: the source's neighbours may all be new.
+  if (window_open_ && status.state <= State::kCatchingUp &&
+      status.delivered < controller_.resume_after) {
+    status.state = State::kCatchingUp;
+    status.lacks_up_to = controller_.resume_after;
+  }
+  status.at_standstill = !status.lacks_up_to && status.state == State::kCatchingUp &&
+                         status.lag_entries == 0 && is_at_standstill();
   stats_.fill_in(status, now);
   return status;
 }

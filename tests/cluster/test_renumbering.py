@@ -205,6 +205,23 @@ class Renumbering(FaultTest):
         self.publish_on_both(1)
         self.assert_delivered()
 
+    def test_a_node_is_not_ready_below_resume_after_whatever_its_trees_say(self):
+        """As when the part of the torus that starts first missed the draining. Here all of it does."""
+        controller, node = self.at(0, 13)
+        controller.publish(b"old", topic="routes")
+        for each in self.nodes:
+            each.wait_delivered(0, 1)
+        stop(self.nodes, signal.SIGTERM)
+        for each, config in self.new_configs(list(range(27))).items():
+            config["controller"][0]["resume_after"] = 2
+            write_config(each, config)
+        start(self.others([controller]))
+        status = wait_status(node, lambda status: status["state"] == "ready" or
+                             ("resume_after" in status["reason"] and stream(status, 26)["state"] == "ready"),
+                             "it has heard its trees")
+        self.assertEqual(status["state"], "catching-up")
+        self.assert_fails(node.try_command("get", "routes", "k"), "may lack a newer message")
+
     def test_a_controller_does_not_start_a_later_epoch_without_knowing_where_the_last_ended(self):
         controller = self.nodes[0]
         stop([controller])
