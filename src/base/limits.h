@@ -70,6 +70,8 @@ constexpr size_t kRememberedPublishIds = 65536;
 constexpr size_t kIdsPerFrame = 1024;
 // Seqs that the successor of a revoked controller may leave out. The roll call compares 32 bits.
 constexpr uint64_t kMostUnusedSeqs = 1'000'000'000;
+// No healthy node has delivered this many seqs past a fence. See docs/consensus.md.
+constexpr uint64_t kSafeUnusedSeqs = 100'000;
 
 // Allowances. Once a neighbour has had Settings::replay_bytes of the log read out, it gets this
 // much and a multiple of the live traffic, so that it can still catch up.

@@ -87,6 +87,14 @@ Result<> key_fence(const KeyFenceOptions& options) {
         "been ready, or --again if that one is compromised too",
         options.host, last->index);
   }
+  const auto& controllers = site->inventory().common.controllers;
+  const auto listed = std::ranges::find(controllers, *node, &ControllerConfig::node);
+  if (listed != controllers.end() && listed->unused_seqs_after_fence < kSafeUnusedSeqs) {
+    return fail(
+        "remove `unused_seqs_after_fence` from {} in the inventory. Nobody can know yet that no "
+        "node will deliver past this fence",
+        options.host);
+  }
   TRY(options.move ? keyring.move_fence(*entry)
                    : keyring.fence(*entry, site->inventory().signing_algorithm));
   TRY(write_and_name_hosts(*site));

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "base/limits.h"
 #include "broadcast/settings.h"
 #include "log/log.h"
 #include "net/mesh.h"
@@ -30,10 +31,10 @@ struct ControllerConfig {
   std::vector<std::string> drop_state_topics;
   std::vector<Key> keys;
   std::optional<Seq> resume_after;  // its last seq before the renumbering
-  // Keeps a revoked controller's seqs from being used again; there is no gain to measure. It is off
-  // because the gap stops `apply` on every node. Set it if any node may be past the fence. See
+  // Keeps a revoked controller's seqs from being used again. The gap stops `apply` on every node,
+  // so set it to 0 once it is certain that no node is past the fence. See
   // journal/bug-seqs-used-again-after-a-revocation.md.
-  uint64_t unused_seqs_after_fence = 0;
+  uint64_t unused_seqs_after_fence = kSafeUnusedSeqs;
   std::vector<RetiredTopic> retired_topics;
   uint32_t weight = 1;
   SourceRate rate;

@@ -89,7 +89,7 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   line(out, "node = {}", controller.node);
   if (controller.source.value != controller.node.value) line(out, "source = {}", controller.source);
   if (controller.resume_after) line(out, "resume_after = {}", *controller.resume_after);
-  if (controller.unused_seqs_after_fence > 0)
+  if (controller.unused_seqs_after_fence != kSafeUnusedSeqs)
     line(out, "unused_seqs_after_fence = {}", controller.unused_seqs_after_fence);
   if (!controller.topics.empty()) line(out, "topics = {}", toml_list(controller.topics));
   if (!controller.state_topics.empty()) {

@@ -180,10 +180,11 @@ void Proposer::lead(Recovery::Outcome outcome) {
   last_sealed_ = batch_.header.previous;
   closing_ = batch_.header.index;
   // A revoked predecessor may have used up seqs, and ids of messages that are yet to come.
-  if (generation_of(last ? last->header().incarnation : Incarnation()) <
-      generation_of(outcome.incarnation)) {
-    batch_.header.first_seq =
-        batch_.header.first_seq + stream_.controller().unused_seqs_after_fence;
+  const Generation earlier = generation_of(last ? last->header().incarnation : Incarnation());
+  if (const Generation own = generation_of(outcome.incarnation); earlier < own) {
+    // Each generation that was revoked before it got past the fence has left out seqs of its own.
+    const uint64_t unused = (own - earlier) * stream_.controller().unused_seqs_after_fence;
+    batch_.header.first_seq = batch_.header.first_seq + std::min(unused, kMostUnusedSeqs);
     forget_ids_from_next_entry();
   }
   close_batch();

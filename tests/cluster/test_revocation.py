@@ -13,6 +13,7 @@ from harness import json_lines, run, succeed, wait_until
 from test_site import SiteTest, Traffic
 
 NOTHING = "0:" + "00" * 32
+NO_GAP = 'host = "cn0"\nunused_seqs_after_fence = 0'
 
 
 class Command(SiteTest):
@@ -30,6 +31,9 @@ class Command(SiteTest):
         self.assert_fails(self.fence("cn0", "7"), "INDEX:DIGEST")
         self.assert_fails(self.fence("cn1", early), "not a controller")
         self.assert_fails(self.fence("cn0", early, "--move"), "no fence to move")
+        self.edit('host = "cn0"', NO_GAP)
+        self.assert_fails(self.fence("cn0", early), "remove `unused_seqs_after_fence`")
+        self.edit(NO_GAP, 'host = "cn0"')
 
         self.key("add", "cn0")  # a rotation that was under way is given up
         _, old_node_keys = self.keys()
@@ -125,6 +129,8 @@ topics = ["launch"]
         self.roll(node for node in self.rest if node not in self.acceptors)
         self.assertEqual([node for node in self.rest if node.status()["state"] == "forked"], [])
         before = [line for line in self.nodes[26].dump() if line["source"] == 0]
+        self.edit('host = "cn0"', NO_GAP)  # as the runbook allows, since every node has answered
+        self.change("init", self.inventory)
         self.controller.reap()
         shutil.rmtree(self.controller.folder)
         self.push(self.controller)
@@ -237,8 +243,11 @@ class PastTheFence(SiteTest):
         for node in self.nodes:
             node.stop(signal.SIGTERM)
 
-    def revoke(self, without=None):
+    def revoke(self, without=None, leave_a_gap=True):
         self.key("fence", "cn0", self.fence)
+        if not leave_a_gap:
+            self.edit('host = "cn0"', NO_GAP)
+            self.change("init", self.inventory)
         wipe(self.controller)
         for node in self.nodes:
             if node is not without:
@@ -257,7 +266,7 @@ class PastTheFence(SiteTest):
         self.assertRegex(done.stdout + done.stderr, rb"[1-8] of 9")
 
     def test_wait_does_not_count_its_other_message_of_the_same_seq(self):
-        self.revoke(without=self.forked)
+        self.revoke(without=self.forked, leave_a_gap=False)
         self.assert_wait_leaves_it_out()
         self.give_the_fence_late()
         wait_status(self.forked, lambda status: status["state"] == "forked", "it says so")
@@ -274,8 +283,17 @@ class PastTheFence(SiteTest):
                     "it has waited for long")
         self.assertEqual((self.forked.status()["state"], self.forked.delivered(0)), ("forked", 4))
 
-    def test_the_clean_controller_can_leave_those_seqs_unused(self):
-        self.edit('host = "cn0"', 'host = "cn0"\nunused_seqs_after_fence = 100000')
+    def test_a_second_revocation_at_the_same_entry_leaves_out_the_first_successors_seqs_too(self):
+        self.key("fence", "cn0", self.fence)
+        self.key("fence", "cn0", self.fence, "--again")
+        wipe(self.controller)
+        for node in self.nodes:
+            self.push(node)
+            node.start()
+        self.controller.wait_ready()
+        self.assertEqual(self.controller.publish(b"clean")["seq"], 200_002)
+
+    def test_the_clean_controller_leaves_those_seqs_unused(self):
         self.revoke()
         self.assertEqual(self.controller.publish(b"clean", "--id", "a")["seq"], 100_002)
 
