@@ -334,9 +334,9 @@ void Node::receive(Port port, ByteSpan bytes) {
 
 tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
   if (parts_->proposer) return parts_->proposer->publish(message);
-  return tl::unexpected(
-      Refusal{Refusal::kInvalid, fmt::format("node {} is not a controller; publish on one that is",
-                                             parts_->context.settings.self)});
+  return tl::unexpected(Refusal{may_be_retry(message) ? Refusal::kForgotten : Refusal::kInvalid,
+                                fmt::format("node {} is not a controller; publish on one that is",
+                                            parts_->context.settings.self)});
 }
 
 bool Node::is_recovering() const { return parts_->proposer && parts_->proposer->obstacle(); }
@@ -346,7 +346,8 @@ bool Node::is_forked_controller() const {
 }
 
 bool Node::may_be_retry(const MessageView& message) {
-  if (!parts_->proposer) return false;
+  // This host may have been a controller at the first try, and need not remember that.
+  if (!parts_->proposer) return !message.publish_id.empty();
   const auto earlier = parts_->proposer->first_try(message);
   return !earlier || earlier->has_value();
 }

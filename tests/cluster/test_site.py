@@ -15,7 +15,7 @@ import unittest
 from pathlib import Path
 
 from faults import copy_folder, links_up, read_config, stream, wait_status, wipe, write_config
-from harness import PATIENCE_S, ClusterTest, Node, run, succeed, wait_until
+from harness import PATIENCE_S, ClusterTest, Node, message_line, run, succeed, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast
@@ -345,6 +345,11 @@ class UnderTraffic(SiteTest):
             self.push(node)
             node.start()
         acknowledged = self.traffic.acknowledged
+        retry = message_line(acknowledged[0, last], id=acknowledged[0, last][:16].hex())
+        answer = json.loads(self.nodes[0].try_command("publish", "--jsonl", input=retry).stdout)
+        self.assertEqual(answer["outcome"], "unknown", "the former host must not deny what it has sent")
+        self.nodes[4].wait_ready()
+        self.assertEqual(self.nodes[4].publish_lines([retry]), [{"source": 0, "seq": last}])
         self.traffic = Traffic(self.nodes[4])
         self.addCleanup(self.traffic.finish)
         self.assert_nothing_lost(acknowledged)
