@@ -6,8 +6,12 @@
 
 **Cause.** A neighbour inherits only what the controller's node key has countersigned. Otherwise two liars with a stolen signing key could lock it on a forgery.
 
-**Fix.** The wait stays, since it is what keeps such a forgery out. `status` now names the cause and both ways on: list the old key for one start, or force the neighbours that kept their disks. The runbook says the same.
+**Fix.** The wait stays, since it is what keeps such a forgery out. At first `status` only advised listing the old key again, or forcing the neighbours. But `key revoke` had erased that key from the site's folder,
+and on a neighbour it would have given a thief the controller's link. Forcing the controller cannot help if three neighbours hold the entry, which may then have been acknowledged.
 
-**Cost.** That case needs an operator.
+Now `key revoke` keeps a controller's old public key, and the setting `former_node_keys` has it accepted in countersignatures alone. A forgery then still takes the signing key as well.
+We do not accept former keys for good: a discarded disk has both of a controller's old keys, and a signing key that was revoked by `last_seq` can still sign an entry without messages.
 
-**Test.** `HeldEntry.IsNotTakenOverWithoutTheControllersCountersignature`.
+**Cost.** That case needs an operator, and two rolls of seven hosts.
+
+**Test.** `LostNodeKey` in `tests/cluster/test_revocation.py`, and `HeldEntry.IsNotTakenOverWithoutTheControllersCountersignature`.

@@ -57,6 +57,8 @@ Result<> init(const InitOptions& options) {
       roughly(site->inventory().common.least_retention().count())));
   for (const ControllerConfig& controller : site->inventory().common.controllers) {
     if (const auto warning = rate_warning(controller)) warn(*warning);
+    if (!controller.former_node_keys.empty())
+      warn(fmt::format("remove `former_node_keys` once source {} is ready", controller.source));
   }
   for (const std::string& warning : rack_warnings(site->inventory())) warn(warning);
   return {};
@@ -94,6 +96,9 @@ Result<> key_fence(const KeyFenceOptions& options) {
         "remove `unused_seqs_after_fence` from {} in the inventory. Nobody can know yet that no "
         "node will deliver past this fence",
         options.host);
+  }
+  if (listed != controllers.end() && !listed->former_node_keys.empty()) {
+    return fail("remove `former_node_keys` from {} in the inventory", options.host);
   }
   TRY(options.move ? keyring.move_fence(*entry)
                    : keyring.fence(*entry, site->inventory().signing_algorithm));

@@ -35,6 +35,8 @@ struct ControllerConfig {
   // so set it to 0 once it is certain that no node is past the fence. See
   // journal/bug-seqs-used-again-after-a-revocation.md.
   uint64_t unused_seqs_after_fence = kSafeUnusedSeqs;
+  // The controller and its neighbours accept these in countersignatures, and for nothing else.
+  std::vector<std::string> former_node_keys;
   std::vector<RetiredTopic> retired_topics;
   uint32_t weight = 1;
   SourceRate rate;

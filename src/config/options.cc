@@ -60,7 +60,9 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
       controller.keys.back().mac_key = *mac_key;
     }
   }
-  for (const std::string& text : node_keys_of(config.node, node, secret)) {
+  std::vector<std::string> node_keys = node_keys_of(config.node, node, secret);
+  node_keys.insert(node_keys.end(), config.former_node_keys.begin(), config.former_node_keys.end());
+  for (const std::string& text : node_keys) {
     const auto verifier = parse_node_key(text).and_then([&](auto) { return parse_verifier(text); });
     if (!verifier) return fail("a node key of controller {}: {}", config.node, verifier.error());
     controller.node_keys.push_back(*verifier);

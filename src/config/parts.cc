@@ -110,6 +110,8 @@ void read_stream(Section& section, ControllerConfig& controller) {
     controller.unused_seqs_after_fence =
         section.number("unused_seqs_after_fence", 0, kMostUnusedSeqs);
   }
+  if (section.has("former_node_keys"))
+    controller.former_node_keys = section.texts("former_node_keys");
   read_rate(section, controller.rate);
   if (section.has("weight")) controller.weight = section.number("weight", 1, kMostWeight);
   const bool has_retired = section.has("retired_topics");

@@ -91,6 +91,8 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   if (controller.resume_after) line(out, "resume_after = {}", *controller.resume_after);
   if (controller.unused_seqs_after_fence != kSafeUnusedSeqs)
     line(out, "unused_seqs_after_fence = {}", controller.unused_seqs_after_fence);
+  if (!controller.former_node_keys.empty())
+    line(out, "former_node_keys = {}", toml_list(controller.former_node_keys));
   if (!controller.topics.empty()) line(out, "topics = {}", toml_list(controller.topics));
   if (!controller.state_topics.empty()) {
     line(out, "state_topics = {}", toml_list(controller.state_topics));

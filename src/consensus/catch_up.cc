@@ -304,7 +304,8 @@ std::string CatchUp::obstacle() const {
   if (has_refused_entry_) {
     return fmt::format(
         "{}. They hold an entry that it cannot verify. If that controller's node key has just been "
-        "replaced, list the old key here too until the controller is ready, or see `toruscast "
+        "replaced, list the old public key in its `former_node_keys` until it is ready, or see "
+        "`toruscast "
         "force-recovery --help`",
         subject);
   }

@@ -400,7 +400,7 @@ std::string Recovery::obstacle_to_adopting() const {
   if (!unproven.empty()) {
     text += fmt::format(
         ". Nodes {} name entries that this controller's node key has not countersigned. "
-        "If that key has just been replaced, list the old one as this node's own [[peer]] for one "
+        "If that key has just been replaced, list the old public key in `former_node_keys` for one "
         "start. Otherwise the signing key is stolen, and they lie",
         fmt::join(unproven, ", "));
   }

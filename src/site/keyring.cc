@@ -46,6 +46,7 @@ Result<Keyring> Keyring::open(const fs::path& site, const std::string& host) {
   for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {
     if (top->has(name(use))) ring.keys_[size_t(use)] = read_signing_keys(*top, name(use));
   }
+  if (top->has("former_node")) ring.former_node_keys_ = top->texts("former_node");
   if (const Result<> verdict = top->verdict(); !verdict) {
     return fail("{}: {}", ring.record().string(), verdict.error());
   }
@@ -77,6 +78,10 @@ Result<> Keyring::switch_over(KeyUse use) {
 Result<> Keyring::revoke_node_keys() {
   TRY(check_revocable(KeyUse::kNode));
   auto& keys = keys_[size_t(KeyUse::kNode)];
+  const bool is_controller = !this->keys(KeyUse::kSigning).empty();
+  for (const ControllerConfig::Key& key : std::span(keys).first(keys.size() - 1)) {
+    if (is_controller) former_node_keys_.push_back(key.public_key);
+  }
   keys.erase(keys.begin(), keys.end() - 1);
   return save();
 }
@@ -95,6 +100,7 @@ Result<> Keyring::revoke_signing_keys(Seq last_seq) {
 Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
   TRY(check_order(last_fence(), last_good));
   keys_[size_t(KeyUse::kNode)].clear();
+  former_node_keys_.clear();
   for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {
     const SigningKeyPair pair = generate(use, signing_algorithm);
     fs::create_directories(secret(use).parent_path());
@@ -146,6 +152,8 @@ Result<> Keyring::check_revocable(KeyUse use) const {
 
 Result<> Keyring::save() const {
   std::string text;
+  if (!former_node_keys_.empty())
+    text = fmt::format("former_node = {}\n", toml_list(former_node_keys_));
   for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {
     if (!keys(use).empty()) text += fmt::format("{} = {}\n", name(use), toml_list(keys(use)));
   }

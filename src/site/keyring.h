@@ -42,6 +42,8 @@ class Keyring {
   std::filesystem::path site_;
   std::string host_;
   std::array<std::vector<ControllerConfig::Key>, 2> keys_;  // by use
+  // Of a controller. Nobody accepts them, but the operator may need one for `former_node_keys`.
+  std::vector<std::string> former_node_keys_;
 };
 
 }  // namespace toruscast

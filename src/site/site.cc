@@ -107,6 +107,10 @@ Config Site::config_for(NodeId node) const {
   config.listen = inventory_.addresses[node.value];
   if (config.own_controller()) config.signing_key_file = "signing.key";
   drop_grants_for_other_hosts(config);
+  for (ControllerConfig& controller : config.controllers) {
+    if (controller.node != node && !config.shape.port_to(node, controller.node))
+      controller.former_node_keys.clear();
+  }
   const auto public_keys = [this](NodeId other) {
     std::vector<std::string> texts;
     for (const auto& key : keyrings_[other.value].keys(KeyUse::kNode))

@@ -6,9 +6,10 @@ import json
 import os
 import shutil
 import signal
+import tomllib
 import unittest
 
-from faults import copy_folder, links_up, read_config, start_rogue, stream, wait_status, wipe
+from faults import copy_folder, links_up, read_config, start_rogue, stop, stream, wait_status, wipe
 from harness import json_lines, run, succeed, wait_until
 from test_site import SiteTest, Traffic
 
@@ -210,6 +211,59 @@ topics = ["launch"]
         self.key("fence", "cn0", highest, "--move")
         self.roll(self.acceptors)
         self.finish_and_expect_a_clean_controller()
+
+
+class LostNodeKey(SiteTest):
+    NODES = Revocation.NODES
+    INVENTORY = Revocation.INVENTORY
+
+    def test_what_it_acknowledged_is_recovered_with_the_public_key_alone(self):
+        controller, acceptors = self.nodes[0], [self.nodes[n] for n in (1, 2, 3, 6, 9, 18)]
+        for node in self.nodes:
+            self.push(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+            node.start()
+        for node in self.nodes:
+            node.wait_ready()
+        stop([node for node in self.nodes if node not in (controller, *acceptors[:4])])
+        self.assertEqual(controller.publish(b"acknowledged", topic="policy")["seq"], 1)
+        stop([controller, *acceptors[:4]])
+
+        # The controller's machine is stolen, and a neighbour loses its disk. Three hold the entry.
+        stolen = (controller.folder / "node.key").read_text()
+        wipe(controller)
+        wipe(acceptors[0])
+        for step in ("add", "switch", "revoke"):
+            self.key(step, "cn0")
+        for node in self.nodes:
+            self.push(node)
+            node.start()
+        wait_status(acceptors[5], lambda status: "former_node_keys" in status["reason"], "it names the way out")
+
+        former = tomllib.loads((self.dir / "site/keys/cn0.toml").read_text())["former_node"]
+        self.edit('host = "cn0"', f'host = "cn0"\nformer_node_keys = {json.dumps(former)}')
+        self.assertEqual(self.change("init", self.inventory), [controller, *acceptors])
+        controller.stop(signal.SIGTERM)
+        for node in acceptors:
+            node.stop(signal.SIGTERM)
+            self.push(node)
+            node.start()
+
+        (controller.folder / "node.key").write_text(stolen)
+        controller.start()
+        status = wait_status(controller, lambda status: all("key" in link["problem"] for link in status["links"]),
+                             "the thief is refused everywhere")
+        self.assertEqual(links_up(status), 0)
+        controller.stop()
+
+        self.push(controller)
+        controller.start()
+        controller.wait_ready()
+        self.assertEqual(controller.publish(b"next", topic="policy")["seq"], 2)
+        for node in self.nodes:
+            node.wait_delivered(0, 2)
+            self.assertEqual([line["sha256"] for line in node.dump()],
+                             [hashlib.sha256(data).hexdigest() for data in (b"acknowledged", b"next")])
 
 
 class PastTheFence(SiteTest):
