@@ -71,7 +71,32 @@ Result<> Site::check_change(bool forget) const {
   TRY(before);
   TRY(check_same_torus(*before, inventory_.common));
   if (!forget) TRY(check_nothing_dropped(*before, inventory_.common));
-  return check_signing_keys_kept(*before);
+  TRY(check_signing_keys_kept(*before));
+  return retire_source_numbers(*before);
+}
+
+// A node that is replaced while a source is in no config does not learn where its stream ended. So
+// a stream that took the number again could begin at seq 1, which the other nodes have delivered.
+Result<> Site::retire_source_numbers(const Config& before) const {
+  const auto has = [](const Config& config, Source source) {
+    return std::ranges::count(config.controllers, source, &ControllerConfig::source) > 0;
+  };
+  const auto record = [this](Source source) {
+    return folder_ / "forgotten-sources" / std::to_string(source.value);
+  };
+  for (const ControllerConfig& now : inventory_.common.controllers) {
+    if (has(before, now.source) || !fs::exists(record(now.source))) continue;
+    return fail(
+        "source {} was forgotten, and must not be used again: give {} a `source` that is new. Only "
+        "if no host was ever given a config without it, remove {}",
+        now.source, inventory_.hosts[now.node.value], record(now.source).string());
+  }
+  for (const ControllerConfig& old : before.controllers) {
+    if (has(inventory_.common, old.source)) continue;
+    fs::create_directories(record(old.source).parent_path());
+    TRY(write_small_file(record(old.source), "", 0644));
+  }
+  return {};
 }
 
 // Keys are kept by host, but a stream needs its signing keys on whichever host it moves to.

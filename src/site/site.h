@@ -27,6 +27,7 @@ class Site {
   std::optional<std::filesystem::path> earlier_config() const;
   Result<> check_change(bool forget) const;
   Result<> check_signing_keys_kept(const Config& before) const;
+  Result<> retire_source_numbers(const Config& before) const;
   Result<> make_missing_keys();
   Config config_for(NodeId node) const;
 

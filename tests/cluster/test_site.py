@@ -125,6 +125,17 @@ class Init(SiteTest):
         (self.dir / "site/keys/cn5.toml").unlink()
         self.assert_fails(run("toruscast", "init", self.inventory), "restore it")
 
+    def test_the_number_of_a_forgotten_source_is_not_used_again(self):
+        without = self.inventory.read_text()
+        added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'
+        for text, options in [(added, []), (without, ["--forget"])]:
+            self.inventory.write_text(text)
+            self.change("init", self.inventory, *options)
+        self.inventory.write_text(added)
+        self.assert_fails(run("toruscast", "init", self.inventory), "source 4 was forgotten")
+        self.inventory.write_text(added + "source = 1004\n")
+        self.assertEqual(self.change("init", self.inventory), self.nodes)
+
     def test_it_takes_over_the_configs_of_an_earlier_release(self):
         for file in self.dir.glob("site/hosts/*/config.toml"):
             file.write_text("full_parity_bytes_per_s = 20000000\n" + file.read_text())
