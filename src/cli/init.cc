@@ -11,12 +11,9 @@
 namespace toruscast::cli {
 namespace {
 
-Result<> write_and_name_hosts(Site& site, std::optional<NodeId> has_new_secret = {}) {
-  Result<std::vector<NodeId>> changed = site.write();
+Result<> write_and_name_hosts(Site& site) {
+  const Result<std::vector<NodeId>> changed = site.write();
   TRY(changed);
-  if (has_new_secret && std::ranges::count(*changed, has_new_secret) == 0) {
-    changed->push_back(*has_new_secret);
-  }
   std::vector<std::string> names;
   for (const NodeId node : *changed) names.push_back(site.inventory().hosts[node.value]);
   if (!names.empty()) print_line(fold_hostlist(names));
@@ -25,15 +22,21 @@ Result<> write_and_name_hosts(Site& site, std::optional<NodeId> has_new_secret =
   return {};
 }
 
-Result<> take_step(const KeyOptions& options, Keyring& keyring, Algorithm usual) {
+Result<> take_step(const KeyOptions& options, Site& site, NodeId node) {
+  Keyring& keyring = site.keyring(node);
   const KeyUse use = options.signing ? KeyUse::kSigning : KeyUse::kNode;
   if (keyring.keys(use).empty()) {
     return fail("{} has no such key; `toruscast init` makes the first", options.host);
   }
-  if (options.step == KeyOptions::kSwitch) return keyring.switch_over(use);
+  if (options.step == KeyOptions::kSwitch) {
+    TRY(keyring.check_switchable(use));
+    site.note_changed(node);  // first, or a run that is cut short would never name the host
+    return keyring.switch_over(use);
+  }
   if (options.step == KeyOptions::kAdd) {
-    const Result<Algorithm> algorithm =
-        options.algorithm.empty() ? usual : parse_algorithm(options.algorithm);
+    const Result<Algorithm> algorithm = options.algorithm.empty()
+                                            ? site.inventory().signing_algorithm
+                                            : parse_algorithm(options.algorithm);
     TRY(algorithm);
     return keyring.add(use, *algorithm);
   }
@@ -69,9 +72,8 @@ Result<> key(const KeyOptions& options) {
   TRY(site);
   const Result<NodeId> node = site->inventory().find(options.host);
   TRY(node);
-  TRY(take_step(options, site->keyring(*node), site->inventory().signing_algorithm));
-  return options.step == KeyOptions::kSwitch ? write_and_name_hosts(*site, *node)
-                                             : write_and_name_hosts(*site);
+  TRY(take_step(options, *site, *node));
+  return write_and_name_hosts(*site);
 }
 
 Result<> key_fence(const KeyFenceOptions& options) {

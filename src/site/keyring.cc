@@ -66,10 +66,15 @@ Result<> Keyring::add(KeyUse use, Algorithm signing_algorithm) {
   return save();
 }
 
-Result<> Keyring::switch_over(KeyUse use) {
+Result<> Keyring::check_switchable(KeyUse use) const {
   if (accepted(use) < 2 || !fs::exists(next_secret(use))) {
     return fail("{} has no new {} key waiting; `add` one first", host_, name(use));
   }
+  return {};
+}
+
+Result<> Keyring::switch_over(KeyUse use) {
+  TRY(check_switchable(use));
   fs::create_directories(secret(use).parent_path());
   fs::rename(next_secret(use), secret(use));
   return {};

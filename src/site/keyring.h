@@ -20,6 +20,7 @@ class Keyring {
 
   // A host's first key is in use at once.
   Result<> add(KeyUse use, Algorithm signing_algorithm);
+  Result<> check_switchable(KeyUse use) const;
   Result<> switch_over(KeyUse use);
   // All but the newest.
   Result<> revoke_node_keys();

@@ -163,7 +163,7 @@ Result<std::vector<NodeId>> Site::write() {
         to_toml(config_for(node));
     if (read_small_file(file) != text) {
       fs::create_directories(file.parent_path());
-      fs::create_directories(unnamed_hosts() / inventory_.hosts[node.value]);
+      note_changed(node);
       TRY(write_small_file(file, text, 0644));
     }
     if (fs::exists(unnamed_hosts() / inventory_.hosts[node.value])) changed.push_back(node);

@@ -20,6 +20,10 @@ class Site {
   // Makes the keys that are missing, and syncs. Returns the nodes whose config is new or changed.
   // It returns them again, also in a later run, until note_hosts_named().
   Result<std::vector<NodeId>> write();
+  // The next write() returns this node, whether or not its config changes.
+  void note_changed(NodeId node) {
+    std::filesystem::create_directories(unnamed_hosts() / inventory_.hosts[node.value]);
+  }
   void note_hosts_named() { std::filesystem::remove_all(unnamed_hosts()); }
 
  private:

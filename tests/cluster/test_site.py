@@ -15,7 +15,7 @@ import unittest
 from pathlib import Path
 
 from faults import copy_folder, links_up, read_config, stream, wait_status, wipe, write_config
-from harness import PATIENCE_S, ClusterTest, Node, message_line, run, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, Node, message_line, run, succeed, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast
@@ -151,6 +151,14 @@ class Init(SiteTest):
         shutil.rmtree(obstacle)
         self.assertEqual(self.change("init", self.inventory), readers)
         self.assertEqual(self.change("init", self.inventory), [])
+
+    def test_the_host_of_an_interrupted_switch_is_named_by_the_next_run(self):
+        self.key("add", "cn1")
+        with open("/dev/full", "wb") as full:
+            done = subprocess.run([BIN / "toruscast", "key", "switch", self.inventory, "cn1"],
+                                  stdout=full, stderr=subprocess.PIPE)
+        self.assertEqual(done.returncode, 1, done)
+        self.assertEqual(self.change("init", self.inventory), [self.nodes[1]])
 
     def test_the_stale_config_of_a_returning_host_does_not_let_the_epoch_fall(self):
         first = self.inventory.read_text().replace('host = "cn0"', 'host = "cn1"\nresume_after = 0')
