@@ -149,8 +149,8 @@ std::vector<EntryPtr> SegmentedLog::trim(WallTime now) {
 
 // Trimmed segments are normally deleted once the opening that trims them is durable. On a full disk
 // that opening could never be written, so some go first: those that it repeats nothing of. The last
-// one has the promises and the staged entries, and others may have a source's newest entry. A crash
-// in between leaves only holes in history that was due to be trimmed.
+// one has the promises and the staged entries, and others may have a source's newest entry. After a
+// crash in between, recovery finishes the trim.
 Result<> SegmentedLog::make_room_for_opening(WallTime now) {
   const uint64_t most_needed = retention_.segment_bytes() + kLogMemoryBytes;
   if (segments_.empty() || disk_.free_bytes().value_or(UINT64_MAX) >= most_needed) return {};
@@ -158,10 +158,11 @@ Result<> SegmentedLog::make_room_for_opening(WallTime now) {
   for (const auto& [source, stream] : streams_) {
     if (stream.newest()) repeated.insert(stream.held().segment_of(stream.newest()->index()));
   }
+  std::set<SegmentNumber> surplus;
   for (size_t i = 0, count = segments_to_trim(now); i < count; ++i) {
-    if (!repeated.contains(segments_[i].number)) TRY(manager_->remove(segments_[i].number));
+    if (!repeated.contains(segments_[i].number)) surplus.insert(segments_[i].number);
   }
-  return disk_.sync_directory();
+  return manager_->remove(surplus);
 }
 
 uint64_t SegmentedLog::salt_for(SegmentNumber number, WallTime now) const {

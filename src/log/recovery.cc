@@ -49,7 +49,9 @@ class Recovery {
       return std::move(out_);
     }
     TRY(read_headers());
+    find_trim_mark();
     TRY(replay_segments());
+    for (const auto& [source, last] : newest_at_trim_mark_) out_.streams[source].finish_trim(last);
     TRY(load_newest_entries());
     return std::move(out_);
   }
@@ -145,12 +147,24 @@ class Recovery {
     return {};
   }
 
+  // A mark counts only while a segment before it is missing that no opening has trimmed.
+  void find_trim_mark() {
+    const auto& files = out_.listing.segments;
+    for (const SegmentNumber mark : out_.listing.trim_marks) {
+      if (mark <= first_ || !header_of(mark)) continue;
+      const uint32_t present = std::distance(files.lower_bound(first_), files.lower_bound(mark));
+      if (first_ + present < mark) trim_mark_ = mark;
+    }
+  }
+
   Result<> replay_segments() {
     const auto& [last, last_name] = *out_.listing.segments.rbegin();
     SegmentNumber expected = first_;
     for (const auto& [number, name] : out_.listing.segments) {
       if (number < first_) continue;
-      if (number > expected) lose("Segments {} to {} are missing.", expected, number - 1);
+      if (number > expected && number > trim_mark_) {
+        lose("Segments {} to {} are missing.", expected, number - 1);
+      }
       expected = number + 1;
       if (number != last || !last_unbegun_) TRY(replay_segment(number));
     }
@@ -211,8 +225,8 @@ class Recovery {
   // Nothing if the segment in `file` has to be scanned. `next` is the header of its successor.
   std::optional<SegmentSummary> summary_for(File& file, const SegmentHeader& next) {
     const SegmentNumber number = next.number - 1;
-    if (!options_ || number >= out_.scan_from || suspects_.contains(number) ||
-        file.size().value_or(0) < next.previous_bytes) {
+    if (!options_ || number >= out_.scan_from || number == trim_mark_ ||
+        suspects_.contains(number) || file.size().value_or(0) < next.previous_bytes) {
       return {};
     }
     return read_summary(disk_, next);
@@ -269,7 +283,8 @@ class Recovery {
         return skip.has_value();
       }
       case RecordType::kCheckpoint:
-        return apply_checkpoint(record);
+        return apply_checkpoint(record,
+                                header.number == trim_mark_ && offset < header.opening_bytes);
       case RecordType::kSeal:
       case RecordType::kSummary:
         return true;
@@ -321,7 +336,7 @@ class Recovery {
 
   // A checkpoint, with the staged entries after it, restates all that earlier records said but
   // their decided entries. So earlier damage can then have taken nothing else.
-  bool apply_checkpoint(const RecordView& record) {
+  bool apply_checkpoint(const RecordView& record, bool is_at_trim_mark) {
     auto checkpoint = parse_checkpoint(record.payload);
     if (!checkpoint) return false;
     out_.all_in_doubt = false;
@@ -332,6 +347,7 @@ class Recovery {
       if (held.holds(facts.first - 1)) load_page_for(held, facts.first);
       out_.streams[source].restore(std::move(facts));
       checkpointed_newest_[source] = newest;
+      if (is_at_trim_mark) newest_at_trim_mark_[source] = newest;
     }
     return true;
   }
@@ -410,6 +426,8 @@ class Recovery {
   std::map<SegmentNumber, SegmentHeader> headers_;
   std::optional<std::string> header_error_;
   std::map<Source, Index> checkpointed_newest_;
+  SegmentNumber trim_mark_;  // the segments that are missing before it were deleted on purpose
+  std::map<Source, Index> newest_at_trim_mark_;
   StagedPlaces staged_places_;
 };
 

@@ -8,6 +8,9 @@ namespace toruscast {
 std::string open_name(SegmentNumber number) { return closed_name(number) + ".open"; }
 std::string closed_name(SegmentNumber number) { return fmt::format("segment-{:09}", number.value); }
 std::string spare_name(uint32_t number) { return fmt::format("spare-{:09}", number); }
+std::string trim_mark_name(SegmentNumber number) {
+  return fmt::format("trimmed-{:09}", number.value);
+}
 
 Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number) {
   if (auto file = disk.open(open_name(number))) return file;
@@ -67,6 +70,8 @@ Result<Listing> list_files(Disk& disk) {
       listing.segments[segment] = name;
     } else if (name == spare_name(number)) {
       listing.spares.push_back(number);
+    } else if (name == trim_mark_name(segment)) {
+      listing.trim_marks.insert(segment);
     }
   }
   std::ranges::sort(listing.spares);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "log/record.h"
 
@@ -35,6 +36,8 @@ inline auto* find_segment(auto& segments, SegmentNumber number) {
 std::string open_name(SegmentNumber number);
 std::string closed_name(SegmentNumber number);
 std::string spare_name(uint32_t number);
+// An empty file, which says that segments before this one were deleted on purpose.
+std::string trim_mark_name(SegmentNumber number);
 
 struct SegmentFile {
   SegmentHeader header;
@@ -67,6 +70,7 @@ Result<> check_in_place(const SegmentFile& segment);
 struct Listing {
   std::map<SegmentNumber, std::string> segments;
   std::vector<uint32_t> spares;  // in order
+  std::set<SegmentNumber> trim_marks;
 
   bool operator==(const Listing&) const = default;
 };

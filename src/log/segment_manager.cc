@@ -26,6 +26,7 @@ Result<> SegmentManager::adopt(const Listing& listing) {
     last_spare_number_ = number;
   }
   names_ = listing.segments;
+  trim_marks_ = listing.trim_marks;
   if (names_.empty()) return {};
   for (const auto& [number, name] : names_) {
     TRY(size_of(name).map(count));
@@ -119,11 +120,25 @@ Result<> SegmentManager::tidy(const SegmentHeader& header) {
     TRY(shrink(previous->second, round_up_to_block(header.previous_bytes)));
   }
   while (names_.begin()->first < header.first) TRY(retire(names_.extract(names_.begin()).mapped()));
+  // A mark above the last segment is left from a log that was deleted.
+  for (const SegmentNumber mark : std::set(trim_marks_)) {
+    if (header.first < mark && mark <= header.number) continue;
+    TRY(discard(trim_mark_name(mark)));
+    trim_marks_.erase(mark);
+  }
   return {};
 }
 
-Result<> SegmentManager::remove(SegmentNumber number) {
-  return discard(names_.extract(number).mapped());
+// A disk that cannot even take an empty file must still be trimmed.
+Result<> SegmentManager::remove(const std::set<SegmentNumber>& numbers) {
+  if (numbers.empty()) return {};
+  const SegmentNumber mark = *numbers.rbegin() + 1;
+  if (!trim_marks_.contains(mark) && disk_.create(trim_mark_name(mark))) {
+    trim_marks_.insert(mark);
+    TRY(disk_.sync_directory());
+  }
+  for (const SegmentNumber number : numbers) TRY(discard(names_.extract(number).mapped()));
+  return disk_.sync_directory();
 }
 
 Result<uint64_t> SegmentManager::size_of(const std::string& name) {

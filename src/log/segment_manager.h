@@ -26,8 +26,9 @@ class SegmentManager {
   Result<std::optional<SegmentFile>> prepare(const SegmentHeader& header);
   // Once this segment's opening is safe: trims, and frees the room that the one before left unused.
   Result<> tidy(const SegmentHeader& header);
-  // Deletes a segment at once, ahead of the opening that will trim it.
-  Result<> remove(SegmentNumber number);
+  // Deletes segments at once, ahead of the opening that will trim them. It first leaves a mark, by
+  // which a start knows that they were not lost.
+  Result<> remove(const std::set<SegmentNumber>& numbers);
 
   // Of all files, less what commits have added since adopt(). So it may be negative.
   int64_t bytes() const { return bytes_; }
@@ -45,6 +46,7 @@ class SegmentManager {
   uint64_t segment_bytes_;
   std::map<SegmentNumber, std::string> names_;
   std::vector<uint32_t> spares_;
+  std::set<SegmentNumber> trim_marks_;
   // The size that each file last had, so that bytes() stays true if somebody removes one.
   std::map<std::string, uint64_t> known_bytes_;
   uint32_t last_spare_number_ = 0;

@@ -127,6 +127,27 @@ bool LoggedStream::trim(SegmentNumber first_kept) {
   return takes_newest;
 }
 
+// Only the next held entry tells which seqs are gone. So nothing is given up if there is none, or
+// if a hole that can still be filled comes before it.
+void LoggedStream::finish_trim(Index last) {
+  Index first = facts_.first;
+  while (held_.first_missing(first) <= last) {
+    const auto next_held = held_.first_held(held_.first_missing(first));
+    if (!next_held) return;
+    first = *next_held;
+  }
+  Index unwanted_before = last + 1;
+  for (const Skip& skip : facts_.skips) {
+    if (skip.from <= unwanted_before) unwanted_before = std::max(unwanted_before, skip.to);
+  }
+  if (first == facts_.first || first > unwanted_before) return;
+  facts_.first = first;
+  facts_.trimmed_seq = held_.first_seq_from(first) - 1;
+  std::erase_if(facts_.skips, [&](Skip skip) { return skip.to <= first; });
+  held_.drop_before(first);
+  advance();
+}
+
 void LoggedStream::restore(StreamFacts facts) {
   facts_ = std::move(facts);
   held_.drop_before(facts_.first);

@@ -166,6 +166,47 @@ TEST_F(FullDiskTest, ACrashAtAnyPointOfThatStartLosesOnlyOldHistory) {
   }
 }
 
+TEST_F(FullDiskTest, WhatAnInterruptedStartDeletedCountsAsTrimmedAndNotAsDamage) {
+  const SimDisk::Snapshot full = disk.snapshot();
+  for (uint64_t changes = 0, finished = 0; !finished; ++changes) {
+    SCOPED_TRACE(changes);
+    log.reset();
+    disk.restore(full);
+    disk.set_capacity(disk.used_bytes());
+    disk.fail_after(changes);
+    finished = Log::open(disk, options, now).has_value();
+    disk.crash();
+    disk.set_capacity({});
+    for (int start = 0; start < 2; ++start) {
+      reopen();
+      ASSERT_THAT(log->findings(), IsEmpty());
+      ASSERT_FALSE(log->has_holes());
+      expect_nothing_irreplaceable_lost();
+      const uint64_t floor = log->floor(kFar).value;
+      EXPECT_LE(floor, 80u);
+      EXPECT_EQ(subscribe(kFar).size(), 201 - floor);
+      EXPECT_THAT(log->losses(), IsEmpty());
+    }
+  }
+}
+
+TEST_F(FullDiskTest, ASegmentThatIsLostAfterAnInterruptedStartIsStillDamage) {
+  const auto segments = [&] { return list_files(disk)->segments; };
+  const SimDisk::Snapshot full = disk.snapshot();
+  const size_t before = segments().size();
+  for (uint64_t changes = 0; segments().size() == before; ++changes) {
+    disk.restore(full);
+    disk.fail_after(changes);
+    ASSERT_FALSE(Log::open(disk, options, now));
+    disk.crash();
+  }
+  disk.set_capacity({});
+  ASSERT_TRUE(disk.remove(std::next(segments().rbegin(), 3)->second));
+  reopen();
+  EXPECT_THAT(log->findings(), testing::ElementsAre(testing::HasSubstr("missing")));
+  EXPECT_TRUE(log->has_holes());
+}
+
 TEST_F(FullDiskTest, ALogWithNoLimitOnBytesIsNeverTrimmedForRoom) {
   options.limits.retain_bytes = 0;
   EXPECT_FALSE(Log::open(disk, options, now));
