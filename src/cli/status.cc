@@ -58,8 +58,11 @@ void print_back_pressure(const NodeStatus& node) {
     return node.hosts.fold(ids);
   };
   if (pressure.at("held_back") == false) return;
-  fmt::print("publishers are HELD BACK, to the pace of {}; for {} since the start\n",
-             nodes("held_back_by"), roughly(pressure.at("held_back_ms")));
+  const std::string why = pressure.at("held_back_by").empty()
+                              ? "until the nodes next report, though none lags"
+                              : "to the pace of " + nodes("held_back_by");
+  fmt::print("publishers are HELD BACK, {}; for {} since the start\n", why,
+             roughly(pressure.at("held_back_ms")));
   if (!pressure.at("left_out").empty()) {
     fmt::print("  not waiting for {}, which are away or catching up\n", nodes("left_out"));
   }

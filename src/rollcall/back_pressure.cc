@@ -203,6 +203,13 @@ uint64_t BackPressure::backstop_of(const Follower& node) const {
          uint64_t(std::max({share, node.allowed_lag, earlier}) - earlier);
 }
 
+// Whether it lacks half of what the backstop allows, as far as the controller has been told.
+bool BackPressure::is_near_backstop(const Follower& node) const {
+  const uint64_t position = admitted_.after(node.decided);
+  const float lag = node.is_silent ? float(excess(committed_, position)) : node.lag;
+  return 2 * lag >= float(excess(backstop_of(node), position));
+}
+
 bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
   wants_round_ = false;
   if (earlier_message_bytes_ == 0 && admitted_messages_ > 0) {
@@ -221,7 +228,9 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     Follower& node = followers_[id];
     node.waited_s += waited_s;
     const std::optional<Position>& position = positions[id];
-    if (!position || !take_report(node, position->decided, last_round_ - position->rounds_ago)) {
+    node.is_silent =
+        !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
+    if (node.is_silent) {
       silent.push_back(&node);
       node.is_gone |= node.waited_s >= seconds(kAwayAfter) && node.lag < window_of(node) / 2;
     } else {
@@ -303,16 +312,18 @@ BackPressure::Status BackPressure::status() const {
     const Follower& node = followers_[id.value];
     return std::min(backstop_of(node), is_followed(node) ? limit_of(node, now_) : UINT64_MAX);
   };
-  // A node that merely lags is not named beside one that the backstop waits for.
-  const bool is_at_backstop = backstop_ < limit_of(pace_setter_, now_);
+  const uint64_t limit = limit_of(pace_setter_, now_);
+  std::vector<NodeId> lagging;
   for (NodeId id; id.value < followers_.size(); ++id) {
     const Follower& node = followers_[id.value];
     if (!is_followed(node)) status.left_out.push_back(id);
-    if (status.is_held_back &&
-        (is_at_backstop ? backstop_of(node) : binding(id)) <= limit_of(pace_setter_, now_)) {
-      status.held_back_by.push_back(id);
-    }
+    // Between two reports even a node that is up to date has a limit. That is no fault of its own.
+    if (!status.is_held_back || binding(id) > limit) continue;
+    if (backstop_of(node) <= limit && is_near_backstop(node)) status.held_back_by.push_back(id);
+    if (is_followed(node) && (node.is_silent || !keeps_up(node))) lagging.push_back(id);
   }
+  // A node that merely lags is not named beside one that the backstop waits for.
+  if (status.held_back_by.empty()) status.held_back_by = std::move(lagging);
   std::ranges::stable_sort(status.held_back_by, {}, binding);
   return status;
 }

@@ -36,8 +36,9 @@ class BackPressure final : public AdmissionControl {
     Duration held_back_for{};  // in all, since the start
     uint64_t window_bytes = 0;
     uint64_t rounds = 0;
-    std::vector<NodeId> held_back_by;  // the slowest first; empty unless it is held back
-    std::vector<NodeId> left_out;      // away, or catching up, as of the last round
+    std::vector<NodeId>
+        held_back_by;              // the slowest first; empty unless one that lags holds it back
+    std::vector<NodeId> left_out;  // away, or catching up, as of the last round
   };
 
   explicit BackPressure(const Options& options);
@@ -79,6 +80,7 @@ class BackPressure final : public AdmissionControl {
     float waited_s = 0;  // since it was last seen to advance or to be up to date
     // The lag at which the backstop holds, if it came back with nearly its share or more.
     float allowed_lag = 0;
+    bool is_silent = false;  // the last round brought no news of it
     bool is_away = false;
     bool is_gone = false;  // not even the backstop waits for it
 
@@ -98,6 +100,7 @@ class BackPressure final : public AdmissionControl {
   uint64_t limit_of(const Follower& node, Time now) const;
   float earlier_bytes_lacking(Seq decided) const;
   uint64_t backstop_of(const Follower& node) const;
+  bool is_near_backstop(const Follower& node) const;
   Duration report_lifetime() const;
 
   const Options options_;

@@ -39,6 +39,15 @@ class Overload : public testing::Test {
       world_.run_for(gap);
     }
   }
+  // How often the status names each node, in looks that are 20 ms apart.
+  std::map<uint32_t, int> named_while_offering(uint64_t bytes_per_s, Duration duration) {
+    std::map<uint32_t, int> named;
+    for (Duration passed{}; passed < duration; passed += 20ms) {
+      offer(bytes_per_s, 20ms);
+      for (const NodeId node : status().held_back_by) ++named[node.value];
+    }
+    return named;
+  }
   uint64_t bytes_at(NodeId node) {
     return world_.machine(node).delivered(kSource).value * kMessageBytes;
   }
@@ -88,6 +97,19 @@ TEST_F(Overload, ASingleSlowNodeNeverFallsPastRetention) {
   offer(4 * kSlowBytesPerS, 4s);
   EXPECT_EQ(status().held_back_by, std::vector{NodeId(18)});
   EXPECT_TRUE(world_.settle(10s)) << world_.unfinished(world_.nodes(), {kSource});
+}
+
+TEST_F(Overload, OnlyTheSlowNodeIsEverNamed) {
+  slow_down({NodeId(18)});
+  EXPECT_THAT(named_while_offering(4 * kSlowBytesPerS, 5s),
+              testing::ElementsAre(testing::Pair(18, testing::Gt(150))));
+}
+
+TEST_F(Overload, OnlyThePausedNodeIsEverNamed) {
+  offer(4 * kSlowBytesPerS, 500ms);
+  world_.machine(NodeId(18)).set_paused(true);
+  EXPECT_THAT(named_while_offering(4 * kSlowBytesPerS, 4s),
+              testing::ElementsAre(testing::Pair(18, testing::Gt(100))));
 }
 
 TEST_F(TinyRetention, ANodeThatLacksMoreThanTheLogsKeepHoldsNothingBack) {
