@@ -1,6 +1,6 @@
 # After a start had failed on a full disk, the next one reported missing segments and had holes
 
-**How it showed.** "Holes on a sound disk", in the simulator's seed 13855 at e7412f1, and in 100771 with a short retention forced. The node reported damage to a sound disk, and set out to fetch history that it had meant to trim.
+**How it showed.** "Holes on a sound disk", in the simulator's seed 13855 at e7412f1, and in an earlier version of 1000000100771. The node reported damage to a sound disk, and set out to fetch history that it had meant to trim.
 
 **Found by** the simulator.
 

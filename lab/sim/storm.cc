@@ -14,12 +14,15 @@ constexpr const char* kShapes[] = {
 // These have all three spares, and room for a box that stalls whole slabs.
 constexpr const char* kLargeShapes[] = {"4x4x4", "4x4x4", "5x4x4", "5x5x5", "8x3x3", "6x6", "8x5"};
 
+// One seed in eight has a short retention, and from this one on they all do.
+constexpr uint64_t kFirstShortRetentionSeed = 1'000'000'000'000;
+
 const char* pick_shape(Random& random) {
   if (random.one_in(200)) return "3x3x3x3";
   return random.one_in(16) ? random.pick(kLargeShapes) : random.pick(kShapes);
 }
 
-WorldOptions pick_world(Random& random) {
+WorldOptions pick_world(Random& random, bool must_trim) {
   WorldOptions options{.shape = *Shape::parse(pick_shape(random)), .seed = random.next()};
   std::vector<NodeId> nodes;
   for (NodeId node; node.value < options.shape.nodes(); ++node) nodes.push_back(node);
@@ -30,7 +33,7 @@ WorldOptions pick_world(Random& random) {
   options.network.queue_bytes = random.spread(256, NetworkOptions().queue_bytes);
   options.machine.sync_time = random.spread(20us, 1ms);
   options.machine.log.segment_bytes = random.spread(8, 256) * kBlockBytes;
-  if (random.one_in(8)) {
+  if (random.one_in(8) || must_trim) {
     options.machine.log.segment_bytes = random.between(4, 8) * kBlockBytes;
     options.machine.log.retain_bytes = random.between(3, 8) * options.machine.log.segment_bytes;
     options.skip_gaps = random.one_in(2);
@@ -388,8 +391,8 @@ void Storm::consent_to_gaps(const std::vector<NodeId>& nodes) {
 }
 
 Outcome run_storm(uint64_t seed, bool trace) {
-  Random random(seed);
-  WorldOptions options = pick_world(random);
+  Random random(seed % kFirstShortRetentionSeed);
+  WorldOptions options = pick_world(random, seed >= kFirstShortRetentionSeed);
   options.trace = trace;
   return Storm(random, std::move(options)).run();
 }

@@ -68,6 +68,9 @@ Time Courier::step(Time now) {
   if (keeper_.tables().empty() && !questioned_) return Time::max();
   questioned_ = false;
   witnesses_.forget_proven();
+  if (std::exchange(gaps_seen_, keeper_.gaps()) != keeper_.gaps()) {
+    for (Inquiry& inquiry : inquiries_) inquiry.look_again();
+  }
   Time wake = Time::max();
   for (Port port; port.value < peers_.size(); ++port) {
     wake = std::min({wake, ask_for_rows(port, now), answer(port, now), ask_for_value(port, now)});

@@ -53,6 +53,7 @@ class Courier final : public LinkListener {
   Source last_source_;
   std::map<Source, Slot> last_asked_;
   Time look_at_ = Time::min();  // for values that are lacking
+  uint64_t gaps_seen_ = 0;
   bool questioned_ = false;
 };
 

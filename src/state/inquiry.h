@@ -18,6 +18,10 @@ class Inquiry {
   Time wake_at() const { return wake_at_; }
 
   void receive(const RowsSent& page);
+  // A table may have become unproven, so it need not wait for its next look.
+  void look_again() {
+    if (phase_ == Phase::kIdle) wake_at_ = Time::min();
+  }
   void link_down() { end(Time::min()); }
 
  private:

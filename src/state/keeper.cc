@@ -21,6 +21,7 @@ void Keeper::apply(const Entry& entry) {
   agendas_.try_emplace(source);
   Table& table = tables_.try_emplace(source, table_limit_).first->second;
   const Table::OnChange track = tracker(source);
+  gaps_ += entry.index() > table.at() + 1;
   // An entry that fills a hole is not the newest, and the newest may have no stamp.
   if (const EntryPtr newest = log_ && table.at() == Index() ? log_->newest(source) : nullptr) {
     table.apply(*newest, track);

@@ -32,6 +32,8 @@ class Keeper {
   // For each source.
   size_t max_keys() const { return max_keys_; }
   const std::map<Source, Table>& tables() const { return tables_; }
+  // How often a table has had to go on after entries that it was not shown.
+  uint64_t gaps() const { return gaps_; }
   // An empty one if the source keeps nothing.
   const Table& table(Source source) const;
   // The encoded value. Nothing if the slot is empty, or its value is not here.
@@ -87,6 +89,7 @@ class Keeper {
   std::map<Source, Table> tables_;
   std::map<Source, Agenda> agendas_;  // for each source that has a table or a file
   const Table empty_;
+  uint64_t gaps_ = 0;
   bool expects_trimming_ = false;
   bool has_recorded_limit_;
 

@@ -256,6 +256,33 @@ TEST(Courier, QueuesOnlyOneQuestionOnAFullLink) {
   EXPECT_GT(sent_after_a_minute(), 3u);
 }
 
+// A controller takes no message on a state topic until it has its table again.
+TEST(Courier, AsksAtOnceAfterAGap) {
+  for (const bool had_a_table : {false, true}) {
+    Author author;
+    Holder node;
+    const EntryPtr first = author.publish("routes", "a", "");
+    if (had_a_table) {
+      ASSERT_TRUE(node.deliver(first));
+    }
+    SlowNeighbours neighbours;
+    Void protocol;
+    Courier courier(kOnARing, *node.keeper, neighbours, protocol);
+    courier.link_up(Port(0));
+    courier.receive(Port(0), encoded(ValueSent{kKeeping, {}}));  // so that it takes a first look
+    courier.step(neighbours.now);
+
+    author.publish("routes", "b", "");
+    ASSERT_TRUE(node.deliver(author.publish("routes", "c", "")));
+    ASSERT_FALSE(node.table().is_proven());
+    for (int step = 0; step < 2; ++step) {
+      courier.step(neighbours.now += 1ms);
+      neighbours.answer(author.rows(), courier);
+    }
+    EXPECT_TRUE(node.table().is_proven()) << had_a_table;
+  }
+}
+
 TEST(Courier, ANeighbourThatTricklesItsPagesDelaysNothing) {
   Author author;
   for (size_t key = 0; key < 4 * kRowsInPage; ++key) {
