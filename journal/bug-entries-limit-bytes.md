@@ -1,17 +1,17 @@
-# A low `max_entries_per_s` keeps a controller below its `max_bytes_per_s`
+# A low `max_entries_per_s` kept a controller below its `max_bytes_per_s`
 
-This is not fixed.
-
-**How it showed.** At 2 entries a second and a rate of 2,000,000 bytes, a controller sends about 125,000 bytes a second. The document on rates had denied that this could happen.
+**How it showed.** At 2 entries a second and a rate of 2,000,000 bytes, a controller sent about 125,000 bytes a second. The document on rates had denied that this could happen.
 
 **Found by** an independent tester.
 
-**Cause.** An entry holds about 64 KiB, so such a pair of rates cannot both be reached.
+**Cause.** An entry holds about 64 KiB, and a full one counted against the limit like any other.
 
-**Fix.** Three were weighed, and none was built. Larger entries would break every bound on memory. Not counting full entries would let a compromised controller send more entries than
-its operator allowed, and would make the least retention time untrue. Refusing such a config would stop nodes at an upgrade, wherever only the limit on entries had been lowered.
-[The document is now right](../docs/rate-limits.md#at-the-controller), and `toruscast init` and the controller's daemon name the number of entries that the byte rate needs.
+**Fix.** The limit is there to make a controller pack its messages. So an entry that comes to more than 64 KiB together with the one before it now [costs only as much](../docs/rate-limits.md#at-the-controller) as lets the byte rate through.
+Judging each entry by its own size would not do, since a small entry is also closed when the next message is large. The least retention time counts the larger number of entries.
 
-**Cost.** Publishers are slowed to the lower of the two limits. Nothing is lost or refused.
+At first we only corrected the document and added a warning, which is now gone. Larger entries would have broken every bound on memory, and refusing such a config would have stopped nodes at an upgrade.
 
-**Test.** `KnownIssue.ALowLimitOnEntriesKeepsAControllerBelowItsLimitOnBytes`, and `Config.WarnsOfALimitOnEntriesThatAlsoCapsTheBytes`.
+**Cost.** Nothing changes where `max_entries_per_s` allows an entry for each 32 KiB of the byte rate. Elsewhere a controller may now send that many, if they are full, so an operator who had lowered only the limit on entries must lower the one on bytes too.
+With the default rates the least retention time of one controller in 8 GiB falls from 32 to 30 s. A neighbour that runs the older program holds the controller to the lower rate, as before.
+
+**Test.** `SourceLimiter.ALowLimitOnEntriesLetsAControllerReachItsLimitOnBytes`, `SourceLimiter.ALargeEntryBuysAtMostOneSmallOne` and `Flood.AnHonestControllerReachesItsRateInBytesDespiteALowLimitOnEntries`.

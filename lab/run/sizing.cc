@@ -19,8 +19,10 @@ uint64_t flood_bytes(const Scenario& scenario) {
     const Interval during = scenario.before_drain(fault.during);
     for (NodeId node : fault.nodes) {
       const SourceRate rate = scenario.rates.at(node);
+      const bool are_full = 2 * (fault.message_bytes + kOverheadBytes) > kMaxDataBytes;
       const double entries_per_s =
-          std::min<double>(rate.entries_per_s, rate.bytes_per_s / (fault.message_bytes + 1.0));
+          std::min<double>(are_full ? rate.full_entries_per_s() : rate.entries_per_s,
+                           rate.bytes_per_s / (fault.message_bytes + 1.0));
       bytes += entries_per_s * (fault.message_bytes + kOverheadBytes) *
                    to_seconds(during.until - during.from) +
                kMaxUnsettledBytes;

@@ -44,6 +44,12 @@ struct SourceRate {
   // Back-pressure never holds the source below this. One of the largest messages a second is
   // enough for urgent orders, and 40 controllers then need only a tenth of a node's usual traffic.
   uint64_t guaranteed_bytes_per_s = kMaxDataBytes;
+
+  // The limit for entries that could not have been packed into the one before, and so for all. Any
+  // two of those in a row hold more than the largest message, so this many carry `bytes_per_s`.
+  uint64_t full_entries_per_s() const {
+    return std::max<uint64_t>(entries_per_s, (2 * bytes_per_s + kMaxDataBytes - 1) / kMaxDataBytes);
+  }
 };
 
 // The last seal whose signature was found good, so that the rest of its stretch needs no check.

@@ -1,24 +1,31 @@
 #include "broadcast/source_limiter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace toruscast {
 
 SourceLimiter::SourceLimiter(SourceRate rate, double share, Duration burst)
     : bytes_per_s_(share * rate.bytes_per_s),
       entries_per_s_(share * rate.entries_per_s),
+      full_entries_per_s_(share * rate.full_entries_per_s()),
       burst_(burst) {}
 
-void SourceLimiter::charge(size_t bytes, Time now, size_t entries) {
-  const auto add = [&](Time& paid_at, double cost, double largest_cost, double per_s) {
-    const auto time_for = [&](double amount) {
-      return std::chrono::ceil<Duration>(amount / per_s * 1.0s);
-    };
-    paid_at = std::min(std::max(paid_at, now - burst_) + time_for(cost),
-                       now + burst_ + time_for(largest_cost));
-  };
-  add(bytes_paid_at_, bytes, kMaxEntryBytes, bytes_per_s_);
-  add(entries_paid_at_, entries, 1, entries_per_s_);
+void SourceLimiter::charge(size_t bytes, Time now) {
+  charge_bytes(bytes, now);
+  const bool is_full = std::exchange(last_entry_bytes_, bytes) + bytes > kMaxDataBytes;
+  add_debt(entries_paid_at_, 1 / (is_full ? full_entries_per_s_ : entries_per_s_),
+           1 / entries_per_s_, now);
+}
+
+void SourceLimiter::charge_bytes(size_t bytes, Time now) {
+  add_debt(bytes_paid_at_, bytes / bytes_per_s_, kMaxEntryBytes / bytes_per_s_, now);
+}
+
+void SourceLimiter::add_debt(Time& paid_at, double cost_s, double largest_cost_s, Time now) const {
+  const auto time_for = [](double seconds) { return std::chrono::ceil<Duration>(seconds * 1.0s); };
+  paid_at = std::min(std::max(paid_at, now - burst_) + time_for(cost_s),
+                     now + burst_ + time_for(largest_cost_s));
 }
 
 }  // namespace toruscast

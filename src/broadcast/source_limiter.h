@@ -20,16 +20,22 @@ class SourceLimiter {
   static SourceLimiter at_neighbour(SourceRate rate) { return {rate, 1, kBurst}; }
   static SourceLimiter at_controller(SourceRate rate) { return {rate, kOwnShare, kBurst / 2}; }
 
-  void charge(size_t bytes, Time now, size_t entries = 1);
+  // For one entry of this size.
+  void charge(size_t bytes, Time now);
+  // For more bytes of an entry that has been charged.
+  void charge_bytes(size_t bytes, Time now);
   // The source is in debt until then.
   Time paid_at() const { return std::max(bytes_paid_at_, entries_paid_at_); }
 
  private:
   SourceLimiter(SourceRate rate, double share, Duration burst);
+  void add_debt(Time& paid_at, double cost_s, double largest_cost_s, Time now) const;
 
   double bytes_per_s_;
   double entries_per_s_;
+  double full_entries_per_s_;
   Duration burst_;
+  size_t last_entry_bytes_ = 0;
   Time bytes_paid_at_ = Time::min();
   Time entries_paid_at_ = Time::min();
 };

@@ -94,10 +94,6 @@ struct Config {
   std::chrono::milliseconds least_retention() const;
 };
 
-// A sentence for the operator, if the controller's limit on entries is too low for its limit on
-// bytes ever to be reached.
-std::optional<std::string> rate_warning(const ControllerConfig& controller);
-
 // Touches no file, and is safe for any bytes at all.
 Result<Config> parse_config(std::string_view toml, const std::filesystem::path& folder);
 Result<Config> load_config(const std::filesystem::path& file);

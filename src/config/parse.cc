@@ -109,20 +109,9 @@ std::chrono::milliseconds Config::least_retention() const {
   SourceRate total{.bytes_per_s = 0, .entries_per_s = 0};
   for (const ControllerConfig& controller : controllers) {
     total.bytes_per_s += controller.rate.bytes_per_s;
-    total.entries_per_s += controller.rate.entries_per_s;
+    total.entries_per_s += controller.rate.full_entries_per_s();
   }
   return Retention(log).least_time(total);
-}
-
-std::optional<std::string> rate_warning(const ControllerConfig& controller) {
-  const uint64_t bytes_per_s = controller.rate.bytes_per_s;
-  const uint64_t entries_per_s = controller.rate.entries_per_s;
-  if (entries_per_s * kMaxDataBytes >= bytes_per_s) return std::nullopt;
-  return fmt::format(
-      "controller {} can send only about {} bytes a second and not its max_bytes_per_s of {}, "
-      "because an entry holds about 64 KiB; raise its max_entries_per_s to {} or more",
-      controller.node, entries_per_s * kMaxDataBytes, bytes_per_s,
-      (bytes_per_s + kMaxDataBytes - 1) / kMaxDataBytes);
 }
 
 std::set<NodeId> Config::peers() const {

@@ -102,7 +102,7 @@ void Proposer::close_batch() {
   const size_t message_bytes = batch_.body.size();
   if (stamper_) append_stamp(batch_.body, stamper_->stamp());
   const size_t stamp_bytes = batch_.body.size() - message_bytes;
-  stream_.charge(std::exchange(batch_counted_size_, 0) + stamp_bytes, 1);
+  stream_.charge_entry(std::exchange(batch_counted_size_, 0) + stamp_bytes);
   unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
 
   const Header& closed = drafts_.emplace_back(std::move(batch_)).header;
@@ -137,7 +137,7 @@ void Proposer::finish_seal(const SealJob& job) {
   for (size_t i = 0; i < sealing_entries_; ++i) {
     const size_t body_bytes = job.drafts()[i].body.size();
     unsealed_bytes_ -= body_bytes + Entry::kMaxOverheadBytes;
-    stream_.charge(job.entries()[i]->bytes().size() - body_bytes, 0);
+    stream_.charge_bytes(job.entries()[i]->bytes().size() - body_bytes);
     propose(job.entries()[i]);
   }
   if (!job.macs().empty()) stream_.macs().send(job.entries().front()->index(), job.macs());

@@ -1,6 +1,5 @@
 #include "broadcast/source_limiter.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace toruscast {
@@ -39,15 +38,36 @@ TEST(SourceLimiter, TheCapOnDebtNeverForgivesPartOfAnEntryThatWasAllowed) {
   EXPECT_GE(now, Time(60s - SourceLimiter::kBurst));
 }
 
-TEST(KnownIssue, ALowLimitOnEntriesKeepsAControllerBelowItsLimitOnBytes) {
+TEST(SourceLimiter, ALowLimitOnEntriesLetsAControllerReachItsLimitOnBytes) {
   constexpr SourceRate kRate{.bytes_per_s = 2'000'000, .entries_per_s = 2};
-  SourceLimiter limiter = SourceLimiter::at_controller(kRate);
-  size_t bytes = 0;
-  for (Time now; now < Time(10s); now = std::max(now, limiter.paid_at())) {
-    limiter.charge(kMaxEntryBytes, now);
-    bytes += kMaxEntryBytes;
+  using Sizes = std::array<size_t, 2>;
+  for (const Sizes sizes : {Sizes{kMaxEntryBytes, kMaxEntryBytes}, Sizes{34 * KiB, 34 * KiB},
+                            Sizes{kMaxDataBytes, 4 * KiB}}) {
+    SourceLimiter controller = SourceLimiter::at_controller(kRate);
+    SourceLimiter neighbour = SourceLimiter::at_neighbour(kRate);
+    size_t bytes = 0;
+    Time now;
+    for (size_t entry = 0; now < Time(100s); ++entry, now = std::max(now, controller.paid_at())) {
+      ASSERT_LE(neighbour.paid_at(), now);
+      controller.charge(sizes[entry % 2], now);
+      neighbour.charge(sizes[entry % 2], now);
+      bytes += sizes[entry % 2];
+    }
+    EXPECT_NEAR(bytes / 100.0, 0.95 * kRate.bytes_per_s, 0.01 * kRate.bytes_per_s) << sizes[1];
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(bytes / 10, 0.9 * kRate.bytes_per_s), "bytes_per_s");
+}
+
+TEST(SourceLimiter, ALargeEntryBuysAtMostOneSmallOne) {
+  constexpr SourceRate kRate{.bytes_per_s = 2'000'000, .entries_per_s = 2};
+  SourceLimiter neighbour = SourceLimiter::at_neighbour(kRate);
+  size_t rounds = 0;
+  for (Time now; now < Time(100s); ++rounds) {
+    for (const size_t bytes : {kMaxEntryBytes, size_t{200}, size_t{200}}) {
+      neighbour.charge(bytes, now);
+      now = std::max(now, neighbour.paid_at());
+    }
+  }
+  EXPECT_LE(rounds, 100 * kRate.entries_per_s);
 }
 
 }  // namespace

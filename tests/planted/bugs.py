@@ -176,8 +176,8 @@ BUGS = {
         ("broadcast/stream.cc", "charge(decided);", ""),
     ],
     "no-cap-on-a-neighbours-debt": [
-        ("broadcast/source_limiter.cc", "now + burst_ + time_for(largest_cost)",
-         "now + 1h + time_for(largest_cost)"),
+        ("broadcast/source_limiter.cc", "now + burst_ + time_for(largest_cost_s)",
+         "now + 1h + time_for(largest_cost_s)"),
     ],
     "a-liar-widens-a-gap": [
         ("broadcast/head_tracker.cc", "floors.reached_by(trees_ - majority_ + 1)",

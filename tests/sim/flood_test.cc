@@ -148,6 +148,16 @@ TEST_F(Flood, AnHonestControllerStaysJustUnderItsRateInBytes) {
   EXPECT_NEAR(sent(kHonest).bytes, 0.95 * 2'100'000, kMaxEntryBytes);
 }
 
+TEST_F(Flood, AnHonestControllerReachesItsRateInBytesDespiteALowLimitOnEntries) {
+  set_rate_everywhere(kHonest, {.bytes_per_s = 1'000'000, .entries_per_s = 2});
+  ASSERT_TRUE(world.settle(10s));
+  flood(kHonest, 10'000, 5ms);
+  world.run_for(2s);
+  const size_t before = sent(kHonest).bytes;
+  world.run_for(2s);
+  EXPECT_NEAR(sent(kHonest).bytes - before, 0.95 * 2'000'000, kMaxEntryBytes);
+}
+
 TEST_F(Flood, CompressionBuysAFlooderNoMoreOfItsRate) {
   set_rate_everywhere(kFlooder, {.bytes_per_s = 1'000'000});
   ASSERT_TRUE(world.settle(10s));
