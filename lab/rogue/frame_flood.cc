@@ -256,6 +256,8 @@ FrameFlood::FrameMaker FrameFlood::consensus_frame() {
         [=, this](Port) {
           return Release{rising(), store_.next(own_), {}, false_proofs()};
         }},
+       {"recheck", [this](Port) { return Recheck{count_}; }},
+       {"rechecked", [this](Port) { return Rechecked{count_}; }},
        {"noted", [=](Port) { return Noted{rising()}; }},
        {"promise",
         [=, this](Port) {

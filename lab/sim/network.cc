@@ -152,7 +152,7 @@ void Network::repair() {
   for (auto& cable : cables_) cable.set_rate(options_.link_bytes_per_s);
   for (auto& card : cards_) card.set_rate(options_.receive_bytes_per_s);
   for (End& here : ends_) {
-    here.extra = {};
+    here.extra = here.extra_notice = {};
     const Time due = clock_.now() + options_.delay;
     if (!here.inbox.empty() && here.inbox.back().when > due) {
       for (Arrival& arrival : here.inbox) arrival.when = std::min(arrival.when, due);
@@ -234,7 +234,7 @@ void Network::hang_up(End& from) {
       side->inbox_bytes -= inbox.back().frame.size();
       inbox.pop_back();
     }
-    if (hosts_[side->node.value]) post(*side, {Arrival::kDown, noticed});
+    if (hosts_[side->node.value]) post(*side, {Arrival::kDown, noticed + side->extra_notice});
   }
 }
 

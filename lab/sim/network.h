@@ -69,6 +69,11 @@ class Network {
   void set_cut(NodeId node, Port port, bool cut);
   // One way only: added to what `from` sends.
   void set_extra_delay(NodeId from, Port port, Duration delay) { end(from, port).extra = delay; }
+  // The node hears this much later that the connection has broken, as when its neighbour loses
+  // power and no reset comes.
+  void set_extra_notice(NodeId node, Port port, Duration delay) {
+    end(node, port).extra_notice = delay;
+  }
   // One way too: frames queue up behind each other. 0 is no limit.
   void set_rate(NodeId from, Port port, uint64_t bytes_per_s);
   // All the links into the node share this rate, in one queue, as they would a network card.
@@ -108,6 +113,7 @@ class Network {
     End* peer = nullptr;
     bool cut = false;
     Duration extra{};
+    Duration extra_notice{};
     std::optional<size_t> stages_left;
     bool hung = false;
     uint64_t connection = 0;  // the cable's; 0 while it has none

@@ -18,6 +18,7 @@ class Acceptor {
   void link_down();
   void receive(const Bid& bid);
   void receive(const Prepare& prepare);
+  void receive(const Recheck& recheck);
   void receive(const Fetch& fetch);
   void receive(const Lead& lead);
   void receive(const Accept& accept);
@@ -58,6 +59,7 @@ class Acceptor {
     std::optional<Answer> answer;
     std::optional<Answer> withheld;
     std::optional<Answer> provisional;  // it was sent before this node had caught up
+    std::optional<Recheck> recheck;
     std::optional<Fetch> fetch;
     bool refused_lead = false;  // and it has not been told yet
     bool owes_excuse = false;   // its bid has to wait, and it has not been told yet
@@ -100,6 +102,7 @@ class Acceptor {
   void promise(const Prepare& prepare);
   void send_noted();
   void send_promise();
+  void send_rechecked();
   void send_fetched();  // also for a leader
 
   // For a leader.

@@ -14,6 +14,10 @@ void Acceptor::receive(const Prepare& prepare) {
   if (!leader_ && is_current(prepare.incarnation)) candidate_.prepare = prepare;
 }
 
+void Acceptor::receive(const Recheck& recheck) {
+  if (!leader_) candidate_.recheck = recheck;
+}
+
 void Acceptor::receive(const Fetch& fetch) {
   if (fetch.first >= Index{1} && fetch.last - fetch.first < kMaxTailEntries)
     candidate_.fetch = fetch;
@@ -54,6 +58,7 @@ void Acceptor::serve_candidate() {
     send_noted();
     send_promise();
   } while (take_request());
+  send_rechecked();
   if (candidate_.refused_lead && context_.can_send(port_)) {
     context_.links.send(port_, Progress{.diverged = std::exchange(candidate_.refused_lead, false)});
   }
@@ -61,8 +66,8 @@ void Acceptor::serve_candidate() {
 
 // One at a time waits for the disk, and a later one takes the place of one that has had to wait.
 bool Acceptor::take_request() {
-  auto& [bid, prepare, noted, answer, withheld, provisional, fetch, refused_lead, owes_excuse] =
-      candidate_;
+  auto& [bid, prepare, noted, answer, withheld, provisional, recheck, fetch, refused_lead,
+         owes_excuse] = candidate_;
   if (!((bid && may_note()) || prepare) || noted || answer || !context_.can_afford(requests_))
     return false;
   requests_.spend(1, context_.now);
@@ -122,6 +127,12 @@ void Acceptor::send_promise() {
                                      answer->granted, !is_sound, tip ? tip->bytes() : ByteSpan{}});
   if (!is_sound && answer->granted) candidate_.provisional = answer;
   answer.reset();
+}
+
+// It must not overtake the Promise that says that this node has caught up.
+void Acceptor::send_rechecked() {
+  if (candidate_.recheck && !candidate_.answer && context_.can_send(port_))
+    context_.links.send(port_, Rechecked{std::exchange(candidate_.recheck, {})->promises});
 }
 
 void Acceptor::send_fetched() {

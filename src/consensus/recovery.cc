@@ -108,6 +108,17 @@ void Recovery::receive(Port port, const Promise& promise) {
   neighbour.granted = promise.granted;
   neighbour.forgot = promise.forgot;
   neighbour.promised = promise.promised;
+  neighbour.stands_since = ++promises_;
+}
+
+void Recovery::receive(Port port, const Rechecked& rechecked) {
+  Neighbour& neighbour = neighbours_[port.value];
+  if (rechecked.promises < neighbour.stands_since || rechecked.promises > promises_ ||
+      rechecked.promises <= neighbour.stands_until) {
+    return;
+  }
+  neighbour.stands_until = rechecked.promises;
+  neighbour.rechecked_at.reset();
 }
 
 // The entry is offered to every chain, since there may be no room for the sender's own.
@@ -219,6 +230,7 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   if (!std::ranges::all_of(neighbours_, counts) && !waited(*quorum_since_, kWaitForAll, now)) {
     return std::nullopt;
   }
+  if (!is_quorum_at_one_moment()) return std::nullopt;
 
   Outcome outcome{incarnation_, best() ? best()->chain : std::deque<EntryPtr>()};
   const Incarnation last =
@@ -262,6 +274,10 @@ void Recovery::ask(Port port, Time now) {
   if (!std::exchange(neighbour.was_bid, true)) context_.links.send(port, Bid{incarnation_});
   if (bid_is_known() && !std::exchange(neighbour.asked, true)) {
     context_.links.send(port, Prepare{incarnation_, nonce_});
+  }
+  if (neighbour.granted && neighbour.stands_until < promises_ && !neighbour.rechecked_at) {
+    context_.links.send(port, Recheck{promises_});
+    neighbour.rechecked_at = now;
   }
   if (neighbour.granted && !neighbour.is_unproven && !is_accounted_for(neighbour) &&
       neighbour.chain.back()->index() - stream_.next() < kMaxTailEntries &&
@@ -356,11 +372,31 @@ bool Recovery::is_quorum(auto counts) const {
          (all >= quorum && neighbours_.size() - remembering <= context_.settings.fault_budget);
 }
 
+// The faults are limited at each moment, and not over time. A neighbour may promise, lose its disk
+// unseen, and catch up with peers that have not promised yet. But once a quorum has had the promise
+// at one moment, every later run of a neighbour inherits it.
+bool Recovery::is_quorum_at_one_moment() const {
+  return std::ranges::any_of(neighbours_, [&](const Neighbour& last) {
+    return is_quorum([&](const Neighbour& n) {
+      return answer_counts(n) && n.stands_since <= last.stands_since &&
+             last.stands_since <= n.stands_until;
+    });
+  });
+}
+
+bool Recovery::is_withholding(const Neighbour& neighbour) const {
+  return neighbour.granted && !is_accounted_for(neighbour) &&
+         context_.now >= progress_at_ + kFetchAgain;
+}
+
+bool Recovery::has_fallen_silent(const Neighbour& neighbour) const {
+  return neighbour.rechecked_at && context_.now >= *neighbour.rechecked_at + kFetchAgain;
+}
+
 // Whether the neighbour has promised, but its answer has been of no use for long. To the operator
 // it is then as good as dead.
 bool Recovery::is_overdue(const Neighbour& neighbour) const {
-  return neighbour.granted && !is_accounted_for(neighbour) &&
-         context_.now >= progress_at_ + kFetchAgain;
+  return is_withholding(neighbour) || has_fallen_silent(neighbour);
 }
 
 bool Recovery::could_be_forced() const {
@@ -386,16 +422,23 @@ bool Recovery::waited(Time since, Duration wait, Time now) {
 std::string Recovery::obstacle_to_adopting() const {
   std::vector<NodeId> withheld;
   std::vector<NodeId> unproven;
+  std::vector<NodeId> silent;
   for (Port port : context_.ports) {
     const Neighbour& neighbour = neighbours_[port.value];
     if (!is_overdue(neighbour)) continue;
-    (neighbour.is_unproven ? unproven : withheld)
+    (!is_withholding(neighbour) ? silent
+     : neighbour.is_unproven    ? unproven
+                                : withheld)
         .push_back(context_.settings.shape.neighbour(context_.settings.self, port));
   }
   std::string text = "this controller is fetching its own stream from its neighbours";
   if (!withheld.empty()) {
     text +=
         fmt::format(". Nodes {} name entries that they have not sent", fmt::join(withheld, ", "));
+  }
+  if (!silent.empty()) {
+    text +=
+        fmt::format(". Nodes {} have promised, and then fallen silent", fmt::join(silent, ", "));
   }
   if (!unproven.empty()) {
     text += fmt::format(

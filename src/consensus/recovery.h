@@ -22,6 +22,7 @@ class Recovery {
   void link_down(Port port);
   void receive(Port port, const Noted& noted);
   void receive(Port port, const Promise& promise);
+  void receive(Port port, const Rechecked& rechecked);
   void receive(Port port, const Fetched& fetched);
 
   // An outcome once it is safe to go on.
@@ -45,6 +46,11 @@ class Recovery {
     // is never adopted, and the answer counts only once the trees or another chain have overtaken
     // it.
     bool is_unproven = false;
+    // Moments are told by how many promises had come. Its own has stood from the first of these
+    // to the second.
+    uint64_t stands_since = 0;
+    uint64_t stands_until = 0;
+    std::optional<Time> rechecked_at;  // when it was sent a Recheck that it has yet to answer
     Incarnation promised;
     std::pair<Incarnation, Index> tip_rank;  // it is kept when the chain is pruned
     std::deque<EntryPtr> chain;      // ends at its tip, and grows backwards as it is fetched
@@ -72,6 +78,8 @@ class Recovery {
   bool lacks_earlier_epoch() const;
   bool may_be_undrained() const;
   bool lacks_fence() const;
+  bool is_withholding(const Neighbour& neighbour) const;
+  bool has_fallen_silent(const Neighbour& neighbour) const;
   bool is_overdue(const Neighbour& neighbour) const;
   bool could_be_forced() const;
   std::string obstacle_to_adopting() const;
@@ -80,6 +88,7 @@ class Recovery {
   bool is_accounted_for(const Neighbour& neighbour) const;
   bool answer_counts(const Neighbour& neighbour) const;
   bool is_quorum(auto counts) const;
+  bool is_quorum_at_one_moment() const;
   bool waited(Time since, Duration wait, Time now);
 
   Context& context_;
@@ -97,6 +106,7 @@ class Recovery {
   uint64_t nonce_;
   Lsn recorded_;  // of the incarnation, on this node's own disk
   unsigned rounds_ = 0;
+  uint64_t promises_ = 0;  // how many have come, in all rounds
   bool forced_ = false;
   bool is_declared_drained_ = false;
   Time round_began_;

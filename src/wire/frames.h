@@ -153,6 +153,12 @@ struct Prepare {
   auto fields() { return std::tie(incarnation, nonce); }
 };
 
+// Does your Promise still stand? I have had this many promises so far, from all of you.
+struct Recheck {
+  uint64_t promises = 0;
+  auto fields() { return std::tie(promises); }
+};
+
 // Send me the entries of mine that you hold, from `last` down to `first`.
 struct Fetch {
   Index first;
@@ -228,6 +234,12 @@ struct Promise {
   bool forgot = false;  // I have yet to catch up, so I may have staged more than `tip`
   ByteSpan tip;         // the last entry that I hold; empty if there is none
   auto fields() { return std::tie(nonce, promised, granted, forgot, tip); }
+};
+
+// The answer to Recheck: I am still running, and no Promise is due to follow my last one.
+struct Rechecked {
+  uint64_t promises = 0;
+  auto fields() { return std::tie(promises); }
 };
 
 // One answer to Fetch. They end early if I lack an entry.
@@ -383,11 +395,12 @@ struct IdsSent {
 };
 
 // A frame's first byte is its place in this list, counted from 1. Add only at the end.
-using Frame = std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise,
-                           Fetched, Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted,
-                           RowsSent, ValueWanted, ValueSent, IdsWanted, IdsSent, BackfillRequest,
-                           BackfillReply, Certificate, Progress, Locked, Query, Disowned, Release,
-                           Detour, SealMacs, Ping, Pong, Retract, Pull, Pulled, Poll>;
+using Frame =
+    std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise, Fetched,
+                 Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted,
+                 ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply, Certificate,
+                 Progress, Locked, Query, Disowned, Release, Detour, SealMacs, Ping, Pong, Retract,
+                 Pull, Pulled, Poll, Recheck, Rechecked>;
 
 // Calls `function` with all that the frame is encoded from: its first byte, and then its fields.
 template <class Function>

@@ -68,6 +68,7 @@ class Siege final : public Links {
     INVARIANT(bytes.size() <= kMaxFrameBytes);
     if (const auto* bid = std::get_if<Bid>(&frame)) prepared_.incarnation = bid->incarnation;
     if (const auto* prepare = std::get_if<Prepare>(&frame)) prepared_ = *prepare;
+    if (const auto* recheck = std::get_if<Recheck>(&frame)) rechecked_ = *recheck;
     if (const auto* lead = std::get_if<Lead>(&frame)) prepared_.incarnation = lead->incarnation;
     if (const auto* wanted = std::get_if<IdsWanted>(&frame)) ids_wanted_ = wanted->number;
     if (const auto* ping = std::get_if<Ping>(&frame)) pinged_[port.value] = ping->number;
@@ -236,7 +237,7 @@ class Siege final : public Links {
     if (settings_.self != kController) {
       return play({kKind<Lead>, kKind<Accept>, kKind<Certificate>}, mint());
     }
-    play({kKind<Noted>, kKind<Promise>}, recent_entry());
+    play({kKind<Noted>, kKind<Promise>, kKind<Rechecked>}, recent_entry());
     tell_all(Progress{});  // the answer to Lead, after which the controller proposes
     node_->step(now_);
     play({kKind<Accepted>, kKind<Progress>}, recent_entry());
@@ -443,6 +444,10 @@ class Siege final : public Links {
       case kKind<Promise>:
         return Promise{choose_.near(prepared_.nonce), asked, !choose_.rarely(), choose_.rarely(),
                        choose_.flag() ? bytes : ByteSpan()};
+      case kKind<Recheck>:
+        return Recheck{choose_.near(uint64_t{1})};
+      case kKind<Rechecked>:
+        return Rechecked{choose_.near(rechecked_.promises)};
       case kKind<Fetch>:
         return Fetch{choose_.near(Index{1}), index};
       case kKind<Fetched>:
@@ -503,6 +508,7 @@ class Siege final : public Links {
   std::array<bool, kMaxLinks> up_{};
   std::array<bool, kMaxLinks> full_{};
   Prepare prepared_{Incarnation{1}};  // the last that the node sent
+  Recheck rechecked_;                 // likewise
   uint64_t ids_wanted_ = 0;
   uint64_t polls_ = 0;
   std::array<uint32_t, kMaxLinks> pinged_{};  // by port: the number of the last ping

@@ -227,6 +227,9 @@ BUGS = {
         ("consensus/recovery.cc", "quorum = quorum_size(context_.settings);",
          "quorum = quorum_size(context_.settings) - (neighbours_.size() == 6);"),
     ],
+    "promises-of-different-times-add-up": [
+        ("consensus/recovery.cc", "if (!is_quorum_at_one_moment()) return std::nullopt;", ""),
+    ],
     "a-thiefs-tip-is-adopted": [
         ("consensus/recovery.cc", "is_complete(neighbour) && !neighbour.is_unproven", "is_complete(neighbour)"),
     ],

@@ -178,7 +178,7 @@ class Solo final : private Store, private Links {
   // The neighbours read all that they are sent at once.
   void step() {
     do node->step(now);
-    while (answer_pings());
+    while (answer_pings() || answer_rechecks());
   }
 
   bool answer_pings() {
@@ -191,7 +191,17 @@ class Solo final : private Store, private Links {
     return has_answered;
   }
 
+  bool answer_rechecks() {
+    const auto rechecks = std::exchange(rechecks_, {});
+    for (const auto& [port, recheck] : rechecks) hear(port, Rechecked{recheck.promises});
+    return !rechecks.empty();
+  }
+
   void send(Port port, const Frame& frame) override {
+    if (const auto* recheck = std::get_if<Recheck>(&frame)) {
+      rechecks_.emplace_back(port, *recheck);
+      return;
+    }
     if (const Ping* ping = std::get_if<Ping>(&frame); ping && answers_pings) {
       unanswered_[port.value] = ping->number;
       return;
@@ -236,6 +246,7 @@ class Solo final : private Store, private Links {
   bool congested(Source source) const override { return log->congested(source); }
 
   std::array<std::optional<uint32_t>, kMaxLinks> unanswered_;  // by port: the last ping
+  std::vector<std::pair<Port, Recheck>> rechecks_;
 };
 
 }  // namespace toruscast::lab
