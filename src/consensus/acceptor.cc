@@ -79,13 +79,10 @@ void Acceptor::receive(const Release& release) {
   const EntryId entry{release.index, release.digest};
   if (!leader_ || leader_->lock != entry || release.promised > log_.promised()) return;
   const Attestor& attestor = log_.attestor();
-  Proofs current = release.proofs;
-  for (size_t author = 0; author < current.size(); ++author) {
-    if (attestor.nonces_in(current[author])[author] != log_.nonces()[author]) current[author] = {};
-  }
   const StagedEntry* locked = log_.find_staged(entry.index);
   if (locked && release.promised > locked->entry->header().incarnation &&
-      attestor.is_release(attestor.valid({entry, release.promised}, current))) {
+      attestor.is_release(attestor.valid({entry, release.promised}, release.proofs, log_.nonces()),
+                          log_.nonces())) {
     leader_->released.push_back(*std::exchange(leader_->lock, {}));
   }
 }

@@ -118,8 +118,8 @@ void AcceptorLog::stage(StagedEntry staged) {
 
 OwnedProofs AcceptorLog::learn(const Certificate& certificate) {
   const EntryId entry{certificate.index, certificate.digest};
-  OwnedProofs proofs = attestor_.valid({entry}, certificate.proofs);
-  if (attestor_.is_certificate(proofs)) {
+  OwnedProofs proofs = attestor_.valid({entry}, certificate.proofs, nonces_);
+  if (is_certificate(proofs)) {
     note_committed(entry);
     if (!highest_ || highest_->entry.index < entry.index) highest_ = {entry, proofs};
   }

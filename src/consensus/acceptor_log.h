@@ -26,6 +26,9 @@ class AcceptorLog {
   const Attestor& attestor() const { return attestor_; }
   // Its proof of a statement that is true now.
   Bytes attest(const Statement& statement) const { return attestor_.attest(statement, nonces_); }
+  bool is_certificate(const OwnedProofs& valid) const {
+    return attestor_.is_certificate(valid, nonces_);
+  }
   const Nonces& nonces() const { return nonces_; }
   void set_nonce(Port peer, uint64_t nonce) { nonces_[peer.value] = nonce; }
 

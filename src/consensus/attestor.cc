@@ -34,9 +34,11 @@ Nonces Attestor::nonces_in(ByteSpan proof) const {
   return nonces;
 }
 
-OwnedProofs Attestor::valid(const Statement& statement, const Proofs& proofs) const {
+OwnedProofs Attestor::valid(const Statement& statement, const Proofs& proofs,
+                            const Nonces& present) const {
   OwnedProofs kept;
-  for (Port author; author.value < settings_.shape.links() && !is_certificate(kept); ++author) {
+  for (Port author; author.value < settings_.shape.links() && !is_certificate(kept, present);
+       ++author) {
     const ByteSpan proof = proofs[author.value];
     if (proof.size() > nonce_bytes() && proof.size() <= kMaxProofBytes &&
         controller_.authenticator->check(author,
@@ -48,23 +50,23 @@ OwnedProofs Attestor::valid(const Statement& statement, const Proofs& proofs) co
   return kept;
 }
 
-bool Attestor::is_certificate(const OwnedProofs& valid) const {
-  return has_agreeing(valid, settings_.shape.majority());
+bool Attestor::is_certificate(const OwnedProofs& valid, const Nonces& present) const {
+  return has_agreeing(valid, present, settings_.shape.majority());
 }
 
-bool Attestor::is_release(const OwnedProofs& valid) const {
-  return has_agreeing(valid, settings_.release_quorum());
+bool Attestor::is_release(const OwnedProofs& valid, const Nonces& present) const {
+  return has_agreeing(valid, present, settings_.release_quorum());
 }
 
 // There are few acceptors, so it tries every subset of the authors. A set is a mask of ports.
-bool Attestor::has_agreeing(const OwnedProofs& valid, size_t quorum) const {
+bool Attestor::has_agreeing(const OwnedProofs& valid, const Nonces& present, size_t quorum) const {
   if (count(valid) < quorum) return false;
   std::array<Nonces, kMaxLinks> listed{};
   unsigned authors = 0;
   for (size_t author = 0; author < kMaxLinks; ++author) {
     if (valid[author].empty()) continue;
     listed[author] = nonces_in(valid[author]);
-    authors |= 1u << author;
+    if (listed[author][author] == present[author]) authors |= 1u << author;
   }
   std::array<unsigned, kMaxLinks> knows{};  // by author: those whose own nonce it lists
   for (size_t author = 0; author < kMaxLinks; ++author) {

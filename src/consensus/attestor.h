@@ -31,11 +31,12 @@ class Attestor {
   Bytes attest(const Statement& statement, const Nonces& nonces) const;
   Nonces nonces_in(ByteSpan proof) const;
   // Those of the proofs that hold, until they are a certificate.
-  OwnedProofs valid(const Statement& statement, const Proofs& proofs) const;
+  OwnedProofs valid(const Statement& statement, const Proofs& proofs, const Nonces& present) const;
   // Statements add up only if their authors list the same nonces for each other. So one from before
   // a restart never meets one from a peer that has since told the new run that it had no such lock.
-  bool is_certificate(const OwnedProofs& valid) const;
-  bool is_release(const OwnedProofs& valid) const;
+  // Such a peer may begin to lie later, so the reader too counts only the runs that are `present`.
+  bool is_certificate(const OwnedProofs& valid, const Nonces& present) const;
+  bool is_release(const OwnedProofs& valid, const Nonces& present) const;
 
   // A Poll is not bound to the generation, since the acceptors learn of a revocation one by one.
   Bytes prove(const Poll& poll) const;
@@ -43,7 +44,7 @@ class Attestor {
 
  private:
   size_t nonce_bytes() const { return sizeof(uint64_t) * settings_.shape.links(); }
-  bool has_agreeing(const OwnedProofs& valid, size_t quorum) const;
+  bool has_agreeing(const OwnedProofs& valid, const Nonces& present, size_t quorum) const;
   Bytes encode(const Statement& statement, Port author, ByteSpan nonces) const;
   Bytes encode(Poll poll) const;
 

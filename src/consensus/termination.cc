@@ -85,7 +85,7 @@ std::optional<Fetched> Termination::receive(Port via, const Detour& detour) {
 
 void Termination::receive(const Certificate& certificate) {
   OwnedProofs proofs = log_.learn(certificate);
-  const bool wants_more = count(proofs) > 0 && !log_.attestor().is_certificate(proofs);
+  const bool wants_more = count(proofs) > 0 && !log_.is_certificate(proofs);
   if (wants_more && proofs[log_.attestor().self().value].empty() && is_at_hand(certificate.index)) {
     const EntryId entry{certificate.index, certificate.digest};
     const StagedEntry* held = log_.find_staged(entry.index);
@@ -113,7 +113,7 @@ void Termination::endorse(const EntryId& entry, OwnedProofs proofs) {
   if (log_.stance(entry) != AcceptorLog::Stance::kAccepted) return;
   proofs[log_.attestor().self().value] = log_.attest({entry});
   const Certificate certificate{entry.index, entry.digest, views(proofs)};
-  const bool complete = log_.attestor().is_certificate(log_.learn(certificate));
+  const bool complete = log_.is_certificate(log_.learn(certificate));
   for (Port peer : peers_) {
     if (complete || proofs[peer.value].empty()) send(peer, certificate);
   }

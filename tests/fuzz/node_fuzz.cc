@@ -339,9 +339,10 @@ class Siege final : public Links {
   }
 
   ByteSpan proof() {
-    // Nonces that are all 0, and then a 1. With a shift, the proof is false or the nonces differ.
+    // Nonces that are all 1, and then a 1. With a shift, the proof is false or the nonces differ.
     static constexpr auto kProof = [] {
       std::array<uint8_t, 8 * kMaxLinks + 4> bytes{};
+      for (size_t port = 0; port < kMaxLinks; ++port) bytes[8 * port] = 1;
       bytes[8 * kMaxLinks] = bytes[8 * kMaxLinks + 2] = 1;
       return bytes;
     }();

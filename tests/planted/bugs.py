@@ -230,6 +230,9 @@ BUGS = {
     "promises-of-different-times-add-up": [
         ("consensus/recovery.cc", "if (!is_quorum_at_one_moment()) return std::nullopt;", ""),
     ],
+    "statements-outlast-their-run": [
+        ("consensus/attestor.cc", "if (listed[author][author] == present[author])", "(void)present;"),
+    ],
     "a-thiefs-tip-is-adopted": [
         ("consensus/recovery.cc", "is_complete(neighbour) && !neighbour.is_unproven", "is_complete(neighbour)"),
     ],

@@ -200,7 +200,10 @@ class HeldEntry : public CompromisedController, public testing::WithParamInterfa
       for (uint8_t port : everybody) {
         if (choice >> port & 1) proofs[port] = saved[port];
       }
-      if (reader.is_certificate(reader.valid({entry->id()}, views(proofs)))) return true;
+      Nonces runs{};  // for a reader that has heard of no later ones
+      for (uint8_t port : everybody) runs[port] = reader.nonces_in(proofs[port])[port];
+      if (reader.is_certificate(reader.valid({entry->id()}, views(proofs), runs), runs))
+        return true;
     }
     return false;
   }

@@ -1,5 +1,6 @@
 // A neighbour loses its disk while an honest controller restarts, and catches up. Only then do two
 // others begin to lie, so there are never more than two faults at a time.
+#include "consensus/attestor.h"
 #include "tests/sim/scripted_world.h"
 
 namespace toruscast::lab {
@@ -151,6 +152,95 @@ TEST_F(StalePromise, ThatIsNeverConfirmedBesideADeadNeighbourIsNamedAndCanBeOver
   world.run_for(1s);
   EXPECT_EQ(world.ledger().acknowledgements(), 2u);
   acceptor(0).intercept({});
+}
+
+// Two acceptors vouch for an entry. One of them loses its disk, and catches up without hearing the
+// other, so the next start passes the entry over. Then two of those that it heard begin to lie, and
+// complete the certificate with the nonce of its earlier run.
+class StaleStatement : public StalePromise {
+ protected:
+  void SetUp() override {
+    StalePromise::SetUp();
+    const SimDisk::Snapshot backup = acceptor(kRestored).disk().snapshot();
+    for (uint8_t port : {kRestored, kHolder}) {
+      acceptor(port).intercept({.on_send = [this, port](Port, const Frame& frame) {
+        if (const auto* accepted = std::get_if<Accepted>(&frame))
+          proofs[port].assign(accepted->proof.begin(), accepted->proof.end());
+        return true;
+      }});
+    }
+    controller().intercept({.on_send = [](Port port, const Frame& frame) {
+      return !std::holds_alternative<Accept>(frame) || port <= Port(kHolder);
+    }});
+    world.publish(kSource, 64, /*with_publish_id=*/false);
+    world.run_for(10ms);
+    controller().lose_power();
+    last = acceptor(kHolder).store().staged(kSource).at(0).entry;
+
+    acceptor(kHolder).set_paused(true);
+    acceptor(kRestored).lose_power();
+    acceptor(kRestored).damage_disk().restore(backup);
+    acceptor(kRestored).start();
+    ASSERT_TRUE(world.run_until([&] { return !abstains(kRestored); }, 1s));
+
+    // The closing entry is committed, but only one acceptor knows that so far.
+    prevent_termination();
+    controller().intercept({.on_send = [](Port port, const Frame& frame) {
+      return !std::holds_alternative<Certificate>(frame) || port == Port(kRestored);
+    }});
+    controller().start();
+    world.run_for(1s);
+    ASSERT_TRUE(acceptor(kRestored).may_have_voted_past_its_log(kSource));
+    controller().lose_power();
+  }
+
+  // Whether the reader puts the entry into its tree.
+  bool is_taken_by(uint8_t reader) {
+    for (uint8_t port : kLiars) {
+      const Settings& settings = acceptor(port).settings();
+      const Attestor liar(settings, settings.controllers[0]);
+      proofs[port] = liar.attest({last->id()}, liar.nonces_in(proofs[kHolder]));
+    }
+    const auto hears_only_the_liar = [](Port, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      return !detour || detour->from == Port(kLiars[1]) || is_frame<Poll>(detour->frame);
+    };
+    bool has_voted = false;
+    acceptor(reader).intercept({.on_send =
+                                    [&](Port, const Frame& frame) {
+                                      const auto* copy = std::get_if<Copy>(&frame);
+                                      has_voted |= copy && copy->digest == last->digest();
+                                      return true;
+                                    },
+                                .on_receive = hears_only_the_liar});
+    acceptor(kLiars[1]).intercept({.on_send = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Detour>(frame);
+    }});
+    for (const Frame& frame : {Frame(Certificate{last->index(), last->digest(), views(proofs)}),
+                               Frame(Fetched{last->bytes()})}) {
+      Bytes bytes;
+      encode_frame(frame, bytes);
+      acceptor(kLiars[1]).inject(Port(reader),
+                                 Detour{kSource, Port(kLiars[1]), Port(reader), bytes});
+      world.run_for(1200ms);
+    }
+    acceptor(reader).intercept({});
+    return has_voted;
+  }
+
+  OwnedProofs proofs;
+};
+
+TEST_F(StaleStatement, IsNotTakenByAnAcceptorThatKnowsALaterRunOfItsAuthor) {
+  EXPECT_FALSE(is_taken_by(kUnaware[0]));
+}
+
+TEST_F(StaleStatement, NorByOneThatHasRestartedAndKnowsNoRunOfItsAuthor) {
+  acceptor(kRestored).lose_power();
+  acceptor(kUnaware[0]).kill();
+  acceptor(kUnaware[0]).start();
+  world.run_for(1s);
+  EXPECT_FALSE(is_taken_by(kUnaware[0]));
 }
 
 }  // namespace
