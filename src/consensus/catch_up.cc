@@ -57,13 +57,19 @@ bool CatchUp::covers(const AcceptorReport& report) const {
          });
 }
 
+// A run counts from its first covered answer to its last. A peer that had to lie for the first was
+// a fault from then on, and one that needed an old disk for the last was a fault until then.
 void CatchUp::note_covered() {
   for (Port peer : context_.ports) {
     const std::optional<Answer>& latest = poll_.answers()[peer.value];
     std::optional<Answer>& pending = pending_[peer.value];
-    if (pending && covers(pending->report)) covered_[peer.value] = std::exchange(pending, {});
+    const auto note = [&covered = covered_[peer.value]](Answer answer) {
+      if (covered && covered->nonce == answer.nonce) answer.heard_since = covered->heard_since;
+      covered = answer;
+    };
+    if (pending && covers(pending->report)) note(*std::exchange(pending, {}));
     if (latest && covers(latest->report)) {
-      covered_[peer.value] = latest;
+      note(*latest);
       pending.reset();
     } else if (!pending) {
       pending = latest;

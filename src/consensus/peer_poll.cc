@@ -56,8 +56,7 @@ void PeerPoll::hear(const Poll& poll) {
   if (poll.echo == peer.challenge) {
     if (log_.nonces()[poll.from.value] != poll.nonce) {
       log_.set_nonce(poll.from, poll.nonce);
-      peer = {
-          .challenge = peer.challenge + 1, .known_at = polls_made_, .questions = peer.questions};
+      peer = {.challenge = peer.challenge + 1, .questions = peer.questions};
       answer.reset();
       has_news_ = true;
     }
@@ -70,7 +69,8 @@ void PeerPoll::hear(const Poll& poll) {
   const bool has_same_promise = answer && answer->report.promised == poll.report.promised;
   has_news_ |= !has_same_promise;
   answer = {.report = poll.report,
-            .runs_since = peer.known_at,
+            .nonce = poll.nonce,
+            .heard_since = polls_made_,
             .promised_since = has_same_promise ? answer->promised_since : polls_made_,
             .until = poll.your_number};
 }

@@ -14,11 +14,12 @@ class PeerPoll {
   // this node's own Polls, so that answers from different times are never added up.
   struct Answer {
     AcceptorReport report;
-    uint64_t runs_since = 0;      // the peer's run had begun before any later Poll was made
-    uint64_t promised_since = 0;  // and it had the promise that it reports
+    uint64_t nonce = 0;           // of the peer's run
+    uint64_t heard_since = 0;     // that run had answered before any later Poll was made
+    uint64_t promised_since = 0;  // likewise, it had the promise that it reports
     uint64_t until = 0;           // it made the report after this Poll
 
-    bool was_running_at(uint64_t moment) const { return runs_since < moment && moment <= until; }
+    bool was_running_at(uint64_t moment) const { return heard_since < moment && moment <= until; }
     bool had_promised_at(uint64_t moment) const {
       return promised_since < moment && moment <= until;
     }
@@ -38,9 +39,8 @@ class PeerPoll {
     // A Poll that echoes this was made after the peer's nonce last changed here. Only such a one
     // changes the nonce again, so no replay can bring back that of an earlier run.
     uint64_t challenge = 0;
-    uint64_t echo = 0;      // the peer's own challenge
-    uint64_t number = 0;    // the highest of the peer's Polls
-    uint64_t known_at = 0;  // how many Polls this node had made when it learnt the peer's nonce
+    uint64_t echo = 0;    // the peer's own challenge
+    uint64_t number = 0;  // the highest of the peer's Polls
     Time asked_at = Time::min();
     RateLimit questions;
   };

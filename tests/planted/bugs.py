@@ -233,6 +233,10 @@ BUGS = {
     "statements-outlast-their-run": [
         ("consensus/attestor.cc", "if (listed[author][author] == present[author])", "(void)present;"),
     ],
+    "a-later-lie-counts-from-the-start-of-its-run": [
+        ("consensus/peer_poll.cc", ".heard_since = polls_made_,",
+         ".heard_since = answer ? answer->heard_since : polls_made_,"),
+    ],
     "a-thiefs-tip-is-adopted": [
         ("consensus/recovery.cc", "is_complete(neighbour) && !neighbour.is_unproven", "is_complete(neighbour)"),
     ],

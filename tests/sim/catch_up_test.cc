@@ -133,6 +133,37 @@ TEST_F(CatchUpTest, DenialsFromDifferentTimesDoNotAddUp) {
   EXPECT_TRUE(abstains(0));
 }
 
+// One holder denies the entry while it is on an old disk. Another begins to lie only after that one
+// has caught up.
+TEST_F(CatchUpTest, ADenialFromAnOldDiskAndALaterLieDoNotAddUp) {
+  std::vector<SimDisk::Snapshot> backups;
+  for (uint8_t port : {0, 1}) backups.push_back(acceptor(port).disk().snapshot());
+  cut_power_after(1, 4);
+  ASSERT_EQ(world.ledger().acknowledgements(), 2u);
+  for (uint8_t port : {0, 1}) acceptor(port).damage_disk().restore(backups[port]);
+  for (uint8_t port = 2; port < 6; ++port) hear_only(port, {0, 1});
+  hear_only(1, {0});
+  start_all_but({kController, acceptor(0).id()});
+
+  hear_only(0, {1, 2, 4, 5});
+  acceptor(0).start();
+  world.run_for(20ms);  // too short for it to fetch the entry
+  hear_only(0, {2, 4, 5});
+  hear_only(1, {0, 1, 2, 3, 4, 5});
+  acceptor(0).set_paused(true);
+  world.run_for(3s);
+  ASSERT_FALSE(abstains(1));
+  lie(2, {kSound});
+  acceptor(0).intercept({.on_receive = [](Port, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    return detour && is_frame<Poll>(detour->frame) &&
+           std::get<Poll>(*decode_frame(detour->frame)).from == Port(2);
+  }});
+  acceptor(0).set_paused(false);
+  world.run_for(3s);
+  EXPECT_TRUE(abstains(0));
+}
+
 // The holder of the last entry is down at first, and the liar then says nothing that is of use.
 TEST_F(CatchUpTest, OneLiarCannotHaveTheControllerPassOverALockThatANeighbourMustYetCover) {
   cut_power_after(1, 1);
