@@ -130,5 +130,8 @@ void forget_ids(const std::string& socket,
 // `toruscast force-recovery --help` states the risk. Throws unless it lacks only the others.
 void force_recovery(const std::string& socket,
                     std::chrono::milliseconds timeout = std::chrono::seconds(5));
+// The same for one source. A node that waits for several takes only this.
+void force_recovery_of(const std::string& socket, uint32_t source,
+                       std::chrono::milliseconds timeout = std::chrono::seconds(5));
 
 }  // namespace toruscast::client

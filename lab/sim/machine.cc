@@ -54,9 +54,9 @@ void Machine::skip_gaps() {
   wake();
 }
 
-bool Machine::force_recovery() {
+bool Machine::force_recovery(std::optional<Source> source) {
   wake();
-  return process_->node().force_recovery();
+  return process_->node().force_recovery(source).has_value();
 }
 
 void Machine::start() {

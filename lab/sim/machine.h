@@ -45,7 +45,7 @@ class Machine final : public Host {
   Publisher* publisher() { return publisher_ ? &*publisher_ : nullptr; }
   void publish(MessageId id);
   void skip_gaps();
-  bool force_recovery();
+  bool force_recovery(std::optional<Source> source = {});
 
   // Each of these does nothing if it is so already.
   void start();

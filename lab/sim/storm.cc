@@ -280,7 +280,7 @@ bool Storm::force_acceptors(const std::vector<Source>& sources,
       Machine& machine = world_.machine(node);
       if (is_healthy(node) && machine.running() && abstains(node, source) &&
           machine.status().state != State::kRecovering) {
-        any |= machine.force_recovery();
+        any |= machine.force_recovery(source);
       }
     }
   }

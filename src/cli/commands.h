@@ -108,6 +108,7 @@ Result<> forget_ids(const ForgetIdsOptions& options);
 
 struct ForceRecoveryOptions {
   std::string socket;
+  std::optional<uint32_t> source;
   bool accept_risk = false;
   bool json = false;
 };

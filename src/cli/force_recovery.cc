@@ -8,7 +8,8 @@ Result<> force_recovery(const ForceRecoveryOptions& options) {
   if (!options.accept_risk) {
     return fail("nothing was done. {}\nTo go ahead, add --accept-risk.", kForceRecoveryRisk);
   }
-  client::force_recovery(options.socket);
+  options.source ? client::force_recovery_of(options.socket, *options.source)
+                 : client::force_recovery(options.socket);
   print_line(options.json
                  ? R"({"forced":true})"
                  : "recovering with the neighbours that have answered, for this start only");

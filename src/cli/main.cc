@@ -266,6 +266,7 @@ void define_force_recovery(CLI::App& app, Commands& commands) {
   command->footer(kForceRecoveryRisk);
   auto& options = commands.bind(command, force_recovery);
   add_socket(command, options.socket);
+  add_number(command, "--source", options.source, "For which controller, if it waits for several");
   command->add_flag("--accept-risk", options.accept_risk, "Without this it only states the risk");
   command->add_flag("--json", options.json, "Answer in JSON");
 }

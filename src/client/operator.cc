@@ -25,4 +25,11 @@ void force_recovery(const std::string& socket, std::chrono::milliseconds timeout
   expect<reply::Done>(connection, connection.ask(request::ForceRecovery{}, timeout));
 }
 
+void force_recovery_of(const std::string& socket, uint32_t source,
+                       std::chrono::milliseconds timeout) {
+  Connection connection(socket);
+  expect<reply::Done>(connection,
+                      connection.ask(request::ForceRecoveryOf{Source(source)}, timeout));
+}
+
 }  // namespace toruscast::client

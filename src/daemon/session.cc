@@ -21,10 +21,6 @@ constexpr std::string_view kForked = "this controller has forked, and has stoppe
 constexpr std::string_view kNoIdsMissing =
     "nothing to forget: the node is not a controller that waits only for its publish ids";
 
-constexpr std::string_view kNothingToForce =
-    "nothing to force: the node does not wait for a controller's neighbours while a majority of "
-    "them have answered and kept their disks; see its status";
-
 }  // namespace
 
 void Session::apply(const AccessPolicy& policy) {
@@ -251,6 +247,11 @@ bool Session::find_entry(const request::FindEntry& request) {
   return true;
 }
 
+void Session::force_recovery(std::optional<Source> source) {
+  const Result<> forced = core_.node().force_recovery(source);
+  socket_.queue(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
+}
+
 void Session::answer(const Request& request, Time now) {
   if (const auto* subscription = std::get_if<request::Subscribe>(&request)) {
     subscribe(*subscription, /*follows=*/false);
@@ -264,8 +265,9 @@ void Session::answer(const Request& request, Time now) {
   } else if (std::holds_alternative<request::ForgetIds>(request)) {
     socket_.queue(core_.node().forget_ids() ? Reply(reply::Done{}) : reply::Refused{kNoIdsMissing});
   } else if (std::holds_alternative<request::ForceRecovery>(request)) {
-    socket_.queue(core_.node().force_recovery() ? Reply(reply::Done{})
-                                                : reply::Refused{kNothingToForce});
+    force_recovery(std::nullopt);
+  } else if (const auto* force = std::get_if<request::ForceRecoveryOf>(&request)) {
+    force_recovery(force->source);
   } else if (core_.node().skip_gaps()) {
     socket_.queue(reply::Done{});
   } else {

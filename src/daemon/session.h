@@ -85,6 +85,7 @@ class Session {
   // False while the entry is on its way from the disk.
   bool find_entry(const request::FindEntry& request);
   void answer(const Request& request, Time now);
+  void force_recovery(std::optional<Source> source);
   void say_goodbye(std::string_view reason, Time now);
 
   ClientRights rights_;

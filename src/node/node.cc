@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/source_map.h"
@@ -383,11 +385,30 @@ void Node::stop() {
   if (parts_->proposer) parts_->proposer->stop();
 }
 
-bool Node::force_recovery() {
+// The risk depends on each controller's own neighbours, so consent for one is none for another.
+Result<> Node::force_recovery(std::optional<Source> source) {
   Recovery* recovery = parts_->proposer ? parts_->proposer->recovery() : nullptr;
-  bool any = recovery && recovery->force();
-  for (const auto& acceptor : parts_->acceptors) any |= acceptor && acceptor->force_recovery();
-  return any;
+  std::vector<Source> waiting;
+  for (const Stream* stream : parts_->streams) {
+    const std::optional<Port> port = stream->source_port();
+    const bool waits = port ? parts_->acceptors[port->value]->obstacle().has_value()
+                            : recovery && stream->source() == own_source();
+    if (waits && stream->source() == source.value_or(stream->source()))
+      waiting.push_back(stream->source());
+  }
+  if (waiting.size() > 1) {
+    return fail(
+        "nothing was done: the node waits for the neighbours of sources {}; name one with "
+        "--source",
+        fmt::join(waiting, ", "));
+  }
+  if (!waiting.empty()) {
+    const std::optional<Port> port = parts_->find(waiting.front())->source_port();
+    if (port ? parts_->wake_acceptor(*port)->force_recovery() : recovery->force()) return {};
+  }
+  return fail(
+      "nothing to force: the node does not wait for a controller's neighbours while a majority of "
+      "them have answered and kept their disks; see its status");
 }
 
 void Node::relay(Time now) {

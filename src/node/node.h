@@ -52,8 +52,9 @@ class Node final : public LinkListener {
   // The operator's consent to go on without publish ids that are lost. False if none are missing.
   bool forget_ids();
   // The operator's consent that this controller recover from the answers of a bare majority of its
-  // neighbours, or that this neighbour of one catch up with so few. False unless that would help.
-  bool force_recovery();
+  // neighbours, or that this neighbour of one catch up with so few. It is for one source, which
+  // need be named only if several wait. It fails unless that would help.
+  Result<> force_recovery(std::optional<Source> source);
   // For a clean stop. It may write to the store, and there must be no step after it.
   void stop();
 

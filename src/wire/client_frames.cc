@@ -48,6 +48,7 @@ void fields(auto&, Is<request::Status> auto&) {}
 void fields(auto&, Is<request::SkipGaps> auto&) {}
 void fields(auto&, Is<request::ForgetIds> auto&) {}
 void fields(auto&, Is<request::ForceRecovery> auto&) {}
+void fields(auto& io, Is<request::ForceRecoveryOf> auto& frame) { io(frame.source); }
 void fields(auto& io, Is<request::LimitWait> auto& frame) { io(frame.milliseconds); }
 void fields(auto& io, Is<request::CallRoll> auto& frame) { io(frame.seq); }
 void fields(auto& io, Is<request::Get> auto& frame) {

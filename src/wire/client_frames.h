@@ -59,6 +59,10 @@ struct GetSlot {
 };
 struct ForgetIds {};
 struct ForceRecovery {};
+// The same, on a node that waits for the neighbours of several controllers.
+struct ForceRecoveryOf {
+  Source source;
+};
 // From now on, a publish on this connection is refused if it is not admitted within this time.
 struct LimitWait {
   uint32_t milliseconds = 0;
@@ -77,10 +81,11 @@ struct FindEntry {
 
 }  // namespace request
 
-using Request = std::variant<request::Publish, request::Subscribe, request::Status,
-                             request::SkipGaps, request::CallRoll, request::Get, request::ListKeys,
-                             request::GetSlot, request::ForgetIds, request::ForceRecovery,
-                             request::LimitWait, request::Follow, request::FindEntry>;
+using Request =
+    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
+                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
+                 request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
+                 request::FindEntry, request::ForceRecoveryOf>;
 
 namespace reply {
 

@@ -88,6 +88,15 @@ class RestartedNeighbour(Rack):
         self.publish(5)
         self.assert_delivered()
 
+    def test_consent_for_another_source_does_not_end_its_wait(self):
+        restarted, *dead = self.acceptors[:3]
+        stop([restarted, *dead])
+        start([restarted])
+        wait_status(restarted, lambda status: "force-recovery" in status["reason"], "it names the way on")
+        self.assert_fails(restarted.try_command("force-recovery", "--accept-risk", "--source", "1"), "nothing to force")
+        restarted.command("force-recovery", "--accept-risk", "--source", "0")
+        restarted.wait_ready()
+
     def test_beside_two_dead_neighbours_it_abstains_until_the_risk_is_accepted(self):
         self.publish(5)
         self.assert_delivered()

@@ -177,7 +177,7 @@ class Siege final : public Links {
         return;
       case 2:
         choose_.flag()   ? node_->skip_gaps()
-        : choose_.flag() ? node_->force_recovery()
+        : choose_.flag() ? node_->force_recovery(std::nullopt).has_value()
                          : node_->forget_ids();
         return;
       case 3:

@@ -304,6 +304,31 @@ TEST_F(CatchUpTest, OnItsOwnDiskItTakesOverNoLockOfAnEarlierIncarnation) {
   EXPECT_THAT(acceptor(2).store().staged(kSource), IsEmpty());
 }
 
+// Node 1 lies between two controllers, and restarts while two other neighbours of each are down.
+TEST(CatchUpForTwoControllers, IsForcedOnlyForTheSourceThatIsNamed) {
+  World world({.shape = *Shape::parse("5x3x3"), .controllers = {NodeId(0), NodeId(2)}});
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  for (NodeId controller : {NodeId(0), NodeId(2)}) {
+    for (uint8_t port : {2, 4}) world.machine(world.neighbours(controller)[port]).lose_power();
+  }
+  Machine& between = world.machine(NodeId(1));
+  between.kill();
+  between.start();
+  world.run_for(1s);
+  const auto abstains_after_a_while = [&] {
+    world.run_for(5s);
+    return std::pair(between.status().sources[0].abstains, between.status().sources[1].abstains);
+  };
+
+  EXPECT_FALSE(between.force_recovery());
+  EXPECT_EQ(abstains_after_a_while(), std::pair(true, true));
+  EXPECT_TRUE(between.force_recovery(Source(2)));
+  EXPECT_EQ(abstains_after_a_while(), std::pair(true, false));
+  EXPECT_FALSE(between.force_recovery(Source(2)));
+  EXPECT_TRUE(between.force_recovery());
+  EXPECT_EQ(abstains_after_a_while(), std::pair(false, false));
+}
+
 class CatchUpOnAnyTorus : public CatchUpTest, public testing::WithParamInterface<const char*> {
  protected:
   CatchUpOnAnyTorus() : CatchUpTest(GetParam()) {}

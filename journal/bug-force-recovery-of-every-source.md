@@ -1,0 +1,14 @@
+# `force-recovery` for one controller also forced every other for which the node was waiting
+
+**How it showed.** In a scripted world, a node between two controllers restarted beside two dead neighbours of each. One `force-recovery` made it vote for both. The risk depends on each controller's own neighbours, so
+an operator who had judged it for one stream put another at risk, without being told.
+
+**Found by** a review.
+
+**Cause.** The command named no source, and the node applied it wherever it could.
+
+**Fix.** The consent is for one source. A node that waits for several refuses the command, and lists them, until `--source` names one. That is a new request, `ForceRecoveryOf`.
+
+**Cost.** On such a node the command must be given once for each source.
+
+**Test.** `CatchUpForTwoControllers` in `tests/sim/catch_up_test.cc`, and `test_consent_for_another_source_does_not_end_its_wait` in `tests/cluster/test_consensus.py`.
