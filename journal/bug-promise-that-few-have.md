@@ -1,27 +1,29 @@
 # No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 
-This bug is **open**.
+This is fixed for an honest controller, and **open** for a compromised one.
 
 **How it showed.** `toruscast-lab sim --seed 2071`, at 70ba784, on a torus with five links. Four of a compromised controller's neighbours were killed, and it led the fifth under two higher incarnations.
 The four came back, and still abstained when the simulator gave up. Their trees [counted as silent](bug-old-disks-claim-an-end.md), so nodes said `catching-up` for that source, although every neighbour was up.
 
-It takes no liar. An honest controller that dies when its `Prepare` has reached one of five neighbours, or two of six, leaves the same state if the power then fails. In those tests every node still has every message.
+It took no liar. An honest controller that died when its `Prepare` had reached one of five neighbours, or two of six, left the same state if the power then failed. In those tests every node still had every message.
 
 **Found by** the simulator.
 
-**Cause.** A restarted acceptor must cover four peers, and covers one only if it has promised as much. It inherits a promise only from three peers, because a promise bears no signature.
-So a promise that two of six have, or one of five, can be neither inherited nor left out.
+**Cause.** A restarted acceptor must cover four peers, and covers one only if it has promised as much. It inherited a promise only from three peers, because a promise bears no signature.
+So a promise that two of six had, or one of five, could be neither inherited nor left out.
 
-**Fix.** None. Three were considered, and none was built.
+**Fix.** An honest controller asks for promises only once a majority has noted its bid on disk. So an acceptor also inherits a promise that is no higher than its own note of a bid, if too many peers have it to be left out,
+and it has had no link to the controller for a second. The others then inherit it from three. No quorum has changed, and a promise only ever makes an acceptor say less, so the argument for safety is the same.
 
-- To leave such an answer uncovered is not safe. The acceptor may have made that promise itself, and forgotten it, while a liar denies it.
-- To inherit a promise from one peer would let one liar make restarted acceptors refuse every leader.
-- To inherit it if the acceptor has itself noted as high a bid might mend the honest case. But a liar could then turn a dead start's bid into a promise that fences a live leader, and a compromised controller need not bid.
+To leave such an answer uncovered was considered, and is not safe. The acceptor may have made that promise itself, and forgotten it, while a liar denies it.
 
-A promise that carried the controller's signature could be inherited from one peer. That changes the wire format and the log, and needs the model to be checked again.
+**Cost.** Liars could turn the bid of a start that died into a promise that refuses a live leader with a lower number. That takes two liars (one with five links), a restart of the acceptor while its link to the controller is down,
+and a leader that had lost the disk on which that bid was recorded. The acceptor then raises an alarm, and the controller's next start ends it.
 
-**Cost.** Nodes are not `ready` for that source until the controller is back or revoked, or the neighbours that abstain are [forced](../docs/runbook.md#restarting-beside-two-dead-neighbours).
-The simulator does not excuse this, so other seeds may fail in the same way.
+**Still open.** A compromised controller need not bid, and what it leaves looks like the word of two liars. To inherit on that word would let them make restarted acceptors refuse every leader. Nodes are then not `ready`
+for that source until the controller is revoked, or the neighbours that abstain are [forced](../docs/runbook.md#restarting-beside-two-dead-neighbours). The simulator does not excuse this.
+A promise that carried the controller's signature could be inherited from one peer. That changes the log's format, and was not built: such a controller can also keep nodes from `ready` with an entry that it never finishes.
 
-**Test.** `KnownIssueOfAPromiseThatTwoOfSixHave` and `KnownIssueOfAPromiseThatOneOfFiveHas` in `tests/sim/crashed_controller_test.cc` are expected to fail. They also show that the controller's return, and
-`force-recovery`, end the wait. `PromiseThatFewOfSixHave` shows that a promise that one or three of six have does no harm.
+A promise that only one of six has is left out, so beside a dead neighbour the others wait until that neighbour or the controller is back.
+
+**Test.** `PromiseThatFewOfSixHave` and `PromiseThatOneOfFiveHas` in `tests/sim/crashed_controller_test.cc`. `KnownIssueOfAPromiseWithoutABid`, beside them, is expected to fail.

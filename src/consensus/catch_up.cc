@@ -15,6 +15,8 @@ constexpr Duration kFetchInterval = 200ms;
 constexpr Duration kTransferPatience = 1s;
 // It waits this long for another answer before it takes over a lock that may have lost.
 constexpr Duration kLoneLockPatience = 1s;
+// It waits this long for a link to the controller before it takes a promise on the word of a few.
+constexpr Duration kControllerPatience = 1s;
 // Once it is forced, it has this long to take over what it can.
 constexpr Duration kForcedPatience = 3s;
 
@@ -35,7 +37,12 @@ bool at_some_moment(const Answers& answers, auto test) {
 }  // namespace
 
 CatchUp::CatchUp(Context& context, Stream& stream, AcceptorLog& log, const PeerPoll& poll)
-    : context_(context), stream_(stream), log_(log), poll_(poll), moved_at_(context.now) {}
+    : context_(context),
+      stream_(stream),
+      log_(log),
+      poll_(poll),
+      moved_at_(context.now),
+      controller_seen_at_(context.now) {}
 
 size_t CatchUp::needed() const {
   return forced_at_ ? context_.settings.shape.majority() - 1 : context_.settings.poll_quorum();
@@ -158,13 +165,22 @@ bool CatchUp::wants_answers() const {
 }
 
 // A promise bears no signature, and a false one could refuse every leader for good. So it takes the
-// word of more peers than may lie. What fewer have promised, only the controller can outbid.
+// word of more peers than may lie. What fewer have promised, the controller outbids. If it is gone,
+// and they are too many to be left out, this node's own note of the bid shows that the number is
+// real.
 void CatchUp::inherit_promise() {
   Claims<Incarnation> promises;
   for (const std::optional<Answer>& answer : poll_.answers()) {
     if (answer) promises.add(answer->report.promised);
   }
-  const Incarnation promised = promises.reached_by(context_.settings.fault_budget + 1);
+  Incarnation promised = promises.reached_by(context_.settings.fault_budget + 1);
+  if (context_.port_status[stream_.source_port()->value].up) controller_seen_at_ = context_.now;
+  const Incarnation in_the_way =
+      promises.reached_by(context_.ports.size() - context_.settings.poll_quorum());
+  if (context_.now >= controller_seen_at_ + kControllerPatience &&
+      in_the_way <= context_.store.acceptor_state(stream_.source()).bid) {
+    promised = std::max(promised, in_the_way);
+  }
   if (promised > log_.promised() && generation_of(promised) == stream_.controller().generation())
     log_.record_promise(promised, /*nonce=*/0);
 }

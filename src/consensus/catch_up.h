@@ -65,6 +65,7 @@ class CatchUp {
   std::optional<Lsn> covered_at_;  // the log had been written up to here when it covered a quorum
   Index next_;                     // the stream's, at the last step
   Time moved_at_;                  // when that last changed
+  Time controller_seen_at_;        // at the other end of a link that was up
   std::optional<Transfer> transfer_;
   size_t failed_transfers_ = 0;
   bool is_in_conflict_ = false;

@@ -282,6 +282,15 @@ TEST_F(CatchUpTest, TwoLiarsCannotMakeItPromiseAnything) {
   EXPECT_THAT(unready(), IsEmpty());
 }
 
+TEST_F(CatchUpTest, NorCanTheyWhileTheControllerIsDown) {
+  const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
+  controller().lose_power();
+  for (uint8_t port : {1, 2}) lie(port, {kSound, promised + 1});
+  acceptor(0).kill();
+  start_all_but({kController});
+  EXPECT_EQ(acceptor(0).store().acceptor_state(kSource).promised, promised);
+}
+
 // Otherwise the lock would spread, and too few would be left to release it.
 TEST_F(CatchUpTest, OnItsOwnDiskItTakesOverNoLockOfAnEarlierIncarnation) {
   cut_power_after(1, 1);

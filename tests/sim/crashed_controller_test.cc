@@ -310,6 +310,17 @@ class PromiseThatFewHave : public ScriptedWorld {
     }});
     controller().start();
     world.run_for(50ms);
+    cut_power_and_start_all_but_the_controller();
+  }
+
+  void expect_the_controller_to_go_on() {
+    controller().start();
+    publish(1);
+    EXPECT_TRUE(world.settle(kCatchUpBound));
+    EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+  }
+
+  void cut_power_and_start_all_but_the_controller() {
     for (NodeId node : world.nodes()) world.machine(node).lose_power();
     controller().intercept({});
     for (NodeId node : world.nodes()) {
@@ -338,27 +349,45 @@ TEST_F(PromiseThatFewOfSixHave, IsInheritedIfThreeHaveIt) {
   EXPECT_TRUE(all_are_ready());
 }
 
-using KnownIssueOfAPromiseThatTwoOfSixHave = PromiseThatFewOfSixHave;
-
-TEST_F(KnownIssueOfAPromiseThatTwoOfSixHave, NodesAreNotReadyUntilTheControllerIsBack) {
+TEST_F(PromiseThatFewOfSixHave, IsInheritedFromTwoByThoseWhoNotedItsBid) {
   cut_power_after_promises_of(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready()), "all_are_ready");
-  EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
-  controller().start();
-  publish(1);
-  EXPECT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_TRUE(all_are_ready());
+  expect_the_controller_to_go_on();
 }
 
-class KnownIssueOfAPromiseThatOneOfFiveHas : public PromiseThatFewHave {
+// Two of the four that noted the bid are the holders.
+TEST_F(PromiseThatFewOfSixHave, ThenReachesThoseWhoMissedTheBid) {
+  for (uint8_t port : {4, 5}) acceptor(port).lose_power();
+  cut_power_after_promises_of(2);
+  EXPECT_TRUE(all_are_ready());
+  expect_the_controller_to_go_on();
+}
+
+class PromiseThatOneOfFiveHas : public PromiseThatFewHave {
  protected:
-  KnownIssueOfAPromiseThatOneOfFiveHas() : PromiseThatFewHave("2x3x4") {}
+  PromiseThatOneOfFiveHas() : PromiseThatFewHave("2x3x4") {}
 };
 
-TEST_F(KnownIssueOfAPromiseThatOneOfFiveHas, NodesAreNotReadyUntilTheOthersAreForced) {
+TEST_F(PromiseThatOneOfFiveHas, IsInheritedByThoseWhoNotedItsBid) {
   cut_power_after_promises_of(1);
+  EXPECT_TRUE(all_are_ready());
+  expect_the_controller_to_go_on();
+}
+
+using KnownIssueOfAPromiseWithoutABid = PromiseThatFewOfSixHave;
+
+// Only a compromised controller asks for one. To the others it looks like the word of two liars.
+TEST_F(KnownIssueOfAPromiseWithoutABid, NodesAreNotReadyUntilTheOthersAreForced) {
+  const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
+  for (uint8_t port : {0, 1}) world.network().reset(kController, Port(port));
+  controller().intercept({.on_send = [](Port, const Frame&) { return false; }});
+  world.run_for(50ms);
+  for (uint8_t port : {0, 1}) controller().inject(Port(port), Lead{promised + 1});
+  world.run_for(50ms);
+  cut_power_and_start_all_but_the_controller();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready()), "all_are_ready");
   EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
-  for (uint8_t port = 1; port < 5; ++port) EXPECT_TRUE(acceptor(port).force_recovery());
+  for (uint8_t port = 2; port < 6; ++port) EXPECT_TRUE(acceptor(port).force_recovery());
   world.run_for(kCatchUpBound);
   EXPECT_TRUE(all_are_ready());
 }
