@@ -6,6 +6,7 @@
 #include "cli/bookmark.h"
 #include "cli/commands.h"
 #include "cli/handler.h"
+#include "cli/log_backlog.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "cli/reconciler.h"
@@ -64,27 +65,46 @@ class Applier {
     forget_checks();  // the subscription may have reached a later daemon
     for (Time tick_at = Time::min(); !is_done();) {
       const std::vector<Delivery> notices = read_notices(std::min(tick_at, due_at()));
-      const bool tick = steady_clock::now() >= tick_at;
       // The plan must be no older than the notices, for any entry can change what is state, and
       // the cursor must not pass its anchor.
-      if (tick || !notices.empty()) {
-        plan = ApplyPlan(options_, bookmark_);
-        expect_same_daemon();
-        TRY(check_streams(plan));
-      }
+      if (!notices.empty()) TRY(renew(plan));
       TRY(take_all(notices, plan));
-      if (tick) {
+      backlog_.note_taken(notices, handed_);
+      if (steady_clock::now() >= tick_at) {
+        TRY(renew(plan));
         for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh(plan);
         TRY(bookmark_.save());
         tick_at = steady_clock::now() + kSaveEvery;
       }
-      for (auto& [topic, reconciler] : reconcilers_) {
-        if (!is_done() && reconciler.due_at() <= steady_clock::now()) {
-          handed_ += reconciler.hand_over_next();
-        }
-      }
+      if (due_at() <= steady_clock::now()) TRY(hand_over_state(plan));
       if (std::ranges::any_of(held_back_, [&](Source each) { return is_known(each, plan); })) break;
     }
+    return {};
+  }
+
+  Result<> renew(ApplyPlan& plan) {
+    plan = ApplyPlan(options_, bookmark_);
+    expect_same_daemon();
+    return check_streams(plan);
+  }
+
+  // One key of each topic, and then it is the log's turn.
+  Result<> hand_over_state(ApplyPlan& plan) {
+    for (auto& [topic, reconciler] : reconcilers_) {
+      if (!is_done() && reconciler.due_at() <= steady_clock::now()) {
+        handed_ += reconciler.hand_over_next();
+      }
+    }
+    const auto is_followed = [&](const auto& each) {
+      return has_orders(each.first, plan) && !held_back_.contains(each.first);
+    };
+    if (is_done() || std::ranges::none_of(plan.delivered(), is_followed)) return {};
+    TRY(renew(plan));
+    std::map<Source, Seq> ends = plan.delivered();
+    std::erase_if(ends, [&](const auto& each) {
+      return !is_followed(each) || each.second <= bookmark_.after(each.first);
+    });
+    backlog_ = LogBacklog(std::move(ends), handed_);
     return {};
   }
 
@@ -180,7 +200,8 @@ class Applier {
           std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now));
       if (!notice) break;
       notice->gap = 0;
-      const bool is_urgent = reconcilers_.contains(notice->message.topic);
+      const bool is_urgent = reconcilers_.contains(notice->message.topic) ||
+                             due_at() <= steady_clock::now() + kGatherFor;
       deadline = std::min(deadline, steady_clock::now() + (is_urgent ? 0ms : kGatherFor));
       notices_.push_back(std::move(*notice));
     }
@@ -191,7 +212,7 @@ class Applier {
     Time first = Time::max();
     for (const auto& [topic, reconciler] : reconcilers_)
       first = std::min(first, reconciler.due_at());
-    return first;
+    return std::max(first, backlog_.holds_state_until());
   }
 
   Result<> take_all(const std::vector<Delivery>& notices, const ApplyPlan& plan) {
@@ -288,6 +309,7 @@ class Applier {
   // Sources whose notices this subscription drops, because they were not known when one came.
   std::set<Source> held_back_;
   std::vector<Delivery> notices_;  // the batch that is being read
+  LogBacklog backlog_;
   StreamCheck stream_check_;
   std::set<Source> checked_;                                     // by it, for this subscription
   std::set<std::pair<uint32_t, std::string>> reported_dropped_;  // by source and topic

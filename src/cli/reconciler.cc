@@ -107,6 +107,12 @@ bool Reconciler::hand_over_next() {
                                fmt::join(sources, ", "), name));
     return false;
   }
+  // A rival may have come since the last refresh, even before this value did.
+  for (const auto& [source, seq] : listed_) {
+    if (source.value != values[0].source && !unready_.contains(source)) list_changes(source);
+  }
+  if (keys_.at(slot).queued || pass_over_if_expired(values[0])) return false;
+
   const StopsHeld stops_held;
   const Result<> done = run_handler(options_.command, values[0]);
   if (!done) {

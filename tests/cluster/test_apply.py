@@ -309,6 +309,40 @@ class Apply(ClusterTest):
             self.assertGreater(int(seq), last.get(key, 0), f"{key} was repeated, or went back")
             last[key] = int(seq)
 
+    def test_a_slow_state_topic_does_not_let_retention_overtake_an_ordered_one(self):
+        self.node.stop()
+        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 21})
+        self.node.start()
+        self.node.wait_ready()
+        # While the program runs for a key, the node delivers 3,000 messages of another topic.
+        traffic = self.dir / "traffic"
+        traffic.write_bytes(b"".join(message_line(os.urandom(50), "policy") for _ in range(2999)))
+        publish = f"{BIN / 'toruscast'} publish --socket {self.nodes[4].socket}"
+        slow = f"({publish} --jsonl <{traffic} && {publish} --topic policy --key k --wait [8] </dev/null) >/dev/null"
+        self.publish_and_wait(*[message_line(slow.encode(), "routes", f"key-{n}") for n in range(50)])
+        apply = self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "routes", "--count", "51"))
+        wait_until(lambda: len(self.handed()) == 50 or apply.poll(), "it is through the keys")
+        self.nodes[4].publish(b":", key="order")
+        self.assertEqual(apply.wait(PATIENCE_S), 0)
+        self.assertEqual(self.handed()[-1].split()[1], "order")
+
+    def test_a_rival_that_came_while_the_program_ran_holds_its_key_back(self):
+        go = self.dir / "go"
+        order = message_line(f"until test -e {go}; do sleep 0.05; done".encode(), key="order")
+        said = self.dir / "said"
+        with open(said, "wb") as log:
+            apply = self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "routes"), stderr=log)
+        for n in range(3):  # since a refresh may happen to hand the key over before the order
+            apply.send_signal(signal.SIGSTOP)  # so that it reads both in one batch
+            go.unlink(missing_ok=True)
+            self.publish_and_wait(order, message_line(b":", "routes", f"contested-{n}"))
+            apply.send_signal(signal.SIGCONT)
+            before = wait_until(lambda: f"0:{2 * n + 1} order" in self.handed() and self.handed(), "the order runs")
+            self.node.wait_delivered(4, self.nodes[4].publish(b":", topic="routes", key=f"contested-{n}")["seq"])
+            go.touch()
+            wait_until(lambda: f"each published routes contested-{n}" in said.read_text(), "it has seen the rival")
+            self.assertEqual(self.handed(), before)
+
     def test_a_node_that_is_behind_does_not_replay_a_topic_that_has_since_become_state(self):
         def keep(*topics):
             stop([self.nodes[0]])
