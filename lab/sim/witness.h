@@ -37,6 +37,9 @@ class Witness final : public Store, public Links {
 
   Index next(Source source) const override { return store_.next(source); }
   Index high_water_mark(Source source) const override { return store_.high_water_mark(source); }
+  SeqRange held_around(Source source, Seq seq) const override {
+    return store_.held_around(source, seq);
+  }
   uint64_t damage_events() const override { return store_.damage_events(); }
   const std::vector<Hole>& holes(Source source) const override { return store_.holes(source); }
   Index floor(Source source) const override { return store_.floor(source); }

@@ -50,6 +50,12 @@ struct Hole {
   bool operator==(const Hole&) const = default;
 };
 
+// The `count` messages up to `last`.
+struct SeqRange {
+  Seq last;
+  uint64_t count = 0;
+};
+
 // Every write but restore() shows at once in every query but delivered() and durable().
 class Store {
  public:
@@ -73,6 +79,8 @@ class Store {
   virtual Index durable_next(Source) const = 0;
   // The last seq before next() that is on disk: what subscribers may see.
   virtual Seq delivered(Source) const = 0;
+  // Of the unbroken ranges of messages that are on disk, the one with `seq`, or else the last.
+  virtual SeqRange held_around(Source, Seq) const = 0;
 
   // Adds the decided entry at next(). Drops the staged entry at that index, and all staged entries
   // if that one was a different entry.

@@ -9,7 +9,7 @@ bool RollRequests::answer(const request::CallRoll& request, Core& core, ClientSo
     return true;
   }
   if (!awaited_) {
-    awaited_ = core.clerk().ask();
+    awaited_ = core.clerk().ask(request.seq);
     first_ = first_.value_or(*awaited_);
     just_asked_ = true;
   }

@@ -112,6 +112,21 @@ NextEntry SegmentedLog::find_next(std::span<const Cursor> cursors, bool may_wait
   }
 }
 
+SeqRange SegmentedLog::held_around(Source source, Seq seq) const {
+  const LoggedStream& from = stream(source);
+  const EntryIndex& held = from.held();
+  SeqRange range;
+  for (auto begin = held.first_held(from.facts().first); begin;) {
+    const Index end = held.first_missing(*begin);
+    const Seq first = held.first_seq_from(*begin);
+    const Seq last = std::min(held.last_seq_before(end), from.delivered.last_seq);
+    if (first <= last) range = {last, last - first + 1};
+    if (first <= seq && seq <= last) break;
+    begin = held.first_held(end);
+  }
+  return range;
+}
+
 NextEntry SegmentedLog::try_read_from(Source source, Index index) {
   const LoggedStream& from = stream(source);
   const std::optional<Index> held = from.held().first_held(std::max(index, from.facts().first));

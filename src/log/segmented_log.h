@@ -77,6 +77,7 @@ class SegmentedLog final : public Log {
   NextEntry try_read_next(std::span<const Cursor> cursors) override {
     return find_next(cursors, /*may_wait=*/false);
   }
+  SeqRange held_around(Source source, Seq seq) const override;
   NextEntry try_read_from(Source source, Index index) override;
   bool lacks_all_from(Cursor cursor) const override;
   const std::vector<std::string>& findings() const override { return findings_; }

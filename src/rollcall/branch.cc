@@ -47,7 +47,8 @@ Duration Branch::interval() const {
   return std::max<Duration>(kLeastInterval, kIntervalPerByte * count_ * report_bytes(question_));
 }
 
-void Branch::call(Round round, Duration patience) {
+void Branch::call(Round round, Duration patience, Seq seq) {
+  seq_ = seq;
   called_ = round;
   patience_ = std::clamp(patience, kLeastPatience, kMostPatience);
 }
@@ -66,9 +67,9 @@ bool Branch::hear(Port port, const RollAnswer& answer) {
   return true;
 }
 
-Time Branch::step(Time now, Ports up, const std::function<Bytes(Round)>& own_report) {
+Time Branch::step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& own_report) {
   if (stage_ == Accept::kResting && called_ && now >= begun_ + interval()) {
-    begin(now, own_report(*called_));
+    begin(now, own_report(*called_, seq_));
   }
   if (stage_ == Accept::kCollecting) {
     if (const Time give_up_at = collect(up); now < give_up_at) return give_up_at;
@@ -105,7 +106,7 @@ Time Branch::collect(Ports up) {
     give_up_at = std::max(give_up_at, begun_ + patience_ * (child.height + 2));
     if (child.called || !links_.has_room(child.port)) continue;
     links_.send(child.port,
-                RollCall{source_, round_, question_, static_cast<uint8_t>(patience_ / 1ms)});
+                RollCall{source_, round_, question_, static_cast<uint8_t>(patience_ / 1ms), seq_});
     child.called = true;
   }
   return give_up_at;

@@ -39,12 +39,12 @@ class Branch {
   Branch(TreeOf tree, Source source, Question question, NodeId self, Links& links);
 
   // From the parent. Calls that come too fast replace each other.
-  void call(Round round, Duration patience);
+  void call(Round round, Duration patience, Seq seq);
   // False if it is not from a child, or reaches beyond that child's stretch.
   bool hear(Port port, const RollAnswer& answer);
 
   // `up` are the links that are. Returns when to call it again.
-  Time step(Time now, Ports up, const std::function<Bytes(Round)>& own_report);
+  Time step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& own_report);
 
   bool is_busy() const { return called_ || stage_ != Accept::kResting; }
   // The latest that was heard of each node, in this round or an earlier. Freed when calls stop.
@@ -77,6 +77,7 @@ class Branch {
 
   std::optional<Round> called_;
   Round round_ = 0;
+  Seq seq_;  // that the latest call names
   Duration patience_ = kLeastPatience;
   Accept stage_ = Accept::kResting;
   Time begun_ = Time::min();

@@ -7,6 +7,7 @@ namespace {
 
 // A controller calls a little less often than its neighbours would let it, so none has to wait.
 constexpr Duration kSlack = 10ms;
+constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;  // 2^64 over the golden ratio
 
 // With no limit on retention, a controller's lead is still bounded.
 constexpr uint64_t kMostWindowBytes = 1024 * MiB;
@@ -88,7 +89,7 @@ bool Clerk::take(Port port, const RollCall& call) {
   if (controller->node == settings_.self) return false;
   if (call.question > kPositionQuestion) return false;
   Calls& calls = calls_of(*controller, call.question);
-  branch(calls, calls.routes.in[port.value]).call(call.round, call.patience_ms * 1ms);
+  branch(calls, calls.routes.in[port.value]).call(call.round, call.patience_ms * 1ms, call.seq);
   calls.wake_at = Time::min();
   return true;
 }
@@ -131,7 +132,7 @@ Time Clerk::step(Time now) {
   if (health_.calls && !health_.calls->is_busy) health_.finished = health_.begun;
   if (wants_health_ && try_to_begin(health_, kHealthQuestion, now)) {
     wants_health_ = false;
-    own_report_ = reporter_.make_report(*own_, now);
+    own_report_ = reporter_.make_report(*own_, health_.seq, now);
   }
   if (positions_.finished != positions_.begun && !positions_.calls->is_busy) finish_positions(now);
   // Learning of slow hops from rounds that fail would take longer than a trial lasts. A level takes
@@ -148,13 +149,13 @@ Time Clerk::step(Time now) {
 
 void Clerk::step_calls(Calls& calls, Time now) {
   if (calls.is_busy || now >= calls.wake_at) {
-    const std::function<Bytes(Round)> own_report = [&](Round round) {
+    const std::function<Bytes(Round, Seq)> own_report = [&](Round round, Seq seq) {
       Bytes encoded;
       if (calls.question == kPositionQuestion) {
         append_report(encoded,
                       PositionReport::of(round, reporter_.decided(calls.controller->source)));
       } else {
-        Report report = reporter_.make_report(*calls.controller, now);
+        Report report = reporter_.make_report(*calls.controller, seq, now);
         report.round = round;
         append_report(encoded, report);
       }
@@ -183,7 +184,7 @@ bool Clerk::try_to_begin(Rounds& rounds, Question question, Time now) {
   ++rounds.begun;
   rounds.begun_at = now;
   for (Tree tree; tree.value < settings_.shape.links(); ++tree) {
-    branch(*rounds.calls, tree).call(rounds.begun, rounds.patience);
+    branch(*rounds.calls, tree).call(rounds.begun, rounds.patience, rounds.seq);
     rounds.next_at = now + branch(*rounds.calls, tree).interval() + kSlack;
   }
   rounds.calls->wake_at = Time::min();
@@ -222,8 +223,15 @@ std::optional<Position> Clerk::position_of(NodeId node, Seq committed) const {
   return believe(std::span(room).first(count), enough(node));
 }
 
-Round Clerk::ask() {
+Round Clerk::ask(Seq seq) {
   INVARIANT(own_ != nullptr);
+  // The order is another in each round, so every seq that is asked for again and again has its
+  // turn.
+  const auto rank = [&](Seq each) {
+    const uint64_t mixed = (each.value + (uint64_t{health_.begun} << 32)) * kScatter;
+    return (mixed ^ mixed >> 32) * kScatter;
+  };
+  if (!wants_health_ || rank(seq) > rank(health_.seq)) health_.seq = seq;
   wants_health_ = true;
   return health_.begun + 1;
 }

@@ -16,7 +16,7 @@ class Reporter {
  public:
   virtual ~Reporter() = default;
 
-  virtual Report make_report(const Controller& caller, Time now) = 0;
+  virtual Report make_report(const Controller& caller, Seq seq, Time now) = 0;
   // The last seq of the source that this node has decided, whether it is on disk yet or not.
   virtual Seq decided(Source source) const = 0;
   // To this node's neighbours, or zero if it is not known. Neither queues nor liars may raise it.
@@ -39,7 +39,8 @@ class Clerk final : public LinkListener {
   BackPressure* back_pressure() { return back_pressure_ ? &*back_pressure_ : nullptr; }
 
   // The rest is for a controller. This gives the next round to begin, which all who ask share.
-  Round ask();
+  // The round names one of their seqs, so that a node can confirm it from before a gap.
+  Round ask(Seq seq = {});
   bool has_finished(Round round) const;
 
   // By node, from the reports made in round `since` or later. Ask as soon as a round has finished.
@@ -62,6 +63,7 @@ class Clerk final : public LinkListener {
     Calls* calls = nullptr;
     Round begun = 0;
     Round finished = 0;
+    Seq seq;  // that the next round will name
     Time begun_at;
     Time next_at = Time::min();
     Duration patience = Branch::kLeastPatience;

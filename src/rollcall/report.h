@@ -21,7 +21,8 @@ struct Report {
   Round round = 0;
   uint8_t answered = 0;  // 0 or 1 on the wire; once believed, by how many trees
 
-  // Of the caller's stream, the disk holds the `held` messages up to `delivered`.
+  // Of the caller's stream, the disk holds the `held` messages up to `delivered`. If its log has
+  // gaps, this is the range with the seq that the call names, or else the last one.
   Seq delivered;
   uint32_t held = 0;
   // The low bits of its newest entry's. Past a fence, one seq can name two generations' messages.

@@ -335,7 +335,8 @@ struct RollCall {
   uint32_t round = 0;
   Question question = kHealthQuestion;
   uint8_t patience_ms = 0;  // for each level of the tree
-  auto fields() { return std::tie(source, round, question, patience_ms); }
+  Seq seq{};                // a message that a publisher waits for, or 0
+  auto fields() { return std::tie(source, round, question, patience_ms, seq); }
 };
 
 // Child to parent: the reports of my subtree, from its place `first` on.

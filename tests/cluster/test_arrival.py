@@ -70,7 +70,8 @@ class Waiting(ClusterTest):
         self.assert_fails(done, "may still be delivered")
         self.assertEqual(answer["outcome"], "unknown")
 
-    def test_a_node_that_skipped_the_message_does_not_have_it(self):
+    def skip_from_the_order_on(self):
+        """Node 8 skips the message with the id "order", and has the one with the id "later"."""
         late, others = self.nodes[8], self.nodes[1:8]
         stop(self.nodes[1:])
         for node in others:
@@ -85,7 +86,20 @@ class Waiting(ClusterTest):
         wait_status(late, lambda status: status["state"] == "behind-retention", "it says so")
         late.command("skip-gap")
         self.assertEqual(publish(self.nodes[0], "[8]", id="later")[0].returncode, 0)
+
+    def test_a_node_that_skipped_the_message_does_not_have_it(self):
+        self.skip_from_the_order_on()
         wait_until_only_these_lack_it(self, self.nodes[0], "[8]", of="[8]")
+
+    def test_a_later_gap_does_not_hide_what_a_node_has(self):
+        self.assertEqual(publish(self.nodes[0], "all", id="earlier")[0].returncode, 0)
+        self.skip_from_the_order_on()
+        waiters = {id: self.spawn("publish", "--socket", self.nodes[0].socket, "--topic", "launch", "--id", id,
+                                  "--wait", "[8]", "--timeout", str(PATIENCE_S // 2),
+                                  stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+                   for id in ("order", "earlier", "later")}
+        self.assertEqual((waiters["earlier"].wait(), waiters["later"].wait()), (0, 0))
+        self.assertNotEqual(waiters["order"].poll(), 0)
 
 
 class Liars(FaultTest):

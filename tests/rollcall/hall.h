@@ -34,7 +34,7 @@ class Hall {
     }
     Seq decided(Source) const override { return report.delivered; }
     Duration least_round_trip() const override { return {}; }
-    Report make_report(const Controller&, Time) override { return report; }
+    Report make_report(const Controller&, Seq, Time) override { return report; }
     bool has_room(Port) const override { return !is_full; }
     void link_up(Port) override {}
     void link_down(Port) override {}

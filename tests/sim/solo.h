@@ -231,6 +231,9 @@ class Solo final : private Store, private Links {
   EntryPtr newest(Source source) const override { return log->newest(source); }
   Index durable_next(Source source) const override { return log->durable_next(source); }
   Seq delivered(Source source) const override { return log->delivered(source); }
+  SeqRange held_around(Source source, Seq seq) const override {
+    return log->held_around(source, seq);
+  }
   void append(EntryPtr entry) override { log->append(std::move(entry)); }
   void skip_to(Source source, Index index) override { log->skip_to(source, index); }
   AcceptorState acceptor_state(Source source) const override { return log->acceptor_state(source); }
