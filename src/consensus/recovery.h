@@ -42,9 +42,9 @@ class Recovery {
     bool granted = false;
     std::optional<Standing> standing;  // as it last said
     bool forgot = false;               // it has lost its disk or restarted, and has yet to catch up
-    // Its tip lacks this controller's countersignature, so a thief may have signed it. That chain
-    // is never adopted, and the answer counts only once the trees or another chain have overtaken
-    // it.
+    // Its tip lacks this controller's countersignature, or has been signed again, so a thief may
+    // have made it. That chain is never adopted, and the answer counts only once the trees or
+    // another chain have overtaken it.
     bool is_unproven = false;
     // Moments are told by how many promises had come. Its own has stood from the first of these
     // to the second.
@@ -67,6 +67,7 @@ class Recovery {
   Incarnation higher_bid() const;
   bool bid_is_known() const;
   void ask(Port port, Time now);
+  void expose_rival_seals(Neighbour& neighbour);
   bool extend(Neighbour& neighbour, EntryPtr entry);
   bool borrow_entry(Neighbour& neighbour);
   bool make_room(Neighbour& neighbour, size_t bytes);

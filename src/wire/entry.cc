@@ -284,6 +284,16 @@ bool Entry::countersigned_by(const ClusterId& cluster, const Verifier& node_key)
          node_key.verify(statement(cluster, signed_digests()), countersignature_);
 }
 
+bool Entry::has_rival_seal(const Entry& other) const {
+  return seal_digest_ != other.seal_digest_ &&
+         std::ranges::equal(signed_digests(), other.signed_digests());
+}
+
+bool Entry::is_signed_as_by(const ClusterId& cluster, const Signer& signer) const {
+  return std::ranges::equal(signer.sign(statement(cluster, signed_digests(), countersignature_)),
+                            signature_);
+}
+
 bool follows(const Header& header, const Entry* previous) {
   // A controller may begin a new chain of ids. It may not name ids that it never sent, which its
   // successor would wait for in vain.

@@ -188,6 +188,10 @@ class Entry {
   // Whether it is named by its seal, and the seal's signature is good.
   bool signed_by(const ClusterId&, const Verifier&) const;
   bool countersigned_by(const ClusterId&, const Verifier& node_key) const;
+  // Whether the two seals are of the same stretch, and differ in a signature.
+  bool has_rival_seal(const Entry& other) const;
+  // Whether this signer makes the very signature that the seal has. Signing is deterministic.
+  bool is_signed_as_by(const ClusterId&, const Signer&) const;
   bool follows(const Entry* previous) const { return toruscast::follows(header_, previous); }
 
  private:

@@ -1,4 +1,7 @@
 // A controller restarts, and its neighbours name last entries or incarnations that it cannot use.
+#include <gtest/gtest-spi.h>
+
+#include "consensus/attestor.h"
 #include "lab/sim/keys.h"
 #include "tests/sim/scripted_world.h"
 
@@ -103,6 +106,82 @@ TEST_F(RevokedKey, CannotUseUpTheIncarnations) {
   name(0, empty_entry(newest(), kLastOfGeneration, revoked()));
   restart();
   expect_to_publish();
+}
+
+// A thief can put another signature beside a true countersignature: by Ed25519 with the same key,
+// or, as here, with another key that is listed. That twin has the same messages, and another
+// digest.
+class SignedAgain : public FalseTip {
+ protected:
+  void SetUp() override {
+    FalseTip::SetUp();
+    const KeyPair stolen = make_key(std::nullopt, NodeId(99), Generation());
+    for (NodeId node : world.nodes()) {
+      world.machine(node).kill();
+      world.machine(node).settings().controllers.front().keys.push_back({stolen.verifier});
+    }
+    world.repair();
+    ASSERT_TRUE(world.settle(kCatchUpBound));
+
+    // The controller dies when the first four acceptors have vouched for its last entry.
+    prevent_termination();
+    controller().intercept({.on_send = [](Port port, const Frame& frame) {
+      return std::holds_alternative<Accept>(frame) && port < Port(4);
+    }});
+    world.publish(kSource, 64, /*with_publish_id=*/false);
+    world.run_for(10ms);
+    controller().lose_power();
+    controller().intercept({});
+
+    // Countersigning is deterministic, so this copies the countersignature.
+    const EntryPtr last = acceptor(0).store().staged(kSource).at(0).entry;
+    Bytes body;
+    append_stored(body, *last->messages().begin());
+    append_stamp(body, last->stamp());
+    twin = Entry::seal(last->header(), body, controller().settings().cluster,
+                       *controller_signer(stolen.signer, kController, Generation()));
+    ASSERT_EQ(twin->header().body, last->header().body);
+  }
+
+  EntryPtr twin;
+};
+
+TEST_F(SignedAgain, AnEntryIsNotAdoptedInPlaceOfTheTrueOne) {
+  name(0, twin);
+  restart();
+  EXPECT_EQ(controller().status().reason, "");
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+using KnownIssueOfAnEntrySignedAgain = SignedAgain;
+
+// See journal/bug-entry-signed-again.md.
+TEST_F(KnownIssueOfAnEntrySignedAgain, ARestartedNeighbourTakesItOver) {
+  Machine& liar = acceptor(0);
+  liar.intercept({.on_send = [&](Port out, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    if (!detour) return true;
+    Frame inner = *decode_frame(detour->frame);
+    Bytes proof;
+    if (auto* fetched = std::get_if<Fetched>(&inner)) fetched->entry = twin->bytes();
+    if (auto* poll = std::get_if<Poll>(&inner); poll && poll->from == Port(0)) {
+      poll->report.digest = twin->digest();
+      poll->proof = proof = Attestor(liar.settings(), liar.settings().controllers[0]).prove(*poll);
+    }
+    Bytes bytes;
+    encode_frame(inner, bytes);
+    liar.inject(out, Detour{kSource, detour->from, detour->to, bytes});
+    return false;
+  }});
+  acceptor(4).kill();
+  acceptor(4).intercept({.on_receive = [&](Port, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    return !detour || is_frame<Poll>(detour->frame) || detour->from == Port(0);
+  }});
+  acceptor(4).start();
+  world.run_for(10s);
+  const bool has_the_twin = acceptor(4).store().staged(kSource).at(0).entry->id() == twin->id();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_the_twin), "has_the_twin");
 }
 
 // Only the controller's own two keys can make such an entry.
