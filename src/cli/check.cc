@@ -136,7 +136,8 @@ Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findin
     stalled.merge(findings.stalled_without(node.shape, root, leaving));
     const Condition condition = findings.conditions[root.value];
     if (condition == Condition::kDead || condition == Condition::kSilent) continue;
-    if (outage.usable_links(node.shape, root) + 1 < node.shape.links()) {
+    if (outage.usable_links(node.shape, root) <
+        node.shape.restart_quorum(node.json.at("fault_budget"))) {
       judgement.worsen(kWarning, but + " might not recover from a restart");
     }
   }

@@ -28,13 +28,8 @@ std::pair<Incarnation, Index> rank(const EntryPtr& tip) {
   return tip ? std::pair(tip->header().incarnation, tip->index()) : std::pair<Incarnation, Index>();
 }
 
-// Whatever was decided, a majority staged, of whom all but the fault budget are honest. This many
-// answers must include one of those. Any two quorums must also share an honest neighbour, or two
-// starts could be granted the same incarnation.
 size_t quorum_size(const Settings& settings) {
-  const size_t links = settings.shape.links();
-  return std::max(links - (settings.shape.majority() - settings.fault_budget) + 1,
-                  (links + settings.fault_budget) / 2 + 1);
+  return settings.shape.restart_quorum(settings.fault_budget);
 }
 
 }  // namespace

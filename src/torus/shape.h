@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -44,6 +45,13 @@ class Shape {
   size_t links() const;
   size_t majority() const { return links() / 2 + 1; }
   size_t max_fault_budget() const { return links() == 0 ? 0 : (links() - 1) / 2; }
+  // The neighbours that a restarting controller must hear from. Whatever was decided, a majority
+  // staged, of whom all but the fault budget are honest. The answers must include one of those. Any
+  // two quorums must also share an honest neighbour, or two starts could be granted the same
+  // incarnation.
+  size_t restart_quorum(size_t fault_budget) const {
+    return std::max(links() - (majority() - fault_budget) + 1, (links() + fault_budget) / 2 + 1);
+  }
 
   Direction direction(Port port) const;
   Port port(Direction direction) const;    // on a side of 2, both signs are one port

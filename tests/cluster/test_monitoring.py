@@ -137,6 +137,14 @@ class Seeing(FaultTest):
         self.assertIn(22, view["silent"] + view["dead"])  # its links are dropped in the end
 
 
+class FiveLinks(ClusterTest):
+    SHAPE = "3x3x2"
+    CONTROLLERS = (0,)
+
+    def test_a_controller_needs_every_neighbour_to_restart(self):
+        wait_for_check(self.nodes[0], WARNING, "might not recover from a restart", "--without", "1")
+
+
 class InjectedByTheLab(unittest.TestCase):
     SCENARIO = """
         shape = "4x3x3"
