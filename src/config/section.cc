@@ -9,8 +9,6 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kMaxDotsInLine = 256;
-
 // The parser limits how deep values nest but not how deep dotted keys do, and frees them by
 // recursion.
 Result<> check_depth(std::string_view toml) {
@@ -18,7 +16,8 @@ Result<> check_depth(std::string_view toml) {
   size_t dots = 0;
   for (const char c : toml) {
     if (c == '\n') ++line, dots = 0;
-    if (c == '.' && ++dots > kMaxDotsInLine) return fail("line {}: too long; split it", line);
+    if (c == '.' && ++dots > Section::kMaxDotsInLine)
+      return fail("line {}: too long; split it", line);
   }
   return {};
 }

@@ -15,6 +15,7 @@ namespace toruscast {
 class Section {
  public:
   static constexpr uint64_t kLargest = std::numeric_limits<int64_t>::max();
+  static constexpr size_t kMaxDotsInLine = 256;
 
   static Result<Section> parse(std::string_view toml);
 

@@ -1,7 +1,9 @@
 // Written by hand, since the library would sort the keys, and this file is for people.
+#include <algorithm>
 #include <iterator>
 
 #include "config/config.h"
+#include "config/section.h"
 
 namespace toruscast {
 namespace {
@@ -13,6 +15,14 @@ std::string quote(std::string_view text) {
     quoted += plain ? std::string(1, c) : fmt::format("\\u{:04x}", c);
   }
   return quoted + '"';
+}
+
+// The parser limits the dots in a line, so a long list of domain names takes a line for each.
+std::string quote_hostlist(std::string_view hosts) {
+  if (size_t(std::ranges::count(hosts, '.')) <= Section::kMaxDotsInLine) return quote(hosts);
+  std::string lines;
+  for (const char c : quote(hosts)) lines += c == ',' ? ",\\\n" : std::string(1, c);
+  return "\"\"" + lines + "\"\"";
 }
 
 std::string last_seq_field(std::optional<Seq> last_seq) {
@@ -49,7 +59,7 @@ void write_node(std::string& out, const Config& config) {
   line(out, "cluster = {}", quote(config.cluster));
   line(out, "epoch = {}", config.epoch);
   line(out, "shape = {}", quote(config.shape.to_string()));
-  if (!config.hosts.empty()) line(out, "hosts = {}", quote(config.hosts));
+  if (!config.hosts.empty()) line(out, "hosts = {}", quote_hostlist(config.hosts));
   line(out, "node = {}", config.node);
   if (config.fault_budget) line(out, "fault_budget = {}", *config.fault_budget);
   line(out, "\nlisten = {}", quote(config.listen));

@@ -136,6 +136,15 @@ class Init(SiteTest):
         self.inventory.write_text(added + "source = 1004\n")
         self.assertEqual(self.change("init", self.inventory), self.nodes)
 
+    def test_it_can_read_the_configs_that_it_writes_for_many_domain_names(self):
+        hosts = ",\\\n".join(f"{first}{second}.rack.hall.example.org" for first in "abcdefghij" for second in "klmnopqrst")
+        inventory = self.dir / "named/inventory.toml"
+        inventory.parent.mkdir()
+        inventory.write_text(f'cluster = "named"\nshape = "10x10"\nhosts = """{hosts}"""\n'
+                             '[[controller]]\nhost = "ak.rack.hall.example.org"\ntopics = ["launch"]\n')
+        succeed("toruscast", "init", inventory)
+        self.assertEqual(succeed("toruscast", "init", inventory), b"")
+
     def test_it_takes_over_the_configs_of_an_earlier_release(self):
         for file in self.dir.glob("site/hosts/*/config.toml"):
             file.write_text("full_parity_bytes_per_s = 20000000\n" + file.read_text())
