@@ -13,6 +13,8 @@ That alone would not do: at most six nodes refuse, and the others go on without 
 in a new epoch only if that mark is at `resume_after` and it has not run since, or if a later message has been decided. No node brings such a message from the old epoch, so an earlier start of the new one has sent it.
 A log that was merely not damaged is no proof, since a controller proposes before it writes. The checks only add refusals and waits, so no argument for safety changes.
 
+The script that first showed this now ends with the daemons refusing to start, and no seq used again.
+
 We did not put the mark into the stream. That would survive the controller's disk, but needs an epoch in every entry, and so a new cluster. [Two cases](../docs/renumbering.md#if-the-cluster-was-not-drained)
 are therefore guarded by the refusals alone.
 
