@@ -46,6 +46,11 @@ class Renumbering(FaultTest):
         self.assertEqual(status["state"], "recovering")
         self.assert_refuses_to_publish(controller)
 
+    def declare_drained(self, controller):
+        """It takes that only while it has its neighbours' promises, and may be between two rounds."""
+        wait_until(lambda: controller.try_command("force-recovery", "--accept-risk", "--source", 0).returncode == 0,
+                   "it takes the operator's word")
+
     def refuses_to_start(self, node):
         """Starts it. If it refuses, it must say why, and leave its log as it was."""
         before = {file: file.read_bytes() for file in node.data.glob("*")}
@@ -126,7 +131,7 @@ class Renumbering(FaultTest):
 
         start(self.others([controller, *behind]))
         self.assert_waits_for_proof(controller)
-        controller.command("force-recovery", "--accept-risk")
+        self.declare_drained(controller)
         self.publish_on_both(5)
         self.assert_delivered()
 
@@ -169,12 +174,12 @@ class Renumbering(FaultTest):
         for node, config in self.new_configs(new_id).items():
             config["controller"][0]["resume_after"] = 5  # the highest that any node has delivered
             write_config(node, config)
-        refused = [node for node in self.nodes if self.refuses_to_start(node)]
+        refused = [node for node in self.others([other]) if self.refuses_to_start(node)]
         self.assertGreaterEqual(len(refused), 4)
         self.assertLessEqual(set(refused), set(acceptors))
         self.assert_waits_for_proof(controller)
 
-        stop(self.others(refused), signal.SIGTERM)
+        stop(self.others([other, *refused]), signal.SIGTERM)
         for node, config in old_configs.items():
             write_config(node, config)
         start(self.nodes)
@@ -191,7 +196,7 @@ class Renumbering(FaultTest):
             write_config(node, config)
         start(self.nodes)
         self.assert_waits_for_proof(killed)
-        killed.command("force-recovery", "--accept-risk")
+        self.declare_drained(killed)
         stopped.wait_ready()
         stop([stopped])
         start([stopped])
