@@ -62,6 +62,21 @@ Traffic pick_traffic(Random& random) {
           .largest_burst = random.spread(1, 6)};
 }
 
+void trace_streams(World& world, const std::vector<Source>& sources) {
+  for (NodeId node : world.nodes()) {
+    Machine& machine = world.machine(node);
+    if (!machine.running()) continue;
+    for (Source source : sources) {
+      const Store& log = machine.store();
+      world.clock().trace("n{} keeps {}/{} to {}, with {} holes and {} staged", node, source,
+                          log.floor(source), log.next(source) - 1, log.holes(source).size(),
+                          log.staged(source).size());
+    }
+    const Status status = machine.status();
+    world.clock().trace("n{} is {}: {}", node, to_string(status.state), status.reason);
+  }
+}
+
 }  // namespace
 
 Storm::Storm(Random& random, WorldOptions options)
@@ -248,6 +263,7 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
   outcome_.stranded = stranded > 0 && faulty == 0;
   outcome_.excused = outcome_.excused || (stranded > 0 && faulty > 0);
   if (const std::string left = world_.unfinished(nodes, sources); !left.empty()) {
+    trace_streams(world_, sources);
     world_.ledger().violate("stalled: {} took over {} ms with {} nodes faulty: {}", what,
                             bound / 1ms, faulty, left);
   }
