@@ -39,6 +39,7 @@ void Acceptor::link_down() {
 // further than kMaxProposedEntries past its log, however often the controller connects anew.
 void Acceptor::receive(const Accept& accept) {
   if (!leader_) return;
+  drop_decided_proposals();
   EntryPtr entry = leader_->sent_garbage ? nullptr : Entry::decode_copy(accept.entry);
   const bool is_malformed = !entry || entry->counted_size() > kMaxEntryBytes;
   const bool is_unwanted =
@@ -144,13 +145,18 @@ Time Acceptor::idle_until() const {
       {poll_at_, termination_.gossip_at(), progress_at > context_.now ? progress_at : Time::max()});
 }
 
-void Acceptor::follow_leader() {
+void Acceptor::drop_decided_proposals() {
   auto& proposals = leader_->proposals;
   for (; !proposals.empty() && proposals.front()->index() < stream_.next(); proposals.pop_front()) {
     leader_->proposal_bytes -= proposals.front()->bytes().size();
     leader_->staged -= leader_->staged > 0;
     leader_->lock.reset();
   }
+}
+
+void Acceptor::follow_leader() {
+  drop_decided_proposals();
+  auto& proposals = leader_->proposals;
   while (leader_->staged < proposals.size() && try_to_stage(proposals[leader_->staged]))
     ++leader_->staged;
 

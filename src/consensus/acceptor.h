@@ -106,6 +106,7 @@ class Acceptor {
   void send_fetched();  // also for a leader
 
   // For a leader.
+  void drop_decided_proposals();
   void follow_leader();
   bool try_to_stage(EntryPtr& entry);
   bool check_signature(const Entry& entry);

@@ -253,6 +253,27 @@ TEST_F(Attack, AControllerProposesWithoutEndAndReadsNoAnswer) {
   EXPECT_LE(take<Accepted>(victim, controller), kMaxProposedEntries);
 }
 
+// This is no attack: they were held up on the way, while the trees brought the same entries.
+TEST_F(Attack, ProposalsThatComeLateAndAllAtOnceAreNoBadFrames) {
+  victim.hear(controller, Lead{Incarnation(1), Index()});
+  std::vector<EntryPtr> entries;
+  while (entries.size() <= kMaxProposedEntries) {
+    entries.push_back(last = victim.seal(last, 8));
+    for (Port port; port.value < 6; ++port) victim.hear_copy(port, *last);
+    victim.turn();
+  }
+  ASSERT_EQ(victim.log->next(kSource), last->index() + 1);
+  const auto bad_frames = [&] {
+    return victim.node->status(victim.now).ports[controller.value].bad_frames;
+  };
+  const uint64_t before = bad_frames();
+  entries.push_back(victim.seal(last, 8));
+  for (const EntryPtr& entry : entries) victim.hear(controller, Accept{entry->bytes()});
+  victim.turn();
+  EXPECT_EQ(bad_frames(), before);
+  EXPECT_EQ(victim.log->staged(kSource).size(), 1u);
+}
+
 TEST_F(Attack, AControllerAsksAboutLocksWithoutEnd) {
   deliver(2, 8);
   victim.hear(controller, Lead{Incarnation(2), Index(2)});
