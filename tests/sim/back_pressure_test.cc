@@ -29,6 +29,15 @@ class Overload : public testing::Test {
   void slow_down(const std::vector<NodeId>& nodes) {
     for (const NodeId node : nodes) world_.network().set_receive_rate(node, kSlowBytesPerS);
   }
+  // For itself, and for all whose reports it passes on.
+  void report_no_progress(NodeId liar) {
+    world_.machine(liar).intercept({.on_send = [this, liar](Port port, const Frame& frame) {
+      const auto* answer = std::get_if<RollAnswer>(&frame);
+      Bytes scratch;
+      if (answer) world_.machine(liar).inject(port, perjure(*answer, Seq(), scratch));
+      return !answer;
+    }});
+  }
   // It stops offering while the controller has a queue, so that little is left to drain.
   void offer(uint64_t bytes_per_s, Duration duration) {
     const Duration gap = Duration(1s) * kMessageBytes / bytes_per_s;
@@ -133,15 +142,15 @@ TEST(DeadPlane, HoldsNoControllerBack) {
   }
 }
 
+// They claim to lack their share, which a slow node might.
+TEST_F(Overload, LiarsThatMakeAllBelowThemLookSlowAreTheOnlyOnesNamed) {
+  for (const NodeId liar : {NodeId(1), NodeId(4)}) report_no_progress(liar);
+  EXPECT_THAT(named_while_offering(2 * kSlowBytesPerS, 2s),
+              testing::ElementsAre(testing::Key(1), testing::Key(4)));
+}
+
 TEST_F(AmpleRetention, LiarsThatMakeAllBelowThemLookSlowHoldNothingBack) {
-  for (const NodeId liar : {NodeId(1), NodeId(4)}) {
-    world_.machine(liar).intercept({.on_send = [this, liar](Port port, const Frame& frame) {
-      const auto* answer = std::get_if<RollAnswer>(&frame);
-      Bytes scratch;
-      if (answer) world_.machine(liar).inject(port, perjure(*answer, Seq(), scratch));
-      return !answer;
-    }});
-  }
+  for (const NodeId liar : {NodeId(1), NodeId(4)}) report_no_progress(liar);
   offer(2 * kSlowBytesPerS, 2s);
   EXPECT_GT(status().rounds, 3u);
   EXPECT_EQ(status().held_back_for, 0s);

@@ -32,10 +32,6 @@ class Shards : public DataPathWorld {
     });
   }
 
-  // The node then pulls, and may ask a liar that does not have the entry yet, which costs a
-  // timeout.
-  void deliver_past_the_budget(int messages) { deliver(messages, 20ms, kDeliveryBound); }
-
   // These are the roots of two trees whose shards are plain parts of the entry.
   const NodeId root_a = world.shape().node_at({0, 1, 0});
   const NodeId root_b = world.shape().node_at({0, 0, 1});
@@ -134,7 +130,7 @@ TEST_F(Shards, AreGivenUpWhenThreeParentsClaimToBeFarAheadAndNotWhenTwoDo) {
   EXPECT_EQ(received[far].bare_votes, 0u);
 
   claim_lead(world.neighbours(far)[0]);
-  deliver_past_the_budget(20);
+  deliver(20, 20ms);
   EXPECT_THAT(nodes_that_pulled(), testing::Contains(far.value));
 }
 
