@@ -10,6 +10,9 @@ further than others, so one fault was enough. Under traffic, a node that did ski
 **Fix.** A node that hears from a majority of its trees, but has had no majority of votes for 4 s while a tree lacks the entry, says `behind-retention`. With consent it leaps to the nearest floor, however far,
 and the backfill fetches the rest from any one neighbour. Only the first of several skips puts a leap off. It still needs consent, because a hole that the neighbours trim meanwhile becomes a gap.
 
-**Cost.** Such a node waits 4 s. A liar beside two dead neighbours, which is past the budget, can make a node ask for consent and leap in vain.
+The wait has since been cut to 3.5 s. In seeds 1000000302625 and 1000000303282 it followed a parent's wait of up to a second, and the node missed the bound of 5 s on catching up
+(`Cornered.ANodeAsksInTimeToCatchUpWithinTheBound`). It also begins anew after a pause of the node itself, which a reviewer had noticed could make it say `behind-retention` before it had read the votes (`Cornered.APauseDoesNotCountTowardsTheWait`).
+
+**Cost.** Such a node waits that long. A liar beside two dead neighbours, which is past the budget, can make a node ask for consent and leap in vain.
 
 **Test.** `GapTest.ANodeBesideDeadParentsAndAShortLogAsksForConsentAndLosesNothing` and `Gap.SkipsDoNotPutOffTheLeapThatBringsAMajority`. The simulator no longer excuses this stall, as in seed 786. It allows 10 s more for it.

@@ -14,7 +14,8 @@ constexpr Duration kSourceGrace = 1s;
 // Trees that lack an entry may yet get it, so a stream waits this long before it does without them.
 constexpr Duration kPatience = 1s;
 // After this long without a majority, it takes the trees that do not vote for faults that last.
-constexpr Duration kLongPatience = 4s;
+// The wait may follow one of kPatience, and the node must still be ready within 5 s.
+constexpr Duration kLongPatience = 3500ms;
 // A node that keeps up draws level with the heads that it hears of sooner than this.
 constexpr Duration kOutpacedLag = 150ms;
 // A node that is two ticks behind need not hear of each entry as its neighbours decide it.
@@ -296,6 +297,7 @@ bool Stream::consent_to_skip() {
 }
 
 void Stream::doubt(Time now) {
+  undecided_since_.reset();  // the votes may be waiting in the sockets
   heads_.doubt(now);
   stir();
 }

@@ -1,5 +1,6 @@
 // A node that is behind retention gives up only the entries that no majority of its trees can
 // supply, whatever liars say and whoever else is away.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/sim/campaigns.h"
@@ -234,6 +235,83 @@ TEST(Gap, SkipsDoNotPutOffTheLeapThatBringsAMajority) {
     EXPECT_LE(node.log->floor(kSource), Index(trimmed));
   }
   EXPECT_TRUE(has_majority);
+}
+
+// Five parents are heard, one of which has trimmed, and none votes.
+class Cornered : public testing::Test {
+ protected:
+  Cornered() {
+    for (Port port; port.value < 5; ++port) node.reconnect(port);
+  }
+
+  void advertise(Index highest_floor) {
+    for (Port port; port.value < 5; ++port) {
+      node.hear(port, RangeAdvert{kSource, port == Port(0) ? highest_floor : Index(1), Index(200)});
+    }
+    node.turn();
+  }
+  void run_for(Duration time) {
+    for (; time > 0s; time -= 100ms) node.turn(100ms);
+  }
+  State state() const { return node.node->status(node.now).state; }
+
+  Solo node{Solo::settings_of(kVictim)};
+};
+
+// The parent spends a second before it skips, and the node must then have time to settle.
+TEST_F(Cornered, ANodeAsksInTimeToCatchUpWithinTheBound) {
+  advertise(Index(1));
+  run_for(1s);
+  advertise(Index(100));
+  run_for(kCatchUpBound - 1s - 400ms);
+  EXPECT_EQ(state(), State::kBehindRetention);
+}
+
+// The votes may be waiting in its sockets.
+TEST_F(Cornered, APauseDoesNotCountTowardsTheWait) {
+  advertise(Index(100));
+  run_for(500ms);
+  node.turn(10s);
+  for (int look = 0; look < 20; ++look) {
+    advertise(Index(100));
+    ASSERT_EQ(state(), State::kCatchingUp) << look;
+    run_for(100ms);
+  }
+  run_for(2s);
+  EXPECT_EQ(state(), State::kBehindRetention);
+}
+
+// One of the controller's neighbours is dead, and two have trimmed entries that they could not pass
+// on. The other three have only staged those, so after a restart their trees do not count as heard.
+TEST(KnownIssue, RestartedNeighboursThatAreCorneredNeverAskToLeap) {
+  World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}, .skip_gaps = true});
+  const auto neighbour = [&](uint8_t port) -> Machine& {
+    return world.machine(world.neighbours(NodeId(0))[port]);
+  };
+  for (uint8_t port : {3, 4}) {
+    neighbour(port).kill();
+    neighbour(port).set_log_limits({.segment_bytes = 32 * KiB, .retain_bytes = 128 * KiB});
+    neighbour(port).start();
+  }
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  neighbour(5).kill();
+  for (uint8_t port : {3, 4}) {
+    neighbour(port).intercept(
+        {.on_send = [](Port, const Frame& frame) { return !std::holds_alternative<Copy>(frame); }});
+  }
+  for (int i = 0; i < 60; ++i, world.run_for(2ms)) world.publish(kSource, 1 * KiB);
+  ASSERT_GT(neighbour(3).store().floor(kSource), neighbour(0).store().next(kSource));
+  for (uint8_t port = 0; port < 5; ++port) {
+    neighbour(port).kill();
+    neighbour(port).repair();
+    world.run_for(500ms);
+  }
+
+  world.run_for(3 * kCatchUpBound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(neighbour(0).delivered(kSource), Seq(60)), "delivered");
+  neighbour(5).start();
+  EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
+  EXPECT_EQ(world.violation(), "");
 }
 
 // Three neighbours keep only entries 100 to 200.
