@@ -64,7 +64,37 @@ inline end_chain_with(e) {
   me.inherited = me.inherited & me.locks
 }
 
+/* A run counts only promises that stood at one moment, so it asks for them all again. The error
+ * keeps them, and the checks without IN_TURN do too, which gives an attacker more. */
+inline withdraw_promises() {
+  for (j : 1 .. newest_run) {
+    if
+    :: IN_TURN && HAS(me.answered, j) && runs[j].phase == preparing ->
+#ifdef PROMISES_OUTLAST_THEIR_RUN
+         runs[j].answers = runs[j].answers - me.dead  /* A liar is counted among the liars. */
+#else
+         runs[j].answers = 0;
+         runs[j].tips = 0;
+         for (i : 0 .. N - 1) { acceptor[i].answered = acceptor[i].answered & ~ONLY(j) }
+#endif
+    :: else
+    fi
+  }
+}
+
+inline begin_to_lie() {
+  late_liars++;
+  me.dead = true;
+  withdraw_promises();
+#ifdef STATEMENTS_OUTLAST_THEIR_RUN
+  for (i : 0 .. N - 1) { acceptor[i].accepted = acceptor[i].accepted | acceptor[i].voided }
+#endif
+  me.chain = 0; me.locks = 0; me.inherited = 0; me.promised = 1;
+  me.accepted = 0; me.disowned = 0; me.answered = 0
+}
+
 inline restore_disk(e) {
+  withdraw_promises();
   me.standing = (IN_TURN -> SPOILT : SOUND);
   me.inherited = 0;
   me.complete_below = 0;
@@ -87,7 +117,7 @@ inline promise(r) {
 }
 
 mtype = { note, prepare, follow, stage, drop, learn, roll_back };
-mtype = { take_promise, take_lock, end_poll, vouch, mark, back_up, put_back };
+mtype = { take_promise, take_lock, end_poll, vouch, mark, back_up, put_back, turn };
 
 proctype acceptor_at(byte place) provided (!me.dead && !me.twin) {
   byte choice;
@@ -109,6 +139,7 @@ end:
        :: CHOOSE(choice, MAY_INHERIT); action = take_lock
        :: MAY_CATCH_UP -> action = end_poll
        :: CHOOSE(choice, MAY_VOUCH); action = vouch
+       :: MAY_BEGIN_TO_LIE -> action = turn
        :: MAY_MARK -> action = mark
        :: MAY_BACK_UP -> action = back_up
        :: MAY_LOSE_DISK && me.backup.promised != 0 -> action = put_back
@@ -158,6 +189,9 @@ end:
          :: action == vouch ->
               printf("acceptor %d vouches for the inherited entry %d\n", name[place], choice);
               me.inherited = me.inherited & ~ONLY(choice)
+         :: action == turn ->
+              printf("acceptor %d begins to lie\n", name[place]);
+              begin_to_lie()
          :: action == mark ->
               printf("acceptor %d marks its disk as complete below %d\n", name[place], me.promised);
               me.complete_below = me.promised - 1
@@ -167,6 +201,7 @@ end:
          :: action == put_back ->
               printf("acceptor %d gets its backup\n", name[place]);
               me.standing = SPOILT;
+              withdraw_promises();
               COPY_DISK(me, me.backup)
 #endif
          fi;

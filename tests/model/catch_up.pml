@@ -17,7 +17,9 @@
 #define IS(a, x) ((a) < N && acceptor[a].standing == (x))
 #define HAS_BACKUP(a, x) ((a) < N && acceptor[a].backup.promised != 0)
 #define IS_TOO_LATE (LOSSES_UNTIL <= newest_run && (LOSSES_UNTIL < newest_run || HAS_LEADER))
-#define ITS_TURN ((me.standing == SPOILT || SUM(IS, SPOILT) < IN_TURN) && !IS_TOO_LATE)
+#define IS_FAULT_LEFT (SUM(IS, SPOILT) + LIARS + late_liars < 2)
+#define ITS_TURN ((me.standing == SPOILT || SUM(IS, SPOILT) < IN_TURN && (!LATE_LIARS || IS_FAULT_LEFT)) && !IS_TOO_LATE)
+#define MAY_BEGIN_TO_LIE (late_liars < LATE_LIARS && !calm && !ABSTAINS(place) && IS_FAULT_LEFT)
 #define MAY_LOSE_DISK (!calm && (IN_TURN -> ITS_TURN : me.forgetful))
 
 #define IS_PEER(a) ((a) < N && (a) != place && !acceptor[a].dead)
@@ -68,8 +70,12 @@ inline inherit(e) {
 }
 
 /* Its earlier statements list its earlier nonce. A peer that has answered lists the new one from
- * then on, so what a quorum has denied can no longer be completed. */
+ * then on, so what a quorum has denied can no longer be completed. Peers that begin to lie could
+ * complete it, but only one honest acceptor would take that, whose tree makes no majority with theirs. */
 inline catch_up() {
+#ifdef STATEMENTS_OUTLAST_THEIR_RUN
+  me.voided = me.voided | me.accepted;
+#endif
 #ifndef NO_NONCES
   for (j : 1 .. sealed - 1) {
     me.accepted = me.accepted & ~(SUM(DENIES, j) + ACTIVE_LIARS >= POLL_QUORUM -> ONLY(j) : 0);

@@ -17,6 +17,9 @@ REVOKED = f"{LYING} REVOCATION RESTARTS=1 OVERLAP=0"
 CALM = "PROGRESS OVERLAP=0 DURABILITY=0"
 # Every acceptor may lose its disk, again and again, once the one before has caught up.
 IN_TURN = "IN_TURN=1 OVERLAP=0"
+# The same beside a liar, while an honest controller restarts and its earlier run goes on. Once no
+# disk is in doubt, any other acceptor may begin to lie too.
+THEN_A_LIAR = "IN_TURN=1 LIARS=1 LATE_LIARS=1 ENTRIES=1 RESTARTS=1"
 POWER_CUT = f"{CALM} POWER_CUT IN_TURN=1 LOSSES_UNTIL=0"
 ONE_INCARNATION = "INCARNATIONS=1"
 FOUR_LINKS = "ACCEPTORS=4 CONFIRMATIONS=1 RELEASE_QUORUM=2 POLL_QUORUM=2"
@@ -35,7 +38,7 @@ PROMISES = [
     Check("lying-controller-and-lost-disk", f"{LYING} FORGETFUL=1 ENTRIES=2"),
     # With `fault_budget = 1` the quorums are smaller. Its restart is the same as a forced one.
     Check("lying-controller-in-a-budget-of-one", f"{LYING} {BUDGET_OF_ONE} ENTRIES=2"),
-    Check("disks-in-turn", f"{IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=1 RESTARTS=1"),
+    Check("disks-in-turn", f"{THEN_A_LIAR} LOSSES_UNTIL=1"),
     Check("lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2 {ONE_INCARNATION}"),
     Check("nonces", "", model="nonces.pml"),
     Check("revocation", f"{REVOKED} PROGRESS LIARS=1 ENTRIES=2"),
@@ -63,6 +66,9 @@ ERRORS = [
     Check("release-in-same-incarnation", f"RELEASE_IN_SAME_INCARNATION {LYING} LIARS=1", "agreement"),
     Check("three-peers-polled", f"POLL_QUORUM=3 {LYING} {IN_TURN} LIARS=1 {ONE_INCARNATION}", "agreement"),
     Check("no-nonces", f"NO_NONCES {LYING} {IN_TURN} {ONE_INCARNATION}", "agreement"),
+    Check("promises-outlast-their-run", f"PROMISES_OUTLAST_THEIR_RUN {THEN_A_LIAR} LOSSES_UNTIL=1", "durability"),
+    Check("statements-outlast-their-run",
+          f"STATEMENTS_OUTLAST_THEIR_RUN {TO_A_FORK} {THEN_A_LIAR} LOSSES_UNTIL=1", "agreement"),
     Check("challenge-is-kept", "CHALLENGE_IS_KEPT", "freshness", model="nonces.pml"),
     Check("adopted-past-the-fence", f"ADOPT_PAST_FENCE {REVOKED} LIARS=1", "fencing"),
     Check("prepare-without-bid", "PREPARE_WITHOUT_BID BIDS OVERLAP=0 LIARS=1 ENTRIES=1 RESTARTS=2", "inclusion"),
@@ -87,7 +93,8 @@ QUICK = PROMISES + ERRORS + LIMITS + RUNNER
 
 # The rest of what is known about catching up.
 CATCH_UP = [
-    Check("large-two-disks-at-a-time", "IN_TURN=2 OVERLAP=0 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
+    Check("large-disks-in-turn", THEN_A_LIAR),
+    Check("large-two-disks-at-a-time", "IN_TURN=2 LATE_LIARS=2 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("large-lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2"),
     Check("large-lying-controller-and-chains", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=3 {ONE_INCARNATION}"),
     Check("large-disks-put-back", f"{LYING} {IN_TURN} {THREE_LINKS} BACKUP"),
@@ -98,9 +105,18 @@ CATCH_UP = [
     Check("progress-with-dead-and-disks-in-turn", f"{CALM} IN_TURN=1 DEAD=1 ENTRIES=1"),
     Check("progress-with-two-disks-at-a-time", f"{CALM} IN_TURN=2 ENTRIES=1"),
     Check("progress-with-all-disks-lost", f"{CALM} IN_TURN=6 ENTRIES=1"),
+    Check("progress-with-dead-and-two-disks", f"{CALM} IN_TURN=2 DEAD=1 ENTRIES=2"),
+    Check("restart-after-disks-in-turn", f"{CALM} IN_TURN=1 ENTRIES=1 RESTARTS=1"),
+    Check("restart-after-two-disks-at-a-time", f"{CALM} IN_TURN=2 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
+    Check("restart-after-disks-and-one-dead", f"{CALM} IN_TURN=1 DEAD=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
+    Check("restart-after-disks-and-a-liar", f"{CALM} IN_TURN=1 LIARS=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
+    Check("power-cut-after-disks-and-one-dead", f"{CALM} POWER_CUT IN_TURN=1 DEAD=1 ENTRIES=1 RESTARTS=1"),
     Check("three-peers-polled-for-an-honest-controller",
           f"POLL_QUORUM=3 {IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=1 RESTARTS=1", "durability"),
     Check("power-cut-with-one-dead", f"{POWER_CUT} DEAD=1 ENTRIES=2 RESTARTS=1"),
+    # Limits.
+    Check("lying-controller-and-three-old-disks", f"{LYING} IN_TURN=3 OVERLAP=0 {ONE_INCARNATION}", "agreement"),
+    Check("locked-with-dead-and-a-later-loss", f"{CALM} IN_TURN=1 DEAD=1 ENTRIES=1 RESTARTS=1", "progress"),
     # Errors.
     Check("release-outlasts-its-authors", f"RELEASE_OUTLASTS_ITS_AUTHORS {LYING} {IN_TURN} {FOUR_LINKS}", "agreement"),
     Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),

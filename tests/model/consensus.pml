@@ -28,6 +28,9 @@
 #ifndef IN_TURN       /* Any acceptor may lose its disk while fewer than this many have yet to catch up. */
 #define IN_TURN 0
 #endif
+#ifndef LATE_LIARS    /* With IN_TURN: any acceptor may begin to lie, while that makes two faults at most. */
+#define LATE_LIARS 0
+#endif
 #ifndef LOSSES_UNTIL  /* None is lost once this run of an honest controller leads. Run 0 does from the start. */
 #define LOSSES_UNTIL 8
 #endif

@@ -61,7 +61,7 @@ inline start(number) {
 #define MAY_BE_LOGGED(e) HAS(committed | delivered, e)
 
 /* The liars name any chain that was ever signed. Only the best of theirs can matter. */
-#define MAY_BE_OFFERED(e) ((e) == 0 || LIARS > 0 && (e) < sealed)
+#define MAY_BE_OFFERED(e) ((e) == 0 || LIARS + late_liars > 0 && (e) < sealed)
 
 #ifdef LONGEST_CHAIN_WINS
 #define RANK(e) (index_of[e] * 8 + incarnation_of[e])

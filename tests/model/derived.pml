@@ -167,6 +167,9 @@ inline sort_acceptors() {
 #if IN_TURN
          SWAP_FIELD(inherited); SWAP_FIELD(complete_below); SWAP_FIELD(standing);
 #endif
+#ifdef STATEMENTS_OUTLAST_THEIR_RUN
+         SWAP_FIELD(voided);
+#endif
 #if BACKUP
          SWAP_FIELD(backup.promised); SWAP_FIELD(backup.chain); SWAP_FIELD(backup.locks);
          SWAP_FIELD(backup.inherited); SWAP_FIELD(backup.complete_below);

@@ -51,6 +51,9 @@ typedef Acceptor {
   byte accepted;
   byte disowned;
   byte answered;   /* The runs that have counted its promise. */
+#ifdef STATEMENTS_OUTLAST_THEIR_RUN
+  byte voided;     /* What it said Accepted of under a nonce that honest peers no longer list. */
+#endif
 
   bit forgetful;
   bit tainted;     /* Its tree may carry any entry, for an error and a fault that is past. */
@@ -87,7 +90,8 @@ bool controller_lies = LYING_CONTROLLER;
 bool calm;
 byte fence;              /* The last entry of the first generation, once that is revoked. */
 byte revoked;            /* The other entries of that generation, but for those before the fence. */
-#define ACTIVE_LIARS (calm -> 0 : LIARS)
+byte late_liars;         /* Those that have begun to lie. Their own state counts as dead. */
+#define ACTIVE_LIARS (calm -> 0 : LIARS + late_liars)
 
 /* Scratch space, which has no meaning between steps. */
 hidden byte i, j, k, best, spare, tree_of[N], by_at_least[7];
