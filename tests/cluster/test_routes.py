@@ -198,6 +198,14 @@ class ScriptTest(unittest.TestCase):
             self.assertNotEqual(self.install(lines).returncode, 0, lines)
         self.assertNotEqual(self.install([], key="0").returncode, 0)
 
+    def test_it_refuses_what_it_could_not_remove_or_would_misread(self):
+        self.machine.ip("nexthop", "add", "id", "1", "via", "10.1.0.1", "dev", "eth0")
+        self.assertEqual(self.install(["10.9.0.0/16 via 10.1.0.1"]).returncode, 0)
+        before = self.kernel_table(self.machine)
+        for ending in ("nhid 1", "'nhid' 1", "dev eth0 \\", "dev eth0 t 5", 'dev eth0 "table" 5', "dev eth0 p 5"):
+            self.assertNotEqual(self.install([f"10.8.0.0/16 {ending}"]).returncode, 0, ending)
+            self.assertEqual(self.kernel_table(self.machine), before, ending)
+
 
 class ConvergingTest(ClusterTest):
     def setUp(self):
