@@ -169,6 +169,16 @@ class BadInput(ClusterTest):
                 client.send(raw.frame(noise.randrange(6), noise.randbytes(noise.randrange(40))))
         self.assertEqual(node.publish(b"")["seq"], 1)
 
+    def test_a_line_of_subscribe_is_published_again_under_the_same_key(self):
+        node = self.nodes[0]
+        node.publish(b"data", key=os.fsdecode(b"rack-\xff"))
+        line = json.loads(node.command("subscribe", "--from-start", "--count", "1", "--jsonl"))
+        node.publish_lines([json.dumps(line).encode()])
+        again = json.loads(node.command("subscribe", "--after", "0:1", "--count", "1", "--jsonl"))
+        self.assertEqual(again, line | {"seq": 2})
+        edited = node.try_command("publish", "--jsonl", input=json.dumps(line | {"key": "other"}).encode())
+        self.assertEqual(json.loads(edited.stdout).get("outcome"), "refused")
+
     def test_a_key_that_is_not_utf8_still_gives_json(self):
         with RawClient(self.nodes[0]) as client:
             client.send(raw.publish_frame(b"", key=b'\xff"\n\x1b'))
