@@ -13,7 +13,14 @@ on a client whose next bytes carry descriptors. Out-of-band bytes are kept in li
 holds descriptors is closed on another thread, where a signal cuts the lingering short. The listener is left to the process's exit, which does not linger.
 Receiving the descriptors and closing them elsewhere would not do: the kernel drops those for which the process has no room.
 
-**Cost.** Two system calls and two copies for each read from a client, and up to 64 short-lived threads. By reading, one case is left on kernels before 6.16. A reader that
-finds a close which no signal interrupts, and repeats it over a thousand times, can keep *new* clients out and delay the process's exit. It cannot hold up the links or the clients that are connected.
+**Cost.** Two system calls and two copies for each read from a client, and up to 64 short-lived threads.
 
 **Test.** `tests/cluster/test_passed_descriptors.py` has a case for each place, with `SO_PASSRIGHTS` taken away by a preloaded library. It has not been run on a real Linux 6.1.
+
+**Still open, on kernels before 6.16.** A reader can keep *new* clients out, and delay the process's exit. It cannot hold up the links or the clients that are connected.
+A `splice` to a full socket keeps its pipe locked, and no signal ends a close that waits for that lock. With 64 such descriptors the reader holds every closing thread. Its further
+connections then wait to be closed, until they have taken all the places for clients. It ends when the reader's process does. `test_closes_that_no_signal_interrupts_keep_no_new_client_out` shows it, and is expected to fail.
+
+These ways out were considered, and none was built. A caller's user is known only once it has been accepted, and by then the connection may hold descriptors. So each connection of such a reader costs either a descriptor, for as long as it stays
+open, or a thread. More threads only raise the reader's price, and could leave none for the log. Parking the connections in a socket of the daemon's own meets the kernel's limit on descriptors in flight.
+Sending them back fails once the reader has hung up. What works is the kernel's refusal from 6.16 on, or `socket_mode` and the socket's group, which decide who may connect at all.

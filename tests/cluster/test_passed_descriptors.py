@@ -7,11 +7,13 @@ import resource
 import signal
 import socket
 import struct
+import subprocess
+import sys
 import unittest
 from pathlib import Path
 
 import raw_client as raw
-from harness import BIN, PATIENCE_S, ClusterTest, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, known_issue, wait_until
 from raw_client import RawClient
 
 MAX_CLIENTS = 16  # under a limit of 128 open files
@@ -105,6 +107,37 @@ class PassedDescriptors(ClusterTest):
                 self.pass_lingering_socket(self.enterContext(RawClient(self.node)))
             self.node.send_signal(signal.SIGTERM)
         self.assertEqual(self.node.by_hand.wait(PATIENCE_S), 0)
+
+    def pipe_ends_that_cannot_be_closed(self, count):
+        """A splice to a full socket keeps its pipe locked, and no signal ends a close that waits for that."""
+        read_end, write_end = os.pipe()
+        ends = [os.open(f"/proc/self/fd/{write_end}", os.O_WRONLY) for _ in range(count)]
+        os.write(write_end, b"x")
+        os.close(write_end)
+        full, unread = socket.socketpair()
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                full.send(bytes(65536), socket.MSG_DONTWAIT)
+        with full:
+            splicer = subprocess.Popen([sys.executable, "-c", "import os; print(flush=True); os.splice(0, 2, 1)"],
+                                       stdin=read_end, stdout=subprocess.PIPE, stderr=full)
+        os.close(read_end)
+        self.enterContext(unread)
+        self.enterContext(splicer)
+        self.addCleanup(splicer.kill)
+        splicer.stdout.readline()
+        wait_until(lambda: "State:\tS" in Path(f"/proc/{splicer.pid}/status").read_text(), "it holds the pipe")
+        return ends
+
+    @known_issue("no answer from")
+    def test_closes_that_no_signal_interrupts_keep_no_new_client_out(self):
+        ends = self.pipe_ends_that_cannot_be_closed(100)
+        with self.paused():
+            for end in ends:
+                rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [end])
+                self.enterContext(RawClient(self.node)).socket.sendmsg([b"\0"], [rights])
+                os.close(end)
+        self.node.status()
 
 
 if __name__ == "__main__":
