@@ -10,4 +10,4 @@
 
 **Cost.** Such a reader is served more slowly.
 
-**Test.** None asserts this, since it is a matter of time. `bench/clients` measures crowds.
+**Test.** `test_pipelined_statuses_do_not_lengthen_a_turn` in `tests/cluster/test_crowds.py` counts the answers of a daemon's last two turns. `bench/clients` measures the times.

@@ -29,6 +29,9 @@ constexpr size_t kFeedBytesPerMicrosecond = 2000;
 
 // A client that holds memory which another one needs has this long to finish its request.
 constexpr Duration kStallPatience = 1s;
+// A subscriber keeps its list for as long as it likes. The lists must leave room for others'
+// requests in the half of the memory that any client may use.
+constexpr size_t kMostTopicBytes = kAllClientsBytes / 4;
 // While sockets that are yet to be closed take up the room for clients, it looks again this often.
 constexpr Duration kCloserPatience = 10ms;
 
@@ -294,9 +297,13 @@ void ClientServer::reclaim_memory(bool is_wanted, Time now) {
         client.waits_for_node &= client.kind == ClientProfile::Kind::kPublisher;
       }
     }
-    const std::optional<size_t> victim = choose_victim_for_memory(clients);
-    if (!victim || (!is_full() && now < clients[*victim].last_active + kStallPatience)) return;
-    evict(*victim, "this client has stalled, and others need the memory it held; connect again",
+    const std::optional<size_t> victim =
+        is_full() ? choose_victim_for_memory(clients)
+                  : choose_victim_for_request(clients, now - kStallPatience, kMostTopicBytes);
+    if (!victim) return;
+    evict(*victim,
+          "this client has stalled or names many topics, and others need the memory it held; "
+          "connect again",
           now);
     is_wanted = false;
   }

@@ -54,4 +54,14 @@ std::optional<size_t> choose_victim_for_memory(std::span<const ClientProfile> cl
   });
 }
 
+std::optional<size_t> choose_victim_for_request(std::span<const ClientProfile> clients,
+                                                Time stalled_by, size_t most_topic_bytes) {
+  size_t topic_bytes = 0;
+  for (const ClientProfile& client : clients) topic_bytes += client.topic_bytes;
+  return choose_victim(clients, [&](const ClientProfile& client) {
+    if (!client.waits_for_node && client.last_active <= stalled_by) return client.memory_bytes;
+    return topic_bytes > most_topic_bytes ? client.topic_bytes : 0;
+  });
+}
+
 }  // namespace toruscast

@@ -21,6 +21,7 @@ struct ClientProfile {
   bool waits_for_node = false;
   Time last_active;
   size_t memory_bytes = 0;
+  size_t topic_bytes = 0;  // the part of that which is a subscription's list of topics
 };
 
 // Both return a place in `clients`. They take from the user who has most, then from that user's
@@ -30,5 +31,9 @@ struct ClientProfile {
 size_t choose_victim_for_connection(std::span<const ClientProfile> clients);
 // Only a client that holds memory and is not waiting for the node, if there is one.
 std::optional<size_t> choose_victim_for_memory(std::span<const ClientProfile> clients);
+// When a request waits for memory: only a client that has stalled since `stalled_by`, or, while the
+// lists of topics take more than `most_topic_bytes` together, any that has one.
+std::optional<size_t> choose_victim_for_request(std::span<const ClientProfile> clients,
+                                                Time stalled_by, size_t most_topic_bytes);
 
 }  // namespace toruscast

@@ -369,6 +369,7 @@ ClientProfile Session::profile() const {
   using enum ClientProfile::Kind;
   const bool publishes = has_published_ || (is_queued_ && !starved_ && !lacks_memory_);
   const bool waits_for_node = (!starved_ || !unanswered_.empty()) && socket_.has_room();
+  const size_t topic_bytes = subscription_ ? subscription_->topic_bytes() : 0;
   return {.kind = publishes       ? kPublisher
                   : subscription_ ? kSubscriber
                                   : kOther,
@@ -376,7 +377,8 @@ ClientProfile Session::profile() const {
           .process = rights_.process,
           .waits_for_node = waits_for_node && !(starved_ && socket_.has_large_input()),
           .last_active = socket_.last_active(),
-          .memory_bytes = memory_bytes()};
+          .memory_bytes = memory_bytes(),
+          .topic_bytes = topic_bytes > kAllowanceBytes ? topic_bytes : 0};
 }
 
 }  // namespace toruscast

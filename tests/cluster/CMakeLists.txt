@@ -47,7 +47,7 @@ foreach(name subscriptions passed_descriptors)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
-foreach(group Subscribers Publishers SharedMemory Getters Connections)
+foreach(group Subscribers Publishers SharedMemory Monitors Getters Connections)
   toruscast_cluster_test(cluster/crowds/${group} -B test_crowds.py -v ${group})
   set_tests_properties(cluster/crowds/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

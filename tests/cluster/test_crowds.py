@@ -16,10 +16,11 @@ import subprocess
 import termios
 import threading
 import unittest
+from pathlib import Path
 
 import raw_client as raw
 from faults import configure, read_config, send_signal, stream, wait_status
-from harness import BIN, PATIENCE_S, ClusterTest, message_line
+from harness import BIN, PATIENCE_S, ClusterTest, message_line, wait_until
 from raw_client import RawClient
 
 LARGEST = 65536
@@ -213,6 +214,33 @@ class SharedMemory(CrowdTest):
             client.send(raw.publish_frame(bytes(LARGEST), id=id))
             self.assertIn(b"memory", client.expect(answer))
 
+    def keep_subscribers_busy(self, topic_counts):
+        """Each names so many long topics, and reads twenty messages a second."""
+        def publish_for_ever():
+            with RawClient(self.nodes[0]) as publisher:
+                while not done.wait(0.05):
+                    publisher.send(raw.publish_frame(b""))
+                    publisher.acknowledged_seq()
+                    for subscriber in select.select(subscribers, [], [], 0)[0]:
+                        with contextlib.suppress(ConnectionResetError):
+                            subscriber.recv(LARGEST)
+
+        done = threading.Event()
+        subscribers = [self.connect().socket for _ in topic_counts]
+        publishing = threading.Thread(target=publish_for_ever)
+        publishing.start()
+        self.addCleanup(publishing.join)
+        self.addCleanup(done.set)
+        for subscriber, count in zip(subscribers, topic_counts):
+            topics = [b"launch"] + [b"%064d" % n for n in range(count - 1)]
+            subscriber.sendall(raw.frame(raw.SUBSCRIBE, bytes(6) + struct.pack("<I", count) +
+                                         b"".join(map(raw.string, topics))))
+            self.pass_turns(0, 2)
+
+    def test_busy_subscribers_with_long_lists_keep_no_request_out(self):
+        self.keep_subscribers_busy([256] * 34 + [32] * 8 + [6] * 12)
+        self.assert_reads_a_long_request()
+
     def test_publishes_that_wait_for_a_recovery_do_so_together(self):
         for node in self.nodes:
             node.stop()
@@ -238,6 +266,33 @@ class SharedMemory(CrowdTest):
         self.let_the_controller_go_on()
         answers = {retry.reply()[0] for retry in retries}
         self.assertEqual(answers & {raw.UNKNOWN, raw.REFUSED}, {raw.UNKNOWN})
+
+
+class Monitors(CrowdTest):
+    SHAPE = "3x3x3"
+    CONTROLLERS = range(27)  # so that a status takes long to make
+
+    def test_pipelined_statuses_do_not_lengthen_a_turn(self):
+        """A daemon that is told to stop ends its turn, and takes at most one more. So its answers count
+        what two turns do. Each stops after half a millisecond, and a slow machine only does less."""
+        node, crowd = self.nodes[0], [self.connect() for _ in range(20)]
+        for client in crowd:
+            client.send(raw.frame(raw.STATUS))
+            client.expect(raw.REPORT)
+        node.send_signal(signal.SIGSTOP)
+        threads = list(Path(f"/proc/{node.pid()}/task").iterdir())
+        wait_until(lambda: all("State:\tT" in (each / "status").read_text() for each in threads), "it is paused")
+        for client in crowd:
+            client.send(raw.frame(raw.STATUS) * 50)
+        node.send_signal(signal.SIGTERM)
+        node.send_signal(signal.SIGCONT)
+        answered = 0
+        for client in crowd:
+            with contextlib.suppress(ConnectionResetError):
+                while client.replies.peek(1):
+                    client.expect(raw.REPORT)
+                    answered += 1
+        self.assertLess(answered, 50)
 
 
 class Getters(CrowdTest):

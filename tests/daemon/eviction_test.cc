@@ -64,5 +64,16 @@ TEST_F(Eviction, MemoryIsTakenOnlyFromAClientThatHoldsSomeAndHasStalled) {
   EXPECT_EQ(choose_victim_for_memory(clients), greediest);
 }
 
+TEST_F(Eviction, ABusyClientDoesNotShieldAStalledOne) {
+  const size_t stalled = add(1, {.user = kStranger, .process = 1, .memory_bytes = 1000});
+  const Time stalled_by = clients.back().last_active;
+  const size_t busy =
+      add(4, {.user = kStranger, .process = 2, .memory_bytes = 9000, .topic_bytes = 9000});
+  EXPECT_EQ(choose_victim_for_request(clients, stalled_by, 36000), stalled);
+  clients[stalled].waits_for_node = true;
+  EXPECT_EQ(choose_victim_for_request(clients, stalled_by, 36000), std::nullopt);
+  EXPECT_EQ(choose_victim_for_request(clients, stalled_by, 35999), busy);
+}
+
 }  // namespace
 }  // namespace toruscast
