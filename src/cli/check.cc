@@ -180,6 +180,8 @@ Judgement judge(const CheckOptions& options) {
     return judge_without(node, survey(options.socket, node, options.timeout_s), *leaving);
   } catch (const client::Error& error) {
     return {only_this_node ? kCritical : kUnknown, error.what()};
+  } catch (const Json::out_of_range&) {
+    return {kUnknown, kOtherRelease};
   } catch (const std::exception& error) {
     return {kUnknown, error.what()};
   }

@@ -4,6 +4,7 @@
 
 #include "base/parse_number.h"
 #include "cli/commands.h"
+#include "cli/node_status.h"
 #include "cli/output.h"
 
 namespace toruscast::cli {
@@ -45,6 +46,8 @@ class Commands {
   Result<> run_chosen() const try {
     TRY(chosen_());
     return flush_output();
+  } catch (const Json::out_of_range&) {
+    return fail("{}", kOtherRelease);
   } catch (const std::exception& error) {
     return fail("{}", error.what());
   }

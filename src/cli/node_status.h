@@ -29,6 +29,10 @@ struct NodeStatus {
   NodeId self;
 };
 
+// For when a status lacks a field.
+constexpr const char* kOtherRelease =
+    "the daemon is of another release than this command; restart it, or use its release's command";
+
 constexpr const char* kLimitedByDisk =
     "the disk has too little room for retain_bytes, so the log keeps less history";
 

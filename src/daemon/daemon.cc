@@ -26,6 +26,18 @@ using std::chrono::steady_clock;
 constexpr Duration kLongestSleep = 1s;
 // Shorter than the longest sleep, so that an idle node checks each time it wakes.
 constexpr Duration kCheckFilesEvery = kLongestSleep / 2;
+// A stop waits this long for a reload.
+constexpr auto kReloadPatience = 1s;
+
+// All that the thread of one reload uses.
+struct Reload {
+  Reload(ConfigReloader its_reloader, EventLoop& loop)
+      : reloader(std::move(its_reloader)), worker(loop) {}
+
+  const ConfigReloader reloader;
+  std::optional<ConfigReloader::Reloaded> result;
+  Worker worker;
+};
 
 class Daemon {
  public:
@@ -41,6 +53,11 @@ class Daemon {
       while (const int number = take_signal(signals))
         (number == SIGHUP ? wants_reload_ : stopping_) = true;
     });
+  }
+
+  // A reload may block for ever, so one that is still under way is left to the end of the process.
+  ~Daemon() {
+    if (reload_ && !reload_->worker.ends_within(kReloadPatience)) std::ignore = reload_.release();
   }
 
   Result<> run() {
@@ -150,28 +167,29 @@ class Daemon {
 
   // The file and the users' names may be on a slow server, so a thread reads them.
   void reload_config() {
-    if (reload_worker_ && reload_worker_->done()) {
-      report_reload(reload_worker_->collect());
-      reload_worker_.reset();
+    if (reload_ && reload_->worker.done()) {
+      report_reload(reload_->worker.collect());
+      reload_.reset();
     }
-    if (reload_worker_ || !std::exchange(wants_reload_, false)) return;
-    reload_worker_.emplace(loop_).start([this] {
-      return reloader_.reload().map([this](auto reloaded) { reloaded_ = std::move(reloaded); });
+    if (reload_ || !std::exchange(wants_reload_, false)) return;
+    reload_ = std::make_unique<Reload>(reloader_, loop_);
+    reload_->worker.start([&reload = *reload_] {
+      return reload.reloader.reload().map([&](auto result) { reload.result = std::move(result); });
     });
   }
 
   void report_reload(const Result<>& read) {
     if (!read) return spdlog::warn("nothing was reloaded: {}", read.error());
-    clients_.set_policy(std::move(reloaded_->policy));
+    clients_.set_policy(std::move(reload_->result->policy));
     const std::string file = reloader_.file().string();
-    if (reloaded_->needing_restart.empty()) {
+    if (reload_->result->needing_restart.empty()) {
       spdlog::info(
           "reloaded the grants from {}; its other settings are those in use, and key files are "
           "read only at a start",
           file);
     } else {
       spdlog::warn("reloaded only the grants from {}; restart the node to apply: {}", file,
-                   fmt::join(reloaded_->needing_restart, ", "));
+                   fmt::join(reload_->result->needing_restart, ", "));
     }
   }
 
@@ -209,8 +227,7 @@ class Daemon {
   ClientServer clients_;
   Pacer& pacer_;
   const ConfigReloader& reloader_;
-  std::optional<ConfigReloader::Reloaded> reloaded_;  // outlasts the worker that sets it
-  std::optional<Worker> reload_worker_;
+  std::unique_ptr<Reload> reload_;
   bool wants_reload_ = false;
   StateNews news_;
   Supervisor supervisor_;

@@ -1,5 +1,6 @@
 #include "daemon/worker.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -51,6 +52,11 @@ void Worker::hand_over() {
     started_ = true;
   }
   wake_.notify_one();
+}
+
+bool Worker::ends_within(std::chrono::milliseconds patience) const {
+  pollfd finished{.fd = finished_.get(), .events = POLLIN};
+  return done() || ::poll(&finished, 1, static_cast<int>(patience.count())) > 0;
 }
 
 Result<> Worker::collect() {

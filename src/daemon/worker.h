@@ -37,6 +37,8 @@ class Worker {
   bool done() const { return state_ == State::kDone; }
   // Whether its end wakes the loop from a rest.
   void set_urgent(bool urgent) { loop_.set_urgent(finished_.get(), urgent); }
+  // Whether the job that has been started ends within this time.
+  bool ends_within(std::chrono::milliseconds patience) const;
   // Waits for the job, and gives its outcome.
   Result<> collect();
   // How long the job that was collected last took to run.

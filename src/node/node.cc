@@ -405,6 +405,13 @@ Result<> Node::force_recovery(std::optional<Source> source) {
   if (!waiting.empty()) {
     const std::optional<Port> port = parts_->find(waiting.front())->source_port();
     if (port ? parts_->wake_acceptor(*port)->force_recovery() : recovery->force()) return {};
+    if (!port) {
+      return fail(
+          "nothing to force yet: this controller lacks the answers of a majority of its neighbours "
+          "that have kept their disks, or waits for something else; see its status. A neighbour "
+          "that is catching up does not answer, so first run force-recovery on each whose status "
+          "asks for it");
+    }
   }
   return fail(
       "nothing to force: the node does not wait for a controller's neighbours while a majority of "

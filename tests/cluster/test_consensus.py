@@ -43,6 +43,7 @@ class Restart(Rack):
         self.assert_fails(self.force("--accept-risk"), "nothing to force")
         start([self.acceptors[2]])  # which cannot catch up beside two dead ones either
         wait_status(self.acceptors[2], lambda status: "force-recovery" in status["reason"], "it names the way on")
+        self.assert_fails(self.force("--accept-risk"), "first run force-recovery on each whose status asks for it")
         self.acceptors[2].command("force-recovery", "--accept-risk")
         wait_status(self.controller, lambda status: "force-recovery" in status["reason"], "it names the way on")
         self.assert_fails(self.force(), "message may be lost, and its seq used twice")

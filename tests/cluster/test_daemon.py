@@ -1,11 +1,16 @@
 """toruscastd as a process: how it starts, stops, and meets a disk that fails."""
 
+import contextlib
+import json
 import os
 import resource
 import signal
+import socket
 import stat
+import subprocess
 import unittest
 
+import raw_client as raw
 from faults import configure, flip_a_bit_in, read_config
 from harness import PATIENCE_S, ClusterTest, json_lines, message_line, run, wait_until
 from raw_client import RawClient
@@ -29,6 +34,39 @@ class Daemon(ClusterTest):
         node.send_signal(signal.SIGTERM)
         self.assertEqual(node.by_hand.wait(PATIENCE_S), 0)
         self.assertFalse(node.socket.exists() or (node.folder / "pid").exists())
+
+    def test_sigterm_does_not_wait_for_a_reload_that_is_blocked(self):
+        def open_for_writing():
+            with contextlib.suppress(OSError):  # until the daemon has opened it for reading
+                return os.open(node.config, os.O_WRONLY | os.O_NONBLOCK)
+
+        node = self.nodes[1]
+        node.stop()
+        node.start()
+        config = node.config.rename(node.folder / "config.saved")
+        self.addCleanup(config.rename, node.config)
+        os.mkfifo(node.config)
+        node.send_signal(signal.SIGHUP)
+        self.addCleanup(os.close, wait_until(open_for_writing, "it reads the config"))
+        node.send_signal(signal.SIGTERM)
+        self.assertEqual(node.by_hand.wait(PATIENCE_S), 0)
+        self.assertFalse(node.socket.exists() or (node.folder / "pid").exists())
+
+    def test_a_status_of_another_release_is_named_as_that(self):
+        status = self.nodes[1].status()
+        del status["log"]
+        older = self.enterContext(socket.socket(socket.AF_UNIX))
+        older.bind(str(self.dir / "older.sock"))
+        older.listen()
+        older.settimeout(PATIENCE_S)
+        for command, code in (("check", 3), ("status", 1)):
+            asking = self.spawn(command, "--socket", older.getsockname(), stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            with older.accept()[0] as connection:
+                connection.recv(100)
+                connection.sendall(raw.frame(raw.REPORT, raw.string(json.dumps(status).encode())))
+                said = asking.communicate()[0].decode()
+            self.assertIn("is of another release", said)
+            self.assertEqual((asking.returncode, "json.exception" in said), (code, False))
 
     def test_a_wrong_config_stops_it_with_the_line_to_change(self):
         node = self.nodes[1]
