@@ -8,6 +8,8 @@
 
 **Fix.** The report carries a checksum of the node's controllers, in place of a lag that nothing read. `torus` and `check --torus` name each node whose checksum is not the caller's.
 
+The node itself [now notices too](bug-old-config-denies-a-key.md).
+
 **Cost.** The report's format has changed, within the same new version of the link protocol. `check --torus` warns while a controller is being added or forgotten. The checksum is one byte: one controller more or fewer
 always shows, but about one in 256 larger differences does not.
 

@@ -8,6 +8,8 @@
 
 **Fix.** It warns while a table lacks rows or values, `check --torus` names such nodes, and the metric `toruscast_state_missing` counts the sources.
 
+`status` still said `ready`, which [lost state](bug-ready-without-state.md).
+
 **Cost.** A roll waits until each node has its state.
 
 **Test.** `test_check_and_the_metrics_show_state_that_is_still_missing` in `tests/cluster/test_state.py`.

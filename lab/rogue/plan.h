@@ -28,7 +28,7 @@ struct Act {
     kEquivocate,  // shows its neighbours two values for each entry
     kPoison,      // has one entry delivered with a false state stamp and publish id, and stops
     kPlant,       // after kPoison: leaves a staged entry and the highest bids for its successor
-    kJam,         // after kPoison: has an entry committed on a topic that is not its own
+    kJam,         // after kPoison: proposes an entry on a topic that is not its own
   };
   Kind kind = kLie;
   Time from = Time::min();

@@ -78,6 +78,22 @@ Time Assembly::step(Time now) {
   return std::min({roll_call, node_->step(now), courier_->step(now), keeper_->step(now)});
 }
 
+// An operator replaces the next node once this one is ready, so it must have its state by then. The
+// sources' own states stay as they are, since `get` can go on with the keys that are here.
+Status Assembly::status(Time now) const {
+  Status status = node_->status(now);
+  for (const Controller& controller : settings_.controllers) {
+    const Source source = controller.source;
+    if (keeper_->table(source).is_proven() && keeper_->lacking(source).empty()) continue;
+    status.worsen(
+        State::kCatchingUp,
+        fmt::format("this node lacks part of the state of source {}, and is asking its neighbours",
+                    source));
+  }
+  if (status.unknown_source) status.worsen(State::kCatchingUp, status.describe_unknown_source());
+  return status;
+}
+
 void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {
   disk_answered_ = now;
   log_->finish_commit(std::move(commit));

@@ -43,6 +43,9 @@ class Assembly {
   std::unique_ptr<Commit> begin_chore(Time now, WallTime wall_time);
   void finish_chore(std::unique_ptr<Commit> chore, Time now);
 
+  // The node's status, and what it lacks besides the streams that it knows of.
+  Status status(Time now) const;
+
   Log& log() const { return *log_; }
   Node& node() const { return *node_; }
   rollcall::Clerk& clerk() const { return *clerk_; }

@@ -18,6 +18,15 @@ bool Controller::could_publish(std::string_view topic, Seq seq) const {
          });
 }
 
+bool Controller::could_publish(const Entry& entry) const {
+  Seq seq = entry.header().first_seq;
+  for (const StoredMessage& message : entry.messages()) {
+    if (!could_publish(message.topic, seq)) return false;
+    ++seq;
+  }
+  return true;
+}
+
 Generation Controller::generation() const {
   return Generation(std::ranges::count_if(
       keys, [](const ControllerKey& key) { return key.starts_after.has_value(); }));

@@ -78,6 +78,7 @@ struct Controller {
 
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;
+  bool could_publish(const Entry& entry) const;  // each of its messages
   Generation generation() const;
   Index fence() const;  // the last entry of the earlier generations, or 0
   // Whether the entry is of another generation than its index, or a rival of a fence.

@@ -54,6 +54,13 @@ std::optional<Duration> Status::retention_left() const {
   return least;
 }
 
+std::string Status::describe_unknown_source() const {
+  return fmt::format(
+      "this node's neighbours have a stream that its config lacks, such as source {}; give it the "
+      "site's config",
+      *unknown_source);
+}
+
 std::string Status::headline() const {
   return fmt::format("{}{}{}", to_string(state), reason.empty() ? "" : ": ", reason);
 }

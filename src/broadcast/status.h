@@ -66,7 +66,10 @@ struct SourceStatus {
   bool on_spares = false;  // spare trees have lately decided its entries, or tell where it ends
 
   std::optional<Seq> lacks_up_to;  // `resume_after`, if it has not delivered that far
-  bool news_is_late = false;       // slow links keep it from knowing where the stream ends
+  // The trees agree on an entry with a topic that this node's config does not give the source.
+  bool has_unknown_topic = false;
+
+  bool news_is_late = false;  // slow links keep it from knowing where the stream ends
 
   // Too few trees speak to tell where the stream ends, as when the controller's rack is off. But a
   // majority of the neighbours have just what this node has, and none has more.
@@ -102,11 +105,15 @@ struct Status {
   Duration queueing{};
   std::vector<NodeId> locked_neighbours;  // of a controller: they cannot yet stage its chain
 
+  // More neighbours than may lie have entries that this node lacks, of sources not in its config.
+  std::optional<Source> unknown_source;
+
   // Of equally bad states, the first reason stays.
   void worsen(State to, std::string why);
   bool disk_hangs() const { return disk_wait >= kDiskHung; }
   std::optional<Duration> retention_left() const;  // the least of any source
-  std::string headline() const;                    // "catching-up: 3 entries behind source 0"
+  std::string describe_unknown_source() const;
+  std::string headline() const;  // "catching-up: 3 entries behind source 0"
 };
 
 }  // namespace toruscast

@@ -221,13 +221,7 @@ Result<> Stream::check(const Entry& entry) {
       !(after_gap ? !is_past_fence() : entry.follows(previous_.get()))) {
     return fail("it does not continue the stream");
   }
-  Seq seq = entry.header().first_seq;
-  for (const StoredMessage& message : entry.messages()) {
-    if (!controller_.could_publish(message.topic, seq)) {
-      return fail("it has a topic that the controller may not publish");
-    }
-    ++seq;
-  }
+  if (!controller_.could_publish(entry)) return fail("{}", kForeignTopic);
   if (controller_.is_void(entry)) return fail("the key that signed it has been revoked");
   if (!controller_.has_signed(entry, context_.settings.cluster, verified_,
                               &macs_.mac_for(next()))) {

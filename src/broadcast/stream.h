@@ -116,6 +116,9 @@ class Stream final : public Flow {
   size_t spare_bytes() const { return spares_.tally_bytes(); }
 
  private:
+  static constexpr std::string_view kForeignTopic =
+      "it has a topic that the controller may not publish";
+
   bool is_own() const { return controller_.node == context_.settings.self; }
   Tree source_tree() const { return routes().in[source_port()->value]; }
   const Routes& routes() const { return own_.routes(); }

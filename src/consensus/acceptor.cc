@@ -185,7 +185,7 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
       log_.stage({entry, vouched, /*inherited=*/!vouched});
     }
   } else if (is_locked_against(*entry) || store_.congested(source_) || !stream_.within_rate() ||
-             !check_signature(*entry)) {
+             !check_proposal(*entry)) {
     return false;
   } else {
     stream_.charge(*entry);
@@ -201,15 +201,18 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
 }
 
 // Other nodes may take a MAC in place of the signature. Without this check, a lying controller
-// could have an entry delivered where its MACs arrive, and refused everywhere else.
-bool Acceptor::check_signature(const Entry& entry) {
-  if (leader_->lacks_signature) return false;
-  if (stream_.controller().has_signed(entry, context_.settings.cluster, verified_)) return true;
-  leader_->lacks_signature = true;
-  stream_.raise_alarm(
-      fmt::format("the controller proposed entry {}, but it lacks the signature of a key that this "
-                  "node accepts",
-                  entry.index()));
+// could have an entry delivered where its MACs arrive, and refused everywhere else. And an entry
+// with a topic that the nodes refuse would be acknowledged, and then stop the stream for good.
+bool Acceptor::check_proposal(const Entry& entry) {
+  if (leader_->is_refused) return false;
+  const Controller& controller = stream_.controller();
+  const bool is_signed = controller.has_signed(entry, context_.settings.cluster, verified_);
+  if (is_signed && controller.could_publish(entry)) return true;
+  leader_->is_refused = true;
+  stream_.raise_alarm(fmt::format("the controller proposed entry {}, but it {}", entry.index(),
+                                  is_signed
+                                      ? "has a topic that the controller may not publish"
+                                      : "lacks the signature of a key that this node accepts"));
   return false;
 }
 

@@ -74,8 +74,8 @@ class Acceptor {
     size_t proposal_bytes = 0;
     size_t staged = 0;  // how many of them have been dealt with
     Index last_proposed;
-    bool lacks_signature = false;  // on a proposal, so nothing more is staged
-    bool sent_garbage = false;     // in place of a proposal, so no more of them are parsed
+    bool is_refused = false;    // for a proposal's signature or topic, so nothing more is staged
+    bool sent_garbage = false;  // in place of a proposal, so no more of them are parsed
 
     std::deque<Unsynced> unsynced;  // vouched for, and not yet answered
     EntryId answered;               // the highest that it has said Accepted of
@@ -109,7 +109,7 @@ class Acceptor {
   void drop_decided_proposals();
   void follow_leader();
   bool try_to_stage(EntryPtr& entry);
-  bool check_signature(const Entry& entry);
+  bool check_proposal(const Entry& entry);
   bool is_locked_against(const Entry& entry);
   void send_accepted();
   void send_progress();

@@ -26,6 +26,7 @@ class Core {
   const Settings& settings() const { return settings_; }
   Mesh& mesh() const { return *mesh_; }
   Assembly& assembly() { return assembly_; }
+  Status status(Time now) const { return assembly_.status(now); }
   Log& log() const { return assembly_.log(); }
   Node& node() const { return assembly_.node(); }
   rollcall::Clerk& clerk() const { return assembly_.clerk(); }

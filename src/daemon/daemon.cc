@@ -127,8 +127,8 @@ class Daemon {
     const Time protocol = advance(now, to_write);
     begin_chore();
     const Time clients = clients_.serve(now);
-    news_.report(core_.node(), now);
-    const Time watchdog = supervisor_.step(core_.node(), now);
+    news_.report(core_.assembly(), now);
+    const Time watchdog = supervisor_.step(core_.assembly(), now);
     if (core_.assembly().has_new_damage()) return now;  // so that its repair begins at once
     return std::min({protocol, clients, watchdog, now + kLongestSleep});
   }

@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "node/node.h"
+#include "assembly/assembly.h"
 
 namespace toruscast {
 
@@ -14,7 +14,7 @@ void start_logging();
 // Says when a node's state has changed or an alarm has gone off. It looks once a second.
 class StateNews {
  public:
-  void report(const Node& node, Time now);
+  void report(const Assembly& node, Time now);
 
  private:
   Time next_look_{};

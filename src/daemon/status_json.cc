@@ -132,7 +132,7 @@ Json describe(const state::Keeper& keeper) {
 
 std::string status_json(const Core& core, Time now) {
   const Config& config = core.config();
-  const Status status = core.node().status(now);
+  const Status status = core.status(now);
 
   Json sources = Json::array();
   for (const SourceStatus& source : status.sources) {

@@ -21,7 +21,7 @@ Supervisor::Supervisor() {
   }
 }
 
-Time Supervisor::step(const Node& node, Time now) {
+Time Supervisor::step(const Assembly& node, Time now) {
   if (!socket_) return Time::max();
   if (now < next_) return next_;
   send("WATCHDOG=1\nSTATUS=" + node.status(now).headline());

@@ -1,8 +1,8 @@
 // What systemd is told, by its protocol sd_notify(3). Without NOTIFY_SOCKET it does nothing.
 #pragma once
 
+#include "assembly/assembly.h"
 #include "base/fd.h"
-#include "node/node.h"
 
 namespace toruscast {
 
@@ -14,7 +14,7 @@ class Supervisor {
   void announce_start() const { send("READY=1"); }
   void announce_stop() const { send("STOPPING=1"); }
   // Feeds the watchdog, so only the event loop may call it. Returns when it is next due.
-  Time step(const Node& node, Time now);
+  Time step(const Assembly& node, Time now);
 
  private:
   void send(std::string_view news) const;

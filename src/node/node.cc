@@ -74,6 +74,9 @@ struct Node::Parts {
   std::optional<Time> later_writes_since;  // when it first wrote more than `awaited`
   std::optional<Time> other_disk_wait_since;
 
+  // By port: a source that this config lacks, of which that neighbour has more than this log.
+  std::array<std::optional<Source>, kMaxLinks> unknown_sources;
+
   struct BadFrames {
     uint64_t count = 0;
     Time lately_until;
@@ -127,6 +130,10 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (Receives<Stream, Kind>) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
+    if constexpr (std::is_same_v<Kind, Window>) {
+      if (!stream && frame.next > context.store.next(frame.source))
+        unknown_sources[port.value] = frame.source;
+    }
     // While a controller is being added, a neighbour may speak of a source before this node has it.
     return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest> ||
            std::is_same_v<Kind, SealMacs>;
@@ -317,6 +324,7 @@ void Node::link_up(Port port) {
 
 void Node::link_down(Port port) {
   parts_->context.port_status[port.value].up = false;
+  parts_->unknown_sources[port.value].reset();
   parts_->context.links.link_down(port);
   parts_->context.round_trips.link_down(port);
   for (auto& stream : parts_->streams) stream->link_down(port);
@@ -525,6 +533,11 @@ Status Node::status(Time now) const {
   if (const Replicator* replicator = parts.proposer ? parts.proposer->replicator() : nullptr) {
     status.locked_neighbours = replicator->locked();
     parts.judge_own_source(status);
+  }
+  size_t witnesses = 0;
+  for (const std::optional<Source>& unknown : parts.unknown_sources) {
+    if (unknown && ++witnesses > parts.context.settings.fault_budget)
+      status.unknown_source = unknown;
   }
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);

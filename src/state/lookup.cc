@@ -20,16 +20,23 @@ struct Authorities {
 Result<Authorities> authorities(const Question& question, const Status& status,
                                 const Settings& settings, const Keeper& keeper) {
   if (status.paused) return fail("this node has been paused, and is catching up");
+  if (status.unknown_source && !question.source)
+    return fail("{}", status.describe_unknown_source());
   // Until then a source may be unheard only because the links have just come up.
   const bool is_linked =
       std::ranges::count(status.sources, State::kReady, &SourceStatus::state) > 0;
   Authorities found;
   for (const Controller& controller : settings.controllers) {
     const Source source = controller.source;
-    if (question.source.value_or(source) != source || !controller.may_publish(question.topic)) {
-      continue;
-    }
+    if (question.source.value_or(source) != source) continue;
     const auto stream = std::ranges::find(status.sources, source, &SourceStatus::source);
+    if (stream->has_unknown_topic) {
+      return fail(
+          "source {} has published a topic that this node's config does not give it; compare that "
+          "with the site's config",
+          source);
+    }
+    if (!controller.may_publish(question.topic)) continue;
     const bool is_ready = stream->state == State::kReady;
     if (!is_ready && !(stream->at_standstill && is_linked)) {
       return fail("this node is {} on source {}, so it may lack a newer message; see its status",

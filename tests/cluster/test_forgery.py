@@ -2,6 +2,7 @@
 
 import base64
 import os
+import subprocess
 import unittest
 
 from faults import (FaultTest, configure, links_up, read_config, reform, start, start_rogue, stop,
@@ -80,23 +81,49 @@ class Forgery(FaultTest):
             reform(liar)
         self.assert_delivered()
 
+    def widen_topics(self, nodes):
+        stop(nodes)
+        for node in nodes:
+            listed = read_config(node)["controller"]
+            listed[0]["topics"].append("firmware")
+            configure(node, controller=listed)
+        start(nodes)
+        for node in nodes:
+            node.wait_ready()
+
     def test_a_controller_cannot_widen_its_own_topics(self):
         controller = self.nodes[0]
         order = message_line(b"halt", topic="firmware")
         self.assert_fails(controller.try_command("publish", "--jsonl", input=order), "only these")
 
-        stop([controller])
         listed = read_config(controller)["controller"]
-        listed[0]["topics"].append("firmware")
+        self.widen_topics([controller])
+        publisher = self.spawn("publish", "--socket", controller.socket, "--jsonl",
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        publisher.stdin.write(order)
+        publisher.stdin.close()
+        for node in self.neighbours(controller):
+            wait_status(node, lambda status: "a topic that the controller may not publish" in stream(status)["alarm"], "it objects")
+            self.assertEqual(node.delivered(0), 0)
+        self.publish(3, source=26)
+        self.assert_delivered(self.others([controller]))
+
+        # Nothing was acknowledged, so the right config mends its stream.
+        stop([controller])
+        self.assertNotIn(b'"seq"', publisher.stdout.read())
         configure(controller, controller=listed)
         start([controller])
         controller.wait_ready()
-        controller.publish_lines([order])
-        for node in self.neighbours(controller):
-            self.assertEqual(node.delivered(0), 0)
+        self.publish(3)
+        self.assert_delivered()
+
+    def test_nor_can_it_with_the_help_of_all_its_neighbours(self):
+        gang = [self.nodes[0], *self.neighbours(self.nodes[0])]
+        self.widen_topics(gang)
+        self.nodes[0].publish_lines([message_line(b"halt", topic="firmware")])
         self.wait_for_an_alarm("a topic that the controller may not publish")
         self.publish(3, source=26)
-        self.assert_delivered(self.others([controller]))
+        self.assert_delivered(self.others(gang))
 
     def test_one_node_cannot_pose_as_six_parents_nor_a_stranger_as_one(self):
         thief, *impostors = self.neighbours(self.victim)

@@ -96,12 +96,12 @@ class Seeing(FaultTest):
         stop([beside])
         configure(beside, controller=[one for one in read_config(beside)["controller"] if one["node"] != 26])
         start([beside])
-        beside.wait_ready()
+        wait_until(lambda: all(source["state"] == "ready" for source in beside.status()["sources"]), "it has caught up")
         wait_until(lambda: all(link["up"] for link in beside.status()["links"]), "its links are up")
         self.publish(1, source=26)
         wait_for_view(self, controller, [], other_sources=[25])
         wait_for_check(controller, WARNING, r"config lists other controllers: \[25\]$", "--torus")
-        wait_for_check(beside, OK, "ready")
+        wait_for_check(beside, WARNING, "catching-up: .* a stream that its config lacks, such as source 26")
 
     def test_two_liars_are_named_and_frame_nobody(self):
         stop(self.at(13, 14))

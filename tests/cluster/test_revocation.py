@@ -190,7 +190,7 @@ topics = ["launch"]
         too_low = self.highest_entry()
         self.poison()
         self.attack("jam")
-        for node in self.rest:
+        for node in self.acceptors:
             wait_status(node, lambda status: "topic" in stream(status)["alarm"], "it objects")
         self.controller.stop()
 

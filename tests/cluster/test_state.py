@@ -230,6 +230,8 @@ class RejoinTest(StateCluster):
         start(self.nodes)
         node = self.nodes[13]
         wait_for_check(node, 1, "lacks part of the state of source 0")
+        status = wait_status(node, lambda status: all(each["state"] == "ready" for each in status["sources"]), "it has the streams")
+        self.assertEqual(status["state"], "catching-up", "or the next node would be replaced")
         self.assertIn(b"\ntoruscast_state_missing 1", node.command("metrics"))
         wait_for_check(self.nodes[26], 1, r"lacking state: \[0-26\]", "--torus")
 
@@ -241,6 +243,22 @@ class RejoinTest(StateCluster):
             self.nodes[0].wait_ready()
         self.put(["rack-3"])
         self.assert_has_state([node])
+
+    def test_a_node_with_an_old_config_does_not_deny_a_key_of_another_controller(self):
+        self.put(["rack-1"])
+        self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
+        node = self.nodes[13]
+        first, second = read_config(node)["controller"]
+        for listed, advice in (([first], "a stream that its config lacks"),
+                               ([first, second | {"topics": ["policy"], "state_topics": ["policy"]}], "does not give it")):
+            stop([node])
+            wipe(node)
+            configure(node, controller=listed)
+            start([node])
+            node.wait_delivered(0, self.seq)
+            wait_until(lambda: advice.encode() in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
+            self.assertEqual(node.status()["state"], "catching-up")
+            self.assert_has_state([node], options=("--source", "0"))
 
     def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
         self.put_some_twice()

@@ -128,7 +128,7 @@ BUGS = {
          "held_.assign(frame.macs.begin(), frame.macs.end());"),
     ],
     "acceptors-check-no-signature": [
-        ("consensus/acceptor.cc", "if (leader_->lacks_signature) return false;", "return true;"),
+        ("consensus/acceptor.cc", "if (leader_->is_refused) return false;", "return true;"),
     ],
     "a-checked-seal-covers-any-entry": [
         ("broadcast/settings.cc", "(is_known)) return entry.is_named_by_seal();", "(is_known)) return true;"),

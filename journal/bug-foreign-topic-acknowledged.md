@@ -1,0 +1,14 @@
+# A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
+
+**How it showed.** A controller came back from a backup whose config still had a retired topic. One message on that topic was acknowledged, and so were later ones on valid topics. No node delivered any, and the right config did not help.
+
+**Found by** an independent tester.
+
+**Cause.** Its neighbours checked an entry's signature before they vouched for it, but its topics only when they decided it.
+
+**Fix.** They check both before they stage it, and raise the alarm. The message is not acknowledged, and a restart with the right config goes on without it.
+
+**Cost.** Only the controller's neighbours now have that alarm. One whose own config lacks a new topic gives no vote until it is rolled.
+
+**Test.** `test_a_controller_cannot_widen_its_own_topics` in `tests/cluster/test_forgery.py`. It used to demand the acknowledgement. What it showed of the other nodes is now shown by `test_nor_can_it_with_the_help_of_all_its_neighbours`.
+A test of revocation that waited for the alarm on every node now waits for it on the neighbours.
