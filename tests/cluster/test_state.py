@@ -198,7 +198,7 @@ class RejoinTest(StateCluster):
         self.assert_fails(node.try_command("get", "routes", "rack-3"), "behind-retention")
         node.command("skip-gap")
         self.assert_has_state([node])
-        self.assertIn({"source": 0, "topics": ["policy", "routes"], "keys": len(self.newest),
+        self.assertIn({"source": 0, "topics": ["policy", "routes"], "kept_from": {"policy": 1, "routes": 1}, "keys": len(self.newest),
                        "lacks_keys": False, "lacking_values": 0}, node.status()["kept"])
 
     def test_a_node_that_may_skip_gets_what_its_neighbours_keep_and_the_state_of_what_it_skipped(self):
