@@ -10,8 +10,9 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   const bool after_gap = !decided && last && proposed.front()->index() > Index(1);
   const bool is_successor =
       last && generation_of(last->header().incarnation) < controller_.generation();
-  const Stamp earlier = is_successor ? Stamp{} : decode_stamp(last_stamp_);
   const Seq last_seq = last ? last->header().last_seq() : Seq();
+  const Stamp earlier =
+      is_successor ? as_successor(decode_stamp(last_stamp_), last_seq) : decode_stamp(last_stamp_);
   Topics topics = earlier.topics;
   std::erase_if(topics, [this](const auto& each) {
     return is_retired(each.first) || std::ranges::count(to_drop_, each.first) > 0;
@@ -39,6 +40,16 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   const bool changed = topics != earlier.topics || dropped_ != earlier.dropped;
   draft_->keep_only(std::move(topics));
   return changed;
+}
+
+// It keeps none of its predecessor's state, but must still name it, or `apply` would take the old
+// values for orders. A false stamp can thus hide only messages from before the fence.
+Stamp Notary::as_successor(Stamp revoked, Seq last_seq) const {
+  for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last_seq;
+  std::erase_if(revoked.dropped, [this](const auto& each) {
+    return !controller_.may_publish(each.first) && !is_retired(each.first);
+  });
+  return {.dropped = std::move(revoked.dropped)};
 }
 
 bool Notary::is_retired(std::string_view topic) const {

@@ -31,6 +31,7 @@ class Notary final : public Stamper {
   Bytes stamp() const override;
 
  private:
+  Stamp as_successor(Stamp revoked, Seq last_seq) const;
   bool is_retired(std::string_view topic) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
 

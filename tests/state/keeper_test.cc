@@ -296,6 +296,19 @@ TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
   EXPECT_EQ(author.keeper.table(kKeeping).topics().size(), kMaxStateTopics);
 }
 
+TEST(Notary, OfASuccessorStillNamesWhatUsedToBeState) {
+  Author author({"routes", "policy"});
+  author.publish("routes", "withdrawn", "old");
+  author.restart({"policy"});
+  author.publish("policy", "withdrawn", "old");
+
+  author.controller.keys.push_back({.starts_after = author.last->id()});
+  author.restart({}, {});
+  const Stamp stamp = decode_stamp(author.notary->stamp());
+  EXPECT_TRUE(stamp.topics.empty());
+  EXPECT_EQ(stamp.dropped, (DroppedTopics{{"routes", Seq(1)}, {"policy", Seq(2)}}));
+}
+
 TEST(Notary, KeepsATopicThatAnOlderConfigDoesNotName) {
   for (const auto& older : std::vector<std::vector<std::string>>{{"routes"}, {}}) {
     Author author({"policy", "routes"});
