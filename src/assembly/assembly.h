@@ -14,6 +14,7 @@ struct AssemblyOptions {
   size_t max_state_keys = kDefaultStateKeys;
   std::vector<std::string> state_topics;  // those that this node's own controller keeps as state
   std::vector<std::string> drop_state_topics;  // and those that it is to stop keeping
+  Index drop_state_at_entry;                   // if it has kept them since this entry
   std::optional<Duration> pace;                // a fixed interval between turns
 };
 

@@ -59,6 +59,7 @@ Result<> init(const InitOptions& options) {
       "max_bytes_per_s and max_entries_per_s, or raise retain_bytes",
       roughly(site->inventory().common.least_retention().count())));
   for (const ControllerConfig& controller : site->inventory().common.controllers) {
+    if (const auto warning = drop_warning(controller)) warn(*warning);
     if (!controller.former_node_keys.empty())
       warn(fmt::format("remove `former_node_keys` once source {} is ready", controller.source));
   }

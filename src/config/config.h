@@ -26,9 +26,10 @@ struct ControllerConfig {
   NodeId node;
   Source source;  // the node's id, unless the cluster has been renumbered
   std::vector<std::string> topics;
-  // Only the controller itself reads these two.
+  // Only the controller itself reads these three.
   std::vector<std::string> state_topics;
   std::vector<std::string> drop_state_topics;
+  Index drop_state_at_entry;
   std::vector<Key> keys;
   std::optional<Seq> resume_after;  // its last seq before the renumbering
   // Keeps a revoked controller's seqs from being used again. The gap stops `apply` on every node,
@@ -102,5 +103,8 @@ std::string to_toml(const Config& config);
 // Values, as to_toml() writes them.
 std::string toml_list(const std::vector<std::string>& texts);
 std::string toml_list(const std::vector<ControllerConfig::Key>& keys);
+
+// Set if `drop_state_topics` may not take effect.
+std::optional<std::string> drop_warning(const ControllerConfig& controller);
 
 }  // namespace toruscast

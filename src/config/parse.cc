@@ -114,6 +114,15 @@ std::chrono::milliseconds Config::least_retention() const {
   return Retention(log).least_time(total);
 }
 
+std::optional<std::string> drop_warning(const ControllerConfig& controller) {
+  if (controller.drop_state_topics.empty() || controller.drop_state_at_entry > Index()) return {};
+  return fmt::format(
+      "source {0} drops only those of `drop_state_topics` that it has kept from its first message "
+      "on. For others, set `drop_state_at_entry` to the index that `toruscast last-entry --source "
+      "{0}` prints",
+      controller.source);
+}
+
 std::set<NodeId> Config::peers() const {
   std::set<NodeId> found;
   if (own_controller() && shape.nodes() <= kMaxNodesWithMacs) {

@@ -80,6 +80,8 @@ static void read_state_topics(Section& section, ControllerConfig& controller) {
 
 static void read_drop_state_topics(Section& section, ControllerConfig& controller) {
   controller.drop_state_topics = section.texts("drop_state_topics");
+  if (section.has("drop_state_at_entry"))
+    controller.drop_state_at_entry = Index(section.number("drop_state_at_entry"));
   for (const std::string& topic : controller.drop_state_topics) {
     if (std::ranges::count(controller.state_topics, topic) == 0) continue;
     section.reject("drop_state_topics",

@@ -20,6 +20,7 @@ AssemblyOptions make_assembly_options(const Config& config) {
   if (const ControllerConfig* own = config.own_controller()) {
     options.state_topics = own->state_topics;
     options.drop_state_topics = own->drop_state_topics;
+    options.drop_state_at_entry = own->drop_state_at_entry;
   }
   return options;
 }

@@ -254,6 +254,9 @@ Result<> run_daemon(Config config, const std::filesystem::path& config_file,
   TRY(disk);
   OwnedFile pid_file;
   if (!config.pid_file.empty()) TRY(write_pid_file(config.pid_file, pid_file));
+  if (const ControllerConfig* own = config.own_controller()) {
+    if (const auto warning = drop_warning(*own)) spdlog::warn("{}", *warning);
+  }
   Result<Settings> settings = make_settings(config);
   TRY(settings);
   const ConfigReloader reloader(config_file, config);

@@ -15,7 +15,8 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
       is_successor ? as_successor(decode_stamp(last_stamp_), last_seq) : decode_stamp(last_stamp_);
   Topics topics = earlier.topics;
   std::erase_if(topics, [this](const auto& each) {
-    return is_retired(each.first) || std::ranges::count(to_drop_, each.first) > 0;
+    return is_retired(each.first) || (std::ranges::count(to_drop_, each.first) > 0 &&
+                                      each.second <= std::max(drop_at_, Index(1)));
   });
 
   const Table& table = keeper_.table(controller_.source);

@@ -14,17 +14,20 @@ namespace toruscast::state {
 // vouch for rows that were never sent, or for a table that nobody has.
 //
 // A config may be older than the stream, as after a restore from a backup. So a topic that has keys
-// stays, unless the config drops or retires it by name.
+// stays, unless the config drops or retires it by name. Even so, a topic that has been kept only
+// since after entry `drop_at` stays, since the config may be of an earlier time that it was
+// dropped.
 //
 // A controller that has never kept state has an empty stamp.
 class Notary final : public Stamper {
  public:
   Notary(const Keeper& keeper, const Controller& controller, std::vector<std::string> to_keep,
-         std::vector<std::string> to_drop = {})
+         std::vector<std::string> to_drop = {}, Index drop_at = {})
       : keeper_(keeper),
         controller_(controller),
         to_keep_(std::move(to_keep)),
-        to_drop_(std::move(to_drop)) {}
+        to_drop_(std::move(to_drop)),
+        drop_at_(drop_at) {}
 
   bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) override;
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
@@ -39,6 +42,7 @@ class Notary final : public Stamper {
   const Controller& controller_;
   const std::vector<std::string> to_keep_;
   const std::vector<std::string> to_drop_;
+  const Index drop_at_;
   Bytes last_stamp_;
   std::optional<Table> draft_;
   DroppedTopics dropped_;

@@ -10,7 +10,7 @@ import time
 import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
-                    wait_status, wipe)
+                    wait_status, wipe, write_config)
 from harness import BIN, PATIENCE_S, message_line, wait_until
 from test_monitoring import wait_for_check
 
@@ -353,6 +353,33 @@ class ControllerTest(StateCluster):
         self.put(["job"], "launch")
         self.settle(self.nodes)
         self.assert_has_state(self.at(13))
+
+    def test_a_config_from_an_earlier_drop_does_not_drop_the_topic_again(self):
+        controller = self.nodes[0]
+
+        def restart():
+            stop([controller])
+            start([controller])
+            controller.wait_ready()
+
+        self.put(["rack-1"], "launch")
+        self.keep(0, "policy", drop=["routes"])
+        backup = read_config(controller)
+        restart()
+        self.keep(0, "routes", "policy")
+        restart()
+        self.put(["rack-1"])
+        write_config(controller, backup)
+        restart()
+        self.put(["job"], "launch")
+        self.settle(self.nodes)
+        self.assert_has_state(self.at(13))
+
+        index = int(controller.command("last-entry", "--source", 0).split(b":")[0])
+        backup["controller"][0]["drop_state_at_entry"] = index
+        write_config(controller, backup)
+        restart()
+        self.assert_fails(controller.try_command("get", "routes", "rack-1"), "does not keep it")
 
     def test_a_controller_that_is_killed_in_mid_stream_stamps_what_survived(self):
         controller, node = self.at(0, 13)

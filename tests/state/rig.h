@@ -23,11 +23,12 @@ struct Author {
   void restart(std::vector<std::string> topics) {
     std::vector<std::string> to_drop = kController.topics;
     std::erase_if(to_drop, [&](const auto& topic) { return std::ranges::count(topics, topic); });
-    restart(std::move(topics), std::move(to_drop));
+    restart(std::move(topics), std::move(to_drop), last ? last->index() : Index());
   }
 
-  void restart(std::vector<std::string> to_keep, std::vector<std::string> to_drop) {
-    notary.emplace(keeper, controller, std::move(to_keep), std::move(to_drop));
+  void restart(std::vector<std::string> to_keep, std::vector<std::string> to_drop,
+               Index drop_at = {}) {
+    notary.emplace(keeper, controller, std::move(to_keep), std::move(to_drop), drop_at);
     notary->resume(last, {});
   }
 
