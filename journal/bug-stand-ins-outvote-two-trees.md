@@ -10,8 +10,9 @@ two that knew nothing were then a majority. The earlier fix relied on the contro
 
 **Fix.** Each node judges for itself. A tree that has for a second named an entry which the node lacks no longer counts as a witness for an earlier end. The stand-ins then rest only on each other, their
 hearsay counts up, and the nodes become unready. The controller's word and the neighbour's timer are gone. A liar gains nothing, since it could always silence its own tree.
+In the first version a node that was far behind waited only for the oldest head that it lacked, so it never saw the dissent, and kept the stand-ins alive. A second tester found that.
 Clearing the word when its link drops, and counting only neighbours that hold the entry, would have left the fourth way open.
 
 **Cost.** The link protocol's version is 13. Nodes still take a moment to notice: 1.9 s in each of the tester's three cases, and up to 2.8 s in the simulator. Before the earlier fix that was 2.35 s there.
 
-**Test.** The four tests from `Acknowledged.SoDoTwoWhoseControllerHasRestartedAndCannotRecover` on. Each fails without the fix. `stalls_scattered` is unchanged.
+**Test.** The four tests from `Acknowledged.SoDoTwoWhoseControllerHasRestartedAndCannotRecover` on. Each fails without the fix, as does `HorizonTest.ANodeThatIsFarBehindDoesNotRefreshAnEndOnTheWordOfTreesThatNameMore`. `stalls_scattered` is unchanged.

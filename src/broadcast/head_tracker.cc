@@ -176,17 +176,19 @@ Index HeadTracker::nearest_start_after(Index next) const {
 // A node that has caught up patches with the end of its log, and any other with end_. A liar that
 // names too much only silences its own tree. Returns when the next head is overdue.
 Time HeadTracker::set_dissent_aside(Index next, Time now) {
+  // What enough trees name is no dissent, however far behind this node is.
+  const Index unknown = head_ < next ? next : head_ + 1;
   std::array<TreeSet, kMaxFamilies> dissent;
   Time wake_at = Time::max();
-  for (size_t family = 0; family < kMaxFamilies && highest_head_ >= next; ++family) {
+  for (size_t family = 0; family < kMaxFamilies && highest_head_ >= unknown; ++family) {
     for (size_t tree = 0; tree < trees_; ++tree) {
       const Index named = heard_[family][tree].head;
       Awaited& awaited = awaited_[family][tree];
-      if (awaited.head < next) awaited = {named, now + kMostLag};
+      if (awaited.head < unknown) awaited = {named, now + kMostLag};
       awaited.head = std::min(awaited.head, named);
-      if (awaited.head < next) continue;
+      if (awaited.head < unknown) continue;
       if (now < awaited.overdue_at) wake_at = std::min(wake_at, awaited.overdue_at);
-      dissent[family][tree] = now >= awaited.overdue_at && (caught_up_ || awaited.head > end_);
+      dissent[family][tree] = now >= awaited.overdue_at && (caught_up_ || named > end_);
     }
   }
   if (std::exchange(dissent_, dissent) != dissent) {

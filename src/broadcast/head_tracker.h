@@ -104,7 +104,7 @@ class HeadTracker {
     Index hole_end;
   };
 
-  // The oldest head that a tree has named and this node has not reached.
+  // The oldest head that a tree has named, and that neither this node nor head() has reached.
   struct Awaited {
     Index head;
     Time overdue_at;

@@ -45,6 +45,16 @@ TEST_F(HorizonTest, TwoLiarsCannotPutAnEntryOutOfReach) {
   EXPECT_EQ(horizon.first_within_reach(), Index{20});
 }
 
+TEST_F(HorizonTest, ANodeThatIsFarBehindDoesNotRefreshAnEndOnTheWordOfTreesThatNameMore) {
+  say({0, 1, 2, 3}, 1, 50);
+  say({4, 5}, 1, 50, /*hearsay=*/7);
+  EXPECT_FALSE(caught_up_at(10));
+  EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, 1);
+  say({0, 1}, 1, 51);
+  EXPECT_FALSE(caught_up_at(10));
+  EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, 7);
+}
+
 TEST_F(HorizonTest, APatchedTreeIsHearsayAndHearsayRunsOut) {
   say({0, 1, 2, 3}, 1, 50);
   EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, 1);
