@@ -13,6 +13,7 @@ and a peer that restarts learns no earlier one. So one honest acceptor at most c
 restored neighbour was still a fault when the statements were made. Then two of the other three authors were honest and locked, and it has covered one of them.
 
 **Cost.** A certificate is of no use to an acceptor that has heard of a later run of one of its four authors, or of none. The acceptors then make a new one, as they do after a power cut, which can take a round of gossip.
+If a later start of the controller has had their promises and died, too few may be [free to do so](bug-promise-strands-acknowledged-messages.md) until it is back.
 The one peer that was not heard can still vote for the entry that has lost. While the two liars go on, that can stall the stream, but cannot split it.
 
 **Test.** `StaleStatement` in `tests/sim/stale_promise_test.cc`, and the planted bug `statements-outlast-their-run`.
