@@ -89,7 +89,8 @@ bool Clerk::take(Port port, const RollCall& call) {
   if (controller->node == settings_.self) return false;
   if (call.question > kPositionQuestion) return false;
   Calls& calls = calls_of(*controller, call.question);
-  branch(calls, calls.routes.in[port.value]).call(call.round, call.patience_ms * 1ms, call.seq);
+  branch(calls, calls.routes.in[port.value])
+      .call(call.round, call.patience_ms * 1ms, Seq(call.seq.value));
   calls.wake_at = Time::min();
   return true;
 }

@@ -15,6 +15,9 @@ namespace toruscast {
 
 static_assert(std::endian::native == std::endian::little);
 
+// A number that may only be the last field, and takes no bytes if it is 0.
+using TrailingNumber = Number<struct TrailingTag, uint64_t>;
+
 // Appends fields to Bytes, or to anything that has `append(ByteSpan)`. `out(a, b, c)` writes three.
 template <class Sink>
 class BasicWriter {
@@ -41,6 +44,9 @@ class BasicWriter {
   template <class Tag, class T>
   void put(Number<Tag, T> number) {
     put(number.value);
+  }
+  void put(TrailingNumber number) {
+    if (number.value != 0) put(number.value);
   }
   template <size_t N>
   void put(const std::array<uint8_t, N>& fixed) {
@@ -134,6 +140,12 @@ class Reader {
   template <class Tag, class T>
   void get(Number<Tag, T>& number) {
     get(number.value);
+  }
+  void get(TrailingNumber& number) {
+    number = {};
+    if (rest_.empty()) return;
+    get(number.value);
+    ok_ = ok_ && number.value != 0;
   }
   template <size_t N>
   void get(std::array<uint8_t, N>& fixed) {

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "wire/codec.h"
 #include "wire/hash.h"
 #include "wire/id_chain.h"
 
@@ -335,7 +336,8 @@ struct RollCall {
   uint32_t round = 0;
   Question question = kHealthQuestion;
   uint8_t patience_ms = 0;  // for each level of the tree
-  Seq seq{};                // a message that a publisher waits for, or 0
+  // A message that a publisher waits for. Back-pressure names none, and calls over full links.
+  TrailingNumber seq{};
   auto fields() { return std::tie(source, round, question, patience_ms, seq); }
 };
 
