@@ -217,6 +217,27 @@ TEST_F(LinkSchedulerTest, ANeighbourThatGrantsNoCreditHoldsUpOnlyItsOwnLink) {
   EXPECT_LT(storm.bytes_sent[kPort.value], 2 * LinkCredit::kFirstWindowBytes);
 }
 
+TEST_F(LinkSchedulerTest, ANodeIsCongestedOnlyIfMoreLinksAreFullThanMayLie) {
+  LinkScheduler wary{links, 2, /*fault_budget=*/1};
+  TestFlow flow{wary, 3, 1, 8000};
+  for (const Port port : {kPort, kOtherPort}) wary.link_up(port);
+  const auto answer_after = [&](Duration delay, std::vector<Port> ports) {
+    for (const Port port : ports) flow.frames_left[port.value] = kEndless;
+    wary.wake(flow);
+    for (int round = 0; round < 8; ++round) {
+      for (const Time end = now + delay; now < end; wary.run({}, now))
+        wary.collect_credit(now += 1ms);
+      for (const Port port : ports) wary.receive(port, Pong{links.last_ping[port.value]});
+    }
+  };
+  answer_after(2ms, {kPort, kOtherPort});
+  flow.frames_left = {};
+  answer_after(100ms, {kPort});
+  EXPECT_FALSE(wary.is_congested(now));
+  answer_after(100ms, {kPort, kOtherPort});
+  EXPECT_TRUE(wary.is_congested(now));
+}
+
 TEST_F(LinkSchedulerTest, CreditForWhatWasNeverReadDoesNotOverfillTheSocket) {
   offer(storm, kEndless);
   step();

@@ -357,7 +357,7 @@ SCRIPTED = {
     "a-pulled-entry-is-not-checked": ("sim_test", "PullsBesideLiars.*"),
     "a-pull-is-never-repeated": ("sim_test", "PullsBesideLiars.*"),
     "liars-stretch-the-pull-timeout": ("sim_test", "Pulls.SuppliersThatGrow*"),
-    "two-liars-claim-a-backlog": ("sim_test", "Shards.AreGivenUp*"),
+    "two-liars-claim-a-backlog": ("broadcast_test", "LinkSchedulerTest.ANodeIsCongested*"),
     "pulls-ignore-the-round-trip": ("sim_test", "PullsOverLongHops.*"),
     "links-ignore-their-credit": ("broadcast_test", "LinkSchedulerTest.SendsOneWindow*"),
     "bare-votes-never-get-their-shards": ("sim_test", "Shards.FollowBareVotes*"),
