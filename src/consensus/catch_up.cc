@@ -271,6 +271,7 @@ void CatchUp::receive(const Fetched& fetched) {
   if (entry->source() == stream_.source() && entry->counted_size() <= kMaxEntryBytes &&
       transfer_->bytes + entry->bytes().size() <= kMaxProposedBytes &&
       entry->header().incarnation <= log_.promised() && !controller.is_void(*entry) &&
+      controller.could_publish(*entry) &&
       controller.has_signed(*entry, context_.settings.cluster, verified_) &&
       (!transfer_->chain.empty() ||
        controller.has_countersigned(*entry, context_.settings.cluster))) {
@@ -325,7 +326,8 @@ std::string CatchUp::obstacle() const {
   const size_t remembering = count_where(poll_.answers(), remembers);
   if (has_refused_entry_) {
     return fmt::format(
-        "{}. They hold an entry that it cannot verify. If that controller's node key has just been "
+        "{}. They hold an entry that it cannot verify, or whose topic its config forbids. If that "
+        "controller's node key has just been "
         "replaced, list the old public key in its `former_node_keys` until it is ready, or see "
         "`toruscast "
         "force-recovery --help`",

@@ -35,7 +35,7 @@ bool LateAccept::add(EntryPtr entry) {
   const Controller& controller = stream_.controller();
   const ClusterId& cluster = context_.settings.cluster;
   if (entry->source() != stream_.source() || entry->counted_size() > kMaxEntryBytes ||
-      bytes_ > kMaxProposedBytes ||
+      bytes_ > kMaxProposedBytes || !controller.could_publish(*entry) ||
       (chain_.empty() &&
        !(may_vouch_for(*entry) && controller.has_countersigned(*entry, cluster))) ||
       !controller.has_signed(*entry, cluster, verified_)) {

@@ -95,7 +95,8 @@ void Recovery::receive(Port port, const Promise& promise) {
     const Controller& own = stream_.controller();
     if (tip->index() >= own.fence()) {
       neighbour.is_unproven =
-          tip->index() > own.fence() && !own.has_countersigned(*tip, context_.settings.cluster);
+          !own.could_publish(*tip) ||
+          (tip->index() > own.fence() && !own.has_countersigned(*tip, context_.settings.cluster));
       neighbour.tip_rank = rank(tip);
       neighbour.chain = {std::move(tip)};
       expose_rival_seals(neighbour);
@@ -164,6 +165,7 @@ bool Recovery::extend(Neighbour& neighbour, EntryPtr entry) {
   } else {
     return false;
   }
+  neighbour.is_unproven |= !stream_.controller().could_publish(*entry);
   chain.push_front(std::move(entry));
   return true;
 }
@@ -454,7 +456,8 @@ std::string Recovery::obstacle_to_adopting() const {
   }
   if (!unproven.empty()) {
     text += fmt::format(
-        ". Nodes {} name entries that this controller's node key has not countersigned. "
+        ". Nodes {} name entries that this controller's node key has not countersigned, or whose "
+        "topics its config forbids. "
         "If that key has just been replaced, list the old public key in `former_node_keys` for one "
         "start. Otherwise the signing key is stolen, and they lie",
         fmt::join(unproven, ", "));

@@ -43,8 +43,8 @@ class Recovery {
     std::optional<Standing> standing;  // as it last said
     bool forgot = false;               // it has lost its disk or restarted, and has yet to catch up
     // Its tip lacks this controller's countersignature, or has been signed again, so a thief may
-    // have made it. That chain is never adopted, and the answer counts only once the trees or
-    // another chain have overtaken it.
+    // have made it. Or the nodes would refuse one of its topics. That chain is never adopted, and
+    // the answer counts only once the trees or another chain have overtaken it.
     bool is_unproven = false;
     // Moments are told by how many promises had come. Its own has stood from the first of these
     // to the second.

@@ -117,6 +117,35 @@ class Forgery(FaultTest):
         self.publish(3)
         self.assert_delivered()
 
+    def leave_a_foreign_entry_with(self, count):
+        """Then the controller is down, and every config is right again."""
+        controller = self.nodes[0]
+        listed = read_config(controller)["controller"]
+        gang = [controller, *self.neighbours(controller)[:count]]
+        self.widen_topics(gang)
+        self.spawn("publish", "--socket", controller.socket, "--topic", "firmware", stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        for node in gang[1:]:
+            wait_until(lambda: any(b"firmware" in file.read_bytes() for file in node.data.glob("segment*")), "it is staged")
+        stop([controller])
+        for node in gang:
+            configure(node, controller=listed)
+
+    def test_a_neighbour_that_has_staged_a_foreign_topic_does_not_stop_the_next_start(self):
+        self.leave_a_foreign_entry_with(1)
+        start(self.at(0))
+        self.nodes[0].wait_ready()
+        self.publish(3)
+        self.assert_delivered()
+
+    def test_nor_do_the_other_neighbours_take_that_entry_over(self):
+        others = self.neighbours(self.nodes[0])[3:]
+        self.leave_a_foreign_entry_with(3)
+        stop(others)
+        start(others)
+        for node in others:
+            wait_status(node, lambda status: "cannot verify" in status["reason"], "it refuses the entry")
+            self.assertFalse(any(b"firmware" in file.read_bytes() for file in node.data.glob("segment*")))
+
     def test_nor_can_it_with_the_help_of_all_its_neighbours(self):
         gang = [self.nodes[0], *self.neighbours(self.nodes[0])]
         self.widen_topics(gang)

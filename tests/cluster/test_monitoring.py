@@ -102,6 +102,7 @@ class Seeing(FaultTest):
         wait_for_view(self, controller, [], other_sources=[25])
         wait_for_check(controller, WARNING, r"config lists other controllers: \[25\]$", "--torus")
         wait_for_check(beside, WARNING, "catching-up: .* a stream that its config lacks, such as source 26")
+        self.assertEqual([link["bad_frames"] for link in beside.status()["links"]], [0] * 6)
 
     def test_two_liars_are_named_and_frame_nobody(self):
         stop(self.at(13, 14))
