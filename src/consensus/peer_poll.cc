@@ -8,6 +8,9 @@ namespace {
 // How often a peer is asked while this acceptor waits for something, and otherwise.
 constexpr Duration kAskWhileWaiting = 50ms;
 constexpr Duration kAskWhileIdle = 1s;
+// Each wait is longer by up to this much. Polls that kept in step with those of another source
+// could meet the same full link every time, on the part of their way that this node does not see.
+constexpr Duration kMostJitter = 10ms;
 // A full link drops a Poll, so the next peer is then asked this much later.
 constexpr Duration kDrainTime = 2ms;
 
@@ -92,7 +95,8 @@ Time PeerPoll::step(bool wants_answers) {
     if (context_.now >= std::max(peer.asked_at + interval, drained_at_) &&
         peer.questions.try_spend(context_.now)) {
       ask(port);
-      peer.asked_at = context_.now;
+      const uint64_t scrambled = log_.nonces()[self_.value] * polls_made_ * 0x9e3779b97f4a7c15;
+      peer.asked_at = context_.now + kMostJitter * int64_t(scrambled >> 56) / 256;
       turn_ = port.value + 1;
     }
     wake = std::min(

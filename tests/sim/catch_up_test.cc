@@ -209,6 +209,18 @@ TEST_F(CatchUpTest, TheAnswerOfAPeerThatHasSinceDiedDoesNotHoldUpARestart) {
   EXPECT_EQ(controller().status().state, State::kReady) << controller().status().reason;
 }
 
+// The links are full for a part of every 50 ms, as if another source's Polls had just gone by.
+TEST_F(CatchUpTest, ItsPollsDoNotKeepInStepWithOtherTraffic) {
+  acceptor(0).kill();
+  const Time started = world.clock().now();
+  acceptor(0).intercept({.on_send = [&](Port, const Frame& frame) {
+    return !std::holds_alternative<Detour>(frame) || (world.clock().now() - started) % 50ms > 20ms;
+  }});
+  acceptor(0).start();
+  EXPECT_TRUE(world.run_until([&] { return !abstains(0); }, kCatchUpBound));
+  acceptor(0).intercept({});
+}
+
 TEST_F(CatchUpTest, APowerCutEndsByItselfBesideALiarThatClaimsAHigherPromise) {
   const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
   cut_power_after(1, 1);
