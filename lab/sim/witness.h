@@ -57,6 +57,8 @@ class Witness final : public Store, public Links {
   void set_acceptor_state(Source source, AcceptorState state) override {
     store_.set_acceptor_state(source, state);
   }
+  EntryId certified(Source source) const override { return store_.certified(source); }
+  void set_certified(Source source, EntryId entry) override { store_.set_certified(source, entry); }
   const std::deque<StagedEntry>& staged(Source source) const override {
     return store_.staged(source);
   }

@@ -100,6 +100,9 @@ class Store {
 
   virtual AcceptorState acceptor_state(Source) const = 0;
   virtual void set_acceptor_state(Source, AcceptorState) = 0;
+  // The last staged entry for which this node has taken a certificate. It may be long decided.
+  virtual EntryId certified(Source) const = 0;
+  virtual void set_certified(Source, EntryId) = 0;
   // The undecided chain. It follows newest(), or begins where a skip ended.
   virtual const std::deque<StagedEntry>& staged(Source) const = 0;
   const StagedEntry* find_staged(Source source, Index index) const {

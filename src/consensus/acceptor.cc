@@ -123,12 +123,14 @@ Time Acceptor::catch_up() {
 }
 
 Time Acceptor::step() {
+  log_.save_committed();
   const Time catch_up_at = catch_up();
   leader_ ? follow_leader() : serve_candidate();
   send_fetched();
   const bool voted = cast_votes();
   const Time wake = std::min(catch_up_at, termination_.step(leader_.has_value()));
-  if (leader_ && !leader_->unsynced.empty()) context_.urgency.disk = true;
+  if (leader_ && (!leader_->unsynced.empty() || log_.durably_committed() != log_.committed()))
+    context_.urgency.disk = true;
   return voted ? context_.now : wake;
 }
 
@@ -137,6 +139,7 @@ Time Acceptor::idle_until() const {
       !leader_->proposals.empty() || !leader_->unsynced.empty() || !leader_->queries.empty() ||
       leader_->lock || candidate_.fetch || !context_.can_send(port_) ||
       store_.durable_next(source_) != stream_.next() ||
+      log_.durably_committed() != log_.committed() ||
       (log_.highest() && log_.highest()->entry.index >= stream_.next())) {
     return Time::min();
   }
@@ -193,8 +196,7 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
   }
   if (log_.abstains() && entry->index() <= leader_->lead.acknowledged)
     stream_.note_inherited(entry->index());
-  if (vouched)
-    leader_->unsynced.push_back({store_.written(), entry->id(), entry->header().previous});
+  if (vouched) leader_->unsynced.push_back({store_.written(), entry->id()});
   // A controller that reads no answers must not fill the memory. The oldest are long decided.
   if (leader_->unsynced.size() > kMaxProposedEntries) leader_->unsynced.pop_front();
   return true;
@@ -256,14 +258,10 @@ void Acceptor::send_accepted() {
   if (log_.is_staged(last) || (newest && newest->id() == last)) say(last);
 }
 
-// The controller acknowledges on this word. So it covers only entries that this node would find
-// again after a power cut, or the node would then tell its tree that the stream ends before them.
+// The controller acknowledges on this word. So it covers only entries that this node would still
+// hold, and know to be committed, after a power cut.
 void Acceptor::send_progress() {
-  EntryId committed = log_.committed();
-  if (!leader_->unsynced.empty() && leader_->unsynced.front().entry.index <= committed.index) {
-    const Unsynced& first = leader_->unsynced.front();
-    committed = {first.entry.index - 1, first.previous};
-  }
+  const EntryId committed = log_.durably_committed();
   const Entry* proposal = leader_->proposals.empty() ? nullptr : leader_->proposals.front().get();
   Progress progress{
       .committed = committed.index,

@@ -48,7 +48,6 @@ class Acceptor {
   struct Unsynced {
     Lsn lsn;
     EntryId entry;
-    Digest previous;
   };
 
   // A controller that recovers. It lasts as long as the link.

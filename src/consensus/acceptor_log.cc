@@ -10,6 +10,15 @@ AcceptorLog::AcceptorLog(Context& context, Stream& stream)
       source_(stream.source()),
       attestor_(context.settings, stream.controller()) {
   nonces_[attestor_.self().value] = context.settings.nonce | 1;  // 0 stands for none
+
+  // A revocation has made the certificates of earlier generations void.
+  const EntryId saved = store_.certified(source_);
+  const StagedEntry* staged = find_staged(saved.index);
+  if (staged &&
+      generation_of(staged->entry->header().incarnation) == stream.controller().generation()) {
+    note_committed(saved);
+  }
+  durably_committed_ = committed();
 }
 
 Standing AcceptorLog::standing() const {
@@ -136,6 +145,19 @@ EntryId AcceptorLog::committed() const {
   if (certified_.index >= stream_.next() && is_staged(certified_) && find_staged(stream_.next()))
     return certified_;
   return stream_.previous() ? stream_.previous()->id() : EntryId{};
+}
+
+// Acceptors that have promised a later run of the controller cannot certify an older entry again.
+// If that run dies, and they restart, only this record lets them vote for the entry.
+void AcceptorLog::save_committed() {
+  auto& unsynced = unsynced_commits_;
+  const EntryId entry = committed();
+  if (entry != (unsynced.empty() ? durably_committed_ : unsynced.back().second)) {
+    if (entry.index >= stream_.next()) store_.set_certified(source_, entry);
+    unsynced.emplace_back(store_.written(), entry);
+  }
+  for (; !unsynced.empty() && unsynced.front().first <= store_.durable(); unsynced.pop_front())
+    durably_committed_ = unsynced.front().second;
 }
 
 bool AcceptorLog::cast_votes() {

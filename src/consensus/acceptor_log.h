@@ -66,6 +66,10 @@ class AcceptorLog {
   const std::optional<Certified>& highest() const { return highest_; }
   // It can vote for every entry up to this one, or has decided it.
   EntryId committed() const;
+  // Writes committed() to the log, if it has moved. Call it at every step.
+  void save_committed();
+  // What committed() was at the last write that is now on disk. So it outlasts a power cut.
+  EntryId durably_committed() const { return durably_committed_; }
   // Votes for the committed entries, as far as the lane has room. True if any vote is new.
   bool cast_votes();
 
@@ -85,6 +89,8 @@ class AcceptorLog {
   Lsn staged_at_;  // of the last entry to be staged
   std::optional<Certified> highest_;
   EntryId certified_;  // the highest staged entry that had a certificate
+  std::deque<std::pair<Lsn, EntryId>> unsynced_commits_;
+  EntryId durably_committed_;
 };
 
 }  // namespace toruscast

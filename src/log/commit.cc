@@ -118,7 +118,8 @@ Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
 // It does not if a new one is soon needed anyway, or would have the benefit of a spare.
 std::optional<SegmentFile> SegmentedLog::file_to_resume(const SegmentHeader& header,
                                                         WallTime now) const {
-  if (header.node != options_.self || header.epoch != options_.epoch || header.opening_bytes == 0 ||
+  if (header.version != kLogFormatVersion || header.node != options_.self ||
+      header.epoch != options_.epoch || header.opening_bytes == 0 ||
       retention_.is_well_filled(segments_.back()) ||
       retention_.has_spanned_its_share(header.began, now) || segments_to_trim(now) > 0) {
     return {};

@@ -92,6 +92,8 @@ void SegmentedLog::add_checkpoint() {
     for (const StagedEntry& staged : stream.staged()) {
       staged_places_.note(staged.entry, place(staged_record(staged)));
     }
+    if (!stream.staged().empty() && stream.certified.index >= stream.next())
+      pending_.add(certified_record(source, stream.certified));
   }
   pending_.end_block();
 }

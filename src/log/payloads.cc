@@ -136,6 +136,19 @@ std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan pa
   return {{source, acceptor}};
 }
 
+Record certified_record(Source source, EntryId entry) {
+  return make_record(RecordType::kCertified, {}, source, entry.index, entry.digest);
+}
+
+std::optional<std::pair<Source, EntryId>> parse_certified(ByteSpan payload) {
+  Reader in(payload);
+  Source source;
+  EntryId entry;
+  in(source, entry.index, entry.digest);
+  if (!in.done()) return {};
+  return {{source, entry}};
+}
+
 Record skip_record(Source source, Skip skip) {
   return make_record(RecordType::kSkip, {}, source, skip.from, skip.to);
 }

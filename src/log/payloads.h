@@ -96,6 +96,7 @@ Record reference_record(StagedReference reference);
 Record index_page_record(const IndexPage& page);
 Record summary_record(const SegmentSummary& summary);
 Record acceptor_state_record(Source source, const AcceptorState& acceptor);
+Record certified_record(Source source, EntryId entry);
 Record skip_record(Source source, Skip skip);
 Record checkpoint_record(const Checkpoint& checkpoint);
 
@@ -105,6 +106,7 @@ std::optional<StagedReference> parse_reference(ByteSpan payload);
 std::optional<IndexPage> parse_index_page(ByteSpan payload);
 std::optional<SegmentSummary> parse_summary(ByteSpan payload);
 std::optional<std::pair<Source, AcceptorState>> parse_acceptor_state(ByteSpan payload);
+std::optional<std::pair<Source, EntryId>> parse_certified(ByteSpan payload);
 std::optional<std::pair<Source, Skip>> parse_skip(ByteSpan payload);
 std::optional<Checkpoint> parse_checkpoint(ByteSpan payload);
 

@@ -13,7 +13,8 @@ namespace toruscast {
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
 constexpr uint32_t kLogFormatVersion = 12;
-// Format 11 differs only in that its headers have zeros in place of the epoch.
+// Format 11 differs only in that its headers have zeros in place of the epoch, and that it has no
+// records of certified entries. Its segments are read, and never added to.
 constexpr bool is_readable_format(uint32_t version) {
   return version == kLogFormatVersion || version == 11;
 }
@@ -61,7 +62,8 @@ enum class RecordType : uint8_t {
   kSeal,
   kReference,
   kIndexPage,
-  kSummary
+  kSummary,
+  kCertified
 };
 
 constexpr size_t kRecordFrameBytes = 16;

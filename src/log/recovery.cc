@@ -277,6 +277,12 @@ class Recovery {
         if (acceptor) out_.streams[acceptor->first].set_acceptor_state(acceptor->second);
         return acceptor.has_value();
       }
+      case RecordType::kCertified: {
+        const auto certified = parse_certified(record.payload);
+        const bool ours = !options_ || header.node == options_->self;
+        if (certified && ours) out_.streams[certified->first].certified = certified->second;
+        return certified.has_value();
+      }
       case RecordType::kSkip: {
         const auto skip = parse_skip(record.payload);
         if (skip) out_.streams[skip->first].skip(skip->second);

@@ -12,8 +12,8 @@ constexpr uint64_t kMinSegmentBytes = 4 * kBlockBytes;
 constexpr int kSegmentsInLimit = 8;
 // A full disk never lowers the limit on bytes below this many segments. Two of them are history.
 constexpr int kFewestSegmentsInLimit = 4;
-// At worst an entry is staged in one commit and decided in another, and each is padded to a block.
-constexpr double kOverheadPerEntryBytes = 2 * kBlockBytes;
+// At worst an entry is staged, certified and decided in three commits, each padded to a block.
+constexpr double kOverheadPerEntryBytes = 3 * kBlockBytes;
 
 }  // namespace
 
@@ -78,7 +78,7 @@ size_t Retention::before_scanned_end(const Segments& segments) const {
 }
 
 uint64_t Retention::most_segments() const {
-  const uint64_t indexed_bytes = kMaxIndexedEntries * (kMaxEntryBytes + 2 * kBlockBytes);
+  const uint64_t indexed_bytes = kMaxIndexedEntries * (kMaxEntryBytes + 3 * kBlockBytes);
   const uint64_t bytes =
       std::min(limits_.retain_bytes ? limits_.retain_bytes : UINT64_MAX, indexed_bytes);
   return bytes / segment_bytes_ + kSegmentsInLimit;

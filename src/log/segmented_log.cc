@@ -230,6 +230,11 @@ void SegmentedLog::set_acceptor_state(Source source, AcceptorState acceptor) {
   streams_[source].set_acceptor_state(acceptor);
 }
 
+void SegmentedLog::set_certified(Source source, EntryId entry) {
+  write(source, certified_record(source, entry));
+  streams_[source].certified = entry;
+}
+
 void SegmentedLog::stage(StagedEntry staged) {
   staged_places_.note(staged.entry, write(staged.entry->source(), staged_record(staged)));
   const Source source = staged.entry->source();

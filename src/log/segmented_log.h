@@ -45,6 +45,8 @@ class SegmentedLog final : public Log {
     return stream(source).facts().acceptor;
   }
   void set_acceptor_state(Source source, AcceptorState acceptor) override;
+  EntryId certified(Source source) const override { return stream(source).certified; }
+  void set_certified(Source source, EntryId entry) override;
   const std::deque<StagedEntry>& staged(Source source) const override {
     return stream(source).staged();
   }

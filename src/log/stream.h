@@ -56,6 +56,7 @@ class LoggedStream {
   };
   Frontier frontier() const { return {next_, last_seq()}; }
   Frontier delivered;
+  EntryId certified;  // see Store::certified()
 
  private:
   void note_held(Index index);

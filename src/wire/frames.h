@@ -259,7 +259,7 @@ struct Accepted {
 
 // How far I have come with your stream. The first one answers Lead.
 struct Progress {
-  Index committed;  // I can vote for every entry up to this one
+  Index committed;  // I can vote for every entry up to this one, also after a power cut
   Digest digest{};  // of that entry
   Index decided;
   Index delivered;        // decided, and on my disk

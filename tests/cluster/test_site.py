@@ -195,12 +195,12 @@ class Init(SiteTest):
 
     def test_init_and_status_show_the_least_retention_time_that_the_rates_give(self):
         self.edit("topics =", "max_bytes_per_s = 1000000\nmax_entries_per_s = 100\ntopics =")
-        self.assertIn(b"at least 76 min of history", run("toruscast", "init", self.inventory).stderr)
+        self.assertIn(b"at least 62 min of history", run("toruscast", "init", self.inventory).stderr)
         node = self.nodes[1]
         self.push(node)
         node.start()
-        wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 4608, "it says so")
-        self.assertIn(b"at least 76 min", succeed("toruscast", "status", "--socket", node.socket))
+        wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 3761, "it says so")
+        self.assertIn(b"at least 62 min", succeed("toruscast", "status", "--socket", node.socket))
         self.assertEqual(node.try_command("check").stderr, b"")
 
     def test_init_and_check_say_what_the_default_rates_risk(self):

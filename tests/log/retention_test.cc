@@ -27,16 +27,18 @@ TEST_F(RetentionTest, TheFilesStayWithinTheLimitOnBytes) {
   EXPECT_EQ(log->damage_events(), 0u);
 }
 
-// Each entry takes two commits and is just too long for one block, which is the worst case.
+// Each entry takes three commits and is just too long for one block, which is the worst case.
 TEST_F(RetentionTest, ASourceAtItsFullRateLeavesAtLeastTheLeastTimeOfHistory) {
   options.limits.retain_bytes = 16 * MiB;
   data_bytes = kBlockBytes;
   reopen();
   const SourceRate rate{.bytes_per_s = 10 * entry(kNear, 1)->bytes().size(), .entries_per_s = 10};
   const uint64_t least_entries = Retention(options.limits).least_time(rate) / 100ms;
-  EXPECT_GT(least_entries, 900u);
+  EXPECT_GT(least_entries, 700u);
   for (uint64_t i = 1; i <= 2000; ++i) {
     log->stage({entry(kNear, i), true});
+    commit();
+    log->set_certified(kNear, entry(kNear, i)->id());
     commit();
     fill(kNear, i);
     ASSERT_GE(log->next(kNear) - log->floor(kNear), std::min(i, least_entries));

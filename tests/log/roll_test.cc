@@ -17,6 +17,7 @@ class RollTest : public LogTest {
     reopen();
     log->set_acceptor_state(kNear, kAcceptorState);
     log->stage({entry(kNear, 1), true});
+    log->set_certified(kNear, entry(kNear, 1)->id());
     fill(kFar, 200);  // by now it trims and recycles
   }
 
@@ -35,6 +36,7 @@ class RollTest : public LogTest {
     EXPECT_FALSE(log->has_holes());
     EXPECT_EQ(log->acceptor_state(kNear), kAcceptorState);
     EXPECT_EQ(log->staged(kNear).size(), 1u);
+    EXPECT_EQ(log->certified(kNear), entry(kNear, 1)->id());
   }
 
   static constexpr AcceptorState kAcceptorState{Incarnation(3), 4};

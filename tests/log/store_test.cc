@@ -340,6 +340,26 @@ TEST_F(StoreTest, ALogOfAnEarlierFormatIsRefusedAndLeftAlone) {
   }
 }
 
+// The release that wrote it would take a new kind of record for damage. It refuses the new segment.
+TEST_F(StoreTest, ASegmentOfFormat11IsReadAndNotAddedTo) {
+  fill(kFar, 3);
+  log.reset();
+  ASSERT_EQ(segments().size(), 1u);
+  const auto file = *disk.open(segments().back());
+  BlockBuffer buffer;
+  const std::span<uint8_t> blocks = buffer.take(2 * kBlockBytes);
+  ASSERT_TRUE(file->read(0, blocks));
+  SegmentHeader header = decode_header(blocks).value();
+  header.version = 11;
+  encode_headers(header, blocks);
+  ASSERT_TRUE(file->write(0, blocks));
+  reopen();
+  EXPECT_EQ(log->next(kFar), Index(4));
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
+  ASSERT_EQ(segments().size(), 2u);
+  EXPECT_EQ(decode_header(contents(segments().back()))->version, kLogFormatVersion);
+}
+
 TEST_F(StoreTest, OpeningShowsEveryEntryAndInspectingChangesNothing) {
   fill(kFar, 30);
   int shown = 0;

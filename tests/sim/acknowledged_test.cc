@@ -260,10 +260,10 @@ TEST_F(Acknowledged, NoMessageIsOnTheWordOfNeighboursThatHaveNotSyncedIt) {
   }});
   for (uint8_t port : {0, 1, 4, 5}) withhold<Copy, Detour>(acceptor(port));
   for (uint8_t port : {4, 5}) acceptor(port).set_extra_sync_time(500ms);
-  publish(1);  // a sync then takes from 500 to 1,000 ms
-  world.run_for(490ms);
+  publish(1);  // a sync for the entry and one for its commit each take from 500 to 1,000 ms
+  world.run_for(990ms);
   EXPECT_EQ(world.ledger().acknowledgements(), 1u);
-  world.run_for(510ms);
+  world.run_for(1010ms);
   EXPECT_EQ(world.ledger().acknowledgements(), 2u);
   for (uint8_t port : {0, 1, 2, 3, 4, 5}) acceptor(port).kill();
 }

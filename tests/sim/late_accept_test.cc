@@ -15,13 +15,17 @@ class ThreeHolders : public ScriptedWorld {
   ThreeHolders() : ScriptedWorld("3x3x3") {}
 
   // The acceptors on ports 2 and 4 miss them, and no node decides them.
-  void acknowledge_on_four_acceptors(int messages, size_t bytes = 64) {
+  void publish_to_four_acceptors(int messages) {
     for (NodeId node : world.nodes()) {
       const auto port = world.shape().port_to(kController, node);
       if (node != kController && (!port || port == Port(2) || port == Port(4)))
         world.machine(node).lose_power();
     }
-    publish(messages, bytes);
+    publish(messages);
+  }
+
+  void acknowledge_on_four_acceptors(int messages) {
+    publish_to_four_acceptors(messages);
     ASSERT_EQ(world.ledger().acknowledgements(), size_t(messages) + 1);
   }
 
@@ -134,9 +138,7 @@ TEST_F(ThreeLiars, AreNotJoinedByThoseWhoHavePromisedALaterRun) {
 // The controller starts once more, gets its promises, and dies before it leads.
 class ThreeHoldersAndAPromise : public ThreeHolders {
  protected:
-  void SetUp() override {
-    ThreeHolders::SetUp();
-    acknowledge_on_four_acceptors(3);
+  void cut_the_power_and_get_promises() {
     const Incarnation before = acceptor(1).store().acceptor_state(kSource).promised;
     cut_the_power();
     // Until then the acceptors hear none of each other's statements, and the trees carry nothing.
@@ -155,8 +157,12 @@ class ThreeHoldersAndAPromise : public ThreeHolders {
     controller().lose_power();
   }
 
+  // A copy that was dropped is sent again only on a new connection.
   void let_them_talk() {
-    for (NodeId node : world.nodes()) world.machine(node).intercept({});
+    for (NodeId node : world.nodes()) {
+      world.machine(node).intercept({});
+      for (Port port : world.ports()) world.network().reset(node, port);
+    }
   }
 
   void restart_all_but_the_controller_and(uint8_t port) {
@@ -169,26 +175,63 @@ class ThreeHoldersAndAPromise : public ThreeHolders {
 
 // The two that took over the locks vouched for them before they promised.
 TEST_F(ThreeHoldersAndAPromise, GetTheirMessagesDeliveredIfTheyKeepRunning) {
+  acknowledge_on_four_acceptors(3);
+  cut_the_power_and_get_promises();
   let_them_talk();
   world.run_for(kCatchUpBound);
   EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
 }
 
 TEST_F(ThreeHoldersAndAPromise, GetTheirMessagesDeliveredOnceTheControllerIsBack) {
+  acknowledge_on_four_acceptors(3);
+  cut_the_power_and_get_promises();
   restart_all_but_the_controller_and(0);
   controller().start();
   world.run_for(kCatchUpBound);
   EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
 }
 
-using KnownIssueOfADeadController = ThreeHoldersAndAPromise;
-
 // Every other node is up, and every disk is intact.
-TEST_F(KnownIssueOfADeadController, ItsLastMessagesWaitForItIfItDiedAgainWhileItRecovered) {
+TEST_F(ThreeHoldersAndAPromise, GetTheirMessagesDeliveredOnceTheFourthIsBack) {
+  acknowledge_on_four_acceptors(3);
+  cut_the_power_and_get_promises();
   restart_all_but_the_controller_and(0);
   acceptor(0).start();
   world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty());
+  EXPECT_THAT(nodes_where([](Machine& node) { return node.status().state != State::kReady; }),
+              IsEmpty());
+}
+
+// The power fails at the moment of the acknowledgement, and takes all that is not yet synced.
+TEST_F(ThreeHoldersAndAPromise, GetAMessageDeliveredThatWasOnlyJustAcknowledged) {
+  for (uint8_t holder : {0, 1, 3, 5}) acceptor(holder).set_extra_sync_time(200ms);
+  publish_to_four_acceptors(1);
+  ASSERT_TRUE(world.run_until([&] { return world.ledger().acknowledgements() == 2; }, 1s));
+  for (uint8_t holder : {0, 1, 3, 5}) {
+    const SimDisk::Snapshot synced = acceptor(holder).disk().snapshot();
+    acceptor(holder).lose_power();
+    acceptor(holder).damage_disk().restore(synced);
+    acceptor(holder).set_extra_sync_time(0ms);
+    acceptor(holder).start();
+  }
+  cut_the_power_and_get_promises();
+  restart_all_but_the_controller_and(0);
+  acceptor(0).start();
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+using KnownIssueOfADeadController = ThreeHoldersAndAPromise;
+
+// See journal/bug-promise-strands-acknowledged-messages.md.
+TEST_F(KnownIssueOfADeadController, ItsLastMessagesWaitForItOrForTheFourthHolder) {
+  acknowledge_on_four_acceptors(3);
+  cut_the_power_and_get_promises();
+  restart_all_but_the_controller_and(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty()), "nodes_not_at");
+  EXPECT_THAT(nodes_where([](Machine& node) { return node.status().state == State::kReady; }),
+              IsEmpty());
 }
 
 }  // namespace

@@ -14,14 +14,21 @@ TEST(Windows, CarryOneControllersStormAndLeaveRoomForAnother) {
   for (int i = 0; i < 360; ++i) storm.messages.push_back({50ms + i * 333us, Source(0), 64 * KiB});
   storm.messages.push_back({170ms, Source(13), kMaxDataBytes});
 
-  const ReplayOutcome outcome = replay(storm).value();
-  std::vector<Duration> times;
-  for (size_t i = 0; i < storm.messages.size(); ++i) {
-    times.push_back(outcome.fates[i].everywhere.value() - storm.messages[i].due);
+  // One message's time varies by a tenth from run to run, so three runs are added up.
+  Duration calm{};
+  Duration beside_storm{};
+  Duration last_of_storm{};
+  for (storm.seed = 1; storm.seed <= 3; ++storm.seed) {
+    const ReplayOutcome outcome = replay(storm).value();
+    const auto time_of = [&](size_t i) {
+      return outcome.fates[i].everywhere.value() - storm.messages[i].due;
+    };
+    calm += time_of(0);
+    beside_storm += time_of(storm.messages.size() - 1);
+    last_of_storm += time_of(storm.messages.size() - 2);
   }
-  const Duration calm = times.front();
-  EXPECT_LT(times.back(), 2 * calm);
-  EXPECT_LT(times[times.size() - 2], 2 * calm);  // the storm's last message
+  EXPECT_LT(beside_storm, 2 * calm);
+  EXPECT_LT(last_of_storm, 2 * calm);
 }
 
 }  // namespace

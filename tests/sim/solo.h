@@ -240,6 +240,8 @@ class Solo final : private Store, private Links {
   void set_acceptor_state(Source source, AcceptorState state) override {
     log->set_acceptor_state(source, state);
   }
+  EntryId certified(Source source) const override { return log->certified(source); }
+  void set_certified(Source source, EntryId entry) override { log->set_certified(source, entry); }
   void stage(StagedEntry staged) override { log->stage(std::move(staged)); }
   bool was_drained(Source source) const override { return log->was_drained(source); }
   IdHistory& id_history(Source source) override { return log->id_history(source); }

@@ -317,7 +317,7 @@ INSTANTIATE_TEST_SUITE_P(, StalenessAfterALull,
 // Paths are longer than at 16x16x16, and each hop takes several times as long as at peak.
 class StalenessOnBusyNodes : public StalenessWorld {
  protected:
-  StalenessOnBusyNodes() : StalenessWorld("32x3x3", {.pace = 16ms}) {}
+  StalenessOnBusyNodes() : StalenessWorld("40x3x3", {.pace = 16ms}) {}
 };
 
 TEST_F(StalenessOnBusyNodes, NoneEverStopsBeingReady) {
