@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kSlowToSettle = 100ms;
 // An acceptor that keeps changing its proof has the certificate sent again only so often.
 constexpr Duration kRestateInterval = 50ms;
+// Each start that fails leaves its closing entry, and the acceptors' window has room for only so
+// many. After this many, a start adds its own only once a majority have shown that they stage.
+constexpr size_t kManyClosingEntries = 64;
+constexpr Duration kAskForTailInterval = 200ms;
 
 }  // namespace
 
@@ -30,6 +34,10 @@ Replicator::Replicator(Context& context, Stream& stream, Incarnation incarnation
       queries_(context.ports.size(), RateLimit::per_second(kQueriesPerS, kQueryBurst)) {}
 
 void Replicator::propose(EntryPtr entry) {
+  if (const Header& header = entry->header(); header.incarnation < incarnation_) {
+    empty_in_tail_ += header.count == 0;
+    if (empty_in_tail_ >= kManyClosingEntries) unstaged_tail_ = entry->id();
+  }
   proposal_bytes_ += entry->bytes().size();
   proposals_.push_back({std::move(entry), context_.now});
   if (has_room_for_trimmed()) return;
@@ -110,7 +118,9 @@ void Replicator::receive(Port port, const Disowned& disowned) {
 }
 
 // The hash chain vouches for it. The body is checked first, since follows() hashes every id in it.
-void Replicator::receive(Port, const Fetched& fetched) {
+void Replicator::receive(Port port, const Fetched& fetched) {
+  if (const EntryPtr shown = unstaged_tail_ ? Entry::decode_copy(fetched.entry) : nullptr)
+    followers_[port.value].has_shown_tail |= shown->id() == unstaged_tail_;
   if (trimmed_.empty() || !has_room_for_trimmed()) return;
   EntryPtr entry = Entry::decode_copy(fetched.entry);
   if (!entry || !entry->body_matches() || !trimmed_.front()->follows(entry.get())) return;
@@ -178,10 +188,29 @@ void Replicator::step() {
       context_.links.send(port, Lead{incarnation_, head(), last_acknowledgeable()});
     }
   }
+  if (unstaged_tail_) ask_for_tail();
   for (Port port : context_.ports) pass_on_restated(port);
   for (Port port : context_.ports) {
     send_certificates(port);
     resolve_lock(port);
+  }
+}
+
+// An acceptor says nothing when it stages an older entry, but it answers a Fetch for it.
+void Replicator::ask_for_tail() {
+  const Index last = unstaged_tail_->index;
+  const auto has_tail = [last](const Follower& follower) {
+    return follower.has_shown_tail || (follower.progress && follower.progress->decided >= last);
+  };
+  if (size_t(std::ranges::count_if(followers_, has_tail)) >= context_.settings.shape.majority())
+    return unstaged_tail_.reset();
+  if (!context_.has_come(ask_for_tail_at_)) return;
+  ask_for_tail_at_ = context_.now + kAskForTailInterval;
+  for (Port port : context_.ports) {
+    Follower& follower = followers_[port.value];
+    if (has_tail(follower) || follower.cursor <= last || !context_.can_send(port)) continue;
+    context_.links.send(port, Fetch{last, last});
+    follower.asked_for = {};  // this may take the place of a Fetch for a trimmed entry
   }
 }
 
@@ -279,6 +308,7 @@ EntryPtr Replicator::fetch_trimmed(Port asker, Index index) {
 bool Replicator::has_next(Port port) const {
   const Follower& follower = followers_[port.value];
   if (!follower.progress || follower.progress->diverged || follower.cursor > head()) return false;
+  if (unstaged_tail_ && follower.cursor > unstaged_tail_->index) return false;
   // The acceptor is pulling that entry from the others by now, and would get it twice.
   if (stream_.is_pulled() && follower.cursor <= settled()) return false;
   const Index next = follower.cursor - follower.unanswered.size();

@@ -81,6 +81,7 @@ class Replicator final : public Flow {
     Index certified;            // the highest entry whose certificate it has been sent
     std::optional<Lock> lock;
     Index asked_for;  // the last entry that it was sent a Fetch for
+    bool has_shown_tail = false;
   };
 
   Index head() const { return proposals_.back().entry->index(); }
@@ -88,6 +89,7 @@ class Replicator final : public Flow {
   Index last_acknowledgeable() const;
   Index reached_by_majority(Index Progress::*field) const;
   bool is_ready_for(Collection& collection, size_t quorum, Port port);
+  void ask_for_tail();
   void pass_on_restated(Port port);
   void send_certificates(Port port);
   void resolve_lock(Port port);
@@ -102,6 +104,10 @@ class Replicator final : public Flow {
   // Those that are unsettled or not yet in the log, and always the last.
   std::deque<Proposal> proposals_;
   size_t proposal_bytes_ = 0;
+  // The end of the adopted tail, for as long as nothing after it may be sent.
+  std::optional<EntryId> unstaged_tail_;
+  Time ask_for_tail_at_;
+  size_t empty_in_tail_ = 0;
   // Entries that the log has trimmed and an acceptor lacks, up to one that the log still had.
   // They stay once it has them, or a liar could have the others send them again and again. They
   // give way only to proposals.

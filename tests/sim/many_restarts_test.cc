@@ -43,6 +43,22 @@ TEST_F(ManyRestarts, AreClosedByTheNextWhileTheyFitItsWindow) {
   EXPECT_TRUE(publishes());
 }
 
+TEST_F(ManyRestarts, AddNoMoreEntriesWhileThreeNeighboursCannotStageThem) {
+  restart(kMaxProposedEntries - 2);
+  for (uint8_t port : {0, 2, 4}) world.network().ration_stages(kController, Port(port), 0);
+  for (int start = 0; start < 4; ++start) {
+    world.run_for(2s);
+    ASSERT_THAT(controller().status().reason, testing::HasSubstr("entry that ends its recovery"));
+    controller().kill();
+    controller().start();
+  }
+  for (uint8_t port : {0, 2, 4})
+    world.network().ration_stages(kController, Port(port), std::nullopt);
+  controller().kill();
+  world.repair();
+  EXPECT_TRUE(publishes());
+}
+
 TEST_F(ManyRestarts, ThatDoNotFitAreEndedByARevocationAsTheStatusSays) {
   restart(kMaxProposedEntries);
   world.run_for(kCatchUpBound);
@@ -53,6 +69,7 @@ TEST_F(ManyRestarts, ThatDoNotFitAreEndedByARevocationAsTheStatusSays) {
 
 using KnownIssueOfManyRestarts = ManyRestarts;
 
+// Each start has died in mid-send, when its closing entry had reached three neighbours.
 TEST_F(KnownIssueOfManyRestarts, TheStreamDoesNotGoOnByItself) {
   restart(kMaxProposedEntries);
   const bool goes_on = publishes();
