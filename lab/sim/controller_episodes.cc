@@ -103,10 +103,26 @@ void Storm::compromise_a_controller() {
 // Whether too few trees are left that can say that the controller has acknowledged nothing more.
 // The first of `faulty` is the controller, and any other can spoil one tree.
 bool Storm::may_have_acknowledged_more(Source source, const std::vector<NodeId>& faulty) {
-  const size_t unsure = std::ranges::count_if(world_.neighbours(faulty[0]), [&](NodeId node) {
-    const Machine& machine = world_.machine(node);
-    return std::ranges::count(faulty, node) == 0 && machine.running() &&
-           machine.may_have_voted_past_its_log(source);
+  std::vector<Machine*> healthy;
+  for (NodeId node : world_.neighbours(faulty[0])) {
+    if (std::ranges::count(faulty, node) == 0 && world_.machine(node).running())
+      healthy.push_back(&world_.machine(node));
+  }
+  // A restarted acceptor cannot cover rival locks, and may have vouched for either on another disk.
+  std::map<Index, Digest> locks;
+  bool has_rivals = false;
+  for (const Machine* machine : healthy) {
+    for (const StagedEntry& staged : machine->store().staged(source)) {
+      if (!staged.is_locked()) continue;
+      const auto& [index, digest] = staged.entry->id();
+      has_rivals |= locks.try_emplace(index, digest).first->second != digest;
+    }
+  }
+  const size_t unsure = std::ranges::count_if(healthy, [&](Machine* machine) {
+    const Status status = machine->status();
+    return machine->may_have_voted_past_its_log(source) ||
+           (has_rivals &&
+            std::ranges::find(status.sources, source, &SourceStatus::source)->abstains);
   });
   return unsure > 0 &&
          unsure + faulty.size() - 1 > world_.shape().links() - world_.shape().majority();
