@@ -5,7 +5,7 @@ namespace {
 
 // Sources whose lags differ by less than this share the links as usual. So a node that is only
 // briefly behind on one source delays no other.
-constexpr Duration kLagTolerance = 500ms;
+constexpr Duration kLagTolerance = 300ms;
 // A source that has decided nothing for this long is not waited for.
 constexpr Duration kStalledAfter = 500ms;
 
