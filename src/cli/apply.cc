@@ -167,7 +167,11 @@ class Applier {
     checked_.insert(source);
     if (verdict == StreamCheck::kSame) return {};
     for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over(source);
-    if (!has_orders(source, plan)) {
+    // Another stream may have had orders at seqs that the cursor has passed.
+    const auto was_ordered = [&](auto& topic) { return bookmark_.was_ordered(source, topic); };
+    const bool may_skip_orders =
+        verdict == StreamCheck::kDiffers && std::ranges::any_of(options_.topics, was_ordered);
+    if (!has_orders(source, plan) && !may_skip_orders) {
       bookmark_.forget(source);
       held_back_.insert(source);  // the subscription begins at the old place
     } else if (verdict == StreamCheck::kDiffers) {

@@ -72,6 +72,8 @@ void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& curs
   for (auto& [name, topic] : topics_) {
     for (auto& [source, mode] : topic.publishers) {
       if (mode != kState || !cursor.was_ordered(source, name)) continue;
+      // A controller that had yet to begin looked like one that keeps nothing.
+      if (topic.kept_from.at(source) == Index(1)) continue;
       const auto first_kept = client::find_entry(socket, {source, topic.kept_from.at(source)});
       if (!first_kept) {
         mode = kUnknown;

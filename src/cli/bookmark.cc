@@ -59,7 +59,11 @@ Result<> Bookmark::load() try {
   }
   for (const auto& place : json.at("after")) after_[place.at("source")] = place.at("seq");
   if (!json.contains("anchors")) {
-    for (const auto& [source, seq] : after_) anchors_[source] = {};
+    // The file of an earlier release does not say which topics were ordered, so any may have been.
+    for (const auto& [source, seq] : after_) {
+      anchors_[source] = {};
+      for (const std::string& topic : topics_) ordered_.emplace(source, topic);
+    }
   }
   for (const auto& each : json.value("anchors", nlohmann::json::array())) {
     const auto entry = parse_entry_id(each.at("entry").get<std::string>());

@@ -10,7 +10,7 @@ import subprocess
 import time
 import unittest
 
-from faults import configure, flip_a_bit_in, read_config, start, stop, wipe
+from faults import configure, flip_a_bit_in, read_config, start, stop, stream, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 
 # Notes each message in the file $1, and then does what the message says.
@@ -388,12 +388,44 @@ class Apply(ClusterTest):
         wait_until(lambda: "0:5 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 waiting", "0:5 state"])
 
+    def test_a_cursor_of_an_earlier_release_loses_no_order_to_a_topic_that_has_become_state(self):
+        self.publish_and_wait(*[message_line(b":")] * 2)
+        self.cursor.write_text(json.dumps({"cluster": self.node.status()["cluster"], "topics": ["launch"],
+                                           "after": [{"source": 0, "seq": 1}]}))
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="state"))
+        self.assertEqual(self.apply("--accept-gaps", "--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:2 k"])
+
+    def test_it_refuses_a_new_stream_whose_topic_has_become_state(self):
+        self.publish_and_wait(*[message_line(b": old")] * 2)
+        self.assertEqual(self.apply("--count", "2").returncode, 0)
+        self.begin_anew()
+        self.publish_and_wait(message_line(b": new"))
+        self.restart_controller(0, state_topics=["launch"])
+        for _ in range(3):
+            self.publish_and_wait(message_line(b":", key="state"))
+        self.assert_fails(self.apply("--count", "1"), "is not the one that")
+
+    def test_a_gap_stops_no_topic_that_has_been_state_from_the_first_message_on(self):
+        self.node.stop()
+        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.node.start()
+        # This is what it saves for a controller that has yet to begin.
+        self.cursor.write_text(json.dumps({"cluster": self.node.status()["cluster"], "topics": ["routes"], "after": [],
+                                           "anchors": [], "ordered": [{"source": 0, "topic": "routes"}]}))
+        self.publish_and_wait(message_line(b":", "routes"))
+        while json.loads(self.node.command("subscribe", "--from-start", "--count", "1", "--jsonl"))["seq"] == 1:
+            self.publish_and_wait(message_line(os.urandom(60000), "policy"))
+        self.assertEqual(self.apply("--count", "1", topic="routes").returncode, 0)
+
     def test_dropped_state_is_not_taken_for_orders_that_wait(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.restart_controller(0, state_topics=["launch"])
         self.publish_and_wait(message_line(b":", key="dropped"))
-        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"])
+        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"],
+                                drop_state_at_entry=int(stream(self.node.status())["last_entry"].split(":")[0]))
         self.publish_and_wait(message_line(b":", key="waiting"))
         self.restart_controller(0, state_topics=["launch"], drop_state_topics=["routes"])
         self.publish_and_wait(message_line(b":", key="state"))
