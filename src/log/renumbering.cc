@@ -35,11 +35,11 @@ Result<> check_drained(const LogOptions& options, const Recovered& log) {
       return fail("source {} may have acknowledged messages up to seq {} that are only staged here",
                   source, locked);
     }
-    if (options.epoch > log.epoch && last_decided_seq(*stream) > resume_after) {
+    if (last_decided_seq(*stream) > resume_after) {
       return fail("this node has delivered seq {} of source {}, whose `resume_after` is {}",
                   last_decided_seq(*stream), source, resume_after);
     }
-    // The earlier epoch's config has no `resume_after` to guard what this one has sent.
+    // Back in epoch 1, a controller asks for no proof that it was drained.
     if (options.epoch < log.epoch && source == options.own_source && source == log.drained &&
         !has_sent_nothing_since_a_clean_stop(*stream)) {
       return fail("this controller did not stop cleanly, and may have left messages undelivered");

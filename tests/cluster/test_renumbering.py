@@ -181,6 +181,8 @@ class Renumbering(FaultTest):
 
         stop(self.others([other, *refused]), signal.SIGTERM)
         for node, config in old_configs.items():
+            for listed in config["controller"]:
+                listed["resume_after"] = 5
             write_config(node, config)
         start(self.nodes)
         self.publish_on_both(1)

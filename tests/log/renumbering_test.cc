@@ -74,6 +74,16 @@ TEST_F(RenumberingTest, ACleanStopAtResumeAfterProvesADrainingForThatEpochAlone)
   EXPECT_FALSE(log->was_drained(kFar));
 }
 
+TEST_F(RenumberingTest, TheWayBackNeedsResumeAfterToo) {
+  renumber(2);
+  reopen();
+  fill(kNear, 4);
+  renumber(1);
+  expect_refusal("has delivered seq 4");
+  options.resume_after[kNear] = Seq(4);
+  reopen();
+}
+
 TEST_F(RenumberingTest, AnEarlierCleanStopProvesNothing) {
   mark_clean_stop();
   renumber(2);
