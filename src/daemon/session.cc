@@ -136,7 +136,7 @@ bool Session::read_request(size_t bytes, size_t held_bytes, Time now) {
     return held_bytes + bytes + ClientSocket::kReadAheadBytes <= kAllClientsBytes / 4 * quarters;
   };
   lacks_memory_ = !has_buffer_for(bytes) && !fits(has_published_ ? 3 : 2) &&
-                  !(is_for_controller(bytes) && fits(4) && socket_.has_arrived(bytes));
+                  !(fits(is_for_controller(bytes) ? 4 : 3) && socket_.has_arrived(bytes));
   return !lacks_memory_ && has_input(bytes, now);
 }
 

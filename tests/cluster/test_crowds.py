@@ -241,6 +241,16 @@ class SharedMemory(CrowdTest):
         self.keep_subscribers_busy([256] * 34 + [32] * 8 + [6] * 12)
         self.assert_reads_a_long_request()
 
+    def test_a_whole_request_does_not_wait_for_unfinished_ones(self):
+        unfinished = [self.connect() for _ in range(12)]  # they take all but 6 KB of their half
+        for client in unfinished:
+            client.send(raw.frame(raw.GET, bytes(64500))[:-1])
+        self.pass_turns(0, 20)
+        client, topics = self.connect(), [raw.string(b"%064d" % n) for n in range(256)]
+        client.send(raw.frame(raw.SUBSCRIBE, bytes(6) + struct.pack("<I", len(topics)) + b"".join(topics)))
+        client.expect(raw.DONE)
+        self.assertEqual(select.select([each.socket for each in unfinished], [], [], 0)[0], [], "one had to go first")
+
     def test_publishes_that_wait_for_a_recovery_do_so_together(self):
         for node in self.nodes:
             node.stop()
