@@ -82,7 +82,6 @@ void Machine::start() {
   settings_.first_incarnation =
       Incarnation(newly_blank || random_.one_in(2) ? 1 : random_.between(1, life_));
   settings_.nonce = random_.next();
-  settings_.retain_bytes = options_.log.retain_bytes;
   settings_.retain_age = options_.log.retain_age;
   process_ = std::make_unique<Process>(*this, std::move(assembly));
   ledger_.supply().started(id(), process_->log);

@@ -39,6 +39,7 @@ void Assembly::start(Store& store, Links& links, Time now) {
   reporter_ = std::make_unique<rollcall::NodeReporter>(settings_.self, *node_, *log_,
                                                        [this] { return courier_->is_fetching(); });
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *node_, *reporter_);
+  clerk_->set_history_bytes(log_->least_history_bytes());
   if (clerk_->back_pressure()) node_->set_admission_control(*clerk_->back_pressure());
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links(), *clerk_);
 
@@ -120,7 +121,9 @@ void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   node_->note_disk_wait(std::nullopt);
   const Chore kind = std::exchange(chore_, Chore::kNone);
   if (kind == Chore::kState) return keeper_->shelf().finish_chore(std::move(chore));
-  if (kind == Chore::kLog) log_->finish_chore(std::move(chore));
+  if (kind != Chore::kLog) return;
+  log_->finish_chore(std::move(chore));
+  clerk_->set_history_bytes(log_->least_history_bytes());
 }
 
 }  // namespace toruscast

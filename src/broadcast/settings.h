@@ -105,8 +105,7 @@ struct Settings {
   size_t tally_bytes = 12 * MiB;
   // How much of the log one neighbour may have read out at full speed: enough for all of it, twice.
   uint64_t replay_bytes = 16384 * MiB;
-  uint64_t retain_bytes = 0;           // of the log, or 0 if it has no such limit
-  std::chrono::seconds retain_age{0};  // likewise
+  std::chrono::seconds retain_age{0};  // of the log, or 0 if it has no such limit
   // Pull entries even while the links have room for every shard. That saves a third of the bytes,
   // by arithmetic: four shards' worth in place of six. The switch's own gain was not measured. It
   // is off because it adds two crossings of a link to each hop, and a fault then costs a timeout.

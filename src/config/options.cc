@@ -161,7 +161,6 @@ Result<Settings> make_settings(const Config& config) {
       .fault_budget = config.fault_budget.value_or(config.shape.max_fault_budget()),
       .tally_bytes = config.memory_bytes - std::min(config.memory_bytes, kFixedMemoryBytes),
       .replay_bytes = std::max(Settings().replay_bytes, 2 * config.log.retain_bytes),
-      .retain_bytes = config.log.retain_bytes,
       .retain_age = config.log.retain_age,
       .prefer_pull = config.prefer_pull,
       .skip_gaps = config.skip_gaps,

@@ -176,6 +176,9 @@ class Log : public Store {
   virtual uint64_t disk_bytes() const = 0;
   // Whether the disk has too little room for `retain_bytes`, so that the log will keep less.
   virtual bool is_limited_by_disk() const = 0;
+  // How much history the limit on bytes is sure to leave. The disk's room, which a chore measures,
+  // may lower it.
+  virtual uint64_t least_history_bytes() const = 0;
   // What commits have written since the log was opened, with their padding.
   virtual uint64_t committed_bytes() const = 0;
 };

@@ -108,6 +108,14 @@ bool Retention::is_half_used(const Segments& segments, WallTime now) const {
          2 * entries >= kMaxIndexedEntries;
 }
 
+// Three segments do not count: the open one, a spare, and the one that a trim takes. They are more
+// than three eighths of the limit if the disk has lowered it.
+uint64_t Retention::least_history_bytes() const {
+  if (limits_.retain_bytes == 0) return UINT64_MAX;
+  const uint64_t segment = std::max(segment_bytes_, limits_.retain_bytes / kSegmentsInLimit);
+  return limits_.retain_bytes - std::min(limits_.retain_bytes, 3 * segment);
+}
+
 // docs/rate-limits.md explains each term.
 std::chrono::milliseconds Retention::least_time(SourceRate total) const {
   constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxIndexedEntries / kSegmentsInLimit;

@@ -88,6 +88,7 @@ class SegmentedLog final : public Log {
   LogHealth health() const override;
   uint64_t disk_bytes() const override;
   bool is_limited_by_disk() const override { return retention_.is_limited_by_disk(); }
+  uint64_t least_history_bytes() const override { return retention_.least_history_bytes(); }
   uint64_t committed_bytes() const override { return committed_bytes_; }
 
  private:

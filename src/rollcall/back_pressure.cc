@@ -132,6 +132,15 @@ void BackPressure::step_trial(Time now, bool has_committed) {
   limit_ = pace_setter_.position + options_.most_window_bytes;
 }
 
+void BackPressure::set_share(uint64_t most_window_bytes, bool has_backstop) {
+  if (most_window_bytes == options_.most_window_bytes && has_backstop == options_.has_backstop)
+    return;
+  options_.most_window_bytes = most_window_bytes;
+  options_.has_backstop = has_backstop;
+  backstop_ = lowest_backstop();
+  call_at_bytes_ = std::min(call_at_bytes_, backstop_);
+}
+
 void BackPressure::expect_round_time(Duration time) {
   round_time_ = std::min(std::max(round_time_, time), kLongestRound * options_.usual_round);
 }
@@ -208,6 +217,12 @@ bool BackPressure::is_near_backstop(const Follower& node) const {
   const uint64_t position = admitted_.after(node.decided);
   const float lag = node.is_silent ? float(excess(committed_, position)) : node.lag;
   return 2 * lag >= float(excess(backstop_of(node), position));
+}
+
+uint64_t BackPressure::lowest_backstop() const {
+  uint64_t lowest = followers_.empty() ? backstop_of({}) : UINT64_MAX;
+  for (const Follower& node : followers_) lowest = std::min(lowest, backstop_of(node));
+  return lowest;
 }
 
 bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
@@ -289,9 +304,8 @@ size_t BackPressure::slow_minority() const {
 
 void BackPressure::choose_pace_setter(Time now) {
   std::vector<std::pair<uint64_t, size_t>> limits;
-  backstop_ = UINT64_MAX;
+  backstop_ = lowest_backstop();
   for (size_t id = 0; id < followers_.size(); ++id) {
-    backstop_ = std::min(backstop_, backstop_of(followers_[id]));
     if (is_followed(followers_[id])) limits.emplace_back(limit_of(followers_[id], now), id);
   }
   if (limits.empty()) return;

@@ -51,6 +51,8 @@ class BackPressure final : public AdmissionControl {
   // it again.
   Time step(Time now, Seq committed);
 
+  // Changes these two options, as when the disk has less room than it had.
+  void set_share(uint64_t most_window_bytes, bool has_backstop);
   // Says that a round may take this long, so that no round has to show it first.
   void expect_round_time(Duration time);
   bool wants_round() const { return wants_round_; }
@@ -101,9 +103,10 @@ class BackPressure final : public AdmissionControl {
   float earlier_bytes_lacking(Seq decided) const;
   uint64_t backstop_of(const Follower& node) const;
   bool is_near_backstop(const Follower& node) const;
+  uint64_t lowest_backstop() const;
   Duration report_lifetime() const;
 
-  const Options options_;
+  Options options_;
   ByteOffsets admitted_;
   float payload_part_ = 1;  // of what the latest messages may take in a log
   // The sizes of the messages before `first_admitted_` are not known. They are taken to be those of

@@ -14,20 +14,10 @@ constexpr uint64_t kMostWindowBytes = 1024 * MiB;
 // A smaller share would limit the rate even when all nodes keep up, since one share passes in each
 // round at most.
 constexpr uint64_t kLeastShareBytes = 1 * MiB;
-
-// A log always has five eighths of its limit as history. All sources together may lead by half of
-// that, and a node that is catching up may lose as much again.
-uint64_t most_window_bytes(const Settings& settings) {
-  if (settings.retain_bytes == 0) return kMostWindowBytes;
-  return std::clamp(settings.retain_bytes / 16 * 5 / settings.controllers.size(), kLeastShareBytes,
-                    kMostWindowBytes);
-}
-
-// In a smaller log, a node that lacks a whole share has lost messages already. To wait for it would
-// save none, and would keep the stream trickling past it for as long as the clients have a backlog.
-bool can_keep_a_share(const Settings& settings) {
-  return settings.retain_bytes == 0 || settings.retain_bytes >= kLeastShareBytes;
-}
+// With less history, a node that lacks a whole share has lost messages already. To wait for it
+// would save none, and would keep the stream trickling past it for as long as the clients have a
+// backlog.
+constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
 }  // namespace
 
@@ -53,10 +43,18 @@ Clerk::Clerk(const Settings& settings, Links& links, LinkListener& protocol, Rep
       .nodes = nodes,
       .fault_budget = settings.fault_budget,
       .guaranteed_bytes_per_s = own->rate.guaranteed_bytes_per_s,
-      .most_window_bytes = most_window_bytes(settings),
-      .has_backstop = can_keep_a_share(settings),
+      .most_window_bytes = kMostWindowBytes,
       .retain_age = settings.retain_age,
       .usual_round = std::max(Branch::kLeastPatience * levels_, Branch::kLeastInterval + kSlack)});
+}
+
+// All sources together may lead by half of it, and a node that is catching up may lose as much
+// again.
+void Clerk::set_history_bytes(uint64_t bytes) {
+  if (!back_pressure_) return;
+  const uint64_t share = bytes / 2 / settings_.controllers.size();
+  back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes),
+                            bytes >= kLeastHistoryBytes);
 }
 
 void Clerk::link_up(Port port) {

@@ -35,6 +35,10 @@ class Clerk final : public LinkListener {
   // time returned.
   Time step(Time now);
 
+  // How much history the logs are sure to have. Until this is called, they are taken to keep it
+  // all.
+  void set_history_bytes(uint64_t bytes);
+
   // Null unless this node is a controller. The clerk calls the roll whenever this wants it.
   BackPressure* back_pressure() { return back_pressure_ ? &*back_pressure_ : nullptr; }
 

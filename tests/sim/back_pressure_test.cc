@@ -121,6 +121,21 @@ TEST_F(Overload, OnlyThePausedNodeIsEverNamed) {
               testing::ElementsAre(testing::Pair(18, testing::Gt(100))));
 }
 
+// The disks have room for far less than `retain_bytes`.
+class SmallDisks : public Overload {
+ protected:
+  SmallDisks() : Overload({}, 1024 * MiB) {}
+};
+
+TEST_F(SmallDisks, TheBackstopGoesByWhatTheyHold) {
+  for (const NodeId node : world_.nodes()) world_.machine(node).disk().set_capacity(7 * MiB);
+  slow_down({NodeId(18)});
+  offer(4 * kSlowBytesPerS, 4s);
+  EXPECT_EQ(status().held_back_by, std::vector{NodeId(18)});
+  EXPECT_LT(bytes_at(NodeId(0)) - bytes_at(NodeId(18)), 3 * MiB);
+  EXPECT_TRUE(world_.settle(10s)) << world_.unfinished(world_.nodes(), {kSource});
+}
+
 TEST_F(TinyRetention, ANodeThatLacksMoreThanTheLogsKeepHoldsNothingBack) {
   const NodeId slow(18);
   world_.network().set_receive_rate(slow, kSlowBytesPerS / 10);
