@@ -12,6 +12,9 @@ constexpr uint64_t kMinSegmentBytes = 4 * kBlockBytes;
 constexpr int kSegmentsInLimit = 8;
 // A full disk never lowers the limit on bytes below this many segments. Two of them are history.
 constexpr int kFewestSegmentsInLimit = 4;
+// However small segments are, one takes three commits before the next begins, and what that one
+// trims is deleted only after two more. A commit has two thirds of the backlog, or a little more.
+constexpr uint64_t kOverrunBytes = 4 * kLogBacklogBytes;
 // At worst an entry is staged, certified and decided in three commits, each padded to a block.
 constexpr double kOverheadPerEntryBytes = 3 * kBlockBytes;
 
@@ -24,10 +27,13 @@ Retention::Retention(const LogLimits& limits)
   segment_bytes_ = round_up_to_block(std::clamp(bytes, kMinSegmentBytes, kMaxSegmentBytes));
 }
 
-// One segment's worth stays free, for the state's files and for a segment that overruns. A log with
-// no limit on bytes is an archive, and stays without one.
+// One segment's worth stays free, for the state's files and for a segment that overruns. Small
+// segments need more than that, as far as the disk can spare it. A log with no limit on bytes is an
+// archive, and stays without one.
 void Retention::fit_to_disk(uint64_t room_bytes) {
-  const uint64_t usable = room_bytes - std::min(room_bytes, segment_bytes_);
+  const uint64_t to_spare = (room_bytes - std::min<uint64_t>(room_bytes, kLogBacklogBytes)) / 2;
+  const uint64_t free = std::max(segment_bytes_, std::min(kOverrunBytes, to_spare));
+  const uint64_t usable = room_bytes - std::min(room_bytes, free);
   limits_.retain_bytes =
       std::min(configured_bytes_, std::max(usable, kFewestSegmentsInLimit * segment_bytes_));
 }

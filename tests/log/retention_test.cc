@@ -123,6 +123,22 @@ TEST_F(RetentionTest, ADiskSmallerThanTheLimitOnBytesBecomesTheLimit) {
   EXPECT_FALSE(log->is_limited_by_disk());
 }
 
+// As at a node that catches up. A segment takes three commits before the next can begin.
+TEST_F(RetentionTest, CommitsThatAreLargerThanASegmentDoNotFillASmallDisk) {
+  options.limits.segment_bytes = 2 * MiB;
+  disk.set_capacity(48 * MiB);
+  data_bytes = 60'000;
+  reopen();
+  for (int commits = 0; commits < 40; ++commits) {
+    while (!log->congested(kFar)) log->append(entry(kFar, log->next(kFar).value));
+    auto commit = log->begin_commit(now);
+    ASSERT_TRUE(commit->run()) << commits;
+    log->finish_commit(std::move(commit));
+    ASSERT_TRUE(do_chores(*log, now));
+  }
+  EXPECT_GT(subscribe(kFar).size() * data_bytes, log->least_history_bytes() / 2);
+}
+
 class FullDiskTest : public LogTest {
  protected:
   FullDiskTest() {
