@@ -26,6 +26,9 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
     keeper_->expect_trimming();  // even without limits, a start does not read all of the log
     return keeper_->keep_from(source);
   };
+  for (const Controller& controller : settings_.controllers) {
+    options.rates.emplace_back(controller.source, controller.rate);
+  }
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);

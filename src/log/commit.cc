@@ -50,7 +50,7 @@ struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
 struct SegmentedLog::PlannedChore final : Commit {
   // Tidying comes first, because it may yield the spare.
   Result<> run() override {
-    if (to_tidy) TRY(with_advice(manager->tidy(*to_tidy)));
+    if (to_tidy) TRY(with_advice(manager->tidy(*to_tidy, may_keep_spare)));
     if (ids) TRY(with_advice(ids->write(*disk)));
     if (to_prepare) {
       const auto keep = [this](std::optional<SegmentFile> file) { prepared = std::move(file); };
@@ -67,6 +67,7 @@ struct SegmentedLog::PlannedChore final : Commit {
   Disk* disk = nullptr;
   std::optional<IdSnapshots::Piece> ids;
   std::optional<SegmentHeader> to_tidy;
+  bool may_keep_spare = true;
   std::optional<SegmentHeader> to_prepare;
   std::optional<SegmentFile> prepared;
   std::optional<uint64_t> free_bytes;
@@ -144,14 +145,15 @@ Result<> SegmentedLog::resume_segment(const SegmentFile& last) {
   pending_.add(has_staged ? Record{RecordType::kSeal} : checkpoint_record(checkpoint()));
   TRY(writer_->append(cut_batch()));
   TRY(manager_->close_before(last.header.number));
-  return manager_->tidy(last.header);
+  return manager_->tidy(last.header, /*may_keep_spare=*/true);
 }
 
 // Nothing waits yet, so this opening is synced before its file gets a name, and cannot be torn.
 Result<> SegmentedLog::begin_first_segment(WallTime now) {
-  TRY(make_room_for_opening(now));
+  const bool is_full = is_disk_full();
+  if (is_full) TRY(make_room_for_opening(now));
   SegmentHeader header = next_header(now);
-  plan_opening(header, now);
+  plan_opening(header, now, /*may_defer_trim=*/!is_full);
   auto file = manager_->take_file(header);
   TRY(file);
   last_file_ = *file;
@@ -159,7 +161,7 @@ Result<> SegmentedLog::begin_first_segment(WallTime now) {
   TRY(writer_->append(cut_batch()));
   TRY(manager_->install(header.number));
   carried_.clear();
-  return manager_->tidy(header);
+  return manager_->tidy(header, !has_deferred_trim_);
 }
 
 void SegmentedLog::note_durable(Location end) {
@@ -181,7 +183,9 @@ bool SegmentedLog::is_roll_due(WallTime now) const {
 
 std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   now = clock_.from_callers(now);
-  if (committing_ || !writer_ || !gather_batch(now)) return nullptr;
+  if (committing_ || !writer_) return nullptr;
+  rewrite_piece();
+  if (!gather_batch(now)) return nullptr;
   auto commit = std::make_unique<PlannedCommit>();
   commit->writer = writer_;
   commit->written = written_;
@@ -279,6 +283,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   chore->disk = &disk_;
   if (ids_.is_saving()) chore->ids = ids_.take_piece();
   chore->to_tidy = std::exchange(untidy_, {});
+  chore->may_keep_spare = !has_deferred_trim_;
   // The ids come first, or they would hold up the trim with which the next segment opens.
   if (wants_next && saving_for_trim_ && !ids_.is_saving()) {
     chore->to_prepare = next_header(now);
@@ -313,7 +318,7 @@ Result<> SegmentedLog::check_files() const {
 void SegmentedLog::roll(WallTime now) {
   last_file_ = prepared_;
   unopened_ = std::exchange(prepared_, {});
-  plan_opening(unopened_->header, now);
+  plan_opening(unopened_->header, now, /*may_defer_trim=*/true);
   unproven_ = unopened_->header;
 }
 

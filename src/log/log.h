@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "broadcast/settings.h"
 #include "broadcast/store.h"
 #include "log/disk.h"
 
@@ -52,6 +53,8 @@ struct LogOptions {
   std::optional<Source> own_source;
   // Told of each of the findings() that come after the start.
   std::function<void(const std::string&)> on_finding;
+  // What each source may send. Retention keeps its entries for the least time that these give.
+  std::vector<std::pair<Source, SourceRate>> rates;
   // Of the numbering. A log of another epoch is refused unless it was drained.
   uint64_t epoch = 1;
   std::map<Source, Seq> resume_after;  // where each source's stream ended in the earlier epoch

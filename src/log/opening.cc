@@ -15,7 +15,7 @@ SegmentHeader SegmentedLog::next_header(WallTime now) const {
 }
 
 // Completes the header. The pending group is then the opening, and later records join it.
-void SegmentedLog::plan_opening(SegmentHeader& header, WallTime now) {
+void SegmentedLog::plan_opening(SegmentHeader& header, WallTime now, bool may_defer_trim) {
   INVARIANT(pending_.empty() && header.number == last_number_ + 1);
   if (!segments_.empty() && segments_.back().number == last_number_) {
     header.previous_bytes = segments_.back().bytes;
@@ -26,7 +26,7 @@ void SegmentedLog::plan_opening(SegmentHeader& header, WallTime now) {
   last_number_ = header.number;
   pending_ = WriteBatch(0);
 
-  carried_ = trim(now);
+  carried_ = trim(now, may_defer_trim);
   add_summary(header);
   // Before the checkpoint, which tells by itself whether damage to these took a newest entry.
   for (const EntryPtr& entry : carried_) {
@@ -137,8 +137,11 @@ size_t SegmentedLog::without_unsaved_state(size_t count) const {
 }
 
 // Forgets the surplus segments, and returns the newest entries that were in them.
-std::vector<EntryPtr> SegmentedLog::trim(WallTime now) {
-  segments_.erase(segments_.begin(), segments_.begin() + segments_to_trim(now));
+std::vector<EntryPtr> SegmentedLog::trim(WallTime now, bool may_defer) {
+  const size_t surplus = segments_to_trim(now);
+  const size_t going = may_defer ? plan_rewrites(surplus, now) : surplus;
+  has_deferred_trim_ = going < surplus;
+  segments_.erase(segments_.begin(), segments_.begin() + going);
   const SegmentNumber first_kept = segments_.empty() ? last_number_ : segments_.front().number;
   reader_.close_before(first_kept);
   unreadable_pages_.erase(unreadable_pages_.begin(), unreadable_pages_.lower_bound({first_kept}));
@@ -149,13 +152,16 @@ std::vector<EntryPtr> SegmentedLog::trim(WallTime now) {
   return carried;
 }
 
+bool SegmentedLog::is_disk_full() const {
+  const uint64_t most_needed = retention_.segment_bytes() + kLogMemoryBytes;
+  return !segments_.empty() && disk_.free_bytes().value_or(UINT64_MAX) < most_needed;
+}
+
 // Trimmed segments are normally deleted once the opening that trims them is durable. On a full disk
 // that opening could never be written, so some go first: those that it repeats nothing of. The last
 // one has the promises and the staged entries, and others may have a source's newest entry. After a
 // crash in between, recovery finishes the trim.
 Result<> SegmentedLog::make_room_for_opening(WallTime now) {
-  const uint64_t most_needed = retention_.segment_bytes() + kLogMemoryBytes;
-  if (segments_.empty() || disk_.free_bytes().value_or(UINT64_MAX) >= most_needed) return {};
   std::set<SegmentNumber> repeated{segments_.back().number};
   for (const auto& [source, stream] : streams_) {
     if (stream.newest()) repeated.insert(stream.held().segment_of(stream.newest()->index()));

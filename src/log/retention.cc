@@ -61,7 +61,16 @@ bool Retention::has_expired_segment(const Segments& segments, WallTime now) cons
 }
 
 size_t Retention::surplus(const Segments& segments, WallTime now) const {
-  auto [bytes, entries] = usage(segments);
+  return surplus(segments, usage(segments), now);
+}
+
+size_t Retention::next_surplus(const Segments& segments, WallTime now) const {
+  const auto [bytes, entries] = usage(segments);
+  return surplus(segments, {bytes + segment_bytes_, entries}, now);
+}
+
+size_t Retention::surplus(const Segments& segments, Usage used, WallTime now) const {
+  auto [bytes, entries] = used;
   size_t count = 0;
   for (const Segment& oldest : segments) {
     const bool too_much =
@@ -128,7 +137,7 @@ std::chrono::milliseconds Retention::least_time(SourceRate total) const {
   double seconds = kKeptEntries / std::max<double>(1, total.entries_per_s);
   if (limits_.retain_bytes) {
     const double kept_bytes =
-        double(limits_.retain_bytes) - 3.0 * segment_bytes_ - kLogBacklogBytes;
+        double(limits_.retain_bytes) - 4.0 * segment_bytes_ - kLogBacklogBytes;
     const double written_per_s = total.bytes_per_s + kOverheadPerEntryBytes * total.entries_per_s;
     seconds = std::min(seconds, kept_bytes / std::max(1.0, written_per_s));
   }

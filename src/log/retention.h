@@ -34,6 +34,8 @@ class Retention {
   bool has_expired_segment(const Segments& segments, WallTime now) const;
   // How many of the oldest segments should go, now that a new one will follow these.
   size_t surplus(const Segments& segments, WallTime now) const;
+  // How many will have to go by the time that the new one is full.
+  size_t next_surplus(const Segments& segments, WallTime now) const;
   // The share of its history that the log holds by now, by the nearest of its limits.
   double share_used(const Segments& segments) const;
   // Whether the log has come half way to any of its limits.
@@ -55,6 +57,7 @@ class Retention {
     uint64_t entries = 0;
   };
   Usage usage(const Segments& segments) const;
+  size_t surplus(const Segments& segments, Usage used, WallTime now) const;
   bool expired(const Segment& segment, WallTime now) const;
 
   LogLimits limits_;

@@ -114,12 +114,15 @@ Result<std::optional<SegmentFile>> SegmentManager::prepare(const SegmentHeader& 
   return *next;
 }
 
-Result<> SegmentManager::tidy(const SegmentHeader& header) {
+Result<> SegmentManager::tidy(const SegmentHeader& header, bool may_keep_spare) {
   const auto previous = names_.find(header.number - 1);
   if (previous != names_.end() && header.previous_bytes > 0) {
     TRY(shrink(previous->second, round_up_to_block(header.previous_bytes)));
   }
-  while (names_.begin()->first < header.first) TRY(retire(names_.extract(names_.begin()).mapped()));
+  while (names_.begin()->first < header.first) {
+    const std::string name = names_.extract(names_.begin()).mapped();
+    TRY(may_keep_spare ? retire(name) : discard(name));
+  }
   // A mark above the last segment is left from a log that was deleted.
   for (const SegmentNumber mark : std::set(trim_marks_)) {
     if (header.first < mark && mark <= header.number) continue;

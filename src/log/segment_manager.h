@@ -25,7 +25,7 @@ class SegmentManager {
   // the file meanwhile.
   Result<std::optional<SegmentFile>> prepare(const SegmentHeader& header);
   // Once this segment's opening is safe: trims, and frees the room that the one before left unused.
-  Result<> tidy(const SegmentHeader& header);
+  Result<> tidy(const SegmentHeader& header, bool may_keep_spare);
   // Deletes segments at once, ahead of the opening that will trim them. It first leaves a mark, by
   // which a start knows that they were not lost.
   Result<> remove(const std::set<SegmentNumber>& numbers);

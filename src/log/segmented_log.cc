@@ -1,5 +1,6 @@
 // The log's reads and writes. Its commits and chores are in commit.cc, how a segment begins is in
-// opening.cc, and what it does about damage is in repair.cc.
+// opening.cc, what it saves from a trim is in rewrite.cc, and what it does about damage is in
+// repair.cc.
 #include "log/segmented_log.h"
 
 namespace toruscast {

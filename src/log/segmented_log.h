@@ -61,7 +61,7 @@ class SegmentedLog final : public Log {
   Lsn durable() const override { return durable_; }
   double retention_used() const override { return retention_.share_used(segments_); }
   bool congested(Source source) const override {
-    return backlog_.is_used_up(source, backlog_bytes());
+    return !rewrites_.empty() || backlog_.is_used_up(source, backlog_bytes());
   }
 
   std::unique_ptr<Commit> begin_commit(WallTime now) override;
@@ -127,6 +127,19 @@ class SegmentedLog final : public Log {
   void move_entry(const Entry& entry, Location location);
   void wake_readers(Source source);
 
+  // Young entries of one run, from `next` up to `end`, in a segment that the next roll will trim.
+  struct Rewrite {
+    Source source;
+    SegmentNumber segment;
+    Index next;
+    Index end;
+  };
+  // These are in rewrite.cc.
+  size_t plan_rewrites(size_t surplus, WallTime now);
+  Index first_young(Source source, SourceRate rate, std::chrono::milliseconds time,
+                    std::span<const RunOutline> runs);
+  void rewrite_piece();
+
   struct PlannedCommit;
   struct PlannedChore;
 
@@ -148,6 +161,7 @@ class SegmentedLog final : public Log {
   Result<> resume_segment(const SegmentFile& last);
   Result<> begin_first_segment(WallTime now);
   Result<> make_room_for_opening(WallTime now);
+  bool is_disk_full() const;
   void note_durable(Location end);
   bool is_roll_due(WallTime now) const;
   bool gather_batch(WallTime now);
@@ -155,7 +169,7 @@ class SegmentedLog final : public Log {
   void roll(WallTime now);
 
   SegmentHeader next_header(WallTime now) const;
-  void plan_opening(SegmentHeader& header, WallTime now);
+  void plan_opening(SegmentHeader& header, WallTime now, bool may_defer_trim);
   void add_summary(SegmentHeader& header);
   Checkpoint checkpoint() const;
   void add_checkpoint();
@@ -165,7 +179,7 @@ class SegmentedLog final : public Log {
   size_t without_unsaved_state(size_t count) const;
   std::optional<SegmentNumber> last_soon_trimmed(WallTime now) const;
   size_t segments_to_trim(WallTime now) const;
-  std::vector<EntryPtr> trim(WallTime now);
+  std::vector<EntryPtr> trim(WallTime now, bool may_defer);
   uint64_t salt_for(SegmentNumber number, WallTime now) const;
 
   Disk& disk_;
@@ -208,6 +222,11 @@ class SegmentedLog final : public Log {
   std::shared_ptr<SegmentManager> manager_;
   bool doing_chore_ = false;
   bool saving_for_trim_ = false;  // the ids being saved include those that the next trim needs
+
+  std::deque<Rewrite> rewrites_;    // while there are any, all sources are congested()
+  SegmentNumber rewriting_since_;   // the segment in which that began
+  bool has_deferred_trim_ = false;  // a surplus segment has stayed, and has the spare's room
+  SourceMap<Index> old_before_;     // those entries are known to be past the least retention time
 
   std::shared_ptr<SegmentWriter> writer_;   // shared with the commit, which may outlive the log
   std::optional<BlockBuffer> huge_buffer_;  // from a chore, on its way to the writer

@@ -199,7 +199,7 @@ class Init(SiteTest):
         node = self.nodes[1]
         self.push(node)
         node.start()
-        wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 3761, "it says so")
+        wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 3731, "it says so")
         self.assertIn(b"at least 62 min", succeed("toruscast", "status", "--socket", node.socket))
         self.assertEqual(node.try_command("check").stderr, b"")
 

@@ -124,14 +124,14 @@ TEST(Config, TheRatesAndTheLogsLimitsGiveALeastRetentionTime) {
   };
   const std::string slow = "max_bytes_per_s = 1000000\nmax_entries_per_s = 100\n";
   EXPECT_EQ(least(""), 27);
-  EXPECT_EQ(least(slow), 3761);
+  EXPECT_EQ(least(slow), 3731);
   // Full entries may come as often as the bytes need.
   EXPECT_EQ(least("max_bytes_per_s = 1000000\nmax_entries_per_s = 2"),
             least("max_bytes_per_s = 1000000\nmax_entries_per_s = 31"));
   EXPECT_EQ(least(slow + "[log]\nretain_bytes = 0"), 18349);
   EXPECT_EQ(least(slow + "[log]\nretain_age_s = 60"), 60);
   EXPECT_EQ(least(slow + replaced("node = 3", "node = 4\n" + slow).substr(kRing.find("[[con"))),
-            1880);
+            1865);
 }
 
 TEST(Config, SaysWhatToChangeInABadValue) {

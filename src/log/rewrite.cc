@@ -1,0 +1,111 @@
+// Retention takes the segments in the order in which they were written. A node that catches up
+// writes a quiet source's newest entries before a busy source's old ones, so the oldest segment may
+// hold entries that are younger than the least retention time. Those are written again before it
+// goes. See "Retention" in docs/log-format.md.
+#include "broadcast/source_limiter.h"
+#include "log/segmented_log.h"
+
+namespace toruscast {
+namespace {
+
+// A segment may be surplus before it has been rewritten, if the last one overran or the node
+// restarted. More than this many are so only when the limit has fallen.
+constexpr size_t kMostDeferredSegments = 2;
+// One commit rewrites about this much at most, since the entries are read on the caller's thread.
+constexpr uint64_t kMostPieceBytes = 512 * KiB;
+constexpr uint64_t kPiecesInSegment = 16;
+// The index gives a record's size in whole sectors, and the record has a header.
+constexpr double kIndexOverheadBytes = 1024;
+
+}  // namespace
+
+// Plans to rewrite the young entries of the segments that the next roll should trim. Returns how
+// many of the `surplus` ones can go now: one that still has such entries stays until that roll.
+size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
+  // Nothing is appended during a rewrite, so one that came round to its own copies might never end.
+  if (rewrites_.empty()) rewriting_since_ = last_number_;
+  rewrites_.clear();
+  SourceRate total{0, 0};
+  for (const auto& [source, rate] : options_.rates) {
+    total.bytes_per_s += rate.bytes_per_s;
+    total.entries_per_s += rate.entries_per_s;
+  }
+  const std::chrono::milliseconds least_time = retention_.least_time(total);
+  if (least_time == 0ms) return surplus;
+
+  size_t going = surplus;
+  const size_t next_surplus = dispensable(retention_.next_surplus(segments_, now));
+  for (size_t i = surplus - std::min(surplus, kMostDeferredSegments); i < next_surplus; ++i) {
+    const Segment& segment = segments_[i];
+    if (now - segment.written >= least_time || segment.number >= rewriting_since_) continue;
+    for (const auto& [source, rate] : options_.rates) {
+      const EntryIndex& held = stream(source).held();
+      const std::vector<RunOutline> runs = held.runs_in(segment.number);
+      if (runs.empty()) continue;
+      const Index young = first_young(source, rate, least_time, runs);
+      for (const RunOutline& run : runs) {
+        const Index first = std::max(run.first, young);
+        if (first >= run.end()) continue;
+        rewrites_.push_back({source, segment.number, first, run.end()});
+        going = std::min(going, i);
+      }
+    }
+  }
+  return going;
+}
+
+// An entry does not say when it was published. But it is older than `time` if more has followed it
+// than its source may send in that time. The answer is exact only among these runs.
+Index SegmentedLog::first_young(Source source, SourceRate rate, std::chrono::milliseconds time,
+                                std::span<const RunOutline> runs) {
+  EntryIndex& held = streams_[source].held();
+  const double seconds = (time + SourceLimiter::kBurst) / 1.0s;
+  const auto most_entries = static_cast<uint64_t>(seconds * rate.entries_per_s) + 1;
+  const double most_bytes =
+      seconds * rate.bytes_per_s + kIndexOverheadBytes * most_entries + kMaxEntryBytes;
+  Index& old_before = old_before_[source];
+  if (held.highest().value > most_entries) {
+    old_before = std::max(old_before, held.highest() - most_entries);
+  }
+  if (runs.back().end() <= old_before) return old_before;
+
+  double bytes = 0;
+  std::optional<Location> unreadable;
+  for (Index index = held.highest(); index > std::max(old_before, runs.front().first);
+       index = index - 1) {
+    const std::optional<Location> page = held.missing_page(index);
+    if (page && page != unreadable && !reader_.load_page(segments_, *page, held)) unreadable = page;
+    bytes += held.find(index).value_or(Location()).max_bytes;
+    if (bytes > most_bytes) return old_before = index;
+  }
+  return old_before;
+}
+
+// Like an entry for a hole, a copy takes the original's place once it is durable.
+void SegmentedLog::rewrite_piece() {
+  if (rewrites_.empty() || stopping_) return;
+  const Source first_source = rewrites_.front().source;
+  if (backlog_.is_used_up(first_source, backlog_bytes())) return;
+  const uint64_t most_bytes =
+      std::min(kMostPieceBytes, retention_.segment_bytes() / kPiecesInSegment);
+  for (uint64_t bytes = 0; !rewrites_.empty() && bytes < most_bytes;) {
+    auto& [source, segment, next, end] = rewrites_.front();
+    const EntryIndex& held = stream(source).held();
+    std::vector<EntryPtr> entries;
+    while (next < end && bytes < most_bytes) {
+      const Index index = std::exchange(next, next + 1);
+      bytes += kRecordOverheadBytes;
+      const bool is_there = held.holds(index) && held.segment_of(index) == segment;
+      EntryPtr entry = is_there ? read(source, index) : nullptr;
+      if (!entry) break;
+      bytes += entry->bytes().size();
+      entries.push_back(std::move(entry));
+    }
+    if (!entries.empty()) restore(std::move(entries));
+    if (next == end) rewrites_.pop_front();
+  }
+  // A commit must follow even if nothing could be read, or the rest would wait.
+  if (written_ == durable_) wake_readers(first_source);
+}
+
+}  // namespace toruscast
