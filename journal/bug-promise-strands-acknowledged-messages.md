@@ -18,7 +18,7 @@ The first fix stays, for when fewer than four have such a note. A leaderless acc
 [late accept](../docs/consensus.md#when-the-controller-dies-termination), and so usually before it makes a promise.
 
 **Cost.** An acknowledgement waits for one more sync: three in a row, where there were two. Votes do not wait for it. For one publisher of 2 KB messages on 27 daemons that shared one disk of a busy machine,
-the medians of three runs were 9.5 to 11.4 ms, against 7.8 to 9.5 ms before. A controller's neighbour may write one more block for each entry, so the [least retention](../docs/rate-limits.md) that given rates guarantee is lower:
+the medians of three runs were 9.5 to 11.4 ms, against 7.8 to 9.5 ms before. That was measured when the note still held the whole certificate. A controller's neighbour may write one more block for each entry, so the [least retention](../docs/rate-limits.md) that given rates guarantee is lower:
 62 minutes in place of 76, at 1 MB and 100 entries a second. The log has a new kind of record, and so format 12. Logs of format 11 are still read.
 
 **Still open.** If one of the four is also down, lies, or has lost its disk, three trees are left. The other acceptors join them by a late accept, unless they have promised a later run of the controller. If that run has died too, and too few
