@@ -13,7 +13,7 @@ It took no liar. An honest controller that died when its `Prepare` had reached o
 So a promise that two of six had, or one of five, could be neither inherited nor left out.
 
 **Fix.** An honest controller asks for promises only once a majority has noted its bid on disk. So an acceptor also inherits a promise that is no higher than its own note of a bid, if too many peers have it to be left out,
-and it has had no link to the controller for a second. The others then inherit it from three. No quorum has changed, and a promise only ever makes an acceptor say less, so the argument for safety is the same.
+and it has had no link to the controller for a second. The notes of three peers serve as well as its own: a tester found that a neighbour which had been down for the bid was left waiting, so a `Poll` now has the bid in 8 more bytes. The others then inherit it from three. No quorum has changed, and a promise only ever makes an acceptor say less, so the argument for safety is the same.
 
 To leave such an answer uncovered was considered, and is not safe. The acceptor may have made that promise itself, and forgotten it, while a liar denies it.
 

@@ -33,8 +33,9 @@ AcceptorReport AcceptorLog::report() const {
     last = staged.entry;
     break;
   }
-  if (!last) return {standing(), promised()};
-  return {standing(), promised(), last->header().incarnation, last->index(), last->digest()};
+  const Incarnation bid = store_.acceptor_state(source_).bid;
+  if (!last) return {.standing = standing(), .promised = promised(), .bid = bid};
+  return {standing(), promised(), last->header().incarnation, last->index(), last->digest(), bid};
 }
 
 Incarnation AcceptorLog::promised() const {

@@ -166,19 +166,23 @@ bool CatchUp::wants_answers() const {
 
 // A promise bears no signature, and a false one could refuse every leader for good. So it takes the
 // word of more peers than may lie. What fewer have promised, the controller outbids. If it is gone,
-// and they are too many to be left out, this node's own note of the bid shows that the number is
+// and they are too many to be left out, an honest node's note of the bid shows that the number is
 // real.
 void CatchUp::inherit_promise() {
   Claims<Incarnation> promises;
+  Claims<Incarnation> bids;
   for (const std::optional<Answer>& answer : poll_.answers()) {
-    if (answer) promises.add(answer->report.promised);
+    if (!answer) continue;
+    promises.add(answer->report.promised);
+    bids.add(answer->report.bid);
   }
+  const Incarnation bid = std::max(context_.store.acceptor_state(stream_.source()).bid,
+                                   bids.reached_by(context_.settings.fault_budget + 1));
   Incarnation promised = promises.reached_by(context_.settings.fault_budget + 1);
   if (context_.port_status[stream_.source_port()->value].up) controller_seen_at_ = context_.now;
   const Incarnation in_the_way =
       promises.reached_by(context_.ports.size() - context_.settings.poll_quorum());
-  if (context_.now >= controller_seen_at_ + kControllerPatience &&
-      in_the_way <= context_.store.acceptor_state(stream_.source()).bid) {
+  if (context_.now >= controller_seen_at_ + kControllerPatience && in_the_way <= bid) {
     promised = std::max(promised, in_the_way);
   }
   if (promised > log_.promised() && generation_of(promised) == stream_.controller().generation())

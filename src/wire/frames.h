@@ -302,6 +302,7 @@ struct AcceptorReport {
   Incarnation incarnation;
   Index index;
   Digest digest{};
+  Incarnation bid;  // the highest that it has noted
 };
 
 // From one acceptor to another, inside a Detour: this is my run, and this is what I hold.
@@ -319,8 +320,8 @@ struct Poll {
   ByteSpan proof;
   auto fields() {
     return std::tie(from, to, asks, nonce, number, challenge, echo, your_nonce, report.standing,
-                    report.promised, report.incarnation, report.index, report.digest, your_number,
-                    proof);
+                    report.promised, report.incarnation, report.index, report.digest, report.bid,
+                    your_number, proof);
   }
 };
 

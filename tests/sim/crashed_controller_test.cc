@@ -303,13 +303,17 @@ class PromiseThatFewHave : public ScriptedWorld {
  protected:
   using ScriptedWorld::ScriptedWorld;
 
-  void cut_power_after_promises_of(uint8_t holders) {
-    controller().lose_power();
+  void start_with_promises_of(uint8_t holders) {
     controller().intercept({.on_send = [=](Port port, const Frame& frame) {
       return port.value < holders || !std::holds_alternative<Prepare>(frame);
     }});
     controller().start();
     world.run_for(50ms);
+  }
+
+  void cut_power_after_promises_of(uint8_t holders) {
+    controller().lose_power();
+    start_with_promises_of(holders);
     cut_power_and_start_all_but_the_controller();
   }
 
@@ -359,6 +363,18 @@ TEST_F(PromiseThatFewOfSixHave, IsInheritedFromTwoByThoseWhoNotedItsBid) {
 TEST_F(PromiseThatFewOfSixHave, ThenReachesThoseWhoMissedTheBid) {
   for (uint8_t port : {4, 5}) acceptor(port).lose_power();
   cut_power_after_promises_of(2);
+  EXPECT_TRUE(all_are_ready());
+  expect_the_controller_to_go_on();
+}
+
+TEST_F(PromiseThatFewOfSixHave, DoesSoEvenIfThoseWhoNotedItKeepRunning) {
+  for (uint8_t port : {4, 5}) acceptor(port).lose_power();
+  controller().lose_power();
+  start_with_promises_of(2);
+  controller().lose_power();
+  controller().intercept({});
+  for (uint8_t port : {4, 5}) acceptor(port).start();
+  world.run_for(kCatchUpBound);
   EXPECT_TRUE(all_are_ready());
   expect_the_controller_to_go_on();
 }
