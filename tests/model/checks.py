@@ -39,6 +39,8 @@ PROMISES = [
     # With `fault_budget = 1` the quorums are smaller. Its restart is the same as a forced one.
     Check("lying-controller-in-a-budget-of-one", f"{LYING} {BUDGET_OF_ONE} ENTRIES=2"),
     Check("disks-in-turn", f"{THEN_A_LIAR} LOSSES_UNTIL=1"),
+    # The run leads on promises that stood, although a disk has been lost since.
+    Check("disks-in-turn-on-stale-promises", f"PROMISES_OUTLAST_THEIR_RUN {IN_TURN} LOSSES_UNTIL=1 LIARS=1 ENTRIES=1 RESTARTS=1"),
     Check("lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2 {ONE_INCARNATION}"),
     Check("nonces", "", model="nonces.pml"),
     Check("revocation", f"{REVOKED} PROGRESS LIARS=1 ENTRIES=2"),
@@ -95,6 +97,7 @@ QUICK = PROMISES + ERRORS + LIMITS + RUNNER
 CATCH_UP = [
     Check("large-disks-in-turn", THEN_A_LIAR),
     Check("large-two-disks-at-a-time", "IN_TURN=2 LATE_LIARS=2 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
+    Check("large-two-disks-on-stale-promises", "PROMISES_OUTLAST_THEIR_RUN IN_TURN=2 OVERLAP=0 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("large-lying-controller-and-disks-in-turn", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=2"),
     Check("large-lying-controller-and-chains", f"{LYING} {IN_TURN} LIARS=1 ENTRIES=3 {ONE_INCARNATION}"),
     Check("large-disks-put-back", f"{LYING} {IN_TURN} {THREE_LINKS} BACKUP"),

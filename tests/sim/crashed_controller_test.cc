@@ -390,23 +390,34 @@ TEST_F(PromiseThatOneOfFiveHas, IsInheritedByThoseWhoNotedItsBid) {
   expect_the_controller_to_go_on();
 }
 
-using KnownIssueOfAPromiseWithoutABid = PromiseThatFewOfSixHave;
+// Only a compromised controller asks for one. To the others it looks like the word of liars. The
+// parameter is the shape, and the number of acceptors that make the promise.
+class KnownIssueOfAPromiseWithoutABid
+    : public PromiseThatFewHave,
+      public testing::WithParamInterface<std::pair<const char*, uint8_t>> {
+ protected:
+  KnownIssueOfAPromiseWithoutABid() : PromiseThatFewHave(GetParam().first) {}
+};
 
-// Only a compromised controller asks for one. To the others it looks like the word of two liars.
-TEST_F(KnownIssueOfAPromiseWithoutABid, NodesAreNotReadyUntilTheOthersAreForced) {
+TEST_P(KnownIssueOfAPromiseWithoutABid, NodesAreNotReadyUntilTheOthersAreForced) {
+  const uint8_t holders = GetParam().second;
   const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
-  for (uint8_t port : {0, 1}) world.network().reset(kController, Port(port));
+  for (Port port; port.value < holders; ++port) world.network().reset(kController, port);
   controller().intercept({.on_send = [](Port, const Frame&) { return false; }});
   world.run_for(50ms);
-  for (uint8_t port : {0, 1}) controller().inject(Port(port), Lead{promised + 1});
+  for (Port port; port.value < holders; ++port) controller().inject(port, Lead{promised + 1});
   world.run_for(50ms);
   cut_power_and_start_all_but_the_controller();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready()), "all_are_ready");
   EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
-  for (uint8_t port = 2; port < 6; ++port) EXPECT_TRUE(acceptor(port).force_recovery());
+  for (uint8_t port = holders; port < world.shape().links(); ++port)
+    EXPECT_TRUE(acceptor(port).force_recovery());
   world.run_for(kCatchUpBound);
   EXPECT_TRUE(all_are_ready());
 }
+
+INSTANTIATE_TEST_SUITE_P(Shapes, KnownIssueOfAPromiseWithoutABid,
+                         testing::Values(std::pair("3x3x3", 2), std::pair("2x3x4", 1)));
 
 // Three acceptors can neither certify the entries again nor outvote the others, so the controller
 // has to propose them once more.
