@@ -50,7 +50,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   }
 
   if (batch_counted_size_ + size > Entry::kMaxBodyBytes ||
-      (stream_.is_pulled() && batch_counted_size_ > kPulledBatchBytes)) {
+      (batch_counted_size_ > kPulledBatchBytes && wants_small_entries())) {
     if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
     close_batch();
   }
@@ -75,6 +75,14 @@ tl::expected<std::optional<Seq>, Refusal> Proposer::first_try(const MessageView&
   if (auto reason = obstacle())
     return tl::unexpected(Refusal{Refusal::kNotReady, std::move(*reason)});
   return ids_.find(message, batch_.header.next_seq());
+}
+
+// Small entries suit a stream that is pulled, unless a lowered limit on entries would then cap its
+// bytes.
+bool Proposer::wants_small_entries() const {
+  const SourceRate& rate = stream_.controller().rate;
+  return stream_.is_pulled() && rate.entries_per_s >= std::min(rate.bytes_per_s / kPulledBatchBytes,
+                                                               SourceRate().entries_per_s);
 }
 
 // The message may close the batch and open another, and the next stretch must have room for both.

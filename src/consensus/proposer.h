@@ -54,6 +54,7 @@ class Proposer {
  private:
   void lead(Recovery::Outcome outcome);
   bool resume_stamper();
+  bool wants_small_entries() const;
   bool has_room_for(size_t bytes) const;
   bool can_close_batch();
   bool can_begin_seal();

@@ -158,6 +158,17 @@ TEST_F(Flood, AnHonestControllerReachesItsRateInBytesDespiteALowLimitOnEntries) 
   EXPECT_NEAR(sent(kHonest).bytes - before, 0.95 * 2'000'000, kMaxEntryBytes);
 }
 
+TEST_F(Flood, ItDoesSoTooWhileItsStreamIsPulled) {
+  for (NodeId node : world.nodes()) world.machine(node).settings().prefer_pull = true;
+  set_rate_everywhere(kHonest, {.bytes_per_s = 1'000'000, .entries_per_s = 2});
+  ASSERT_TRUE(world.settle(10s));
+  flood(kHonest, 10'000, 5ms);
+  world.run_for(2s);
+  const size_t before = sent(kHonest).bytes;
+  world.run_for(2s);
+  EXPECT_NEAR(sent(kHonest).bytes - before, 0.95 * 2'000'000, kMaxEntryBytes);
+}
+
 TEST_F(Flood, CompressionBuysAFlooderNoMoreOfItsRate) {
   set_rate_everywhere(kFlooder, {.bytes_per_s = 1'000'000});
   ASSERT_TRUE(world.settle(10s));
@@ -190,9 +201,14 @@ TEST_F(Flood, ANeighbourThatHasCaughtUpOnHistorySoonStagesAgain) {
   }
   world.machine(neighbours[0]).start();
   ASSERT_TRUE(world.run_until([&] { return world.behind(kHonest).empty(); }, 10s));
+  // Until its poll is over it is a third fault. That wait counts towards the bound.
+  const Time has_history = world.clock().now();
+  ASSERT_TRUE(world.run_until(
+      [&] { return !world.machine(neighbours[0]).status().sources[0].abstains; }, 5ms));
+  const Duration polling = world.clock().now() - has_history;
   world.machine(neighbours[1]).kill();
   world.machine(neighbours[2]).kill();
-  EXPECT_LT(time_one_message(kHonest, kFarNode, 10s), 350ms);
+  EXPECT_LT(polling + time_one_message(kHonest, kFarNode, 10s), 350ms);
 }
 
 }  // namespace
