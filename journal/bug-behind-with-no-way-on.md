@@ -11,7 +11,8 @@ further than others, so one fault was enough. Under traffic, a node that did ski
 and the backfill fetches the rest from any one neighbour. Only the first of several skips puts a leap off. It still needs consent, because a hole that the neighbours trim meanwhile becomes a gap.
 
 The wait has since been cut to 3.5 s. In seeds 1000000302625 and 1000000303282 it followed a parent's wait of up to a second, and the node missed the bound of 5 s on catching up
-(`Cornered.ANodeAsksInTimeToCatchUpWithinTheBound`). It also begins anew after a pause of the node itself, which a reviewer had noticed could make it say `behind-retention` before it had read the votes (`Cornered.APauseDoesNotCountTowardsTheWait`).
+(`Cornered.ANodeAsksInTimeToCatchUpWithinTheBound`). The first seed later failed again, and that was the simulator's fault: the node asked after 3.9 s, but its operator looked only at 3.86 and 4.82 s. It now looks more often near the bound, which is unchanged.
+Waits of 3 and 3.25 s were tried first. They hid that, made another seed fail, and were dropped. The wait also begins anew after a pause of the node itself, which a reviewer had noticed could make it say `behind-retention` before it had read the votes (`Cornered.APauseDoesNotCountTowardsTheWait`).
 
 **Cost.** Such a node waits that long. A liar beside two dead neighbours, which is past the budget, can make a node ask for consent and leap in vain.
 

@@ -109,13 +109,17 @@ bool Storm::may_have_acknowledged_more(Source source, const std::vector<NodeId>&
       healthy.push_back(&world_.machine(node));
   }
   // A restarted acceptor cannot cover rival locks, and may have vouched for either on another disk.
-  std::map<Index, Digest> locks;
+  std::map<std::pair<Incarnation, Index>, Digest> locks;
   bool has_rivals = false;
-  for (const Machine* machine : healthy) {
+  for (Machine* machine : healthy) {
+    const Controller& controller =
+        *std::ranges::find(machine->settings().controllers, source, &Controller::source);
     for (const StagedEntry& staged : machine->store().staged(source)) {
-      if (!staged.is_locked()) continue;
+      if (!staged.is_locked() || controller.is_void(*staged.entry)) continue;
       const auto& [index, digest] = staged.entry->id();
-      has_rivals |= locks.try_emplace(index, digest).first->second != digest;
+      has_rivals |=
+          locks.try_emplace({staged.entry->header().incarnation, index}, digest).first->second !=
+          digest;
     }
   }
   const size_t unsure = std::ranges::count_if(healthy, [&](Machine* machine) {

@@ -247,7 +247,9 @@ void Storm::await(std::string_view what, const std::vector<NodeId>& nodes,
     if (trims()) consent_to_gaps(nodes);
     return world_.unfinished(nodes, sources).empty();
   };
-  if (world_.run_until(done, bound)) {
+  // The world is looked at ever more seldom. Towards the end that begins anew, or a node that has
+  // asked for consent in time could wait a second for the operator.
+  if (world_.run_until(done, bound - bound / 4) || world_.run_until(done, bound / 4)) {
     slowest = std::max(slowest, world_.clock().now() - start);
     return;
   }

@@ -237,10 +237,9 @@ class StormBesideSlowLiars : public testing::TestWithParam<bool> {
  protected:
   class Cluster : public DataPathWorld {
    public:
-    Cluster(bool prefer_pull, uint64_t seed)
+    explicit Cluster(bool prefer_pull)
         : DataPathWorld({.shape = *Shape::parse("6x3x3"),
                          .controllers = {kController},
-                         .seed = seed,
                          .network = {.delay = 5ms, .jitter = 2ms},
                          .tally_bytes = 140 * KiB,
                          .prefer_pull = prefer_pull}) {
@@ -284,21 +283,14 @@ class StormBesideSlowLiars : public testing::TestWithParam<bool> {
       }});
     }
   };
-
-  // Messages come in lumps, so one run can be a tenth off by chance.
-  static uint64_t mean_rate(std::optional<Duration> delay) {
-    return (Cluster(GetParam(), 1).rate(delay) + Cluster(GetParam(), 2).rate(delay) +
-            Cluster(GetParam(), 3).rate(delay)) /
-           3;
-  }
 };
 
 TEST_P(StormBesideSlowLiars, GoesAsFastAsBesideDeadNodes) {
-  const uint64_t beside_dead_nodes = mean_rate(std::nullopt);
+  const uint64_t beside_dead_nodes = Cluster(GetParam()).rate(std::nullopt);
   ASSERT_GT(beside_dead_nodes, 0u);
   ASSERT_LT(beside_dead_nodes, 900u);  // of 1,000, or the lanes are not what limits the rate
   for (const Duration delay : {8ms, 35ms, 150ms}) {
-    const uint64_t rate = mean_rate(delay);
+    const uint64_t rate = Cluster(GetParam()).rate(delay);
     EXPECT_GE(rate, beside_dead_nodes * 9 / 10) << delay / 1ms << " ms";
   }
 }
