@@ -11,8 +11,9 @@ and hands over the state only after that, so that no old order follows a newer v
 in between. A cursor that never followed the topic in order still gets only the state.
 
 A tester found three holes in the first version. A controller that had yet to begin was recorded as ordered, so a later gap stopped a topic that had always been state.
-The cursor of an earlier release recorded no topic, and so still lost such orders. And a new stream went unnoticed if its topic had become state.
+The cursor of an earlier release recorded no topic, and so still lost such orders, at first of all sources and then of those that it did not list. And a new stream went unnoticed if its topic had become state.
 
 **Cost.** One more request for each such order. The state waits for them, and a gap among them stops `apply` as on any ordered topic.
+The cursor of an earlier release may so need `--accept-gaps --count 0` once, even if it only ever followed state.
 
-**Test.** `test_orders_that_wait_are_handed_over_although_their_topic_has_become_state` and the four tests after it in `tests/cluster/test_apply.py`.
+**Test.** `test_orders_that_wait_are_handed_over_although_their_topic_has_become_state` and the five tests after it in `tests/cluster/test_apply.py`.

@@ -325,8 +325,12 @@ class Applier {
 
 Result<> apply(const ApplyOptions& options) {
   const NodeStatus node(options.socket);
-  Result<Bookmark> bookmark = Bookmark::open(options.cursor, text(node.json, "cluster"),
-                                             {options.topics.begin(), options.topics.end()});
+  std::set<uint32_t> sources;
+  for (const Json& each : node.json.at("sources"))
+    sources.insert(each.at("source").get<uint32_t>());
+  Result<Bookmark> bookmark =
+      Bookmark::open(options.cursor, text(node.json, "cluster"),
+                     {options.topics.begin(), options.topics.end()}, sources);
   TRY(bookmark);
   if (options.from_now && bookmark->is_new()) {
     if (node.json.at("state") != "ready") {

@@ -27,7 +27,8 @@ bool lock_byte(const Fd& file, int operation, off_t byte) {
 }  // namespace
 
 Result<Bookmark> Bookmark::open(const fs::path& file, const std::string& cluster,
-                                const std::set<std::string>& topics) {
+                                const std::set<std::string>& topics,
+                                const std::set<uint32_t>& sources) {
   Bookmark bookmark;
   bookmark.file_ = fs::absolute(file);
   bookmark.cluster_ = cluster;
@@ -45,11 +46,11 @@ Result<Bookmark> Bookmark::open(const fs::path& file, const std::string& cluster
       return fail("cannot lock {}: {}", lock, std::strerror(errno));
     }
   }
-  if (fs::exists(file)) TRY(bookmark.load());
+  if (fs::exists(file)) TRY(bookmark.load(sources));
   return bookmark;
 }
 
-Result<> Bookmark::load() try {
+Result<> Bookmark::load(std::set<uint32_t> sources) try {
   const Result<std::string> text = read_small_file(file_);
   TRY(text);
   const auto json = nlohmann::json::parse(*text);
@@ -62,6 +63,9 @@ Result<> Bookmark::load() try {
     // The file of an earlier release does not say which topics were ordered, so any may have been.
     for (const auto& [source, seq] : after_) {
       anchors_[source] = {};
+      sources.insert(source);
+    }
+    for (const uint32_t source : sources) {
       for (const std::string& topic : topics_) ordered_.emplace(source, topic);
     }
   }

@@ -16,7 +16,8 @@ class Bookmark {
  public:
   // Refuses a file that is in use, damaged, or that was kept for another cluster or other topics.
   static Result<Bookmark> open(const std::filesystem::path& file, const std::string& cluster,
-                               const std::set<std::string>& topics);
+                               const std::set<std::string>& topics,
+                               const std::set<uint32_t>& sources);
 
   bool is_new() const { return is_new_; }
   const std::map<uint32_t, uint64_t>& after() const { return after_; }
@@ -42,7 +43,7 @@ class Bookmark {
   Result<> save();
 
  private:
-  Result<> load();
+  Result<> load(std::set<uint32_t> sources);
 
   std::filesystem::path file_;
   Fd lock_;

@@ -397,6 +397,14 @@ class Apply(ClusterTest):
         self.assertEqual(self.apply("--accept-gaps", "--count", "1").returncode, 0)
         self.assertEqual(self.handed(), ["0:2 k"])
 
+    def test_nor_of_a_source_that_it_does_not_list(self):
+        self.publish_and_wait(message_line(b":"))
+        self.cursor.write_text(json.dumps({"cluster": self.node.status()["cluster"], "topics": ["launch"], "after": []}))
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="state"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:1 k"])
+
     def test_it_refuses_a_new_stream_whose_topic_has_become_state(self):
         self.publish_and_wait(*[message_line(b": old")] * 2)
         self.assertEqual(self.apply("--count", "2").returncode, 0)
