@@ -249,9 +249,24 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   Outcome outcome{incarnation_, best() ? best()->chain : std::deque<EntryPtr>()};
   const Incarnation last =
       rank(outcome.tail.empty() ? stream_.previous() : outcome.tail.back()).first;
-  if (last < incarnation_) return outcome;
+  if (last < incarnation_) {
+    return withdraw_clean_stop() ? std::optional(std::move(outcome)) : std::nullopt;
+  }
   begin_round(last + 1, now);
   return std::nullopt;
+}
+
+// Other nodes may deliver the closing entry before this one logs it, and the neighbours of the
+// earlier epoch would know nothing of it. So the mark that lets this log go back to that epoch must
+// be off the disk before the entry is sealed. True once it is.
+bool Recovery::withdraw_clean_stop() {
+  if (!context_.store.was_drained(stream_.source())) return true;
+  AcceptorState state = context_.store.acceptor_state(stream_.source());
+  if (std::exchange(state.complete_below, {}) != Incarnation()) {
+    context_.store.set_acceptor_state(stream_.source(), state);
+    recorded_ = context_.store.written();
+  }
+  return context_.store.durable() >= recorded_;
 }
 
 // In the first rounds any refusal is worth another try, to have all neighbours on board.

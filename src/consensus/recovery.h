@@ -78,6 +78,7 @@ class Recovery {
   Seq last_decided_seq() const;
   bool lacks_earlier_epoch() const;
   bool may_be_undrained() const;
+  bool withdraw_clean_stop();
   bool lacks_fence() const;
   bool is_withholding(const Neighbour& neighbour) const;
   bool has_fallen_silent(const Neighbour& neighbour) const;

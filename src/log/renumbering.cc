@@ -17,8 +17,8 @@ Seq last_decided_seq(const LoggedStream& stream) {
   return stream.newest() ? stream.newest()->header().next_seq() - 1 : stream.last_seq();
 }
 
-// A run logs its closing entry before it takes a publish. So until that entry is in the log, the
-// mark of the last clean stop still holds for messages.
+// A run of a controller that came drained into this epoch removes the mark before it seals
+// anything.
 bool has_sent_nothing_since_a_clean_stop(const LoggedStream& own) {
   return own.newest() && own.newest()->header().incarnation < own.facts().acceptor.complete_below;
 }
@@ -42,7 +42,10 @@ Result<> check_drained(const LogOptions& options, const Recovered& log) {
     // Back in epoch 1, a controller asks for no proof that it was drained.
     if (options.epoch < log.epoch && source == options.own_source && source == log.drained &&
         !has_sent_nothing_since_a_clean_stop(*stream)) {
-      return fail("this controller did not stop cleanly, and may have left messages undelivered");
+      return fail(
+          "this controller has led in that epoch and did not stop cleanly while it was ready, so "
+          "other nodes may have entries that it lacks. Do not empty its data folder. If it cannot "
+          "become ready there, seed it as \"The way back\" in renumbering.md says");
     }
   }
   return {};

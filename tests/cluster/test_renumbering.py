@@ -7,7 +7,9 @@ import unittest
 
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, start, stop, stream,
                     wait_status, wipe, write_config)
-from harness import BIN, run, wait_until
+from harness import BIN, run, succeed, wait_until
+
+LEADS = "the entry that ends its recovery"
 
 
 def neighbour(node, port):
@@ -50,6 +52,11 @@ class Renumbering(FaultTest):
         """It takes that only while it has its neighbours' promises, and may be between two rounds."""
         wait_until(lambda: controller.try_command("force-recovery", "--accept-risk", "--source", 0).returncode == 0,
                    "it takes the operator's word")
+
+    def wait_until_it_leads_or_says(self, controller, advice):
+        """Returns its reason. With only its neighbours up, it leads but cannot become ready."""
+        return wait_status(controller, lambda status: status["state"] == "ready" or LEADS in status["reason"] or
+                           advice in status["reason"], "it has its neighbours' answers")["reason"]
 
     def refuses_to_start(self, node):
         """Starts it. If it refuses, it must say why, and leave its log as it was."""
@@ -184,6 +191,32 @@ class Renumbering(FaultTest):
             for listed in config["controller"]:
                 listed["resume_after"] = 5
             write_config(node, config)
+        start(self.nodes)
+        self.publish_on_both(1)
+        self.assert_delivered()
+
+    def test_a_controller_that_has_proposed_an_entry_which_it_lacks_goes_back_only_once_it_is_seeded(self):
+        self.publish_on_both(5)
+        self.assert_delivered()
+        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
+        stop(self.nodes, signal.SIGTERM)
+        old_configs = {node: read_config(node) for node in self.nodes}
+        for node, config in self.new_configs(list(range(27))).items():
+            write_config(node, config)
+        start([controller, *acceptors])
+        self.assertIn(LEADS, self.wait_until_it_leads_or_says(controller, LEADS))
+
+        stop([controller, *acceptors], signal.SIGTERM)
+        for node, config in old_configs.items():
+            for listed in config["controller"]:
+                listed["resume_after"] = 5
+            write_config(node, config)
+        self.assertTrue(self.refuses_to_start(controller))
+
+        def last_index(node):
+            return int(succeed("toruscast", "last-entry", "--data", node.data, "--source", 0).split(b":")[0])
+
+        copy_folder(max(self.others([controller]), key=last_index).data, controller.data)
         start(self.nodes)
         self.publish_on_both(1)
         self.assert_delivered()
