@@ -173,6 +173,19 @@ Result<> check_same_torus(const Config& before, const Config& after) {
   return {};
 }
 
+// The way back restores the site's earlier folder, which would lack the new stream's signing key.
+Result<> check_nothing_added(const Config& before, const Config& after) {
+  if (after.epoch == before.epoch) return {};
+  for (const ControllerConfig& now : after.controllers) {
+    if (std::ranges::count(before.controllers, now.source, &ControllerConfig::source) > 0) continue;
+    return fail(
+        "source {} is new, and a renumbering must add no controller. Add it once the others are "
+        "ready in the new epoch. If it has only moved, set `source` to the number that it had",
+        now.source);
+  }
+  return {};
+}
+
 Result<> check_nothing_dropped(const Config& before, const Config& after) {
   for (const ControllerConfig& old : before.controllers) {
     const auto now = std::ranges::find(after.controllers, old.source, &ControllerConfig::source);

@@ -28,6 +28,7 @@ Result<Algorithm> parse_algorithm(std::string_view name);
 // Refuses a change that would split the cluster, or make messages in its logs invalid: a node that
 // catches up would stall at them.
 Result<> check_same_torus(const Config& before, const Config& after);
+Result<> check_nothing_added(const Config& before, const Config& after);
 Result<> check_nothing_dropped(const Config& before, const Config& after);
 
 }  // namespace toruscast

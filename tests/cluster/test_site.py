@@ -136,6 +136,15 @@ class Init(SiteTest):
         self.inventory.write_text(added + "source = 1004\n")
         self.assertEqual(self.change("init", self.inventory), self.nodes)
 
+    def test_a_renumbering_adds_no_controller_since_the_way_back_would_lose_its_key(self):
+        renumbered = self.inventory.read_text().replace("shape =", "epoch = 2\nshape =") + "resume_after = 0\n"
+        added = renumbered + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\nresume_after = 0\n'
+        self.inventory.write_text(added)
+        self.assert_fails(run("toruscast", "init", self.inventory), "source 4 is new")
+        for text in (renumbered, added):
+            self.inventory.write_text(text)
+            self.assertEqual(self.change("init", self.inventory), self.nodes)
+
     def test_it_can_read_the_configs_that_it_writes_for_many_domain_names(self):
         hosts = ",\\\n".join(f"{first}{second}.rack.hall.example.org" for first in "abcdefghij" for second in "klmnopqrst")
         inventory = self.dir / "named/inventory.toml"
