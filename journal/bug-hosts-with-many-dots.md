@@ -6,8 +6,8 @@
 
 **Cause.** The parser limits the dots in a line, to bound how deep keys nest. The inventory had `hosts` on many lines, but the configs had it on one.
 
-**Fix.** Such a list is written with a line for each item.
+**Fix.** Such a list is written with a line for each item. At first we did so only for `hosts`, and a tester showed the same failure with 130 topics like `rack.7.job.launch`. Now it holds for every list.
 
 **Cost.** None.
 
-**Test.** `test_it_can_read_the_configs_that_it_writes_for_many_domain_names` in `tests/cluster/test_site.py`.
+**Test.** `test_it_can_read_the_configs_that_it_writes_for_many_domain_names` in `tests/cluster/test_site.py`, and `Config.ReadsBackLongListsOfTopicsWithDots`.

@@ -25,6 +25,13 @@ std::string quote_hostlist(std::string_view hosts) {
   return "\"\"" + lines + "\"\"";
 }
 
+// So does a long list of topics.
+std::string bracket(const std::vector<std::string>& items) {
+  std::string list = fmt::format("[{}]", fmt::join(items, ", "));
+  if (size_t(std::ranges::count(list, '.')) <= Section::kMaxDotsInLine) return list;
+  return fmt::format("[{}]", fmt::join(items, ",\n  "));
+}
+
 std::string last_seq_field(std::optional<Seq> last_seq) {
   return last_seq ? fmt::format(", last_seq = {}", *last_seq) : "";
 }
@@ -42,7 +49,7 @@ std::string inline_table(const ControllerConfig::Key& key) {
 std::string inline_tables(const auto& items) {
   std::vector<std::string> tables;
   for (const auto& item : items) tables.push_back(inline_table(item));
-  return fmt::format("[{}]", fmt::join(tables, ", "));
+  return bracket(tables);
 }
 
 template <class... Args>
@@ -125,9 +132,9 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
 }  // namespace
 
 std::string toml_list(const std::vector<std::string>& texts) {
-  std::string items;
-  for (const std::string& text : texts) items += (items.empty() ? "" : ", ") + quote(text);
-  return "[" + items + "]";
+  std::vector<std::string> items;
+  std::ranges::transform(texts, std::back_inserter(items), quote);
+  return bracket(items);
 }
 
 std::string toml_list(const std::vector<ControllerConfig::Key>& keys) {

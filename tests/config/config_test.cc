@@ -93,6 +93,19 @@ TEST(Config, ReadsBackWhatItWrites) {
   EXPECT_EQ(again.controllers[0].source, Source(44));
 }
 
+TEST(Config, ReadsBackLongListsOfTopicsWithDots) {
+  Config config = parse_config(kRing, "/node").value();
+  ControllerConfig& controller = config.controllers[0];
+  for (int rack = 0; rack < 130; ++rack) {
+    controller.topics.push_back(fmt::format("rack.{}.job.launch", rack));
+    controller.retired_topics.push_back({fmt::format("rack.{}.job.kill", rack)});
+  }
+  const Result<Config> again = parse_config(to_toml(config), "/node");
+  ASSERT_TRUE(again) << again.error();
+  EXPECT_EQ(again->controllers[0].topics, controller.topics);
+  EXPECT_EQ(again->controllers[0].retired_topics.size(), 130);
+}
+
 TEST(Config, ReadsBackItsGrants) {
   Config config = parse_config(kRing, "/node").value();
   EXPECT_TRUE(config.grants.empty());
