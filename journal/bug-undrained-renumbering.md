@@ -18,6 +18,9 @@ The script that first showed this now ends with the daemons refusing to start, a
 Our first way back used the old configs as they were. An independent tester showed that it could give one seq two contents, if a source had moved and half of the torus had missed the new epoch. The way back now takes `resume_after` too,
 and a log of a later epoch is refused without it. Nodes that never ran in the later epoch cannot know of it, so if they include that source and all around it, only the setting protects them.
 
+The same tester found that the way back to an epoch after the first left the undrained controller waiting for proof again. The steps now say to force it there. We did not lift the check whenever the epoch falls,
+since a log does not show that the lower epoch is the one in which it last led.
+
 We did not put the mark into the stream. That would survive the controller's disk, but needs an epoch in every entry, and so a new cluster. [Two cases](../docs/renumbering.md#if-the-cluster-was-not-drained)
 are therefore guarded by the refusals alone.
 

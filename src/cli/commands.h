@@ -118,7 +118,8 @@ constexpr const char* kForceRecoveryRisk =
     "message may be lost, and its seq used twice. A later restart may also have to wait\n"
     "for one of the dead neighbours. If you suspect the controller, revoke it first.\n"
     "If its status speaks of a renumbering, the risk is another: it is safe only if\n"
-    "the cluster was drained, and no daemon has refused to start for that reason.";
+    "the cluster was drained, and no daemon has refused to start for that reason,\n"
+    "or on the way back to the earlier epoch, where renumbering.md says so.";
 Result<> force_recovery(const ForceRecoveryOptions& options);
 
 struct LastEntryOptions {
