@@ -13,3 +13,6 @@ We also looked at the opposite case, an old config that makes a dropped topic st
 **Cost.** One more setting, to drop a topic that was added later. `init` and the daemon say so when it is missing. `retired_topics` has no such guard, so do not bring a retired topic back under its old name.
 
 **Test.** `test_a_config_from_an_earlier_drop_does_not_drop_the_topic_again` in `tests/cluster/test_state.py`.
+
+**Still open.** `test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back` shows the case of `retired_topics`, and is expected to fail. The config of a retirement's first step has no `last_seq`,
+so it is the same as that of a second retirement. To keep the topic in doubt would let `apply` replay the values of a topic that really is retired.

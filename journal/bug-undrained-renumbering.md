@@ -29,3 +29,10 @@ needs `force-recovery`. A controller's neighbour that missed the draining with a
 
 **Test.** `test_without_draining_no_seq_is_used_again_and_the_old_epoch_still_has_everything` and `test_only_a_clean_stop_proves_a_draining_and_the_proof_outlasts_a_crash` in
 `tests/cluster/test_renumbering.py`, and `tests/log/renumbering_test.cc`.
+
+**Still open.** In three cases a controller leads although it should wait, and can use a seq again. In each, its log, its config and its neighbours look exactly as in a case in which it must lead, so we found no small fix.
+Each has a test in `test_renumbering.py` that is expected to fail.
+
+- It has lost its disk, `resume_after` is 0, and its first messages are only staged: `test_a_wiped_controller_whose_first_messages_are_only_staged_is_not_taken_for_a_new_one`.
+- It is restored from a clean stop at exactly `resume_after`: `test_a_backup_of_a_clean_stop_does_not_prove_a_draining`.
+- It goes back without `resume_after`, and it and all around it missed the new epoch: `test_a_source_that_missed_the_new_epoch_with_its_neighbours_does_not_go_back_without_resume_after`.

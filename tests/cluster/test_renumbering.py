@@ -7,7 +7,7 @@ import unittest
 
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, start, stop, stream,
                     wait_status, wipe, write_config)
-from harness import BIN, run, succeed, wait_until
+from harness import BIN, known_issue, run, succeed, wait_until
 
 LEADS = "the entry that ends its recovery"
 
@@ -244,6 +244,68 @@ class Renumbering(FaultTest):
         start([killed])
         self.publish_on_both(1)
         self.assert_delivered()
+
+    def assert_undrained_controller_waits_among_new_neighbours(self, resume_after):
+        """Its former neighbours, which would refuse, have not been started yet."""
+        controller, new_neighbours = self.nodes[0], self.at(4, 8, 10, 13, 15, 21)
+        new_id = list(range(27))
+        for old, beside_it in zip((4, 8, 10, 13, 15, 21), (1, 2, 3, 6, 9, 18)):
+            new_id[old], new_id[beside_it] = beside_it, old
+        for node, config in self.new_configs(new_id).items():
+            config["controller"][0]["resume_after"] = resume_after
+            write_config(node, config)
+        start([controller, *new_neighbours])
+        self.assertIn("drained", self.wait_until_it_leads_or_says(controller, "drained"), "it leads")
+
+    def stage_messages_and_cut_the_power(self):
+        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
+        stop(self.others([controller, *acceptors]))
+        self.publish(3)
+        stop([controller, *acceptors])
+
+    @known_issue("it leads")
+    def test_a_wiped_controller_whose_first_messages_are_only_staged_is_not_taken_for_a_new_one(self):
+        self.nodes[0].wait_ready()
+        self.stage_messages_and_cut_the_power()
+        wipe(self.nodes[0])
+        self.assert_undrained_controller_waits_among_new_neighbours(resume_after=0)
+
+    @known_issue("it leads")
+    def test_a_backup_of_a_clean_stop_does_not_prove_a_draining(self):
+        self.publish_on_both(5)
+        self.assert_delivered()
+        controller = self.nodes[0]
+        stop([controller], signal.SIGTERM)
+        copy_folder(controller.data, controller.folder / "snapshot")
+        start([controller])
+        controller.wait_ready()
+        self.stage_messages_and_cut_the_power()
+        copy_folder(controller.folder / "snapshot", controller.data)
+        self.assert_undrained_controller_waits_among_new_neighbours(resume_after=5)
+
+    @known_issue("it leads")
+    def test_a_source_that_missed_the_new_epoch_with_its_neighbours_does_not_go_back_without_resume_after(self):
+        self.publish_on_both(5)
+        self.assert_delivered()
+        controller = self.nodes[0]
+        missed = [controller, *self.neighbours(controller)]
+        stop(self.nodes, signal.SIGTERM)
+        old_configs = {node: read_config(node) for node in missed}
+        for node in missed:
+            copy_folder(node.data, node.folder / "snapshot")
+        for node, config in self.new_configs(list(range(27))).items():
+            write_config(node, config)
+        start(self.nodes)
+        self.publish_on_both(1)
+        self.assert_delivered()
+        stop(self.nodes, signal.SIGTERM)
+
+        # As if the source had moved to another host, and these seven had stayed down.
+        for node in missed:
+            copy_folder(node.folder / "snapshot", node.data)
+            write_config(node, old_configs[node])
+        start(missed)
+        self.assertIn("resume_after", self.wait_until_it_leads_or_says(controller, "resume_after"), "it leads")
 
     def test_a_node_is_not_ready_below_resume_after_whatever_its_trees_say(self):
         """As when the part of the torus that starts first missed the draining. Here all of it does."""

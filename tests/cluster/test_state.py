@@ -11,7 +11,7 @@ import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
                     wait_status, wipe, write_config)
-from harness import BIN, PATIENCE_S, message_line, wait_until
+from harness import BIN, PATIENCE_S, known_issue, message_line, wait_until
 from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
@@ -353,6 +353,30 @@ class ControllerTest(StateCluster):
         self.put(["job"], "launch")
         self.settle(self.nodes)
         self.assert_has_state(self.at(13))
+
+    @known_issue("its keys are gone")
+    def test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back(self):
+        controller = self.nodes[0]
+        present, retired = read_config(controller), read_config(controller)
+        retired["controller"][0].update(topics=["launch", "policy"], state_topics=["policy"],
+                                        retired_topics=[{"topic": "routes"}])
+
+        def restart(config):
+            stop([controller])
+            write_config(controller, config)
+            start([controller])
+            controller.wait_ready()
+
+        restart(retired)
+        restart(present)
+        self.put(["rack-1"])
+        restart(retired)
+        self.put(["job"], "launch")
+        restart(present)
+        self.put(["rack-2"])
+        self.nodes[13].wait_delivered(0, self.seq)
+        kept = next(each for each in self.nodes[13].status()["kept"] if each["source"] == 0)
+        self.assertEqual(kept["keys"], 2, "its keys are gone")
 
     def test_a_config_from_an_earlier_drop_does_not_drop_the_topic_again(self):
         controller = self.nodes[0]
