@@ -63,6 +63,8 @@ class Stream final : public Flow {
   bool has_voted(Index index) const;
   // At the controller's neighbour: it knows that the entries up to this one are committed.
   void set_committed(Index index);
+  // At the controller's neighbour: where the controller has last said that its log ends.
+  Index source_head() const { return source_range_ ? source_range_->head : Index(); }
   // It has taken over an entry that it may have held on a disk that it has lost.
   void note_inherited(Index index) {
     unsure_up_to_ = std::max(unsure_up_to_, index);

@@ -116,8 +116,9 @@ Time Acceptor::catch_up() {
   }
   // What its earlier runs have said counts only for what was acknowledged before this link came up.
   // If it knows that it has lost its disk, its tree names the leader's end and not its own.
-  const bool is_reassured =
-      leader_ && (stream_.next() > leader_->lead.acknowledged || has_forgotten(log_.standing()));
+  const Index named = std::max(stream_.next() - 1,
+                               has_forgotten(log_.standing()) ? stream_.source_head() : Index());
+  const bool is_reassured = leader_ && named >= leader_->lead.acknowledged;
   stream_.set_disk_in_doubt(log_.abstains() && !is_reassured);
   return std::min(wake, poll_at_);
 }

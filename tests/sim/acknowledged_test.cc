@@ -176,6 +176,28 @@ TEST_F(Acknowledged, SoDoTwoOnOldDisksThatHaveCaughtUpThroughALeader) {
   for (uint8_t port : {1, 2}) acceptor(port).kill();
 }
 
+// The controller has found the entry again, but its own log ends before it.
+TEST_F(Acknowledged, SoDoTwoOnEmptyDisksWhoseLeaderHasLostItsDiskToo) {
+  publish_to(4);
+  for (Machine* machine : {&controller(), &acceptor(1), &acceptor(2)}) {
+    machine->lose_power();
+    machine->damage_disk().wipe();
+  }
+  withhold<Accept>(controller());
+  for (uint8_t port : {0, 3}) withhold<Copy>(acceptor(port));
+  for (uint8_t port : {1, 2, 4, 5}) {
+    acceptor(port).intercept({.on_receive = [](Port, const Frame& frame) {
+      const Detour* detour = std::get_if<Detour>(&frame);
+      return !detour || is_frame<Poll>(detour->frame);
+    }});
+  }
+  for (Machine* machine : {&controller(), &acceptor(1), &acceptor(2)}) machine->start();
+  world.run_for(4s);
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  controller().intercept({});
+  for (uint8_t port = 0; port < 6; ++port) acceptor(port).kill();
+}
+
 TEST_F(Acknowledged, SoDoThreeBesideOneThatDeniesIt) {
   publish_to(4);
   cut_the_power(/*down=*/{});
