@@ -58,6 +58,13 @@ class Renumbering(FaultTest):
         return wait_status(controller, lambda status: status["state"] == "ready" or LEADS in status["reason"] or
                            advice in status["reason"], "it has its neighbours' answers")["reason"]
 
+    def seed(self, source):
+        def last_index(node):
+            return int(succeed("toruscast", "last-entry", "--data", node.data, "--source", source).split(b":")[0])
+
+        controller = self.nodes[source]
+        copy_folder(max(self.others([controller]), key=last_index).data, controller.data)
+
     def refuses_to_start(self, node):
         """Starts it. If it refuses, it must say why, and leave its log as it was."""
         before = {file: file.read_bytes() for file in node.data.glob("*")}
@@ -181,17 +188,20 @@ class Renumbering(FaultTest):
         for node, config in self.new_configs(new_id).items():
             config["controller"][0]["resume_after"] = 5  # the highest that any node has delivered
             write_config(node, config)
-        refused = [node for node in self.others([other]) if self.refuses_to_start(node)]
+        refused = [node for node in self.nodes if self.refuses_to_start(node)]
         self.assertGreaterEqual(len(refused), 4)
         self.assertLessEqual(set(refused), set(acceptors))
         self.assert_waits_for_proof(controller)
 
-        stop(self.others([other, *refused]), signal.SIGTERM)
+        stop(self.others(refused), signal.SIGTERM)
         for node, config in old_configs.items():
             for listed in config["controller"]:
                 listed["resume_after"] = 5
             write_config(node, config)
-        start(self.nodes)
+        if self.refuses_to_start(other):  # beside those holes it may have led without becoming ready
+            self.seed(26)
+            start([other])
+        start(self.others([other]))
         self.publish_on_both(1)
         self.assert_delivered()
 
@@ -212,11 +222,31 @@ class Renumbering(FaultTest):
                 listed["resume_after"] = 5
             write_config(node, config)
         self.assertTrue(self.refuses_to_start(controller))
+        self.seed(0)
+        start(self.nodes)
+        self.publish_on_both(1)
+        self.assert_delivered()
 
-        def last_index(node):
-            return int(succeed("toruscast", "last-entry", "--data", node.data, "--source", 0).split(b":")[0])
+    def test_a_controller_that_has_published_in_the_new_epoch_goes_back_with_one_that_could_not(self):
+        self.publish_on_both(5)
+        self.assert_delivered()
+        killed, other = self.at(0, 26)
+        stop([killed])
+        stop(self.others([killed]), signal.SIGTERM)
+        old_configs = {node: read_config(node) for node in self.nodes}
+        for node, config in self.new_configs(random.Random(1).sample(range(27), 27)).items():
+            write_config(node, config)
+        start(self.nodes)
+        self.assert_waits_for_proof(killed)
+        other.wait_ready()
+        self.publish(1, 26)
+        self.assert_delivered()
 
-        copy_folder(max(self.others([controller]), key=last_index).data, controller.data)
+        stop(self.nodes, signal.SIGTERM)
+        for node, config in old_configs.items():
+            for listed in config["controller"]:
+                listed["resume_after"] = len(self.sent[listed["node"]])
+            write_config(node, config)
         start(self.nodes)
         self.publish_on_both(1)
         self.assert_delivered()
