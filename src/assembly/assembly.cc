@@ -26,6 +26,8 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
     keeper_->expect_trimming();  // even without limits, a start does not read all of the log
     return keeper_->keep_from(source);
   };
+  options.unsaved_entries = [this](Source source) { return keeper_->unsaved_entries(source); };
+  options.save_state = [this](const Entry& entry) { return keeper_->save_now(entry); };
   for (const Controller& controller : settings_.controllers) {
     options.rates.emplace_back(controller.source, controller.rate);
   }
@@ -80,7 +82,8 @@ Time Assembly::step(Time now) {
     node_->note_disk_wait(std::max(chore_began_, disk_answered_ + kDiskHung));
   }
   const Time roll_call = clerk_->step(now);  // first, or a backlog would leave it no room on a link
-  return std::min({roll_call, node_->step(now), courier_->step(now), keeper_->step(now)});
+  return std::min({roll_call, node_->step(now), courier_->step(now),
+                   keeper_->step(now, log_->waits_for_state())});
 }
 
 // An operator replaces the next node once this one is ready, so it must have its state by then. The

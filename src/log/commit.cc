@@ -83,8 +83,10 @@ Result<> SegmentedLog::start(const Listing& listing, const std::optional<Segment
   manager_ = std::make_shared<SegmentManager>(disk_, retention_.segment_bytes());
   const WallTime own_now = clock_.from_callers(now);
   TRY(with_advice(prepare_directory(listing, own_now)));
+  const bool is_full = is_disk_full();
+  if (is_full) TRY(with_advice(save_state_of_surplus(own_now)));
   const auto last = resumable ? file_to_resume(*resumable, own_now) : std::nullopt;
-  TRY(with_advice(last ? resume_segment(*last) : begin_first_segment(own_now)));
+  TRY(with_advice(last ? resume_segment(*last) : begin_first_segment(own_now, is_full)));
   note_durable({last_number_, pending_.start()});
   for (auto& [source, stream] : streams_) stream.delivered = stream.frontier();
   grown_bytes_ = writer_->grown_bytes();
@@ -104,7 +106,7 @@ Result<> SegmentedLog::start(const Listing& listing, const std::optional<Segment
 Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
   TRY(manager_->adopt(listing));
   TRY(manager_->write_spares(options_.limits.spare_bytes));
-  if (const auto free = disk_.free_bytes()) retention_.fit_to_disk(manager_->bytes() + *free);
+  note_free_bytes(disk_.free_bytes(), manager_->bytes());
   // A disk that is too full for this must still be trimmed. The first chore then tries again.
   if (retention_.surplus(segments_, now) > 0) {
     for (ids_.begin_saving(last_soon_trimmed(now)); ids_.is_saving();) {
@@ -113,6 +115,11 @@ Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
     }
   }
   return {};
+}
+
+void SegmentedLog::note_free_bytes(std::optional<uint64_t> free, uint64_t own_bytes) {
+  room_bytes_ = free ? std::optional(own_bytes + *free) : std::nullopt;
+  if (room_bytes_) retention_.fit_to_disk(*room_bytes_);
 }
 
 // A start goes on in the last segment, or a node that keeps crashing would leave a file each time.
@@ -149,8 +156,7 @@ Result<> SegmentedLog::resume_segment(const SegmentFile& last) {
 }
 
 // Nothing waits yet, so this opening is synced before its file gets a name, and cannot be torn.
-Result<> SegmentedLog::begin_first_segment(WallTime now) {
-  const bool is_full = is_disk_full();
+Result<> SegmentedLog::begin_first_segment(WallTime now, bool is_full) {
   if (is_full) TRY(make_room_for_opening(now));
   SegmentHeader header = next_header(now);
   plan_opening(header, now, /*may_defer_trim=*/!is_full);
@@ -184,6 +190,7 @@ bool SegmentedLog::is_roll_due(WallTime now) const {
 std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   now = clock_.from_callers(now);
   if (committing_ || !writer_) return nullptr;
+  note_wait_for_state(now);
   rewrite_piece();
   if (!gather_batch(now)) return nullptr;
   auto commit = std::make_unique<PlannedCommit>();
@@ -306,7 +313,7 @@ void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   if (finished.buffer) huge_buffer_ = std::move(finished.buffer);
   if (finished.prepared) prepared_ = std::move(finished.prepared);
   kept_bytes_ = manager_->bytes();
-  if (finished.free_bytes) retention_.fit_to_disk(disk_bytes() + *finished.free_bytes);
+  if (finished.to_prepare) note_free_bytes(finished.free_bytes, disk_bytes());
   doing_chore_ = false;
 }
 

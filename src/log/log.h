@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/time.h"
 #include "broadcast/settings.h"
@@ -58,6 +59,10 @@ struct LogOptions {
   // Of the numbering. A log of another epoch is refused unless it was drained.
   uint64_t epoch = 1;
   std::map<Source, Seq> resume_after;  // where each source's stream ended in the earlier epoch
+  // These two are for a start on a full disk. The first gives the entries that keep_from() is
+  // waiting for. The second saves what it needs of one of them, durably, before it returns.
+  std::function<std::set<Index>(Source)> unsaved_entries;
+  std::function<Result<>(const Entry&)> save_state;
 };
 
 // A commit in two steps, with a write between them that the caller may make asynchronously.
@@ -179,6 +184,9 @@ class Log : public Store {
   virtual uint64_t disk_bytes() const = 0;
   // Whether the disk has too little room for `retain_bytes`, so that the log will keep less.
   virtual bool is_limited_by_disk() const = 0;
+  // Whether the disk is nearly full, and keep_from() holds back the next trim. All sources are
+  // congested() meanwhile, so the state should be saved at once.
+  virtual bool waits_for_state() const = 0;
   // How much history the limit on bytes is sure to leave. The disk's room, which a chore measures,
   // may lower it.
   virtual uint64_t least_history_bytes() const = 0;

@@ -120,8 +120,12 @@ size_t SegmentedLog::segments_to_trim(WallTime now) const {
 // How many of the oldest `count` segments come before any that has the only copy of a publish id or
 // of some current state.
 size_t SegmentedLog::dispensable(size_t count) const {
+  return without_unsaved_state(without_unsaved_ids(count));
+}
+
+size_t SegmentedLog::without_unsaved_ids(size_t count) const {
   while (count > 0 && ids_.needs(segments_[count - 1].number)) --count;
-  return without_unsaved_state(count);
+  return count;
 }
 
 size_t SegmentedLog::without_unsaved_state(size_t count) const {
@@ -134,6 +138,15 @@ size_t SegmentedLog::without_unsaved_state(size_t count) const {
     }
   }
   return count;
+}
+
+// It looks a segment ahead, because a trim that is missed is made up only when the next one begins.
+void SegmentedLog::note_wait_for_state(WallTime now) {
+  const bool is_near = room_bytes_ && retention_.is_near_end_of_room(disk_bytes(), *room_bytes_);
+  const size_t due = is_near ? retention_.next_surplus(segments_, now) : 0;
+  const bool waited = std::exchange(waits_for_state_, without_unsaved_state(due) < due);
+  // Those who found the log congested look again after a commit.
+  if (waited && !waits_for_state_) wake_readers(streams_.begin()->first);
 }
 
 // Forgets the surplus segments, and returns the newest entries that were in them.
@@ -162,15 +175,80 @@ bool SegmentedLog::is_disk_full() const {
 // one has the promises and the staged entries, and others may have a source's newest entry. After a
 // crash in between, recovery finishes the trim.
 Result<> SegmentedLog::make_room_for_opening(WallTime now) {
+  return manager_->remove(deletable_of(segments_to_trim(now)));
+}
+
+// Those of the oldest `count` segments that an opening repeats nothing of.
+std::set<SegmentNumber> SegmentedLog::deletable_of(size_t count) const {
   std::set<SegmentNumber> repeated{segments_.back().number};
   for (const auto& [source, stream] : streams_) {
     if (stream.newest()) repeated.insert(stream.held().segment_of(stream.newest()->index()));
   }
   std::set<SegmentNumber> surplus;
-  for (size_t i = 0, count = segments_to_trim(now); i < count; ++i) {
+  for (size_t i = 0; i < count; ++i) {
     if (!repeated.contains(segments_[i].number)) surplus.insert(segments_[i].number);
   }
-  return manager_->remove(surplus);
+  return surplus;
+}
+
+// If unsaved state keeps a start on a full disk from deleting anything, that state is saved first.
+// The room for it comes from surplus segments that have none. No mark can stand for those, since it
+// would trim all before them. So if the start ends here, the next one takes them for lost.
+Result<> SegmentedLog::save_state_of_surplus(WallTime now) {
+  if (!options_.save_state || !deletable_of(segments_to_trim(now)).empty()) return {};
+  const size_t count = without_unsaved_ids(retention_.surplus(segments_, now));
+  if (count == 0) return {};
+  const SegmentNumber last = segments_[count - 1].number;
+
+  // All are looked up first, because a page of the index may be in a segment that is deleted.
+  std::map<SegmentNumber, std::vector<std::tuple<Location, Source, Index>>> unsaved;
+  for (auto& [source, stream] : streams_) {
+    EntryIndex& held = stream.held();
+    for (const Index index : options_.unsaved_entries(source)) {
+      if (!held.holds(index) || held.segment_of(index) > last) continue;
+      if (const auto page = held.missing_page(index)) reader_.load_page(segments_, *page, held);
+      const std::optional<Location> location = held.find(index);
+      if (!location) return {};
+      unsaved[held.segment_of(index)].emplace_back(*location, source, index);
+    }
+  }
+
+  std::set<SegmentNumber> deletable = deletable_of(count);
+  SegmentNumber highest_deleted;
+  const auto make_room = [&] {
+    const auto found = std::ranges::find_if(
+        deletable, [&](SegmentNumber number) { return !unsaved.contains(number); });
+    if (found == deletable.end() || !is_disk_full()) return false;
+    const SegmentNumber number = deletable.extract(found).value();
+    highest_deleted = std::max(highest_deleted, number);
+    reader_.close_before(number + 1);  // an open file would keep its room
+    return manager_->remove_unmarked(number).has_value();
+  };
+  const auto save = [&](const auto& place) {
+    const auto& [location, source, index] = place;
+    const EntryPtr entry = reader_.read(segments_, location, source, index);
+    if (!entry) return false;
+    while (!options_.save_state(*entry)) {
+      if (!make_room()) return false;
+    }
+    return true;
+  };
+  while (!unsaved.empty() && std::ranges::all_of(unsaved.begin()->second, save)) {
+    // The segment may be deleted next, so keep_from() has the last word.
+    const size_t through = std::ranges::find(segments_, unsaved.begin()->first, &Segment::number) -
+                           segments_.begin() + 1;
+    if (without_unsaved_state(through) < through) break;
+    unsaved.erase(unsaved.begin());
+  }
+  reader_.close_before(last + 1);
+
+  // The log must not go on with a segment that has no file.
+  const size_t going = segments_to_trim(now);
+  if (highest_deleted == SegmentNumber() ||
+      (going > 0 && highest_deleted <= segments_[going - 1].number)) {
+    return {};
+  }
+  return fail("the current state in its oldest segments could not be saved");
 }
 
 uint64_t SegmentedLog::salt_for(SegmentNumber number, WallTime now) const {

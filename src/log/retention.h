@@ -22,6 +22,8 @@ class Retention {
   // too high for that, a lower one counts until the next call.
   void fit_to_disk(uint64_t room_bytes);
   bool is_limited_by_disk() const { return limits_.retain_bytes < configured_bytes_; }
+  // Whether files of this size could outgrow that room if only one or two trims were missed.
+  bool is_near_end_of_room(uint64_t bytes, uint64_t room_bytes) const;
 
   // Whether the last segment, which opened with `opening_bytes` and has just taken a group of
   // `group_bytes`, should be closed.

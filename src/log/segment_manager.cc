@@ -140,7 +140,15 @@ Result<> SegmentManager::remove(const std::set<SegmentNumber>& numbers) {
     trim_marks_.insert(mark);
     TRY(disk_.sync_directory());
   }
-  for (const SegmentNumber number : numbers) TRY(discard(names_.extract(number).mapped()));
+  for (const SegmentNumber number : numbers) {
+    if (const auto name = names_.extract(number)) TRY(discard(name.mapped()));
+  }
+  return disk_.sync_directory();
+}
+
+Result<> SegmentManager::remove_unmarked(SegmentNumber number) {
+  TRY(discard(names_.at(number)));
+  names_.erase(number);
   return disk_.sync_directory();
 }
 

@@ -29,6 +29,8 @@ class SegmentManager {
   // Deletes segments at once, ahead of the opening that will trim them. It first leaves a mark, by
   // which a start knows that they were not lost.
   Result<> remove(const std::set<SegmentNumber>& numbers);
+  // The same without the mark, for a segment that follows one which must stay for now.
+  Result<> remove_unmarked(SegmentNumber number);
 
   // Of all files, less what commits have added since adopt(). So it may be negative.
   int64_t bytes() const { return bytes_; }

@@ -61,7 +61,7 @@ class SegmentedLog final : public Log {
   Lsn durable() const override { return durable_; }
   double retention_used() const override { return retention_.share_used(segments_); }
   bool congested(Source source) const override {
-    return !rewrites_.empty() || backlog_.is_used_up(source, backlog_bytes());
+    return !rewrites_.empty() || waits_for_state_ || backlog_.is_used_up(source, backlog_bytes());
   }
 
   std::unique_ptr<Commit> begin_commit(WallTime now) override;
@@ -88,6 +88,7 @@ class SegmentedLog final : public Log {
   LogHealth health() const override;
   uint64_t disk_bytes() const override;
   bool is_limited_by_disk() const override { return retention_.is_limited_by_disk(); }
+  bool waits_for_state() const override { return waits_for_state_; }
   uint64_t least_history_bytes() const override { return retention_.least_history_bytes(); }
   uint64_t committed_bytes() const override { return committed_bytes_; }
 
@@ -159,8 +160,12 @@ class SegmentedLog final : public Log {
   Result<> prepare_directory(const Listing& listing, WallTime now);
   std::optional<SegmentFile> file_to_resume(const SegmentHeader& header, WallTime now) const;
   Result<> resume_segment(const SegmentFile& last);
-  Result<> begin_first_segment(WallTime now);
+  Result<> begin_first_segment(WallTime now, bool is_full);
   Result<> make_room_for_opening(WallTime now);
+  std::set<SegmentNumber> deletable_of(size_t count) const;
+  Result<> save_state_of_surplus(WallTime now);
+  void note_free_bytes(std::optional<uint64_t> free, uint64_t own_bytes);
+  void note_wait_for_state(WallTime now);
   bool is_disk_full() const;
   void note_durable(Location end);
   bool is_roll_due(WallTime now) const;
@@ -176,6 +181,7 @@ class SegmentedLog final : public Log {
   void advance_scan_from();
   std::optional<SegmentNumber> last_to_save_ids_of(WallTime now) const;
   size_t dispensable(size_t count) const;
+  size_t without_unsaved_ids(size_t count) const;
   size_t without_unsaved_state(size_t count) const;
   std::optional<SegmentNumber> last_soon_trimmed(WallTime now) const;
   size_t segments_to_trim(WallTime now) const;
@@ -213,6 +219,8 @@ class SegmentedLog final : public Log {
   WallTime began_;                        // the last segment
   int64_t kept_bytes_ = 0;                // these two add up to the size of the files
   int64_t grown_bytes_ = 0;
+  std::optional<uint64_t> room_bytes_;  // what the files may grow to, as last measured
+  bool waits_for_state_ = false;
 
   // A roll, step by step.
   std::optional<SegmentFile> prepared_;    // a chore has made the next file

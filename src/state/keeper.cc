@@ -6,6 +6,7 @@ namespace toruscast::state {
 namespace {
 
 constexpr Duration kRound = 1s;
+constexpr Duration kHurriedRound = 1ms;
 
 }  // namespace
 
@@ -72,6 +73,29 @@ Index Keeper::keep_from(Source source) {
   return first ? first->index : Index(UINT64_MAX);
 }
 
+std::set<Index> Keeper::unsaved_entries(Source source) {
+  if (keep_from(source) == Index(UINT64_MAX)) return {};
+  std::set<Index> indexes;
+  for (const auto& [seq, slot] : agendas_[source].unsaved) {
+    const Row& row = table(source).rows().at(slot);
+    if (!shelf_.saved().contains({source, row.hash})) indexes.insert(row.index);
+  }
+  return indexes;
+}
+
+Result<> Keeper::save_now(const Entry& entry) {
+  const Source source = entry.source();
+  Seq next = entry.header().first_seq;
+  for (const StoredMessage& message : entry.messages()) {
+    const Seq seq = std::exchange(next, next + 1);
+    if (!agendas_[source].unsaved.contains({seq, slot_of(message.topic, message.key)})) continue;
+    const Bytes value = encode_value({entry.index(), seq, message});
+    const Shelf::Label label{source, sha256(value)};
+    if (!shelf_.saved().contains(label)) TRY(shelf_.save_now(label, value));
+  }
+  return {};
+}
+
 Result<> Keeper::open_shelf() {
   if (found_) return {};
   std::vector<File> found;
@@ -121,10 +145,11 @@ void Keeper::take_file(File file) {
   }
 }
 
-Time Keeper::step(Time now) {
+Time Keeper::step(Time now, bool is_log_waiting) {
   if (tables_.empty()) return Time::max();
   if (!std::exchange(has_recorded_limit_, true)) shelf_.record_limit(max_keys_);
-  if (now < next_round_) return next_round_;
+  const Duration round = is_log_waiting ? kHurriedRound : kRound;
+  if (now < last_round_ + round) return last_round_ + round;
   // Either of these is the disk's to mend, and a turn follows each of its commits and chores.
   if (log_->durable() < round_lsn_ || !shelf_.is_all_saved()) return Time::max();
 
@@ -135,7 +160,8 @@ Time Keeper::step(Time now) {
   for (const auto& [source, table] : tables_) agendas_[source].settled = table.at();
   to_remove_ = std::exchange(superseded_, {});
   round_lsn_ = log_->written();
-  return next_round_ = now + kRound;
+  last_round_ = now;
+  return now + round;
 }
 
 // False if the shelf had no room for them all. One entry may hold many values, so they are taken in

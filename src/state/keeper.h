@@ -19,14 +19,18 @@ class Keeper {
   // The log calls these two, also while it is being opened.
   void apply(const Entry& entry);
   Index keep_from(Source source);
+  // And these two only then, if the disk is full.
+  std::set<Index> unsaved_entries(Source source);
+  Result<> save_now(const Entry& entry);
   // Once the log is open. It fails if the limit has been lowered below the keys that the disk has.
   Result<> open(Store& log);
 
   // A log that is never trimmed keeps the values itself, so nothing is copied until this is called.
   void expect_trimming() { expects_trimming_ = true; }
 
-  // Returns when to call it again. Then see whether the shelf has a chore.
-  Time step(Time now);
+  // Returns when to call it again. Then see whether the shelf has a chore. If the log is waiting
+  // for values to be copied, they are not given their second.
+  Time step(Time now, bool is_log_waiting = false);
   Shelf& shelf() { return shelf_; }
 
   // For each source.
@@ -97,7 +101,7 @@ class Keeper {
   std::vector<File> superseded_;            // since the last round
   std::vector<File> to_remove_;             // superseded before it
   Lsn round_lsn_;
-  Time next_round_ = Time::min();
+  Time last_round_ = Time::min();
 };
 
 }  // namespace toruscast::state

@@ -155,6 +155,15 @@ void Shelf::add(const Label& label, Bytes value) {
   unsaved_.emplace(label, std::make_shared<const Bytes>(std::move(value)));
 }
 
+Result<> Shelf::save_now(const Label& label, ByteSpan value) {
+  const Result<> written = write_file(disk_, name_of(label), value);
+  if (!written) (void)disk_.remove(kDraftName);  // the disk may be full
+  TRY(written);
+  TRY(disk_.sync_directory());
+  saved_.insert(label);
+  return {};
+}
+
 void Shelf::remove(const Label& label) {
   saved_.erase(label);
   unwanted_.push_back(label);

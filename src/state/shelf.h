@@ -36,6 +36,8 @@ class Shelf {
   bool has_room() const;
   bool is_all_saved() const { return unsaved_.empty(); }
   void add(const Label& label, Bytes value);
+  // Writes the file on the caller's thread. Only for a start, before there are any chores.
+  Result<> save_now(const Label& label, ByteSpan value);
   // The file need not be intact. It must not be waiting to be written.
   void remove(const Label& label);
 

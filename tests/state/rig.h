@@ -71,7 +71,11 @@ struct Holder {
     LogOptions options{.limits = limits, .salt = ++starts};
     options.on_entry = options.on_append = [this](const Entry& entry) { keeper->apply(entry); };
     options.keep_from = [this](Source source) { return keeper->keep_from(source); };
-    log = *Log::open(disk, options, wall);
+    options.unsaved_entries = [this](Source source) { return keeper->unsaved_entries(source); };
+    options.save_state = [this](const Entry& entry) { return keeper->save_now(entry); };
+    auto opened = Log::open(disk, options, wall);
+    TRY(opened);
+    log = std::move(*opened);
     return keeper->open(*log);
   }
 

@@ -1,0 +1,35 @@
+# One new state value stopped all trimming, a small disk filled, and the daemon never started again
+
+**How it showed.** Nine daemons had 64 MiB disks and `retain_bytes` of 48 MiB. One publisher sent as fast as back-pressure
+allowed, and another sent a small value on a state topic twice a second. Within 2 s, two to four of the controller's
+neighbours stopped with "No space left on device". Every later start failed in the same way.
+
+**Found by** an independent tester.
+
+**Cause.** A value was copied to its file only after a second or two, by the clock alone. Until then it held back every
+trim, and nothing slowed the appends. At the next start the oldest segment still had the only copy, so nothing could be
+deleted, and the value could be saved only once the log was open.
+
+**Fix.** When the disk has room for less than three more segments and 18 MiB, and unsaved state holds back the next trim,
+the log is congested for all sources, and the keeper's rounds take a millisecond in place of a second. The order of a round
+is unchanged, so a value is still copied only once its entry is durable. A log with room to spare behaves as before.
+
+A start on a full disk that can delete nothing now saves the values of the surplus segments, oldest first. When a file does
+not fit, it deletes a surplus segment that has no unsaved value, no unsaved publish id and no source's newest entry. A
+segment that had values is deleted only after their files and the directory are synced.
+
+**Cost.** On a nearly full disk, appends pause while a value is saved. The tester's script carried 64 MB/s with the fix; the
+tester measured 76 MB/s without any state, in another run on a shared machine. A start that dies between such a deletion and
+its opening leaves no mark, so the next start reports the segment as missing. It held only history that was due to go.
+
+**Test.** `FullDisk` and `SmallDisk` in `tests/state/full_disk_test.cc`. One of them cuts the power at every write of the start.
+
+**Still open.** Each of these has a `KnownIssue` test in that file. Neither loses a value.
+
+- If the disk has no free block, and every surplus segment has an unsaved value, a start has nothing that it may delete, and
+  fails. The pause above keeps a log from filling its own disk in this way, so it takes another writer on the disk, or a log
+  that an older version left. Free a little room, and start again. A fix would have to give up history that is not yet
+  due, or keep a reserve file. Neither was tried.
+- A log that its disk limits leaves about one segment free, and trims only when a segment begins. A burst of state that is
+  larger than that fills the disk with the values' files, and the daemon stops. Set `retain_bytes` so that the disk also
+  has room for all state.
