@@ -24,12 +24,13 @@ its opening leaves no mark, so the next start reports the segment as missing. It
 
 **Test.** `FullDisk` and `SmallDisk` in `tests/state/full_disk_test.cc`. One of them cuts the power at every write of the start.
 
-**Still open.** Each of these has a `KnownIssue` test in that file. Neither loses a value.
+**A burst of state.** Another tester saw daemons stop in the same way when a log that its disk limited met a burst of state
+larger than a segment. The values' files took the room that the log leaves free, and the log trimmed only when a segment was
+full. Now the free space is measured after each chore that writes values. If the log is then over the limit that its disk
+sets, it begins a segment at once, and further files wait until that one's trim is done. This costs history, which such a
+disk has no room for, and a pause in saving. State that does not fit beside four segments still fills the disk.
 
-- If the disk has no free block, and every surplus segment has an unsaved value, a start has nothing that it may delete, and
-  fails. The pause above keeps a log from filling its own disk in this way, so it takes another writer on the disk, or a log
-  that an older version left. Free a little room, and start again. A fix would have to give up history that is not yet
-  due, or keep a reserve file. Neither was tried.
-- A log that its disk limits leaves about one segment free, and trims only when a segment begins. A burst of state that is
-  larger than that fills the disk with the values' files, and the daemon stops. Set `retain_bytes` so that the disk also
-  has room for all state.
+**Still open.** If the disk has no free block, and every surplus segment has an unsaved value, a start has nothing that it may
+delete, and fails. No value is lost. The pause above is meant to keep a log from filling its own disk in this way, so it takes
+another writer on the disk, or a log that an older version left. Free a little room, and start again. A fix would have to give
+up history that is not yet due, or keep a reserve file. Neither was tried. A `KnownIssue` test in the same file shows it.

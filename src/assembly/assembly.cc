@@ -110,10 +110,12 @@ void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {
 std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
   if (chore_ != Chore::kNone) return nullptr;
   chore_began_ = now;
+  if (const auto free = std::exchange(free_after_state_, {}))
+    log_->note_other_files(*free, wall_time);
   std::unique_ptr<Commit> chore = log_->begin_chore(wall_time);
   if (chore) {
     chore_ = Chore::kLog;
-  } else if ((chore = keeper_->shelf().begin_chore())) {
+  } else if (!log_->is_making_room() && (chore = keeper_->shelf().begin_chore())) {
     chore_ = Chore::kState;
   } else if (now >= disk_answered_ + kDiskHung) {
     chore = std::make_unique<DiskProbe>(disk_);
@@ -126,7 +128,7 @@ void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   if (chore_ == Chore::kProbe) disk_answered_ = now;
   node_->note_disk_wait(std::nullopt);
   const Chore kind = std::exchange(chore_, Chore::kNone);
-  if (kind == Chore::kState) return keeper_->shelf().finish_chore(std::move(chore));
+  if (kind == Chore::kState) free_after_state_ = keeper_->shelf().finish_chore(std::move(chore));
   if (kind != Chore::kLog) return;
   log_->finish_chore(std::move(chore));
   clerk_->set_history_bytes(log_->least_history_bytes());

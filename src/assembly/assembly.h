@@ -71,7 +71,8 @@ class Assembly {
 
   enum class Chore { kNone, kLog, kState, kProbe } chore_ = Chore::kNone;
   Time chore_began_;
-  Time disk_answered_;  // when a commit or a probe last finished
+  std::optional<uint64_t> free_after_state_;  // until the log has been told
+  Time disk_answered_;                        // when a commit or a probe last finished
   uint64_t damage_events_ = 0;
 };
 

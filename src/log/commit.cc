@@ -122,6 +122,20 @@ void SegmentedLog::note_free_bytes(std::optional<uint64_t> free, uint64_t own_by
   if (room_bytes_) retention_.fit_to_disk(*room_bytes_);
 }
 
+void SegmentedLog::note_other_files(uint64_t free_bytes, WallTime now) {
+  note_free_bytes(free_bytes, disk_bytes());
+  if (!retention_.exceeds_disk_limit(disk_bytes())) return;
+  if (unproven_) {
+    room_from_ = std::max(room_from_, last_number_);  // a trim is under way
+  } else if (segments_to_trim(clock_.from_callers(now)) > 0) {
+    room_from_ = last_number_ + 1;
+  }
+}
+
+bool SegmentedLog::is_making_room() const {
+  return last_number_ < room_from_ || (last_number_ == room_from_ && (unproven_ || untidy_));
+}
+
 // A start goes on in the last segment, or a node that keeps crashing would leave a file each time.
 // It does not if a new one is soon needed anyway, or would have the benefit of a spare.
 std::optional<SegmentFile> SegmentedLog::file_to_resume(const SegmentHeader& header,
@@ -182,7 +196,7 @@ void SegmentedLog::note_durable(Location end) {
 // Damage may have taken the last segment's record of a promise or a staged entry. The next opening
 // writes all of those again from memory. An expired segment is a reason only if it can then go.
 bool SegmentedLog::is_roll_due(WallTime now) const {
-  return segments_.back().damaged ||
+  return segments_.back().damaged || last_number_ < room_from_ ||
          (segments_.back().entries > 0 && retention_.has_spanned_its_share(began_, now)) ||
          (retention_.has_expired_segment(segments_, now) && without_unsaved_state(1) > 0);
 }

@@ -187,6 +187,10 @@ class Log : public Store {
   // Whether the disk is nearly full, and keep_from() holds back the next trim. All sources are
   // congested() meanwhile, so the state should be saved at once.
   virtual bool waits_for_state() const = 0;
+  // Other files have been written beside the log, and this much was then free. If that leaves the
+  // log too large for its disk, it trims early, and no more should be written until it has.
+  virtual void note_other_files(uint64_t free_bytes, WallTime now) = 0;
+  virtual bool is_making_room() const = 0;
   // How much history the limit on bytes is sure to leave. The disk's room, which a chore measures,
   // may lower it.
   virtual uint64_t least_history_bytes() const = 0;

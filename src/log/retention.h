@@ -22,6 +22,9 @@ class Retention {
   // too high for that, a lower one counts until the next call.
   void fit_to_disk(uint64_t room_bytes);
   bool is_limited_by_disk() const { return limits_.retain_bytes < configured_bytes_; }
+  bool exceeds_disk_limit(uint64_t bytes) const {
+    return is_limited_by_disk() && bytes > limits_.retain_bytes;
+  }
   // Whether files of this size could outgrow that room if only one or two trims were missed.
   bool is_near_end_of_room(uint64_t bytes, uint64_t room_bytes) const;
 

@@ -89,6 +89,8 @@ class SegmentedLog final : public Log {
   uint64_t disk_bytes() const override;
   bool is_limited_by_disk() const override { return retention_.is_limited_by_disk(); }
   bool waits_for_state() const override { return waits_for_state_; }
+  void note_other_files(uint64_t free_bytes, WallTime now) override;
+  bool is_making_room() const override;
   uint64_t least_history_bytes() const override { return retention_.least_history_bytes(); }
   uint64_t committed_bytes() const override { return committed_bytes_; }
 
@@ -221,6 +223,7 @@ class SegmentedLog final : public Log {
   int64_t grown_bytes_ = 0;
   std::optional<uint64_t> room_bytes_;  // what the files may grow to, as last measured
   bool waits_for_state_ = false;
+  SegmentNumber room_from_;  // the segment whose opening is to make room for other files
 
   // A roll, step by step.
   std::optional<SegmentFile> prepared_;    // a chore has made the next file

@@ -97,6 +97,7 @@ struct Shelf::Chore final : Commit {
     for (const auto& [label, value] : to_write) {
       TRY(with_advice(write_file(disk, name_of(label), *value)));
     }
+    if (!to_write.empty()) free_bytes = disk.free_bytes();
     return with_advice(disk.sync_directory());
   }
 
@@ -104,6 +105,7 @@ struct Shelf::Chore final : Commit {
   decltype(unsaved_) to_write;
   std::vector<Label> to_remove;
   std::optional<size_t> limit;
+  std::optional<uint64_t> free_bytes;
 };
 
 Result<> Shelf::open(const OnFile& on_file) {
@@ -183,13 +185,15 @@ std::unique_ptr<Commit> Shelf::begin_chore() {
   return chore;
 }
 
-void Shelf::finish_chore(std::unique_ptr<Commit> chore) {
-  for (const auto& [label, value] : static_cast<const Chore&>(*chore).to_write) {
+std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
+  const auto& finished = static_cast<const Chore&>(*chore);
+  for (const auto& [label, value] : finished.to_write) {
     unsaved_bytes_ -= kBlockBytes + value->size();
     unsaved_.erase(label);
     saved_.insert(label);
   }
   busy_ = false;
+  return finished.free_bytes;
 }
 
 }  // namespace toruscast::state

@@ -44,7 +44,8 @@ class Shelf {
   // The disk's share of a few of the adds and removes that wait. Null if there is none, or while a
   // chore is under way. Finish it only if it ran without error.
   std::unique_ptr<Commit> begin_chore();
-  void finish_chore(std::unique_ptr<Commit> chore);
+  // Returns the disk's free bytes, if the chore wrote values and the disk can tell.
+  std::optional<uint64_t> finish_chore(std::unique_ptr<Commit> chore);
 
  private:
   struct Chore;

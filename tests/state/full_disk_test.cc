@@ -75,9 +75,10 @@ Result<> take_turn(Holder& node) {
   if (auto chore = node.log->begin_chore(node.wall)) {
     TRY(chore->run());
     node.log->finish_chore(std::move(chore));
-  } else if ((chore = node.keeper->shelf().begin_chore())) {
+  } else if (!node.log->is_making_room() && (chore = node.keeper->shelf().begin_chore())) {
     TRY(chore->run());
-    node.keeper->shelf().finish_chore(std::move(chore));
+    const auto free = node.keeper->shelf().finish_chore(std::move(chore));
+    if (free) node.log->note_other_files(*free, node.wall);
   }
   return {};
 }
@@ -118,26 +119,32 @@ TEST(SmallDisk, ARoomyDiskNeverWaitsForState) {
   }
 }
 
-// See journal/bug-state-holds-trim-disk-fills.md for these two.
+TEST(SmallDisk, ALogThatItsDiskLimitsMakesRoomForABurstOfState) {
+  Author author;
+  Holder node;
+  node.limits = {.segment_bytes = 1 * MiB};
+  node.disk.set_capacity(24 * MiB);
+  node.open();
+  const std::string bulk(60 * KiB, 'x');
+  for (int i = 0; i < 500; ++i) ASSERT_TRUE(offer(node, author.publish("launch", "", bulk)));
+  ASSERT_TRUE(node.log->is_limited_by_disk());
+  constexpr size_t kKeys = 190;
+  for (size_t i = 0; i < kKeys; ++i) {
+    ASSERT_TRUE(offer(node, author.publish("routes", std::to_string(i), bulk)));
+  }
+  for (int turns = 0; turns < 5000; ++turns) {
+    node.wall += 1ms;
+    const Result<> turn = take_turn(node);
+    ASSERT_TRUE(turn) << turn.error();
+  }
+  EXPECT_EQ(node.keeper->shelf().saved().size(), kKeys);
+  for (size_t i = 0; i < kKeys; ++i) EXPECT_TRUE(node.get(std::to_string(i)) == bulk);
+}
+
+// See journal/bug-state-holds-trim-disk-fills.md.
 TEST(KnownIssue, AStartFindsRoomOnAFullDiskWithAnUnsavedValueInEverySegment) {
   FullDisk full(1);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(full.node.try_open()) << "no start", "no start");
-}
-
-TEST(KnownIssue, ALogThatItsDiskLimitsMakesRoomForABurstOfState) {
-  Author author;
-  Holder node;
-  node.limits = {.segment_bytes = 64 * KiB};
-  node.disk.set_capacity(2 * MiB);
-  node.open();
-  for (int i = 0; i < 300; ++i) ASSERT_TRUE(offer(node, author.publish("launch", "", kFiller)));
-  ASSERT_TRUE(node.log->is_limited_by_disk());
-  for (int i = 0; i < 40; ++i) {
-    ASSERT_TRUE(offer(node, author.publish("routes", std::to_string(i), kFiller)));
-  }
-  Result<> outcome;
-  for (int turns = 0; turns < 3000 && outcome; ++turns) outcome = take_turn(node);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome) << outcome.error(), "No space left");
 }
 
 }  // namespace
