@@ -16,6 +16,9 @@ We first kept a due segment for one more roll, in the spare's place. In the rand
 mend that. So the log looks one segment ahead, and keeping a segment is only the fallback. That test also showed that a source's newest entry must be rewritten with the others:
 a trim that carries it drops all before it.
 
+A second tester found that the first version forgot that [full entries](bug-entries-limit-bytes.md) may come faster than `max_entries_per_s`, and that `status` gave the least time for `retain_bytes`
+even on a disk too small for that. The log now works out that time once, for both.
+
 **Cost.** The least retention time is shorter by one segment's worth, which is 0.8% by default. A node that keeps up holds as much history as before.
 After it has caught up, a node may pause its appends while it rewrites, and it reads those entries on its loop's thread. A rewritten entry may outlive `retain_age_s`, since its age begins again.
 After a crash in a rewrite, the files were up to 2.2 segments over `retain_bytes` for a while in the random test, against 0.9 after other crashes.

@@ -1,6 +1,6 @@
 # No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 
-This is fixed for an honest controller, and **open** for a compromised one.
+This is fixed for an honest controller on six links, and **open** for a compromised one.
 
 **How it showed.** `toruscast-lab sim --seed 2071`, at 70ba784, on a torus with five links. Four of a compromised controller's neighbours were killed, and it led the fifth under two higher incarnations.
 The four came back, and still abstained when the simulator gave up. Their trees [counted as silent](bug-old-disks-claim-an-end.md), so nodes said `catching-up` for that source, although every neighbour was up.
@@ -23,6 +23,8 @@ and a leader that had lost the disk on which that bid was recorded. The acceptor
 **Still open.** A compromised controller need not bid, and what it leaves looks like the word of two liars. To inherit on that word would let them make restarted acceptors refuse every leader. Nodes are then not `ready`
 for that source until the controller is revoked, or the neighbours that abstain are [forced](../docs/runbook.md#restarting-beside-two-dead-neighbours). The simulator does not excuse this.
 A promise that carried the controller's signature could be inherited from one peer. That changes the log's format, and was not built: such a controller can also keep nodes from `ready` with an entry that it never finishes.
+
+With five links an honest controller can cause it too, if one of the three neighbours that noted its bid is reimaged. A tester showed that, and we see no safe rule for it.
 
 A promise that only one of six has is left out, so beside a dead neighbour the others wait until that neighbour or the controller is back.
 

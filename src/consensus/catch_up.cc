@@ -196,6 +196,22 @@ bool CatchUp::is_seconded(const AcceptorReport& report) const {
          }) > 1;
 }
 
+// A later start has promises, and may have chosen a rival that some peer holds. If this lock then
+// spread, too few would be left to release it. An incarnation's entries come after all that it
+// adopted, so a lock is a rival of any later incarnation's that is no further on.
+bool CatchUp::may_have_lost(const AcceptorReport& report) const {
+  const auto is_rival = [&](const Answer& a) {
+    const auto& [early, late] = std::minmax(report, a.report, [](const auto& x, const auto& y) {
+      return x.incarnation < y.incarnation;
+    });
+    return early.incarnation < late.incarnation && early.index >= late.index &&
+           late.index >= stream_.next();
+  };
+  const auto agrees = [&](const Answer& a) { return a.report.incarnation == report.incarnation; };
+  return report.incarnation < log_.promised() && count_where(poll_.answers(), is_rival) > 0 &&
+         count_where(poll_.answers(), agrees) < context_.settings.shape.majority();
+}
+
 bool CatchUp::may_inherit(const AcceptorReport& report) const {
   return std::max(report.promised, report.incarnation) <= log_.promised() &&
          report.index - stream_.next() < kMaxProposedEntries;
@@ -210,7 +226,7 @@ void CatchUp::begin_transfer() {
   if (!is_quorum(answers, can_count)) return has_enough_since_.reset();
   has_enough_since_ = has_enough_since_.value_or(context_.now);
   const auto is_harmless = [&](const Answer& a) {
-    return covers(a.report) || (may_inherit(a.report) &&
+    return covers(a.report) || (may_inherit(a.report) && !may_have_lost(a.report) &&
                                 (a.report.incarnation == log_.promised() || is_seconded(a.report)));
   };
   // Answers that it covers already may yet be confirmed, unless a peer has died or lies.

@@ -45,6 +45,7 @@ class CatchUp {
   bool is_vouched_for_by(const Lead* lead) const;
   void inherit_promise();
   void mark_complete();
+  bool may_have_lost(const AcceptorReport& report) const;
   bool may_inherit(const AcceptorReport& report) const;
   bool is_seconded(const AcceptorReport& report) const;
   void begin_transfer();

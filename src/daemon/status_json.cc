@@ -186,7 +186,7 @@ std::string status_json(const Core& core, Time now) {
                          {"disk_wait_ms", status.disk_wait / 1ms},
                          {"disk_hangs", status.disk_hangs()},
                          {"committed_bytes", core.log().committed_bytes()},
-                         {"least_retention_ms", config.least_retention().count()},
+                         {"least_retention_ms", core.log().least_retention().count()},
                          {"has_holes", core.log().has_holes()},
                          {"damaged_entries", health.damaged_entries},
                          {"damaged_segments", health.damaged_segments},

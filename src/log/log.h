@@ -191,6 +191,8 @@ class Log : public Store {
   // log too large for its disk, it trims early, and no more should be written until it has.
   virtual void note_other_files(uint64_t free_bytes, WallTime now) = 0;
   virtual bool is_making_room() const = 0;
+  // For how long it is sure to keep an entry, given the sources' rates and the disk's room.
+  virtual std::chrono::milliseconds least_retention() const = 0;
   // How much history the limit on bytes is sure to leave. The disk's room, which a chore measures,
   // may lower it.
   virtual uint64_t least_history_bytes() const = 0;

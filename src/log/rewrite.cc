@@ -19,18 +19,22 @@ constexpr double kIndexOverheadBytes = 1024;
 
 }  // namespace
 
+std::chrono::milliseconds SegmentedLog::least_retention() const {
+  SourceRate total{0, 0};
+  for (const auto& [source, rate] : options_.rates) {
+    total.bytes_per_s += rate.bytes_per_s;
+    total.entries_per_s += rate.full_entries_per_s();
+  }
+  return retention_.least_time(total);
+}
+
 // Plans to rewrite the young entries of the segments that the next roll should trim. Returns how
 // many of the `surplus` ones can go now: one that still has such entries stays until that roll.
 size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
   // Nothing is appended during a rewrite, so one that came round to its own copies might never end.
   if (rewrites_.empty()) rewriting_since_ = last_number_;
   rewrites_.clear();
-  SourceRate total{0, 0};
-  for (const auto& [source, rate] : options_.rates) {
-    total.bytes_per_s += rate.bytes_per_s;
-    total.entries_per_s += rate.entries_per_s;
-  }
-  const std::chrono::milliseconds least_time = retention_.least_time(total);
+  const std::chrono::milliseconds least_time = least_retention();
   if (least_time == 0ms) return surplus;
 
   size_t going = surplus;
@@ -60,7 +64,7 @@ Index SegmentedLog::first_young(Source source, SourceRate rate, std::chrono::mil
                                 std::span<const RunOutline> runs) {
   EntryIndex& held = streams_[source].held();
   const double seconds = (time + SourceLimiter::kBurst) / 1.0s;
-  const auto most_entries = static_cast<uint64_t>(seconds * rate.entries_per_s) + 1;
+  const auto most_entries = static_cast<uint64_t>(seconds * rate.full_entries_per_s()) + 1;
   const double most_bytes =
       seconds * rate.bytes_per_s + kIndexOverheadBytes * most_entries + kMaxEntryBytes;
   Index& old_before = old_before_[source];

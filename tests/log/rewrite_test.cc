@@ -93,6 +93,25 @@ TEST_F(CatchingUpTest, ASourcesRateInBytesCountsAsWellAsThatInEntries) {
   EXPECT_FALSE(holds(kNear, young));
 }
 
+TEST_F(CatchingUpTest, FullEntriesMayHaveComeFasterThanTheLimitOnEntries) {
+  const SourceRate rate{.bytes_per_s = 10 * kMaxDataBytes / 2, .entries_per_s = 2};
+  options.rates = {{kNear, rate}, {kFar, kRate}};
+  reopen();
+  data_bytes = 34'000;
+  const uint64_t young = log->least_retention() / 110ms;
+  fetch(kNear, young);
+  fetch(kFar, 2 * kEntriesInLog);
+  EXPECT_TRUE(holds_all(kNear, 1, young));
+}
+
+TEST_F(CatchingUpTest, ASmallDiskShortensTheLeastTime) {
+  ASSERT_EQ(log->least_retention(), least_time);
+  disk.set_capacity(12 * MiB);
+  reopen();
+  fetch(kNear, 1);
+  EXPECT_LT(log->least_retention(), least_time);
+}
+
 TEST_F(CatchingUpTest, ACrashInAnyTurnOfARewriteLosesNoneOfThem) {
   options.limits.scanned_bytes = 0;
   data_bytes = kLargeBytes;

@@ -419,6 +419,55 @@ TEST_P(KnownIssueOfAPromiseWithoutABid, NodesAreNotReadyUntilTheOthersAreForced)
 INSTANTIATE_TEST_SUITE_P(Shapes, KnownIssueOfAPromiseWithoutABid,
                          testing::Values(std::pair("3x3x3", 2), std::pair("2x3x4", 1)));
 
+// See journal/bug-lost-lock-spreads.md.
+class KnownIssueOfALostLock : public ScriptedWorld {
+ protected:
+  KnownIssueOfALostLock() : ScriptedWorld("3x3x3") {}
+
+  // The controller starts, and dies when only this acceptor has its closing entry.
+  void leave_a_closing_entry_at(uint8_t holder) {
+    controller().lose_power();
+    controller().intercept({.on_send = [holder](Port port, const Frame& frame) {
+      return port.value == holder || !std::holds_alternative<Accept>(frame);
+    }});
+    controller().start();
+    ASSERT_TRUE(world.run_until([&] { return !acceptor(holder).store().staged(kSource).empty(); },
+                                kCatchUpBound));
+    world.run_for(10ms);
+    controller().lose_power();
+    controller().intercept({});
+  }
+};
+
+TEST_F(KnownIssueOfALostLock, ARestartWaitsForTheOperatorOnceOthersHaveTakenItOver) {
+  leave_a_closing_entry_at(0);
+  acceptor(0).lose_power();
+  leave_a_closing_entry_at(5);
+  acceptor(0).start();
+  world.run_for(3s);
+  acceptor(5).lose_power();
+  for (uint8_t port : {1, 2}) {
+    acceptor(port).lose_power();
+    acceptor(port).damage_disk().wipe();
+    acceptor(port).start();
+    world.run_for(3s);
+  }
+  acceptor(5).start();
+  world.run_for(3s);
+  controller().start();
+  publish(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.settle(4 * kCatchUpBound)), "settle");
+  ASSERT_THAT(controller().status().reason, testing::HasSubstr("are locked"));
+
+  Machine& locked = world.machine(controller().status().locked_neighbours.at(0));
+  locked.lose_power();
+  locked.damage_disk().restore(world.machine(NodeId(13)).disk().snapshot());
+  locked.start();
+  world.run_for(3s);
+  for (Port port : world.ports()) acceptor(port.value).force_recovery();
+  EXPECT_TRUE(world.settle(4 * kCatchUpBound)) << controller().status().reason;
+}
+
 // Three acceptors can neither certify the entries again nor outvote the others, so the controller
 // has to propose them once more.
 TEST_F(RestartedController, ProposesAgainWhatItHasTrimmedAndOnlyThreeAcceptorsHold) {

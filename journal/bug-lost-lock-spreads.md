@@ -1,0 +1,19 @@
+# A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
+
+This is made rarer, and **not fixed**.
+
+**How it showed.** In seed 222, two liars hid one start's closing entry from the next, and the rack then lost power again and again. Two more honest neighbours ended up locked on that entry. The controller stayed `recovering`.
+
+**Found by** the simulator, when other changes had shifted its timing.
+
+**Cause.** A neighbour that restarts without a leader takes over its peers' locks, since it may have held them itself. Three locks on an entry that a later start has passed over leave too few to release it.
+
+**Fix.** If peers hold rivals, a later start has promises, and fewer than four agree, the neighbour now first waits a second for a leader or for more answers, as it did for a lock that only one peer has.
+To refuse such a lock for good was tried first. By reading, one liar could then invent a rival after a power cut, and keep a neighbour and its controller waiting for each other for ever.
+
+**Cost.** Such a neighbour catches up a second later.
+
+**Still open.** If no leader comes in that second, the lock spreads. That takes two starts that died with rival closing entries, and then two liars, or two reimaged neighbours beside a dead one. Nothing is lost.
+`status` names the locked neighbours. Once no neighbour lies, seed one of them from a node that is not beside that controller, and run `force-recovery` on those that ask for it.
+
+**Test.** Seed 222, in `tests/sim/failed_seeds.txt`. `KnownIssueOfALostLock` is expected to fail, and also shows that way out.
