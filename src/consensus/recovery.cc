@@ -472,9 +472,9 @@ std::string Recovery::obstacle_to_adopting() const {
   if (!unproven.empty()) {
     text += fmt::format(
         ". Nodes {} name entries that this controller's node key has not countersigned, or whose "
-        "topics its config forbids. "
-        "If that key has just been replaced, list the old public key in `former_node_keys` for one "
-        "start. Otherwise the signing key is stolen, and they lie",
+        "topics its config forbids. If that key has just been replaced, list the old public key in "
+        "`former_node_keys` for one start. If neither that nor an old config explains it, the "
+        "signing key is stolen, and they lie",
         fmt::join(unproven, ", "));
   }
   return could_be_forced()
