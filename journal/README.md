@@ -85,13 +85,20 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 Each file says how the bug showed, who found it, its cause, the fix, its cost and its test.
 
-**Open**
+**Open, wholly or in part**
 
-- [bug-promise-strands-acknowledged-messages.md](bug-promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
-- [bug-promise-that-few-have.md](bug-promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
+- [bug-undrained-renumbering.md](bug-undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again
+- [bug-way-back-forks.md](bug-way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
+- [bug-old-config-drops-state-again.md](bug-old-config-drops-state-again.md): A config from the time that a topic was dropped erased its state again, after it had been put back
 - [bug-restart-beside-two-faults.md](bug-restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
+- [bug-promise-strands-acknowledged-messages.md](bug-promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
+- [bug-lost-lock-spreads.md](bug-lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
+- [bug-promise-that-few-have.md](bug-promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
+- [bug-entry-signed-again.md](bug-entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
+- [bug-passed-descriptors.md](bug-passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
+- [bug-state-holds-trim-disk-fills.md](bug-state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
+- [bug-cornered-and-unheard.md](bug-cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
 - [bug-too-many-closing-entries.md](bug-too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
-- [bug-entries-limit-bytes.md](bug-entries-limit-bytes.md): A low `max_entries_per_s` keeps a controller below its `max_bytes_per_s`
 - [bug-default-rates.md](bug-default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 
 **Fixed**
@@ -100,22 +107,31 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-answer-of-a-dead-peer.md](bug-answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
 - [bug-apply-arguments.md](bug-apply-arguments.md): `apply` ran its program with other arguments than it was given
 - [bug-apply-expired.md](bug-apply-expired.md): `apply` handed over an order that had expired while its node was paused
+- [bug-apply-last-orders.md](bug-apply-last-orders.md): `apply` dropped waiting orders in silence when their topic became state
+- [bug-apply-late-rival.md](bug-apply-late-rival.md): `apply` chose a winner for a key that two controllers had published
 - [bug-apply-orphan.md](bug-apply-orphan.md): A child of a killed `apply`'s program installed an old value after the newest
+- [bug-apply-state-outruns-orders.md](bug-apply-state-outruns-orders.md): With a slow state topic, `apply` let retention overtake its ordered topic
 - [bug-apply-stream-anew.md](bug-apply-stream-anew.md): `apply` skipped orders in silence after a stream had begun anew
+- [bug-backstop-ignores-small-disks.md](bug-backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
 - [bug-backstop-waits-in-vain.md](bug-backstop-waits-in-vain.md): With a tiny log, a controller crept along for a node that had already lost the messages
 - [bug-behind-with-no-way-on.md](bug-behind-with-no-way-on.md): A node that was behind never delivered again, and `skip-gap` said that there was nothing to skip
 - [bug-bid-from-a-wrong-clock.md](bug-bid-from-a-wrong-clock.md): One start with a wrong clock kept a controller `recovering` at every later start
+- [bug-catching-up-trims-new-orders.md](bug-catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
 - [bug-clock-jump.md](bug-clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
 - [bug-colliding-publish-ids.md](bug-colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
 - [bug-costly-stamps.md](bug-costly-stamps.md): A controller's stamps made every node rebuild its index, and a slow liar held up a reimaged node's state
 - [bug-crowds-of-clients.md](bug-crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
 - [bug-empty-option.md](bug-empty-option.md): `publish --id= FILE` sent standard input instead of the file
+- [bug-entries-limit-bytes.md](bug-entries-limit-bytes.md): A low `max_entries_per_s` kept a controller below its `max_bytes_per_s`
 - [bug-evicted-history.md](bug-evicted-history.md): History that had left the page cache was served at one entry in many seconds
 - [bug-evicted-retry-refused.md](bug-evicted-retry-refused.md): A retry was refused when its connection was evicted, and its first try was then delivered
 - [bug-false-certificates.md](bug-false-certificates.md): False certificates took a whole core of each of a controller's neighbours
 - [bug-files-past-retain-bytes.md](bug-files-past-retain-bytes.md): A log's files could be a sixteenth larger than `retain_bytes`
 - [bug-folder-without-a-log.md](bug-folder-without-a-log.md): `log dump` and `last-entry --data` exited 0 on a folder with no log
+- [bug-force-recovery-of-every-source.md](bug-force-recovery-of-every-source.md): `force-recovery` for one controller also forced every other for which the node was waiting
 - [bug-force-recovery-refused.md](bug-force-recovery-refused.md): A controller beside one dead and one lying neighbour stayed `recovering`, named nobody, and refused `force-recovery`
+- [bug-foreign-topic-acknowledged.md](bug-foreign-topic-acknowledged.md): A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
+- [bug-forgotten-source-again.md](bug-forgotten-source-again.md): A controller that was added again after `init --forget` used its seqs a second time
 - [bug-forked-controller-answers.md](bug-forked-controller-answers.md): A `forked` controller handed out the state of its backup
 - [bug-forked-controller-never-answers.md](bug-forked-controller-never-answers.md): A controller that had become `forked` never answered the publishes that it had admitted
 - [bug-forked-node-skips.md](bug-forked-node-skips.md): A `forked` node skipped into the clean stream, and gave one seq two contents
@@ -126,13 +142,19 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-gets-fill-the-memory.md](bug-gets-fill-the-memory.md): A controller stopped serving all its clients, with no fault
 - [bug-growing-the-torus.md](bug-growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
 - [bug-guard-hung-up-on-its-group.md](bug-guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
+- [bug-healthy-nodes-named-as-slow.md](bug-healthy-nodes-named-as-slow.md): `status` named healthy nodes among those that hold a controller back
 - [bug-hidden-advice.md](bug-hidden-advice.md): A neighbour that needed `force-recovery` did not say so
 - [bug-hole-everywhere.md](bug-hole-everywhere.md): Old entries that no node had never became a gap
+- [bug-hosts-with-many-dots.md](bug-hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
 - [bug-ids-of-a-new-controller.md](bug-ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
 - [bug-interrupted-key-change.md](bug-interrupted-key-change.md): After an interrupted `key revoke`, some hosts were never named, and kept the revoked key
+- [bug-interrupted-key-switch.md](bug-interrupted-key-switch.md): After an interrupted `key switch`, `init` did not name the host, and the next step cut it off
+- [bug-interrupted-trim-looks-like-damage.md](bug-interrupted-trim-looks-like-damage.md): After a start had failed on a full disk, the next one reported missing segments and had holes
 - [bug-invented-state.md](bug-invented-state.md): A compromised controller had `apply` hand over a routing table that no log held
 - [bug-keys-that-print-alike.md](bug-keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
+- [bug-late-proposals-count-as-bad.md](bug-late-proposals-count-as-bad.md): An honest controller's proposals could count as bad frames
 - [bug-late-shards-throttle-a-stream.md](bug-late-shards-throttle-a-stream.md): One liar that sent its shards late throttled a stream for good
+- [bug-lists-pin-the-memory.md](bug-lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
 - [bug-log-fuzzer-crash.md](bug-log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
 - [bug-lower-key-limit.md](bug-lower-key-limit.md): A lower `max_state_keys` deleted current state for good
 - [bug-many-keys.md](bug-many-keys.md): Many keys of state made an idle node deaf
@@ -144,7 +166,10 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-neighbours-replaced-in-turn.md](bug-neighbours-replaced-in-turn.md): No node was ready again after three neighbours of a stopped controller had been replaced one by one
 - [bug-new-node-key-with-a-tail.md](bug-new-node-key-with-a-tail.md): Restarted neighbours waited without saying why, after their controller's node key had been replaced in mid-send
 - [bug-octal-options.md](bug-octal-options.md): `get --source 010` gave the value of controller 8
+- [bug-old-config-denies-a-key.md](bug-old-config-denies-a-key.md): A node with an old config said that an acknowledged key had never been published
 - [bug-old-config-drops-state.md](bug-old-config-drops-state.md): A controller that came back with an old config erased a state topic on every node
+- [bug-old-disk-then-liar.md](bug-old-disk-then-liar.md): A neighbour caught up without a lock, on the denials of an old disk and of a liar that began afterwards
+- [bug-old-disks-beside-a-leader.md](bug-old-disks-beside-a-leader.md): While the controller ran, neighbours on old disks said where its stream ended, and `get` gave a replaced value
 - [bug-old-disks-claim-an-end.md](bug-old-disks-claim-an-end.md): Neighbours on old disks said where a stream ended before they had caught up, and `get` gave a replaced value
 - [bug-old-disks-lose-a-publish.md](bug-old-disks-lose-a-publish.md): An acknowledged publish was lost when a controller's neighbours came back from backups one at a time
 - [bug-old-disks-split.md](bug-old-disks-split.md): A compromised controller split healthy nodes after two of its neighbours came back from backups
@@ -152,47 +177,63 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-old-votes-freeze-a-node.md](bug-old-votes-freeze-a-node.md): A liar that asked for old votes froze its neighbours
 - [bug-one-controller-stops-state.md](bug-one-controller-stops-state.md): One controller that was unheard stopped `get` and `apply` for all the others
 - [bug-overload-loses-messages.md](bug-overload-loses-messages.md): With no fault, healthy nodes fell past retention and never got acknowledged messages
-- [bug-passed-descriptors.md](bug-passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [bug-pipelined-status.md](bug-pipelined-status.md): A reader that pipelined `status` slowed a controller's publishes fifty-fold
+- [bug-polls-in-step.md](bug-polls-in-step.md): Restarted neighbours never caught up, because their Polls always met a full link
 - [bug-publish-timeout.md](bug-publish-timeout.md): `publish --timeout` did not hold on a paused daemon
 - [bug-publishers-dropped.md](bug-publishers-dropped.md): Many publishers of large messages were disconnected instead of blocked
 - [bug-python-connect.md](bug-python-connect.md): Python's `status(timeout=)` blocked for as long as the daemon was paused
 - [bug-questions-on-a-full-link.md](bug-questions-on-a-full-link.md): A node that lacked state went on queueing questions on a full link
 - [bug-ready-after-a-hung-disk.md](bug-ready-after-a-hung-disk.md): When a hung disk answered at last, the node said `ready` before it had written what had waited
 - [bug-ready-behind-slow-links.md](bug-ready-behind-slow-links.md): A node behind slow or cut cables, or on a hung disk, said `ready` and gave old values
+- [bug-ready-below-resume-after.md](bug-ready-below-resume-after.md): After a renumbering, nodes were `ready` without the old epoch's last messages, and `get` gave replaced values
 - [bug-ready-without-an-acknowledged-message.md](bug-ready-without-an-acknowledged-message.md): After a power cut, every node said `ready` and gave a replaced value while the controller and two neighbours stayed down
+- [bug-ready-without-state.md](bug-ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
 - [bug-reimaged-neighbour-passes-copies.md](bug-reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
 - [bug-remedy-for-lost-state.md](bug-remedy-for-lost-state.md): The runbook's remedy for state that no node has was refused
 - [bug-removed-segment.md](bug-removed-segment.md): A daemon exited when retention came to an old segment that had been removed
 - [bug-repaired-liar-copies.md](bug-repaired-liar-copies.md): A repaired liar's copy helped a later liar and a compromised controller to split the nodes
 - [bug-replaced-liar-still-named.md](bug-replaced-liar-still-named.md): `torus` named a healthy node as lying, long after the liar in its place had been replaced
 - [bug-replayed-state.md](bug-replayed-state.md): `apply` installed an old value of state after the newest
+- [bug-republished-key.md](bug-republished-key.md): Publishing the output of `subscribe` again changed some keys in silence
 - [bug-resuming-skips.md](bug-resuming-skips.md): The documented way to resume a subscription skipped messages, with no gap
 - [bug-retired-config-key.md](bug-retired-config-key.md): Every config of the earlier release was refused, by `init` and `key` too
 - [bug-retired-controller-called-a-liar.md](bug-retired-controller-called-a-liar.md): `torus` called a controller that was being retired a liar
+- [bug-retry-at-a-former-controller.md](bug-retry-at-a-former-controller.md): A retry at a host that was no longer a controller was "refused", although its first try had been delivered
 - [bug-retry-refused.md](bug-retry-refused.md): A retry was refused, although its first try was delivered everywhere
+- [bug-revocation-forgets-dropped-topics.md](bug-revocation-forgets-dropped-topics.md): After a revocation, the stamp no longer named the topics that used to be state
 - [bug-revoked-signing-key.md](bug-revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
 - [bug-rot-stalls-the-cluster.md](bug-rot-stalls-the-cluster.md): One flipped bit in old history made a node drop its links, and could stall the cluster
 - [bug-rot-stops-a-controller.md](bug-rot-stops-a-controller.md): One flipped bit in a controller's old history stopped its stream
 - [bug-routes-example.md](bug-routes-example.md): The routes example installed another table than was sent, and exited 0
+- [bug-routes-nhid.md](bug-routes-nhid.md): One route with `nhid` kept the routes example from ever removing a route again
 - [bug-segments-in-a-tight-loop.md](bug-segments-in-a-tight-loop.md): The log began new segments without a pause while unsaved state held an old one back
 - [bug-seqs-used-again-after-a-revocation.md](bug-seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
 - [bug-sighup.md](bug-sighup.md): SIGHUP stopped the daemon, and systemd did not restart it
 - [bug-simulator-missed-the-signature.md](bug-simulator-missed-the-signature.md): The simulator no longer changed an entry's signature
 - [bug-skip-to-the-present.md](bug-skip-to-the-present.md): A skip gave up history that the neighbours still kept
+- [bug-slow-node-uneven-lag.md](bug-slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
+- [bug-small-segments-fill-a-small-disk.md](bug-small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
 - [bug-staged-entries-dropped.md](bug-staged-entries-dropped.md): A start could drop staged entries without saying that the node forgot
 - [bug-stale-config-of-a-returning-host.md](bug-stale-config-of-a-returning-host.md): `init` accepted a falling epoch when a former host came back
 - [bug-stale-neighbours-under-overload.md](bug-stale-neighbours-under-overload.md): Under overload a controller's neighbours stayed `ready`, and `get` gave a table that had been replaced 7 s before
+- [bug-stale-promise.md](bug-stale-promise.md): A restarted controller proposed a rival of a delivered entry, on the promise of a neighbour that had since lost its disk
+- [bug-stale-statement.md](bug-stale-statement.md): Two liars completed a certificate with the statement of a neighbour that had lost its disk and caught up
+- [bug-stand-ins-outvote-two-trees.md](bug-stand-ins-outvote-two-trees.md): Nodes stayed `ready`, and `get` gave a replaced value, while two trees named the newer one
 - [bug-starved-subscribers.md](bug-starved-subscribers.md): Retention took messages from a subscriber that read at once
+- [bug-state-asked-for-late.md](bug-state-asked-for-late.md): A controller that had skipped said `ready`, and refused messages on its state topics for half a second
 - [bug-stolen-signing-key.md](bug-stolen-signing-key.md): A stolen signing key and one lying neighbour got a forgery delivered everywhere when the controller restarted
+- [bug-stop-behind-a-reload.md](bug-stop-behind-a-reload.md): SIGTERM hung while a reload of the config was blocked
 - [bug-stranded-stream.md](bug-stranded-stream.md): A stranded stream had no way out, and two seeds stalled
 - [bug-tests-that-depended-on-the-machine.md](bug-tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
 - [bug-twelfth-state-topic.md](bug-twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
-- [bug-undrained-renumbering.md](bug-undrained-renumbering.md): The documented way to renumber without draining lost acknowledged messages
+- [bug-unhelpful-errors.md](bug-unhelpful-errors.md): Two errors did not say what to do
 - [bug-unreadable-sector.md](bug-unreadable-sector.md): One unreadable sector ended a daemon, and it never started again
 - [bug-unready-beside-a-stalled-neighbour.md](bug-unready-beside-a-stalled-neighbour.md): Nodes that had every message were not `ready` while a running controller's neighbours were stalled
 - [bug-unsynced-promises-split.md](bug-unsynced-promises-split.md): A compromised controller split the nodes through promises that were never synced
 - [bug-wait-counts-a-forked-node.md](bug-wait-counts-a-forked-node.md): `publish --wait all` confirmed a node that had other bytes for that seq
+- [bug-wait-hides-a-node-with-a-gap.md](bug-wait-hides-a-node-with-a-gap.md): `publish --wait` did not confirm a node that had the message, and a gap after it
 - [bug-waiting-publishes-fill-the-memory.md](bug-waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
+- [bug-way-back-loses-a-key.md](bug-way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
+- [bug-without-on-odd-links.md](bug-without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
 - [bug-without-says-ok.md](bug-without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
 - [bug-wrongly-absent-key.md](bug-wrongly-absent-key.md): `get` said for certain that a key had not been published, although it had

@@ -14,6 +14,6 @@ A tester found three holes in the first version. A controller that had yet to be
 The cursor of an earlier release recorded no topic, and so still lost such orders, at first of all sources and then of those that it did not list. And a new stream went unnoticed if its topic had become state.
 
 **Cost.** One more request for each such order. The state waits for them, and a gap among them stops `apply` as on any ordered topic.
-The cursor of an earlier release may so need `--accept-gaps --count 0` once, even if it only ever followed state.
+The cursor of an earlier release may so need one run with `--accept-gaps`, and without `--count 0`, even if it only ever followed state.
 
 **Test.** `test_orders_that_wait_are_handed_over_although_their_topic_has_become_state` and the five tests after it in `tests/cluster/test_apply.py`.

@@ -15,6 +15,6 @@ an inventory that still does so from an earlier revocation.
 A successor chooses how many seqs it leaves out. So one that is compromised in turn, before three nodes have delivered its first entry, could choose those of the next successor. If you must revoke twice at the same entry,
 raise the setting by a secret amount.
 
-**Cost.** A revocation leaves a gap, at which `apply` on an ordered topic stops on every node until it is given `--accept-gaps`. An operator who has heard from every node can avoid that.
+**Cost.** A revocation leaves a gap, at which `apply` on any ordered topic stops on every node until it is given `--accept-gaps`. An operator who has heard from every node can avoid that.
 
 **Test.** `PastTheFence` in `tests/cluster/test_revocation.py`.
