@@ -154,6 +154,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-keys-that-print-alike.md](bug-keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
 - [bug-late-proposals-count-as-bad.md](bug-late-proposals-count-as-bad.md): An honest controller's proposals could count as bad frames
 - [bug-late-shards-throttle-a-stream.md](bug-late-shards-throttle-a-stream.md): One liar that sent its shards late throttled a stream for good
+- [bug-liar-takes-every-turn.md](bug-liar-takes-every-turn.md): One liar kept a restarted neighbour from catching up, and so its controller from restarting
 - [bug-lists-pin-the-memory.md](bug-lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
 - [bug-log-fuzzer-crash.md](bug-log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
 - [bug-lower-key-limit.md](bug-lower-key-limit.md): A lower `max_state_keys` deleted current state for good

@@ -30,6 +30,9 @@ full. Now the free space is measured after each chore that writes values. If the
 sets, it begins a segment at once, and further files wait until that one's trim is done. This costs history, which such a
 disk has no room for, and a pause in saving. State that does not fit beside four segments still fills the disk.
 
+A third tester found that those early segments could fill the disk themselves, at a controller's neighbour, because each opening repeats the staged entries. So a segment is now begun early only if its trim frees
+more than three openings (`ItDoesNotBeginSegmentsThatTakeMoreRoomThanTheirTrimsFree`). The tester's case then held 5 times of 5, at about 10 MB/s. With 18 MB of state on a 32 MiB disk, daemons still died in one run of two. That has no test.
+
 **Still open.** If the disk has no free block, and every surplus segment has an unsaved value, a start has nothing that it may
 delete, and fails. No value is lost. The pause above is meant to keep a log from filling its own disk in this way, so it takes
 another writer on the disk, or a log that an older version left. Free a little room, and start again. A fix would have to give

@@ -245,15 +245,18 @@ void CatchUp::begin_transfer() {
     const AcceptorReport& report = answers[peer.value]->report;
     return std::tuple(report.incarnation, is_seconded(report), report.index, peer);
   });
-  const Port peer = peers[failed_transfers_ % peers.size()];
+  // Turns go by who has had one, since a liar chooses its own rank.
+  const auto has_failed = [this](Port peer) { return bool(failed_peers_[peer.value]); };
+  if (std::ranges::all_of(peers, has_failed)) failed_peers_.reset();
+  const Port peer = *std::ranges::find_if_not(peers, has_failed);
   const AcceptorReport& report = answers[peer.value]->report;
   transfer_ = {.peer = peer, .wanted = {report.index, report.digest}, .moved_at = context_.now};
 }
 
 Time CatchUp::continue_transfer() {
   if (transfer_ && context_.now >= transfer_->moved_at + kTransferPatience) {
+    failed_peers_.set(transfer_->peer.value);
     transfer_.reset();
-    ++failed_transfers_;
   }
   if (!transfer_ && context_.now >= moved_at_ + kFetchInterval) begin_transfer();
   if (!transfer_) return context_.now + kFetchInterval;
@@ -326,7 +329,7 @@ void CatchUp::stage_transfer() {
     stream_.note_inherited(entry->index());
   }
   transfer_.reset();
-  failed_transfers_ = 0;
+  failed_peers_.reset();
 }
 
 bool CatchUp::force() {

@@ -68,7 +68,7 @@ class CatchUp {
   Time moved_at_;                  // when that last changed
   Time controller_seen_at_;        // at the other end of a link that was up
   std::optional<Transfer> transfer_;
-  size_t failed_transfers_ = 0;
+  PortSet failed_peers_;  // whose transfers were given up, in this round of turns
   bool is_in_conflict_ = false;
   bool has_refused_entry_ = false;  // for the status
   VerifiedSeal verified_;

@@ -127,9 +127,14 @@ void SegmentedLog::note_other_files(uint64_t free_bytes, WallTime now) {
   if (!retention_.exceeds_disk_limit(disk_bytes())) return;
   if (unproven_) {
     room_from_ = std::max(room_from_, last_number_);  // a trim is under way
-  } else if (segments_to_trim(clock_.from_callers(now)) > 0) {
-    room_from_ = last_number_ + 1;
+    return;
   }
+  // An opening repeats the staged entries, so a trim that frees little would only cost room.
+  uint64_t freed = 0;
+  for (size_t i = segments_to_trim(clock_.from_callers(now)); i > 0; --i) {
+    freed += segments_[i - 1].bytes;
+  }
+  if (freed > 3 * uint64_t{opening_bytes_}) room_from_ = last_number_ + 1;
 }
 
 bool SegmentedLog::is_making_room() const {

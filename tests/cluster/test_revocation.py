@@ -192,6 +192,8 @@ topics = ["launch"]
         self.attack("jam")
         for node in self.acceptors:
             wait_status(node, lambda status: "topic" in stream(status)["alarm"], "it objects")
+        for node in self.rest:
+            self.assertNotIn("not its own", [line["topic"] for line in node.dump()])
         self.controller.stop()
 
         self.key("fence", "cn0", too_low)

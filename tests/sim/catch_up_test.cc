@@ -255,6 +255,45 @@ TEST_F(CatchUpTest, APowerCutEndsByItselfBesideADeadNeighbourHoweverFewHaveTheLa
   }
 }
 
+// The liar sends no entry. Whenever it is asked for one, it names a lock on the other side of the
+// one that the honest peer has.
+TEST_F(CatchUpTest, ALiarCannotHaveEveryTurnByChangingItsRank) {
+  controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(0); }});
+  publish(2);
+  controller().lose_power();
+  const EntryPtr held = acceptor(0).store().staged(kSource).back().entry;
+  const Incarnation incarnation = held->header().incarnation;
+  Index named = held->index() - 1;  // which ranks first, since the honest peer seconds it
+  Machine& liar = acceptor(5);
+  const auto rewrite = [&](Port out, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    if (!detour || !is_frame<Poll>(detour->frame)) return !detour;
+    Poll poll = std::get<Poll>(*decode_frame(detour->frame));
+    if (poll.from != Port(5)) return true;
+    poll.report = {kSound, incarnation, incarnation, named};
+    const Bytes proof = Attestor(liar.settings(), liar.settings().controllers[0]).prove(poll);
+    poll.proof = proof;
+    Bytes bytes;
+    encode_frame(poll, bytes);
+    liar.inject(out, Detour{kSource, detour->from, detour->to, bytes});
+    return false;
+  };
+  const auto dodge = [&](Port, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    if (detour && is_frame<Fetch>(detour->frame) &&
+        std::get<Fetch>(*decode_frame(detour->frame)).last == named) {
+      named = named > held->index() ? held->index() - 1 : held->index() + 1;
+    }
+    return true;
+  };
+  liar.intercept({.on_send = rewrite, .on_receive = dodge});
+  acceptor(2).kill();
+  acceptor(2).start();
+  world.run_for(kCatchUpBound);
+  EXPECT_FALSE(abstains(2)) << acceptor(2).status().reason;
+  liar.intercept({});
+}
+
 TEST_F(CatchUpTest, BesideTwoDeadNeighboursItAbstainsUntilItIsForced) {
   for (uint8_t port : {0, 1, 2}) acceptor(port).lose_power();
   acceptor(0).start();

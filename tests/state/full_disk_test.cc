@@ -141,6 +141,29 @@ TEST(SmallDisk, ALogThatItsDiskLimitsMakesRoomForABurstOfState) {
   for (size_t i = 0; i < kKeys; ++i) EXPECT_TRUE(node.get(std::to_string(i)) == bulk);
 }
 
+// A controller's neighbour has staged entries, and the opening of each segment repeats them.
+TEST(SmallDisk, ItDoesNotBeginSegmentsThatTakeMoreRoomThanTheirTrimsFree) {
+  Author author;
+  Holder node;
+  node.limits = {.segment_bytes = 1 * MiB};
+  node.disk.set_capacity(24 * MiB);
+  node.open();
+  const std::string bulk(60 * KiB, 'x');
+  for (int i = 0; i < 500; ++i) ASSERT_TRUE(offer(node, author.publish("launch", "", bulk)));
+  for (int i = 0; i < 30; ++i) node.log->stage({author.publish("launch", "", bulk), true});
+  const auto run = [&] {
+    for (int turns = 0; turns < 100; ++turns) ASSERT_TRUE(take_turn(node));
+  };
+  run();
+  // Each time, files of state have taken the room that was left.
+  const uint64_t committed = node.log->committed_bytes();
+  for (int i = 0; i < 5; ++i) {
+    node.log->note_other_files(0, node.wall);
+    run();
+  }
+  EXPECT_LT(node.log->committed_bytes() - committed, 2 * 30 * bulk.size()) << "one opening at most";
+}
+
 // See journal/bug-state-holds-trim-disk-fills.md.
 TEST(KnownIssue, AStartFindsRoomOnAFullDiskWithAnUnsavedValueInEverySegment) {
   FullDisk full(1);
