@@ -9,7 +9,7 @@ import publisher
 import queries
 import sites
 from cluster import Clients, in_parallel, wait_until
-from evidence import seq_of_fence
+from evidence import BOUND_S, seq_of_fence
 from faults import Faults
 from node import heads_of
 
@@ -196,6 +196,7 @@ class ControllerFaults(Faults):
             if self.rng.random() < 0.5:  # Step 1: "If you cannot, go on."
                 villain.end()
             self._fence_and_replace(accomplices)
+        self._publish_state_again()
         self.cluster.settle()
         self.cluster.fetch_state(self.cluster.nodes)
 
@@ -226,6 +227,15 @@ class ControllerFaults(Faults):
         self._clean_at = time.time()
         villain.start()
         self.cluster.wait_for(rest, self._expect_publishes(villain.id))
+
+    def _publish_state_again(self):
+        """Step 7 of the runbook's revocation."""
+        villain = self._villain
+        connection = publisher.Connection(self.cluster.recorder, villain.id, villain.socket, lambda *_: None)
+        for slot in range(publisher.SLOTS):
+            connection.send({"topic": "state", "slot": publisher.slot_key(villain.id, slot), "key": f"again-{time.time_ns():x}",
+                             "bytes": 2048, "retry_id": False, "valid": True})
+        connection.close(wait_s=BOUND_S)
 
     def _fence(self, entry, move):
         options = ["--move"] if move else ["--again"] * self._revoked_before

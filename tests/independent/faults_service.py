@@ -356,15 +356,6 @@ class LongServiceFaults(ServiceFaults):
         return status and status["state"] == "recovering" and all(link["up"] for link in status["links"]) and re.search(
             r"on which nodes \d[\d, ]* are locked", status["reason"])
 
-    def _publish_state_again(self):
-        """Step 7 of the runbook's revocation."""
-        villain = self._villain
-        connection = publisher.Connection(self.cluster.recorder, villain.id, villain.socket, lambda *_: None)
-        for slot in range(publisher.SLOTS):
-            connection.send({"topic": "state", "slot": publisher.slot_key(villain.id, slot), "key": f"again-{time.time_ns():x}",
-                             "bytes": 2048, "retry_id": False, "valid": True})
-        connection.close(wait_s=BOUND_S)
-
     def _fence(self, entry, move):
         keys.fence(self.cluster, self._villain, entry, move)
 
