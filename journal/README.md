@@ -231,6 +231,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-unreadable-sector.md](bug-unreadable-sector.md): One unreadable sector ended a daemon, and it never started again
 - [bug-unready-beside-a-stalled-neighbour.md](bug-unready-beside-a-stalled-neighbour.md): Nodes that had every message were not `ready` while a running controller's neighbours were stalled
 - [bug-unsynced-promises-split.md](bug-unsynced-promises-split.md): A compromised controller split the nodes through promises that were never synced
+- [bug-useless-promise-ends-the-bidding.md](bug-useless-promise-ends-the-bidding.md): One liar kept a controller `recovering`, with its five honest neighbours ready
 - [bug-wait-counts-a-forked-node.md](bug-wait-counts-a-forked-node.md): `publish --wait all` confirmed a node that had other bytes for that seq
 - [bug-wait-hides-a-node-with-a-gap.md](bug-wait-hides-a-node-with-a-gap.md): `publish --wait` did not confirm a node that had the message, and a gap after it
 - [bug-waiting-publishes-fill-the-memory.md](bug-waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage

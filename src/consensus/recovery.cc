@@ -273,7 +273,12 @@ bool Recovery::withdraw_clean_stop() {
 bool Recovery::is_outbid(Time now) {
   const auto refused = [](const Neighbour& n) { return n.answered && !n.granted; };
   if (std::ranges::none_of(neighbours_, refused)) return false;
-  if (rounds_ > 2 && is_quorum([](const Neighbour& n) { return n.granted; })) return false;
+  // A promise may turn out to be of no use. But a new round drops the chains, so they get a turn.
+  const auto is_heard = [&](const Neighbour& n) {
+    return n.granted && !has_fallen_silent(n) &&
+           !(is_withholding(n) && now >= round_began_ + kTurn);
+  };
+  if (rounds_ > 2 && is_quorum(is_heard)) return false;
   return waited(round_began_, kFirstRound * (1 << std::min(rounds_ - 1, 5u)), now);
 }
 

@@ -184,6 +184,26 @@ TEST_F(KnownIssueOfAnEntrySignedAgain, ARestartedNeighbourTakesItOver) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_the_twin), "has_the_twin");
 }
 
+// The liar refuses twice, and then promises and falls silent. The other refuses just that third
+// bid, as it does if it has inherited the promise from its peers before it is asked.
+TEST_F(FalseTip, APromiseThatIsNeverConfirmedDoesNotEndTheBidding) {
+  std::array<int, 2> rounds{};
+  for (const uint8_t port : {0, 1}) {
+    acceptor(port).intercept({.on_send = [&, port](Port to, const Frame& frame) {
+      if (!std::holds_alternative<Promise>(frame))
+        return port != 0 || !std::holds_alternative<Rechecked>(frame);
+      Promise promise = std::get<Promise>(frame);
+      const int round = ++rounds[port];
+      if (port == 0 ? round < 3 : round == 3) promise.granted = false;
+      acceptor(port).inject(to, promise);
+      return false;
+    }});
+  }
+  restart();
+  EXPECT_EQ(controller().status().reason, "");
+  for (const uint8_t port : {0, 1}) acceptor(port).intercept({});
+}
+
 // Only the controller's own two keys can make such an entry.
 TEST_F(FalseTip, OfTheLastIncarnationMakesNoBidOfTheNextGeneration) {
   name(0, empty_entry(newest(), kLastOfGeneration, *controller().settings().signer));
