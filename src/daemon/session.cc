@@ -130,13 +130,13 @@ bool Session::has_input(size_t bytes, Time now) {
 
 // A buffer is tied up until the client has sent the rest of the request. So the less sure that is,
 // the less of the shared memory the request may take, and clients that stop halfway cannot keep a
-// whole publish from being read.
+// whole request from being read.
 bool Session::read_request(size_t bytes, size_t held_bytes, Time now) {
-  const auto fits = [&](size_t quarters) {
-    return held_bytes + bytes + ClientSocket::kReadAheadBytes <= kAllClientsBytes / 4 * quarters;
+  const auto fits = [&](size_t eighths) {
+    return held_bytes + bytes + ClientSocket::kReadAheadBytes <= kAllClientsBytes / 8 * eighths;
   };
-  lacks_memory_ = !has_buffer_for(bytes) && !fits(has_published_ ? 3 : 2) &&
-                  !(fits(is_for_controller(bytes) ? 4 : 3) && socket_.has_arrived(bytes));
+  lacks_memory_ = !has_buffer_for(bytes) && !fits(has_published_ ? 5 : 4) &&
+                  !(fits(is_for_controller(bytes) ? 8 : 6) && socket_.has_arrived(bytes));
   return !lacks_memory_ && has_input(bytes, now);
 }
 

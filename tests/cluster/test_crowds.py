@@ -251,6 +251,29 @@ class SharedMemory(CrowdTest):
         client.expect(raw.DONE)
         self.assertEqual(select.select([each.socket for each in unfinished], [], [], 0)[0], [], "one had to go first")
 
+    def test_a_whole_request_does_not_wait_for_publishers_that_never_stall(self):
+        refused = raw.publish_frame(b"", topic=b"gossip")
+        refused = raw.publish_frame(bytes(7680 - len(refused)), topic=b"gossip")
+        publishers = [self.connect() for _ in range(144)]  # at 8 KiB each, three quarters of the memory
+        for publisher in publishers:
+            publisher.send(raw.publish_frame(b""))
+        for publisher in publishers:
+            publisher.acknowledged_seq()
+        for publisher in publishers:
+            publisher.send(refused[:-1])
+        self.pass_turns(0, 20)
+        client, topics = self.connect(), [raw.string(b"%064d" % n) for n in range(256)]
+        client.send(raw.frame(raw.SUBSCRIBE, bytes(6) + struct.pack("<I", len(topics)) + b"".join(topics)))
+        self.pass_turns(0, 50)
+        for publisher in publishers * 20:
+            if select.select([client.socket], [], [], 0)[0]:
+                break
+            publisher.send(refused[-1:] + refused[:-1])
+            publisher.expect(raw.REFUSED)
+        else:
+            self.fail("the subscription is still not answered")
+        client.expect(raw.DONE)
+
     def test_publishes_that_wait_for_a_recovery_do_so_together(self):
         for node in self.nodes:
             node.stop()
