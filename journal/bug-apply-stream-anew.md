@@ -19,7 +19,10 @@ The runbook also has [a procedure for upgrades](../docs/runbook.md#upgrading-to-
 **Cost.** A new client request, FindEntry, so `apply` waits for a daemon of its own release. A status for each batch of notices, and so up to ten a second for other topics' messages.
 On an ordered topic, the cursor of an earlier release has no anchor and is refused until an operator has run `apply --accept-gaps --count 0`. So is one whose anchor and next entry have both
 been trimmed. A node that has come back with an older disk hands over nothing of a source until it has reached the anchor.
-A new stream whose entries are all the same as the old one's, byte for byte, is taken for it.
 
-**Test.** In `tests/cluster/test_apply.py`: the four `test_it_refuses_…` tests, `test_a_cursor_that_names_no_stream_needs_the_operators_word`,
+**A stream that is the same byte for byte** is taken for the old one, and that is harmless. To publish the same messages again does not make one: each entry names the controller's incarnation, whose step
+is the millisecond of its start modulo 65,536. If even that is the same, the program has been handed exactly the new stream's messages up to the cursor, under the same seqs. The logs are then those that a restore
+of all disks would give, where a second run of those orders would be wrong, so no reader of them could do better.
+
+**Test.** In `tests/cluster/test_apply.py`: the `test_it_refuses_…` tests, `test_a_cursor_that_names_no_stream_needs_the_operators_word`,
 `test_a_state_topic_converges_on_a_stream_that_has_begun_anew` and `test_the_repair_of_a_message_that_it_has_handed_over_holds_up_no_later_one`.

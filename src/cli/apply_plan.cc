@@ -7,6 +7,8 @@ namespace {
 
 using enum ApplyMode;
 
+constexpr Seq kNoEnd{UINT64_MAX};
+
 bool names_topic(const Json& object, const std::string& topic) {
   const Json& topics = object.at("topics");
   return std::find(topics.begin(), topics.end(), topic) != topics.end();
@@ -64,8 +66,8 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
       }
     }
   }
-  if (options.source) take_state_only_from(Source(*options.source));
   find_last_orders(options.socket, cursor);
+  if (options.source) take_state_only_from(Source(*options.source), cursor);
 }
 
 void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& cursor) {
@@ -85,13 +87,28 @@ void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& curs
   }
 }
 
-void ApplyPlan::take_state_only_from(Source chosen) {
+// The others' orders that the cursor has been following are still handed over, and before the
+// chosen one's state, which must have the last word.
+void ApplyPlan::take_state_only_from(Source chosen, const Bookmark& cursor) {
   for (auto& [name, topic] : topics_) {
     const ApplyMode own = topic.publishers.contains(chosen) ? topic.publishers[chosen] : kIgnored;
+    const bool is_state = own == kState || own == kLastOrders;
     for (auto& [source, mode] : topic.publishers) {
       if (source == chosen) continue;
-      if (own == kState || mode == kState) mode = kIgnored;
+      if (mode == kState || (is_state && !cursor.was_ordered(source, name))) mode = kIgnored;
       if (own == kUnknown && mode == kOrdered) mode = kUnknown;
+      if (!is_state) continue;
+      // There is no order between sources, so its orders end where the node first is ready on it.
+      if (mode == kOrdered) {
+        const Seq end = cursor.orders_end(source, name)
+                            .value_or(is_ready(source) ? delivered_.at(source) : kNoEnd);
+        mode = cursor.after(source) < end ? kLastOrders : kIgnored;
+        topic.orders_until[source] = end;
+      }
+      if (mode != kIgnored && own == kState) {
+        topic.publishers[chosen] = kLastOrders;
+        topic.orders_until[chosen] = Seq();
+      }
     }
   }
 }
@@ -129,6 +146,9 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
     cursor.set_ordered(
         source, name,
         topic.publishers.contains(source) && is_ordered(source, cursor.after(source) + 1, name));
+    const bool has_end =
+        mode(source, name) == kLastOrders && topic.orders_until.at(source) < kNoEnd;
+    if (has_end) cursor.set_orders_end(source, name, topic.orders_until.at(source));
   }
 }
 

@@ -45,7 +45,7 @@ class ApplyPlan {
     ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
   };
 
-  void take_state_only_from(Source chosen);
+  void take_state_only_from(Source chosen, const Bookmark& cursor);
   void find_last_orders(const std::string& socket, const Bookmark& cursor);
 
   std::map<Source, Seq> delivered_;

@@ -66,7 +66,7 @@ Result<> Bookmark::load(std::set<uint32_t> sources) try {
       sources.insert(source);
     }
     for (const uint32_t source : sources) {
-      for (const std::string& topic : topics_) ordered_.emplace(source, topic);
+      for (const std::string& topic : topics_) ordered_.try_emplace({source, topic});
     }
   }
   for (const auto& each : json.value("anchors", nlohmann::json::array())) {
@@ -74,7 +74,7 @@ Result<> Bookmark::load(std::set<uint32_t> sources) try {
     anchors_[each.at("source")] = entry.value_or(EntryId{});
   }
   for (const auto& each : json.value("ordered", nlohmann::json::array())) {
-    ordered_.emplace(each.at("source"), each.at("topic"));
+    ordered_.try_emplace({each.at("source").get<uint32_t>(), each.at("topic").get<std::string>()});
   }
   is_new_ = false;
   saved_ = true;
@@ -111,11 +111,19 @@ void Bookmark::set_anchor(Source source, const EntryId& entry) {
 void Bookmark::set_ordered(Source source, const std::string& topic, bool is_ordered) {
   if (is_ordered == was_ordered(source, topic)) return;
   if (is_ordered) {
-    ordered_.emplace(source.value, topic);
+    ordered_.try_emplace({source.value, topic});
   } else {
     ordered_.erase({source.value, topic});
   }
   saved_ = false;
+}
+
+std::optional<Seq> Bookmark::orders_end(Source source, const std::string& topic) const {
+  return was_ordered(source, topic) ? ordered_.at({source.value, topic}) : std::nullopt;
+}
+
+void Bookmark::set_orders_end(Source source, const std::string& topic, Seq end) {
+  if (was_ordered(source, topic)) ordered_[{source.value, topic}] = end;
 }
 
 Result<> Bookmark::save() {
@@ -128,7 +136,7 @@ Result<> Bookmark::save() {
       json["anchors"].push_back({{"source", source}, {"entry", to_string(*entry)}});
     }
   }
-  for (const auto& [source, topic] : ordered_) {
+  for (const auto& [source, topic] : std::views::keys(ordered_)) {
     json["ordered"].push_back({{"source", source}, {"topic", topic}});
   }
 

@@ -38,6 +38,9 @@ class Bookmark {
     return ordered_.contains({source.value, topic});
   }
   void set_ordered(Source source, const std::string& topic, bool is_ordered);
+  // The last seq of those orders, once that is known. It is not saved.
+  std::optional<Seq> orders_end(Source source, const std::string& topic) const;
+  void set_orders_end(Source source, const std::string& topic, Seq end);
 
   // Power loss leaves the old file or the new.
   Result<> save();
@@ -51,7 +54,8 @@ class Bookmark {
   std::set<std::string> topics_;
   std::map<uint32_t, uint64_t> after_;
   std::map<uint32_t, EntryId> anchors_;
-  std::set<std::pair<uint32_t, std::string>> ordered_;  // by source and topic
+  // By source and topic, each with its orders_end().
+  std::map<std::pair<uint32_t, std::string>, std::optional<Seq>> ordered_;
   bool is_new_ = true;
   bool saved_ = false;
 };

@@ -202,6 +202,14 @@ class Apply(ClusterTest):
         self.publish_and_wait(message_line(b": new"), message_line(b": same"), message_line(b": later"))
         self.assert_fails(self.apply("--count", "1"), "is not the one that")
 
+    def test_it_refuses_a_new_stream_that_repeats_every_order(self):
+        self.publish_and_wait(message_line(b": same"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.begin_anew()
+        for _ in range(2):
+            self.publish_and_wait(message_line(b": same"))
+        self.assert_fails(self.apply("--count", "1"), "is not the one that")
+
     def test_it_refuses_a_stream_that_began_anew_while_its_program_ran(self):
         go = self.dir / "go"
         self.publish_and_wait(message_line(f"until test -e {go}; do sleep 0.05; done".encode()), message_line(b":"))
@@ -387,6 +395,37 @@ class Apply(ClusterTest):
         self.start_apply()
         wait_until(lambda: "0:5 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 waiting", "0:5 state"])
+
+    def handed_with_a_source_once_the_topic_is_state_of(self, *keepers):
+        """Two orders of source 4 are waiting by then. It takes state from source 0."""
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="done")["seq"])
+        self.node.wait_ready()
+        self.assertEqual(self.apply("--source", "0", "--count", "1").returncode, 0)
+        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
+        for source in keepers:
+            self.restart_controller(source, state_topics=["launch"])
+        if 4 in keepers:
+            self.nodes[4].publish(b":", key="not chosen")
+        self.node.wait_delivered(4, 4 if 4 in keepers else 3)
+        self.publish_and_wait(message_line(b":", key="chosen"))
+        self.spawn("apply", "--socket", self.node.socket, *self.arguments("--source", "0"))
+        wait_until(lambda: "0:1 chosen" in self.handed(), "it has come to source 0")
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="not chosen")["seq"])
+        self.nodes[0].publish(b":", key="last")
+        wait_until(lambda: "0:2 last" in self.handed(), "it has come to the last message")
+        return [line for line in self.handed() if line != "0:2 last"]
+
+    def test_with_a_source_it_loses_no_order_of_another_that_has_made_the_topic_state(self):
+        self.assertCountEqual(self.handed_with_a_source_once_the_topic_is_state_of(4),
+                              ["4:1 done", "4:2 waiting", "4:3 waiting", "0:1 chosen"])
+
+    def test_with_a_source_the_orders_of_another_come_before_the_state(self):
+        self.assertEqual(self.handed_with_a_source_once_the_topic_is_state_of(0),
+                         ["4:1 done", "4:2 waiting", "4:3 waiting", "0:1 chosen"])
+
+    def test_with_a_source_it_loses_no_order_when_both_have_made_the_topic_state(self):
+        self.assertEqual(self.handed_with_a_source_once_the_topic_is_state_of(0, 4),
+                         ["4:1 done", "4:2 waiting", "4:3 waiting", "0:1 chosen"])
 
     def test_a_cursor_of_an_earlier_release_loses_no_order_to_a_topic_that_has_become_state(self):
         self.publish_and_wait(*[message_line(b":")] * 2)
