@@ -10,9 +10,23 @@
 
 We also looked at the opposite case, an old config that makes a dropped topic state again. No old value came back, in `get` or in `apply`: the topic is kept only from that start on.
 
-**Cost.** One more setting, to drop a topic that was added later. `init` and the daemon say so when it is missing. `retired_topics` has no such guard, so do not bring a retired topic back under its old name.
+**Cost.** One more setting, to drop a topic that was added later. `init` and the daemon say so when it is missing.
 
 **Test.** `test_a_config_from_an_earlier_drop_does_not_drop_the_topic_again` in `tests/cluster/test_state.py`.
 
-**Still open.** `test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back` shows the case of `retired_topics`, and is expected to fail. The config of a retirement's first step has no `last_seq`,
-so it is the same as that of a second retirement. To keep the topic in doubt would let `apply` replay the values of a topic that really is retired.
+## The same through `retired_topics`
+
+**How it showed.** A topic was retired, brought back as state, and published. The controller then started with the config of the retirement, and every node deleted the keys.
+
+**Cause.** The guard covered only `drop_state_topics`. The config of a retirement's first step has no `last_seq`, so it is the same as that of a second retirement.
+
+**Fix.** A retirement drops keys on the same terms as `drop_state_topics`. In doubt the controller refuses new messages on the topic, and goes on stamping its keys. Those are still its newest values, so a node whose config
+has the topic answers as it did before, and one whose config has retired it ignores them.
+
+Reading showed that a topic which is kept from entry 1 can have been dropped before after all, if the controller had sent no message by then. So until its first message a controller now names in its stamp every topic that its config
+drops or retires, and such a topic is kept only from the entry at which it comes back.
+
+**Cost.** To retire a topic that became state later takes `drop_state_at_entry`, or its keys stay, and take room. `init` and the daemon warn of that until the retirement has its `last_seq`.
+A topic that comes back before the controller's first message no longer has `get` say for certain that a key was never published.
+
+**Test.** `test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back` in `tests/cluster/test_state.py`, and the two `Notary.AnOldConfig…` tests in `tests/state/keeper_test.cc`.

@@ -104,7 +104,7 @@ std::string to_toml(const Config& config);
 std::string toml_list(const std::vector<std::string>& texts);
 std::string toml_list(const std::vector<ControllerConfig::Key>& keys);
 
-// Set if `drop_state_topics` may not take effect.
+// Set if `drop_state_topics`, or a retirement that is under way, may leave a topic's keys in place.
 std::optional<std::string> drop_warning(const ControllerConfig& controller);
 
 }  // namespace toruscast

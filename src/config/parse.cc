@@ -115,11 +115,14 @@ std::chrono::milliseconds Config::least_retention() const {
 }
 
 std::optional<std::string> drop_warning(const ControllerConfig& controller) {
-  if (controller.drop_state_topics.empty() || controller.drop_state_at_entry > Index()) return {};
+  const bool is_retiring = std::ranges::any_of(
+      controller.retired_topics, [](const RetiredTopic& each) { return !each.last_seq; });
+  if (controller.drop_state_topics.empty() && !is_retiring) return {};
+  if (controller.drop_state_at_entry > Index()) return {};
   return fmt::format(
-      "source {0} drops only those of `drop_state_topics` that it has kept from its first message "
-      "on. For others, set `drop_state_at_entry` to the index that `toruscast last-entry --source "
-      "{0}` prints",
+      "source {0} drops the keys only of those of `drop_state_topics` and `retired_topics` that it "
+      "has kept from its first message on. For others that are state, set `drop_state_at_entry` to "
+      "the index that `toruscast last-entry --source {0}` prints",
       controller.source);
 }
 

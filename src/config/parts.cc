@@ -80,8 +80,6 @@ static void read_state_topics(Section& section, ControllerConfig& controller) {
 
 static void read_drop_state_topics(Section& section, ControllerConfig& controller) {
   controller.drop_state_topics = section.texts("drop_state_topics");
-  if (section.has("drop_state_at_entry"))
-    controller.drop_state_at_entry = Index(section.number("drop_state_at_entry"));
   for (const std::string& topic : controller.drop_state_topics) {
     if (std::ranges::count(controller.state_topics, topic) == 0) continue;
     section.reject("drop_state_topics",
@@ -124,6 +122,8 @@ void read_stream(Section& section, ControllerConfig& controller) {
   }
   if (section.has("state_topics")) read_state_topics(section, controller);
   if (section.has("drop_state_topics")) read_drop_state_topics(section, controller);
+  if (section.has("drop_state_at_entry"))
+    controller.drop_state_at_entry = Index(section.number("drop_state_at_entry"));
   if (!has_retired) return;
   for (Section& retired : section.tables("retired_topics")) {
     controller.retired_topics.push_back({retired.text("topic"), read_seq(retired, "last_seq")});

@@ -116,9 +116,9 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   }
   if (!controller.drop_state_topics.empty()) {
     line(out, "drop_state_topics = {}", toml_list(controller.drop_state_topics));
-    if (controller.drop_state_at_entry > Index())
-      line(out, "drop_state_at_entry = {}", controller.drop_state_at_entry);
   }
+  if (controller.drop_state_at_entry > Index())
+    line(out, "drop_state_at_entry = {}", controller.drop_state_at_entry);
   if (!controller.retired_topics.empty()) {
     line(out, "retired_topics = {}", inline_tables(controller.retired_topics));
   }

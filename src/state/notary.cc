@@ -15,8 +15,8 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
       is_successor ? as_successor(decode_stamp(last_stamp_), last_seq) : decode_stamp(last_stamp_);
   Topics topics = earlier.topics;
   std::erase_if(topics, [this](const auto& each) {
-    return is_retired(each.first) || (std::ranges::count(to_drop_, each.first) > 0 &&
-                                      each.second <= std::max(drop_at_, Index(1)));
+    return (is_retired(each.first) || std::ranges::count(to_drop_, each.first) > 0) &&
+           each.second <= std::max(drop_at_, Index(1));
   });
 
   const Table& table = keeper_.table(controller_.source);
@@ -32,9 +32,11 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
     return std::ranges::count(to_keep_, each.first) == 0 &&
            draft_->changed_after(each.first, Seq(), 1).empty();
   });
-  // A topic is kept from entry 1 if no message came before, so that an absent key is certain.
-  const Index since = last_seq > Seq() ? last->index() + 1 : Index(1);
+  // A topic is kept from entry 1 if no message came before, so that an absent key is certain. That
+  // is not done if it has been dropped before, since the config of that time could drop it again.
   for (const std::string& topic : to_keep_) {
+    const bool is_late = last_seq > Seq() || earlier.dropped.contains(topic);
+    const Index since = is_late ? last->index() + 1 : Index(1);
     if (topics.size() < kMaxStateTopics) topics.emplace(topic, since);
   }
   dropped_ = dropped_after(earlier, topics, last_seq);
@@ -61,12 +63,19 @@ bool Notary::is_retired(std::string_view topic) const {
 DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const {
   DroppedTopics dropped = earlier.dropped;
   for (const auto& [topic, since] : earlier.topics) dropped[topic] = last_seq;
+  // Before the first message there is nothing to replay, but resume() must know of every drop.
+  if (last_seq == Seq()) {
+    for (const std::string& topic : to_drop_) dropped.try_emplace(topic);
+    for (const RetiredTopic& retired : controller_.retired_topics)
+      dropped.try_emplace(retired.topic);
+  }
   for (const auto& [topic, since] : kept) dropped.erase(topic);
   for (auto& [topic, last] : dropped) {
     if (is_retired(topic)) last = kRetired;
     if (controller_.may_publish(topic)) last = std::min(last, last_seq);
   }
-  std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
+  if (last_seq > Seq())
+    std::erase_if(dropped, [](const auto& each) { return each.second == Seq(); });
   while (dropped.size() + kept.size() > kMaxStateTopics) {
     dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
   }

@@ -16,9 +16,10 @@ namespace toruscast::state {
 // A config may be older than the stream, as after a restore from a backup. So a topic that has keys
 // stays, unless the config drops or retires it by name. Even so, a topic that has been kept only
 // since after entry `drop_at` stays, since the config may be of an earlier time that it was
-// dropped.
+// dropped or retired.
 //
-// A controller that has never kept state has an empty stamp.
+// A controller that has never kept state has an empty stamp, unless its config dropped or retired
+// a topic before its first message.
 class Notary final : public Stamper {
  public:
   Notary(const Keeper& keeper, const Controller& controller, std::vector<std::string> to_keep,

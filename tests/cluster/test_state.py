@@ -11,7 +11,7 @@ import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
                     wait_status, wipe, write_config)
-from harness import BIN, PATIENCE_S, known_issue, message_line, wait_until
+from harness import BIN, PATIENCE_S, message_line, wait_until
 from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
@@ -354,7 +354,6 @@ class ControllerTest(StateCluster):
         self.settle(self.nodes)
         self.assert_has_state(self.at(13))
 
-    @known_issue("its keys are gone")
     def test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back(self):
         controller = self.nodes[0]
         present, retired = read_config(controller), read_config(controller)
@@ -377,6 +376,13 @@ class ControllerTest(StateCluster):
         self.nodes[13].wait_delivered(0, self.seq)
         kept = next(each for each in self.nodes[13].status()["kept"] if each["source"] == 0)
         self.assertEqual(kept["keys"], 2, "its keys are gone")
+        self.assert_has_state(self.at(13))
+
+        index = int(controller.command("last-entry", "--source", 0).split(b":")[0])
+        retired["controller"][0]["drop_state_at_entry"] = index
+        restart(retired)
+        kept = next(each for each in controller.status()["kept"] if each["source"] == 0)
+        self.assertEqual((kept["keys"], kept["dropped"]), (0, [{"topic": "routes", "last_seq": None}]))
 
     def test_a_config_from_an_earlier_drop_does_not_drop_the_topic_again(self):
         controller = self.nodes[0]

@@ -106,6 +106,16 @@ TEST(Config, ReadsBackLongListsOfTopicsWithDots) {
   EXPECT_EQ(again->controllers[0].retired_topics.size(), 130);
 }
 
+TEST(Config, ARetirementMayNameTheEntryAtWhichItDropsState) {
+  Config config = parse_config(kRing, "/node").value();
+  config.controllers[0].retired_topics = {{"old"}};
+  EXPECT_TRUE(drop_warning(config.controllers[0]));
+  config.controllers[0].drop_state_at_entry = Index(7);
+  EXPECT_FALSE(drop_warning(config.controllers[0]));
+  EXPECT_EQ(parse_config(to_toml(config), "/node").value().controllers[0].drop_state_at_entry,
+            Index(7));
+}
+
 TEST(Config, ReadsBackItsGrants) {
   Config config = parse_config(kRing, "/node").value();
   EXPECT_TRUE(config.grants.empty());

@@ -296,6 +296,43 @@ TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
   EXPECT_EQ(author.keeper.table(kKeeping).topics().size(), kMaxStateTopics);
 }
 
+TEST(Notary, AnOldConfigOfARetirementDropsNothing) {
+  Author author;
+  const auto retire = [&](Index at) {
+    author.controller.topics = {"launch"};
+    author.controller.retired_topics = {{"routes"}};
+    author.restart({}, {}, at);
+    author.publish("launch", "", "");
+  };
+  const Index first = author.publish("routes", "a", "1")->index();
+  retire(first);
+  EXPECT_TRUE(author.rows().empty());
+  author.controller = kController;
+  author.restart({"routes"}, {});
+  author.publish("routes", "b", "2");
+  for (const Index at : {Index(), first}) {
+    retire(at);
+    EXPECT_EQ(author.rows().size(), 1);
+  }
+  retire(author.last->index());
+  EXPECT_TRUE(author.rows().empty());
+}
+
+TEST(Notary, AnOldConfigFromBeforeTheFirstMessageDropsNothing) {
+  Author author;
+  author.restart({}, {"routes"});
+  Bytes body;
+  append_stamp(body, author.notary->stamp());
+  author.last =
+      Entry::seal(header_after(kKeeping, nullptr, Incarnation(1)), body, ClusterId{}, Unsigned());
+  author.keeper.apply(*author.last);
+  author.restart({"routes"}, {});
+  author.publish("routes", "a", "1");
+  author.restart({}, {"routes"});
+  author.publish("launch", "", "");
+  EXPECT_EQ(author.rows().size(), 1);
+}
+
 TEST(Notary, OfASuccessorStillNamesWhatUsedToBeState) {
   Author author({"routes", "policy"});
   author.publish("routes", "withdrawn", "old");

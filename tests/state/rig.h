@@ -17,7 +17,7 @@ struct Unsigned : Signer {
 };
 
 struct Author {
-  explicit Author(std::vector<std::string> topics = {"routes"}) { restart(std::move(topics)); }
+  explicit Author(std::vector<std::string> topics = {"routes"}) { restart(std::move(topics), {}); }
 
   // It drops the topics that are not named.
   void restart(std::vector<std::string> topics) {
