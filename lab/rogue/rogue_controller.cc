@@ -151,7 +151,7 @@ void RogueController::plant(const Act& act, Port port, const Header& next) {
   below_.send(port, Accept{rival(act, next)->bytes()});
 }
 
-// Acceptors do not check topics, so all six trees come to carry an entry that no node takes.
+// The acceptors refuse the entry for its topic, and raise an alarm.
 void RogueController::jam(Port port, Header next) {
   next.count = 1;
   Bytes body;

@@ -87,6 +87,9 @@ constexpr size_t kCostPerReadBytes = 8 * KiB;
 // Undecided copies passed on to one child, for one source, beyond what decided entries have earned.
 constexpr size_t kRelayBurstBytes = 2 * kMaxLaneBytes;
 constexpr size_t kRelayBytesPerS = 256 * KiB;
+// Copies sent again to one child, for all sources, because it closed a window and opened it again.
+constexpr size_t kRepeatBurstBytes = 4 * kMaxLaneBytes;
+constexpr size_t kRepeatBytesPerS = 2 * MiB;
 // A decided entry earns this many times its own cost. However small, it costs this many bytes more.
 constexpr size_t kEarnedPerCost = 3;
 constexpr size_t kCostPerEntryBytes = 1 * KiB;

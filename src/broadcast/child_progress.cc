@@ -16,7 +16,9 @@ void ChildProgress::move_window(const Window& window) {
   if (std::exchange(votes_only_, window.votes_only) && !votes_only_) {
     for (Index index = next_; index < cursor(); ++index) offer_shard(index);
   }
-  if (!is_open()) rewind(next_);
+  if (is_open()) return;
+  closed_at_ = std::max(closed_at_, cursor());
+  rewind(next_);
 }
 
 bool ChildProgress::has_room() const {

@@ -26,6 +26,8 @@ class ChildProgress {
   Index next() const { return next_; }
   // The first index that has not been sent.
   Index cursor() const { return next_ + sent_.size(); }
+  // The copy at cursor() had been sent before the child closed its window.
+  bool is_repeating() const { return cursor() < closed_at_; }
   // Whether the copy at cursor() fits, as far as its size is known.
   bool has_room() const;
   // Remembers the size, so that the copy is not read again only to find that it does not fit.
@@ -70,6 +72,7 @@ class ChildProgress {
 
   Index next_{1};
   Index held_;
+  Index closed_at_;  // the furthest that the cursor had come when the window was closed
   // No copy from here on has been sent, or else it has been retracted. This may be past the cursor,
   // since the child, or a node below it, may keep a copy that the cursor has been moved back over.
   Index sent_end_;

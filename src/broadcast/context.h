@@ -23,6 +23,7 @@ struct Context {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
     reads.assign(ports.size(), ReadBudget(settings.replay_bytes, now));
     detours.assign(ports.size(), RateLimit::per_second(kDetourBytesPerS, kDetourBurstBytes));
+    repeats.assign(ports.size(), RateLimit::per_second(kRepeatBytesPerS, kRepeatBurstBytes));
   }
 
   bool is_congested() const { return links.is_congested(now); }
@@ -67,6 +68,7 @@ struct Context {
   Time now;                        // of this step
   std::vector<ReadBudget> reads;   // by port, across connections
   std::vector<RateLimit> detours;  // by the port that a Detour came in on
+  std::vector<RateLimit> repeats;  // by port: for windows that were closed and opened again
   size_t tally_bytes_added = 0;    // since the tallies were last added up
   Urgency urgency;
   Time retry_at = Time::max();  // for work that waits for a limit or for the disk

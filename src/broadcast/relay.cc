@@ -53,6 +53,7 @@ void Relay::earn(const Entry& decided) {
 // Whether the budgets cover the child's next copy, and it can be had without waiting for the disk.
 bool Relay::can_afford(Port port, const Tally& tally) {
   const ChildProgress& progress = child(port);
+  if (progress.is_repeating() && !context_.can_afford(context_.repeats[port.value])) return false;
   const Index index = progress.due();
   if (index >= tally.next()) return context_.can_afford(undecided_[port.value]);
   const bool would_read = index < progress.cursor() || progress.has_room();
@@ -113,6 +114,10 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
     if (!child(port).holds(index)) context_.links.send(port, make_copy());
     if (index >= tally.next())
       undecided_[port.value].spend(shard_bytes + kCostPerEntryBytes, context_.now);
+    if (child(port).is_repeating()) {
+      context_.repeats[port.value].spend((with_shard ? shard_bytes : 0) + kCostPerEntryBytes,
+                                         context_.now);
+    }
     child(port).sent(index, shard_bytes, /*bare=*/!with_shard);
     return true;
   };

@@ -58,6 +58,9 @@ BUGS = {
          "caught_up_ ? hearsay_ : kUnknown"),
     ],
     "windows-reopened-without-a-limit": [
+        ("broadcast/relay.cc", "if (child(port).is_repeating()) {", "if (false) {"),
+    ],
+    "the-log-is-read-without-a-limit": [
         ("broadcast/context.h", "if (entry) reads[port.value]", "if (false) reads[port.value]"),
     ],
     "no-bound-on-the-spares": [
@@ -292,6 +295,9 @@ BUGS = {
         ("consensus/termination.cc", "send_detour(context_, stream_, peer, peer, frame);",
          "(void)peer, (void)frame;"),
     ],
+    "inherited-locks-wait-for-a-statement": [
+        ("consensus/acceptor.cc", "termination_.vouch_for_inherited();", ""),
+    ],
     "no-fence": [
         ("broadcast/settings.cc", "return generation_of(entry.header().incarnation) != owner;",
          "return false;"),
@@ -379,8 +385,11 @@ SCRIPTED = {
     "delays-do-not-add-up": ("sim_test", "StalenessOnALongTorus.*:*StalenessAfterALull.*"),
     "spare-heads-gain-no-hearsay": ("sim_test", "Spares.ABlockThat*"),
     "windows-reopened-without-a-limit": ("sim_test", "AttackOnARelay.ClosingAndOpening*"),
+    "the-log-is-read-without-a-limit": ("sim_test", "AttackOnARelay.ReopenedWindows*"),
     "no-bound-on-the-spares": ("sim_test", "ScarceMemory.IsNotExceededWhen*"),
     "no-memory-for-the-spares": ("sim_test", "ScarceMemory.*"),
+    "certificates-outlast-a-revocation": ("sim_test", "CompromisedController.LeavesNoCertificate*"),
+    "inherited-locks-wait-for-a-statement": ("sim_test", "ThreeHoldersAndAPromise.*IfTheyKeepRunning"),
     "recovery-stops-short-of-the-fence": ("sim_test", "CompromisedController.ItsSuccessorWaits*"),
     "a-tip-inside-a-gap-is-ignored": ("sim_test", "RecoveryAfterAGap.*"),
     "trimmed-entries-never-proposed": ("sim_test", "RestartedController.ProposesAgain*"),

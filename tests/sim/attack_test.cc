@@ -135,10 +135,8 @@ TEST(AttackOnARelay, TheShareOfAStepHoldsBackNoLiveEntry) {
   EXPECT_EQ(take<Copy>(victim, child), 40u);
 }
 
-// It buys what pulling the same entries over and over would, and draws on the same budget.
-TEST(AttackOnARelay, ClosingAndOpeningWindowsWithoutEnd) {
-  Settings settings = Solo::settings_of(NodeId(4));
-  settings.replay_bytes = 4 * MiB;
+// Returns the number of copies, of 15 KiB each, that it gets in ten seconds.
+size_t close_and_open_windows(const Settings& settings) {
   Solo victim(settings);
   for (Port port; port.value < 6; ++port) victim.reconnect(port);
   EntryPtr last;
@@ -155,6 +153,20 @@ TEST(AttackOnARelay, ClosingAndOpeningWindowsWithoutEnd) {
     }
     copies += take<Copy>(victim, Port(0));
   });
+  return copies;
+}
+
+// The allowance for catching up is far too large to stop this.
+TEST(AttackOnARelay, ClosingAndOpeningWindowsWithoutEnd) {
+  const size_t copies = close_and_open_windows(Solo::settings_of(NodeId(4)));
+  EXPECT_GT(copies, 8 * kMaxFamilies);
+  EXPECT_LT(copies * 15 * KiB, kRepeatBurstBytes + 11 * kRepeatBytesPerS);
+}
+
+TEST(AttackOnARelay, ReopenedWindowsDrawOnTheReadBudgetToo) {
+  Settings settings = Solo::settings_of(NodeId(4));
+  settings.replay_bytes = 4 * MiB;
+  const size_t copies = close_and_open_windows(settings);
   EXPECT_GT(copies, 8 * kMaxFamilies);
   EXPECT_LT(copies * 60 * KiB, settings.replay_bytes + 11 * kReplayBytesPerS);
 }

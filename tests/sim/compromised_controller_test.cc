@@ -603,6 +603,86 @@ TEST_F(CompromisedController, LeavesNoCertificateForAnAccompliceToUse) {
   EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
 }
 
+// The four authors have not been restarted yet, so their statements are of their present runs. Only
+// the generation tells the other two that these no longer count.
+TEST_F(CompromisedController, LeavesNoCertificateToUseWhileItsNeighboursAreRolled) {
+  const EntryPtr bomb = sign("FORGED TABLE");
+  tell(everybody, Lead{incarnation, last->index()});
+  tell(everybody, Accept{bomb->bytes()});
+  ASSERT_EQ(count(accepted[bomb->digest()]), 6u);
+  prevent_termination();
+
+  world.reimage_controller(kSource);
+  world.move_fence(kSource);
+  world.ledger().clean(kSource);
+  size_t votes = 0;
+  for (uint8_t port : {2, 3}) {
+    world.give_new_key(acceptor(port).id(), kSource);
+    acceptor(port).intercept({.on_send = [&](Port, const Frame& frame) {
+      const Copy* copy = std::get_if<Copy>(&frame);
+      votes += copy && copy->digest == bomb->digest();
+      return true;
+    }});
+    acceptor(port).start();
+    ASSERT_TRUE(world.run_until([&] { return !acceptor(port).status().sources[0].abstains; }, 2s));
+  }
+  Bytes frame;
+  encode_frame(commit(bomb), frame);
+  for (Port to : {Port(2), Port(3)}) acceptor(0).inject(to, Detour{kSource, Port(0), to, frame});
+  world.run_for(3s);
+  EXPECT_EQ(votes, 0u);
+
+  // The successor needs those two, since the accomplice does not help it.
+  for (NodeId node : world.nodes()) {
+    if (node == acceptor(2).id() || node == acceptor(3).id()) continue;
+    world.give_new_key(node, kSource);
+    world.machine(node).intercept({});
+    world.machine(node).start();
+  }
+  acceptor(0).intercept(
+      {.on_send = [](Port, const Frame& frame) { return !std::holds_alternative<Copy>(frame); }});
+  publish(1);
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+// The acceptors' configs allow a topic that the others forbid. They hear no copies, so they do not
+// deliver the entry themselves, and the fence lies before it.
+TEST_F(CompromisedController, LeavesNoJamAlthoughAllSixTreesCarryAForeignEntry) {
+  for (uint8_t port : everybody) {
+    acceptor(port).kill();
+    acceptor(port).settings().controllers[0].topics.emplace_back("firmware");
+    acceptor(port).intercept({.on_receive = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Copy>(frame);
+    }});
+    acceptor(port).start();
+    world.run_for(1s);
+  }
+  Header header = header_after(kSource, last.get(), incarnation);
+  header.count = 1;
+  Bytes body;
+  append_message(body, {.topic = "firmware", .data = as_bytes("jam")});
+  const Settings& settings = controller().settings();
+  const EntryPtr jam = Entry::seal(header, body, settings.cluster, *settings.signer);
+  tell(everybody, Lead{incarnation, last->index()});
+  tell(everybody, Accept{jam->bytes()});
+  tell(everybody, commit(jam));
+  world.run_for(2s);
+  const auto objects = [](Machine& machine) {
+    return machine.status().sources[0].alarm.find("topic") != std::string::npos;
+  };
+  EXPECT_EQ(nodes_where(objects).size(), 124u - 6);
+  EXPECT_THAT(holders(jam), IsEmpty());
+
+  for (uint8_t port : everybody) {
+    acceptor(port).kill();
+    acceptor(port).settings().controllers[0].topics.pop_back();
+    acceptor(port).intercept({});
+  }
+  expect_a_clean_start(Seq(1));
+  EXPECT_THAT(nodes_where(objects), IsEmpty());
+}
+
 TEST_F(CompromisedController, LeavesNoNumberThatItsSuccessorCannotBeat) {
   const Incarnation highest = first_incarnation_of(Generation(1)) - 1;
   tell(everybody, Lead{highest, last->index()});
