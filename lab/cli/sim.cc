@@ -31,6 +31,8 @@ struct Totals {
   uint64_t excused = 0;
   uint64_t seeded = 0;
   uint64_t forced = 0;
+  uint64_t unready = 0;
+  uint64_t unready_by_rivals = 0;
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
   uint64_t boxes_lost = 0;
@@ -52,6 +54,8 @@ struct Totals {
     excused += outcome.excused;
     seeded += outcome.seeded;
     forced += outcome.forced;
+    unready += outcome.unready;
+    unready_by_rivals += outcome.unready_by_rivals;
     controllers_lost += outcome.controllers_lost;
     controllers_compromised += outcome.controllers_compromised;
     boxes_lost += outcome.boxes_lost;
@@ -141,6 +145,8 @@ Result<> simulate(Options options) {
       totals.forced, totals.acknowledged, totals.frames);
   fmt::print("{} controllers died for good, and {} were compromised and replaced\n",
              totals.controllers_lost, totals.controllers_compromised);
+  fmt::print("{} of the latter were excused for leaving nodes unready, {} of them by rival locks\n",
+             totals.unready, totals.unready_by_rivals);
   fmt::print("{} boxes were taken out; {} runs needed spare trees, for {} decisions\n",
              totals.boxes_lost, totals.runs_on_spares, totals.spare_decisions);
   fmt::print("{} runs met overload, and {} of them had a backlog when it ended\n", totals.overloads,

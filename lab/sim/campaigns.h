@@ -20,6 +20,10 @@ struct Outcome {
   bool excused = false;   // a stream met a limit of retention while faults lasted
   bool seeded = false;    // a restart waited until a neighbour that had lied was seeded
   bool forced = false;    // a neighbour of a controller caught up only with force-recovery
+  // Nodes with every message were not ready, as a compromised controller may have acknowledged
+  // more.
+  bool unready = false;
+  bool unready_by_rivals = false;  // only its rival locks excuse that
   uint64_t controllers_lost = 0;
   uint64_t controllers_compromised = 0;
   uint64_t boxes_lost = 0;

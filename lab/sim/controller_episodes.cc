@@ -85,12 +85,17 @@ void Storm::compromise_a_controller() {
         return machine.running() && machine.store().next(source) <= last;
       });
     }
-    if (may_have_acknowledged_more(source, faulty)) {
+    std::string lagging = world_.lagging(healthy, {source});
+    if (!lagging.empty() && may_have_acknowledged_more(source, faulty, /*count_rivals=*/true)) {
       std::erase_if(healthy, [&](NodeId node) {
         return world_.machine(node).delivered(source) == world_.ledger().last_seq(source);
       });
+      lagging = world_.lagging(healthy, {source});
+      outcome_.unready = lagging.empty();
+      outcome_.unready_by_rivals =
+          lagging.empty() && !may_have_acknowledged_more(source, faulty, /*count_rivals=*/false);
     }
-    return world_.lagging(healthy, {source});
+    return lagging;
   });
 
   revoke(attacker, source);
@@ -102,7 +107,8 @@ void Storm::compromise_a_controller() {
 
 // Whether too few trees are left that can say that the controller has acknowledged nothing more.
 // The first of `faulty` is the controller, and any other can spoil one tree.
-bool Storm::may_have_acknowledged_more(Source source, const std::vector<NodeId>& faulty) {
+bool Storm::may_have_acknowledged_more(Source source, const std::vector<NodeId>& faulty,
+                                       bool count_rivals) {
   std::vector<Machine*> healthy;
   for (NodeId node : world_.neighbours(faulty[0])) {
     if (std::ranges::count(faulty, node) == 0 && world_.machine(node).running())
@@ -125,7 +131,7 @@ bool Storm::may_have_acknowledged_more(Source source, const std::vector<NodeId>&
   const size_t unsure = std::ranges::count_if(healthy, [&](Machine* machine) {
     const Status status = machine->status();
     return machine->may_have_voted_past_its_log(source) ||
-           (has_rivals &&
+           (count_rivals && has_rivals &&
             std::ranges::find(status.sources, source, &SourceStatus::source)->abstains);
   });
   return unsure > 0 &&

@@ -27,7 +27,8 @@ class Storm {
   // What happens to a controller, in controller_episodes.cc. Each begins and ends in a calm.
   void lose_a_controller();
   void compromise_a_controller();
-  bool may_have_acknowledged_more(Source source, const std::vector<NodeId>& faulty);
+  bool may_have_acknowledged_more(Source source, const std::vector<NodeId>& faulty,
+                                  bool count_rivals);
   void attack_beside(ByzantineController& attacker, Source source,
                      const std::vector<NodeId>& faulty);
   void revoke(ByzantineController& attacker, Source source);
