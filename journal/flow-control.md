@@ -112,7 +112,7 @@ Of 14,000 further seeds four stalled, for three reasons. Nodes that had skipped 
 caught up. Our first fixes for the last two were broader, and each cost a test of goodput its margin, so those two tests are close to their bounds.
 
 **Two tests are looser than in the first version.** One source on links of 2 MB/s was to get 75% of them. It gets 50 to 75%, depending on the moment, so that test now asks for half, and 75% is asked of six sources on links of 12.5 MB/s.
-And the credit's test allows a queue of two least windows on a slow link, because such a link takes its own queue for a longer path.
+And the credit's test allows a queue of two least windows on a slow link, because such a link takes its own queue for a longer path. Both are now [shown by tests that are expected to fail](bug-slow-links-half-used.md).
 
 **An outage held the controllers back.** On real daemons at ab4708b, `bench/rack.toml` had a p99 of 413 ms while a plane was paused, against 61 at a9480c5. The time went before the acknowledgement. A plane hides about half of 6x6x6 from the
 roll call, and back-pressure took more than a third for reports stuck in queues. It now also asks whether the nodes that did answer are lagging. In the simulator the p99 fell from 808 to 70 ms. On real daemons that mended the paused plane, but a slow block still costs 393 ms. No test had combined an outage with a load above the guaranteed rate.

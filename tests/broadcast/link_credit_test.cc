@@ -1,5 +1,6 @@
 #include "broadcast/link_credit.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -154,6 +155,19 @@ TEST_F(LinkCreditTest, FollowsALinkThatSlowsDownAndSpeedsUp) {
   EXPECT_LT(saturate(2'000'000, 200us, 1s).queueing, short_queue(2'000'000));
   saturate(100'000'000, 200us, 100ms);
   EXPECT_GT(saturate(100'000'000, 200us, 1s).share_of_rate, 0.9);
+}
+
+using KnownIssueOfASlowLink = LinkCreditTest;
+
+// See journal/bug-slow-links-half-used.md.
+TEST_F(KnownIssueOfASlowLink, ItsQueueIsLongerThanTheLeastWindow) {
+  constexpr uint64_t kBytesPerS = 2'000'000;
+  const Duration least_window = Duration(1s) * LinkCredit::kLeastWindowBytes / kBytesPerS;
+  saturate(100'000'000, 200us, 1s);
+  saturate(kBytesPerS, 200us, 2s);
+  const Duration queueing = saturate(kBytesPerS, 200us, 1s).queueing;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queueing, least_window + LinkCredit::kTargetQueueing),
+                          "queueing");
 }
 
 TEST_F(LinkCreditTest, FollowsAPathThatGrowsLonger) {

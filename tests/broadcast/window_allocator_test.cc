@@ -39,7 +39,7 @@ struct LaneSharesTest : testing::Test {
 
 TEST_F(LaneSharesTest, ABusySourceGetsWideLanesAndCostsTheOthersNothing) {
   run([](size_t source) { return source == 7 ? 16 * KiB : 200; });
-  EXPECT_GE(shares.bytes(7), kWide);
+  EXPECT_EQ(shares.bytes(7), kMaxLaneBytes);
   EXPECT_EQ(shares.bytes(8), kLeast);
   EXPECT_EQ(narrowings, 0u);
 }
@@ -68,6 +68,14 @@ TEST_F(LaneSharesTest, StormsLeaveABusySourceTheLanesThatItNeeds) {
   EXPECT_GE(shares.bytes(0), 100 * 3 * KiB);
 }
 
+// Their loop is short, or they could not go so fast.
+TEST_F(LaneSharesTest, FastStormsLeaveABusySourceLanesThatLastLongerThanTheirOwn) {
+  run([](size_t source) { return source == 0 ? 3 * KiB : 0; });
+  run([](size_t source) { return source == 0 ? 3 * KiB : source < 3 ? 64 * KiB : 0; });
+  EXPECT_GT(shares.bytes(0), kLeast);
+  EXPECT_GT(shares.bytes(0) / (3 * KiB), kMaxLaneBytes / (64 * KiB));
+}
+
 TEST_F(LaneSharesTest, StormsThatCameFirstDoNotKeepASourceAtItsLeastShare) {
   const auto storms = [this](size_t source) {
     return source == 1 || source == 2 ? most(source, 100) : 0;
@@ -87,9 +95,16 @@ TEST_F(LaneSharesTest, BusySourcesDoNotKeepAStormAtItsLeastShare) {
   EXPECT_GE(shares.bytes(7), 4 * kLeast);
 }
 
-// Source 7 would send more, but gets one lane through in each 250 ms. At its least share it decides
-// little more than each of the quiet ones.
+// Source 7 would send more, but gets one lane through in each 250 ms.
 TEST_F(LaneSharesTest, ASourceThatALongLoopHoldsBackGetsWiderLanes) {
+  for (int second = 0; second < 2; ++second) {
+    run([this](size_t source) { return source == 7 ? most(7, 250) : 0; });
+  }
+  EXPECT_EQ(shares.bytes(7), kMaxLaneBytes);
+}
+
+// At its least share it decides little more than each of the quiet ones.
+TEST_F(LaneSharesTest, ItGetsThemBesideQuietSourcesToo) {
   for (int second = 0; second < 4; ++second) {
     run([this](size_t source) { return source == 7 ? most(7, 250) : 150; });
   }

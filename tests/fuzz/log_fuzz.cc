@@ -13,8 +13,9 @@ constexpr Source kFar{2};
 constexpr WallTime kNow{1000h};
 using Files = std::map<std::string, Bytes>;
 
-Result<std::unique_ptr<Log>> open(Disk& disk, uint64_t salt) {
-  const LogLimits limits{.segment_bytes = 16 * KiB, .retain_bytes = 96 * KiB, .scanned_bytes = 0};
+Result<std::unique_ptr<Log>> open(Disk& disk, uint64_t salt, uint64_t scanned_bytes = 0) {
+  const LogLimits limits{
+      .segment_bytes = 16 * KiB, .retain_bytes = 96 * KiB, .scanned_bytes = scanned_bytes};
   return Log::open(disk, {kCluster, NodeId{7}, limits, {kNear}, salt, [](const Entry&) {}}, kNow);
 }
 
@@ -167,16 +168,18 @@ void recover(Choices choose) {
   for (int i = 0; i < 8 && !files.empty() && !choose.used_up(); ++i) {
     damage(files, may_forge, choose);
   }
-  SimDisk disk(2);
-  load(disk, files);
-
   const Sample* truth = may_forge ? nullptr : &sample;
-  if (const auto log = Log::inspect(disk)) read_all(**log, truth);
-  for (uint64_t salt : {2, 3}) {
-    const auto log = open(disk, salt);
-    if (!log) return;
-    read_all(**log, truth);
-    refill(**log, sample);
+  // A start scans only the last segment and trusts the summaries of the others, or it scans all.
+  for (const uint64_t scanned_bytes : {uint64_t{0}, LogLimits().scanned_bytes}) {
+    SimDisk disk(2);
+    load(disk, files);
+    if (const auto log = Log::inspect(disk)) read_all(**log, truth);
+    for (uint64_t salt : {2, 3}) {
+      const auto log = open(disk, salt, scanned_bytes);
+      if (!log) break;
+      read_all(**log, truth);
+      refill(**log, sample);
+    }
   }
 }
 

@@ -196,6 +196,10 @@ class ControllerFaults(Faults):
             if self.rng.random() < 0.5:  # Step 1: "If you cannot, go on."
                 villain.end()
             self._fence_and_replace(accomplices)
+        self.cluster.settle()
+        # Until step 7 a node may refuse the key, but must not give its value from before the fence.
+        oldest = publisher.slot_key(villain.id, 0)
+        in_parallel(lambda node: queries.get(self.cluster.recorder, node, villain.id, oldest), self.cluster.nodes.values())
         self._publish_state_again()
         self.cluster.settle()
         self.cluster.fetch_state(self.cluster.nodes)

@@ -16,7 +16,6 @@ class DataPathWorld : public ScriptedWorld {
   struct Received {
     size_t shards = 0;
     size_t bare_votes = 0;
-    size_t spare_copies = 0;
     size_t pulled_pieces = 0;
     size_t entry_bytes = 0;  // in shards and in pieces
   };
@@ -37,7 +36,6 @@ class DataPathWorld : public ScriptedWorld {
       Received& counts = received[node];
       if (const Copy* copy = std::get_if<Copy>(&frame)) {
         ++(copy->shard.empty() ? counts.bare_votes : counts.shards);
-        counts.spare_copies += copy->family != kOwnFamily;
         counts.entry_bytes += copy->shard.size();
       } else if (const Pulled* pulled = std::get_if<Pulled>(&frame)) {
         ++counts.pulled_pieces;

@@ -1,5 +1,7 @@
 // A node that is behind takes only votes, and pulls each entry from one neighbour. These tests ask
 // what that costs, and what liars can do to it. All times are simulated.
+#include <gtest/gtest-spi.h>
+
 #include "lab/sim/replay.h"
 #include "tests/sim/data_path_world.h"
 
@@ -192,6 +194,16 @@ TEST_F(FullLinks, CarryOverHalfOfTheirRateForOneSourceAndEachByteOnce) {
   EXPECT_GT(delivered, kBytesPerS);
   for (NodeId node : healthy)
     EXPECT_LT(received[node].entry_bytes, delivered * 4 / 3) << node.value;
+}
+
+using KnownIssueOfSlowLinks = FullLinks;
+
+// See journal/bug-slow-links-half-used.md.
+TEST_F(KnownIssueOfSlowLinks, OneSourceGetsLessThanThreeQuartersOfTheirRate) {
+  set_rates(kBytesPerS);
+  storm(1s);
+  const size_t delivered = storm(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered, 2 * kBytesPerS * 3 / 4), "delivered");
 }
 
 // Six shards of each entry could carry two thirds of the rate at most.

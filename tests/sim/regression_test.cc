@@ -163,7 +163,7 @@ TEST(Regression, AfterASkipAllParentsHearAtOnce) {
   Solo neighbour(settings);
   for (Port port; port.value < 6; ++port) {
     neighbour.reconnect(port);
-    neighbour.hear(port, RangeAdvert{kSource, Index(5), Index(5)});
+    neighbour.hear(port, RangeAdvert{kSource, Index(5), Index(6)});
   }
   neighbour.turn();
   neighbour.turn(900ms);  // a tick, so that the skip falls between two

@@ -59,7 +59,7 @@ TEST_F(Shards, AreNotNeededByAnAcceptorUnlessTheControllerLeavesItOut) {
            !std::holds_alternative<Accept>(frame);
   }});
   EXPECT_LE(deliver(50, 20ms), 1);
-  EXPECT_GE(received[root_a].shards, 4u * 49);
+  EXPECT_GE(received[root_a].shards, 4u * 50);
 }
 
 class ShardsWithout : public Shards, public testing::WithParamInterface<Absence> {};
@@ -69,11 +69,7 @@ TEST_P(ShardsWithout, TwoNodesCostNoTimeNoPullsAndNoSpares) {
   strike(root_b, GetParam());
   EXPECT_EQ(deliver(150, 20ms), 0);
   EXPECT_THAT(nodes_that_pulled(), IsEmpty());
-  for (NodeId node : healthy) EXPECT_EQ(received[node].spare_copies, 0u) << node.value;
-  // A slow node may open the spares for itself.
-  if (GetParam() != Absence::kSlow) {
-    EXPECT_EQ(world.ledger().spare_copies(), 0u);
-  }
+  EXPECT_EQ(world.ledger().spare_copies(), 0u);
 }
 
 INSTANTIATE_TEST_SUITE_P(, ShardsWithout, testing::ValuesIn(kAbsences));
@@ -167,8 +163,8 @@ TEST_F(Shards, CatchingUpTakesEachByteAboutOnce) {
   EXPECT_LT(received[far].entry_bytes, missed_bytes * 4.3 / 4);
 }
 
-// A node passes on true copies, but late.
-class ShardsBesideASlowTree : public Shards {
+// A node passes on true copies, but late. The parameter is the size of a message.
+class ShardsBesideASlowTree : public Shards, public testing::WithParamInterface<size_t> {
  protected:
   // `due` gives a copy's time from that of the copy before it on the same link.
   void hold_back(NodeId node, const std::function<Time(Time)>& due) {
@@ -182,25 +178,27 @@ class ShardsBesideASlowTree : public Shards {
   std::array<Time, kMaxLinks> last_due{};
 };
 
-TEST_F(ShardsBesideASlowTree, OneThatTricklesThrottlesNobody) {
+TEST_P(ShardsBesideASlowTree, OneThatTricklesThrottlesNobody) {
   hold_back(root_a, [](Time last) { return last + 3ms; });
-  EXPECT_LE(worst_lag(300), 20u);
+  EXPECT_LE(worst_lag(300, GetParam()), 20u);
 }
 
 // It would have each timeout grow, if the nodes took its delay for their usual wait.
-TEST_F(ShardsBesideASlowTree, OneThatGrowsSlowerByDegreesDelaysNobodyForLong) {
+TEST_P(ShardsBesideASlowTree, OneThatGrowsSlowerByDegreesDelaysNobodyForLong) {
   const Time start = now();
   hold_back(root_a, [&](Time) { return now() + (now() - start) / 20; });
-  EXPECT_LE(worst_lag(1000), 20u);
+  EXPECT_LE(worst_lag(1000, GetParam()), 20u);
 }
 
 // It lets its copies go in bursts, each a little later than the one before.
-TEST_F(ShardsBesideASlowTree, OneThatSendsEverRarerBurstsDelaysNobodyForLong) {
+TEST_P(ShardsBesideASlowTree, OneThatSendsEverRarerBurstsDelaysNobodyForLong) {
   const Time start = now();
   hold_back(root_a,
             [&](Time last) { return last > now() ? last : now() + 1ms + (now() - start) / 20; });
-  EXPECT_LE(worst_lag(1000), 20u);
+  EXPECT_LE(worst_lag(1000, GetParam()), 20u);
 }
+
+INSTANTIATE_TEST_SUITE_P(, ShardsBesideASlowTree, testing::Values(256, 1 * KiB));
 
 // A pause between the third vote and the fourth looks like one very long wait for votes.
 TEST_F(Shards, OneLongWaitDoesNotMakeANodeEndlesslyPatient) {
