@@ -17,3 +17,10 @@ The cursor of an earlier release recorded no topic, and so still lost such order
 The cursor of an earlier release may so need one run with `--accept-gaps`, and without `--count 0`, even if it only ever followed state.
 
 **Test.** `test_orders_that_wait_are_handed_over_although_their_topic_has_become_state` and the five tests after it in `tests/cluster/test_apply.py`.
+
+**Two more holes,** found by an independent tester. The cursor recorded a topic as ordered only for the controllers that could publish it at the time. So if another one was given the topic, or was added,
+sent orders and made it state, all while `apply` was stopped, those orders were skipped in silence. The cursor now records the topic for every source, and for those that it has yet to meet.
+The cost is that a gap before the topic became state stops `apply` for such a controller too.
+
+And a new cursor that stopped at a gap before its first message could still record the topic as ordered. That happened while a new state topic was being rolled out, and every later start then stopped at the same gap.
+Such a cursor now records nothing for that source. The tests are the two `test_it_loses_no_order_of_a_controller_that_…` and `test_a_start_that_failed_at_a_gap_does_not_stop_the_topic_once_it_is_state`.

@@ -149,16 +149,28 @@ class Applier {
   // Brings the cursor up to this plan, for each source whose stream is the one that it was kept
   // for.
   Result<> check_streams(const ApplyPlan& plan) {
+    plan.note_sources(bookmark_);
     for (const auto& [source, delivered] : plan.delivered()) {
       if (plan.has_mode(source, kUnknown)) continue;
       if (!checked_.contains(source)) TRY(check_stream(source, plan));
       if (!checked_.contains(source)) continue;
       bookmark_.set_anchor(source, plan.last_entry(source));
-      plan.note_ordered_topics(source, bookmark_);
+      if (!cannot_begin(source, plan)) plan.note_ordered_topics(source, bookmark_);
       // Where nothing is handed over in order, there is no need to read the log's history.
       if (!has_orders(source, plan)) bookmark_.advance(source.value, delivered.value);
     }
     return {};
+  }
+
+  // The cursor has passed nothing of the source, and is about to stop at a gap. It has then never
+  // followed those topics in order, and must get their state if they become state.
+  bool cannot_begin(Source source, const ApplyPlan& plan) const {
+    if (options_.accept_gaps || bookmark_.after(source) > Seq() ||
+        plan.delivered().at(source) == Seq() || !has_orders(source, plan)) {
+      return false;
+    }
+    const auto first = client::find_entry(options_.socket, {source, Index(), Seq(1)});
+    return first && first->first_seq > Seq(1);
   }
 
   Result<> check_stream(Source source, const ApplyPlan& plan) {

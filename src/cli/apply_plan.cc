@@ -141,11 +141,18 @@ bool ApplyPlan::has_orders_from(Source source, Seq seq) const {
       topics_, [&](const auto& topic) { return is_ordered(source, seq, topic.first); });
 }
 
+void ApplyPlan::note_sources(Bookmark& cursor) const {
+  for (const auto& [source, delivered] : delivered_) cursor.add_source(source);
+  for (const auto& [name, topic] : topics_) {
+    if (topic.others != kUnknown)
+      cursor.set_ordered_for_new_sources(name, topic.others == kOrdered);
+  }
+}
+
+// A source that may not publish a topic yet counts too, since it can be given it at any time.
 void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
   for (const auto& [name, topic] : topics_) {
-    cursor.set_ordered(
-        source, name,
-        topic.publishers.contains(source) && is_ordered(source, cursor.after(source) + 1, name));
+    cursor.set_ordered(source, name, is_ordered(source, cursor.after(source) + 1, name));
     const bool has_end =
         mode(source, name) == kLastOrders && topic.orders_until.at(source) < kNoEnd;
     if (has_end) cursor.set_orders_end(source, name, topic.orders_until.at(source));

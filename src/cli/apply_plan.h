@@ -33,7 +33,9 @@ class ApplyPlan {
   // Whether this message of the source would be handed over in order, on the topic or on any.
   bool is_ordered(Source source, Seq seq, const std::string& topic) const;
   bool has_orders_from(Source source, Seq seq) const;
-  // Records in the cursor which topics the source publishes as orders.
+  // Records in the cursor which sources there are, and how the topics of a new one are to begin.
+  void note_sources(Bookmark& cursor) const;
+  // Records in the cursor on which topics the source's messages are orders.
   void note_ordered_topics(Source source, Bookmark& cursor) const;
 
  private:

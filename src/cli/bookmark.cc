@@ -76,6 +76,8 @@ Result<> Bookmark::load(std::set<uint32_t> sources) try {
   for (const auto& each : json.value("ordered", nlohmann::json::array())) {
     ordered_.try_emplace({each.at("source").get<uint32_t>(), each.at("topic").get<std::string>()});
   }
+  sources_ = json.value("sources", sources_);
+  ordered_for_new_sources_ = json.value("ordered_for_new_sources", ordered_for_new_sources_);
   is_new_ = false;
   saved_ = true;
   return {};
@@ -118,8 +120,23 @@ void Bookmark::set_ordered(Source source, const std::string& topic, bool is_orde
   saved_ = false;
 }
 
+void Bookmark::set_ordered_for_new_sources(const std::string& topic, bool is_ordered) {
+  if (is_ordered ? ordered_for_new_sources_.insert(topic).second
+                 : ordered_for_new_sources_.erase(topic) > 0) {
+    saved_ = false;
+  }
+}
+
+void Bookmark::add_source(Source source) {
+  if (!sources_.insert(source.value).second) return;
+  for (const std::string& topic : ordered_for_new_sources_)
+    ordered_.try_emplace({source.value, topic});
+  saved_ = false;
+}
+
 std::optional<Seq> Bookmark::orders_end(Source source, const std::string& topic) const {
-  return was_ordered(source, topic) ? ordered_.at({source.value, topic}) : std::nullopt;
+  const auto found = ordered_.find({source.value, topic});
+  return found == ordered_.end() ? std::nullopt : found->second;
 }
 
 void Bookmark::set_orders_end(Source source, const std::string& topic, Seq end) {
@@ -129,6 +146,8 @@ void Bookmark::set_orders_end(Source source, const std::string& topic, Seq end) 
 Result<> Bookmark::save() {
   if (saved_) return {};
   nlohmann::json json{{"cluster", cluster_}, {"topics", topics_}};
+  json["sources"] = sources_;
+  json["ordered_for_new_sources"] = ordered_for_new_sources_;
   json["after"] = json["anchors"] = json["ordered"] = nlohmann::json::array();
   for (const auto& [source, seq] : after_) {
     json["after"].push_back({{"source", source}, {"seq", seq}});

@@ -35,9 +35,14 @@ class Bookmark {
 
   // Whether the source's messages on this topic were being handed over in order.
   bool was_ordered(Source source, const std::string& topic) const {
-    return ordered_.contains({source.value, topic});
+    return ordered_.contains({source.value, topic}) ||
+           (!sources_.contains(source.value) && ordered_for_new_sources_.contains(topic));
   }
   void set_ordered(Source source, const std::string& topic, bool is_ordered);
+  // A controller may be added while the cursor is not in use. Until add_source(), was_ordered()
+  // answers for it by what was last set here.
+  void set_ordered_for_new_sources(const std::string& topic, bool is_ordered);
+  void add_source(Source source);
   // The last seq of those orders, once that is known. It is not saved.
   std::optional<Seq> orders_end(Source source, const std::string& topic) const;
   void set_orders_end(Source source, const std::string& topic, Seq end);
@@ -56,6 +61,8 @@ class Bookmark {
   std::map<uint32_t, EntryId> anchors_;
   // By source and topic, each with its orders_end().
   std::map<std::pair<uint32_t, std::string>, std::optional<Seq>> ordered_;
+  std::set<uint32_t> sources_;
+  std::set<std::string> ordered_for_new_sources_;
   bool is_new_ = true;
   bool saved_ = false;
 };

@@ -396,6 +396,46 @@ class Apply(ClusterTest):
         wait_until(lambda: "0:5 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 waiting", "0:5 state"])
 
+    def assert_loses_no_order_of_source_4(self, controllers_before):
+        """They are what the node's config has while `apply` first runs. Source 4 gets `launch` after that."""
+        controllers = read_config(self.node)["controller"]
+
+        def restart_node(controller):
+            self.node.stop()
+            configure(self.node, controller=controller)
+            self.node.start()
+
+        restart_node(controllers_before)
+        self.node.wait_delivered(0, self.nodes[0].publish(b":", key="done")["seq"])
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        restart_node(controllers)
+        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
+        self.restart_controller(4, state_topics=["launch"])
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
+        self.start_apply()
+        wait_until(lambda: "4:3 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed(), ["0:1 done", "4:1 waiting", "4:2 waiting", "4:3 state"])
+
+    def test_it_loses_no_order_of_a_controller_that_got_the_topic_while_it_was_stopped(self):
+        first, second = read_config(self.node)["controller"]
+        self.assert_loses_no_order_of_source_4([first, second | {"topics": ["routes", "policy"]}])
+
+    def test_it_loses_no_order_of_a_controller_that_was_added_while_it_was_stopped(self):
+        self.assert_loses_no_order_of_source_4(read_config(self.node)["controller"][:1])
+
+    def test_a_start_that_failed_at_a_gap_does_not_stop_the_topic_once_it_is_state(self):
+        self.node.stop()
+        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.node.start()
+        self.publish_and_wait(message_line(b"", "policy"))
+        while json.loads(self.node.command("subscribe", "--from-start", "--count", "1", "--jsonl"))["seq"] == 1:
+            self.publish_and_wait(message_line(os.urandom(60000), "policy"))
+        for _ in range(20):  # since only some of them save the cursor before they come to the gap
+            self.assert_fails(self.apply(), "--accept-gaps")
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="state"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+
     def handed_with_a_source_once_the_topic_is_state_of(self, *keepers):
         """Two orders of source 4 are waiting by then. It takes state from source 0."""
         self.node.wait_delivered(4, self.nodes[4].publish(b":", key="done")["seq"])
