@@ -127,6 +127,8 @@ constexpr size_t kLinkQueueBytes = 512 * KiB;
 // Records waiting for the disk. Once a source has used up its share (log/backlog.h), a node decides
 // nothing more of it, but goes on relaying.
 constexpr size_t kLogBacklogBytes = 9 * MiB / 2;
+// At worst an entry is staged, certified and decided in three commits, each padded to a block.
+constexpr size_t kMostEntryPaddingBytes = 3 * 4 * KiB;
 // The backlog, each source's newest entry, and the cache together. The cache gives way to the other
 // two. It is for children and subscribers that are only a little behind, and it should outlast a
 // full commit, or a slow disk would be made slower by reading back what it wrote.

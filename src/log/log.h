@@ -193,8 +193,8 @@ class Log : public Store {
   virtual bool is_making_room() const = 0;
   // For how long it is sure to keep an entry, given the sources' rates and the disk's room.
   virtual std::chrono::milliseconds least_retention() const = 0;
-  // How much history the limit on bytes is sure to leave. The disk's room, which a chore measures,
-  // may lower it.
+  // How much history the limits on bytes and on entries are sure to leave, if each entry is counted
+  // with kMostEntryPaddingBytes. The disk's room, which a chore measures, may lower it.
   virtual uint64_t least_history_bytes() const = 0;
   // What commits have written since the log was opened, with their padding.
   virtual uint64_t committed_bytes() const = 0;

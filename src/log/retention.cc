@@ -15,8 +15,10 @@ constexpr int kFewestSegmentsInLimit = 4;
 // However small segments are, one takes three commits before the next begins, and what that one
 // trims is deleted only after two more. A commit has two thirds of the backlog, or a little more.
 constexpr uint64_t kOverrunBytes = 4 * kLogBacklogBytes;
-// At worst an entry is staged, certified and decided in three commits, each padded to a block.
-constexpr double kOverheadPerEntryBytes = 3 * kBlockBytes;
+// The limit on entries is sure to leave this many.
+constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxIndexedEntries / kSegmentsInLimit;
+
+static_assert(kMostEntryPaddingBytes == 3 * kBlockBytes);
 
 }  // namespace
 
@@ -130,19 +132,21 @@ bool Retention::is_half_used(const Segments& segments, WallTime now) const {
 // Three segments do not count: the open one, a spare, and the one that a trim takes. They are more
 // than three eighths of the limit if the disk has lowered it.
 uint64_t Retention::least_history_bytes() const {
-  if (limits_.retain_bytes == 0) return UINT64_MAX;
+  constexpr uint64_t kIndexedBytes = kKeptEntries * kMostEntryPaddingBytes;
+  if (limits_.retain_bytes == 0) return kIndexedBytes;
   const uint64_t segment = std::max(segment_bytes_, limits_.retain_bytes / kSegmentsInLimit);
-  return limits_.retain_bytes - std::min(limits_.retain_bytes, 3 * segment);
+  return std::min(kIndexedBytes,
+                  limits_.retain_bytes - std::min(limits_.retain_bytes, 3 * segment));
 }
 
 // docs/rate-limits.md explains each term.
 std::chrono::milliseconds Retention::least_time(SourceRate total) const {
-  constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxIndexedEntries / kSegmentsInLimit;
   double seconds = kKeptEntries / std::max<double>(1, total.entries_per_s);
   if (limits_.retain_bytes) {
     const double kept_bytes =
         double(limits_.retain_bytes) - 4.0 * segment_bytes_ - kLogBacklogBytes;
-    const double written_per_s = total.bytes_per_s + kOverheadPerEntryBytes * total.entries_per_s;
+    const double written_per_s =
+        total.bytes_per_s + double(kMostEntryPaddingBytes) * total.entries_per_s;
     seconds = std::min(seconds, kept_bytes / std::max(1.0, written_per_s));
   }
   auto time = std::chrono::floor<std::chrono::milliseconds>(seconds * 1.0s - SourceLimiter::kBurst);

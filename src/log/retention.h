@@ -51,7 +51,8 @@ class Retention {
 
   // The most segments that it keeps, leaving out those that damage or their age has cut short.
   uint64_t most_segments() const;
-  // What the limit on bytes is sure to leave as history, or UINT64_MAX if there is no such limit.
+  // What the limits on bytes and on entries are sure to leave as history, if each entry is counted
+  // with kMostEntryPaddingBytes.
   uint64_t least_history_bytes() const;
   // How much history the log keeps even if its sources together always send at `total`.
   std::chrono::milliseconds least_time(SourceRate total) const;

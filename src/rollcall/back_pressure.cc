@@ -29,8 +29,6 @@ constexpr uint64_t kPartBeforeReport = 8;
 constexpr Duration kFirstReportWait = 1s;
 // A node may lack as much as it takes in this part of the time for which the logs keep an entry.
 constexpr int kPartOfRetainAge = 4;
-// An entry may be alone in its write, which the log pads to a whole block.
-constexpr size_t kEntryPaddingBytes = 4 * KiB;
 // The padding is averaged over this part of a source's share of the logs.
 constexpr float kPaddingSamples = 8;
 // The window grows with the time that a round takes, up to this multiple of the usual.
@@ -83,7 +81,7 @@ bool BackPressure::may_admit() {
 void BackPressure::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
   admitted_.add(seq, bytes);
   if (admitted_messages_++ == 0) first_admitted_ = seq;
-  const auto logged = float(bytes + (opens_entry ? kEntryPaddingBytes : 0));
+  const auto logged = float(bytes + (opens_entry ? kMostEntryPaddingBytes : 0));
   const float weight = std::min(1.0f, kPaddingSamples * logged / float(options_.most_window_bytes));
   payload_part_ += (float(bytes) / logged - payload_part_) * weight;
   guarantee_bytes_ = std::max(guarantee_bytes_, 0.0) - double(bytes);

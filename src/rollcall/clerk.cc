@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kSlack = 10ms;
 constexpr uint64_t kScatter = 0x9e3779b97f4a7c15;  // 2^64 over the golden ratio
 
-// With no limit on retention, a controller's lead is still bounded.
+// However much the logs keep, a controller's lead is still bounded.
 constexpr uint64_t kMostWindowBytes = 1024 * MiB;
 // A smaller share would limit the rate even when all nodes keep up, since one share passes in each
 // round at most.

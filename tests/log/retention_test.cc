@@ -139,6 +139,14 @@ TEST_F(RetentionTest, CommitsThatAreLargerThanASegmentDoNotFillASmallDisk) {
   EXPECT_GT(subscribe(kFar).size() * data_bytes, log->least_history_bytes() / 2);
 }
 
+// The backstop counts three blocks for each entry, and so then stays within the limit on entries.
+TEST(Retention, TheHistoryIsNoMoreThanTheIndexCanHold) {
+  for (const uint64_t retain_bytes : {uint64_t{0}, uint64_t{1024} * 1024 * MiB}) {
+    EXPECT_LT(Retention({.retain_bytes = retain_bytes}).least_history_bytes() / (3 * kBlockBytes),
+              kMaxIndexedEntries);
+  }
+}
+
 class FullDiskTest : public LogTest {
  protected:
   FullDiskTest() {

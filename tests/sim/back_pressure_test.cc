@@ -145,6 +145,39 @@ TEST_F(TinyRetention, ANodeThatLacksMoreThanTheLogsKeepHoldsNothingBack) {
   EXPECT_EQ(world_.violation(), "");
 }
 
+// Each message is an entry, and takes the controller's neighbours three blocks. Two of those are
+// parents of the slow node, which needs one of them since a third parent is dead.
+TEST(SmallEntries, ASlowNodeNeverFallsPastTheRetentionOfTheControllersNeighbours) {
+  World world({.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 4 * MiB}},
+               .guaranteed_bytes_per_s = 1024});
+  ASSERT_TRUE(world.settle(5s));
+  const NodeId slow(4);
+  world.machine(NodeId(13)).kill();
+  const auto offer = [&](Duration duration) {
+    for (; duration > 0s; duration -= 5ms, world.run_for(5ms)) {
+      if (world.controller(kSource).publisher()->waiting() == 0) world.publish(kSource, 100, false);
+    }
+  };
+  offer(5s);  // until the dead node has been given up
+  world.network().set_receive_rate(slow, 150'000);
+  for (int look = 0; look < 100; ++look) {
+    offer(100ms);
+    for (const NodeId parent : {NodeId(1), NodeId(3)}) {
+      ASSERT_LE(world.machine(parent).store().floor(kSource),
+                world.machine(slow).store().next(kSource))
+          << look;
+    }
+  }
+  EXPECT_TRUE(world.controller(kSource).clerk().back_pressure()->status().is_held_back);
+  world.repair();
+  EXPECT_TRUE(world.run_until(
+      [&] { return world.machine(slow).delivered(kSource) == world.ledger().last_seq(kSource); },
+      10s));
+  EXPECT_EQ(world.violation(), "");
+}
+
 // The roll call then hears nothing of about half of the nodes, although they deliver.
 TEST(DeadPlane, HoldsNoControllerBack) {
   Replay load{
