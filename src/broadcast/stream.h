@@ -100,7 +100,8 @@ class Stream final : public Flow {
   bool give_up_shared_hole() { return backfill_.give_up_shared_hole(); }
   void raise_alarm(std::string alarm) { alarm_ = std::move(alarm); }
   void report_equivocation(const Entry& entry);
-  void doubt(Time now);
+  // The node has been paused for this long, until now.
+  void doubt(Time now, Duration pause);
 
   // A step is: decide() while it can, report(), and then have the scheduler wake it.
   void stir() { agenda_.stirred = true; }

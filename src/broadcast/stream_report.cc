@@ -16,6 +16,9 @@ constexpr Duration kPatience = 1s;
 // After this long without a majority, it takes the trees that do not vote for faults that last.
 // The wait may follow one of kPatience, and the node must still be ready within 5 s.
 constexpr Duration kLongPatience = 3500ms;
+// A pause does not count towards that wait, and leaves at least this much of it, since the votes
+// may be waiting in the sockets.
+constexpr Duration kReadingTime = 300ms;
 // A node that keeps up draws level with the heads that it hears of sooner than this.
 constexpr Duration kOutpacedLag = 150ms;
 // A node that is two ticks behind need not hear of each entry as its neighbours decide it.
@@ -296,8 +299,11 @@ bool Stream::consent_to_skip() {
   return behind_retention_;
 }
 
-void Stream::doubt(Time now) {
-  undecided_since_.reset();  // the votes may be waiting in the sockets
+void Stream::doubt(Time now, Duration pause) {
+  if (undecided_since_) {
+    undecided_since_ =
+        std::clamp(*undecided_since_ + pause, now + kReadingTime - kLongPatience, now);
+  }
   heads_.doubt(now);
   stir();
 }

@@ -462,7 +462,7 @@ Time Node::step(Time now) {
   Parts& parts = *parts_;
   parts.begin_step(now);
   if (parts.has_overslept(now)) {
-    for (auto& stream : parts.streams) stream->doubt(now);
+    for (auto& stream : parts.streams) stream->doubt(now, now - parts.wake_at);
   }
   parts.notice_damage();
   parts.date_bad_frames(now);

@@ -281,6 +281,16 @@ TEST_F(Cornered, APauseDoesNotCountTowardsTheWait) {
   EXPECT_EQ(state(), State::kBehindRetention);
 }
 
+TEST_F(Cornered, TheTimesBetweenPausesAddUp) {
+  for (int pauses = 0; pauses < 5; ++pauses) {
+    node.turn(2s);
+    advertise(Index(100));
+    ASSERT_EQ(state(), State::kCatchingUp) << pauses;  // it has not read its sockets yet
+    run_for(1s);
+  }
+  EXPECT_EQ(state(), State::kBehindRetention);
+}
+
 // One of the controller's neighbours is dead, and two have trimmed entries that they could not pass
 // on. The other three have only staged those, so after a restart their trees do not count as heard.
 TEST(KnownIssue, RestartedNeighboursThatAreCorneredNeverAskToLeap) {
