@@ -10,4 +10,4 @@
 
 **Cost.** Such a restart takes about 5 s.
 
-**Test.** `FalseTip.APromiseThatIsNeverConfirmedDoesNotEndTheBidding`. The case of withheld entries has none.
+**Test.** `FalseTip.APromiseThatIsNeverConfirmedDoesNotEndTheBidding` and `APromiseWhoseEntriesAreWithheldDoesNotEndTheBidding`.

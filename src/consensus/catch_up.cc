@@ -312,9 +312,24 @@ void CatchUp::add_to_transfer(EntryPtr entry) {
   transfer_->chain.push_front(std::move(entry));
 }
 
+// An honest controller seals one entry for each index in an incarnation, but a thief of its signing
+// key can sign that one again. A node that took such a twin could never cover the peers that name
+// the true entry, so it leaves a chain alone if too few peers would remain.
+bool CatchUp::is_transfer_outvoted() const {
+  const auto names_a_twin = [this](const Answer& a) {
+    return !covers(a.report) && std::ranges::any_of(transfer_->chain, [&](const EntryPtr& entry) {
+      return entry->index() == a.report.index &&
+             entry->header().incarnation == a.report.incarnation &&
+             entry->digest() != a.report.digest;
+    });
+  };
+  return count_where(poll_.answers(), names_a_twin) + needed() >= context_.ports.size();
+}
+
 // A chain that conflicts with this node's own locks, or with what it has decided, is left to be
 // given up. The node then abstains until the peers have settled that conflict.
 void CatchUp::stage_transfer() {
+  if (is_transfer_outvoted()) return;
   for (auto& chain = transfer_->chain; !chain.empty(); chain.pop_front()) {
     const EntryPtr& entry = chain.front();
     const StagedEntry* held = log_.find_staged(entry->index());

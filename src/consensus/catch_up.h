@@ -51,6 +51,7 @@ class CatchUp {
   void begin_transfer();
   Time continue_transfer();
   void add_to_transfer(EntryPtr entry);
+  bool is_transfer_outvoted() const;
   void stage_transfer();
 
   Context& context_;

@@ -113,6 +113,8 @@ TEST_F(RevokedKey, CannotUseUpTheIncarnations) {
 // digest.
 class SignedAgain : public FalseTip {
  protected:
+  explicit SignedAgain(uint8_t holders = 4) : holders(holders) {}
+
   void SetUp() override {
     FalseTip::SetUp();
     const KeyPair stolen = make_key(std::nullopt, NodeId(99), Generation());
@@ -123,10 +125,10 @@ class SignedAgain : public FalseTip {
     world.repair();
     ASSERT_TRUE(world.settle(kCatchUpBound));
 
-    // The controller dies when the first four acceptors have vouched for its last entry.
+    // The controller dies when the first few acceptors have vouched for its last entry.
     prevent_termination();
-    controller().intercept({.on_send = [](Port port, const Frame& frame) {
-      return std::holds_alternative<Accept>(frame) && port < Port(4);
+    controller().intercept({.on_send = [this](Port port, const Frame& frame) {
+      return std::holds_alternative<Accept>(frame) && port < Port(holders);
     }});
     world.publish(kSource, 64, /*with_publish_id=*/false);
     world.run_for(10ms);
@@ -143,6 +145,35 @@ class SignedAgain : public FalseTip {
     ASSERT_EQ(twin->header().body, last->header().body);
   }
 
+  // The first acceptor offers the twin. The fifth restarts, and gets no entry from the others.
+  void restart_beside_the_liar() {
+    Machine& liar = acceptor(0);
+    liar.intercept({.on_send = [&](Port out, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      if (!detour) return true;
+      Frame inner = *decode_frame(detour->frame);
+      Bytes proof;
+      if (auto* fetched = std::get_if<Fetched>(&inner)) fetched->entry = twin->bytes();
+      if (auto* poll = std::get_if<Poll>(&inner); poll && poll->from == Port(0)) {
+        poll->report.digest = twin->digest();
+        poll->proof = proof =
+            Attestor(liar.settings(), liar.settings().controllers[0]).prove(*poll);
+      }
+      Bytes bytes;
+      encode_frame(inner, bytes);
+      liar.inject(out, Detour{kSource, detour->from, detour->to, bytes});
+      return false;
+    }});
+    acceptor(4).kill();
+    acceptor(4).intercept({.on_receive = [&](Port, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      return !detour || is_frame<Poll>(detour->frame) || detour->from == Port(0);
+    }});
+    acceptor(4).start();
+    world.run_for(10s);
+  }
+
+  const uint8_t holders;
   EntryPtr twin;
 };
 
@@ -153,33 +184,25 @@ TEST_F(SignedAgain, AnEntryIsNotAdoptedInPlaceOfTheTrueOne) {
   EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
 }
 
-using KnownIssueOfAnEntrySignedAgain = SignedAgain;
+// The liar's turn comes first, since the others' entries are held up for a while.
+TEST_F(SignedAgain, NorByARestartedNeighbourThatHearsOfItsTrueHolders) {
+  restart_beside_the_liar();
+  EXPECT_THAT(acceptor(4).store().staged(kSource), IsEmpty());
+
+  for (uint8_t port = 1; port < 6; ++port) acceptor(port).repair();
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+// Only one honest acceptor holds the true entry, so it is one word against another.
+class KnownIssueOfAnEntrySignedAgain : public SignedAgain {
+ protected:
+  KnownIssueOfAnEntrySignedAgain() : SignedAgain(/*holders=*/2) {}
+};
 
 // See journal/bug-entry-signed-again.md.
 TEST_F(KnownIssueOfAnEntrySignedAgain, ARestartedNeighbourTakesItOver) {
-  Machine& liar = acceptor(0);
-  liar.intercept({.on_send = [&](Port out, const Frame& frame) {
-    const auto* detour = std::get_if<Detour>(&frame);
-    if (!detour) return true;
-    Frame inner = *decode_frame(detour->frame);
-    Bytes proof;
-    if (auto* fetched = std::get_if<Fetched>(&inner)) fetched->entry = twin->bytes();
-    if (auto* poll = std::get_if<Poll>(&inner); poll && poll->from == Port(0)) {
-      poll->report.digest = twin->digest();
-      poll->proof = proof = Attestor(liar.settings(), liar.settings().controllers[0]).prove(*poll);
-    }
-    Bytes bytes;
-    encode_frame(inner, bytes);
-    liar.inject(out, Detour{kSource, detour->from, detour->to, bytes});
-    return false;
-  }});
-  acceptor(4).kill();
-  acceptor(4).intercept({.on_receive = [&](Port, const Frame& frame) {
-    const auto* detour = std::get_if<Detour>(&frame);
-    return !detour || is_frame<Poll>(detour->frame) || detour->from == Port(0);
-  }});
-  acceptor(4).start();
-  world.run_for(10s);
+  restart_beside_the_liar();
   const bool has_the_twin = acceptor(4).store().staged(kSource).at(0).entry->id() == twin->id();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_the_twin), "has_the_twin");
 }
@@ -201,6 +224,30 @@ TEST_F(FalseTip, APromiseThatIsNeverConfirmedDoesNotEndTheBidding) {
   }
   restart();
   EXPECT_EQ(controller().status().reason, "");
+  for (const uint8_t port : {0, 1}) acceptor(port).intercept({});
+}
+
+// The same, but the liar's promise names an entry, and it withholds the one before that.
+TEST_F(FalseTip, APromiseWhoseEntriesAreWithheldDoesNotEndTheBidding) {
+  const Incarnation incarnation = newest()->header().incarnation;
+  const Signer& own = *controller().settings().signer;
+  const EntryPtr tip = empty_entry(empty_entry(newest(), incarnation, own), incarnation, own);
+  std::array<int, 2> rounds{};
+  for (const uint8_t port : {0, 1}) {
+    acceptor(port).intercept({.on_send = [&, port](Port to, const Frame& frame) {
+      if (!std::holds_alternative<Promise>(frame)) return true;
+      Promise promise = std::get<Promise>(frame);
+      const int round = ++rounds[port];
+      if (port == 0 ? round < 3 : round == 3) promise.granted = false;
+      if (port == 0) promise.tip = tip->bytes();
+      acceptor(port).inject(to, promise);
+      return false;
+    }});
+  }
+  restart();
+  EXPECT_EQ(rounds[1], 3);  // an honest chain may take a whole turn
+  world.run_for(5s);
+  expect_to_publish();
   for (const uint8_t port : {0, 1}) acceptor(port).intercept({});
 }
 
