@@ -35,6 +35,7 @@ void Courier::link_up(Port port) {
 void Courier::link_down(Port port) {
   peers_[port.value] = {.allowance = peers_[port.value].allowance};
   inquiries_[port.value].link_down();
+  witnesses_.link_down(port);
   protocol_.link_down(port);
 }
 

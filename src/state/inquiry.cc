@@ -17,17 +17,18 @@ std::optional<RowsWanted> Inquiry::step(Time now) {
   if (phase_ == Phase::kMoreToAsk) {
     if (!keeper_.table(source_).is_proven()) return ask(now);
     end(now);  // another neighbour was quicker
-  } else if (phase_ == Phase::kAllReceived && !offer()) {
+  } else if (phase_ == Phase::kAllReceived && !offer(now)) {
     phase_ = Phase::kLingering;
     wake_at_ = now + kLinger;
   } else if (phase_ == Phase::kAllReceived || phase_ == Phase::kFailed ||
              (now >= wake_at_ && phase_ != Phase::kIdle)) {
-    if (phase_ == Phase::kLingering) offer();
+    if (phase_ == Phase::kLingering) offer(now);
     if (!keeper_.table(source_).is_proven()) {
       retry_at_[source_] = now + kLookEvery + kPausePerRow * std::min(received_, kDefaultStateKeys);
     }
     end(now);
   } else if (now >= wake_at_) {
+    began_at_ = now;
     if (choose_table(now)) return ask(now);
     wake_at_ = now + kLookEvery;
   }

@@ -27,7 +27,9 @@ class Inquiry {
  private:
   enum class Phase { kIdle, kAsked, kMoreToAsk, kAllReceived, kLingering, kFailed };
 
-  bool offer() { return witnesses_.offer(source_, port_, heard_on_, offered_); }
+  bool offer(Time now) {
+    return witnesses_.offer(source_, port_, heard_on_, offered_, began_at_, now);
+  }
   bool choose_table(Time now);
   RowsWanted ask(Time now);
   void end(Time begin_again_at);
@@ -37,6 +39,7 @@ class Inquiry {
   const Port port_;
   Phase phase_ = Phase::kIdle;
   Source source_;
+  Time began_at_;
   // Of the answer so far: how many rows it has, its last slot, and the rows that this node lacks.
   size_t received_ = 0;
   Slot last_slot_{};

@@ -15,9 +15,11 @@ bool includes(const Rows& all, const Rows& part) {
 
 }  // namespace
 
-bool Witnesses::offer(Source source, Port port, uint8_t heard_on, const Rows& rows) {
+bool Witnesses::offer(Source source, Port port, uint8_t heard_on, const Rows& rows, Time asked_at,
+                      Time now) {
   if (settings_.fault_budget == 0) return keeper_.offer_rows(source, rows);
   std::optional<Rows> news = keeper_.proving_rows(source, rows);
+  if (!news && heard_on == 0) withdraw_hearsay(source, port);
   if (!news) return false;
 
   const Shape& shape = settings_.shape;
@@ -33,22 +35,44 @@ bool Witnesses::offer(Source source, Port port, uint8_t heard_on, const Rows& ro
   Candidate& candidate = candidates_[source];
   if (!includes(candidate.rows, *news)) candidate = {};
   candidate.rows = std::move(*news);
-  candidate.rests_on[port] = std::move(nodes);
-  if (heard_on == 0) candidate.first_hand = port;
+  Testimony& testimony = candidate.testimonies[port];
+  if (testimony.rests_on != nodes) testimony = {.rests_on = std::move(nodes), .first_heard = now};
+  testimony.stood_until = heard_on == 0 ? Time::max() : asked_at;
+  if (heard_on == 0 && !candidate.first_hand) candidate.first_hand = port;
   if (most_independent(candidate) < settings_.fault_budget) return true;
   return keeper_.offer_rows(source, candidates_.extract(source).mapped().rows);
+}
+
+void Witnesses::withdraw_hearsay(Source source, Port port) {
+  const auto candidate = candidates_.find(source);
+  if (candidate == candidates_.end()) return;
+  std::erase_if(candidate->second.testimonies, [&](const auto& each) {
+    return each.first == port && each.second.rests_on.size() > 1;
+  });
+}
+
+void Witnesses::link_down(Port port) {
+  for (auto& [source, candidate] : candidates_) {
+    candidate.testimonies.erase(port);
+    if (candidate.first_hand == port) candidate.first_hand.reset();
+  }
 }
 
 // It tries every choice of the neighbours, of which there are at most 256.
 size_t Witnesses::most_independent(const Candidate& candidate) {
   size_t most = 0;
-  for (uint32_t choice = 1; choice < 1u << candidate.rests_on.size(); ++choice) {
+  for (uint32_t choice = 1; choice < 1u << candidate.testimonies.size(); ++choice) {
     std::multiset<NodeId> used;
+    Time from = Time::min();
+    Time until = Time::max();
     uint32_t place = 0;
-    for (const auto& [port, nodes] : candidate.rests_on) {
-      if (choice >> place++ & 1) used.insert(nodes.begin(), nodes.end());
+    for (const auto& [port, testimony] : candidate.testimonies) {
+      if ((choice >> place++ & 1) == 0) continue;
+      used.insert(testimony.rests_on.begin(), testimony.rests_on.end());
+      from = std::max(from, testimony.first_heard);
+      until = std::min(until, testimony.stood_until);
     }
-    if (std::ranges::adjacent_find(used) != used.end()) continue;
+    if (from >= until || std::ranges::adjacent_find(used) != used.end()) continue;
     most = std::max<size_t>(most, std::popcount(choice));
   }
   return most;

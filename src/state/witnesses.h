@@ -17,13 +17,19 @@ constexpr size_t kRowsInPage = 256;
 // Where a thick block has been reimaged, a node has only one neighbour that knows the rows. So a
 // node that is still short of witnesses passes the rows on as hearsay, and names its own witness.
 // Two answers are independent if they rest on no common node.
+//
+// Liars that were replaced one after another must not add up, so the witnesses have to stand at the
+// same time. A replacement ends the liar's links. So a neighbour's word stands while its link is
+// up, and hearsay is known to have stood only when it was last asked for.
 class Witnesses {
  public:
   Witnesses(const Settings& settings, Keeper& keeper) : settings_(settings), keeper_(keeper) {}
 
-  // A neighbour's whole answer, with the `heard_on` of all its pages. False if it would not prove
-  // the table. Otherwise the keeper gets the rows now, or once they have enough witnesses.
-  bool offer(Source source, Port port, uint8_t heard_on, const Rows& rows);
+  // A neighbour's whole answer, with the `heard_on` of all its pages and the time of the first
+  // question. False if it would not prove the table. Otherwise the keeper gets the rows now, or
+  // once they have enough witnesses.
+  bool offer(Source source, Port port, uint8_t heard_on, const Rows& rows, Time asked_at, Time now);
+  void link_down(Port port);
   // This node's own answer. The result points into `bytes`.
   RowsSent answer(const RowsWanted& question, Bytes& bytes) const;
   // Drops the rows that wait for a table which has become whole without them.
@@ -32,13 +38,20 @@ class Witnesses {
  private:
   using Nodes = std::set<NodeId>;
 
+  struct Testimony {
+    Nodes rests_on;
+    Time first_heard;
+    Time stood_until;
+  };
+
   // Rows that would prove a table.
   struct Candidate {
     Rows rows;
-    std::map<Port, Nodes> rests_on;  // for each neighbour that has offered them all
-    std::optional<Port> first_hand;  // one of those, which has them in its own table
+    std::map<Port, Testimony> testimonies;  // of each neighbour that has offered them all
+    std::optional<Port> first_hand;         // one of those, which has them in its own table
   };
 
+  void withdraw_hearsay(Source source, Port port);
   static size_t most_independent(const Candidate& candidate);
 
   const Settings& settings_;

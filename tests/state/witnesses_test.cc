@@ -48,6 +48,21 @@ class Torus {
     for (NodeId node; node.value < shape.nodes(); ++node) members.emplace_back(*this, node);
   }
 
+  // The node gets a new key and an empty disk, so its links fall and come up again.
+  void replace(NodeId node) {
+    std::erase_if(in_flight, [&](const auto& frame) {
+      const auto& [to, port, bytes] = frame;
+      return to == node || shape.neighbour(to, port) == node;
+    });
+    std::destroy_at(&members[node.value]);
+    std::construct_at(&members[node.value], *this, node);
+    for (Port port; port.value < shape.links(); ++port) {
+      Courier& courier = members[shape.neighbour(node, port).value].courier;
+      courier.link_down(shape.opposite(port));
+      courier.link_up(shape.opposite(port));
+    }
+  }
+
   void run_for(Duration time) {
     for (const Time end = now + time; now < end; now += 50ms) {
       for (Member& member : members) member.courier.step(now);
@@ -105,6 +120,29 @@ TEST(Witnesses, NoNodeTakesARowThatTheControllerAndOneLiarHaveInvented) {
       for (uint32_t node = 1; node < 27; ++node) {
         ASSERT_EQ(torus.members[node].holder.table().rows().empty(), node != liar)
             << "node " << node << ", liar " << liar;
+      }
+    }
+  }
+}
+
+// Each liar is replaced before the next begins, so there are never more than two faults. The second
+// is each other node in turn, and then the first is compromised again.
+TEST(Witnesses, LiarsInTurnDoNotAddUp) {
+  const Invention lie;
+  for (const Duration pause : {0s, 2s}) {
+    for (uint32_t second = 1; second < 26; ++second) {
+      Torus torus("3x3x3");
+      for (auto& member : torus.members) ASSERT_TRUE(member.holder.deliver(lie.stamp));
+      for (const uint32_t liar : {26u, second, 26u}) {
+        ASSERT_TRUE(torus.members[liar].holder.keeper->offer_rows(kKeeping, lie.rows));
+        torus.run_for(3s);
+        torus.replace(NodeId(liar));
+        ASSERT_TRUE(torus.members[liar].holder.deliver(lie.stamp));
+        torus.run_for(pause);
+        for (auto& member : torus.members) {
+          ASSERT_TRUE(member.holder.table().rows().empty())
+              << "node " << member.settings.self.value << ", second liar " << second;
+        }
       }
     }
   }
