@@ -154,7 +154,10 @@ class _Connection:
 
 
 class Publisher(_Connection):
-    """With `max_wait`, a publish that is not admitted within so many seconds raises Refused."""
+    """With `max_wait`, a publish that is not admitted within so many seconds raises Refused.
+
+    One with an id raises Unknown, since an earlier try may still be waiting.
+    """
 
     def __init__(self, path=None, *, max_wait=None):
         super().__init__(path)

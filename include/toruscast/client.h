@@ -42,7 +42,8 @@ struct Answer {
 class Publisher {
  public:
   // With `max_wait`, a message that the controller has not admitted within that time is kRefused,
-  // instead of blocking for as long as the cluster pushes back.
+  // instead of blocking for as long as the cluster pushes back. One with an id is kUnknown then,
+  // since an earlier try may still be waiting.
   explicit Publisher(const std::string& socket,
                      std::optional<std::chrono::milliseconds> max_wait = std::nullopt);
   ~Publisher();

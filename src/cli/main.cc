@@ -101,7 +101,7 @@ void define_publish(CLI::App& app, Commands& commands) {
   auto* timeout = add_seconds(command, "--timeout", options.timeout_s,
                               "Then give up. By default never, or 30 s with --wait");
   add_seconds(command, "--max-wait", options.max_wait_s,
-              "Be refused if the controller has not admitted it by then, instead of blocking");
+              "Fail if the controller has not admitted it by then, instead of blocking");
   auto* expiry = add_seconds(command, "--expires-in", options.expires_in_s,
                              "After this, `apply` passes it over")
                      ->check(CLI::PositiveNumber.description(""));

@@ -219,8 +219,9 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
   }
   if (!can_answer()) return Progress::kWaiting;
 
-  // With an id it may be a retry, and the recovery may yet turn up the first try.
-  if (kind != Refusal::kInvalid && kind != Refusal::kBusy && !message.publish_id.empty()) {
+  // With an id it may be a retry. The recovery may yet turn up the first try, or that may still be
+  // waiting in another connection.
+  if (kind != Refusal::kInvalid && !message.publish_id.empty()) {
     socket_.queue(reply::Unknown{reason});
   } else {
     socket_.queue(reply::Refused{reason});

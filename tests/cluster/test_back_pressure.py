@@ -33,13 +33,14 @@ class BackPressure(ClusterTest):
         faults.send_signal(far, signal.SIGSTOP)
         self.addCleanup(faults.send_signal, far, signal.SIGCONT)
 
-        lines = b"".join(message_line(TABLE, id=f"m{n}") for n in range(200))
+        lines = b"".join(message_line(TABLE, **({"id": f"m{n}"} if n % 2 else {})) for n in range(200))
         done = controller.try_command("publish", "--jsonl", "--max-wait", "0", input=lines)
         answers = json_lines(done.stdout)
         seqs = [answer["seq"] for answer in answers if "seq" in answer]
         self.assertEqual(len(answers), 200)
         self.assertEqual(seqs, list(range(1, len(seqs) + 1)))
-        self.assertEqual({answer["outcome"] for answer in answers if "seq" not in answer}, {"refused"})
+        self.assertEqual({(n % 2, answer["outcome"]) for n, answer in enumerate(answers) if "seq" not in answer},
+                         {(0, "refused"), (1, "unknown")})
         self.assertTrue(any("held back" in answer.get("error", "") for answer in answers))
 
         faults.send_signal(far, signal.SIGCONT)

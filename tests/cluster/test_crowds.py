@@ -214,6 +214,21 @@ class SharedMemory(CrowdTest):
             client.send(raw.publish_frame(bytes(LARGEST), id=id))
             self.assertIn(b"memory", client.expect(answer))
 
+    def test_an_impatient_retry_is_not_refused_while_its_first_try_waits(self):
+        self.hold_up_the_controller()
+        self.fill_the_controller()
+        self.assertTrue(any(self.is_refused_at_once() for _ in range(MOST_TABLES_ADMITTED + 1)))
+        job = raw.publish_frame(os.urandom(LARGEST), id=b"job")
+        first, retry = self.connect(), self.impatient()
+        first.send(job)
+        self.pass_turns(0, 2)
+        retry.send(job)
+        retry.expect(raw.UNKNOWN)
+        self.let_the_controller_go_on()
+        seq = first.acknowledged_seq()
+        retry.send(job)
+        self.assertEqual(retry.acknowledged_seq(), seq)
+
     def keep_subscribers_busy(self, topic_counts):
         """Each names so many long topics, and reads twenty messages a second."""
         def publish_for_ever():
