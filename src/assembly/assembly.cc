@@ -4,6 +4,7 @@
 
 #include "assembly/disk_probe.h"
 #include "rollcall/reporter.h"
+#include "state/lookup.h"
 
 namespace toruscast {
 
@@ -92,7 +93,15 @@ Status Assembly::status(Time now) const {
   Status status = node_->status(now);
   for (const Controller& controller : settings_.controllers) {
     const Source source = controller.source;
-    if (keeper_->table(source).is_proven() && keeper_->lacking(source).empty()) continue;
+    const state::Table& table = keeper_->table(source);
+    for (const auto& [topic, since] : table.topics()) {
+      if (!state::has_foreign_rows(table, controller, topic)) continue;
+      status.worsen(State::kCatchingUp,
+                    fmt::format("source {} keeps a topic that this node's config does not give it; "
+                                "compare that with the site's config",
+                                source));
+    }
+    if (table.is_proven() && keeper_->lacking(source).empty()) continue;
     status.worsen(
         State::kCatchingUp,
         fmt::format("this node lacks part of the state of source {}, and is asking its neighbours",

@@ -69,7 +69,8 @@ struct SourceStatus {
   // The trees agree on an entry with a topic that this node's config does not give the source.
   bool has_unknown_topic = false;
 
-  bool news_is_late = false;  // slow links keep it from knowing where the stream ends
+  bool has_caught_up = false;  // at some time since this node started or was behind retention
+  bool news_is_late = false;   // slow links keep it from knowing where the stream ends
 
   // Too few trees speak to tell where the stream ends, as when the controller's rack is off. But a
   // majority of the neighbours have just what this node has, and none has more.

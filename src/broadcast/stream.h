@@ -195,6 +195,7 @@ class Stream final : public Flow {
   std::optional<Time> undecided_since_;
   Time leap_wait_began_;  // at the last leap, or the first of several skips in a row
   Lsn caught_up_at_;
+  bool has_caught_up_ = false;
   bool behind_retention_ = false;
   bool may_skip_ = false;
   bool yields_ = false;  // at the last try it decided nothing, in favour of a source further behind

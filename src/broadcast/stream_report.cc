@@ -219,6 +219,7 @@ void Stream::track_head(Time now) {
   const bool was_caught_up = heads_.caught_up();
   wake_by(heads_.update(next(), now));
   if (heads_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
+  has_caught_up_ = (has_caught_up_ || heads_.caught_up()) && !behind_retention_;
   if (heads_.caught_up() && next() > heads_.head()) may_skip_ = false;
 }
 

@@ -37,6 +37,7 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
       .last_mac = macs_.last(),
       .on_spares = window_open_ && (spares_.have_decided_lately(now) || heads_.is_on_spares()),
       .has_unknown_topic = objection_ == kForeignTopic,
+      .has_caught_up = has_caught_up_,
       .news_is_late = heads_.is_late(),
   };
   // The trees may not know of an earlier epoch's messages: the source's neighbours may all be new.

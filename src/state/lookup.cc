@@ -10,12 +10,27 @@ bool has_retired(const Table& table, std::string_view topic) {
   return dropped != table.dropped_topics().end() && dropped->second == kRetired;
 }
 
+auto not_caught_up(const SourceStatus& stream) {
+  return fail("this node is {} on source {}, so it may lack a newer message; see its status",
+              to_string(stream.state), stream.source);
+}
+
 // The controllers whose word on a topic counts.
 struct Authorities {
   std::vector<Source> ready;
   // The node has all of their word that is within its reach, but there may be more.
   std::vector<Source> unheard;
+  // The config does not give it the topic, but the node cannot check that against its stream.
+  std::optional<Source> unchecked;
 };
+
+// A config may be older than the right to publish, so a node that has been away first catches up.
+// One that has caught up is not stopped by the trouble of a controller without that right.
+bool is_catching_up_after_absence(const SourceStatus& stream) {
+  return stream.state == State::kBehindRetention ||
+         (!stream.has_caught_up && !stream.at_standstill &&
+          (stream.delivered > Seq() || stream.lag_entries > 0));
+}
 
 Result<Authorities> authorities(const Question& question, const Status& status,
                                 const Settings& settings, const Keeper& keeper) {
@@ -30,19 +45,21 @@ Result<Authorities> authorities(const Question& question, const Status& status,
     const Source source = controller.source;
     if (question.source.value_or(source) != source) continue;
     const auto stream = std::ranges::find(status.sources, source, &SourceStatus::source);
-    if (stream->has_unknown_topic) {
+    const Table& table = keeper.table(source);
+    if (stream->has_unknown_topic || has_foreign_rows(table, controller, question.topic)) {
       return fail(
           "source {} has published a topic that this node's config does not give it; compare that "
           "with the site's config",
           source);
     }
-    if (!controller.may_publish(question.topic)) continue;
     const bool is_ready = stream->state == State::kReady;
-    if (!is_ready && !(stream->at_standstill && is_linked)) {
-      return fail("this node is {} on source {}, so it may lack a newer message; see its status",
-                  to_string(stream->state), source);
+    if (!controller.may_publish(question.topic)) {
+      if (!is_ready && is_catching_up_after_absence(*stream)) return not_caught_up(*stream);
+      if (!is_ready || (table.topics().contains(question.topic) && !table.is_proven()))
+        found.unchecked = source;
+      continue;
     }
-    const Table& table = keeper.table(source);
+    if (!is_ready && !(stream->at_standstill && is_linked)) return not_caught_up(*stream);
     if (!table.topics().contains(question.topic)) {
       if (stream->delivered > Seq() && !has_retired(table, question.topic)) {
         return fail(
@@ -81,6 +98,12 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
         source);
   }
   if (!found.empty() || !question.wants_certain_absence) return found;
+  if (sources.unchecked) {
+    return fail(
+        "this node lacks part of source {}, so it cannot be sure that only other controllers have "
+        "this topic; see its status, or name a source",
+        *sources.unchecked);
+  }
   for (const Source source : sources.ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
     if (since <= Index(1)) continue;
@@ -94,6 +117,12 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
 }
 
 }  // namespace
+
+bool has_foreign_rows(const Table& table, const Controller& controller, std::string_view topic) {
+  if (controller.may_publish(topic)) return false;
+  const auto oldest = table.changed_after(topic, Seq(), 1);
+  return !oldest.empty() && !controller.could_publish(topic, oldest.front().first);
+}
 
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper) {

@@ -10,7 +10,7 @@ import time
 import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
-                    wait_status, wipe, write_config)
+                    stream, wait_status, wipe, write_config)
 from harness import BIN, PATIENCE_S, message_line, wait_until
 from test_monitoring import wait_for_check
 
@@ -259,6 +259,33 @@ class RejoinTest(StateCluster):
             wait_until(lambda: advice.encode() in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
             self.assertEqual(node.status()["state"], "catching-up")
             self.assert_has_state([node], options=("--source", "0"))
+
+    def test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped(self):
+        self.put(["rack-1"])
+        node, rival = self.at(13, 26)
+        first, second = read_config(node)["controller"]
+        self.settle([node])
+        stop([node])
+        rival.publish_lines(message_line(b"rival", "routes", key) for key in ("rack-1", "rack-2"))
+
+        def trimmed():
+            seq = rival.publish_lines(message_line(os.urandom(16000)) for _ in range(4))[-1]["seq"]
+            for each in self.others([node]):
+                each.wait_delivered(26, seq)
+            return all(line["seq"] > 2 for each in self.others([node]) for line in each.dump() if line["source"] == 26)
+
+        wait_until(trimmed, "retention has taken them")
+        configure(node, skip_gaps=False, controller=[first, second | {"topics": ["launch"], "state_topics": ["launch"]}])
+        start([node])
+        wait_until(lambda: stream(node.status(), 26)["state"] == "behind-retention", "it is behind")
+        wait_until(lambda: stream(node.status(), 0)["state"] == "ready", "it has the other stream")
+        for key in ("rack-1", "rack-2"):
+            self.assert_fails(node.try_command("get", "routes", key), "source 26")
+        node.command("skip-gap")
+        wait_until(lambda: "config does not give it" in node.status()["reason"], "it knows that its config is old")
+        for key in ("rack-1", "rack-2"):
+            self.assert_fails(node.try_command("get", "routes", key), "does not give it")
+        self.assert_has_state([node], options=("--source", "0"))
 
     def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
         self.put_some_twice()

@@ -1,0 +1,18 @@
+# A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
+
+**How it showed.** A second controller was given a state topic while a node was away. That node came back with its old config, after retention had passed those entries. It said that an acknowledged key had never been published,
+and answered for a key that two controllers had. After `skip-gap` it was `ready`, and went on doing both.
+
+**Found by** an independent tester, in [an earlier fix](bug-old-config-denies-a-key.md).
+
+**Cause.** The node noticed its old config only while its very next entry had the topic.
+
+**Fix.** A node whose table has keys of a topic that its config does not give that controller refuses the topic, and is not `ready`. Witnesses vouch for those keys, so no compromised controller can cause that.
+Before it has the table it cannot know. So without `--source`, `get` waits for every stream after a start, and while the node is behind retention. It says that a key has not been published only while it has caught up on all of them.
+
+We did not make every answer wait for every stream at all times, since any one controller could then stop `get` for all topics.
+
+**Cost.** More refusals, each of which names the source. A node with an old config can still give one controller's newest value without seeing a rival, as [beside an unheard controller](../docs/current-state.md#a-controller-that-is-unheard):
+while it falls behind on the rival's stream as it runs, while it fetches that table, and in `apply`, which names its sources.
+
+**Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`.
