@@ -73,7 +73,8 @@ Result<> Site::check_change(bool forget) const {
   if (!forget) TRY(check_nothing_dropped(*before, inventory_.common));
   TRY(check_nothing_added(*before, inventory_.common));
   TRY(check_signing_keys_kept(*before));
-  return retire_source_numbers(*before);
+  TRY(retire_source_numbers(*before));
+  return check_no_keys_inherited(*before);
 }
 
 // A node that is replaced while a source is in no config does not learn where its stream ended. So
@@ -95,7 +96,27 @@ Result<> Site::retire_source_numbers(const Config& before) const {
   for (const ControllerConfig& old : before.controllers) {
     if (has(inventory_.common, old.source)) continue;
     fs::create_directories(record(old.source).parent_path());
-    TRY(write_small_file(record(old.source), "", 0644));
+    TRY(write_small_file(record(old.source), old.keys.front().public_key, 0644));
+  }
+  return {};
+}
+
+// Keys are kept by host, but their fences and last seqs hold only for the stream that they signed.
+Result<> Site::check_no_keys_inherited(const Config& before) const {
+  for (const ControllerConfig& now : inventory_.common.controllers) {
+    const auto& keys = keyrings_[now.node.value].keys(KeyUse::kSigning);
+    if (keys.size() < 2 ||
+        std::ranges::count(before.controllers, now.source, &ControllerConfig::source) > 0)
+      continue;
+    std::error_code no_folder;
+    for (const auto& record : fs::directory_iterator(folder_ / "forgotten-sources", no_folder)) {
+      if (read_small_file(record.path()) != keys.front().public_key) continue;
+      return fail(
+          "source {} would inherit the replaced keys of the forgotten source {}. Remove the "
+          "`signing` line "
+          "from keys/{}.toml",
+          now.source, record.path().filename().string(), inventory_.hosts[now.node.value]);
+    }
   }
   return {};
 }

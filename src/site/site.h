@@ -32,6 +32,7 @@ class Site {
   Result<> check_change(bool forget) const;
   Result<> check_signing_keys_kept(const Config& before) const;
   Result<> retire_source_numbers(const Config& before) const;
+  Result<> check_no_keys_inherited(const Config& before) const;
   Result<> make_missing_keys();
   Config config_for(NodeId node) const;
 

@@ -125,6 +125,21 @@ class Init(SiteTest):
         (self.dir / "site/keys/cn5.toml").unlink()
         self.assert_fails(run("toruscast", "init", self.inventory), "restore it")
 
+    def test_a_new_source_inherits_no_fence_from_its_hosts_forgotten_one(self):
+        without = self.inventory.read_text()
+        added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'
+        self.inventory.write_text(added)
+        self.change("init", self.inventory)
+        self.change("key", "fence", self.inventory, "cn4", "6:" + "ab" * 32)
+        self.inventory.write_text(without)
+        self.change("init", self.inventory, "--forget")
+        self.inventory.write_text(added + "source = 1004\n")
+        self.assert_fails(run("toruscast", "init", self.inventory), "Remove the `signing` line")
+        keys = self.dir / "site/keys/cn4.toml"
+        keys.write_text(keys.read_text().partition("signing =")[0])
+        self.change("init", self.inventory)
+        self.assertNotIn("starts_after", (self.dir / "site/hosts/cn0/config.toml").read_text())
+
     def test_the_number_of_a_forgotten_source_is_not_used_again(self):
         without = self.inventory.read_text()
         added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'
