@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <queue>
 
 namespace toruscast {
@@ -245,12 +246,21 @@ void ClientServer::feed_by_priority(Time now) {
   // Among equals the oldest connection goes first, so that a newcomer cannot displace it.
   std::ranges::stable_sort(ranked, {},
                            [now](Session* session) { return session->subscription().rank(now); });
-  while (feed_credit_ > 0 && !ranked.empty()) {
+  std::map<std::optional<uid_t>, size_t> work_for_user;
+  for (const Session* session : ranked) work_for_user[session->user()] = 0;
+  const size_t share = feed_credit_ / std::max<size_t>(work_for_user.size(), 1);
+  // A user that has had less than an equal share gets the rest on top, so no crowd can starve it.
+  const auto credit_of = [&](const Session& session) {
+    return std::max(feed_credit_, share - std::min(share, work_for_user[session.user()]));
+  };
+  while (!ranked.empty()) {
     std::vector<Session*> again;
-    for (size_t place = 0; place < ranked.size() && feed_credit_ > 0; ++place) {
-      Session& session = *ranked[place];
-      const size_t work = feed(session, feed_credit_, now);
+    for (Session* next : ranked) {
+      Session& session = *next;
+      if (credit_of(session) == 0) continue;
+      const size_t work = feed(session, credit_of(session), now);
       feed_credit_ -= std::min(feed_credit_, work);
+      work_for_user[session.user()] += work;
       if (work > 0 && session.is_hungry() && !session.subscription().waits_for_disk()) {
         again.push_back(&session);
       }

@@ -64,6 +64,7 @@ class Session {
   // Its part of the memory that all clients share.
   size_t memory_bytes() const;
   ClientProfile profile() const;
+  std::optional<uid_t> user() const { return rights_.user; }
   ClientSocket& socket() { return socket_; }
 
  private:

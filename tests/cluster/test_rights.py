@@ -1,18 +1,22 @@
 """Who may read, publish and operate, with clients that run as different users."""
 
 import collections
+import fcntl
 import grp
 import os
 import pwd
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import tempfile
+import termios
 import unittest
 from pathlib import Path
 
+import raw_client as raw
 from faults import configure, read_config
 from harness import BIN, PATIENCE_S, ClusterTest, Node, json_lines, message_line, wait_until
 
@@ -191,6 +195,35 @@ class Rights(ClusterTest):
             self.skipTest("the test itself runs in a user namespace")
         self.grant({"users": [str(NOBODY)], "publish": ["launch"]})
         self.assertEqual(self.topics_of(READER._replace(uid=NOBODY)), ["launch"])
+
+    def test_one_users_crowd_of_subscribers_does_not_go_before_anothers_one(self):
+        node, count = self.nodes[4], 1000
+        alone = self.enterContext(raw.RawClient(node))
+        alone.subscribe()
+        os.seteuid(OWNER.uid)
+        try:
+            crowd = [self.enterContext(raw.RawClient(node)) for _ in range(800)]
+        finally:
+            os.seteuid(0)
+        for subscriber in crowd:
+            subscriber.subscribe(with_data=False)
+        asker = self.enterContext(raw.RawClient(node))
+        node.send_signal(signal.SIGSTOP)
+        self.controller.publish_lines([message_line(b"")] * count)
+        node.send_signal(signal.SIGCONT)
+
+        def unread(client):  # none of them reads, since all of these deliveries fit in a socket
+            return struct.unpack("i", fcntl.ioctl(client.socket, termios.FIONREAD, bytes(4)))[0]
+
+        # A delivery without data is as long as one of an empty message.
+        for _ in range(count):
+            sent_to_the_crowd = unread(crowd[100])
+            asker.send(raw.frame(raw.STATUS))
+            asker.expect(raw.REPORT)
+            asker.send(raw.frame(raw.STATUS))
+            asker.expect(raw.REPORT)
+            self.assertGreaterEqual(unread(alone), sent_to_the_crowd)
+        self.assertEqual([alone.delivery().seq for _ in range(count)], [*range(1, count + 1)])
 
 
 if __name__ == "__main__":
