@@ -6,7 +6,7 @@
 
 **Cause.** The runbook forbade `first-boot` in a cluster that has run, so the three new hosts beside a controller counted as lost disks.
 
-**Fix.** The bug was in the steps. [They](../docs/renumbering.md) now run `first-boot` on the new hosts, before the new epoch starts. That record is true of them, and `resume_after` guards the old epoch's end.
+**Fix.** The bug was in the steps. [They](../docs/renumbering.md) now run `first-boot` on the new hosts, before the new epoch starts. That record is true of them, and the config guards the old epoch's end.
 The daemon is unchanged: it cannot tell a new host from a wiped one, so without that step the controller still waits, and says why.
 
 **Cost.** One more step.

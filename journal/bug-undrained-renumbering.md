@@ -7,32 +7,29 @@
 **Cause.** An acknowledged message may be only staged, and a new epoch drops what is staged. A log did not record its epoch, so the daemon could not tell a renumbering from a folder that was
 copied to seed a node. The controller took `resume_after` on trust.
 
-**Fix.** At first we only removed those steps and added a warning. Now a segment's header has the epoch, and a daemon refuses a log of another epoch that is locked on a message or has delivered past `resume_after`.
+**Failed attempts.** At first we only removed those steps and added a warning. Then a segment's header got the epoch, and a daemon refused a log of another epoch that was locked on a message or had delivered too much.
+Those refusals remain, but at most six nodes make them, and the others go on and use the seqs again. So the controller marked its log at a clean stop, and led in a new epoch only with that mark at `resume_after`.
+That left three cases, in each of which its log, its config and its neighbours looked exactly as in a case in which it had to lead:
 
-That alone would not do: at most six nodes refuse, and the others go on without them and use the seqs again. So the controller also needs proof. At a clean stop with nothing proposed, it marks its log. It leads
-in a new epoch only if that mark is at `resume_after` and it has not run since, or if a later message has been decided. No node brings such a message from the old epoch, so an earlier start of the new one has sent it.
-A log that was merely not damaged is no proof, since a controller proposes before it writes. The checks only add refusals and waits, so no argument for safety changes.
+- It had lost its disk, `resume_after` was 0, and its first messages were only staged. It was taken for a new controller.
+- It was restored from a backup of a clean stop at exactly `resume_after`.
+- It [went back](bug-way-back-forks.md) without `resume_after`, and it and all around it had missed the new epoch.
 
-The script that first showed this now ends with the daemons refusing to start, and no seq used again.
+All three had one cause: the evidence was on the controller's own disk, which the protocol trusts for nothing else, and nothing had ended the old epoch.
 
-Our first way back used the old configs as they were. An independent tester showed that it could give one seq two contents, if a source had moved and half of the torus had missed the new epoch. The way back now takes `resume_after` too,
-and a log of a later epoch is refused without it. Nodes that never ran in the later epoch cannot know of it, so if they include that source and all around it, only the setting protects them.
+**Fix.** We removed the ambiguous cases, since they cannot be told apart. `toruscast end-epoch` commits a last message in the old epoch, waits for the nodes to deliver it, and prints a receipt. No controller leads in an epoch whose
+end it finds, and no daemon starts in the next without a receipt for every source. A source that is really new says so with `first_epoch`, which holds for one epoch. [The argument](../docs/renumbering.md#why-it-is-safe) needs nothing new from the
+protocol: a restart finds every committed entry, and so it finds the end. The mark of a clean stop, its field in the header, and the way back are gone. A controller may now be killed or wiped at any time after its receipt.
+That also mends a retired controller which had lost its disk: it never publishes, so it had needed `force-recovery` at every start.
 
-The same tester found that the way back to an epoch after the first left the undrained controller waiting for proof again. The steps now say to force it there. We did not lift the check whenever the epoch falls,
-since a log does not show that the lower epoch is the one in which it last led.
+A restart cannot commit an undecided end in the usual way, with an empty entry on top, because the next epoch may already have its own entry there. So it waits, and if an operator says that there is no receipt, it closes the chain with a second end.
+No message follows an end in either case. A revoked controller's end does not bind its successor, so in the next epoch a successor that finds only that end waits for an operator too.
 
-We did not put the mark into the stream. That would survive the controller's disk, but needs an epoch in every entry, and so a new cluster. [Two cases](../docs/renumbering.md#if-the-cluster-was-not-drained)
-are therefore guarded by the refusals alone.
+We did not put the epoch into every entry, which needs a new cluster, or into the incarnation, whose spare numbers are what bounds a liar's raising of bids.
 
-**Cost.** The log's format is 12. It reads format 11, but the older release refuses it. A controller that was killed after the draining, or that loses its disk before the new epoch's first message,
-needs `force-recovery`. A controller's neighbour that missed the draining with a message staged must be replaced.
+**Cost.** The link protocol is 14 and the log's format 13, since an older release would refuse the new topic, or lead past the end. Formats 11 and 12 are read. A renumbering takes one seq of each source, and cannot be called off
+once a controller has ended the epoch, except by renumbering to the same ids. Every controller, also a retired one, must be `ready` for it, and more than half of the nodes must be up. The configs of a cluster that an earlier release renumbered
+need `first_epoch`. A controller's neighbour that missed the end with a message staged must still be replaced.
 
-**Test.** `test_without_draining_no_seq_is_used_again_and_the_old_epoch_still_has_everything` and `test_only_a_clean_stop_proves_a_draining_and_the_proof_outlasts_a_crash` in
-`tests/cluster/test_renumbering.py`, and `tests/log/renumbering_test.cc`.
-
-**Still open.** In three cases a controller leads although it should wait, and can use a seq again. In each, its log, its config and its neighbours look exactly as in a case in which it must lead, so we found no small fix.
-Each has a test in `test_renumbering.py` that is expected to fail.
-
-- It has lost its disk, `resume_after` is 0, and its first messages are only staged: `test_a_wiped_controller_whose_first_messages_are_only_staged_is_not_taken_for_a_new_one`.
-- It is restored from a clean stop at exactly `resume_after`: `test_a_backup_of_a_clean_stop_does_not_prove_a_draining`.
-- It goes back without `resume_after`, and it and all around it missed the new epoch: `test_a_source_that_missed_the_new_epoch_with_its_neighbours_does_not_go_back_without_resume_after`.
+**Test.** In `tests/cluster/test_renumbering.py`: `test_a_wiped_controller_whose_first_messages_are_only_staged_is_not_taken_for_a_new_one`, `test_a_backup_of_a_clean_stop_does_not_prove_a_draining`, `test_nothing_stands_in_for_a_receipt` and
+`test_a_controller_that_publishes_nothing_needs_no_operator_after_it_has_lost_its_disk`. Also `tests/sim/end_of_epoch_test.cc` and `tests/log/renumbering_test.cc`.

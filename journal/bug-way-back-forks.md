@@ -8,13 +8,14 @@ and acknowledged a message, which six nodes delivered. Twenty were stuck for goo
 **Cause.** A controller could go back as long as it had logged no closing entry since its clean stop. But other nodes may deliver that entry first, and the neighbours of the old epoch know nothing of it.
 `resume_after` did not help, since it counts seqs, and the entry has none.
 
-**Fix.** A controller that came drained into an epoch removes the mark of its clean stop, and waits for its disk, before it seals a closing entry. Only the next clean stop of a ready controller sets the mark again, and without it the daemon
-refuses to go back. [The way back](../docs/renumbering.md#if-the-cluster-was-not-drained) then seeds it from the node that has most of its stream. The change adds only a wait and a refusal.
+**A failed attempt.** We had a controller remove the mark of its clean stop before it sealed anything in the new epoch, and refuse to go back without it. But one that was forced or had lost its disk had no mark to remove.
+Wiped, and back among former neighbours that had missed the new epoch, it led and was `forked`, with another last entry than the other 26 nodes. And with the old configs unchanged, a controller that had missed the new epoch
+together with its neighbours used a seq again, because for those seven nothing had happened but a restart.
 
-A controller that was forced in the new epoch, or lost its disk there, has no mark to remove. It is protected only by the step that compares the nodes' last entries.
+**Fix.** There is no way back any more. It existed to rescue a cluster that had entered a new epoch undrained, and [now none can](bug-undrained-renumbering.md). The old epoch's end is committed among the old neighbours before the new epoch
+can begin, so a controller that starts among them finds it and does not lead, whatever its disk and its config say. A daemon also refuses a config of an earlier epoch than its log's.
 
-The script that first showed this now ends with that controller's refusal. With the seeding added, all 27 nodes deliver the new message.
+**Cost.** Once a daemon has started in the new epoch, wrong wiring must be mended there. To get the old numbering again takes another renumbering.
 
-**Cost.** One more sync when such a controller starts after a clean stop. If it has led but was never ready, it must be seeded to go back, even if no node has delivered its entry.
-
-**Test.** `test_a_controller_that_has_proposed_an_entry_which_it_lacks_goes_back_only_once_it_is_seeded` in `tests/cluster/test_renumbering.py`.
+**Test.** `test_a_source_that_missed_the_new_epoch_with_its_neighbours_does_not_go_on_in_the_old` and `test_a_wiped_controller_does_not_go_back_to_seal_a_rival_of_its_first_entry_in_the_new_epoch` in `tests/cluster/test_renumbering.py`,
+and `RenumberingTest.TheEpochNeverFalls`.

@@ -62,7 +62,6 @@ class Witness final : public Store, public Links {
   const std::deque<StagedEntry>& staged(Source source) const override {
     return store_.staged(source);
   }
-  bool was_drained(Source source) const override { return store_.was_drained(source); }
   IdHistory& id_history(Source source) override { return store_.id_history(source); }
   Lsn written() const override { return store_.written(); }
   Lsn durable() const override { return store_.durable(); }

@@ -5,6 +5,7 @@
 
 #include "torus/trees.h"
 #include "torus/verifier.h"
+#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 
@@ -13,6 +14,7 @@ bool Controller::may_publish(std::string_view topic) const {
 }
 
 bool Controller::could_publish(std::string_view topic, Seq seq) const {
+  if (topic == kEndOfEpochTopic) return true;
   return may_publish(topic) || std::ranges::any_of(retired_topics, [&](const RetiredTopic& old) {
            return old.topic == topic && seq <= old.last_seq.value_or(seq);
          });

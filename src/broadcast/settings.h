@@ -74,7 +74,6 @@ struct Controller {
   // have them.
   std::vector<std::shared_ptr<const Verifier>> node_keys;
   uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
-  bool is_renumbered = false;  // its messages up to `resume_after` are of an earlier epoch
 
   bool may_publish(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;
@@ -98,6 +97,7 @@ struct Settings {
   Shape shape;
   NodeId self;
   ClusterId cluster{};
+  uint64_t epoch = 1;       // of the numbering
   size_t fault_budget = 0;  // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
   // All undecided copies together. WindowAllocator divides it among the sources' own trees, and the

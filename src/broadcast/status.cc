@@ -32,8 +32,9 @@ std::string SourceStatus::obstacle() const {
   }
   if (lag_entries > 0) return fmt::format("{} entries behind source {}", lag_entries, source);
   if (lacks_up_to) {
-    return fmt::format("this node has source {} up to seq {}, but its `resume_after` is {}", source,
-                       delivered, *lacks_up_to);
+    return fmt::format(
+        "this node has source {} up to seq {}, but its `receipt` or `resume_after` says {}", source,
+        delivered, *lacks_up_to);
   }
   return fmt::format("too few trees of source {} have been heard from", source);
 }

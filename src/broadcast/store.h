@@ -114,9 +114,6 @@ class Store {
   // remains, as after a skip, it begins a new chain. But if a staged entry only becomes
   // `inherited`, or stops being so, those after it stay.
   virtual void stage(StagedEntry) = 0;
-  // Whether this log shows that the source sent nothing past `resume_after` in the earlier epoch.
-  // Only that of its controller can, and only after a clean stop.
-  virtual bool was_drained(Source) const = 0;
 
   // The publish ids up to newest(), which retention does not take. They are kept only for this
   // node's own source and for the neighbouring controllers.

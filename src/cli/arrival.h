@@ -18,6 +18,7 @@ class Arrival {
   static Result<Arrival> plan(const PublishOptions& options);
 
   Time deadline() const { return deadline_; }
+  size_t needed() const { return needed_; }
   // Prints the outcome. Fails if the time runs out first.
   Result<> await(const client::Answer& acknowledged) const;
 

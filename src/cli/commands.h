@@ -117,10 +117,16 @@ constexpr const char* kForceRecoveryRisk =
     "rolled back its disk (none, on a torus with four links). Otherwise an acknowledged\n"
     "message may be lost, and its seq used twice. A later restart may also have to wait\n"
     "for one of the dead neighbours. If you suspect the controller, revoke it first.\n"
-    "If its status speaks of a renumbering, the risk is another: it is safe only if\n"
-    "the cluster was drained, and no daemon has refused to start for that reason,\n"
-    "or on the way back to the earlier epoch, where renumbering.md says so.";
+    "If its status speaks of a receipt, the risk is another: it is safe only on the\n"
+    "condition that the status names. See renumbering.md.";
 Result<> force_recovery(const ForceRecoveryOptions& options);
+
+struct EndEpochOptions {
+  std::string socket;
+  std::string wait = "all";  // or a count or a hostlist
+  double timeout_s = 30;
+};
+Result<> end_epoch(const EndEpochOptions& options);
 
 struct LastEntryOptions {
   uint32_t source = 0;

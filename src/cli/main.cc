@@ -274,6 +274,20 @@ void define_force_recovery(CLI::App& app, Commands& commands) {
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 
+void define_end_epoch(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand(
+      "end-epoch", "Stop this controller's stream for a renumbering, and print its receipt");
+  command->footer(
+      "This cannot be undone: the controller publishes again only in the next epoch, which takes\n"
+      "a stop of the whole cluster. Running it again prints the same receipt. See renumbering.md.");
+  auto& options = commands.bind(command, end_epoch);
+  add_socket(command, options.socket);
+  command->add_option("--wait", options.wait, "The nodes that must have the whole stream first")
+      ->type_name("all|COUNT|HOSTLIST")
+      ->capture_default_str();
+  add_timeout(command, options.timeout_s, "Then give up");
+}
+
 void define_last_entry(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
       "last-entry", "Print the last entry of a source that this node has, as INDEX:DIGEST");
@@ -306,9 +320,10 @@ int dispatch(int argc, char** argv) {
   app.set_version_flag("--version", "toruscast " TORUSCAST_VERSION);
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
-  for (auto* define : {define_publish, define_subscribe, define_get, define_apply, define_status,
-                       define_monitoring, define_skip_gap, define_forget_ids, define_force_recovery,
-                       define_last_entry, define_init, define_key, define_log, define_trees}) {
+  for (auto* define :
+       {define_publish, define_subscribe, define_get, define_apply, define_status,
+        define_monitoring, define_skip_gap, define_forget_ids, define_force_recovery,
+        define_end_epoch, define_last_entry, define_init, define_key, define_log, define_trees}) {
     define(app, commands);
   }
   try {

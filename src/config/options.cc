@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "config/files.h"
 #include "torus/shortest_paths.h"
+#include "wire/end_of_epoch.h"
 #include "wire/node_key.h"
 
 namespace toruscast {
@@ -42,8 +43,9 @@ std::vector<std::string> node_keys_of(NodeId controller, const Config& config,
 Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secret,
                                    const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
-  controller.resume_after = config.resume_after.value_or(Seq());
-  controller.is_renumbered = node.epoch > 1 && controller.resume_after > Seq();
+  const Result<Seq> end = end_of_earlier_epoch(node, config);
+  TRY(end);
+  controller.resume_after = std::max(*end, config.resume_after.value_or(Seq()));
   controller.unused_seqs_after_fence = config.unused_seqs_after_fence;
   controller.retired_topics = config.retired_topics;
   controller.rate = config.rate;
@@ -153,11 +155,28 @@ Result<std::shared_ptr<const Signer>> load_signer(const std::filesystem::path& f
 
 }  // namespace
 
+Result<Seq> end_of_earlier_epoch(const Config& config, const ControllerConfig& controller) {
+  if (controller.receipt.empty() && controller.first_epoch == config.epoch) return Seq();
+  const uint64_t earlier = config.epoch - 1;
+  const std::optional<Seq> end =
+      read_receipt(controller.receipt, cluster_id(config.cluster), controller.source, earlier);
+  if (end) return *end;
+  if (earlier == 0)
+    return fail("in epoch 1, source {} can have no `receipt` or `first_epoch`", controller.source);
+  return fail(
+      "in epoch {0}, source {1} needs the `receipt` that `toruscast end-epoch` has printed on its "
+      "controller in epoch {2}{3}. If it has never run before epoch {0}, or an earlier release has "
+      "begun that epoch, see `first_epoch` in renumbering.md",
+      config.epoch, controller.source, earlier,
+      controller.receipt.empty() ? "" : ", and the one that is given is not that");
+}
+
 Result<Settings> make_settings(const Config& config) {
   Settings settings{
       .shape = config.shape,
       .self = config.node,
       .cluster = cluster_id(config.cluster),
+      .epoch = config.epoch,
       .fault_budget = config.fault_budget.value_or(config.shape.max_fault_budget()),
       .tally_bytes = config.memory_bytes - std::min(config.memory_bytes, kFixedMemoryBytes),
       .replay_bytes = std::max(Settings().replay_bytes, 2 * config.log.retain_bytes),
@@ -181,12 +200,6 @@ Result<Settings> make_settings(const Config& config) {
       settings.controllers.back().authenticator = *authenticator;
     }
     if (listed.node != config.node) continue;
-    if (config.epoch > 1 && !listed.resume_after) {
-      return fail(
-          "in epoch {} this controller's [[controller]] needs `resume_after`: the last seq that it "
-          "sent before the renumbering, or 0 if it is new",
-          config.epoch);
-    }
     const auto signer = load_signer(config.signing_key_file, *controller);
     TRY(signer);
     settings.signer = with_node_key(*signer, parse_signer(node_key_text(*secret)).value());
@@ -219,7 +232,8 @@ LogOptions make_log_options(const Config& config) {
       options.staging_for.push_back(controller.source);
     }
     if (controller.node == config.node) options.own_source = controller.source;
-    options.resume_after[controller.source] = controller.resume_after.value_or(Seq());
+    options.earlier_epoch_ends[controller.source] =
+        end_of_earlier_epoch(config, controller).value_or(Seq());
   }
   return options;
 }

@@ -105,6 +105,8 @@ static void read_rate(Section& section, SourceRate& rate) {
 void read_stream(Section& section, ControllerConfig& controller) {
   controller.source = Source(section.has("source") ? section.number("source", 0, UINT32_MAX)
                                                    : controller.node.value);
+  if (section.has("receipt")) controller.receipt = section.text("receipt");
+  if (section.has("first_epoch")) controller.first_epoch = section.number("first_epoch", 1);
   controller.resume_after = read_seq(section, "resume_after");
   if (section.has("unused_seqs_after_fence")) {
     controller.unused_seqs_after_fence =

@@ -105,6 +105,8 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   line(out, "\n[[controller]]");
   line(out, "node = {}", controller.node);
   if (controller.source.value != controller.node.value) line(out, "source = {}", controller.source);
+  if (!controller.receipt.empty()) line(out, "receipt = {}", quote(controller.receipt));
+  if (controller.first_epoch != 1) line(out, "first_epoch = {}", controller.first_epoch);
   if (controller.resume_after) line(out, "resume_after = {}", *controller.resume_after);
   if (controller.unused_seqs_after_fence != kSafeUnusedSeqs)
     line(out, "unused_seqs_after_fence = {}", controller.unused_seqs_after_fence);

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "wire/end_of_epoch.h"
+
 namespace toruscast {
 namespace {
 
@@ -27,7 +29,10 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   if (const Result<> checked = check_limits(message); !checked) {
     return refuse(Refusal::kInvalid, checked.error());
   }
-  if (!stream_.controller().may_publish(message.topic)) {
+  const bool is_end =
+      message.topic == kEndOfEpochTopic && message.key == std::to_string(context_.settings.epoch);
+  if (const auto end = end_of_epoch(); end && is_end) return *end;
+  if (!is_end && !stream_.controller().may_publish(message.topic)) {
     if (const auto earlier = first_try(message); !earlier || *earlier)
       return earlier.map([](auto seq) { return *seq; });
     return refuse(Refusal::kInvalid,
@@ -66,6 +71,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     ids_after_batch_.extend(seq, hash_publish_id(message.topic, message.publish_id));
   }
   ids_.remember(message, seq);
+  if (is_end) end_of_epoch_ = seq;
   if (admission_) admission_->note_admitted(seq, size, batch_.header.count == 1);
   return seq;
 }
@@ -166,11 +172,8 @@ Time Proposer::step(Time now) {
   return can_begin_seal() ? now : Time::max();
 }
 
-void Proposer::stop() {
-  if (obstacle() || !proposed_.empty()) return;
-  AcceptorState state = context_.store.acceptor_state(source());
-  state.complete_below = state.promised + 1;
-  context_.store.set_acceptor_state(source(), state);
+std::optional<Seq> Proposer::end_of_epoch() const {
+  return recovery_ ? recovery_->end_of_epoch() : end_of_epoch_;
 }
 
 // It closes the adopted chain with an empty entry of the new incarnation. Once that is committed,
@@ -195,6 +198,12 @@ void Proposer::lead(Recovery::Outcome outcome) {
     batch_.header.first_seq = batch_.header.first_seq + std::min(unused, kMostUnusedSeqs);
     forget_ids_from_next_entry();
   }
+  if (outcome.must_end_epoch) {
+    const std::string epoch = std::to_string(context_.settings.epoch);
+    append_message(batch_.body, {.topic = kEndOfEpochTopic, .key = epoch});
+    batch_.header.count = 1;
+    end_of_epoch_ = batch_.header.first_seq;
+  }
   close_batch();
 
   // The replicator announces this entry in its first step, so it is sealed here and now.
@@ -205,7 +214,7 @@ void Proposer::lead(Recovery::Outcome outcome) {
 
 // True if it has news that should not wait for a message.
 bool Proposer::resume_stamper() {
-  return stamper_ && stamper_->resume(stream_.previous(), proposed_);
+  return stamper_ && !end_of_epoch_ && stamper_->resume(stream_.previous(), proposed_);
 }
 
 void Proposer::propose(EntryPtr entry) {
@@ -225,6 +234,12 @@ void Proposer::commit() {
 }
 
 std::optional<std::string> Proposer::obstacle() const {
+  if (end_of_epoch() && stream_.next() > closing_ && !is_forked()) {
+    return fmt::format(
+        "this controller has ended epoch {}, and takes no publishes until the next. `toruscast "
+        "end-epoch` prints the receipt for the new configs",
+        context_.settings.epoch);
+  }
   if (recovery_) return recovery_->obstacle();
   if (is_forked()) {
     return "this controller's neighbours have another history of its stream than it has, so it has "

@@ -41,8 +41,6 @@ class Proposer {
 
   // Returns when to call it again.
   Time step(Time now);
-  // Notes in the log that it has all that was proposed, if so. Nothing may be called after this.
-  void stop();
 
   Source source() const { return stream_.source(); }
   bool is_forked() const { return replicator_ && replicator_->is_forked(); }
@@ -52,6 +50,7 @@ class Proposer {
   std::optional<std::string> obstacle_to_ids() const { return ids_.obstacle(); }
 
  private:
+  std::optional<Seq> end_of_epoch() const;
   void lead(Recovery::Outcome outcome);
   bool resume_stamper();
   bool wants_small_entries() const;
@@ -78,6 +77,8 @@ class Proposer {
   std::optional<Replicator> replicator_;
   Index closing_;     // the entry with which this incarnation began
   Lsn recovered_at_;  // all that it had said before this start is in its log
+  // The message with which this incarnation has ended the epoch. Nothing is sealed after its entry.
+  std::optional<Seq> end_of_epoch_;
   DedupCache ids_;
   Stamper* stamper_ = nullptr;
   AdmissionControl* admission_ = nullptr;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "broadcast/claims.h"
+#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 namespace {
@@ -62,10 +63,7 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
   neighbours_.assign(context_.ports.size(), {});
   if (is_out_of_numbers()) return;
   // Not needed for safety. It saves a later start the round trip of a bid that is too low.
-  const Incarnation complete_below = context_.store.acceptor_state(stream_.source()).complete_below;
-  context_.store.set_acceptor_state(
-      stream_.source(),
-      {.promised = incarnation, .nonce = nonce_, .complete_below = complete_below});
+  context_.store.set_acceptor_state(stream_.source(), {.promised = incarnation, .nonce = nonce_});
   recorded_ = context_.store.written();
 }
 
@@ -226,6 +224,7 @@ void Recovery::pass_turn(Time now) {
 
 std::optional<Recovery::Outcome> Recovery::step(Time now) {
   wake_at_ = Time::max();
+  end_ = End::kNotFound;
   if (std::exchange(next_seen_, stream_.next()) != stream_.next()) progress_at_ = now;
   if (is_outbid(now)) begin_round(higher_bid(), now);
   for (Neighbour& neighbour : neighbours_) {
@@ -237,8 +236,7 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   for (Port port : context_.ports) ask(port, now);
 
   const auto counts = [&](const Neighbour& n) { return answer_counts(n); };
-  if (stream_.is_past_fence() || lacks_earlier_epoch() || may_be_undrained() || lacks_fence() ||
-      !is_quorum(counts))
+  if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
     return std::nullopt;
   if (!quorum_since_) quorum_since_ = now;
   if (!std::ranges::all_of(neighbours_, counts) && !waited(*quorum_since_, kWaitForAll, now)) {
@@ -247,26 +245,28 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   if (!is_quorum_at_one_moment()) return std::nullopt;
 
   Outcome outcome{incarnation_, best() ? best()->chain : std::deque<EntryPtr>()};
-  const Incarnation last =
-      rank(outcome.tail.empty() ? stream_.previous() : outcome.tail.back()).first;
-  if (last < incarnation_) {
-    return withdraw_clean_stop() ? std::optional(std::move(outcome)) : std::nullopt;
-  }
+  const EntryPtr& tip = outcome.tail.empty() ? stream_.previous() : outcome.tail.back();
+  if (tip) end_ = find_end(*tip, /*is_decided=*/outcome.tail.empty());
+  if (end_ != End::kNotFound && end_ != consented_) return std::nullopt;
+  outcome.must_end_epoch = end_ == End::kUndecided;
+  const Incarnation last = rank(tip).first;
+  if (last < incarnation_) return outcome;
   begin_round(last + 1, now);
   return std::nullopt;
 }
 
-// Other nodes may deliver the closing entry before this one logs it, and the neighbours of the
-// earlier epoch would know nothing of it. So the mark that lets this log go back to that epoch must
-// be off the disk before the entry is sealed. True once it is.
-bool Recovery::withdraw_clean_stop() {
-  if (!context_.store.was_drained(stream_.source())) return true;
-  AcceptorState state = context_.store.acceptor_state(stream_.source());
-  if (std::exchange(state.complete_below, {}) != Incarnation()) {
-    context_.store.set_acceptor_state(stream_.source(), state);
-    recorded_ = context_.store.written();
-  }
-  return context_.store.durable() >= recorded_;
+// Once an epoch's end is decided, the next epoch may go on from it, among other neighbours. But a
+// revoked controller's word does not bind its successor, which may thus have gone on in either.
+Recovery::End Recovery::find_end(const Entry& tip, bool is_decided) const {
+  const uint64_t epoch = context_.settings.epoch;
+  if (generation_of(tip.header().incarnation) < stream_.controller().generation())
+    return ends_epoch(tip, epoch - 1) ? End::kRevoked : End::kNotFound;
+  if (!ends_epoch(tip, epoch)) return End::kNotFound;
+  return is_decided ? End::kDecided : End::kUndecided;
+}
+
+std::optional<Seq> Recovery::end_of_epoch() const {
+  return end_ == End::kDecided ? std::optional(last_decided_seq()) : std::nullopt;
 }
 
 // In the first rounds any refusal is worth another try, to have all neighbours on board.
@@ -346,14 +346,6 @@ Seq Recovery::last_decided_seq() const {
 // New neighbours staged nothing before the renumbering, and may all have been behind at the time.
 bool Recovery::lacks_earlier_epoch() const {
   return last_decided_seq() < stream_.controller().resume_after;
-}
-
-// The former neighbours may hold later messages, and cannot be asked. No node brings a message past
-// `resume_after` into this epoch, so if one has been decided, an earlier start has settled this.
-bool Recovery::may_be_undrained() const {
-  const Controller& own = stream_.controller();
-  return own.is_renumbered && last_decided_seq() == own.resume_after &&
-         !context_.store.was_drained(own.source) && !is_declared_drained_;
 }
 
 bool Recovery::lacks_fence() const {
@@ -441,8 +433,10 @@ bool Recovery::could_be_forced() const {
 }
 
 bool Recovery::force() {
-  if (may_be_undrained() && is_quorum([](const Neighbour& n) { return n.granted; }))
-    return is_declared_drained_ = true;
+  if (end_ == End::kUndecided || end_ == End::kRevoked) {
+    consented_ = end_;
+    return true;
+  }
   if (!could_be_forced()) return false;
   return forced_ = true;
 }
@@ -505,15 +499,19 @@ std::string Recovery::obstacle() const {
   }
   if (is_quorum([](const Neighbour& n) { return n.granted; })) {
     if (lacks_earlier_epoch()) {
-      return fmt::format("this controller waits to get its stream back as far as resume_after = {}",
-                         stream_.controller().resume_after);
-    }
-    if (may_be_undrained()) {
       return fmt::format(
-          "this controller's log does not show that it was drained and stopped cleanly before the "
-          "renumbering, so its former neighbours may hold messages past resume_after = {}. Go back "
-          "to the earlier epoch and drain it, or see `toruscast force-recovery --help`",
+          "this controller waits to get its stream back as far as seq {}, which its `receipt` or "
+          "`resume_after` names",
           stream_.controller().resume_after);
+    }
+    if (end_ == End::kUndecided) {
+      return "this controller was ending the epoch, and waits for that message to be delivered. "
+             "Bring up the other nodes. If it still waits, and `end-epoch` has printed no receipt "
+             "for this source and epoch, run `toruscast force-recovery`";
+    }
+    if (end_ == End::kRevoked) {
+      return "this controller's `receipt` is from before its revocation. If the clean controller "
+             "has never been started in the earlier epoch, run `toruscast force-recovery`";
     }
     if (lacks_fence()) {
       return fmt::format(

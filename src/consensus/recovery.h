@@ -15,6 +15,8 @@ class Recovery {
   struct Outcome {
     Incarnation incarnation;
     std::deque<EntryPtr> tail;  // undecided, from the stream's next() on
+    // The tail ends the epoch, so the entry that closes it must do so too.
+    bool must_end_epoch = false;
   };
 
   Recovery(Context& context, const Stream& stream, Time now);
@@ -27,13 +29,24 @@ class Recovery {
 
   // An outcome once it is safe to go on.
   std::optional<Outcome> step(Time now);
-  // The operator's consent to go on with the answers of a bare majority, or, if it has a quorum,
-  // without proof that the earlier epoch was drained. False unless it waits for one of these.
+  // The operator's consent to go on with the answers of a bare majority, or to build on the end of
+  // an epoch that is undecided or revoked. False unless it waits for one of these.
   bool force();
   Time wake_at() const { return wake_at_; }
   std::string obstacle() const;
+  // The seq of the message that has ended this epoch, if it has found that to be decided and to be
+  // the last. There is then no outcome.
+  std::optional<Seq> end_of_epoch() const;
 
  private:
+  // Whether the best chain ends with the end of an epoch.
+  enum class End {
+    kNotFound,
+    kUndecided,  // it is the end of this epoch, and is only staged
+    kDecided,    // it is the end of this epoch, for good
+    kRevoked,    // it is the end of the epoch before, and its key has been revoked since
+  };
+
   struct Neighbour {
     bool was_bid = false;
     bool noted = false;
@@ -77,8 +90,7 @@ class Recovery {
   bool is_anchored() const;
   Seq last_decided_seq() const;
   bool lacks_earlier_epoch() const;
-  bool may_be_undrained() const;
-  bool withdraw_clean_stop();
+  End find_end(const Entry& tip, bool is_decided) const;
   bool lacks_fence() const;
   bool is_withholding(const Neighbour& neighbour) const;
   bool has_fallen_silent(const Neighbour& neighbour) const;
@@ -110,7 +122,8 @@ class Recovery {
   unsigned rounds_ = 0;
   uint64_t promises_ = 0;  // how many have come, in all rounds
   bool forced_ = false;
-  bool is_declared_drained_ = false;
+  End end_ = End::kNotFound;        // as the last step found it
+  End consented_ = End::kNotFound;  // what the operator has let it build on
   Time round_began_;
   std::optional<Time> quorum_since_;
   Index next_seen_;

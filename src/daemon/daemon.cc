@@ -209,8 +209,6 @@ class Daemon {
   Result<> stop() {
     supervisor_.announce_stop();
     TRY(commit_everything());
-    core_.node().stop();
-    TRY(commit_everything());
     core_.log().seal();
     TRY(commit_everything());
     clients_.settle_publishes("the daemon was stopped");

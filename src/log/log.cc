@@ -18,8 +18,7 @@ void settle_acceptor_states(Recovered& recovered, const LogOptions& options) {
   for (auto& [source, stream] : recovered.streams) {
     const bool is_kept = std::ranges::count(staging_for, source) > 0;
     const bool forgets = is_kept ? recovered.in_doubt(source) : !stream.staged().empty();
-    const bool is_drained = source == options.own_source && source == recovered.drained;
-    if (!forgets && (!recovered.is_foreign || is_drained)) continue;
+    if (!forgets && !recovered.is_foreign) continue;
     if (!is_kept) stream.drop_staged();
     AcceptorState acceptor = stream.facts().acceptor;
     acceptor.forgot |= forgets;

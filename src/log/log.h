@@ -56,9 +56,11 @@ struct LogOptions {
   std::function<void(const std::string&)> on_finding;
   // What each source may send. Retention keeps its entries for the least time that these give.
   std::vector<std::pair<Source, SourceRate>> rates;
-  // Of the numbering. A log of another epoch is refused unless it was drained.
+  // Of the numbering. A log of a later epoch is refused, and so is an earlier one unless it was
+  // drained.
   uint64_t epoch = 1;
-  std::map<Source, Seq> resume_after;  // where each source's stream ended in the earlier epoch
+  // The seq of each source's receipt, or 0 if the source is new in this epoch.
+  std::map<Source, Seq> earlier_epoch_ends;
   // These two are for a start on a full disk. The first gives the entries that keep_from() is
   // waiting for. The second saves what it needs of one of them, durably, before it returns.
   std::function<std::set<Index>(Source)> unsaved_entries;

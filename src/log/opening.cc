@@ -10,7 +10,6 @@ SegmentHeader SegmentedLog::next_header(WallTime now) const {
   header.first = segments_.empty() ? header.number : segments_.front().number;
   header.salt = salt_for(header.number, now);
   header.epoch = options_.epoch;
-  header.drained = drained_;
   return header;
 }
 

@@ -12,11 +12,12 @@ namespace toruscast {
 
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
-constexpr uint32_t kLogFormatVersion = 12;
-// Format 11 differs only in that its headers have zeros in place of the epoch, and that it has no
-// records of certified entries. Its segments are read, and never added to.
+constexpr uint32_t kLogFormatVersion = 13;
+// Format 12 has no message that ends an epoch, and a release that wrote it would lead past one.
+// Format 11 also has zeros in place of the epoch, and no records of certified entries. Their
+// segments are read, and never added to.
 constexpr bool is_readable_format(uint32_t version) {
-  return version == kLogFormatVersion || version == 11;
+  return version >= 11 && version <= kLogFormatVersion;
 }
 
 constexpr uint64_t round_up_to_block(uint64_t bytes) {
@@ -41,8 +42,6 @@ struct SegmentHeader {
   uint32_t summary_bytes = 0;
   SegmentNumber scan_from;  // a start may take the segments before this one from their summaries
   uint64_t epoch = 0;       // of the numbering, or 0 if that is not known
-  // The source whose controller wrote this log, if it had been drained when the epoch began.
-  std::optional<Source> drained;
 };
 
 // A copy of the header starts each of the first two blocks. Records follow the second copy.

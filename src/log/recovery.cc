@@ -75,7 +75,6 @@ class Recovery {
         out_.scan_from = (*header)->scan_from;
         out_.writer = (*header)->node;
         out_.epoch = (*header)->epoch;
-        out_.drained = (*header)->drained;
         if (options_ && (*header)->node != options_->self) {
           note("The log was written by node {}. Its staged entries are dropped.", (*header)->node);
           out_.is_foreign = true;

@@ -17,11 +17,10 @@ struct Recovered {
   Segments segments;
   SegmentNumber last_number;  // the highest that a segment is known to have had
   RetentionClock clock;
-  // These four are as the newest header has them.
+  // These three are as the newest header has them.
   SegmentNumber scan_from;
   NodeId writer;
   uint64_t epoch = 0;
-  std::optional<Source> drained;
   // The header of the last segment, if more groups may be added to that.
   std::optional<SegmentHeader> resumable;
   Streams streams;

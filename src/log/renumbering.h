@@ -5,8 +5,8 @@
 
 namespace toruscast {
 
-// Fails if the log holds messages that the epoch of `options` would drop, or whose seqs it would
-// use again. Otherwise it sets `recovered.drained` for that epoch. It writes nothing.
+// Fails if the log is of a later epoch than `options`, or if it holds messages that their epoch
+// would drop, or whose seqs it would use again. It writes nothing.
 Result<> enter_epoch(Disk& disk, const LogOptions& options, Recovered& recovered, WallTime now);
 
 }  // namespace toruscast

@@ -18,8 +18,7 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, 
       scrubber_(options_.limits),
       segments_(std::move(recovered.segments)),
       last_number_(recovered.last_number),
-      scan_from_(recovered.scan_from),
-      drained_(recovered.drained) {
+      scan_from_(recovered.scan_from) {
   for (const auto& [source, stream] : streams_) {
     if (stream.newest()) newest_bytes_ += EntryCache::cost(*stream.newest());
   }

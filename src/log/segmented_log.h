@@ -51,7 +51,6 @@ class SegmentedLog final : public Log {
     return stream(source).staged();
   }
   void stage(StagedEntry staged) override;
-  bool was_drained(Source source) const override { return drained_ == source; }
 
   IdHistory& id_history(Source source) override { return ids_.history(source); }
 
@@ -214,8 +213,7 @@ class SegmentedLog final : public Log {
 
   Segments segments_;
   SegmentNumber last_number_;
-  SegmentNumber scan_from_;        // the next start need not scan the segments before this one
-  std::optional<Source> drained_;  // for the headers
+  SegmentNumber scan_from_;  // the next start need not scan the segments before this one
   Location durable_end_;
   std::optional<SegmentFile> last_file_;  // for check_files(), since the writer's is the commit's
   uint32_t opening_bytes_ = 0;            // of the last segment

@@ -389,10 +389,6 @@ bool Node::skip_gaps() {
 
 bool Node::forget_ids() { return parts_->proposer && parts_->proposer->forget_ids(); }
 
-void Node::stop() {
-  if (parts_->proposer) parts_->proposer->stop();
-}
-
 // The risk depends on each controller's own neighbours, so consent for one is none for another.
 Result<> Node::force_recovery(std::optional<Source> source) {
   Recovery* recovery = parts_->proposer ? parts_->proposer->recovery() : nullptr;

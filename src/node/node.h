@@ -55,8 +55,6 @@ class Node final : public LinkListener {
   // neighbours, or that this neighbour of one catch up with so few. It is for one source, which
   // need be named only if several wait. It fails unless that would help.
   Result<> force_recovery(std::optional<Source> source);
-  // For a clean stop. It may write to the store, and there must be no step after it.
-  void stop();
 
   // Call after any of the above, after store.durable() has moved, after a link that had no room
   // has drained, and at the time returned.

@@ -5,6 +5,7 @@
 
 #include "config/files.h"
 #include "config/hostlist.h"
+#include "config/options.h"
 #include "config/parts.h"
 
 namespace toruscast {
@@ -50,8 +51,8 @@ void read_controllers(Section& top, Inventory& inventory) {
     if (!node) section.reject("host", "must be one of `hosts`");
     ControllerConfig controller{.node = node.value_or(NodeId())};
     read_stream(section, controller);
-    if (inventory.common.epoch > 1 && !controller.resume_after) {
-      section.reject("resume_after", "must be its last seq before the renumbering, or 0");
+    if (const Result<Seq> end = end_of_earlier_epoch(inventory.common, controller); !end) {
+      section.reject("receipt", "is missing or wrong: " + end.error());
     }
     for (const ControllerConfig& earlier : controllers) {
       if (earlier.node != controller.node && earlier.source != controller.source) continue;
@@ -173,14 +174,15 @@ Result<> check_same_torus(const Config& before, const Config& after) {
   return {};
 }
 
-// The way back restores the site's earlier folder, which would lack the new stream's signing key.
+// Otherwise `first_epoch` could stand in for the receipt of a source that has run.
 Result<> check_nothing_added(const Config& before, const Config& after) {
   if (after.epoch == before.epoch) return {};
   for (const ControllerConfig& now : after.controllers) {
-    if (std::ranges::count(before.controllers, now.source, &ControllerConfig::source) > 0) continue;
+    if (!now.receipt.empty()) continue;
     return fail(
-        "source {} is new, and a renumbering must add no controller. Add it once the others are "
-        "ready in the new epoch. If it has only moved, set `source` to the number that it had",
+        "source {} has no `receipt`, and a renumbering must add no controller. If it is new, add "
+        "it "
+        "once the others are ready in the new epoch",
         now.source);
   }
   return {};

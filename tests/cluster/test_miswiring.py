@@ -80,7 +80,9 @@ class Miswiring(FaultTest):
         self.expect("another cluster", ["-x"], told=14)
 
     def test_another_epoch(self):
-        self.config["epoch"] = 2
+        self.config |= {"epoch": 2, "data_dir": "next-epoch"}
+        for controller in self.config["controller"]:
+            controller["first_epoch"] = 2
         self.expect("a stale epoch", ["-x"], told=14)
 
     def test_another_tree_rule(self):

@@ -3,13 +3,15 @@
 import random
 import signal
 import subprocess
+import tomllib
 import unittest
 
-from faults import (FaultTest, configure, copy_folder, links_up, read_config, start, stop, stream,
-                    wait_status, wipe, write_config)
-from harness import BIN, known_issue, run, succeed, wait_until
+from faults import (FaultTest, copy_folder, links_up, read_config, start, stop, stream, wait_status,
+                    wipe, write_config)
+from harness import BIN, run, wait_until
 
 LEADS = "the entry that ends its recovery"
+ENDED = "has ended epoch 1"
 
 
 def neighbour(node, port):
@@ -18,7 +20,33 @@ def neighbour(node, port):
     return node + ((place + int(port[0] + "1")) % 3 - place) * stride
 
 
+def with_other_neighbours():
+    """New ids, by which node 0 keeps its own and none of its neighbours."""
+    new_id = list(range(27))
+    for old, beside_it in zip((4, 8, 10, 13, 15, 21), (1, 2, 3, 6, 9, 18)):
+        new_id[old], new_id[beside_it] = beside_it, old
+    return new_id
+
+
+def receipt_of(controller, *options):
+    return tomllib.loads(controller.command("end-epoch", *options).decode().splitlines()[-1])["receipt"]
+
+
 class Renumbering(FaultTest):
+    def setUp(self):
+        super().setUp()
+        self.receipts = {}
+
+    def end_epoch(self, *options, sources=FaultTest.CONTROLLERS):
+        for source in sources:
+            self.nodes[source].wait_ready()
+            self.receipts[source] = receipt_of(self.nodes[source], *options)
+            self.sent[source].append(b"")
+
+    def renumber(self, new_id):
+        for node, config in self.new_configs(new_id).items():
+            write_config(node, config)
+
     def new_configs(self, new_id):
         """Each machine keeps its address, its keys and its disk."""
         configs = [read_config(node) for node in self.nodes]
@@ -27,14 +55,16 @@ class Renumbering(FaultTest):
             for entry in config["neighbour"]:
                 cables[new_id[neighbour(old, entry["port"])]] = dict(entry)
         for old, config in enumerate(configs):
-            config.update(epoch=2, node=new_id[old])
+            config.update(epoch=config["epoch"] + 1, node=new_id[old])
             config["neighbour"] = [cables[neighbour(new_id[old], port)] | {"port": port}
                                    for port in ("+x", "-x", "+y", "-y", "+z", "-z")]
             config["peer"] = [{"node": node, "public_keys": cable["public_keys"]}
                               for node, cable in cables.items()]
             for listed in config["controller"]:
                 source = listed["node"]
-                listed.update(node=new_id[source], source=source, resume_after=len(self.sent[source]))
+                listed.update(node=new_id[source], source=source, receipt=self.receipts.get(source))
+                if not listed["receipt"]:
+                    del listed["receipt"]
         return dict(zip(self.nodes, configs))
 
     def publish_on_both(self, count):
@@ -42,42 +72,22 @@ class Renumbering(FaultTest):
             self.nodes[source].wait_ready()
             self.publish(count, source)
 
-    def assert_waits_for_proof(self, controller):
-        status = wait_status(controller, lambda status: "drained" in status["reason"] or status["state"] == "ready",
-                             "it has its stream and its neighbours' answers")
-        self.assertEqual(status["state"], "recovering")
-        self.assert_refuses_to_publish(controller)
-
-    def declare_drained(self, controller):
-        """It takes that only while it has its neighbours' promises, and may be between two rounds."""
-        wait_until(lambda: controller.try_command("force-recovery", "--accept-risk", "--source", 0).returncode == 0,
-                   "it takes the operator's word")
-
     def wait_until_it_leads_or_says(self, controller, advice):
         """Returns its reason. With only its neighbours up, it leads but cannot become ready."""
         return wait_status(controller, lambda status: status["state"] == "ready" or LEADS in status["reason"] or
                            advice in status["reason"], "it has its neighbours' answers")["reason"]
 
-    def seed(self, source):
-        def last_index(node):
-            return int(succeed("toruscast", "last-entry", "--data", node.data, "--source", source).split(b":")[0])
-
-        controller = self.nodes[source]
-        copy_folder(max(self.others([controller]), key=last_index).data, controller.data)
-
-    def refuses_to_start(self, node):
-        """Starts it. If it refuses, it must say why, and leave its log as it was."""
+    def assert_refuses_to_start(self, node, advice):
+        """It must say why, and leave its log as it was."""
         before = {file: file.read_bytes() for file in node.data.glob("*")}
         node.reap()
         with open(node.folder / "start.log", "wb") as log:
             node.by_hand = subprocess.Popen([BIN / "toruscastd", "--config", node.config], stderr=log)
         wait_until(lambda: node.by_hand.poll() is not None or node.try_command("status").returncode == 0,
                    "it answers or exits")
-        if node.by_hand.poll() is None:
-            return False
-        self.assertIn("was not drained", (node.folder / "start.log").read_text())
+        self.assertIsNotNone(node.by_hand.poll(), "it starts")
+        self.assertIn(advice, (node.folder / "start.log").read_text())
         self.assertEqual({file: file.read_bytes() for file in node.data.glob("*")}, before)
-        return True
 
     def test_streams_go_on_and_a_node_that_missed_it_all_is_refused_until_it_is_told(self):
         self.publish_on_both(5)
@@ -86,7 +96,7 @@ class Renumbering(FaultTest):
         stop([absent])
         present = self.others([absent])
         self.publish_on_both(5)
-        self.assert_delivered(present)
+        self.end_epoch("--wait", 26)
         stop(present, signal.SIGTERM)
 
         configs = self.new_configs(random.Random(1).sample(range(27), 27))
@@ -120,16 +130,11 @@ class Renumbering(FaultTest):
             copy_folder(node.data, node.folder / "snapshot")
         start(behind)
         self.publish(5)
-        self.assert_delivered()
+        self.end_epoch()
         stop(self.nodes, signal.SIGTERM)
         for node in behind:
             copy_folder(node.folder / "snapshot", node.data)
-
-        new_id = list(range(27))
-        for old, beside_it in zip((4, 8, 10, 13, 15, 21), (1, 2, 3, 6, 9, 18)):
-            new_id[old], new_id[beside_it] = beside_it, old
-        for node, config in self.new_configs(new_id).items():
-            write_config(node, config)
+        self.renumber(with_other_neighbours())
         wipe(controller)
 
         # All six have sound disks, and all believe that the stream ends at 5.
@@ -144,8 +149,6 @@ class Renumbering(FaultTest):
         self.assertEqual(waiting["state"], "recovering")
 
         start(self.others([controller, *behind]))
-        self.assert_waits_for_proof(controller)
-        self.declare_drained(controller)
         self.publish_on_both(5)
         self.assert_delivered()
 
@@ -162,130 +165,27 @@ class Renumbering(FaultTest):
 
         start(self.nodes)
         self.publish_on_both(1)
-        self.assert_delivered()
+        self.end_epoch()
         stop(self.nodes, signal.SIGTERM)
-        for node, config in self.new_configs(random.Random(1).sample(range(27), 27)).items():
-            write_config(node, config)
+        self.renumber(random.Random(1).sample(range(27), 27))
         start(self.nodes)
         self.publish_on_both(5)
         self.assert_delivered()
 
-    def test_without_draining_no_seq_is_used_again_and_the_old_epoch_still_has_everything(self):
-        self.publish_on_both(5)
-        self.assert_delivered()
-        controller, other, acceptors = self.nodes[0], self.nodes[26], self.neighbours(self.nodes[0])
-        stop([other], signal.SIGTERM)
-        stop(self.others([controller, other, *acceptors]))
-        self.publish(3)
-        stop([controller, *acceptors])
-        wipe(controller)
-
-        # The former neighbours are moved far enough apart for the others to do without them.
-        new_id = list(range(27))
-        for old, beside_it in zip((4, 8, 10, 13, 15, 21), (1, 2, 3, 6, 9, 18)):
-            new_id[old], new_id[beside_it] = beside_it, old
+    def assert_no_daemon_begins_the_new_epoch_and_the_old_has_everything(self, resume_after):
+        """Source 0 has not ended the epoch. Its former neighbours need not be started for that to show."""
         old_configs = {node: read_config(node) for node in self.nodes}
-        for node, config in self.new_configs(new_id).items():
-            config["controller"][0]["resume_after"] = 5  # the highest that any node has delivered
-            write_config(node, config)
-        refused = [node for node in self.nodes if self.refuses_to_start(node)]
-        self.assertGreaterEqual(len(refused), 4)
-        self.assertLessEqual(set(refused), set(acceptors))
-        self.assert_waits_for_proof(controller)
-
-        stop(self.others(refused), signal.SIGTERM)
-        for node, config in old_configs.items():
-            for listed in config["controller"]:
-                listed["resume_after"] = 5
-            write_config(node, config)
-        if self.refuses_to_start(other):  # beside those holes it may have led without becoming ready
-            self.seed(26)
-            start([other])
-        start(self.others([other]))
-        self.publish_on_both(1)
-        self.assert_delivered()
-
-    def test_a_controller_that_has_proposed_an_entry_which_it_lacks_goes_back_only_once_it_is_seeded(self):
-        self.publish_on_both(5)
-        self.assert_delivered()
-        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
-        stop(self.nodes, signal.SIGTERM)
-        old_configs = {node: read_config(node) for node in self.nodes}
-        for node, config in self.new_configs(list(range(27))).items():
-            write_config(node, config)
-        start([controller, *acceptors])
-        self.assertIn(LEADS, self.wait_until_it_leads_or_says(controller, LEADS))
-
-        stop([controller, *acceptors], signal.SIGTERM)
-        for node, config in old_configs.items():
-            for listed in config["controller"]:
-                listed["resume_after"] = 5
-            write_config(node, config)
-        self.assertTrue(self.refuses_to_start(controller))
-        self.seed(0)
-        start(self.nodes)
-        self.publish_on_both(1)
-        self.assert_delivered()
-
-    def test_a_controller_that_has_published_in_the_new_epoch_goes_back_with_one_that_could_not(self):
-        self.publish_on_both(5)
-        self.assert_delivered()
-        killed, other = self.at(0, 26)
-        stop([killed])
-        stop(self.others([killed]), signal.SIGTERM)
-        old_configs = {node: read_config(node) for node in self.nodes}
-        for node, config in self.new_configs(random.Random(1).sample(range(27), 27)).items():
-            write_config(node, config)
-        start(self.nodes)
-        self.assert_waits_for_proof(killed)
-        other.wait_ready()
-        self.publish(1, 26)
-        self.assert_delivered()
-
-        stop(self.nodes, signal.SIGTERM)
-        for node, config in old_configs.items():
-            for listed in config["controller"]:
-                listed["resume_after"] = len(self.sent[listed["node"]])
-            write_config(node, config)
-        start(self.nodes)
-        self.publish_on_both(1)
-        self.assert_delivered()
-
-    def test_only_a_clean_stop_proves_a_draining_and_the_proof_outlasts_a_crash(self):
-        self.publish_on_both(5)
-        self.assert_delivered()
-        killed, stopped = self.at(0, 26)
-        stop([killed])
-        stop(self.others([killed]), signal.SIGTERM)
-        for node, config in self.new_configs(random.Random(1).sample(range(27), 27)).items():
-            write_config(node, config)
-        start(self.nodes)
-        self.assert_waits_for_proof(killed)
-        self.declare_drained(killed)
-        stopped.wait_ready()
-        stop([stopped])
-        start([stopped])
-        self.publish_on_both(1)
-        self.assert_delivered()
-
-        # Once the new epoch has a message, a controller needs no proof.
-        stop([killed])
-        wipe(killed)
-        start([killed])
-        self.publish_on_both(1)
-        self.assert_delivered()
-
-    def assert_undrained_controller_waits_among_new_neighbours(self, resume_after):
-        """Its former neighbours, which would refuse, have not been started yet."""
-        controller, new_neighbours = self.nodes[0], self.at(4, 8, 10, 13, 15, 21)
-        new_id = list(range(27))
-        for old, beside_it in zip((4, 8, 10, 13, 15, 21), (1, 2, 3, 6, 9, 18)):
-            new_id[old], new_id[beside_it] = beside_it, old
-        for node, config in self.new_configs(new_id).items():
+        for node, config in self.new_configs(with_other_neighbours()).items():
             config["controller"][0]["resume_after"] = resume_after
             write_config(node, config)
-        start([controller, *new_neighbours])
-        self.assertIn("drained", self.wait_until_it_leads_or_says(controller, "drained"), "it leads")
+            self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
+
+        for node, config in old_configs.items():
+            write_config(node, config)
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        self.publish(1)
+        self.assert_delivered()
 
     def stage_messages_and_cut_the_power(self):
         controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
@@ -293,16 +193,15 @@ class Renumbering(FaultTest):
         self.publish(3)
         stop([controller, *acceptors])
 
-    @known_issue("it leads")
     def test_a_wiped_controller_whose_first_messages_are_only_staged_is_not_taken_for_a_new_one(self):
-        self.nodes[0].wait_ready()
+        self.end_epoch(sources=[26])
         self.stage_messages_and_cut_the_power()
         wipe(self.nodes[0])
-        self.assert_undrained_controller_waits_among_new_neighbours(resume_after=0)
+        self.assert_no_daemon_begins_the_new_epoch_and_the_old_has_everything(resume_after=0)
 
-    @known_issue("it leads")
     def test_a_backup_of_a_clean_stop_does_not_prove_a_draining(self):
         self.publish_on_both(5)
+        self.end_epoch(sources=[26])
         self.assert_delivered()
         controller = self.nodes[0]
         stop([controller], signal.SIGTERM)
@@ -311,54 +210,169 @@ class Renumbering(FaultTest):
         controller.wait_ready()
         self.stage_messages_and_cut_the_power()
         copy_folder(controller.folder / "snapshot", controller.data)
-        self.assert_undrained_controller_waits_among_new_neighbours(resume_after=5)
+        self.assert_no_daemon_begins_the_new_epoch_and_the_old_has_everything(resume_after=5)
 
-    @known_issue("it leads")
-    def test_a_source_that_missed_the_new_epoch_with_its_neighbours_does_not_go_back_without_resume_after(self):
+    def test_nothing_stands_in_for_a_receipt(self):
+        self.end_epoch()
+        stop(self.nodes)
+        node = self.nodes[13]
+        config = self.new_configs(list(range(27)))[node]
+        own = self.receipts[0]
+        for wrong in (self.receipts[26], own.replace("1:1:", "1:2:"), "1:1"):
+            config["controller"][0]["receipt"] = wrong
+            write_config(node, config)
+            self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
+
+        config["controller"][0]["receipt"] = own
+        write_config(node, config | {"epoch": 3})
+        self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
+
+        del config["controller"][0]["receipt"]
+        config["controller"][0]["first_epoch"] = 2
+        write_config(node, config)
+        self.assert_refuses_to_start(node, "source 0 has run before")
+
+    def test_there_is_no_receipt_until_the_nodes_have_the_stream_and_a_restart_gives_the_same(self):
+        controller, absent = self.at(0, 13)
         self.publish_on_both(5)
-        self.assert_delivered()
-        controller = self.nodes[0]
-        missed = [controller, *self.neighbours(controller)]
+        self.assert_fails(controller.try_command("end-epoch", "--wait", 13), "more than half")
+        self.publish(1)
+        stop([absent])
+        done = controller.try_command("end-epoch", "--timeout", 1)
+        self.assert_fails(done, "there is no receipt")
+        self.assertNotIn(b"receipt", done.stdout)
+
+        receipt = receipt_of(controller, "--wait", 26)
+        self.assertTrue(receipt.startswith("1:7:"), receipt)
+        self.assertIn(ENDED, controller.status()["reason"])
+        self.assert_refuses_to_publish(controller)
+        stop([controller])
+        wipe(controller)
+        start([controller, absent])
+        self.assertIn(ENDED, self.wait_until_it_leads_or_says(controller, ENDED))
+        self.assertEqual(receipt_of(controller), receipt)
+
+    def run_the_new_epoch_without(self, missed, messages):
+        """As if source 0 had moved to another host, and these had stayed down with their old configs."""
+        self.publish_on_both(5)
+        self.end_epoch()
         stop(self.nodes, signal.SIGTERM)
-        old_configs = {node: read_config(node) for node in missed}
+        old_configs = {node: read_config(node) for node in self.nodes}
         for node in missed:
             copy_folder(node.data, node.folder / "snapshot")
-        for node, config in self.new_configs(list(range(27))).items():
+        self.renumber(list(range(27)))
+        start(self.nodes)
+        for node in self.nodes:
+            node.wait_ready()
+        self.publish_on_both(messages)
+        self.assert_delivered()
+        stop(self.nodes, signal.SIGTERM)
+        for node in missed:
+            copy_folder(node.folder / "snapshot", node.data)
+        for node, config in old_configs.items():
             write_config(node, config)
+
+    def assert_stays_ended(self, controller):
+        self.assertIn(ENDED, self.wait_until_it_leads_or_says(controller, ENDED), "it leads")
+        self.assert_fails(controller.try_command("force-recovery", "--accept-risk", "--source", 0), "nothing to force")
+        self.assert_refuses_to_publish(controller)
+
+    def test_a_source_that_missed_the_new_epoch_with_its_neighbours_does_not_go_on_in_the_old(self):
+        controller = self.nodes[0]
+        missed = [controller, *self.neighbours(controller)]
+        self.run_the_new_epoch_without(missed, messages=1)
+        start(missed)
+        self.assert_stays_ended(controller)
+
+    def test_a_wiped_controller_does_not_go_back_to_seal_a_rival_of_its_first_entry_in_the_new_epoch(self):
+        """That entry has no message, so no seq shows that there was one."""
+        controller, missed = self.nodes[0], self.neighbours(self.nodes[0])
+        self.run_the_new_epoch_without(missed, messages=0)
+        wipe(controller)
+        for node in self.nodes:
+            config = read_config(node)
+            for listed in config["controller"]:
+                listed["resume_after"] = len(self.sent[listed["node"]])
+            write_config(node, config)
+        start([controller, *missed])
+        self.assert_stays_ended(controller)
+        self.assert_refuses_to_start(self.nodes[13], "never runs again")
+
+    def test_an_end_that_a_crash_left_undecided_is_finished_and_never_followed_by_a_message(self):
+        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
+        self.publish_on_both(5)
+        self.end_epoch(sources=[26])
+        self.assert_delivered()
+        # Three are too few to commit it, and too many for a restart to miss it.
+        stop(self.others([controller, *acceptors[:3]]))
+        ending = self.spawn("end-epoch", "--socket", controller.socket, "--timeout", "1h", stderr=subprocess.DEVNULL)
+        for node in acceptors[:3]:
+            wait_until(lambda: b"seq 6" in run("toruscast", "log", "dump", "--data", node.data).stderr, "it is staged")
+        stop([controller, *acceptors[:3]])
+        self.assertEqual(ending.wait(), 1)
+
+        def has_ended():
+            """The neighbours may finish the entry by themselves, before they promise."""
+            status = controller.status()
+            self.assertNotEqual(status["state"], "ready")
+            if "was ending the epoch" in status["reason"]:
+                controller.try_command("force-recovery", "--accept-risk", "--source", 0)
+            return ENDED in status["reason"]
+
+        start(self.nodes)
+        wait_until(has_ended, "it has ended the epoch")
+        self.receipts[0] = receipt_of(controller)
+        self.sent[0] += [b""] * (controller.delivered(0) - 5)
+        stop(self.nodes)
+        self.renumber(with_other_neighbours())
         start(self.nodes)
         self.publish_on_both(1)
         self.assert_delivered()
-        stop(self.nodes, signal.SIGTERM)
 
-        # As if the source had moved to another host, and these seven had stayed down.
-        for node in missed:
-            copy_folder(node.folder / "snapshot", node.data)
-            write_config(node, old_configs[node])
-        start(missed)
-        self.assertIn("resume_after", self.wait_until_it_leads_or_says(controller, "resume_after"), "it leads")
+    def test_a_controller_that_publishes_nothing_needs_no_operator_after_it_has_lost_its_disk(self):
+        """A retired one is such a controller."""
+        self.publish_on_both(1)
+        self.end_epoch()
+        stop(self.nodes)
+        self.renumber(list(range(27)))
+        start(self.nodes)
+        controller = self.nodes[0]
+        controller.wait_ready()
+        for _ in range(2):
+            stop([controller])
+            wipe(controller)
+            start([controller])
+            controller.wait_ready()
 
-    def test_a_node_is_not_ready_below_resume_after_whatever_its_trees_say(self):
+        self.end_epoch()
+        stop(self.nodes)
+        self.renumber(with_other_neighbours())
+        start(self.nodes)
+        self.publish_on_both(1)
+        self.assert_delivered()
+
+    def test_a_node_is_not_ready_below_the_receipt_whatever_its_trees_say(self):
         """As when the part of the torus that starts first missed the draining. Here all of it does."""
         controller, node = self.at(0, 13)
         controller.publish(b"old", topic="routes")
+        self.end_epoch(sources=[26])
         for each in self.nodes:
             each.wait_delivered(0, 1)
         stop(self.nodes, signal.SIGTERM)
-        for each, config in self.new_configs(list(range(27))).items():
-            config["controller"][0]["resume_after"] = 2
-            write_config(each, config)
+        for each in self.nodes:
+            copy_folder(each.data, each.folder / "snapshot")
+        start(self.nodes)
+        self.end_epoch(sources=[0])
+        stop(self.nodes, signal.SIGTERM)
+        for each in self.nodes:
+            copy_folder(each.folder / "snapshot", each.data)
+        self.renumber(list(range(27)))
         start(self.others([controller]))
         status = wait_status(node, lambda status: status["state"] == "ready" or
-                             ("resume_after" in status["reason"] and stream(status, 26)["state"] == "ready"),
+                             ("`receipt`" in status["reason"] and stream(status, 26)["state"] == "ready"),
                              "it has heard its trees")
         self.assertEqual(status["state"], "catching-up")
         self.assert_fails(node.try_command("get", "routes", "k"), "may lack a newer message")
-
-    def test_a_controller_does_not_start_a_later_epoch_without_knowing_where_the_last_ended(self):
-        controller = self.nodes[0]
-        stop([controller])
-        configure(controller, epoch=2)
-        self.assert_fails(run("toruscastd", "--config", controller.config), "resume_after")
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -38,6 +39,13 @@ topics = ["launch", "policy"]
 def expand(hostlist):
     spans = [span.split("-") for span in hostlist.strip("cn[]\n").split(",") if span]
     return [n for span in spans for n in range(int(span[0]), int(span[-1]) + 1)]
+
+
+def receipt_line(source):
+    """As `end-epoch` prints it for seq 1 in epoch 1, for the tests that run no daemon."""
+    topic, cluster = b"toruscast.end-of-epoch", hashlib.sha256(b"halvard").digest()
+    fields = struct.pack("<I", len(topic)) + topic + cluster + struct.pack("<IQQ", source, 1, 1)
+    return f'receipt = "1:1:{hashlib.sha256(fields).hexdigest()[:16]}"\n'
 
 
 class Traffic(threading.Thread):
@@ -151,11 +159,15 @@ class Init(SiteTest):
         self.inventory.write_text(added + "source = 1004\n")
         self.assertEqual(self.change("init", self.inventory), self.nodes)
 
-    def test_a_renumbering_adds_no_controller_since_the_way_back_would_lose_its_key(self):
-        renumbered = self.inventory.read_text().replace("shape =", "epoch = 2\nshape =") + "resume_after = 0\n"
-        added = renumbered + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\nresume_after = 0\n'
-        self.inventory.write_text(added)
-        self.assert_fails(run("toruscast", "init", self.inventory), "source 4 is new")
+    def test_a_renumbering_needs_a_receipt_for_every_source_and_so_adds_none(self):
+        raised = self.inventory.read_text().replace("shape =", "epoch = 2\nshape =")
+        renumbered = raised + receipt_line(0)
+        added = renumbered + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\nfirst_epoch = 2\n'
+        for text, advice in [(raised + "resume_after = 0\n", "source 0 needs the `receipt`"),
+                             (raised + "first_epoch = 2\n", "source 0 has no `receipt`"),
+                             (added, "source 4 has no `receipt`")]:
+            self.inventory.write_text(text)
+            self.assert_fails(run("toruscast", "init", self.inventory), advice)
         for text in (renumbered, added):
             self.inventory.write_text(text)
             self.assertEqual(self.change("init", self.inventory), self.nodes)
@@ -194,10 +206,11 @@ class Init(SiteTest):
         self.assertEqual(self.change("init", self.inventory), [self.nodes[1]])
 
     def test_the_stale_config_of_a_returning_host_does_not_let_the_epoch_fall(self):
-        first = self.inventory.read_text().replace('host = "cn0"', 'host = "cn1"\nresume_after = 0')
+        first = self.inventory.read_text().replace('host = "cn0"', 'host = "cn1"')
         self.inventory.write_text(first)
         self.change("init", self.inventory, "--forget")
         self.edit('hosts = "cn[0-8]"', 'epoch = 2\nhosts = "cn9,cn[1-8]"')
+        self.edit("topics =", receipt_line(1) + "topics =")
         succeed("toruscast", "init", self.inventory)
         self.inventory.write_text(first)
         self.assert_fails(run("toruscast", "init", self.inventory), "`epoch` must be 3")
@@ -372,14 +385,19 @@ class UnderTraffic(SiteTest):
         self.replace(self.controller)
         self.assert_nothing_lost()
 
-    def test_a_source_that_moves_to_another_host_keeps_its_signing_keys(self):
+    def end_epoch(self):
+        """Returns the seq of the traffic's last message, and the line for the inventory."""
         self.traffic.finish()
         _, last = max(self.traffic.acknowledged)
-        for node in self.nodes:
-            node.wait_delivered(0, last)
+        receipt = self.controller.command("end-epoch").decode().splitlines()[-1]
+        self.traffic.acknowledged[0, last + 1] = b""
         for node in self.nodes:
             node.stop(signal.SIGTERM)
-        self.edit('host = "cn0"', f'host = "cn4"\nsource = 0\nresume_after = {last}')
+        return last, receipt
+
+    def test_a_source_that_moves_to_another_host_keeps_its_signing_keys(self):
+        last, receipt = self.end_epoch()
+        self.edit('host = "cn0"', f'host = "cn4"\nsource = 0\n{receipt}')
         self.edit("shape =", "epoch = 2\nshape =")
         site = self.inventory.parent
         before = {file: file.read_bytes() for file in site.rglob("*") if file.is_file()}
@@ -418,16 +436,11 @@ class UnderTraffic(SiteTest):
         self.assert_nothing_lost()
 
     def test_growing_the_torus(self):
-        self.traffic.finish()
-        _, last = max(self.traffic.acknowledged)
-        for node in self.nodes:
-            node.wait_delivered(0, last)
-        for node in self.nodes:
-            node.stop(signal.SIGTERM)
+        _, receipt = self.end_epoch()
         # Four of the controller's six neighbours are new, which is more than may lose their disks.
         self.edit('shape = "3x3"\nhosts = "cn[0-8]"', 'epoch = 2\nshape = "3x3x3"\nhosts = "cn[0,9-10,3-8,11-26,1-2]"')
         self.edit(".[1-9]", ".[1-27]")
-        self.edit('host = "cn0"', f'host = "cn0"\nresume_after = {last}')
+        self.edit('host = "cn0"', f'host = "cn0"\n{receipt}')
         new = [Node(self.dir / f"cn{n}") for n in range(9, 27)]
         self.nodes += new
         for node in self.change("init", self.inventory):

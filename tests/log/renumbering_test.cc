@@ -10,7 +10,7 @@ class RenumberingTest : public LogTest {
  protected:
   RenumberingTest() {
     options.own_source = kFar;
-    options.resume_after = {{kNear, Seq(3)}, {kFar, Seq(3)}};
+    options.earlier_epoch_ends = {{kNear, Seq(3)}, {kFar, Seq(3)}};
     fill(kNear, 3);
     fill(kFar, 3);
   }
@@ -18,11 +18,6 @@ class RenumberingTest : public LogTest {
   void renumber(uint64_t epoch) {
     options.epoch = epoch;
     options.self = NodeId(options.self.value + 1);
-  }
-  // As a controller that leads as incarnation 1 does when it stops cleanly.
-  void mark_clean_stop() {
-    log->set_acceptor_state(kFar, {.promised = Incarnation(1), .complete_below = Incarnation(2)});
-    commit();
   }
   void expect_refusal(const std::string& reason) {
     log.reset();
@@ -34,12 +29,12 @@ class RenumberingTest : public LogTest {
   }
 };
 
-TEST_F(RenumberingTest, ALockedMessageIsRefusedEvenIfResumeAfterCoversIt) {
+TEST_F(RenumberingTest, ALockedMessageIsRefusedEvenIfTheReceiptCoversIt) {
   log->stage({entry(kNear, 4), /*vouched=*/true});
   commit();
   const LogOptions earlier = options;
   renumber(2);
-  options.resume_after[kNear] = Seq(4);
+  options.earlier_epoch_ends[kNear] = Seq(4);
   expect_refusal("up to seq 4 that are only staged here");
 
   options = earlier;
@@ -47,60 +42,33 @@ TEST_F(RenumberingTest, ALockedMessageIsRefusedEvenIfResumeAfterCoversIt) {
   EXPECT_EQ(log->staged(kNear).size(), 1);
 }
 
-TEST_F(RenumberingTest, ADeliveredMessagePastResumeAfterIsRefusedOnlyIfItIsOfAnEarlierEpoch) {
+TEST_F(RenumberingTest, ADeliveredMessagePastTheReceiptIsRefusedOnlyIfItIsOfAnEarlierEpoch) {
   options.epoch = 2;
-  options.resume_after[kNear] = Seq(2);
+  options.earlier_epoch_ends[kNear] = Seq(2);
   expect_refusal("has delivered seq 3");
 
-  options.resume_after[kNear] = Seq(3);
+  options.earlier_epoch_ends[kNear] = Seq(3);
   reopen();
   fill(kNear, 4);
   reopen();
   EXPECT_TRUE(holds(kNear, 4));
 }
 
-TEST_F(RenumberingTest, ACleanStopAtResumeAfterProvesADrainingForThatEpochAlone) {
-  mark_clean_stop();
+TEST_F(RenumberingTest, TheEpochNeverFalls) {
   renumber(2);
   reopen();
-  log->set_acceptor_state(kFar, {.promised = Incarnation(2), .complete_below = Incarnation(2)});
-  commit();
-  reopen_in_a_new_segment();
-  EXPECT_TRUE(log->was_drained(kFar));
-  EXPECT_FALSE(log->was_drained(kNear));
-
-  renumber(3);
-  reopen();
-  EXPECT_FALSE(log->was_drained(kFar));
-}
-
-TEST_F(RenumberingTest, TheWayBackNeedsResumeAfterToo) {
-  renumber(2);
-  reopen();
-  fill(kNear, 4);
   renumber(1);
-  expect_refusal("has delivered seq 4");
-  options.resume_after[kNear] = Seq(4);
-  reopen();
+  expect_refusal("never runs again");
 }
 
-TEST_F(RenumberingTest, AnEarlierCleanStopProvesNothing) {
-  mark_clean_stop();
-  renumber(2);
-  options.resume_after[kFar] = Seq(4);
-  reopen();
-  EXPECT_FALSE(log->was_drained(kFar));
-}
-
-TEST_F(RenumberingTest, AControllerThatHasLedMustStopCleanlyToGoBack) {
-  mark_clean_stop();
-  renumber(2);
-  reopen();
-  const Header closing = header_after(kFar, entry(kFar, 3).get(), Incarnation(2));
+TEST_F(RenumberingTest, ASourceThatHasSealedAnEntryIsNotNewEvenIfItHasNoMessage) {
+  const Source quiet(77);
+  const Header closing = header_after(quiet, nullptr, Incarnation(1));
   log->append(Entry::seal(closing, {}, options.cluster, NoSigner()));
   commit();
-  renumber(1);
-  expect_refusal("did not stop cleanly");
+  renumber(2);
+  options.earlier_epoch_ends[quiet] = Seq();
+  expect_refusal("source 77 has run before");
 }
 
 TEST_F(RenumberingTest, ALogOfFormat11IsTakenToBeOfThePresentEpoch) {
@@ -116,7 +84,7 @@ TEST_F(RenumberingTest, ALogOfFormat11IsTakenToBeOfThePresentEpoch) {
   ASSERT_TRUE(file->write(0, blocks));
 
   options.epoch = 2;
-  options.resume_after[kNear] = Seq(1);
+  options.earlier_epoch_ends[kNear] = Seq(1);
   reopen();
   EXPECT_TRUE(holds(kNear, 3));
   options.epoch = 3;

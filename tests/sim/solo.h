@@ -243,7 +243,6 @@ class Solo final : private Store, private Links {
   EntryId certified(Source source) const override { return log->certified(source); }
   void set_certified(Source source, EntryId entry) override { log->set_certified(source, entry); }
   void stage(StagedEntry staged) override { log->stage(std::move(staged)); }
-  bool was_drained(Source source) const override { return log->was_drained(source); }
   IdHistory& id_history(Source source) override { return log->id_history(source); }
   Lsn written() const override { return log->written(); }
   Lsn durable() const override { return log->durable(); }

@@ -1,0 +1,39 @@
+#include "cli/arrival.h"
+#include "cli/commands.h"
+#include "cli/node_status.h"
+#include "cli/output.h"
+#include "wire/end_of_epoch.h"
+
+namespace toruscast::cli {
+
+Result<> end_epoch(const EndEpochOptions& options) {
+  const NodeStatus node(options.socket);
+  const Result<Arrival> arrival = Arrival::plan(
+      {.socket = options.socket, .wait = options.wait, .timeout_s = options.timeout_s});
+  TRY(arrival);
+  if (2 * arrival->needed() <= node.shape.nodes()) {
+    return fail("nothing was done: --wait must cover more than half of the {} nodes",
+                node.shape.nodes());
+  }
+
+  const uint64_t epoch = node.json.at("epoch");
+  client::Publisher publisher(options.socket);
+  const client::Answer answer =
+      publish_by(arrival->deadline(), publisher,
+                 {.topic = std::string(kEndOfEpochTopic), .key = std::to_string(epoch)});
+  if (answer.outcome != client::Answer::kAcknowledged) {
+    return fail("there is no receipt, and it is safe to try again: {}", printable(answer.error));
+  }
+  if (const Result<> arrived = arrival->await(answer); !arrived) {
+    return fail(
+        "there is no receipt yet: {}. Try again, and if those nodes are down, leave them out with "
+        "--wait",
+        arrived.error());
+  }
+  const ClusterId cluster = cluster_id(node.json.at("cluster").get<std::string>());
+  print_line(fmt::format(R"(receipt = "{}")",
+                         make_receipt(cluster, Source(answer.source), epoch, Seq(answer.seq))));
+  return {};
+}
+
+}  // namespace toruscast::cli

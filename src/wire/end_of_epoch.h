@@ -1,0 +1,22 @@
+// The message with which a controller ends an epoch, and the receipt for it, which lets its source
+// begin the next. See docs/renumbering.md.
+#pragma once
+
+#include "wire/entry.h"
+
+namespace toruscast {
+
+// Every controller may publish it. Its key is the epoch, in decimal, and it has no data.
+constexpr std::string_view kEndOfEpochTopic = "toruscast.end-of-epoch";
+
+// Whether the entry's last message ends that epoch.
+bool ends_epoch(const Entry& entry, uint64_t epoch);
+
+// EPOCH:SEQ:CHECKSUM, where the seq is that of the message. The checksum is no secret. It keeps a
+// guessed or mistyped receipt, or another source's, from being taken.
+std::string make_receipt(const ClusterId& cluster, Source source, uint64_t epoch, Seq seq);
+// The seq, if this is a receipt of that source and epoch.
+std::optional<Seq> read_receipt(std::string_view receipt, const ClusterId& cluster, Source source,
+                                uint64_t epoch);
+
+}  // namespace toruscast
