@@ -104,7 +104,7 @@ constexpr size_t kQueriesPerS = 20;
 // by.
 constexpr size_t kPollBurst = 64;
 constexpr size_t kPollsPerS = 80;
-// What one neighbour may have forwarded or answered on the detour between two acceptors.
+// What one acceptor may have forwarded to another, or answered by it, on each way between them.
 constexpr size_t kDetourBurstBytes = 16 * MiB;
 constexpr size_t kDetourBytesPerS = 4 * MiB;
 

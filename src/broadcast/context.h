@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <map>
+#include <tuple>
 
 #include "broadcast/link_scheduler.h"
 #include "broadcast/read_budget.h"
@@ -22,7 +24,6 @@ struct Context {
         now(start) {
     for (uint8_t port = 0; port < settings.shape.links(); ++port) ports.emplace_back(port);
     reads.assign(ports.size(), ReadBudget(settings.replay_bytes, now));
-    detours.assign(ports.size(), RateLimit::per_second(kDetourBytesPerS, kDetourBurstBytes));
     repeats.assign(ports.size(), RateLimit::per_second(kRepeatBytesPerS, kRepeatBurstBytes));
   }
 
@@ -64,10 +65,11 @@ struct Context {
   } furthest_behind;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
-  Bytes scratch;                   // for ErasureCoder::cut
-  Time now;                        // of this step
-  std::vector<ReadBudget> reads;   // by port, across connections
-  std::vector<RateLimit> detours;  // by the port that a Detour came in on
+  Bytes scratch;                  // for ErasureCoder::cut
+  Time now;                       // of this step
+  std::vector<ReadBudget> reads;  // by port, across connections
+  // By a Detour's source, the port that it came in on, its author and its addressee.
+  std::map<std::tuple<Source, Port, Port, Port>, RateLimit> detours;
   std::vector<RateLimit> repeats;  // by port: for windows that were closed and opened again
   size_t tally_bytes_added = 0;    // since the tallies were last added up
   Urgency urgency;

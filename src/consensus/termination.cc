@@ -9,8 +9,17 @@ constexpr Duration kFetchInterval = 100ms;
 // One certificate can set off several more, so it costs its sender more than its size.
 constexpr size_t kCostPerCertificateBytes = 16 * KiB;
 
+// Each way from one acceptor to another has its own, or a liar could use up that of honest ones
+// whose frames cross the same link. Call it only for a way that leads through this node.
+RateLimit& allowance_for(Context& context, Port via, const Detour& detour) {
+  return context.detours
+      .try_emplace({detour.source, via, detour.from, detour.to},
+                   RateLimit::per_second(kDetourBytesPerS, kDetourBurstBytes))
+      .first->second;
+}
+
 bool pay_for(Context& context, Port via, const Detour& detour) {
-  RateLimit& limit = context.detours[via.value];
+  RateLimit& limit = allowance_for(context, via, detour);
   if (context.now < limit.available_at()) return false;
   const size_t cost =
       is_frame<Certificate>(detour.frame) ? kCostPerCertificateBytes : kCostPerEntryBytes;
@@ -75,7 +84,7 @@ std::optional<Fetched> Termination::receive(Port via, const Detour& detour) {
     const Shape& shape = context_.settings.shape;
     if (shape.links() == 3 && shape.opposite(via) != via) send(shape.opposite(via), *certificate);
   }
-  if (const auto* fetch = std::get_if<Fetch>(&*frame)) serve(via, detour.from, *fetch);
+  if (const auto* fetch = std::get_if<Fetch>(&*frame)) serve(via, detour, *fetch);
   const auto* fetched = std::get_if<Fetched>(&*frame);
   if (!fetched) return {};
   receive(*fetched);
@@ -124,12 +133,12 @@ bool Termination::is_at_hand(Index index) {
   return context_.store.is_at_hand(stream_.source(), index);
 }
 
-void Termination::serve(Port via, Port peer, const Fetch& fetch) {
+void Termination::serve(Port via, const Detour& detour, const Fetch& fetch) {
   if (!context_.links.has_room_for_repair(via) || !is_at_hand(fetch.last)) return;
   const EntryPtr entry = log_.read(fetch.last);
   if (!entry) return;
-  context_.detours[via.value].spend(entry->bytes().size(), context_.now);
-  send_detour(context_, stream_, via, peer, Fetched{entry->bytes()});
+  allowance_for(context_, via, detour).spend(entry->bytes().size(), context_.now);
+  send_detour(context_, stream_, via, detour.from, Fetched{entry->bytes()});
 }
 
 void Termination::receive(const Fetched& fetched) {

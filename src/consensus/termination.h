@@ -26,7 +26,7 @@ class Termination {
  private:
   void receive(const Certificate& certificate);
   bool is_at_hand(Index index);
-  void serve(Port via, Port peer, const Fetch& fetch);
+  void serve(Port via, const Detour& detour, const Fetch& fetch);
   void receive(const Fetched& fetched);
 
   void gossip();

@@ -294,6 +294,38 @@ TEST_F(CatchUpTest, ALiarCannotHaveEveryTurnByChangingItsRank) {
   liar.intercept({});
 }
 
+// The two acceptors face each other, so only the controller can carry the entries. The liar, which
+// is otherwise mute, keeps asking both of them for a large old entry by the same way.
+TEST_F(CatchUpTest, ALiarCannotUseUpTheWayThroughTheController) {
+  publish(1, 60'000);
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const Index large = acceptor(0).store().next(kSource) - 1;
+  Machine& liar = acceptor(5);
+  liar.intercept({.on_send = [](Port, const Frame&) { return false; }});
+  controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(0); }});
+  publish(8);
+  controller().lose_power();
+  controller().intercept({});
+  acceptor(1).kill();
+  controller().start();
+
+  Bytes fetch;
+  encode_frame(Fetch{large, large}, fetch);
+  const Port to_controller = world.shape().opposite(Port(5));
+  const auto pester = [&](Duration time) {
+    for (; time > 0s; time -= 500us, world.run_for(500us)) {
+      for (const Port to : {Port(0), Port(1)}) {
+        liar.inject(to_controller, Detour{kSource, Port(5), to, fetch});
+      }
+    }
+  };
+  pester(1s);
+  acceptor(1).start();
+  pester(kCatchUpBound);
+  EXPECT_FALSE(abstains(1)) << acceptor(1).status().reason;
+  EXPECT_EQ(controller().status().reason, "");
+}
+
 TEST_F(CatchUpTest, BesideTwoDeadNeighboursItAbstainsUntilItIsForced) {
   for (uint8_t port : {0, 1, 2}) acceptor(port).lose_power();
   acceptor(0).start();
