@@ -32,6 +32,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   for (const Controller& controller : settings_.controllers) {
     options.rates.emplace_back(controller.source, controller.rate);
   }
+  options.node_key_tag = settings_.node_key_tag;
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);

@@ -97,8 +97,9 @@ struct Settings {
   Shape shape;
   NodeId self;
   ClusterId cluster{};
-  uint64_t epoch = 1;       // of the numbering
-  size_t fault_budget = 0;  // at most shape.max_fault_budget()
+  uint64_t epoch = 1;         // of the numbering
+  uint32_t node_key_tag = 0;  // the start of the digest of this node's public key
+  size_t fault_budget = 0;    // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
   // All undecided copies together. WindowAllocator divides it among the sources' own trees, and the
   // spares use what those leave empty.

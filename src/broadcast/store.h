@@ -23,7 +23,7 @@ struct AcceptorState {
   Incarnation bid;  // nothing lower will be promised
   // This disk has every lock of an earlier incarnation that this node needs, however old it may be
   // when it is next read. For a majority had promised this one while the node was caught up.
-  // Of a controller's own source: the log has all that the earlier incarnations have proposed.
+  // A thief of the node's key is not bound by that, so a new key voids it.
   Incarnation complete_below;
   bool operator==(const AcceptorState&) const = default;
 };

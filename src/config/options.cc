@@ -190,6 +190,8 @@ Result<Settings> make_settings(const Config& config) {
   const Result<NodeKeyBytes> secret =
       read_secret_key(config.node_key_file).and_then(parse_node_key);
   if (!secret) return fail("{}: {}", config.node_key_file.string(), secret.error());
+  const Digest key_digest = sha256(node_public_key(*secret));
+  Reader{key_digest}(settings.node_key_tag);
   for (const ControllerConfig& listed : config.controllers) {
     const Result<Controller> controller = make_controller(config, *secret, listed);
     TRY(controller);

@@ -146,8 +146,8 @@ bool SegmentedLog::is_making_room() const {
 std::optional<SegmentFile> SegmentedLog::file_to_resume(const SegmentHeader& header,
                                                         WallTime now) const {
   if (header.version != kLogFormatVersion || header.node != options_.self ||
-      header.epoch != options_.epoch || header.opening_bytes == 0 ||
-      retention_.is_well_filled(segments_.back()) ||
+      header.epoch != options_.epoch || header.node_key_tag != options_.node_key_tag ||
+      header.opening_bytes == 0 || retention_.is_well_filled(segments_.back()) ||
       retention_.has_spanned_its_share(header.began, now) || segments_to_trim(now) > 0) {
     return {};
   }

@@ -10,6 +10,7 @@ SegmentHeader SegmentedLog::next_header(WallTime now) const {
   header.first = segments_.empty() ? header.number : segments_.front().number;
   header.salt = salt_for(header.number, now);
   header.epoch = options_.epoch;
+  header.node_key_tag = options_.node_key_tag;
   return header;
 }
 

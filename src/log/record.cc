@@ -48,7 +48,7 @@ void encode_headers(const SegmentHeader& header, std::span<uint8_t> out) {
                 header.first, header.salt, header.opening_bytes, header.previous_bytes,
                 to_ms(header.previous_written), header.prepared, to_ms(header.began),
                 to_ms(header.began_by_caller), header.summary_offset, header.summary_bytes,
-                header.scan_from, header.epoch);
+                header.scan_from, header.epoch, header.node_key_tag);
   bytes.resize(kSegmentHeaderBytes);
   const uint32_t checksum = crc32c(ByteSpan(bytes).subspan(kHeaderCheckedFrom), ~0u);
   std::memcpy(&bytes[sizeof(Magic)], &checksum, sizeof checksum);
@@ -66,7 +66,7 @@ std::optional<SegmentHeader> decode_header(ByteSpan bytes) {
   Reader{bytes}(magic, checksum, header.version, header.cluster, header.node, header.number,
                 header.first, header.salt, header.opening_bytes, header.previous_bytes, written_ms,
                 header.prepared, began_ms, began_by_caller_ms, header.summary_offset,
-                header.summary_bytes, header.scan_from, header.epoch);
+                header.summary_bytes, header.scan_from, header.epoch, header.node_key_tag);
   if (magic != kMagic || checksum != crc32c(bytes.subspan(kHeaderCheckedFrom), ~0u)) return {};
   header.previous_written = from_ms(written_ms);
   header.began = from_ms(began_ms);

@@ -40,8 +40,9 @@ struct SegmentHeader {
   // The record of the opening that summarizes segment number - 1. Its size is 0 if there is none.
   uint32_t summary_offset = 0;
   uint32_t summary_bytes = 0;
-  SegmentNumber scan_from;  // a start may take the segments before this one from their summaries
-  uint64_t epoch = 0;       // of the numbering, or 0 if that is not known
+  SegmentNumber scan_from;    // a start may take the segments before this one from their summaries
+  uint64_t epoch = 0;         // of the numbering, or 0 if that is not known
+  uint32_t node_key_tag = 0;  // of the node key with which it was written
 };
 
 // A copy of the header starts each of the first two blocks. Records follow the second copy.

@@ -273,7 +273,8 @@ class Recovery {
       }
       case RecordType::kAcceptorState: {
         const auto acceptor = parse_acceptor_state(record.payload);
-        if (acceptor) out_.streams[acceptor->first].set_acceptor_state(acceptor->second);
+        if (acceptor)
+          out_.streams[acceptor->first].set_acceptor_state(trusted(acceptor->second, header));
         return acceptor.has_value();
       }
       case RecordType::kCertified: {
@@ -288,13 +289,19 @@ class Recovery {
         return skip.has_value();
       }
       case RecordType::kCheckpoint:
-        return apply_checkpoint(record,
+        return apply_checkpoint(record, header,
                                 header.number == trim_mark_ && offset < header.opening_bytes);
       case RecordType::kSeal:
       case RecordType::kSummary:
         return true;
     }
     return false;
+  }
+
+  // A thief of the former key may have vouched for any entry in this node's name.
+  AcceptorState trusted(AcceptorState acceptor, const SegmentHeader& header) const {
+    if (options_ && header.node_key_tag != options_->node_key_tag) acceptor.complete_below = {};
+    return acceptor;
   }
 
   bool apply_decided(const RecordView& record, Location location) {
@@ -341,7 +348,8 @@ class Recovery {
 
   // A checkpoint, with the staged entries after it, restates all that earlier records said but
   // their decided entries. So earlier damage can then have taken nothing else.
-  bool apply_checkpoint(const RecordView& record, bool is_at_trim_mark) {
+  bool apply_checkpoint(const RecordView& record, const SegmentHeader& header,
+                        bool is_at_trim_mark) {
     auto checkpoint = parse_checkpoint(record.payload);
     if (!checkpoint) return false;
     out_.all_in_doubt = false;
@@ -350,6 +358,7 @@ class Recovery {
     for (auto& [source, newest, facts] : *checkpoint) {
       EntryIndex& held = out_.streams[source].held();
       if (held.holds(facts.first - 1)) load_page_for(held, facts.first);
+      facts.acceptor = trusted(facts.acceptor, header);
       out_.streams[source].restore(std::move(facts));
       checkpointed_newest_[source] = newest;
       if (is_at_trim_mark) newest_at_trim_mark_[source] = newest;

@@ -369,11 +369,22 @@ class UnderTraffic(SiteTest):
     def test_replacing_nodes_and_rotating_a_node_key(self):
         node = self.nodes[1]
         old_key = (node.folder / "node.key").read_text()
+
+        def key_tag():
+            """Of the newest segment's header."""
+            node.stop(signal.SIGTERM)
+            tag = max(node.data.glob("segment*")).read_bytes()[121:125]
+            node.start()
+            node.wait_ready()
+            return tag
+
+        old_tag = key_tag()
         # Its own neighbours, and 3 and 6, which are the controller's other neighbours.
         readers = [self.nodes[n] for n in (0, 2, 3, 4, 6, 7)]
         for step, affected in [("add", readers), ("switch", [node]), ("revoke", readers)]:
             self.assertEqual(self.key(step, "cn1"), affected)
             self.roll(affected)
+        self.assertNotEqual(key_tag(), old_tag)
 
         node.stop()
         (node.folder / "node.key").write_text(old_key)

@@ -12,6 +12,23 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+using NodeKeyTest = LogTest;
+
+TEST_F(NodeKeyTest, ANewOneVoidsTheMarkOfACompleteDiskAndKeepsThePromise) {
+  const AcceptorState marked{.promised = Incarnation(3), .complete_below = Incarnation(3)};
+  for (const bool is_in_checkpoint : {false, true}) {
+    log->set_acceptor_state(kNear, marked);
+    commit();
+    is_in_checkpoint ? reopen_in_a_new_segment() : reopen();
+    ASSERT_EQ(log->acceptor_state(kNear), marked);
+    ++options.node_key_tag;
+    for (int start = 0; start < 2; ++start) {
+      reopen();
+      EXPECT_EQ(log->acceptor_state(kNear), AcceptorState{.promised = Incarnation(3)});
+    }
+  }
+}
+
 class QuickStartTest : public LogTest {
  protected:
   static constexpr uint64_t kEntries = 400;

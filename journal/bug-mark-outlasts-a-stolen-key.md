@@ -1,0 +1,18 @@
+# A compromised controller and two liars in turn split the nodes
+
+**How it showed.** One node delivered other bytes for a seq than 24 others. A thief of one neighbour's key had completed a certificate for an entry which that neighbour never held. The neighbour got a new key,
+and caught up on its own data folder. With a second liar, the controller then had it vouch for a rival. There were never more than two faults at once.
+
+**Found by** an independent tester, on real daemons.
+
+**Cause.** A neighbour marks its disk as complete below an incarnation once no later run of it can vouch for an earlier one, and its catch-up passes over the locks below that mark. A thief of its key is not such a run.
+The mark survived the change of key, so the neighbour did not inherit the lock that had been used in its name.
+
+**Fix.** Each segment's header has a tag of the node key, and a mark counts only under the key that wrote it. That holds for an old backup too. A start with a new key begins a new segment.
+The change only makes a node take over more locks, as one with an empty disk does.
+
+A disk that an attacker could write to proves nothing under any key. The runbook now says to empty it.
+
+**Cost.** Four bytes of the header, in log format 13. The first catch-up after a new key, or after the upgrade, may take over [a lock that has lost](bug-lost-lock-spreads.md).
+
+**Test.** `NodeKeyTest` in `tests/log/start_test.cc`. `test_replacing_nodes_and_rotating_a_node_key` in `tests/cluster/test_site.py` shows that the daemon's tag follows its key. The tester's script now ends without a split.
