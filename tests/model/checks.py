@@ -48,6 +48,8 @@ PROMISES = [
     Check("forced-with-lost-disk", f"{FORCED} FORGETFUL=1 ENTRIES=1 RESTARTS=1"),
     Check("bids", "BIDS OVERLAP=0 LIARS=2 ENTRIES=1 RESTARTS=2"),
     Check("progress-with-liar", f"{CALM} LIARS=1 ENTRIES=1 RESTARTS=2"),
+    Check("progress-with-dead-and-disks-in-turn", f"{CALM} IN_TURN=1 DEAD=1 ENTRIES=1"),
+    Check("restart-after-disks-and-one-dead", f"{CALM} IN_TURN=1 DEAD=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("power-cut", f"{POWER_CUT} ENTRIES=2 RESTARTS=1"),
 ]
 
@@ -105,13 +107,11 @@ CATCH_UP = [
     Check("in-turn-on-four-links", f"{LYING} {IN_TURN} {FOUR_LINKS}"),
     Check("in-turn-on-five-links", f"{LYING} {IN_TURN} {FIVE_LINKS}"),
     Check("power-cut-with-liar", f"{POWER_CUT} LIARS=1 ENTRIES=2 RESTARTS=1"),
-    Check("progress-with-dead-and-disks-in-turn", f"{CALM} IN_TURN=1 DEAD=1 ENTRIES=1"),
     Check("progress-with-two-disks-at-a-time", f"{CALM} IN_TURN=2 ENTRIES=1"),
     Check("progress-with-all-disks-lost", f"{CALM} IN_TURN=6 ENTRIES=1"),
     Check("progress-with-dead-and-two-disks", f"{CALM} IN_TURN=2 DEAD=1 ENTRIES=2"),
     Check("restart-after-disks-in-turn", f"{CALM} IN_TURN=1 ENTRIES=1 RESTARTS=1"),
     Check("restart-after-two-disks-at-a-time", f"{CALM} IN_TURN=2 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
-    Check("restart-after-disks-and-one-dead", f"{CALM} IN_TURN=1 DEAD=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("restart-after-disks-and-a-liar", f"{CALM} IN_TURN=1 LIARS=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("power-cut-after-disks-and-one-dead", f"{CALM} POWER_CUT IN_TURN=1 DEAD=1 ENTRIES=1 RESTARTS=1"),
     Check("three-peers-polled-for-an-honest-controller",
