@@ -342,7 +342,7 @@ BUGS = {
 # GoogleTest filter for the tests that must catch it.
 SCRIPTED = {
     "a-lost-disk-passes-on-the-controllers-copies":
-        ("sim_test", "ReimagedAcceptor.DoesNotPassOnTheControllersCopies*"),
+        ("sim_test", "ReimagedAcceptor.DoesNotPassThemOn*"),
     "copies-outlast-their-link": ("sim_test", "RepairedLiar.DoesNotHelp*"),
     "a-retraction-is-not-passed-on": ("sim_test", "RepairedLiar.DoesNotHelp*"),
     "promises-of-different-times-add-up": ("sim_test", "StalePromise.Of*"),
@@ -381,7 +381,7 @@ SCRIPTED = {
     "idle-links-are-not-pinged": ("sim_test", "*StalenessAfterALull.*"),
     "three-trees-confirm-an-arrival": ("rollcall_test", "RollCall.*ThreeLiars*"),
     "committed-entries-are-no-head": ("sim_test", "Acknowledged.ABurst*"),
-    "staged-entries-denied-after-a-start": ("sim_test", "Acknowledged.TwoOfItsFour*"),
+    "staged-entries-denied-after-a-start": ("sim_test", "Acknowledged.SoDoThoseWhoHaveOnly*"),
     "delays-do-not-add-up": ("sim_test", "StalenessOnALongTorus.*:*StalenessAfterALull.*"),
     "spare-heads-gain-no-hearsay": ("sim_test", "Spares.ABlockThat*"),
     "windows-reopened-without-a-limit": ("sim_test", "AttackOnARelay.ClosingAndOpening*"),

@@ -114,6 +114,29 @@ TEST_F(Acknowledged, SoDoTwoBesideTwoThatComeBackOnOldDisks) {
   EXPECT_THAT(ever_stale(), IsEmpty());
 }
 
+// All six catch up, so no disk is in doubt. Four then hold the entry without knowing that it is
+// committed, since the statements and the votes are slow to come.
+TEST_F(Acknowledged, SoDoThoseWhoHaveOnlyTakenItOver) {
+  const std::array backups{acceptor(1).disk().snapshot(), acceptor(2).disk().snapshot()};
+  publish_to(4);
+  cut_the_power(/*down=*/{1, 2});
+  for (Port port : world.ports()) {
+    acceptor(port.value).intercept({.on_send = [](Port, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      return !std::holds_alternative<Copy>(frame) &&
+             !(detour && is_frame<Certificate>(detour->frame));
+    }});
+  }
+  for (uint8_t port : {1, 2}) {
+    acceptor(port).damage_disk().restore(backups[port - 1]);
+    acceptor(port).start();
+  }
+  EXPECT_THAT(ever_stale(), IsEmpty());
+  EXPECT_THAT(nodes_where([](Machine& node) { return node.status().sources[0].abstains; }),
+              IsEmpty());
+  EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
+}
+
 // Those that are up see just what they would if only two had ever had it.
 TEST_F(Acknowledged, SoDoTwoBesideOneThatIsDownAndOneOnAnOldDisk) {
   const SimDisk::Snapshot backup = acceptor(1).disk().snapshot();

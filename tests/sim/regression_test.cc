@@ -281,9 +281,11 @@ TEST(Regression, SilentTreesDoNotSideWithLiars) {
   for (uint8_t tree = 0; tree < 4; ++tree) {
     horizon.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
   }
-  horizon.update(Index(1), Time());
-  horizon.update(Index(1), Time(1s));
-  EXPECT_FALSE(horizon.caught_up());
+  // After a second the two that name more are set aside, which would hide the mistake.
+  for (Duration passed{}; passed <= 2s; passed += 100ms) {
+    horizon.update(Index(1), Time(passed));
+    EXPECT_FALSE(horizon.caught_up()) << passed / 1ms << " ms";
+  }
 }
 
 // Two liars say that the stream is empty, and two trees are dead. If this node stood in for the

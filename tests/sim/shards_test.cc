@@ -130,12 +130,19 @@ TEST_F(Shards, AreGivenUpWhenThreeParentsClaimToBeFarAheadAndNotWhenTwoDo) {
   EXPECT_THAT(nodes_that_pulled(), testing::Contains(far.value));
 }
 
-// No neighbour answers its pulls, so the entry can come only as the shards that it had declined.
+// No neighbour answers its pulls or sends it spare copies, so the entry can come only as the shards
+// that it had declined.
 TEST_F(Shards, FollowBareVotesOnceANodeAsksForThemAgain) {
   const std::vector<NodeId> parents = world.neighbours(far);
   for (size_t i = 0; i < 3; ++i) claim_lead(parents[i]);
   deliver(20, 20ms);
-  for (NodeId parent : parents) replace<Pulled>(parent, [](Port, Pulled) {});
+  for (NodeId parent : parents) {
+    std::erase(healthy, parent);
+    world.machine(parent).intercept({.on_send = [](Port, const Frame& frame) {
+      const Copy* copy = std::get_if<Copy>(&frame);
+      return copy ? copy->family == kOwnFamily : !std::holds_alternative<Pulled>(frame);
+    }});
+  }
   deliver(1, 0ms, kCatchUpBound);
   EXPECT_EQ(received[far].pulled_pieces, 0u);
   EXPECT_GE(received[far].bare_votes, 4u);
