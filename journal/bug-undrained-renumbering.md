@@ -25,6 +25,9 @@ That also mends a retired controller which had lost its disk: it never publishes
 A restart cannot commit an undecided end in the usual way, with an empty entry on top, because the next epoch may already have its own entry there. So it waits, and if an operator says that there is no receipt, it closes the chain with a second end.
 No message follows an end in either case. A revoked controller's end does not bind its successor, so in the next epoch a successor that finds only that end waits for an operator too.
 
+The scripts that first showed these cases renumber without a receipt, which `init` and the daemons refuse. A new one ran 26 renumberings under load, with controllers or the whole cluster killed during `end-epoch`,
+and controllers wiped or restored from backups. No acknowledged message was lost, and no seq was used twice.
+
 We did not put the epoch into every entry, which needs a new cluster, or into the incarnation, whose spare numbers are what bounds a liar's raising of bids.
 
 **Cost.** The link protocol is 14 and the log's format 13, since an older release would refuse the new topic, or lead past the end. Formats 11 and 12 are read. A renumbering takes one seq of each source, and cannot be called off

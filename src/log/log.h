@@ -56,8 +56,7 @@ struct LogOptions {
   std::function<void(const std::string&)> on_finding;
   // What each source may send. Retention keeps its entries for the least time that these give.
   std::vector<std::pair<Source, SourceRate>> rates;
-  // Of the numbering. A log of a later epoch is refused, and so is an earlier one unless it was
-  // drained.
+  // Of the numbering. A log of another epoch is refused unless that is earlier, and was drained.
   uint64_t epoch = 1;
   // The seq of each source's receipt, or 0 if the source is new in this epoch.
   std::map<Source, Seq> earlier_epoch_ends;

@@ -52,7 +52,7 @@ void read_controllers(Section& top, Inventory& inventory) {
     ControllerConfig controller{.node = node.value_or(NodeId())};
     read_stream(section, controller);
     if (const Result<Seq> end = end_of_earlier_epoch(inventory.common, controller); !end) {
-      section.reject("receipt", "is missing or wrong: " + end.error());
+      section.reject("receipt", "must be from the epoch before: " + end.error());
     }
     for (const ControllerConfig& earlier : controllers) {
       if (earlier.node != controller.node && earlier.source != controller.source) continue;
