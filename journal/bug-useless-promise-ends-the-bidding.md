@@ -8,6 +8,10 @@
 
 **Fix.** A promise does not count there once its author has fallen silent for 5 s, or has withheld its entries for a whole turn. The controller then bids again.
 
-**Cost.** Such a restart takes about 5 s.
+A review found two flaws in that, and tests showed both. A liar that refused every bid could have an honest tail dropped in every round, if it took over 11 s to fetch. So that turn now doubles each time that it is wasted.
+And after a skip, a liar's last entry inside the gap kept its answer from counting, but was not taken as withheld. Now every answer that does not count is treated alike. A new bid is always safe.
+
+**Cost.** Such a restart takes about 5 s, or 11 s if entries are withheld. That doubles if it happens again in the same start, up to about six minutes.
 
 **Test.** `FalseTip.APromiseThatIsNeverConfirmedDoesNotEndTheBidding` and `APromiseWhoseEntriesAreWithheldDoesNotEndTheBidding`.
+`FalseTip.ALiarsRefusalsDoNotKeepASlowTailFromComing` and `RecoveryAfterAGap.ATipInsideTheGapDoesNotEndTheBidding` show the two flaws.

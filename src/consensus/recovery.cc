@@ -10,6 +10,7 @@ namespace {
 
 // Doubles with each round, so that a liar's quick refusal cannot keep slow promises from counting.
 constexpr Duration kFirstRound = 100ms;
+constexpr unsigned kMostDoublings = 5;
 // The majority gets this long to decide a tail, before it is taken on the signature alone.
 constexpr Duration kMajorityFirst = 100ms;
 constexpr Duration kFetchAgain = 5s;
@@ -274,12 +275,18 @@ bool Recovery::is_outbid(Time now) {
   const auto refused = [](const Neighbour& n) { return n.answered && !n.granted; };
   if (std::ranges::none_of(neighbours_, refused)) return false;
   // A promise may turn out to be of no use. But a new round drops the chains, so they get a turn.
-  const auto is_heard = [&](const Neighbour& n) {
-    return n.granted && !has_fallen_silent(n) &&
-           !(is_withholding(n) && now >= round_began_ + kTurn);
-  };
-  if (rounds_ > 2 && is_quorum(is_heard)) return false;
-  return waited(round_began_, kFirstRound * (1 << std::min(rounds_ - 1, 5u)), now);
+  // That doubles each time, or a liar's refusals could keep a slow chain from ever coming whole.
+  const auto stands = [&](const Neighbour& n) { return n.granted && !has_fallen_silent(n); };
+  const auto counts = [&](const Neighbour& n) { return stands(n) && answer_counts(n); };
+  if (rounds_ > 2 && is_quorum(stands)) {
+    if (is_quorum(counts) || now < progress_at_ + kFetchAgain ||
+        now < round_began_ + kTurn * (1 << std::min(wasted_turns_, kMostDoublings))) {
+      return false;
+    }
+    ++wasted_turns_;
+    return true;
+  }
+  return waited(round_began_, kFirstRound * (1 << std::min(rounds_ - 1, kMostDoublings)), now);
 }
 
 Incarnation Recovery::higher_bid() const {

@@ -115,6 +115,7 @@ class Recovery {
   size_t fetched_bytes_ = 0;
   size_t turn_ = 0;  // a port
   Time turn_began_;
+  unsigned wasted_turns_ = 0;  // rounds that had promises enough, but never their chains
 
   Incarnation incarnation_;
   uint64_t nonce_;

@@ -251,6 +251,34 @@ TEST_F(FalseTip, APromiseWhoseEntriesAreWithheldDoesNotEndTheBidding) {
   for (const uint8_t port : {0, 1}) acceptor(port).intercept({});
 }
 
+// The liar refuses every bid. The first acceptor's tail comes at one entry for each Fetch.
+TEST_F(FalseTip, ALiarsRefusalsDoNotKeepASlowTailFromComing) {
+  controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(0); }});
+  for (int i = 0; i < 6; ++i, world.run_for(5ms)) world.publish(kSource, 64, false);
+  controller().lose_power();
+  Machine& liar = acceptor(5);
+  liar.intercept({.on_send = [&liar](Port to, const Frame& frame) {
+    if (!std::holds_alternative<Promise>(frame)) return true;
+    Promise promise = std::get<Promise>(frame);
+    promise.granted = false;
+    liar.inject(to, promise);
+    return false;
+  }});
+  bool is_asked = false;
+  const auto note_fetch = [&](Port, const Frame& frame) {
+    is_asked |= std::holds_alternative<Fetch>(frame);
+    return true;
+  };
+  const auto take_one = [&](Port, const Frame& frame) {
+    return !std::holds_alternative<Fetched>(frame) || std::exchange(is_asked, false);
+  };
+  controller().intercept({.on_send = note_fetch, .on_receive = take_one});
+  controller().start();
+  world.run_for(1min);
+  EXPECT_THAT(nodes_not_at(Seq(7)), IsEmpty());
+  controller().intercept({});
+}
+
 // Only the controller's own two keys can make such an entry.
 TEST_F(FalseTip, OfTheLastIncarnationMakesNoBidOfTheNextGeneration) {
   name(0, empty_entry(newest(), kLastOfGeneration, *controller().settings().signer));

@@ -2,6 +2,8 @@
 // It then holds no decided entry for its neighbours' chains to follow.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "lab/sim/campaigns.h"
 #include "tests/sim/solo.h"
 
@@ -87,6 +89,39 @@ TEST(RecoveryAfterAGap, AdoptsNoChainThatATipInsideTheGapOutranks) {
   };
   EXPECT_FALSE(leads_after(committed));
   EXPECT_TRUE(leads_after(seal(committed, Incarnation(2))));
+}
+
+// A liar promises, and names a tip inside the gap that outranks the true chain, so that its answer
+// never counts. One honest neighbour refuses the first three bids.
+TEST(RecoveryAfterAGap, ATipInsideTheGapDoesNotEndTheBidding) {
+  Settings settings = Solo::settings_of(NodeId(kSource.value));
+  settings.first_incarnation = Incarnation(9);
+  Solo controller(settings);
+  const auto seal = [&](const EntryPtr& previous, Incarnation incarnation) {
+    return Entry::seal(header_after(kSource, previous.get(), incarnation), {}, settings.cluster,
+                       *controller.signer);
+  };
+  const EntryPtr first = seal(nullptr, Incarnation(1));
+  const EntryPtr true_tip = seal(seal(first, Incarnation(1)), Incarnation(1));
+  const EntryPtr false_tip = seal(first, Incarnation(2));
+  controller.log->skip_to(kSource, Index(3));
+  controller.turn();
+  controller.start();
+  for (Port port; port.value < 6; ++port) controller.reconnect(port);
+
+  std::set<Incarnation> bids;
+  for (int look = 0; look < 100; ++look, controller.turn(200ms)) {
+    const AcceptorState asked = controller.log->acceptor_state(kSource);
+    if (!bids.insert(asked.promised).second) continue;
+    for (Port port; port.value < 6; ++port) controller.hear(port, Noted{asked.promised});
+    controller.turn();
+    for (Port port; port.value < 6; ++port) {
+      const bool granted = port != Port(1) || bids.size() > 3;
+      const EntryPtr& tip = port == Port(0) ? false_tip : true_tip;
+      controller.hear(port, Promise{asked.nonce, asked.promised, granted, false, tip->bytes()});
+    }
+  }
+  EXPECT_TRUE(std::ranges::any_of(controller.outbox[2], is_frame<Lead>));
 }
 
 // The setting stays in the config long after a renumbering, and must not bring the wait back.
