@@ -13,6 +13,10 @@ using Answers = PeerPoll::Answers;
 constexpr Duration kFetchInterval = 200ms;
 // A peer that names a lock and withholds the entries wastes this long.
 constexpr Duration kTransferPatience = 1s;
+// One that sends them slowly loses its turn after this long, if another has a lock to offer. That
+// doubles with each round of turns, so that an honest peer behind slow links finishes in the end.
+constexpr Duration kFirstTurn = 2s;
+constexpr unsigned kMostDoublings = 8;
 // It waits this long for another answer before it takes over a lock that may have lost.
 constexpr Duration kLoneLockPatience = 1s;
 // It waits this long for a link to the controller before it takes a promise on the word of a few.
@@ -247,14 +251,32 @@ void CatchUp::begin_transfer() {
   });
   // Turns go by who has had one, since a liar chooses its own rank.
   const auto has_failed = [this](Port peer) { return bool(failed_peers_[peer.value]); };
-  if (std::ranges::all_of(peers, has_failed)) failed_peers_.reset();
+  if (std::ranges::all_of(peers, has_failed)) {
+    failed_peers_.reset();
+    failed_rounds_ = std::min(failed_rounds_ + 1, kMostDoublings);
+  }
   const Port peer = *std::ranges::find_if_not(peers, has_failed);
   const AcceptorReport& report = answers[peer.value]->report;
-  transfer_ = {.peer = peer, .wanted = {report.index, report.digest}, .moved_at = context_.now};
+  transfer_ = {.peer = peer,
+               .wanted = {report.index, report.digest},
+               .began_at = context_.now,
+               .moved_at = context_.now};
+}
+
+// Every peer is asked for each entry, so the transfer serves those whose locks it has passed.
+bool CatchUp::is_turn_over() const {
+  const auto is_waiting = [this](const Answer& a) {
+    const auto is_its_lock = [&](const EntryPtr& e) { return e->digest() == a.report.digest; };
+    return !covers(a.report) && may_inherit(a.report) &&
+           std::ranges::none_of(transfer_->chain, is_its_lock);
+  };
+  return context_.now >= transfer_->moved_at + kTransferPatience ||
+         (context_.now >= transfer_->began_at + kFirstTurn * (1 << failed_rounds_) &&
+          count_where(poll_.answers(), is_waiting) > 0);
 }
 
 Time CatchUp::continue_transfer() {
-  if (transfer_ && context_.now >= transfer_->moved_at + kTransferPatience) {
+  if (transfer_ && is_turn_over()) {
     failed_peers_.set(transfer_->peer.value);
     transfer_.reset();
   }
@@ -275,8 +297,11 @@ Time CatchUp::continue_transfer() {
     const Port self = log_.attestor().self();
     send_detour(context_, stream_, *stream_.source_port(), transfer_->peer, fetch);
     for (Port peer : context_.ports) {
-      if (has_detour(context_.settings.shape, self, peer))
+      if (has_detour(context_.settings.shape, self, peer)) {
         send_detour(context_, stream_, peer, peer, fetch);
+      } else if (peer != self && peer != transfer_->peer) {
+        send_detour(context_, stream_, *stream_.source_port(), peer, fetch);
+      }
     }
     transfer_->fetch_at = context_.now + kFetchInterval;
   }
@@ -345,6 +370,7 @@ void CatchUp::stage_transfer() {
   }
   transfer_.reset();
   failed_peers_.reset();
+  failed_rounds_ = 0;
 }
 
 bool CatchUp::force() {

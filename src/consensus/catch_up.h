@@ -33,6 +33,7 @@ class CatchUp {
     EntryId wanted;              // the next to be fetched
     std::deque<EntryPtr> chain;  // from the one after that
     size_t bytes = 0;
+    Time began_at;
     Time moved_at;
     Time fetch_at;
   };
@@ -49,6 +50,7 @@ class CatchUp {
   bool may_inherit(const AcceptorReport& report) const;
   bool is_seconded(const AcceptorReport& report) const;
   void begin_transfer();
+  bool is_turn_over() const;
   Time continue_transfer();
   void add_to_transfer(EntryPtr entry);
   bool is_transfer_outvoted() const;
@@ -70,6 +72,7 @@ class CatchUp {
   Time controller_seen_at_;        // at the other end of a link that was up
   std::optional<Transfer> transfer_;
   PortSet failed_peers_;  // whose transfers were given up, in this round of turns
+  unsigned failed_rounds_ = 0;
   bool is_in_conflict_ = false;
   bool has_refused_entry_ = false;  // for the status
   VerifiedSeal verified_;

@@ -1,4 +1,6 @@
 // An honest controller's neighbours restart, on their own disks, on old ones or on empty ones.
+#include <gtest/gtest-spi.h>
+
 #include "consensus/attestor.h"
 #include "tests/sim/scripted_world.h"
 
@@ -292,6 +294,104 @@ TEST_F(CatchUpTest, ALiarCannotHaveEveryTurnByChangingItsRank) {
   world.run_for(kCatchUpBound);
   EXPECT_FALSE(abstains(2)) << acceptor(2).status().reason;
   liar.intercept({});
+}
+
+// Only the liar and the first acceptor have the controller's last entries, and the liar promises
+// the controller nothing. It hands over its true chain, but only just fast enough to keep its turn.
+class TricklingLiar : public CatchUpTest {
+ protected:
+  void restart_beside_it(uint8_t restarted, int held_by_both, int held_by_liar_alone) {
+    prevent_termination();
+    controller().intercept(
+        {.on_send = [](Port port, const Frame&) { return port == Port(0) || port == Port(5); }});
+    publish(held_by_both);
+    controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(5); }});
+    publish(held_by_liar_alone);
+    controller().lose_power();
+    controller().intercept({});
+    acceptor(restarted).kill();
+    acceptor(5).intercept({.on_send = [this](Port out, const Frame& frame) {
+      const auto* detour = std::get_if<Detour>(&frame);
+      if (!detour) return !std::holds_alternative<Promise>(frame);
+      if (is_frame<Poll>(detour->frame)) return send_with_the_best_rank(out, *detour);
+      if (!is_frame<Fetched>(detour->frame)) return true;
+      if (world.clock().now() < sent_at + 500ms) return false;
+      sent_at = world.clock().now();
+      return true;
+    }});
+    controller().start();
+    world.run_for(1s);
+    acceptor(restarted).start();
+    world.run_for(kCatchUpBound);
+  }
+
+  // It names its lock under the incarnation that it has promised.
+  bool send_with_the_best_rank(Port out, const Detour& detour) {
+    Machine& liar = acceptor(5);
+    Poll poll = std::get<Poll>(*decode_frame(detour.frame));
+    if (poll.from != Port(5)) return true;
+    poll.report.incarnation = poll.report.promised;
+    const Bytes proof = Attestor(liar.settings(), liar.settings().controllers[0]).prove(poll);
+    poll.proof = proof;
+    Bytes bytes;
+    encode_frame(poll, bytes);
+    liar.inject(out, Detour{kSource, detour.from, detour.to, bytes});
+    return false;
+  }
+
+  Time sent_at;
+};
+
+TEST_F(TricklingLiar, LosesItsTurn) {
+  restart_beside_it(2, /*held_by_both=*/1, /*held_by_liar_alone=*/50);
+  EXPECT_EQ(controller().status().reason, "");
+}
+
+TEST_F(TricklingLiar, IsOvertakenByAHolderThatFacesTheRestartedAcceptor) {
+  restart_beside_it(1, /*held_by_both=*/50, /*held_by_liar_alone=*/0);
+  EXPECT_EQ(controller().status().reason, "");
+}
+
+// Each entry takes over half a second, so the longer chain needs more than the first turns.
+TEST_F(CatchUpTest, SlowTransfersFinishAlthoughTheyTakeTurns) {
+  prevent_termination();
+  controller().intercept(
+      {.on_send = [](Port port, const Frame&) { return port == Port(0) || port == Port(3); }});
+  publish(8);
+  controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(3); }});
+  publish(8);
+  controller().lose_power();
+  acceptor(5).lose_power();
+  acceptor(4).kill();
+  Time taken_at;
+  acceptor(4).intercept({.on_receive = [&](Port, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    if (!detour || !is_frame<Fetched>(detour->frame)) return true;
+    if (world.clock().now() < taken_at + 500ms) return false;
+    taken_at = world.clock().now();
+    return true;
+  }});
+  acceptor(4).start();
+  world.run_for(30s);
+  EXPECT_FALSE(abstains(4)) << acceptor(4).status().reason;
+  acceptor(4).intercept({});
+}
+
+using KnownIssueOfALockAcrossTheController = CatchUpTest;
+
+// See journal/bug-lock-across-the-controller.md.
+TEST_F(KnownIssueOfALockAcrossTheController, AnAcceptorAbstainsUntilItsDeadPeerIsBack) {
+  controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(0); }});
+  publish(1);
+  controller().lose_power();
+  acceptor(2).lose_power();
+  acceptor(1).kill();
+  acceptor(1).start();
+  world.run_for(2 * kCatchUpBound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(abstains(1)), "abstains");
+  acceptor(2).start();
+  world.run_for(kCatchUpBound);
+  EXPECT_FALSE(abstains(1));
 }
 
 // The two acceptors face each other, so only the controller can carry the entries. The liar, which
