@@ -1,6 +1,6 @@
 # No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 
-This is fixed for an honest controller on six links, and **open** for a compromised one.
+This is fixed for an honest controller on six links whose neighbours are all up with their disks. It is **open** beside a further fault, and for a compromised controller.
 
 **How it showed.** `toruscast-lab sim --seed 2071`, at 70ba784, on a torus with five links. Four of a compromised controller's neighbours were killed, and it led the fifth under two higher incarnations.
 The four came back, and still abstained when the simulator gave up. Their trees [counted as silent](bug-old-disks-claim-an-end.md), so nodes said `catching-up` for that source, although every neighbour was up.
@@ -26,6 +26,8 @@ A promise that carried the controller's signature could be inherited from one pe
 
 With five links an honest controller can cause it too, if one of the three neighbours that noted its bid is reimaged. A tester showed that, and we see no safe rule for it.
 
-A promise that only one of six has is left out, so beside a dead neighbour the others wait until that neighbour or the controller is back.
+A promise that only one of six has is left out, so beside a dead neighbour the others wait until that neighbour or the controller is back. If they have all restarted, no node is `ready` meanwhile.
+Likewise two neighbours that are reimaged together wait for the controller. A tester showed both with an honest controller. To inherit such a promise from one peer would give one liar
+the power that now takes two, so we did not.
 
-**Test.** `PromiseThatFewOfSixHave` and `PromiseThatOneOfFiveHas` in `tests/sim/crashed_controller_test.cc`. `KnownIssueOfAPromiseWithoutABid`, beside them, is expected to fail.
+**Test.** `PromiseThatFewOfSixHave` and `PromiseThatOneOfFiveHas` in `tests/sim/crashed_controller_test.cc`. `KnownIssueOfAPromiseWithoutABid` and `KnownIssueOfALonePromise`, beside them, are expected to fail, and so are seeds 2071 and 4663.

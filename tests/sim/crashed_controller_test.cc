@@ -379,6 +379,20 @@ TEST_F(PromiseThatFewOfSixHave, DoesSoEvenIfThoseWhoNotedItKeepRunning) {
   expect_the_controller_to_go_on();
 }
 
+using KnownIssueOfALonePromise = PromiseThatFewOfSixHave;
+
+// See journal/bug-promise-that-few-have.md.
+TEST_F(KnownIssueOfALonePromise, BesideADeadNeighbourNodesAreNotReadyUntilItIsBack) {
+  cut_power_after_promises_of(1);
+  for (Port port : world.ports()) acceptor(port.value).lose_power();
+  for (uint8_t port = 0; port < 5; ++port) acceptor(port).start();
+  world.run_for(2 * kCatchUpBound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready()), "all_are_ready");
+  acceptor(5).start();
+  world.run_for(kCatchUpBound);
+  EXPECT_TRUE(all_are_ready());
+}
+
 class PromiseThatOneOfFiveHas : public PromiseThatFewHave {
  protected:
   PromiseThatOneOfFiveHas() : PromiseThatFewHave("2x3x4") {}
