@@ -1,6 +1,6 @@
 # `force-recovery` for one controller also forced every other for which the node was waiting
 
-**How it showed.** By reading: if a node between two controllers restarted beside two dead neighbours of each, one `force-recovery` made it vote for both. The tests use the new option, so they were not run on the old code. The risk depends on each controller's own neighbours, so
+**How it showed.** By reading: if a node between two controllers restarted beside two dead neighbours of each, one `force-recovery` made it vote for both. Both tests fail if the node ignores the source and forces every wait, as it used to. The risk depends on each controller's own neighbours, so
 an operator who had judged it for one stream put another at risk, without being told.
 
 **Found by** a review.

@@ -11,7 +11,8 @@ and [the promise](../docs/spare-trees.md#bounds) stayed in the documents.
 **Fix.** The allowance is back, at its old size. It only delays copies that the same child has been sent before on the same connection, so it has no say in what is decided.
 A vote without its shard is charged only the fixed cost of a copy.
 
-**Cost.** A healthy child that has been sent 4 MiB twice gets further repeats at 2 MiB a second, as at a9480c5. A liar can still have old entries read for it by pulling them or by connecting anew,
+**Cost.** A healthy child that has been sent 4 MiB twice gets further repeats at 2 MiB a second, as at a9480c5. Narrowing a lane counts too, since it closes the window.
+Simulated replays of 3 to 6 s of `slow-hops.toml`, `storm-others.toml`, `lanes.toml` and `overload/steady.toml` gave the same goodput and latencies with the allowance as without. A liar can still have old entries read for it by pulling them or by connecting anew,
 within [the read budget](../docs/work-budgets.md#the-read-budget).
 
 **Test.** That test, with its old settings and bound, and the planted bug `windows-reopened-without-a-limit`. Its version with the small budget stays beside it.

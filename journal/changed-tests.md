@@ -1,0 +1,63 @@
+# Tests that changed after a9480c5, and whether they are as strict
+
+A fault test may be replaced only by one as strict, and somebody who did not write the change must check that. This page is such a check of the changes up to c5938a5 that had not had one.
+Where a test had lost something, its old form was run on the new code.
+
+## Restored
+
+| test | what it had lost | now |
+|---|---|---|
+| `AttackOnARelay.ClosingAndOpeningWindowsWithoutEnd` | It ran with a read budget of 4 MiB in place of 16 GiB. | The old form failed, which was [a bug](bug-reopened-windows.md). It is fixed, and both forms run. |
+| `ShardsWithout.TwoNodes…`, once `ParityWithout` | Slow nodes were allowed spare copies. | No node is. |
+| `Shards.AreNotNeededByAnAcceptor…` | It asked for the shards of 49 messages. | It asks for those of all 50. |
+| `ShardsBesideASlowTree` | Its messages had grown from 256 bytes to 1 KiB. | It runs with both. |
+| `Regression.AfterASkipAllParentsHearAtOnce` | The parents named a lower head. | They name the old one. |
+| The revocation test's `jam` | The acceptors now refuse the entry, so it no longer reaches the trees. | It cannot, unless their configs are wrong. `LeavesNoJamAlthoughAllSixTreesCarryAForeignEntry` plays that case in the simulator, with the alarm at every other node and the revocation. |
+| The independent check's revocation | It published the state again before it asked for it, so a value from before the fence could go unseen. | Every node is asked before that step too. It may refuse, but an answer is judged as before. |
+| The log's fuzzer | A start scanned only the last segment. | Each input is also opened with a full scan. |
+| Two tests of the window allocator | They asked for eight ninths of the widest lane, and one had another load. | They ask for all of it, with the old loads. |
+| The quick run of the model | Nothing in it checked progress beside a dead acceptor and a lost disk. | Two of the large checks have moved there. See also below. |
+
+## Looser, and shown by a test that is expected to fail
+
+- **`FullLinks` and the credit's test** did not exist at a9480c5. They are looser than in a version that was withdrawn, and [the stricter limits fail](bug-slow-links-half-used.md).
+- **The model's `progress-with-dead-and-wiped`** no longer holds, since an acceptor that has lost its disk must now catch up. The limit is `locked-with-dead-and-a-later-loss`, and
+  in the simulator [a restart beside two faults](bug-restart-beside-two-faults.md).
+
+## Different, because the behaviour was changed on purpose
+
+- **The window allocator** [has no clock now](lanes-without-a-clock.md), so the tests of laps and of a stalled source that keeps its lanes went. Two others get 90 and 91% of the widest lane, where one had asked for all.
+  Beside two storms of 64 KiB a millisecond, a busy source's lane lasts 29 ms, where the old test asked for 100. That load is back in a test which asks only that it outlasts the storms' own lanes.
+  These are weaker, but are about speed and have no fault in them.
+- **The traffic meter, `ParityInLightTraffic` and `ParityBesideFalseWarnings`** went with the meter and the warning that they tested. `Shards` asks for no delay at all beside two faults, in any traffic, where the parity tests allowed one.
+  Every other parity test has a successor there with the same faults and bounds.
+- **An idle link is pinged once a second,** so two tests of round trips count those pings, exactly. The parity timeout is gone, and the spares' timeout that is checked instead moves at a shorter round trip.
+- **`HostileTest`** no longer demands a refusal for a key that only another controller has published, [while one is unheard](../docs/current-state.md#a-controller-that-is-unheard).
+- **The independent check** waits for the scrub after rot that a start no longer reads, and revokes with `unused_seqs_after_fence = 0`. `PastTheFence` covers the default.
+- **A neighbour that asks for the whole log** is served 32 entries in three turns and not in one, because of the read budget's share.
+
+## As strict, or stricter
+
+- `RoundTripOfRestingNodes` gained jitter in its turns, with the same bounds. Without it one node of 64 fails, with a round trip of exactly two rests, as when turns coincide for the whole run. Real turns cannot, so we accept that the old test was wrong.
+- `CompromisedController` leaves the attacker's silent accomplice out of the nodes that must deliver.
+- The tests of three liars in the roll call now need four. The two tests of 256 clients have successors in `test_crowds.py`. The damage and model tests of the log run their old seeds and cases, and more.
+- In the independent check, `forgers_raise_an_alarm` waits longer for an alarm, but demands the right one for every stalled source. `ready_takes_publishes` excuses only a refusal after an exit. `macs_spare_checks` [had been checked](checks-that-failed-at-random.md).
+
+## Planted bugs that got through
+
+Six were no longer caught by the test or the seeds that they named. Mostly another safeguard covered for the broken one in that test, though it would not everywhere.
+
+| bug | why | now caught by |
+|---|---|---|
+| `certificates-outlast-a-revocation` | After a whole roll, no statement is of a present run. Halfway through one it is, and the bug then stalls the successor. | a new test of that moment |
+| `staged-entries-denied-after-a-start` | The holders abstained, which also keeps nodes from `ready`. | a new test in which all six catch up |
+| `silent-trees-claim-nothing` | The test looked only after a second, when dissenting trees are set aside. | the same test, which looks every 100 ms |
+| `bare-votes-never-get-their-shards` | The spare trees brought the shards. | the same test, without them |
+| `a-lost-disk-passes-on-the-controllers-copies` | An acceptor that has caught up no longer counts as having lost its disk. | the existing test of one that has not |
+| `a-thiefs-tip-is-adopted` | None of 2,000 seeds catches it. | `FalseTip`, which it now names |
+
+`vouch_for_inherited` was pinned by `ThreeHoldersAndAPromise`, and is now a planted bug too.
+
+## The simulator's excuses
+
+Its summary now counts the runs that stopped waiting for `ready` beside a compromised controller. Of seeds 0 to 1,999, 116 did, and 2 of those needed the excuse of rival locks.
