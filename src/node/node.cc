@@ -74,9 +74,6 @@ struct Node::Parts {
   std::optional<Time> later_writes_since;  // when it first wrote more than `awaited`
   std::optional<Time> other_disk_wait_since;
 
-  // By port: a source that this config lacks, of which that neighbour has more than this log.
-  std::array<std::optional<Source>, kMaxLinks> unknown_sources;
-
   struct BadFrames {
     uint64_t count = 0;
     Time lately_until;
@@ -131,8 +128,10 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
     if constexpr (std::is_same_v<Kind, Window>) {
-      if (!stream && frame.next > context.store.next(frame.source))
-        unknown_sources[port.value] = frame.source;
+      if (!stream && frame.next > context.store.next(frame.source) &&
+          !std::exchange(context.unknown_sources[port.value], frame.source)) {
+        for (auto& each : streams) each->stir();
+      }
     }
     // While a controller is being added, a neighbour may speak of a source before this node has it.
     return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest> ||
@@ -324,7 +323,7 @@ void Node::link_up(Port port) {
 
 void Node::link_down(Port port) {
   parts_->context.port_status[port.value].up = false;
-  parts_->unknown_sources[port.value].reset();
+  parts_->context.unknown_sources[port.value].reset();
   parts_->context.links.link_down(port);
   parts_->context.round_trips.link_down(port);
   for (auto& stream : parts_->streams) stream->link_down(port);
@@ -530,11 +529,17 @@ Status Node::status(Time now) const {
     status.locked_neighbours = replicator->locked();
     parts.judge_own_source(status);
   }
-  size_t witnesses = 0;
-  for (const std::optional<Source>& unknown : parts.unknown_sources) {
-    if (unknown && ++witnesses > parts.context.settings.fault_budget)
-      status.unknown_source = unknown;
-  }
+  const auto heed = [&](auto unknown_source_on) {
+    size_t witnesses = 0;
+    for (Port port : parts.context.ports) {
+      const std::optional<Source> unknown = unknown_source_on(port);
+      if (unknown && ++witnesses > parts.context.settings.fault_budget)
+        status.unknown_source = unknown;
+    }
+  };
+  heed([&](Port port) { return parts.context.unknown_sources[port.value]; });
+  for (const auto& stream : parts.streams)
+    heed([&](Port port) { return stream->unknown_source_above(port); });
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);
     status.ports.back().bad_frames_lately = now < parts.bad_frames[port.value].lately_until;

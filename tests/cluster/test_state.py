@@ -260,6 +260,27 @@ class RejoinTest(StateCluster):
             self.assertEqual(node.status()["state"], "catching-up")
             self.assert_has_state([node], options=("--source", "0"))
 
+    def test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller(self):
+        self.put(["rack-1"])
+        self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
+        plane = self.nodes[9:18]  # each of these has only two neighbours that know of source 26
+        first, second = read_config(plane[0])["controller"]
+        stop(plane)
+        for node in plane:
+            wipe(node)
+            configure(node, controller=[first])
+        start(plane)
+        for node in plane:
+            wait_until(lambda: b"a stream that its config lacks" in node.try_command("get", "routes", "rack-2").stderr,
+                       "it refuses")
+            self.assertEqual(node.status()["state"], "catching-up")
+        stop(plane)
+        for node in plane:
+            configure(node, controller=[first, second])
+        start(plane)
+        for node in self.nodes:
+            node.wait_ready()
+
     def test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped(self):
         self.put(["rack-1"])
         node, rival = self.at(13, 26)
