@@ -10,9 +10,11 @@ and answered for a key that two controllers had. After `skip-gap` it was `ready`
 **Fix.** A node whose table has keys of a topic that its config does not give that controller refuses the topic, and is not `ready`. Witnesses vouch for those keys, so no compromised controller can cause that.
 Before it has the table it cannot know. So without `--source`, `get` waits for every stream after a start, and while the node is behind retention. It says that a key has not been published only while it has caught up on all of them.
 
+A second tester found the same with the config of a retirement, after the topic had come back. So keys that are newer than its `last_seq` count as foreign too, and without a `last_seq` the controller counts for as long as it keeps the topic.
+
 We did not make every answer wait for every stream at all times, since any one controller could then stop `get` for all topics.
 
 **Cost.** More refusals, each of which names the source. A node with an old config can still give one controller's newest value without seeing a rival, as [beside an unheard controller](../docs/current-state.md#a-controller-that-is-unheard):
 while it falls behind on the rival's stream as it runs, while it fetches that table, and in `apply`, which names its sources.
 
-**Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`.
+**Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`, and `Lookup.TheConfigOfARetirementDeniesNoKeyThatCameAfterIt` in `tests/state/keeper_test.cc`.

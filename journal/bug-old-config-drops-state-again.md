@@ -21,12 +21,13 @@ We also looked at the opposite case, an old config that makes a dropped topic st
 **Cause.** The guard covered only `drop_state_topics`. The config of a retirement's first step has no `last_seq`, so it is the same as that of a second retirement.
 
 **Fix.** A retirement drops keys on the same terms as `drop_state_topics`. In doubt the controller refuses new messages on the topic, and goes on stamping its keys. Those are still its newest values, so a node whose config
-has the topic answers as it did before, and one whose config has retired it ignores them.
+has the topic answers as it did before, and so does one whose config has retired it without a `last_seq`. With a `last_seq` there is no doubt, and the controller drops the keys unless one is newer.
+That came second: an independent tester showed that keys which outlasted the topic's place in the configs kept every node unready.
 
 Reading showed that a topic which is kept from entry 1 can have been dropped before after all, if the controller had sent no message by then. So until its first message a controller now names in its stamp every topic that its config
 drops or retires, and such a topic is kept only from the entry at which it comes back.
 
-**Cost.** To retire a topic that became state later takes `drop_state_at_entry`, or its keys stay, and take room. `init` and the daemon warn of that until the retirement has its `last_seq`.
+**Cost.** To retire a topic that became state later takes `drop_state_at_entry`, or its keys stay until the retirement has its `last_seq`. `init` and the daemon warn of that.
 A topic that comes back before the controller's first message no longer has `get` say for certain that a key was never published.
 
-**Test.** `test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back` in `tests/cluster/test_state.py`, and the two `Notary.AnOldConfig…` tests in `tests/state/keeper_test.cc`.
+**Test.** `test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back` in `tests/cluster/test_state.py`, and `Notary.ARetirementWithItsLastSeqDropsKeysThatAreNoNewer` and the two `Notary.AnOldConfig…` tests in `tests/state/keeper_test.cc`.

@@ -99,7 +99,8 @@ Status Assembly::status(Time now) const {
       if (!state::has_foreign_rows(table, controller, topic)) continue;
       status.worsen(State::kCatchingUp,
                     fmt::format("source {} keeps a topic that this node's config does not give it; "
-                                "compare that with the site's config",
+                                "compare that with the site's config. If the site has forgotten "
+                                "that topic, name it in the controller's drop_state_topics",
                                 source));
     }
     if (table.is_proven() && keeper_->lacking(source).empty()) continue;

@@ -13,6 +13,11 @@ bool Controller::may_publish(std::string_view topic) const {
   return std::ranges::find(topics, topic) != topics.end();
 }
 
+std::optional<Seq> Controller::retired_after(std::string_view topic) const {
+  const auto retired = std::ranges::find(retired_topics, topic, &RetiredTopic::topic);
+  return retired == retired_topics.end() ? std::nullopt : retired->last_seq;
+}
+
 bool Controller::could_publish(std::string_view topic, Seq seq) const {
   if (topic == kEndOfEpochTopic) return true;
   return may_publish(topic) || std::ranges::any_of(retired_topics, [&](const RetiredTopic& old) {

@@ -76,6 +76,8 @@ struct Controller {
   uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
 
   bool may_publish(std::string_view topic) const;
+  // The topic's last seq, if it is retired and that is known.
+  std::optional<Seq> retired_after(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;
   bool could_publish(const Entry& entry) const;  // each of its messages
   Generation generation() const;

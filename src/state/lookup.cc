@@ -10,6 +10,11 @@ bool has_retired(const Table& table, std::string_view topic) {
   return dropped != table.dropped_topics().end() && dropped->second == kRetired;
 }
 
+// A retirement without its last seq may be long over, and the topic back.
+bool may_go_on_with(const Controller& controller, std::string_view topic) {
+  return controller.could_publish(topic, Seq(UINT64_MAX));
+}
+
 auto not_caught_up(const SourceStatus& stream) {
   return fail("this node is {} on source {}, so it may lack a newer message; see its status",
               to_string(stream.state), stream.source);
@@ -53,7 +58,8 @@ Result<Authorities> authorities(const Question& question, const Status& status,
           source);
     }
     const bool is_ready = stream->state == State::kReady;
-    if (!controller.may_publish(question.topic)) {
+    if (!controller.may_publish(question.topic) &&
+        !(may_go_on_with(controller, question.topic) && table.topics().contains(question.topic))) {
       if (!is_ready && is_catching_up_after_absence(*stream)) return not_caught_up(*stream);
       if (!is_ready || (table.topics().contains(question.topic) && !table.is_proven()))
         found.unchecked = source;
@@ -119,9 +125,8 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
 }  // namespace
 
 bool has_foreign_rows(const Table& table, const Controller& controller, std::string_view topic) {
-  if (controller.may_publish(topic)) return false;
-  const auto oldest = table.changed_after(topic, Seq(), 1);
-  return !oldest.empty() && !controller.could_publish(topic, oldest.front().first);
+  return !may_go_on_with(controller, topic) &&
+         !table.changed_after(topic, controller.retired_after(topic).value_or(Seq()), 1).empty();
 }
 
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,

@@ -30,7 +30,9 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   }
   std::erase_if(topics, [this](const auto& each) {
     return std::ranges::count(to_keep_, each.first) == 0 &&
-           draft_->changed_after(each.first, Seq(), 1).empty();
+           draft_
+               ->changed_after(each.first, controller_.retired_after(each.first).value_or(Seq()), 1)
+               .empty();
   });
   // A topic is kept from entry 1 if no message came before, so that an absent key is certain. That
   // is not done if it has been dropped before, since the config of that time could drop it again.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "state/courier.h"
+#include "state/lookup.h"
 #include "tests/state/rig.h"
 
 namespace toruscast::state {
@@ -316,6 +317,38 @@ TEST(Notary, AnOldConfigOfARetirementDropsNothing) {
   }
   retire(author.last->index());
   EXPECT_TRUE(author.rows().empty());
+}
+
+// Or they would outlast the topic's place in the configs, and look like proof of an old one.
+TEST(Notary, ARetirementWithItsLastSeqDropsKeysThatAreNoNewer) {
+  Author author(std::vector<std::string>{});
+  author.publish("launch", "", "");
+  author.restart({"routes"}, {});
+  author.publish("routes", "a", "1");
+  author.publish("routes", "b", "2");
+  author.controller.topics = {"launch"};
+  for (const Seq last_seq : {Seq(2), Seq(3)}) {
+    EXPECT_EQ(author.rows().size(), 2);
+    author.controller.retired_topics = {{"routes", last_seq}};
+    author.restart({}, {});
+    author.publish("launch", "", "");
+  }
+  EXPECT_TRUE(author.rows().empty());
+}
+
+TEST(Lookup, TheConfigOfARetirementDeniesNoKeyThatCameAfterIt) {
+  Author author;
+  Holder node;
+  for (const char* key : {"before", "after"})
+    ASSERT_TRUE(node.deliver(author.publish("routes", key, "value")));
+  const Status status{.sources = {{.source = kKeeping}}};
+  const auto get = [&](std::optional<Seq> last_seq) {
+    Settings settings{.controllers = {{kKeeping, NodeId(0), {"launch"}}}};
+    settings.controllers[0].retired_topics = {{"routes", last_seq}};
+    return look_up({"routes", slot_of("routes", "after")}, status, settings, *node.keeper);
+  };
+  EXPECT_TRUE(get(std::nullopt).value_or(std::nullopt));
+  EXPECT_NE(get(Seq(1)).error().find("does not give it"), std::string::npos);
 }
 
 TEST(Notary, AnOldConfigFromBeforeTheFirstMessageDropsNothing) {
