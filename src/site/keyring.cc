@@ -104,6 +104,7 @@ Result<> Keyring::revoke_signing_keys(Seq last_seq) {
 // The record is saved last, so a run that was cut short can simply be repeated.
 Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
   TRY(check_order(last_fence(), last_good));
+  TRY(write_small_file(unfinished_fence(), "", 0644));
   keys_[size_t(KeyUse::kNode)].clear();
   former_node_keys_.clear();
   for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {
@@ -114,7 +115,14 @@ Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
     keys_[size_t(use)].push_back({pair.public_key});
   }
   keys_[size_t(KeyUse::kSigning)].back().starts_after = last_good;
-  return save();
+  TRY(save());
+  fs::remove(unfinished_fence());
+  return {};
+}
+
+Result<> Keyring::check_no_unfinished_fence() const {
+  if (!fs::exists(unfinished_fence())) return {};
+  return fail("`key fence` was interrupted for {}, which is not yet revoked; run it again", host_);
 }
 
 Result<> Keyring::move_fence(const EntryId& last_good) {
@@ -130,6 +138,8 @@ Result<> Keyring::move_fence(const EntryId& last_good) {
 std::optional<EntryId> Keyring::last_fence() const { return last_fence_of(keys(KeyUse::kSigning)); }
 
 fs::path Keyring::record() const { return site_ / "keys" / (host_ + ".toml"); }
+
+fs::path Keyring::unfinished_fence() const { return site_ / "keys" / (host_ + ".fencing"); }
 
 fs::path Keyring::secret(KeyUse use) const {
   return site_ / "hosts" / host_ / (name(use) + ".key");

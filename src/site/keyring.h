@@ -2,6 +2,7 @@
 //
 //     keys/HOST.toml            the public keys that others accept, the newest last
 //     keys/HOST.node.key.next   a new secret, from add() until switch_over(); likewise for signing
+//     keys/HOST.fencing         while fence() has not finished
 //     hosts/HOST/node.key       the secret in use. It need not stay here once the host has it
 #pragma once
 
@@ -29,11 +30,13 @@ class Keyring {
   // For a compromised controller: replaces both secrets at once, and stops accepting the old node
   // keys. The new signing key begins the next generation, after `last_good`.
   Result<> fence(const EntryId& last_good, Algorithm signing_algorithm);
+  Result<> check_no_unfinished_fence() const;
   Result<> move_fence(const EntryId& last_good);
   std::optional<EntryId> last_fence() const;
 
  private:
   std::filesystem::path record() const;
+  std::filesystem::path unfinished_fence() const;
   std::filesystem::path secret(KeyUse use) const;
   std::filesystem::path next_secret(KeyUse use) const;
   size_t accepted(KeyUse use) const;

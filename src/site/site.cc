@@ -176,6 +176,7 @@ Config Site::config_for(NodeId node) const {
 }
 
 Result<std::vector<NodeId>> Site::write() {
+  for (const Keyring& ring : keyrings_) TRY(ring.check_no_unfinished_fence());
   TRY(make_missing_keys());
   std::vector<NodeId> changed;
   for (NodeId node; node.value < inventory_.hosts.size(); ++node) {

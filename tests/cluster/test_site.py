@@ -133,6 +133,17 @@ class Init(SiteTest):
         (self.dir / "site/keys/cn5.toml").unlink()
         self.assert_fails(run("toruscast", "init", self.inventory), "restore it")
 
+    def test_init_does_not_pass_over_an_interrupted_fence(self):
+        fence = ("key", "fence", self.inventory, "cn0", "6:" + "ab" * 32)
+        secret = self.dir / "site/hosts/cn0/signing.key"
+        secret.unlink()
+        (secret / "in-the-way").mkdir(parents=True)  # so that it stops between the two secrets
+        self.assertNotEqual(run("toruscast", *fence).returncode, 0)
+        shutil.rmtree(secret)
+        self.assert_fails(run("toruscast", "init", self.inventory), "`key fence` was interrupted")
+        self.assertEqual(self.change(*fence), self.nodes)
+        self.assertEqual(self.change("init", self.inventory), [])
+
     def test_a_new_source_inherits_no_fence_from_its_hosts_forgotten_one(self):
         without = self.inventory.read_text()
         added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'

@@ -1,0 +1,13 @@
+# After an interrupted `key fence`, `init` reported success without a fence
+
+**How it showed.** `key fence` was interrupted while it made the signing key. `init`, which the runbook names for that case, exited 0. Nothing was revoked, and the controller had a node key that no config listed.
+
+**Found by** an independent tester.
+
+**Cause.** The command writes each secret as it is made, and the record last. Nothing showed that it had begun.
+
+**Fix.** It leaves a mark until the record is saved. While that is there, no command writes a config, and each says to run `key fence` again.
+
+**Cost.** None.
+
+**Test.** `test_init_does_not_pass_over_an_interrupted_fence` in `tests/cluster/test_site.py`.
