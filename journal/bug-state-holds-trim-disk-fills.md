@@ -31,9 +31,22 @@ sets, it begins a segment at once, and further files wait until that one's trim 
 disk has no room for, and a pause in saving. State that does not fit beside four segments still fills the disk.
 
 A third tester found that those early segments could fill the disk themselves, at a controller's neighbour, because each opening repeats the staged entries. So a segment is now begun early only if its trim frees
-more than three openings (`ItDoesNotBeginSegmentsThatTakeMoreRoomThanTheirTrimsFree`). The tester's case then held 5 times of 5, at about 10 MB/s. With 18 MB of state on a 32 MiB disk, daemons still died in one run of two. That has no test.
+more than three openings (`ItDoesNotBeginSegmentsThatTakeMoreRoomThanTheirTrimsFree`). The tester's case then held 5 times of 5, at about 10 MB/s. With 18 MB of state on a 32 MiB disk, daemons still died in one run of two.
 
-**Still open.** If the disk has no free block, and every surplus segment has an unsaved value, a start has nothing that it may
+**A trim without an opening.** The cause was that a trim needed a new segment, whose opening could cost more than it freed. So the running log now trims as a start on a full disk does: it leaves the mark `trimmed-N`, and deletes the segments.
+It first writes again any source's newest entry that is in them. It waits until all that it had written by then is durable, since a value may be dispensable only through a successor that is still in memory,
+and until the last opening is proven. A log that promises a least retention time keeps the old way, because only an opening has young entries rewritten. Such a log is large, or its sources are slow.
+We first tried to keep the opening where a quiet source's newest entry was in the way, with a lower threshold. That still filled a disk of 26 MiB.
+
+With 21 MB and with 24 MB of state on a 32 MiB disk, daemons died in the one run of each before, and in none of two runs of each after. The tests are the five from `ItMakesRoomForStateWithoutAnOpening` on,
+one of which cuts the power at every write. No format has changed.
+
+**Spares.** A tester found that `spare_bytes` took no notice of the disk. A start wrote spares until the disk was full, and failed, and a running daemon stopped for lack of room beside unused spares.
+A start now writes only as many as the disk has room for, and all but one are deleted when other files need their room (`SparesGiveWayToState`, `AStartWritesNoMoreSparesThanItHasRoomFor`).
+
+**Still open.** Large commits can take a log up to 18 MiB past its limit, so a disk that has less than that beside its state and four segments can still fill. A `KnownIssue` test shows it with 12 MB of state on 20 MiB.
+
+If the disk has no free block, and every surplus segment has an unsaved value, a start has nothing that it may
 delete, and fails. No value is lost. The pause above is meant to keep a log from filling its own disk in this way, so it takes
-another writer on the disk, or a log that an older version left. Free a little room, and start again. A fix would have to give
-up history that is not yet due, or keep a reserve file. Neither was tried. A `KnownIssue` test in the same file shows it.
+another writer on the disk, or a log that an older version left. Free a little room, and start again. We looked at three fixes on paper, and
+built none. History that is not yet due has unsaved values too. To cut a segment's tail could take the record that decides an earlier value in it. And a reserve file would have to be as large as the files of a whole segment's values. A `KnownIssue` test in the same file shows it.

@@ -64,6 +64,7 @@ void Assembly::give_up_retired_holes() {
   for (const Source source : log_->sources()) {
     if (std::ranges::count(settings_.controllers, source, &Controller::source) == 0) {
       log_->give_up_holes(source);
+      log_->give_up_newest(source);
     }
   }
 }

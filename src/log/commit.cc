@@ -51,6 +51,8 @@ struct SegmentedLog::PlannedChore final : Commit {
   // Tidying comes first, because it may yield the spare.
   Result<> run() override {
     if (to_tidy) TRY(with_advice(manager->tidy(*to_tidy, may_keep_spare)));
+    TRY(with_advice(manager->remove(to_remove)));
+    TRY(with_advice(manager->discard_spares(spare_bytes_to_free)));
     if (ids) TRY(with_advice(ids->write(*disk)));
     if (to_prepare) {
       const auto keep = [this](std::optional<SegmentFile> file) { prepared = std::move(file); };
@@ -68,6 +70,8 @@ struct SegmentedLog::PlannedChore final : Commit {
   std::optional<IdSnapshots::Piece> ids;
   std::optional<SegmentHeader> to_tidy;
   bool may_keep_spare = true;
+  std::set<SegmentNumber> to_remove;
+  uint64_t spare_bytes_to_free = 0;
   std::optional<SegmentHeader> to_prepare;
   std::optional<SegmentFile> prepared;
   std::optional<uint64_t> free_bytes;
@@ -105,8 +109,10 @@ Result<> SegmentedLog::start(const Listing& listing, const std::optional<Segment
 
 Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
   TRY(manager_->adopt(listing));
-  TRY(manager_->write_spares(options_.limits.spare_bytes));
   note_free_bytes(disk_.free_bytes(), manager_->bytes());
+  TRY(manager_->discard_spares(spare_bytes_to_free(manager_->bytes())));
+  const uint64_t usable = room_bytes_ ? retention_.usable_bytes(*room_bytes_) : UINT64_MAX;
+  TRY(manager_->write_spares(std::min(options_.limits.spare_bytes, usable)));
   // A disk that is too full for this must still be trimmed. The first chore then tries again.
   if (retention_.surplus(segments_, now) > 0) {
     for (ids_.begin_saving(last_soon_trimmed(now)); ids_.is_saving();) {
@@ -122,9 +128,15 @@ void SegmentedLog::note_free_bytes(std::optional<uint64_t> free, uint64_t own_by
   if (room_bytes_) retention_.fit_to_disk(*room_bytes_);
 }
 
+uint64_t SegmentedLog::spare_bytes_to_free(uint64_t own_bytes) const {
+  if (!room_bytes_ || !manager_->has_several_spares()) return 0;
+  return own_bytes - std::min(own_bytes, retention_.usable_bytes(*room_bytes_));
+}
+
 void SegmentedLog::note_other_files(uint64_t free_bytes, WallTime now) {
   note_free_bytes(free_bytes, disk_bytes());
   if (!retention_.exceeds_disk_limit(disk_bytes())) return;
+  if (plan_early_trim(clock_.from_callers(now))) return;
   if (unproven_) {
     room_from_ = std::max(room_from_, last_number_);  // a trim is under way
     return;
@@ -138,7 +150,8 @@ void SegmentedLog::note_other_files(uint64_t free_bytes, WallTime now) {
 }
 
 bool SegmentedLog::is_making_room() const {
-  return last_number_ < room_from_ || (last_number_ == room_from_ && (unproven_ || untidy_));
+  return early_trim_ || last_number_ < room_from_ ||
+         (last_number_ == room_from_ && (unproven_ || untidy_));
 }
 
 // A start goes on in the last segment, or a node that keeps crashing would leave a file each time.
@@ -299,7 +312,10 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
     ids_.begin_saving(wants_next ? last_to_save_ids_of(now) : std::nullopt);
     saving_for_trim_ = wants_next;
   }
-  const bool is_idle = !untidy_ && !wants_next && !ids_.is_saving();
+  std::set<SegmentNumber> to_remove = take_early_trim(now);
+  const uint64_t to_free = spare_bytes_to_free(disk_bytes());
+  const bool is_idle =
+      !untidy_ && !wants_next && !ids_.is_saving() && to_remove.empty() && to_free == 0;
   auto audit = is_idle ? scrubber_.begin_slice(segments_, durable_end_, now) : nullptr;
   if (is_idle && !audit) return nullptr;
 
@@ -310,6 +326,8 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   if (ids_.is_saving()) chore->ids = ids_.take_piece();
   chore->to_tidy = std::exchange(untidy_, {});
   chore->may_keep_spare = !has_deferred_trim_;
+  chore->to_remove = std::move(to_remove);
+  chore->spare_bytes_to_free = to_free;
   // The ids come first, or they would hold up the trim with which the next segment opens.
   if (wants_next && saving_for_trim_ && !ids_.is_saving()) {
     chore->to_prepare = next_header(now);

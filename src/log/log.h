@@ -183,6 +183,9 @@ class Log : public Store {
   virtual std::vector<Loss> losses() const = 0;
   // For a source whose holes nobody will fill. Readers then go past them.
   void give_up_holes(Source source);
+  // For a source that nobody serves. If its newest entries are lost, has_holes() leaves them out.
+  // Nothing is recorded, so they are still fetched after a start with a config that has the source.
+  virtual void give_up_newest(Source source) = 0;
   virtual LogHealth health() const = 0;
   virtual uint64_t disk_bytes() const = 0;
   // Whether the disk has too little room for `retain_bytes`, so that the log will keep less.

@@ -154,7 +154,11 @@ std::vector<EntryPtr> SegmentedLog::trim(WallTime now, bool may_defer) {
   const size_t surplus = segments_to_trim(now);
   const size_t going = may_defer ? plan_rewrites(surplus, now) : surplus;
   has_deferred_trim_ = going < surplus;
-  segments_.erase(segments_.begin(), segments_.begin() + going);
+  return forget_oldest(going);
+}
+
+std::vector<EntryPtr> SegmentedLog::forget_oldest(size_t count) {
+  segments_.erase(segments_.begin(), segments_.begin() + count);
   const SegmentNumber first_kept = segments_.empty() ? last_number_ : segments_.front().number;
   reader_.close_before(first_kept);
   unreadable_pages_.erase(unreadable_pages_.begin(), unreadable_pages_.lower_bound({first_kept}));
@@ -163,6 +167,48 @@ std::vector<EntryPtr> SegmentedLog::trim(WallTime now, bool may_defer) {
     if (stream.trim(first_kept)) carried.push_back(stream.newest());
   }
   return carried;
+}
+
+// How many of the oldest segments can go as they do at a start on a full disk, with a mark and no
+// opening. Only an opening has young entries rewritten, so none can if there may be such.
+size_t SegmentedLog::trimmable_without_opening(WallTime now) const {
+  if (!rewrites_.empty() || least_retention() > 0ms) return 0;
+  return std::min(segments_to_trim(now), segments_.size() - 1);
+}
+
+bool SegmentedLog::has_newest_in_oldest(const LoggedStream& stream, size_t count) const {
+  const Index last = stream.held().highest_in_segments_before(segments_[count].number);
+  return last > Index() && last == stream.held().highest();
+}
+
+// The newest entries in those segments are written again, since no opening will carry them on.
+bool SegmentedLog::plan_early_trim(WallTime now) {
+  const size_t count = trimmable_without_opening(now);
+  if (count == 0) return false;
+  for (const auto& [source, stream] : streams_) {
+    if (has_newest_in_oldest(stream, count) && !backlog_.is_used_up(source, backlog_bytes()))
+      restore({stream.newest()});
+  }
+  early_trim_ = {segments_[count - 1].number, written_};
+  return true;
+}
+
+// Forgets the segments of `early_trim_` and returns them, once that is safe. What made them
+// dispensable, such as a key's newer value, must be durable. And while an opening is unproven,
+// recovery may go back to the segments before it.
+std::set<SegmentNumber> SegmentedLog::take_early_trim(WallTime now) {
+  if (!early_trim_ || durable_ < early_trim_->written || unproven_) return {};
+  const SegmentNumber last = std::exchange(early_trim_, {})->last;
+  size_t most = trimmable_without_opening(now);
+  for (const auto& [source, stream] : streams_) {
+    while (has_newest_in_oldest(stream, most)) --most;
+  }
+  std::set<SegmentNumber> going;
+  for (size_t i = 0; i < most && segments_[i].number <= last; ++i)
+    going.insert(segments_[i].number);
+  const std::vector<EntryPtr> carried = forget_oldest(going.size());
+  INVARIANT(carried.empty());
+  return going;
 }
 
 bool SegmentedLog::is_disk_full() const {

@@ -30,12 +30,16 @@ Retention::Retention(const LogLimits& limits)
 }
 
 // One segment's worth stays free, for the state's files and for a segment that overruns. Small
-// segments need more than that, as far as the disk can spare it. A log with no limit on bytes is an
-// archive, and stays without one.
-void Retention::fit_to_disk(uint64_t room_bytes) {
+// segments need more than that, as far as the disk can spare it.
+uint64_t Retention::usable_bytes(uint64_t room_bytes) const {
   const uint64_t to_spare = (room_bytes - std::min<uint64_t>(room_bytes, kLogBacklogBytes)) / 2;
   const uint64_t free = std::max(segment_bytes_, std::min(kOverrunBytes, to_spare));
-  const uint64_t usable = room_bytes - std::min(room_bytes, free);
+  return room_bytes - std::min(room_bytes, free);
+}
+
+// A log with no limit on bytes is an archive, and stays without one.
+void Retention::fit_to_disk(uint64_t room_bytes) {
+  const uint64_t usable = usable_bytes(room_bytes);
   limits_.retain_bytes =
       std::min(configured_bytes_, std::max(usable, kFewestSegmentsInLimit * segment_bytes_));
 }

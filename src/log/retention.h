@@ -21,6 +21,8 @@ class Retention {
   // The log's files could grow to `room_bytes` before the disk is full. If the limit on bytes is
   // too high for that, a lower one counts until the next call.
   void fit_to_disk(uint64_t room_bytes);
+  // How much of that room the files may take.
+  uint64_t usable_bytes(uint64_t room_bytes) const;
   bool is_limited_by_disk() const { return limits_.retain_bytes < configured_bytes_; }
   bool exceeds_disk_limit(uint64_t bytes) const {
     return is_limited_by_disk() && bytes > limits_.retain_bytes;

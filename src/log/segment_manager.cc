@@ -55,6 +55,14 @@ Result<> SegmentManager::write_spares(uint64_t total_bytes) {
   return {};
 }
 
+Result<> SegmentManager::discard_spares(uint64_t bytes) {
+  const int64_t target = bytes_ - static_cast<int64_t>(bytes);
+  for (; has_several_spares() && bytes_ > target; spares_.pop_back()) {
+    TRY(discard(spare_name(spares_.back())));
+  }
+  return {};
+}
+
 Result<SegmentFile> SegmentManager::take_file(const SegmentHeader& header) {
   const bool is_new = spares_.empty();
   taken_ = spare_name(is_new ? ++last_spare_number_ : spares_.back());

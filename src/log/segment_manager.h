@@ -14,6 +14,9 @@ class SegmentManager {
   Result<> adopt(const Listing& listing);
   // Writes spares until the files come to this size.
   Result<> write_spares(uint64_t total_bytes);
+  // Deletes spares until this much is freed, or only one is left.
+  Result<> discard_spares(uint64_t bytes);
+  bool has_several_spares() const { return spares_.size() > 1; }
 
   // A spare or a new file, for the segment with this header. It has no such name yet.
   Result<SegmentFile> take_file(const SegmentHeader& header);

@@ -251,9 +251,9 @@ std::vector<Source> SegmentedLog::sources() const {
 }
 
 bool SegmentedLog::has_holes() const {
-  return std::ranges::any_of(streams_, [](const auto& each) {
-    const LoggedStream& stream = each.second;
-    return stream.next() < stream.high_water_mark() ||
+  return std::ranges::any_of(streams_, [this](const auto& each) {
+    const auto& [source, stream] = each;
+    return (stream.next() < stream.high_water_mark() && !unserved_.contains(source)) ||
            std::ranges::any_of(stream.holes(), &Hole::is_open);
   });
 }

@@ -83,6 +83,7 @@ class SegmentedLog final : public Log {
   bool lacks_all_from(Cursor cursor) const override;
   const std::vector<std::string>& findings() const override { return findings_; }
   bool has_holes() const override;
+  void give_up_newest(Source source) override { unserved_.insert(source); }
   std::vector<Loss> losses() const override;
   LogHealth health() const override;
   uint64_t disk_bytes() const override;
@@ -167,6 +168,7 @@ class SegmentedLog final : public Log {
   std::set<SegmentNumber> deletable_of(size_t count) const;
   Result<> save_state_of_surplus(WallTime now);
   void note_free_bytes(std::optional<uint64_t> free, uint64_t own_bytes);
+  uint64_t spare_bytes_to_free(uint64_t own_bytes) const;
   void note_wait_for_state(WallTime now);
   bool is_disk_full() const;
   void note_durable(Location end);
@@ -188,6 +190,11 @@ class SegmentedLog final : public Log {
   std::optional<SegmentNumber> last_soon_trimmed(WallTime now) const;
   size_t segments_to_trim(WallTime now) const;
   std::vector<EntryPtr> trim(WallTime now, bool may_defer);
+  std::vector<EntryPtr> forget_oldest(size_t count);
+  size_t trimmable_without_opening(WallTime now) const;
+  bool has_newest_in_oldest(const LoggedStream& stream, size_t count) const;
+  bool plan_early_trim(WallTime now);
+  std::set<SegmentNumber> take_early_trim(WallTime now);
   uint64_t salt_for(SegmentNumber number, WallTime now) const;
 
   Disk& disk_;
@@ -208,6 +215,7 @@ class SegmentedLog final : public Log {
 
   Scrubber scrubber_;
   std::set<Location> unreadable_pages_;  // until an audit has rebuilt their runs
+  std::set<Source> unserved_;
   uint64_t damage_events_ = 0;
   uint64_t damaged_entries_ = 0;
 
@@ -223,6 +231,12 @@ class SegmentedLog final : public Log {
   std::optional<uint64_t> room_bytes_;  // what the files may grow to, as last measured
   bool waits_for_state_ = false;
   SegmentNumber room_from_;  // the segment whose opening is to make room for other files
+  // Segments up to `last` are to make such room without an opening, once `written` is durable.
+  struct EarlyTrim {
+    SegmentNumber last;
+    Lsn written;
+  };
+  std::optional<EarlyTrim> early_trim_;
 
   // A roll, step by step.
   std::optional<SegmentFile> prepared_;    // a chore has made the next file

@@ -2,13 +2,14 @@
 
 import concurrent.futures
 import contextlib
+import os
 import select
 import signal
 import threading
 import unittest
 
 import raw_client as raw
-from faults import FaultTest, configure, flip_a_bit_in, start, stop, wait_status
+from faults import FaultTest, configure, flip_a_bit_in, read_config, start, stop, wait_status
 from harness import wait_until
 from raw_client import RawClient
 from test_state import StateCluster
@@ -119,6 +120,23 @@ class RotAtAController(FaultTest):
             self.assertEqual([subscriber.delivery().data for _ in self.sent[0]], self.sent[0])
         self.publish(1)
         self.assertEqual(controller.status()["log"]["damaged_entries"], 1)
+
+    def test_rot_in_the_last_entry_of_a_forgotten_controller_awaits_no_repair(self):
+        forgotten = self.CONTROLLERS[-1]
+        node, data = self.nodes[13], os.urandom(300)
+        node.wait_delivered(forgotten, self.nodes[forgotten].publish(data)["seq"])
+        for _ in range(2):  # so that a checkpoint names the entry
+            node.stop(signal.SIGTERM)
+            node.start()
+        node.stop(signal.SIGTERM)
+        flip_a_bit_in(node, data)
+        stop(self.others([node]))
+        node.start()
+        self.assertTrue(node.status()["log"]["has_holes"])
+        node.stop(signal.SIGTERM)
+        configure(node, controller=[each for each in read_config(node)["controller"] if each["node"] != forgotten])
+        node.start()
+        self.assertFalse(node.status()["log"]["has_holes"])
 
 
 if __name__ == "__main__":

@@ -164,7 +164,151 @@ TEST(SmallDisk, ItDoesNotBeginSegmentsThatTakeMoreRoomThanTheirTrimsFree) {
   EXPECT_LT(node.log->committed_bytes() - committed, 2 * 30 * bulk.size()) << "one opening at most";
 }
 
-// See journal/bug-state-holds-trim-disk-fills.md.
+// A controller's neighbour has logged a burst of state, and has so much staged that an opening
+// would take about as much room as a trim frees.
+struct Burst {
+  Burst(size_t keys, size_t staged, size_t value_bytes, uint64_t segment_bytes, uint64_t capacity,
+        const EntryPtr& before = {})
+      : keys(keys), value(value_bytes, 'x') {
+    node.limits = {.segment_bytes = segment_bytes};
+    node.staging_for = {kKeeping};
+    node.rates = {{kKeeping, SourceRate()}};
+    node.disk.set_capacity(capacity);
+    node.open();
+    for (uint64_t bytes = 0; bytes < capacity; bytes += value_bytes) {
+      EXPECT_TRUE(offer(node, author.publish("launch", "", value)));
+    }
+    if (before) node.log->append(before);
+    for (size_t i = 0; i < keys; ++i) {
+      EXPECT_TRUE(node.deliver(author.publish("routes", std::to_string(i), value)));
+    }
+    next = author.last->index() + 1;
+    for (size_t i = 0; i < staged; ++i)
+      node.log->stage({author.publish("launch", "", value), true});
+  }
+
+  Result<> save() {
+    for (int turns = 0; turns < 1000; ++turns) {
+      node.now += 10ms;
+      node.wall += 10ms;
+      TRY(take_turn(node));
+    }
+    return {};
+  }
+
+  void expect_nothing_lost(size_t staged) {
+    for (size_t i = 0; i < keys; ++i) EXPECT_TRUE(node.get(std::to_string(i)) == value) << i;
+    EXPECT_EQ(node.log->next(kKeeping), next);
+    EXPECT_EQ(node.log->staged(kKeeping).size(), staged);
+    EXPECT_FALSE(node.log->has_holes());
+    EXPECT_EQ(node.log->health().damaged_segments, 0);
+  }
+
+  const size_t keys;
+  const std::string value;
+  Author author;
+  Holder node;
+  Index next;
+};
+
+// The only entry of another source.
+EntryPtr quiet_entry() {
+  return Entry::seal(header_after(Source(2), nullptr, Incarnation(1)), {}, ClusterId{}, Unsigned());
+}
+
+TEST(SmallDisk, ItMakesRoomForStateWithoutAnOpening) {
+  Burst burst(200, 50, 60 * KiB, 1 * MiB, 24 * MiB);
+  const Result<> saved = burst.save();
+  ASSERT_TRUE(saved) << saved.error();
+  EXPECT_EQ(burst.node.keeper->shelf().saved().size(), 200);
+  ASSERT_TRUE(burst.node.try_open());
+  EXPECT_TRUE(burst.node.log->findings().empty());
+  burst.expect_nothing_lost(50);
+}
+
+TEST(SmallDisk, AQuietSourcesNewestEntryDoesNotKeepItFromMakingRoom) {
+  Burst burst(200, 50, 60 * KiB, 1 * MiB, 24 * MiB, quiet_entry());
+  const Result<> saved = burst.save();
+  ASSERT_TRUE(saved) << saved.error();
+  ASSERT_TRUE(burst.node.try_open());
+  burst.expect_nothing_lost(50);
+  EXPECT_TRUE(burst.node.log->read(Source(2), Index(1)));
+}
+
+TEST(SmallDisk, APowerCutWhileItMakesRoomLosesNothing) {
+  for (uint64_t changes = 0, finished = 0; !finished; ++changes) {
+    SCOPED_TRACE(changes);
+    Burst burst(20, 2, 12 * KiB, 320 * KiB, 2 * MiB, quiet_entry());
+    ASSERT_TRUE(take_turn(burst.node));
+    burst.node.disk.fail_after(changes);
+    finished = burst.save().has_value();
+    if (finished) {
+      const auto is_mark = [](const std::string& name) { return name.starts_with("trimmed-"); };
+      EXPECT_TRUE(std::ranges::any_of(burst.node.disk.list().value(), is_mark));
+    }
+    burst.node.disk.crash();
+    for (int start = 0; start < 2; ++start) {
+      ASSERT_TRUE(burst.node.try_open());
+      burst.expect_nothing_lost(2);
+      EXPECT_TRUE(burst.node.log->read(Source(2), Index(1)));
+      const Result<> saved = burst.save();
+      ASSERT_TRUE(saved) << saved.error();
+    }
+    ASSERT_LT(changes, 1000);
+  }
+}
+
+TEST(SmallDisk, ItDeletesNoValueWhoseSuccessorIsNotYetDurable) {
+  Author author;
+  Holder node;
+  node.limits = {.segment_bytes = 64 * KiB};
+  node.rates = {{kKeeping, SourceRate()}};
+  node.disk.set_capacity(1024 * KiB);
+  node.open();
+  ASSERT_TRUE(node.deliver(author.publish("routes", "a", "durable")));
+  for (int i = 0; i < 40; ++i) ASSERT_TRUE(node.deliver(author.publish("launch", "", kFiller)));
+  node.log->append(author.publish("routes", "a", "only in memory"));
+  node.log->note_other_files(0, node.wall);
+  while (auto chore = node.log->begin_chore(node.wall)) {
+    ASSERT_TRUE(chore->run());
+    node.log->finish_chore(std::move(chore));
+  }
+  node.disk.crash();
+  node.open();
+  EXPECT_EQ(node.get("a"), "durable");
+}
+
+TEST(SmallDisk, SparesGiveWayToState) {
+  Author author;
+  Holder node;
+  node.limits = {.segment_bytes = 1 * MiB, .retain_bytes = 40 * MiB, .spare_bytes = 40 * MiB};
+  node.disk.set_capacity(64 * MiB);
+  node.open();
+  const std::string value(60 * KiB, 'x');
+  for (int i = 0; i < 450; ++i) {
+    node.now += 100ms;
+    node.wall += 100ms;
+    const Result<> taken = offer(node, author.publish("routes", std::to_string(i), value));
+    ASSERT_TRUE(taken) << taken.error();
+  }
+  EXPECT_TRUE(node.try_open());
+}
+
+TEST(SmallDisk, AStartWritesNoMoreSparesThanItHasRoomFor) {
+  Holder node;
+  node.limits = {.segment_bytes = 1 * MiB, .retain_bytes = 40 * MiB, .spare_bytes = 40 * MiB};
+  node.disk.set_capacity(24 * MiB);
+  ASSERT_TRUE(node.try_open());
+  EXPECT_GT(node.disk.used_bytes(), 8 * MiB);
+  EXPECT_GT(node.disk.free_bytes(), 8 * MiB);
+}
+
+// See journal/bug-state-holds-trim-disk-fills.md for both.
+TEST(KnownIssue, StateAndTheLargestCommitsFitOnADiskWithFewMegabytesToSpare) {
+  Burst burst(200, 50, 60 * KiB, 1 * MiB, 20 * MiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(burst.save()) << "the disk is full", "the disk is full");
+}
+
 TEST(KnownIssue, AStartFindsRoomOnAFullDiskWithAnUnsavedValueInEverySegment) {
   FullDisk full(1);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(full.node.try_open()) << "no start", "no start");

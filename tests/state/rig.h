@@ -68,7 +68,8 @@ struct Holder {
     log.reset();
     keeper.emplace(disk, max_keys);
     keeper->expect_trimming();
-    LogOptions options{.limits = limits, .salt = ++starts};
+    LogOptions options{.limits = limits, .staging_for = staging_for, .salt = ++starts};
+    options.rates = rates;
     options.on_entry = options.on_append = [this](const Entry& entry) { keeper->apply(entry); };
     options.keep_from = [this](Source source) { return keeper->keep_from(source); };
     options.unsaved_entries = [this](Source source) { return keeper->unsaved_entries(source); };
@@ -114,6 +115,8 @@ struct Holder {
 
   SimDisk disk;
   LogLimits limits{.retain_bytes = 128 * KiB, .retain_age = 1h};
+  std::vector<Source> staging_for;
+  std::vector<std::pair<Source, SourceRate>> rates;
   size_t max_keys = kDefaultStateKeys;
   std::optional<Keeper> keeper;
   std::unique_ptr<Log> log;
