@@ -24,3 +24,6 @@ The cost is that a gap before the topic became state stops `apply` for such a co
 
 And a new cursor that stopped at a gap before its first message could still record the topic as ordered. That happened while a new state topic was being rolled out, and every later start then stopped at the same gap.
 Such a cursor now records nothing for that source. The tests are the two `test_it_loses_no_order_of_a_controller_that_…` and `test_a_start_that_failed_at_a_gap_does_not_stop_the_topic_once_it_is_state`.
+
+**A retirement hid waiting orders too,** as another tester found, if the topic was state on another controller or had once been state on this one. A cursor that was following the topic in order now goes on to the end
+of that controller's stream, and passes over only what was sent as state. For that, `status` lists each source's `retired_topics`. The tests are the two `test_orders_that_wait_are_handed_over_although_their_topic_…` that retire it.

@@ -9,8 +9,8 @@ using enum ApplyMode;
 
 constexpr Seq kNoEnd{UINT64_MAX};
 
-bool names_topic(const Json& object, const std::string& topic) {
-  const Json& topics = object.at("topics");
+bool names_topic(const Json& object, const std::string& topic, const char* list = "topics") {
+  const Json topics = object.value(list, Json::array());
   return std::find(topics.begin(), topics.end(), topic) != topics.end();
 }
 
@@ -56,6 +56,9 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
       if (dropped && !dropped->is_null()) topic.state_until[id] = Seq(dropped->get<uint64_t>());
       if ((keeps && !names_topic(source, name)) || (dropped && dropped->is_null())) {
         topic.publishers[id] = kIgnored;
+        topic.retired_by.insert(id);
+      } else if (names_topic(source, name, "retired_topics")) {
+        topic.retired_by.insert(id);
       } else if (names_topic(source, name)) {
         const ApplyMode mode = topic.publishers[id] = keeps ? kState : unkept_mode(source, cursor);
         if (mode == kState) {
@@ -72,6 +75,10 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
 
 void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& cursor) {
   for (auto& [name, topic] : topics_) {
+    for (const Source source : topic.retired_by) {
+      if (mode(source, name) == kIgnored && cursor.was_ordered(source, name))
+        end_orders_at_present(source, name, cursor);
+    }
     for (auto& [source, mode] : topic.publishers) {
       if (mode != kState || !cursor.was_ordered(source, name)) continue;
       // A controller that had yet to begin looked like one that keeps nothing.
@@ -87,24 +94,27 @@ void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& curs
   }
 }
 
+// Where the stream does not say which order is the last, they end where the node first is ready.
+void ApplyPlan::end_orders_at_present(Source source, const std::string& name,
+                                      const Bookmark& cursor) {
+  const Seq end =
+      cursor.orders_end(source, name).value_or(is_ready(source) ? delivered_.at(source) : kNoEnd);
+  topics_.at(name).publishers[source] = cursor.after(source) < end ? kLastOrders : kIgnored;
+  topics_.at(name).orders_until[source] = end;
+}
+
 // The others' orders that the cursor has been following are still handed over, and before the
 // chosen one's state, which must have the last word.
 void ApplyPlan::take_state_only_from(Source chosen, const Bookmark& cursor) {
   for (auto& [name, topic] : topics_) {
     const ApplyMode own = topic.publishers.contains(chosen) ? topic.publishers[chosen] : kIgnored;
-    const bool is_state = own == kState || own == kLastOrders;
+    const bool is_state = topic.kept_from.contains(chosen) && own != kUnknown;
     for (auto& [source, mode] : topic.publishers) {
       if (source == chosen) continue;
       if (mode == kState || (is_state && !cursor.was_ordered(source, name))) mode = kIgnored;
       if (own == kUnknown && mode == kOrdered) mode = kUnknown;
       if (!is_state) continue;
-      // There is no order between sources, so its orders end where the node first is ready on it.
-      if (mode == kOrdered) {
-        const Seq end = cursor.orders_end(source, name)
-                            .value_or(is_ready(source) ? delivered_.at(source) : kNoEnd);
-        mode = cursor.after(source) < end ? kLastOrders : kIgnored;
-        topic.orders_until[source] = end;
-      }
+      if (mode == kOrdered) end_orders_at_present(source, name, cursor);
       if (mode != kIgnored && own == kState) {
         topic.publishers[chosen] = kLastOrders;
         topic.orders_until[chosen] = Seq();

@@ -9,7 +9,7 @@ namespace toruscast::cli {
 
 enum class ApplyMode {
   kOrdered,  // every message is handed over, in order
-  // The topic has become state, and the cursor has yet to pass what was sent while it was ordered.
+  // The topic has become state or is retired, and the cursor has yet to pass its last orders.
   kLastOrders,
   kState,    // the source keeps the topic as state, so only the newest messages count
   kIgnored,  // the topic is state, and this source may not publish it or --source names another
@@ -41,14 +41,16 @@ class ApplyPlan {
  private:
   struct Topic {
     std::map<Source, ApplyMode> publishers;
-    std::map<Source, Seq> state_until;       // for those that no longer keep it
-    std::map<Source, Index> kept_from;       // for those that keep it
-    std::map<Source, Seq> orders_until;      // for those with kLastOrders
+    std::map<Source, Seq> state_until;   // for those that no longer keep it
+    std::map<Source, Index> kept_from;   // for those that keep it
+    std::map<Source, Seq> orders_until;  // for those with kLastOrders
+    std::set<Source> retired_by;
     ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
   };
 
   void take_state_only_from(Source chosen, const Bookmark& cursor);
   void find_last_orders(const std::string& socket, const Bookmark& cursor);
+  void end_orders_at_present(Source source, const std::string& name, const Bookmark& cursor);
 
   std::map<Source, Seq> delivered_;
   std::map<Source, EntryId> last_entries_;

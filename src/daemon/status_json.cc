@@ -137,8 +137,11 @@ std::string status_json(const Core& core, Time now) {
   Json sources = Json::array();
   for (const SourceStatus& source : status.sources) {
     sources.push_back(describe(source, config.shape));
-    sources.back()["topics"] =
-        std::ranges::find(config.controllers, source.source, &ControllerConfig::source)->topics;
+    const auto own =
+        std::ranges::find(config.controllers, source.source, &ControllerConfig::source);
+    sources.back()["topics"] = own->topics;
+    for (const RetiredTopic& retired : own->retired_topics)
+      sources.back()["retired_topics"].push_back(retired.topic);
   }
 
   Json links = Json::array();

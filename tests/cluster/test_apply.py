@@ -544,6 +544,38 @@ class Apply(ClusterTest):
         self.node.wait_ready()
         self.assertEqual(json.loads(self.node.command("get", "routes", "moved", "--json"))["source"], 4)
 
+    def retire_launch_on_source_0(self):
+        retired = {"topics": ["routes", "policy"], "retired_topics": [{"topic": "launch"}]}
+        self.restart_controller(0, **retired)
+        self.node.stop()
+        first, second = read_config(self.node)["controller"]
+        configure(self.node, controller=[first | retired, second])
+        self.node.start()
+
+    def test_orders_that_wait_are_handed_over_although_their_topic_has_moved_and_become_state(self):
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.restart_controller(4, state_topics=["launch"])
+        self.retire_launch_on_source_0()
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
+        self.start_apply()
+        wait_until(lambda: "4:1 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "4:1 state"])
+
+    def test_orders_that_wait_are_handed_over_although_their_topic_was_state_and_is_retired(self):
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="dropped"))
+        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"],
+                                drop_state_at_entry=int(stream(self.node.status())["last_entry"].split(":")[0]))
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.retire_launch_on_source_0()
+        self.start_apply()
+        wait_until(lambda: {"source": 0, "seq": 3} in json.loads(self.cursor.read_text())["after"], "it is through")
+        self.assertEqual(self.handed(), ["0:1 done", "0:3 waiting"])
+
     def test_a_topic_that_is_no_longer_kept_is_ordered_only_from_then_on(self):
         self.move_a_key()
         self.restart_controller(0, state_topics=["policy"], drop_state_topics=["routes"])
