@@ -38,14 +38,14 @@ Where a test had lost something, its old form was run on the new code.
 
 ## As strict, or stricter
 
-- `RoundTripOfRestingNodes` gained jitter in its turns, with the same bounds. Without it one node of 64 fails, with a round trip of exactly two rests, as when turns coincide for the whole run. Real turns cannot, so we accept that the old test was wrong.
+- `RoundTripOfRestingNodes` gained jitter in its turns, with the same bounds. Without it one node of 64 fails, with a round trip of exactly two rests, as when turns coincide for the whole run. Real turns drift apart, so we accept that the old test was wrong.
 - `CompromisedController` leaves the attacker's silent accomplice out of the nodes that must deliver.
 - The tests of three liars in the roll call now need four. The two tests of 256 clients have successors in `test_crowds.py`. The damage and model tests of the log run their old seeds and cases, and more.
-- In the independent check, `forgers_raise_an_alarm` waits longer for an alarm, but demands the right one for every stalled source. `ready_takes_publishes` excuses only a refusal after an exit. `macs_spare_checks` [had been checked](checks-that-failed-at-random.md).
+- In the independent check, `forgers_raise_an_alarm` waits longer for an alarm, but demands the right one for every stalled source. `ready_takes_publishes` excuses only a refusal after an exit. `macs_spare_checks` [had been checked](checks-that-failed-at-random.md): its old limit on lateness is kept in the simulator.
 
 ## Planted bugs that got through
 
-Six were no longer caught by the test or the seeds that they named. Mostly another safeguard covered for the broken one in that test, though it would not everywhere.
+All 95 were run. Six were no longer caught by the test or the seeds that they named. Mostly another safeguard covered for the broken one in that test, though it would not everywhere.
 
 | bug | why | now caught by |
 |---|---|---|
