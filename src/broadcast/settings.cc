@@ -19,7 +19,6 @@ std::optional<Seq> Controller::retired_after(std::string_view topic) const {
 }
 
 bool Controller::could_publish(std::string_view topic, Seq seq) const {
-  if (topic == kEndOfEpochTopic) return true;
   return may_publish(topic) || std::ranges::any_of(retired_topics, [&](const RetiredTopic& old) {
            return old.topic == topic && seq <= old.last_seq.value_or(seq);
          });
@@ -28,10 +27,15 @@ bool Controller::could_publish(std::string_view topic, Seq seq) const {
 bool Controller::could_publish(const Entry& entry) const {
   Seq seq = entry.header().first_seq;
   for (const StoredMessage& message : entry.messages()) {
-    if (!could_publish(message.topic, seq)) return false;
+    if (!could_publish(message.topic, seq)) return ended_epoch(entry).has_value();
     ++seq;
   }
   return true;
+}
+
+bool Controller::has_ended(uint64_t epoch, const Entry* last) const {
+  return last && ended_epoch(*last) == epoch &&
+         generation_of(last->header().incarnation) == generation();
 }
 
 Generation Controller::generation() const {

@@ -74,12 +74,16 @@ struct Controller {
   // have them.
   std::vector<std::shared_ptr<const Verifier>> node_keys;
   uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
+  Seq earlier_epoch_end;                 // the seq of its receipt, or 0 if it has none
 
   bool may_publish(std::string_view topic) const;
   // The topic's last seq, if it is retired and that is known.
   std::optional<Seq> retired_after(std::string_view topic) const;
   bool could_publish(std::string_view topic, Seq seq) const;
   bool could_publish(const Entry& entry) const;  // each of its messages
+  // Whether `last` ends that epoch, so that no entry may follow it there. A revoked controller's
+  // end does not bind its successor.
+  bool has_ended(uint64_t epoch, const Entry* last) const;
   Generation generation() const;
   Index fence() const;  // the last entry of the earlier generations, or 0
   // Whether the entry is of another generation than its index, or a rival of a fence.

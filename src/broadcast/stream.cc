@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 
@@ -230,6 +231,13 @@ Result<> Stream::check(const Entry& entry) {
     return fail("it does not continue the stream");
   }
   if (!controller_.could_publish(entry)) return fail("{}", kForeignTopic);
+  const uint64_t epoch = context_.settings.epoch;
+  if (controller_.has_ended(epoch, previous_.get())) return fail("it follows the epoch's end");
+  if (const Seq end = controller_.earlier_epoch_end; entry.header().first_seq <= end &&
+                                                     end < entry.header().next_seq() &&
+                                                     ended_epoch(entry) != epoch - 1) {
+    return fail("it has the seq of the `receipt`, and does not end the earlier epoch");
+  }
   if (controller_.is_void(entry)) return fail("the key that signed it has been revoked");
   if (!controller_.has_signed(entry, context_.settings.cluster, verified_,
                               &macs_.mac_for(next()))) {

@@ -45,6 +45,7 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
   const Result<Seq> end = end_of_earlier_epoch(node, config);
   TRY(end);
+  controller.earlier_epoch_end = *end;
   controller.resume_after = std::max(*end, config.resume_after.value_or(Seq()));
   controller.unused_seqs_after_fence = config.unused_seqs_after_fence;
   controller.retired_topics = config.retired_topics;

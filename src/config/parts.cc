@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/hostlist.h"
+#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 namespace {
@@ -119,6 +120,7 @@ void read_stream(Section& section, ControllerConfig& controller) {
   const bool has_retired = section.has("retired_topics");
   if (section.has("topics") || !has_retired) controller.topics = section.texts("topics");
   for (const std::string& topic : controller.topics) {
+    if (topic == kEndOfEpochTopic) section.reject("topics", "has one that is kept for `end-epoch`");
     if (!topic.empty() && topic.size() <= kMaxTopicBytes) continue;
     section.reject("topics", fmt::format("must each have 1 to {} bytes", kMaxTopicBytes));
   }

@@ -8,6 +8,7 @@ AcceptorLog::AcceptorLog(Context& context, Stream& stream)
     : store_(context.store),
       stream_(stream),
       source_(stream.source()),
+      epoch_(context.settings.epoch),
       attestor_(context.settings, stream.controller()) {
   nonces_[attestor_.self().value] = context.settings.nonce | 1;  // 0 stands for none
 
@@ -86,14 +87,22 @@ AcceptorLog::Stance AcceptorLog::stance(const EntryId& entry) {
 
 // The first entry after a skip follows nothing that this node holds. It cannot wait to be decided,
 // since that may take this node's own vote.
+//
+// An entry of an earlier epoch was for other acceptors to commit, and comes only by the trees. And
+// what follows the end of this epoch is for those of the next.
 bool AcceptorLog::connects(const Entry& entry) const {
+  const Controller& controller = stream_.controller();
+  if (entry.header().first_seq <= controller.earlier_epoch_end) return false;
+  const auto follows = [&](const Entry* before) {
+    return entry.follows(before) && !controller.has_ended(epoch_, before);
+  };
   const EntryPtr newest = store_.newest(source_);
   if (entry.index() == stream_.next()) {
     const bool ends_gap = entry.index() > (newest ? newest->index() + 1 : Index(1));
-    return ends_gap || entry.follows(newest.get());
+    return ends_gap || follows(newest.get());
   }
   const StagedEntry* before = find_staged(entry.index() - 1);
-  return before && entry.follows(before->entry.get());
+  return before && follows(before->entry.get());
 }
 
 std::vector<EntryPtr> AcceptorLog::locks_from(Index index) const {

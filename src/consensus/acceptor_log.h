@@ -79,6 +79,7 @@ class AcceptorLog {
   Store& store_;
   Stream& stream_;
   const Source source_;
+  const uint64_t epoch_;
   const Attestor attestor_;
 
   Nonces nonces_{};

@@ -29,8 +29,9 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   if (const Result<> checked = check_limits(message); !checked) {
     return refuse(Refusal::kInvalid, checked.error());
   }
-  const bool is_end =
-      message.topic == kEndOfEpochTopic && message.key == std::to_string(context_.settings.epoch);
+  const bool is_end = message.topic == kEndOfEpochTopic && message.data.empty() &&
+                      message.publish_id.empty() &&
+                      message.key == std::to_string(context_.settings.epoch);
   if (const auto end = end_of_epoch(); end && is_end) return *end;
   if (!is_end && !stream_.controller().may_publish(message.topic)) {
     if (const auto earlier = first_try(message); !earlier || *earlier)
@@ -54,7 +55,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
   }
 
-  if (batch_counted_size_ + size > Entry::kMaxBodyBytes ||
+  if (batch_counted_size_ + size > Entry::kMaxBodyBytes || (is_end && batch_.header.count > 0) ||
       (batch_counted_size_ > kPulledBatchBytes && wants_small_entries())) {
     if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
     close_batch();
@@ -198,12 +199,6 @@ void Proposer::lead(Recovery::Outcome outcome) {
     batch_.header.first_seq = batch_.header.first_seq + std::min(unused, kMostUnusedSeqs);
     forget_ids_from_next_entry();
   }
-  if (outcome.must_end_epoch) {
-    const std::string epoch = std::to_string(context_.settings.epoch);
-    append_message(batch_.body, {.topic = kEndOfEpochTopic, .key = epoch});
-    batch_.header.count = 1;
-    end_of_epoch_ = batch_.header.first_seq;
-  }
   close_batch();
 
   // The replicator announces this entry in its first step, so it is sealed here and now.
@@ -234,7 +229,7 @@ void Proposer::commit() {
 }
 
 std::optional<std::string> Proposer::obstacle() const {
-  if (end_of_epoch() && stream_.next() > closing_ && !is_forked()) {
+  if (end_of_epoch() && !is_forked()) {
     return fmt::format(
         "this controller has ended epoch {}, and takes no publishes until the next. `toruscast "
         "end-epoch` prints the receipt for the new configs",

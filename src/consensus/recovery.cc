@@ -248,8 +248,7 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   Outcome outcome{incarnation_, best() ? best()->chain : std::deque<EntryPtr>()};
   const EntryPtr& tip = outcome.tail.empty() ? stream_.previous() : outcome.tail.back();
   if (tip) end_ = find_end(*tip, /*is_decided=*/outcome.tail.empty());
-  if (end_ != End::kNotFound && end_ != consented_) return std::nullopt;
-  outcome.must_end_epoch = end_ == End::kUndecided;
+  if (end_ != End::kNotFound) return std::nullopt;
   const Incarnation last = rank(tip).first;
   if (last < incarnation_) return outcome;
   begin_round(last + 1, now);
@@ -259,11 +258,12 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
 // Once an epoch's end is decided, the next epoch may go on from it, among other neighbours. But a
 // revoked controller's word does not bind its successor, which may thus have gone on in either.
 Recovery::End Recovery::find_end(const Entry& tip, bool is_decided) const {
-  const uint64_t epoch = context_.settings.epoch;
-  if (generation_of(tip.header().incarnation) < stream_.controller().generation())
-    return ends_epoch(tip, epoch - 1) ? End::kRevoked : End::kNotFound;
-  if (!ends_epoch(tip, epoch)) return End::kNotFound;
-  return is_decided ? End::kDecided : End::kUndecided;
+  const Controller& own = stream_.controller();
+  if (own.has_ended(context_.settings.epoch, &tip))
+    return is_decided ? End::kDecided : End::kUndecided;
+  const bool is_revoked = ended_epoch(tip) && tip.header().first_seq == own.earlier_epoch_end &&
+                          generation_of(tip.header().incarnation) < own.generation();
+  return is_revoked && !trusts_revoked_end_ ? End::kRevoked : End::kNotFound;
 }
 
 std::optional<Seq> Recovery::end_of_epoch() const {
@@ -440,10 +440,7 @@ bool Recovery::could_be_forced() const {
 }
 
 bool Recovery::force() {
-  if (end_ == End::kUndecided || end_ == End::kRevoked) {
-    consented_ = end_;
-    return true;
-  }
+  if (end_ == End::kRevoked) return trusts_revoked_end_ = true;
   if (!could_be_forced()) return false;
   return forced_ = true;
 }
@@ -513,8 +510,8 @@ std::string Recovery::obstacle() const {
     }
     if (end_ == End::kUndecided) {
       return "this controller was ending the epoch, and waits for that message to be delivered. "
-             "Bring up the other nodes. If it still waits, and `end-epoch` has printed no receipt "
-             "for this source and epoch, run `toruscast force-recovery`";
+             "Bring up the other nodes. If it still waits, see \"If a controller waits\" in "
+             "renumbering.md";
     }
     if (end_ == End::kRevoked) {
       return "this controller's `receipt` is from before its revocation. If the clean controller "

@@ -15,8 +15,6 @@ class Recovery {
   struct Outcome {
     Incarnation incarnation;
     std::deque<EntryPtr> tail;  // undecided, from the stream's next() on
-    // The tail ends the epoch, so the entry that closes it must do so too.
-    bool must_end_epoch = false;
   };
 
   Recovery(Context& context, const Stream& stream, Time now);
@@ -29,8 +27,8 @@ class Recovery {
 
   // An outcome once it is safe to go on.
   std::optional<Outcome> step(Time now);
-  // The operator's consent to go on with the answers of a bare majority, or to build on the end of
-  // an epoch that is undecided or revoked. False unless it waits for one of these.
+  // The operator's consent to go on with the answers of a bare majority, or from a receipt that is
+  // older than a revocation. False unless it waits for one of these.
   bool force();
   Time wake_at() const { return wake_at_; }
   std::string obstacle() const;
@@ -123,8 +121,8 @@ class Recovery {
   unsigned rounds_ = 0;
   uint64_t promises_ = 0;  // how many have come, in all rounds
   bool forced_ = false;
-  End end_ = End::kNotFound;        // as the last step found it
-  End consented_ = End::kNotFound;  // what the operator has let it build on
+  End end_ = End::kNotFound;  // as the last step found it
+  bool trusts_revoked_end_ = false;
   Time round_began_;
   std::optional<Time> quorum_since_;
   Index next_seen_;

@@ -1,5 +1,7 @@
 #include "log/renumbering.h"
 
+#include "wire/end_of_epoch.h"
+
 namespace toruscast {
 namespace {
 
@@ -33,6 +35,13 @@ Result<> check_drained(const LogOptions& options, const Recovered& log) {
       return fail("this node has delivered seq {} of source {}, whose `receipt` is for seq {}",
                   last_decided_seq(*stream), source, end);
     }
+    if (stream->newest() && last_decided_seq(*stream) == end &&
+        ended_epoch(*stream->newest()) != options.epoch - 1) {
+      return fail(
+          "this node has delivered seq {} of source {}, but that did not end the epoch as its "
+          "`receipt` says",
+          end, source);
+    }
   }
   return {};
 }
@@ -61,6 +70,12 @@ Result<> enter_epoch(Disk& disk, const LogOptions& options, Recovered& recovered
         options.epoch, log->epoch, drained.error());
   }
   recovered.is_foreign = true;
+  // The acceptors of this epoch know nothing of what was bid, promised or staged in another. So its
+  // controller could lead below such a promise, and this node would then stage nothing for it.
+  for (auto& [source, stream] : recovered.streams) {
+    stream.drop_staged();
+    stream.set_acceptor_state({.forgot = stream.facts().acceptor.forgot});
+  }
   return {};
 }
 

@@ -6,7 +6,8 @@
 namespace toruscast {
 
 // Fails if the log is of a later epoch than `options`, or if it holds messages that their epoch
-// would drop, or whose seqs it would use again. It writes nothing.
+// would drop, or whose seqs it would use again. Otherwise it voids that epoch's promises and staged
+// entries in `recovered`. It writes nothing.
 Result<> enter_epoch(Disk& disk, const LogOptions& options, Recovered& recovered, WallTime now);
 
 }  // namespace toruscast

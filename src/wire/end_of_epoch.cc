@@ -5,12 +5,14 @@
 
 namespace toruscast {
 
-bool ends_epoch(const Entry& entry, uint64_t epoch) {
-  bool is_end = false;
-  for (const StoredMessage& message : entry.messages()) {
-    is_end = message.topic == kEndOfEpochTopic && message.key == std::to_string(epoch);
-  }
-  return is_end;
+std::optional<uint64_t> ended_epoch(const Entry& entry) {
+  if (entry.header().count != 1) return std::nullopt;
+  const StoredMessage message = *entry.messages().begin();
+  uint64_t epoch = 0;
+  const bool is_end = message.topic == kEndOfEpochTopic && message.data.size == 0 &&
+                      message.publish_id.empty() && parse_number(message.key, epoch) &&
+                      message.key == std::to_string(epoch);
+  return is_end ? std::optional(epoch) : std::nullopt;
 }
 
 std::string make_receipt(const ClusterId& cluster, Source source, uint64_t epoch, Seq seq) {

@@ -6,11 +6,12 @@
 
 namespace toruscast {
 
-// Every controller may publish it. Its key is the epoch, in decimal, and it has no data.
+// Every controller may publish it. Its key is the epoch, in decimal. It has no data and no publish
+// id, and is the only message of its entry.
 constexpr std::string_view kEndOfEpochTopic = "toruscast.end-of-epoch";
 
-// Whether the entry's last message ends that epoch.
-bool ends_epoch(const Entry& entry, uint64_t epoch);
+// The epoch that the entry ends, if it is such a message's.
+std::optional<uint64_t> ended_epoch(const Entry& entry);
 
 // EPOCH:SEQ:CHECKSUM, where the seq is that of the message. The checksum is no secret. It keeps a
 // guessed or mistyped receipt, or another source's, from being taken.

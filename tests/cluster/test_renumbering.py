@@ -298,37 +298,6 @@ class Renumbering(FaultTest):
         self.assert_stays_ended(controller)
         self.assert_refuses_to_start(self.nodes[13], "never runs again")
 
-    def test_an_end_that_a_crash_left_undecided_is_finished_and_never_followed_by_a_message(self):
-        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
-        self.publish_on_both(5)
-        self.end_epoch(sources=[26])
-        self.assert_delivered()
-        # Three are too few to commit it, and too many for a restart to miss it.
-        stop(self.others([controller, *acceptors[:3]]))
-        ending = self.spawn("end-epoch", "--socket", controller.socket, "--timeout", "1h", stderr=subprocess.DEVNULL)
-        for node in acceptors[:3]:
-            wait_until(lambda: b"seq 6" in run("toruscast", "log", "dump", "--data", node.data).stderr, "it is staged")
-        stop([controller, *acceptors[:3]])
-        self.assertEqual(ending.wait(), 1)
-
-        def has_ended():
-            """The neighbours may finish the entry by themselves, before they promise."""
-            status = controller.status()
-            self.assertNotEqual(status["state"], "ready")
-            if "was ending the epoch" in status["reason"]:
-                controller.try_command("force-recovery", "--accept-risk", "--source", 0)
-            return ENDED in status["reason"]
-
-        start(self.nodes)
-        wait_until(has_ended, "it has ended the epoch")
-        self.receipts[0] = receipt_of(controller)
-        self.sent[0] += [b""] * (controller.delivered(0) - 5)
-        stop(self.nodes)
-        self.renumber(with_other_neighbours())
-        start(self.nodes)
-        self.publish_on_both(1)
-        self.assert_delivered()
-
     def test_a_controller_that_publishes_nothing_needs_no_operator_after_it_has_lost_its_disk(self):
         """A retired one is such a controller."""
         self.publish_on_both(1)

@@ -2,6 +2,7 @@
 #include "log/block_buffer.h"
 #include "log/segment.h"
 #include "tests/log/fixture.h"
+#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 namespace {
@@ -11,8 +12,14 @@ class RenumberingTest : public LogTest {
   RenumberingTest() {
     options.own_source = kFar;
     options.earlier_epoch_ends = {{kNear, Seq(3)}, {kFar, Seq(3)}};
-    fill(kNear, 3);
-    fill(kFar, 3);
+    for (const Source source : {kNear, kFar}) {
+      Header header = header_after(source, entry(source, 2).get(), Incarnation(1));
+      header.count = 1;
+      Bytes body;
+      append_message(body, {.topic = kEndOfEpochTopic, .key = "1"});
+      streams[source].push_back(Entry::seal(header, body, options.cluster, NoSigner()));
+      fill(source, 3);
+    }
   }
 
   void renumber(uint64_t epoch) {
@@ -52,6 +59,27 @@ TEST_F(RenumberingTest, ADeliveredMessagePastTheReceiptIsRefusedOnlyIfItIsOfAnEa
   fill(kNear, 4);
   reopen();
   EXPECT_TRUE(holds(kNear, 4));
+}
+
+TEST_F(RenumberingTest, AReceiptForAMessageThatEndedNoEpochIsRefused) {
+  fill(kNear, 4);
+  renumber(2);
+  options.earlier_epoch_ends[kNear] = Seq(4);
+  expect_refusal("did not end the epoch");
+}
+
+TEST_F(RenumberingTest, NoPromiseOrStagedEntryOutlastsItsEpoch) {
+  log->set_acceptor_state(kNear, {.promised = Incarnation(7), .bid = Incarnation(8)});
+  log->stage({entry(kNear, 4), /*vouched=*/false});
+  commit();
+  options.epoch = 2;
+  for (int start = 0; start < 2; ++start) {
+    reopen();
+    EXPECT_EQ(log->acceptor_state(kNear).promised, Incarnation());
+    EXPECT_EQ(log->acceptor_state(kNear).bid, Incarnation());
+    EXPECT_FALSE(log->acceptor_state(kNear).forgot);
+    EXPECT_TRUE(log->staged(kNear).empty());
+  }
 }
 
 TEST_F(RenumberingTest, TheEpochNeverFalls) {

@@ -1,5 +1,5 @@
-// What a controller seals after the message that ends an epoch, in the same start and in later
-// ones.
+// What a controller seals after the message that ends an epoch, and what the other nodes take if it
+// lies about that.
 #include "wire/end_of_epoch.h"
 
 #include <gtest/gtest.h>
@@ -12,16 +12,17 @@ namespace {
 constexpr MessageView kEnd{.topic = kEndOfEpochTopic, .key = "1"};
 constexpr MessageView kOrder{.topic = "routes"};
 
+EntryPtr seal_after(const Solo& solo, const EntryPtr& previous,
+                    const std::vector<MessageView>& messages) {
+  Header header = header_after(Solo::kSource, previous.get(), Incarnation(1));
+  header.count = messages.size();
+  Bytes body;
+  for (const MessageView& message : messages) append_message(body, message);
+  return Entry::seal(header, body, solo.settings.cluster, *solo.signer);
+}
+
 class EndOfEpoch : public testing::Test {
  protected:
-  EntryPtr seal_end() const {
-    Header header = header_after(Solo::kSource, nullptr, Incarnation(1));
-    header.count = 1;
-    Bytes body;
-    append_message(body, kEnd);
-    return Entry::seal(header, body, controller.settings.cluster, *controller.signer);
-  }
-
   // All neighbours promise, and name the end as their last entry.
   void restart(bool is_decided) {
     if (is_decided) controller.log->append(end);
@@ -59,7 +60,7 @@ class EndOfEpoch : public testing::Test {
 
   std::vector<EntryPtr> sealed;
   Solo controller{settings()};
-  const EntryPtr end = seal_end();
+  const EntryPtr end = seal_after(controller, nullptr, {kEnd});
 };
 
 TEST_F(EndOfEpoch, NothingIsAdmittedAfterItAndARetryGetsItsSeq) {
@@ -71,7 +72,7 @@ TEST_F(EndOfEpoch, NothingIsAdmittedAfterItAndARetryGetsItsSeq) {
   EXPECT_FALSE(controller.node->publish(kOrder));
   EXPECT_EQ(controller.node->publish(kEnd), Seq(2));
   controller.turn(1s);
-  EXPECT_TRUE(ends_epoch(*sealed.back(), 1));
+  EXPECT_EQ(ended_epoch(*sealed.back()), 1);
 }
 
 TEST_F(EndOfEpoch, OnceItIsDecidedNotEvenAnOperatorMakesTheControllerLeadInThatEpoch) {
@@ -87,18 +88,24 @@ TEST_F(EndOfEpoch, TheNextEpochGoesOnFromIt) {
   EXPECT_TRUE(leads());
 }
 
-TEST_F(EndOfEpoch, OneThatIsUndecidedGivesNoReceiptAndIsFollowedOnlyByAnotherAndOnlyIfForced) {
+TEST_F(EndOfEpoch, OneThatIsUndecidedGivesNoReceiptAndIsNotBuiltOn) {
   restart(/*is_decided=*/false);
+  EXPECT_FALSE(force());
   EXPECT_FALSE(leads());
   EXPECT_FALSE(controller.node->publish(kEnd));
+}
 
-  EXPECT_TRUE(force());
-  ASSERT_TRUE(leads());
-  EXPECT_TRUE(sealed.back()->follows(end.get()));
-  EXPECT_TRUE(ends_epoch(*sealed.back(), 1));
-  controller.deliver_proposals();
-  EXPECT_FALSE(controller.node->publish(kOrder));
-  EXPECT_EQ(controller.node->publish(kEnd), Seq(2));
+TEST_F(EndOfEpoch, ARevocationEndsTheWaitForOneThatIsUndecided) {
+  revoke();
+  restart(/*is_decided=*/false);
+  EXPECT_TRUE(leads());
+}
+
+TEST_F(EndOfEpoch, OneThatNoReceiptNamesDoesNotStopASuccessorInTheNextEpoch) {
+  controller.settings.epoch = 2;
+  revoke();
+  restart(/*is_decided=*/true);
+  EXPECT_TRUE(leads());
 }
 
 TEST_F(EndOfEpoch, ARevokedControllersDoesNotStopItsSuccessor) {
@@ -109,11 +116,87 @@ TEST_F(EndOfEpoch, ARevokedControllersDoesNotStopItsSuccessor) {
 
 TEST_F(EndOfEpoch, ARevokedControllersDoesNotShowThatItsSuccessorKeptOutOfThatEpoch) {
   controller.settings.epoch = 2;
+  controller.settings.controllers[0].earlier_epoch_end = Seq(1);
   revoke();
   restart(/*is_decided=*/true);
   EXPECT_FALSE(leads());
   EXPECT_TRUE(force());
   EXPECT_TRUE(leads());
+}
+
+// A node to which a lying controller's entries come. Each inner list is an entry's messages.
+class LiesAboutTheEnd : public testing::Test {
+ protected:
+  using Entries = std::vector<std::vector<MessageView>>;
+
+  void start(Solo& solo) const {
+    solo.settings.epoch = receipt == Seq() ? 1 : 2;
+    solo.settings.controllers[0].earlier_epoch_end = receipt;
+    solo.start();
+    for (Port port; port.value < 6; ++port) solo.reconnect(port);
+    solo.turn();
+  }
+
+  // How many of them a node delivers that all its trees bring them to.
+  size_t delivered(const Entries& entries) const {
+    Solo far(Solo::settings_of(NodeId(13)));
+    start(far);
+    EntryPtr last;
+    for (const auto& messages : entries) {
+      last = seal_after(far, last, messages);
+      for (Port port; port.value < 6; ++port) far.hear_copy(port, *last);
+      far.turn();
+    }
+    return far.log->next(Solo::kSource).value - 1;
+  }
+
+  // How many of them a neighbour stages when they are proposed.
+  size_t staged(const Entries& entries) const {
+    Solo near(Solo::settings_of(NodeId(1)));
+    start(near);
+    const Port controller = *near.settings.port_to(NodeId(0));
+    near.hear(controller, Lead{Incarnation(1)});
+    EntryPtr last;
+    for (const auto& messages : entries) {
+      last = seal_after(near, last, messages);
+      near.hear(controller, Accept{last->bytes()});
+      near.turn();
+    }
+    return near.log->staged(Solo::kSource).size();
+  }
+
+  Seq receipt;
+};
+
+TEST_F(LiesAboutTheEnd, NothingThatFollowsItInItsEpochIsStagedOrDelivered) {
+  for (const std::vector<MessageView>& next : Entries{{kOrder}, {kEnd}, {}}) {
+    EXPECT_EQ(staged({{kOrder}, {kEnd}, next}), 2);
+    EXPECT_EQ(delivered({{kOrder}, {kEnd}, next}), 2);
+  }
+}
+
+TEST_F(LiesAboutTheEnd, ItsTopicCarriesNothingElse) {
+  const Bytes data(1);
+  for (const std::vector<MessageView>& messages :
+       Entries{{kEnd, kOrder},
+               {kOrder, kEnd},
+               {{.topic = kEndOfEpochTopic, .key = "route"}},
+               {{.topic = kEndOfEpochTopic, .key = "1", .data = data}}}) {
+    EXPECT_EQ(staged({{kOrder}, messages}), 1);
+    EXPECT_EQ(delivered({{kOrder}, messages}), 1);
+  }
+}
+
+TEST_F(LiesAboutTheEnd, ANodeThatWasBehindGetsPastTheReceiptOnlyByTheEnd) {
+  receipt = Seq(2);
+  EXPECT_EQ(delivered({{kOrder}, {kEnd}, {kOrder}}), 3);
+  EXPECT_EQ(delivered({{kOrder}, {kOrder}, {kOrder}}), 1);
+  EXPECT_EQ(delivered({{kOrder, kOrder, kOrder}}), 0);
+}
+
+TEST_F(LiesAboutTheEnd, NewNeighboursStageNothingOfTheEarlierEpoch) {
+  receipt = Seq(2);
+  EXPECT_EQ(staged({{kOrder}, {kEnd}, {kOrder}}), 0);
 }
 
 }  // namespace
