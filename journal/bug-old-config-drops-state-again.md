@@ -31,3 +31,6 @@ drops or retires, and such a topic is kept only from the entry at which it comes
 A topic that comes back before the controller's first message no longer has `get` say for certain that a key was never published.
 
 **Test.** `test_a_config_from_its_retirement_does_not_drop_a_topic_that_was_brought_back` in `tests/cluster/test_state.py`, and `Notary.ARetirementWithItsLastSeqDropsKeysThatAreNoNewer` and the two `Notary.AnOldConfig…` tests in `tests/state/keeper_test.cc`.
+
+A tester found that this fix could mark a topic as retired state although none of its messages had been state, so that `apply` passed over its orders. The names that are kept only until the first message are now forgotten
+before a retirement is marked (`Notary.DoesNotNameARetiredTopicOfWhichNoMessageWasState`). And like `get`, `apply` counts the keys that a retirement without its `last_seq` has left in place.

@@ -257,10 +257,12 @@ class Applier {
     return true;
   }
 
-  // While this cursor was not in use, the topic may have become state more than once.
+  // While this cursor was not in use, the topic may have become state more than once. And the plan
+  // does not say what is state for a source that only the log knows.
   bool was_sent_as_state(const Delivery& notice, const ApplyPlan& plan) const {
     const Source source(notice.source);
-    if (plan.mode(source, notice.message.topic) != kLastOrders) return false;
+    if (plan.mode(source, notice.message.topic) != kLastOrders && plan.delivered().contains(source))
+      return false;
     const auto entry = client::find_entry(options_.socket, {source, Index(), Seq(notice.seq)});
     if (!entry || entry->first_seq > Seq(notice.seq)) {
       throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));

@@ -9,8 +9,8 @@ using enum ApplyMode;
 
 constexpr Seq kNoEnd{UINT64_MAX};
 
-bool names_topic(const Json& object, const std::string& topic, const char* list = "topics") {
-  const Json topics = object.value(list, Json::array());
+bool names_topic(const Json& object, const std::string& topic) {
+  const Json& topics = object.at("topics");
   return std::find(topics.begin(), topics.end(), topic) != topics.end();
 }
 
@@ -49,23 +49,27 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
     last_entries_[id] = parse_entry_id(text(source, "last_entry")).value();
     if (source.at("state") == "ready") ready_.insert(id);
     const Json kept = kept_by(status, source);
+    const Json retired = source.value("retired_topics", Json::object());
     for (const std::string& name : options.topics) {
       Topic& topic = topics_[name];
       const bool keeps = names_topic(kept, name);
       const std::optional<Json> dropped = dropped_after(kept, name);
       if (dropped && !dropped->is_null()) topic.state_until[id] = Seq(dropped->get<uint64_t>());
-      if ((keeps && !names_topic(source, name)) || (dropped && dropped->is_null())) {
+      // As for `get`, a retirement without its last seq may be long over, and the topic back.
+      const bool may_publish = names_topic(source, name) ||
+                               (keeps && retired.contains(name) && retired.at(name).is_null());
+      if ((keeps && !may_publish) || (dropped && dropped->is_null())) {
         topic.publishers[id] = kIgnored;
         topic.retired_by.insert(id);
-      } else if (names_topic(source, name, "retired_topics")) {
-        topic.retired_by.insert(id);
-      } else if (names_topic(source, name)) {
+      } else if (may_publish) {
         const ApplyMode mode = topic.publishers[id] = keeps ? kState : unkept_mode(source, cursor);
         if (mode == kState) {
           topic.others = kIgnored;
           topic.kept_from[id] = Index(kept.at("kept_from").at(name).get<uint64_t>());
         }
         if (mode == kUnknown && topic.others == kOrdered) topic.others = kUnknown;
+      } else if (retired.contains(name)) {
+        topic.retired_by.insert(id);
       }
     }
   }

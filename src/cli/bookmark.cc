@@ -19,6 +19,10 @@ Result<> sync(const fs::path& path) {
   return fail("cannot sync {}: {}", path.string(), std::strerror(errno));
 }
 
+std::string checksum_of(const nlohmann::json& json) {
+  return to_hex(sha256(as_bytes(json.dump())));
+}
+
 bool lock_byte(const Fd& file, int operation, off_t byte) {
   struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
   return ::fcntl(file.get(), operation, &range) == 0;
@@ -53,7 +57,15 @@ Result<Bookmark> Bookmark::open(const fs::path& file, const std::string& cluster
 Result<> Bookmark::load(std::set<uint32_t> sources) try {
   const Result<std::string> text = read_small_file(file_);
   TRY(text);
-  const auto json = nlohmann::json::parse(*text);
+  auto json = nlohmann::json::parse(*text);
+  // The file of an earlier release has none.
+  const std::string checksum = json.value("checksum", "");
+  if (json.erase("checksum") > 0 && checksum != checksum_of(json)) {
+    return fail(
+        "{} does not match its checksum. If its seqs are right, take the checksum out; or remove "
+        "the file to start again",
+        file_.string());
+  }
   if (json.at("cluster") != cluster_ || json.at("topics") != topics_) {
     return fail("{} is the cursor for {} of cluster {}; use another file", file_.string(),
                 json.at("topics").dump(), json.at("cluster").dump());
@@ -158,6 +170,7 @@ Result<> Bookmark::save() {
   for (const auto& [source, topic] : std::views::keys(ordered_)) {
     json["ordered"].push_back({{"source", source}, {"topic", topic}});
   }
+  json["checksum"] = checksum_of(json);
 
   const fs::path draft = file_.string() + ".next";
   TRY(write_small_file(draft, json.dump() + "\n", 0644));

@@ -140,8 +140,8 @@ std::string status_json(const Core& core, Time now) {
     const auto own =
         std::ranges::find(config.controllers, source.source, &ControllerConfig::source);
     sources.back()["topics"] = own->topics;
-    for (const RetiredTopic& retired : own->retired_topics)
-      sources.back()["retired_topics"].push_back(retired.topic);
+    for (const auto& [topic, last] : own->retired_topics)
+      sources.back()["retired_topics"][topic] = last ? Json(last->value) : Json();
   }
 
   Json links = Json::array();

@@ -25,6 +25,11 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   } else if (!after_gap && table.is_proven()) {
     draft_ = table;
     for (const EntryPtr& entry : proposed) draft_->apply(*entry);
+    // The tail may have more keys than a `max_state_keys` that has been lowered since.
+    if (!draft_->is_proven()) {
+      draft_.reset();
+      return false;
+    }
   } else {
     return false;
   }
@@ -64,6 +69,9 @@ bool Notary::is_retired(std::string_view topic) const {
 // If the stamp has no room for them all, those that were dropped first are forgotten.
 DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const {
   DroppedTopics dropped = earlier.dropped;
+  // Only until the first message does it name topics of which no message was state.
+  std::erase_if(dropped,
+                [&](const auto& each) { return last_seq > Seq() && each.second == Seq(); });
   for (const auto& [topic, since] : earlier.topics) dropped[topic] = last_seq;
   // Before the first message there is nothing to replay, but resume() must know of every drop.
   if (last_seq == Seq()) {

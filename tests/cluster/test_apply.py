@@ -108,6 +108,36 @@ class Apply(ClusterTest):
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.assertEqual(self.handed(), ["0:1 k"])
 
+    def test_the_state_of_a_controller_that_only_the_log_still_knows_is_not_taken_for_orders(self):
+        self.restart_controller(4, state_topics=["launch"])
+        self.nodes[4].publish_lines([message_line(b":", key="replaced")] * 2)
+        self.node.wait_delivered(4, 2)
+        self.publish_and_wait(message_line(b":"))
+        self.node.stop()
+        configure(self.node, controller=read_config(self.node)["controller"][:1])
+        self.node.start()
+        self.start_apply()
+        through = [{"source": 0, "seq": 1}, {"source": 4, "seq": 2}]
+        wait_until(lambda: self.cursor.exists() and json.loads(self.cursor.read_text())["after"] == through,
+                   "it is through the log")
+        self.assertEqual(self.handed(), ["0:1 k"])
+
+    def test_a_flipped_bit_in_the_cursor_skips_no_order(self):
+        self.publish_and_wait(*[message_line(b":")] * 4)
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.cursor.write_text(self.cursor.read_text().replace('"seq":1', '"seq":3'))
+        self.assert_fails(self.apply("--count", "1"), "does not match its checksum")
+
+    def test_keys_that_a_retirement_has_left_in_place_are_still_state(self):
+        self.publish_and_wait(message_line(b":", "policy"))
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(*[message_line(b":", key="kept")] * 2)
+        self.retire_launch_on_source_0()
+        self.start_apply()
+        self.nodes[4].publish(b":", key="order")
+        self.wait_handed(2)
+        self.assertCountEqual(self.handed(), ["0:3 kept", "4:1 order"])
+
     def test_a_failure_stops_it_and_the_message_comes_again(self):
         mended = self.dir / "mended"
         self.nodes[0].publish_lines(map(message_line, [b":", f"test -e {mended}".encode(), b":"]))
@@ -545,7 +575,8 @@ class Apply(ClusterTest):
         self.assertEqual(json.loads(self.node.command("get", "routes", "moved", "--json"))["source"], 4)
 
     def retire_launch_on_source_0(self):
-        retired = {"topics": ["routes", "policy"], "retired_topics": [{"topic": "launch"}]}
+        retired = {"topics": ["routes", "policy"], "state_topics": ["routes", "policy"],
+                   "retired_topics": [{"topic": "launch"}]}
         self.restart_controller(0, **retired)
         self.node.stop()
         first, second = read_config(self.node)["controller"]

@@ -40,7 +40,9 @@ class QuietController(ClusterTest):
         self.assertEqual({line["source"] for line in self.node.dump()}, {4})
         cursor = self.dir / "cursor"
         after = [{"source": 0, "seq": 1}, {"source": 4, "seq": seq}]  # no gap in the other source
-        cursor.write_text(json.dumps(json.loads(cursor.read_text()) | {"after": after}))
+        edited = json.loads(cursor.read_text()) | {"after": after}
+        del edited["checksum"]
+        cursor.write_text(json.dumps(edited))
 
     def apply(self, *options):
         return self.node.try_command("apply", "--topic", "launch", "--cursor", self.dir / "cursor",

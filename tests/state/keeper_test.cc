@@ -366,6 +366,28 @@ TEST(Notary, AnOldConfigFromBeforeTheFirstMessageDropsNothing) {
   EXPECT_EQ(author.rows().size(), 1);
 }
 
+TEST(Notary, DoesNotNameARetiredTopicOfWhichNoMessageWasState) {
+  Author author;
+  author.restart({}, {"routes"});
+  author.publish("routes", "an", "order");
+  author.controller.topics = {"launch"};
+  author.controller.retired_topics = {{"routes"}};
+  author.restart({}, {});
+  EXPECT_TRUE(decode_stamp(author.notary->stamp()).dropped.empty());
+}
+
+TEST(Notary, StampsNoFalseFingerprintIfItsTailPassesALoweredLimit) {
+  Author author;
+  const EntryPtr decided = author.publish("routes", "a", "1");
+  const EntryPtr tail = author.publish("routes", "b", "2");
+  SimDisk disk(1);
+  Keeper keeper(disk, /*max_keys=*/1);
+  keeper.apply(*decided);
+  Notary notary(keeper, kController, {"routes"});
+  notary.resume(decided, {tail});
+  EXPECT_TRUE(same_bytes(notary.stamp(), tail->stamp()));
+}
+
 TEST(Notary, OfASuccessorStillNamesWhatUsedToBeState) {
   Author author({"routes", "policy"});
   author.publish("routes", "withdrawn", "old");
