@@ -11,9 +11,13 @@ This is made rarer, and **not fixed**.
 **Fix.** If peers hold rivals, a later start has promises, and fewer than four agree, the neighbour now first waits a second for a leader or for more answers, as it did for a lock that only one peer has.
 To refuse such a lock for good was tried first. By reading, one liar could then invent a rival after a power cut, and keep a neighbour and its controller waiting for each other for ever.
 
-**Cost.** Such a neighbour catches up a second later.
+An independent tester then showed that crashes and slow disks were enough. A start passed over an entry whose one holder it could not reach, and the power failed before the others had synced the mark that their disks are complete.
+So a controller that goes on without a neighbour now sends one more `Recheck` after its wait, and an acceptor answers a `Recheck` only once its mark is synced. Both only delay a frame, so neither can affect safety.
 
-**Still open.** If no leader comes in that second, the lock spreads. That takes two starts that died with rival closing entries, and then two liars, or two reimaged neighbours beside a dead one. Nothing is lost.
-`status` names the locked neighbours. Once no neighbour lies, seed one of them from a node that is not beside that controller, and run `force-recovery` on those that ask for it.
+**Cost.** Such a neighbour catches up a second later. A restart may wait for one more sync, and beside a dead neighbour for one more round trip.
 
-**Test.** Seed 222, in `tests/sim/failed_seeds.txt`. `KnownIssueOfALostLock` is expected to fail, and also shows that way out.
+**Still open.** If no leader comes in that second, the lock spreads. That takes two starts that died with rival closing entries, and then two liars, or two reimaged neighbours beside a dead one.
+By reading, one such start and a power cut are enough if the neighbours could not reach each other in time to make their marks. Nothing is lost.
+`status` names the locked neighbours. Once no neighbour lies, seed them one at a time from a node that is not beside that controller, and run `force-recovery` on those that ask for it.
+
+**Test.** `RivalLocksAndSlowDisks` in `tests/sim/crashed_controller_test.cc`, and seed 222, in `tests/sim/failed_seeds.txt`. `KnownIssueOfALostLock` is expected to fail, and also shows that way out.

@@ -129,10 +129,12 @@ void Acceptor::send_promise() {
   answer.reset();
 }
 
-// It must not overtake the Promise that says that this node has caught up.
+// It must not overtake the Promise that says that this node has caught up, nor the sync of a mark.
 void Acceptor::send_rechecked() {
-  if (candidate_.recheck && !candidate_.answer && context_.can_send(port_))
+  if (candidate_.recheck && !candidate_.answer && catch_up_.is_mark_durable() &&
+      context_.can_send(port_)) {
     context_.links.send(port_, Rechecked{std::exchange(candidate_.recheck, {})->promises});
+  }
 }
 
 void Acceptor::send_fetched() {

@@ -161,6 +161,7 @@ void CatchUp::mark_complete() {
   if (peers > 0 && !at_some_moment(poll_.answers(), is_common_at)) return;
   state.complete_below = state.promised;
   context_.store.set_acceptor_state(stream_.source(), state);
+  marked_at_ = context_.store.written();
 }
 
 bool CatchUp::wants_answers() const {

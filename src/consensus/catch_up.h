@@ -24,6 +24,8 @@ class CatchUp {
   bool lacks_a_promise() const;
   // Whether its own lock has kept it from taking over a peer's. Only a leader can release that.
   bool is_in_conflict() const { return is_in_conflict_; }
+  // False while the mark that its disk is complete waits for a sync.
+  bool is_mark_durable() const { return marked_at_ <= context_.store.durable(); }
   std::string obstacle() const;
 
  private:
@@ -70,6 +72,7 @@ class CatchUp {
   Index next_;                     // the stream's, at the last step
   Time moved_at_;                  // when that last changed
   Time controller_seen_at_;        // at the other end of a link that was up
+  Lsn marked_at_;
   std::optional<Transfer> transfer_;
   PortSet failed_peers_;  // whose transfers were given up, in this round of turns
   unsigned failed_rounds_ = 0;

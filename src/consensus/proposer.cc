@@ -244,7 +244,8 @@ std::optional<std::string> Proposer::obstacle() const {
   if (const auto locked = replicator_->locked(); stream_.next() <= closing_ && !locked.empty()) {
     return fmt::format(
         "too few neighbours can show that the entries on which nodes {} are locked were never "
-        "committed. Bring up the others. If all are up, one of these has lied to an earlier start "
+        "committed. Bring up the others. If all are up, one of these has lied to an earlier start, "
+        "took the lock over when it restarted, "
         "or was restored from a backup: leave this controller running, and seed that node with a "
         "copy of the data folder of a node that is not beside this controller. If you suspect "
         "this controller, revoke it instead",

@@ -61,6 +61,7 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
   ++rounds_;
   round_began_ = now;
   quorum_since_.reset();
+  last_recheck_.reset();
   neighbours_.assign(context_.ports.size(), {});
   if (is_out_of_numbers()) return;
   // Not needed for safety. It saves a later start the round trip of a bid that is too low.
@@ -240,7 +241,8 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
     return std::nullopt;
   if (!quorum_since_) quorum_since_ = now;
-  if (!std::ranges::all_of(neighbours_, counts) && !waited(*quorum_since_, kWaitForAll, now)) {
+  if (!std::ranges::all_of(neighbours_, counts) &&
+      !(waited(*quorum_since_, kWaitForAll, now) && are_marks_durable(now))) {
     return std::nullopt;
   }
   if (!is_quorum_at_one_moment()) return std::nullopt;
@@ -415,6 +417,18 @@ bool Recovery::is_quorum_at_one_moment() const {
              last.stands_since <= n.stands_until;
     });
   });
+}
+
+// A neighbour that has not answered may be locked on a rival of the closing entry. The others have
+// had time to mark their disks as complete, which keeps that lock from spreading if they restart.
+// They answer one more Recheck only once that mark is synced. Safety does not rest on this.
+bool Recovery::are_marks_durable(Time now) {
+  if (!last_recheck_) {
+    last_recheck_ = ++promises_;
+    wake_at_ = now;
+  }
+  return is_quorum(
+      [&](const Neighbour& n) { return answer_counts(n) && n.stands_until >= *last_recheck_; });
 }
 
 bool Recovery::is_withholding(const Neighbour& neighbour) const {

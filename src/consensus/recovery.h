@@ -101,6 +101,7 @@ class Recovery {
   bool answer_counts(const Neighbour& neighbour) const;
   bool is_quorum(auto counts) const;
   bool is_quorum_at_one_moment() const;
+  bool are_marks_durable(Time now);
   bool waited(Time since, Duration wait, Time now);
 
   Context& context_;
@@ -119,12 +120,13 @@ class Recovery {
   uint64_t nonce_;
   Lsn recorded_;  // of the incarnation, on this node's own disk
   unsigned rounds_ = 0;
-  uint64_t promises_ = 0;  // how many have come, in all rounds
+  uint64_t promises_ = 0;  // how many have come, in all rounds, plus one for each last Recheck
   bool forced_ = false;
   End end_ = End::kNotFound;  // as the last step found it
   bool trusts_revoked_end_ = false;
   Time round_began_;
   std::optional<Time> quorum_since_;
+  std::optional<uint64_t> last_recheck_;  // its number, once it has stopped waiting for the rest
   Index next_seen_;
   Time progress_at_;
   Time wake_at_ = Time::max();

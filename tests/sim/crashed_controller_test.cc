@@ -433,6 +433,58 @@ TEST_P(KnownIssueOfAPromiseWithoutABid, NodesAreNotReadyUntilTheOthersAreForced)
 INSTANTIATE_TEST_SUITE_P(Shapes, KnownIssueOfAPromiseWithoutABid,
                          testing::Values(std::pair("3x3x3", 2), std::pair("2x3x4", 1)));
 
+// Only the first acceptor has the controller's last entry, and misses its restart. The power fails
+// when only the second has the closing entry, and the disks of the last three have been slow since
+// their promises.
+class RivalLocksAndSlowDisks : public ScriptedWorld {
+ protected:
+  RivalLocksAndSlowDisks() : ScriptedWorld("3x3x3") {}
+
+  void SetUp() override {
+    ScriptedWorld::SetUp();
+    const auto propose_only_to = [this](Port holder) {
+      controller().intercept({.on_send = [holder](Port port, const Frame& frame) {
+        return port == holder || !std::holds_alternative<Accept>(frame);
+      }});
+    };
+    propose_only_to(Port(0));
+    world.publish(kSource, 64, /*with_publish_id=*/false);
+    world.run_for(10ms);
+    controller().lose_power();
+    world.network().set_cut(kController, Port(0), true);
+    for (uint8_t port : {3, 4, 5}) {
+      acceptor(port).intercept({.on_send = [this, port](Port, const Frame& frame) {
+        const auto* promise = std::get_if<Promise>(&frame);
+        if (promise && promise->granted) acceptor(port).set_extra_sync_time(1s);
+        return true;
+      }});
+    }
+    propose_only_to(Port(1));
+    controller().start();
+    for (int looks = 0; acceptor(1).store().staged(kSource).empty(); ++looks) {
+      ASSERT_LT(looks, 2000);
+      world.run_for(10ms);
+    }
+    world.run_for(10ms);
+
+    controller().lose_power();
+    controller().intercept({});
+    world.network().set_cut(kController, Port(0), false);
+    for (Port port : world.ports()) {
+      acceptor(port.value).lose_power();
+      acceptor(port.value).set_extra_sync_time({});
+      acceptor(port.value).intercept({});
+    }
+  }
+};
+
+TEST_F(RivalLocksAndSlowDisks, TheControllerRestartsBesideADeadNeighbour) {
+  for (uint8_t port = 0; port < 5; ++port) acceptor(port).start();
+  controller().start();
+  world.run_for(kCatchUpBound);
+  EXPECT_EQ(controller().status().reason, "");
+}
+
 // See journal/bug-lost-lock-spreads.md.
 class KnownIssueOfALostLock : public ScriptedWorld {
  protected:
