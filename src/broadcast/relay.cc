@@ -83,7 +83,10 @@ Sending Relay::send_next(Port port, const Tally& tally) {
 bool Relay::send_one(Port port, const Tally& tally) {
   if (const Index outdated = child(port).due(); outdated < child(port).cursor()) {
     if (send(port, outdated, tally)) return true;
-    child(port).rewind(outdated);  // its replacement has been crowded out since
+    // Its replacement has been crowded out, or cannot be read.
+    child(port).retract(outdated);
+    context_.links.send(port, Retract{source_, child(port).take_retraction(), family_});
+    return true;
   }
   const Index cursor = child(port).cursor();
   return child(port).has_room() && send(port, cursor, tally);

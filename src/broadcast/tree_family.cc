@@ -91,14 +91,11 @@ TreeSet TreeFamily::decided(const Entry& entry) {
   return outvoted;
 }
 
-// What it has passed on of these entries may be false, and will not be judged.
+// What it has passed on of these entries may be false, and will not be judged. No later
+// retraction would reach back to them.
 void TreeFamily::pass_gap(Index next) {
   for (Port port : context_.ports) {
-    ChildProgress& child = relay_.child(port);
-    const Index end = std::min({next, tally_.next() + kWindowEntries, child.cursor() + 1});
-    for (Index index = std::max(tally_.next(), child.next()); index < end; ++index) {
-      child.outdate(index);
-    }
+    if (next > tally_.next()) relay_.child(port).retract(tally_.next());
     parents_[port.value].is_waiting = true;
   }
   tally_.advance(next);

@@ -1,6 +1,7 @@
 // A fault that has been mended must not add to a later one. In each test the controller is
 // compromised, and the attacker never owns more than one other node at a time.
 #include "tests/sim/scripted_world.h"
+#include "tests/sim/solo.h"
 
 namespace toruscast::lab {
 namespace {
@@ -278,6 +279,63 @@ TEST_F(RepairedLiar, LeavesNoCopyInASpareFamily) {
   world.run_for(100ms);
   EXPECT_THAT(nodes_where([](Machine& machine) { return machine.status().tally_bytes > 0; }),
               IsEmpty());
+}
+
+// A relay has passed on a liar's copy, and then moves past that entry without sending the true one.
+// The retraction that follows the liar's repair would begin too late to cover it.
+class PlantedCopy : public testing::Test {
+ protected:
+  PlantedCopy() {
+    for (Port port; port.value < 6; ++port) {
+      relay.reconnect(port);
+      relay.hear(port, Window{Solo::kSource, Index(1), kMaxLaneBytes});
+    }
+    relay.turn();
+    for (; liar.value < 6; ++liar) {
+      relay.hear_copy(liar, *relay.seal(nullptr, 1));
+      relay.turn();
+      if (children_sent<Copy>().any()) break;
+      relay.reconnect(liar);
+      relay.hear(liar, Window{Solo::kSource, Index(1), kMaxLaneBytes});
+    }
+  }
+
+  template <class Kind>
+  std::bitset<kMaxLinks> children_sent() const {
+    std::bitset<kMaxLinks> children;
+    for (size_t port = 0; port < 6; ++port) {
+      for (const Bytes& frame : relay.outbox[port])
+        children[port] = children[port] || is_frame<Kind>(frame);
+    }
+    return children;
+  }
+
+  Solo relay{Solo::settings_of(NodeId(13))};
+  Port liar;
+};
+
+TEST_F(PlantedCopy, IsRetractedAtASkip) {
+  const auto children = children_sent<Copy>();
+  ASSERT_TRUE(children.any());
+  for (Port port; port.value < 6; ++port)
+    relay.hear(port, RangeAdvert{Solo::kSource, Index(5), Index(9)});
+  for (int turn = 0; turn < 20; ++turn) relay.turn(100ms);
+  ASSERT_TRUE(relay.node->skip_gaps());
+  for (int turn = 0; turn < 20; ++turn) relay.turn(100ms);
+  ASSERT_EQ(relay.log->next(Solo::kSource), Index(5));
+  EXPECT_EQ(children_sent<Retract>(), children);
+}
+
+TEST_F(PlantedCopy, IsRetractedIfTheTrueEntryCannotBeRead) {
+  const auto children = children_sent<Copy>();
+  ASSERT_TRUE(children.any());
+  relay.reads_fail = true;
+  for (Port port; port.value < 6; ++port) {
+    if (port != liar) relay.hear_copy(port, *relay.seal(nullptr, 2));
+  }
+  relay.turn(1s);
+  ASSERT_EQ(relay.log->next(Solo::kSource), Index(2));
+  EXPECT_EQ(children_sent<Retract>() & children, children);
 }
 
 // A liar's word that it retracts everything reaches no further than its own copies do.

@@ -166,6 +166,7 @@ class Solo final : private Store, private Links {
   std::array<std::deque<Bytes>, kMaxLinks> outbox;  // by port
   std::bitset<kMaxLinks> full;                      // the links that have no room
   bool disk_is_slow = false;                        // every read would have to wait
+  bool reads_fail = false;
   size_t bytes_read = 0;
   bool answers_pings = true;  // if so, pings do not reach the outbox
   mutable size_t looks_at_staged = 0;
@@ -212,7 +213,7 @@ class Solo final : private Store, private Links {
 
   bool is_at_hand(Source, Index) override { return !disk_is_slow; }
   EntryPtr read(Source source, Index index) override {
-    EntryPtr entry = log->read(source, index);
+    EntryPtr entry = reads_fail ? nullptr : log->read(source, index);
     if (entry) bytes_read += entry->bytes().size();
     return entry;
   }
