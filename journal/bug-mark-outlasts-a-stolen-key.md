@@ -11,8 +11,11 @@ The mark survived the change of key, so the neighbour did not inherit the lock t
 **Fix.** Each segment's header has a tag of the node key, and a mark counts only under the key that wrote it. That holds for an old backup too. A start with a new key begins a new segment.
 The change only makes a node take over more locks, as one with an empty disk does.
 
+A second tester broke that fix in two ways, each with a split. The statements' keys are pairwise, so the thief can also forge a whole certificate *to* that neighbour, which notes it on disk and votes again from the note after its repair.
+So such a note counts only under its key too. And in the three ordinary steps of a replacement the old key is valid for a while beside the new one. So the tag covers both, `key revoke` changes the node's own config, and the node is rolled last.
+
 A disk that an attacker could write to proves nothing under any key. The runbook now says to empty it.
 
-**Cost.** Four bytes of the header, in log format 13. The first catch-up after a new key, or after the upgrade, may take over [a lock that has lost](bug-lost-lock-spreads.md).
+**Cost.** Four bytes of the header, in log format 13, and two more restarts of a node whose key is replaced. Each start with other keys forgets that note, so a stopped controller's last entries may then need the other neighbours or the controller. The first catch-up after a new key, or after the upgrade, may take over [a lock that has lost](bug-lost-lock-spreads.md).
 
-**Test.** `NodeKeyTest` in `tests/log/start_test.cc`. `test_replacing_nodes_and_rotating_a_node_key` in `tests/cluster/test_site.py` shows that the daemon's tag follows its key. The tester's script now ends without a split.
+**Test.** `NodeKeyTest` in `tests/log/start_test.cc`. `test_replacing_nodes_and_rotating_a_node_key` in `tests/cluster/test_site.py` shows that the daemon's tag changes at each step. The testers' scripts now end without a split.

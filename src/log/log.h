@@ -60,7 +60,7 @@ struct LogOptions {
   uint64_t epoch = 1;
   // The seq of each source's receipt, or 0 if the source is new in this epoch.
   std::map<Source, Seq> earlier_epoch_ends;
-  // Differs from one node key to the next. See AcceptorState::complete_below.
+  // Changes with the node's keys. See AcceptorState::complete_below.
   uint32_t node_key_tag = 0;
   // These two are for a start on a full disk. The first gives the entries that keep_from() is
   // waiting for. The second saves what it needs of one of them, durably, before it returns.

@@ -279,7 +279,7 @@ class Recovery {
       }
       case RecordType::kCertified: {
         const auto certified = parse_certified(record.payload);
-        const bool ours = !options_ || header.node == options_->self;
+        const bool ours = (!options_ || header.node == options_->self) && has_present_key(header);
         if (certified && ours) out_.streams[certified->first].certified = certified->second;
         return certified.has_value();
       }
@@ -298,9 +298,14 @@ class Recovery {
     return false;
   }
 
-  // A thief of the former key may have vouched for any entry in this node's name.
+  // A thief of a former key may have vouched for any entry in this node's name, and may have forged
+  // any other acceptor's statement to it.
+  bool has_present_key(const SegmentHeader& header) const {
+    return !options_ || header.node_key_tag == options_->node_key_tag;
+  }
+
   AcceptorState trusted(AcceptorState acceptor, const SegmentHeader& header) const {
-    if (options_ && header.node_key_tag != options_->node_key_tag) acceptor.complete_below = {};
+    if (!has_present_key(header)) acceptor.complete_below = {};
     return acceptor;
   }
 

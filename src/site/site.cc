@@ -170,8 +170,8 @@ Config Site::config_for(NodeId node) const {
   }
   for (const NodeId peer : config.peers()) config.peer_keys[peer] = public_keys(peer);
   // With its new node key, a controller must still know the entries that it made with the old one.
-  if (config.own_controller() && public_keys(node).size() > 1)
-    config.peer_keys[node] = public_keys(node);
+  // And any node must notice when its old key has stopped counting: see Settings::node_key_tag.
+  if (public_keys(node).size() > 1) config.peer_keys[node] = public_keys(node);
   return config;
 }
 

@@ -389,13 +389,14 @@ class UnderTraffic(SiteTest):
             node.wait_ready()
             return tag
 
-        old_tag = key_tag()
-        # Its own neighbours, and 3 and 6, which are the controller's other neighbours.
-        readers = [self.nodes[n] for n in (0, 2, 3, 4, 6, 7)]
+        # Itself, its neighbours, and 3 and 6, which are the controller's other neighbours.
+        readers = [self.nodes[n] for n in (0, 1, 2, 3, 4, 6, 7)]
+        tags = set()
         for step, affected in [("add", readers), ("switch", [node]), ("revoke", readers)]:
             self.assertEqual(self.key(step, "cn1"), affected)
-            self.roll(affected)
-        self.assertNotEqual(key_tag(), old_tag)
+            tags.add(key_tag())
+            self.roll([each for each in affected if each is not node] + [node])
+        self.assertEqual(len(tags | {key_tag()}), 4)
 
         node.stop()
         (node.folder / "node.key").write_text(old_key)

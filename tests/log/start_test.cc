@@ -14,17 +14,22 @@ using testing::IsEmpty;
 
 using NodeKeyTest = LogTest;
 
-TEST_F(NodeKeyTest, ANewOneVoidsTheMarkOfACompleteDiskAndKeepsThePromise) {
+TEST_F(NodeKeyTest, ANewOneVoidsMarksAndNotesAndKeepsPromisesAndLocks) {
   const AcceptorState marked{.promised = Incarnation(3), .complete_below = Incarnation(3)};
   for (const bool is_in_checkpoint : {false, true}) {
     log->set_acceptor_state(kNear, marked);
+    log->stage({entry(kNear, 1), /*vouched=*/true});
+    log->set_certified(kNear, entry(kNear, 1)->id());
     commit();
     is_in_checkpoint ? reopen_in_a_new_segment() : reopen();
     ASSERT_EQ(log->acceptor_state(kNear), marked);
+    ASSERT_EQ(log->certified(kNear), entry(kNear, 1)->id());
     ++options.node_key_tag;
     for (int start = 0; start < 2; ++start) {
       reopen();
       EXPECT_EQ(log->acceptor_state(kNear), AcceptorState{.promised = Incarnation(3)});
+      EXPECT_EQ(log->certified(kNear), EntryId());
+      EXPECT_EQ(log->staged(kNear).size(), 1);
     }
   }
 }
