@@ -2,6 +2,7 @@
 
 import array
 import contextlib
+import fcntl
 import os
 import resource
 import signal
@@ -9,6 +10,7 @@ import socket
 import struct
 import subprocess
 import sys
+import termios
 import unittest
 from pathlib import Path
 
@@ -88,6 +90,15 @@ class PassedDescriptors(ClusterTest):
 
     def test_unread_when_the_client_is_evicted(self):
         client = self.client_that_is_no_longer_read()
+
+        def is_full():
+            """Until then it waits for the node, and so is not the first to be evicted."""
+            before = fcntl.ioctl(client.socket, termios.FIONREAD, bytes(4))
+            for _ in range(2):
+                self.node.status()
+            return fcntl.ioctl(client.socket, termios.FIONREAD, bytes(4)) == before
+
+        wait_until(is_full, "it is no longer answered")
         with self.paused():
             self.pass_lingering_socket(client)
         for _ in range(2 * MAX_CLIENTS):
