@@ -243,12 +243,14 @@ class Init(SiteTest):
 
     def test_init_and_status_show_the_least_retention_time_that_the_rates_give(self):
         self.edit("topics =", "max_bytes_per_s = 1000000\nmax_entries_per_s = 100\ntopics =")
-        self.assertIn(b"at least 62 min of history", run("toruscast", "init", self.inventory).stderr)
+        # The default is more than some machines' temporary folders hold, and the disk would then count.
+        self.inventory.write_text(self.inventory.read_text() + f"[log]\nretain_bytes = {1 << 29}\nsegment_bytes = {1 << 22}\n")
+        self.assertIn(b"at least 3 min of history", run("toruscast", "init", self.inventory).stderr)
         node = self.nodes[1]
         self.push(node)
         node.start()
-        wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 3731, "it says so")
-        self.assertIn(b"at least 62 min", succeed("toruscast", "status", "--socket", node.socket))
+        wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 231, "it says so")
+        self.assertIn(b"at least 3 min", succeed("toruscast", "status", "--socket", node.socket))
         self.assertEqual(node.try_command("check").stderr, b"")
 
     def test_init_and_check_say_what_the_default_rates_risk(self):
