@@ -6,8 +6,9 @@
 
 **Cause.** A bid makes sure that the next start's number is higher than every promise, but only among one set of neighbours. Promises outlasted the epoch.
 
-**Fix.** A log that enters a new epoch drops its promises, its bids and its staged entries. No run of the old epoch has a link any more, and a log that is locked on a message is refused as before.
+**Fix.** A log that enters a new epoch drops its promises, its bids and its staged entries. No run of the old epoch has a link any more, and the receipt shows that the nodes have delivered all that was acknowledged. A log that is locked on a message past the receipt is still refused.
+At first one that was locked on any message was. The tester showed that two such neighbours left their controller waiting, while the steps said to replace them only once it was `ready`.
 
 **Cost.** None that we know of.
 
-**Test.** `RenumberingTest.NoPromiseOrStagedEntryOutlastsItsEpoch`.
+**Test.** `RenumberingTest.NoPromiseOrStagedEntryOutlastsItsEpoch` and `ALockedMessageThatTheReceiptCoversIsDropped`.

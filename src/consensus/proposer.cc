@@ -259,7 +259,12 @@ std::optional<std::string> Proposer::obstacle() const {
            "entries. Revoke it, which drops those entries";
   }
   if (stream_.next() <= closing_) {
-    return "this controller waits for its neighbours to deliver the entry that ends its recovery";
+    const bool begins_epoch = stream_.previous() && ended_epoch(*stream_.previous());
+    return fmt::format(
+        "this controller waits for its neighbours to deliver the entry that ends its recovery{}",
+        begins_epoch ? ". If they stay behind its `receipt`, seed them: see \"If a controller "
+                       "waits\" in renumbering.md"
+                     : "");
   }
   if (context_.store.durable() < recovered_at_) return "this controller waits for its disk";
   return std::nullopt;

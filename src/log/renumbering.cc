@@ -6,6 +6,7 @@ namespace toruscast {
 namespace {
 
 // The last message on which the node is locked, or 0. The controller may have acknowledged it.
+// But up to a receipt's seq, more than half of the nodes have delivered all that was acknowledged.
 Seq last_locked_seq(const LoggedStream& stream) {
   Seq last;
   for (const StagedEntry& staged : stream.staged()) {
@@ -23,7 +24,7 @@ Result<> check_drained(const LogOptions& options, const Recovered& log) {
   for (const auto& [source, end] : options.earlier_epoch_ends) {
     const LoggedStream* stream = log.streams.find(source);
     if (!stream) continue;
-    if (const Seq locked = last_locked_seq(*stream); locked != Seq()) {
+    if (const Seq locked = last_locked_seq(*stream); locked > end) {
       return fail("source {} may have acknowledged messages up to seq {} that are only staged here",
                   source, locked);
     }

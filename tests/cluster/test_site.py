@@ -480,6 +480,39 @@ class UnderTraffic(SiteTest):
         self.addCleanup(self.traffic.finish)
         self.assert_nothing_lost(acknowledged)
 
+    def test_growing_the_torus_around_a_controller_whose_stream_has_been_trimmed(self):
+        self.traffic.finish()
+        self.edit("[[controller]]", "skip_gaps = true\n[log]\nsegment_bytes = 1048576\nretain_bytes = 8388608\n[[controller]]")
+        for node in self.change("init", self.inventory):
+            node.stop(signal.SIGTERM)
+            self.push(node)
+        for node in self.nodes:
+            node.start()
+        self.controller.wait_ready()
+        self.controller.publish_lines(message_line(os.urandom(60000)) for _ in range(200))
+        _, receipt = self.end_epoch()
+        self.assertGreater(self.nodes[1].dump()[0]["seq"], 1)
+
+        # The controller becomes node 18, and its neighbours are all new.
+        self.edit('shape = "3x3"\nhosts = "cn[0-8]"', 'epoch = 2\nshape = "3x3x3"\nhosts = "cn[18,9-17,1-8,0,19-26]"')
+        self.edit(".[1-9]", ".[1-27]")
+        self.edit('host = "cn0"', f'host = "cn0"\nsource = 0\n{receipt}')
+        self.nodes += [Node(self.dir / f"cn{n}") for n in range(9, 27)]
+        for node in self.change("init", self.inventory):
+            self.addCleanup(node.reap)
+            self.push(node)
+        for n in range(9, 27):
+            if n in (17, 18, 19, 20, 21, 24):
+                copy_folder(self.nodes[1].data, self.nodes[n].data)
+            else:
+                succeed("toruscast", "first-boot", "--config", self.nodes[n].config)
+        for node in self.nodes:
+            node.start()
+        self.controller.wait_ready()
+        seq = self.controller.publish(b"new")["seq"]
+        for node in self.nodes:
+            node.wait_delivered(0, seq)
+
     def test_rotating_a_signing_key(self):
         signing_key = self.controller.folder / "signing.key"
         old_key = signing_key.read_text()

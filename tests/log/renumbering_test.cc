@@ -36,17 +36,25 @@ class RenumberingTest : public LogTest {
   }
 };
 
-TEST_F(RenumberingTest, ALockedMessageIsRefusedEvenIfTheReceiptCoversIt) {
+TEST_F(RenumberingTest, ALockedMessagePastTheReceiptIsRefused) {
   log->stage({entry(kNear, 4), /*vouched=*/true});
   commit();
   const LogOptions earlier = options;
   renumber(2);
-  options.earlier_epoch_ends[kNear] = Seq(4);
   expect_refusal("up to seq 4 that are only staged here");
 
   options = earlier;
   reopen();
   EXPECT_EQ(log->staged(kNear).size(), 1);
+}
+
+TEST_F(RenumberingTest, ALockedMessageThatTheReceiptCoversIsDropped) {
+  log->stage({entry(kNear, 4), /*vouched=*/true});
+  commit();
+  options.epoch = 2;
+  options.earlier_epoch_ends[kNear] = Seq(5);
+  reopen();
+  EXPECT_TRUE(log->staged(kNear).empty());
 }
 
 TEST_F(RenumberingTest, ADeliveredMessagePastTheReceiptIsRefusedOnlyIfItIsOfAnEarlierEpoch) {
