@@ -11,7 +11,7 @@ It could also put any data into the topic of the end, and with the key `0` keep 
 A receipt for a seq that is still to come would have let the new neighbours commit rivals below it, so they stage nothing up to that seq. The topic is valid only for one message without data, alone in its entry.
 A successor waits for an operator only at the very end that its receipt names.
 
-**Cost.** An operator can no longer have an undecided end followed by a second, since a liar could do the same. If the neighbours cannot finish such an end, the controller [may have to be revoked](../docs/renumbering.md#if-a-controller-waits).
+**Cost.** An operator can no longer have an undecided end followed by a second, since a liar could do the same. If the neighbours cannot finish such an end, it must be [cancelled in every config](bug-undecided-end.md).
 A new neighbour that is behind takes the earlier epoch's entries from the trees alone.
 
 **Test.** `LiesAboutTheEnd` in `tests/sim/end_of_epoch_test.cc`, and `RenumberingTest.AReceiptForAMessageThatEndedNoEpochIsRefused`.

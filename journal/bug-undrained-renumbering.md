@@ -32,7 +32,7 @@ We did not put the epoch into every entry, which needs a new cluster, or into th
 
 **Cost.** The link protocol is 14 and the log's format 13, since an older release would refuse the new topic, or lead past the end. Formats 11 and 12 are read. A renumbering takes one seq of each source, and cannot be called off
 once a controller has ended the epoch, except by renumbering to the same ids. Every controller, also a retired one, must be `ready` for it, and more than half of the nodes must be up. The configs of a cluster that an earlier release renumbered
-need `first_epoch`. A controller that dies in the moment of its end may need a revocation.
+need `first_epoch`. A controller that dies in the moment of its end may need that end [cancelled in every config](bug-undecided-end.md).
 
 **Test.** In `tests/cluster/test_renumbering.py`: `test_a_wiped_controller_whose_first_messages_are_only_staged_is_not_taken_for_a_new_one`, `test_a_backup_of_a_clean_stop_does_not_prove_a_draining`, `test_nothing_stands_in_for_a_receipt` and
 `test_a_controller_that_publishes_nothing_needs_no_operator_after_it_has_lost_its_disk`. Also `tests/sim/end_of_epoch_test.cc` and `tests/log/renumbering_test.cc`.

@@ -75,6 +75,7 @@ struct Controller {
   std::vector<std::shared_ptr<const Verifier>> node_keys;
   uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
   Seq earlier_epoch_end;                 // the seq of its receipt, or 0 if it has none
+  Seq cancelled_end;  // up to this seq, the end of an epoch is a message like any other
 
   bool may_publish(std::string_view topic) const;
   // The topic's last seq, if it is retired and that is known.

@@ -52,6 +52,7 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
   const Result<Seq> end = end_of_earlier_epoch(node, config);
   TRY(end);
   controller.earlier_epoch_end = *end;
+  controller.cancelled_end = config.cancelled_end.value_or(Seq());
   controller.resume_after = std::max(*end, config.resume_after.value_or(Seq()));
   controller.unused_seqs_after_fence = config.unused_seqs_after_fence;
   controller.retired_topics = config.retired_topics;
@@ -167,6 +168,11 @@ Result<Seq> end_of_earlier_epoch(const Config& config, const ControllerConfig& c
   const uint64_t earlier = config.epoch - 1;
   const std::optional<Seq> end =
       read_receipt(controller.receipt, cluster_id(config.cluster), controller.source, earlier);
+  if (end && end == controller.cancelled_end) {
+    return fail(
+        "the `receipt` of source {} is for its `cancelled_end`; run `toruscast end-epoch` again",
+        controller.source);
+  }
   if (end) return *end;
   if (earlier == 0)
     return fail("in epoch 1, source {} can have no `receipt` or `first_epoch`", controller.source);

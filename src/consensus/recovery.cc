@@ -523,9 +523,10 @@ std::string Recovery::obstacle() const {
           stream_.controller().resume_after);
     }
     if (end_ == End::kUndecided) {
-      return "this controller was ending the epoch, and waits for that message to be delivered. "
-             "Bring up the other nodes. If it still waits, see \"If a controller waits\" in "
-             "renumbering.md";
+      return fmt::format(
+          "this controller was ending the epoch, and waits for seq {} to be delivered. Bring up "
+          "the other nodes. If it still waits, see \"If a controller waits\" in renumbering.md",
+          best() ? best()->chain.back()->header().first_seq : Seq());
     }
     if (end_ == End::kRevoked) {
       return "this controller's `receipt` is from before its revocation. If the clean controller "

@@ -3,7 +3,7 @@
 import unittest
 
 from faults import FaultTest, links_up, read_config, start, stop, wait_status, write_config
-from harness import BIN
+from harness import BIN, succeed
 
 
 class Miswiring(FaultTest):
@@ -42,7 +42,7 @@ class Miswiring(FaultTest):
         if len(refused) <= 2:
             self.assert_delivered([self.node])
         else:
-            self.assertEqual(self.node.dump(), [])
+            self.assertEqual(succeed("toruscast", "log", "dump", "--jsonl", "--data", self.node.folder / self.config["data_dir"]), b"")
 
         stop([self.node])
         write_config(self.node, right)

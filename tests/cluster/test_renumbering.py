@@ -8,7 +8,7 @@ import unittest
 
 from faults import (FaultTest, copy_folder, links_up, read_config, start, stop, stream, wait_status,
                     wipe, write_config)
-from harness import BIN, run, wait_until
+from harness import BIN, PATIENCE_S, run, wait_until
 
 LEADS = "the entry that ends its recovery"
 ENDED = "has ended epoch 1"
@@ -29,7 +29,8 @@ def with_other_neighbours():
 
 
 def receipt_of(controller, *options):
-    return tomllib.loads(controller.command("end-epoch", *options).decode().splitlines()[-1])["receipt"]
+    said = controller.command("end-epoch", "--timeout", PATIENCE_S, *options)
+    return tomllib.loads(said.decode().splitlines()[-1])["receipt"]
 
 
 class Renumbering(FaultTest):
@@ -223,7 +224,11 @@ class Renumbering(FaultTest):
             write_config(node, config)
             self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
 
-        config["controller"][0]["receipt"] = own
+        config["controller"][0] |= {"receipt": own, "cancelled_end": 1}
+        write_config(node, config)
+        self.assert_refuses_to_start(node, "is for its `cancelled_end`")
+
+        del config["controller"][0]["cancelled_end"]
         write_config(node, config | {"epoch": 3})
         self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
 
@@ -297,6 +302,58 @@ class Renumbering(FaultTest):
         start([controller, *missed])
         self.assert_stays_ended(controller)
         self.assert_refuses_to_start(self.nodes[13], "never runs again")
+
+    def test_an_end_that_a_power_cut_left_undecided_loses_nothing_below_it(self):
+        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
+        self.publish_on_both(5)
+        self.end_epoch(sources=[26])
+        self.assert_delivered()
+        stop(self.others([controller, *acceptors]))
+        self.publish(1)
+        # Three are too few to commit the end, and too many for a restart to miss it.
+        stop(acceptors[3:])
+        ending = self.spawn("end-epoch", "--socket", controller.socket, "--timeout", "1h", stderr=subprocess.DEVNULL)
+        for node in acceptors[:3]:
+            wait_until(lambda: b" 7 are not" in run("toruscast", "log", "dump", "--data", node.data).stderr, "it is staged")
+        stop([controller, *acceptors[:3]])
+        self.assertEqual(ending.wait(), 1)
+        self.sent[0].append(b"")
+        wipe(controller)
+        wipe(acceptors[5])
+
+        # The neighbours may finish the end by themselves, before they promise. It may be cancelled either way.
+        start(self.nodes)
+        status = wait_status(controller, lambda status: status["state"] == "ready" or ENDED in status["reason"] or
+                             "waits for seq 7" in status["reason"], "it has its neighbours' answers")
+        self.assertEqual(status["state"], "recovering")
+        stop(self.nodes, signal.SIGTERM)
+        for node in self.nodes:
+            config = read_config(node)
+            config["controller"][0]["cancelled_end"] = 7
+            write_config(node, config)
+        start(self.nodes)
+        self.end_epoch(sources=[0])
+        stop(self.nodes)
+        self.renumber(with_other_neighbours())
+        start(self.nodes)
+        self.publish_on_both(1)
+        self.assert_delivered()
+
+    def test_a_neighbour_that_missed_the_end_with_a_message_staged_catches_up_in_the_new_epoch(self):
+        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
+        absent, far = acceptors[0], self.others([controller, *acceptors])
+        stop(far)
+        self.publish(1)
+        wait_until(lambda: b"not yet delivered" in run("toruscast", "log", "dump", "--data", absent.data).stderr,
+                   "it is staged")
+        stop([absent])
+        start(far)
+        self.end_epoch("--wait", 26)
+        stop(self.others([absent]))
+        self.renumber(list(range(27)))
+        start(self.nodes)
+        self.publish_on_both(1)
+        self.assert_delivered()
 
     def test_a_controller_that_publishes_nothing_needs_no_operator_after_it_has_lost_its_disk(self):
         """A retired one is such a controller."""

@@ -414,7 +414,7 @@ class UnderTraffic(SiteTest):
         """Returns the seq of the traffic's last message, and the line for the inventory."""
         self.traffic.finish()
         _, last = max(self.traffic.acknowledged)
-        receipt = self.controller.command("end-epoch").decode().splitlines()[-1]
+        receipt = self.controller.command("end-epoch", "--timeout", PATIENCE_S).decode().splitlines()[-1]
         self.traffic.acknowledged[0, last + 1] = b""
         for node in self.nodes:
             node.stop(signal.SIGTERM)

@@ -95,6 +95,15 @@ TEST_F(EndOfEpoch, OneThatIsUndecidedGivesNoReceiptAndIsNotBuiltOn) {
   EXPECT_FALSE(controller.node->publish(kEnd));
 }
 
+TEST_F(EndOfEpoch, OneThatTheConfigCancelsIsCommittedLikeAnyTailAndTheEpochGoesOn) {
+  controller.settings.controllers[0].cancelled_end = Seq(1);
+  restart(/*is_decided=*/false);
+  ASSERT_TRUE(leads());
+  EXPECT_TRUE(sealed.back()->follows(end.get()));
+  controller.deliver_proposals();
+  EXPECT_EQ(controller.node->publish(kEnd), Seq(2));
+}
+
 TEST_F(EndOfEpoch, ARevocationEndsTheWaitForOneThatIsUndecided) {
   revoke();
   restart(/*is_decided=*/false);
@@ -132,6 +141,7 @@ class LiesAboutTheEnd : public testing::Test {
   void start(Solo& solo) const {
     solo.settings.epoch = receipt == Seq() ? 1 : 2;
     solo.settings.controllers[0].earlier_epoch_end = receipt;
+    solo.settings.controllers[0].cancelled_end = cancelled_end;
     solo.start();
     for (Port port; port.value < 6; ++port) solo.reconnect(port);
     solo.turn();
@@ -166,6 +176,7 @@ class LiesAboutTheEnd : public testing::Test {
   }
 
   Seq receipt;
+  Seq cancelled_end;
 };
 
 TEST_F(LiesAboutTheEnd, NothingThatFollowsItInItsEpochIsStagedOrDelivered) {
@@ -173,6 +184,12 @@ TEST_F(LiesAboutTheEnd, NothingThatFollowsItInItsEpochIsStagedOrDelivered) {
     EXPECT_EQ(staged({{kOrder}, {kEnd}, next}), 2);
     EXPECT_EQ(delivered({{kOrder}, {kEnd}, next}), 2);
   }
+}
+
+TEST_F(LiesAboutTheEnd, ACancellationCoversNoLaterEnd) {
+  cancelled_end = Seq(1);
+  EXPECT_EQ(staged({{kEnd}, {kOrder}, {kEnd}, {kOrder}}), 3);
+  EXPECT_EQ(delivered({{kEnd}, {kOrder}, {kEnd}, {kOrder}}), 3);
 }
 
 TEST_F(LiesAboutTheEnd, ItsTopicCarriesNothingElse) {

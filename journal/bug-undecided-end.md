@@ -1,0 +1,16 @@
+# A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it
+
+**How it showed.** A message was acknowledged and not yet delivered, and two neighbours had staged the end on top of it. After a power cut the controller and one neighbour had lost their disks. The neighbours could not finish the end,
+the controller would not build on it, and the steps said to revoke it. That dropped the message, and the controller's state.
+
+**Found by** an independent tester.
+
+**Cause.** [The fix for a lying controller](bug-false-receipt.md) let nothing follow an end, and so left no way to commit a tail with an end on top.
+
+**Fix.** `cancelled_end` in the config makes that end an ordinary message, so the next start commits the whole tail and the epoch goes on. A lying controller cannot write the other nodes' configs. A receipt for that seq is refused.
+
+We did not let a second end follow the first, since a liar could then have that delivered at some nodes with a seq that the next epoch uses again.
+
+**Cost.** After such a crash, every daemon must be restarted with a new config before the stream goes on.
+
+**Test.** `test_an_end_that_a_power_cut_left_undecided_loses_nothing_below_it` in `tests/cluster/test_renumbering.py`, and the two tests of a cancellation in `tests/sim/end_of_epoch_test.cc`.
