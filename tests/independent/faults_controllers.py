@@ -99,6 +99,11 @@ class ControllerFaults(Faults):
                 since = time.time()
                 time.sleep(1)
                 consent("operator", "--accept-risk", safe=False)
+            # That neighbour has restarted beside two dead ones, so it answers only once it is forced too.
+            restarted = self.cluster.nodes[third]
+            wait_until(lambda: "force-recovery" in (restarted.status() or {"reason": ""})["reason"])
+            queries.command(self.cluster.recorder, restarted, "operator", "force-recovery", "--accept-risk",
+                            "--source", str(source), safe=True, allowed=True)
             wait_until(lambda: "force-recovery" in (controller.status() or {"reason": ""})["reason"])
             consent("operator", safe=False)
             for user in ("reader", "launcher"):
