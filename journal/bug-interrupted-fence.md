@@ -7,6 +7,7 @@
 **Cause.** The command writes each secret as it is made, and the record last. Nothing showed that it had begun.
 
 **Fix.** It leaves a mark until the record is saved. While that is there, no command writes a config, and each says to run `key fence` again.
+A second tester found that this was refused as a second revocation if the record had just been saved. With the mark there, it no longer is.
 
 **Cost.** None.
 

@@ -12,10 +12,11 @@ The mark survived the change of key, so the neighbour did not inherit the lock t
 The change only makes a node take over more locks, as one with an empty disk does.
 
 A second tester broke that fix in two ways, each with a split. The statements' keys are pairwise, so the thief can also forge a whole certificate *to* that neighbour, which notes it on disk and votes again from the note after its repair.
-So such a note counts only under its key too. And in the three ordinary steps of a replacement the old key is valid for a while beside the new one. So the tag covers both, `key revoke` changes the node's own config, and the node is rolled last.
+So such a note counts only under its key too. And in the three ordinary steps of a replacement the old key is valid for a while beside the new one. We first had `key revoke` change the node's own tag, and had it rolled last. A third tester showed that any earlier start spent that change, and that in a rotation of many keys not every node can be last.
+So there is now a fourth step, `key finish`, which changes only the node's tag, and is run once the others have been rolled.
 
 A disk that an attacker could write to proves nothing under any key. The runbook now says to empty it.
 
-**Cost.** Four bytes of the header, in log format 13, and two more restarts of a node whose key is replaced. Each start with other keys forgets that note, so a stopped controller's last entries may then need the other neighbours or the controller. The first catch-up after a new key, or after the upgrade, may take over [a lock that has lost](bug-lost-lock-spreads.md).
+**Cost.** Four bytes of the header, in log format 13, and one more step and restart in the replacement of a node key. A start with another tag forgets that note, also at the upgrade. So [a stopped controller's last messages can then wait](bug-promise-strands-acknowledged-messages.md) for it, as if that holder were down. The first catch-up after a new key, or after the upgrade, may take over [a lock that has lost](bug-lost-lock-spreads.md).
 
-**Test.** `NodeKeyTest` in `tests/log/start_test.cc`. `test_replacing_nodes_and_rotating_a_node_key` in `tests/cluster/test_site.py` shows that the daemon's tag changes at each step. The testers' scripts now end without a split.
+**Test.** `NodeKeyTest` in `tests/log/start_test.cc`. `test_replacing_nodes_and_rotating_a_node_key` in `tests/cluster/test_site.py` shows that the daemon's tag changes at the switch and at the last step. The testers' scripts now end without a split.

@@ -105,7 +105,7 @@ struct Settings {
   NodeId self;
   ClusterId cluster{};
   uint64_t epoch = 1;         // of the numbering
-  uint32_t node_key_tag = 0;  // changes with the set of keys that can speak for this node
+  uint32_t node_key_tag = 0;  // changes with this node's key, and once its old one is revoked
   size_t fault_budget = 0;    // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
   // All undecided copies together. WindowAllocator divides it among the sources' own trees, and the

@@ -148,7 +148,7 @@ struct InitOptions {
 Result<> init(const InitOptions& options);
 
 struct KeyOptions {
-  enum Step { kAdd, kSwitch, kRevoke };
+  enum Step { kAdd, kSwitch, kRevoke, kFinish };
   Step step = kAdd;
   std::string inventory;
   std::string host;

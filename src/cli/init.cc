@@ -40,6 +40,7 @@ Result<> take_step(const KeyOptions& options, Site& site, NodeId node) {
     TRY(algorithm);
     return keyring.add(use, *algorithm);
   }
+  if (options.step == KeyOptions::kFinish) return keyring.finish_node_key();
   if (!options.signing) return keyring.revoke_node_keys();
   if (options.last_seq) return keyring.revoke_signing_keys(Seq(*options.last_seq));
   return fail(
@@ -73,6 +74,8 @@ Result<> key(const KeyOptions& options) {
   const Result<NodeId> node = site->inventory().find(options.host);
   TRY(node);
   TRY(take_step(options, *site, *node));
+  if (options.step == KeyOptions::kRevoke && !options.signing)
+    warn(fmt::format("once these hosts have been rolled, run `key finish` for {}", options.host));
   return write_and_name_hosts(*site);
 }
 
@@ -85,7 +88,10 @@ Result<> key_fence(const KeyFenceOptions& options) {
   TRY(node);
   Keyring& keyring = site->keyring(*node);
   if (keyring.keys(KeyUse::kSigning).empty()) return fail("{} is not a controller", options.host);
-  if (const auto last = keyring.last_fence(); last && !options.move && !options.again) {
+  // No config has been written with the keys of a run that was interrupted.
+  const bool is_repeat = !keyring.check_no_unfinished_fence();
+  if (const auto last = keyring.last_fence();
+      last && !options.move && !options.again && !is_repeat) {
     return fail(
         "{} has been revoked before, after entry {}. Add --move if its clean controller has never "
         "been ready, or --again if that one is compromised too",

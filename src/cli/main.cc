@@ -173,6 +173,7 @@ void define_key(CLI::App& app, Commands& commands) {
     options.step = step;
     command->add_option("inventory", options.inventory, "As given to init")->required();
     command->add_option("host", options.host, "Whose key")->required();
+    if (step == KeyOptions::kFinish) return;
     auto* signing = command->add_flag("--signing", options.signing,
                                       "A controller's signing key, not the node key");
     if (step == KeyOptions::kAdd) {
@@ -185,6 +186,7 @@ void define_key(CLI::App& app, Commands& commands) {
   define(KeyOptions::kAdd, "add", "Make a new key, and have it accepted beside the old");
   define(KeyOptions::kSwitch, "switch", "Have the host use the new key");
   define(KeyOptions::kRevoke, "revoke", "Stop accepting the old key");
+  define(KeyOptions::kFinish, "finish", "Tell the host that no other accepts its old node key");
 
   auto* command = group->add_subcommand(
       "fence", "Replace both keys of a compromised controller at once, and void what it left");

@@ -71,6 +71,8 @@ struct Config {
   std::vector<Neighbour> neighbours;                     // by port
   std::map<NodeId, std::vector<std::string>> peer_keys;  // the public keys of each of peers()
   std::filesystem::path node_key_file;
+  // Raised once no host accepts an earlier key of this node any more.
+  uint64_t node_key_revision = 0;
   std::filesystem::path signing_key_file;  // controllers only
 
   std::filesystem::path data_dir;

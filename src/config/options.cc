@@ -1,7 +1,5 @@
 #include "config/options.h"
 
-#include <fmt/ranges.h>
-
 #include <sys/random.h>
 
 #include <algorithm>
@@ -28,22 +26,18 @@ Result<MacKey> agree_mac_key(const Config& config, const NodeKeyBytes& my_secret
       .map(mac_key_from);
 }
 
-// The one in use, and any that the config lists for this node while its key is being replaced.
-std::vector<std::string> own_node_keys(const Config& config, const NodeKeyBytes& secret) {
-  std::vector<std::string> keys{node_key_text(node_public_key(secret))};
-  if (const auto listed = config.peer_keys.find(config.node); listed != config.peer_keys.end()) {
-    keys.insert(keys.end(), listed->second.begin(), listed->second.end());
-  }
-  return keys;
-}
-
 // Empty unless this node is that controller or one of its neighbours.
 std::vector<std::string> node_keys_of(NodeId controller, const Config& config,
                                       const NodeKeyBytes& secret) {
   if (const auto port = config.shape.port_to(config.node, controller)) {
     return config.neighbours[port->value].public_keys;
   }
-  return controller == config.node ? own_node_keys(config, secret) : std::vector<std::string>();
+  if (controller != config.node) return {};
+  std::vector<std::string> keys{node_key_text(node_public_key(secret))};
+  if (const auto listed = config.peer_keys.find(controller); listed != config.peer_keys.end()) {
+    keys.insert(keys.end(), listed->second.begin(), listed->second.end());
+  }
+  return keys;
 }
 
 Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secret,
@@ -203,8 +197,9 @@ Result<Settings> make_settings(const Config& config) {
   const Result<NodeKeyBytes> secret =
       read_secret_key(config.node_key_file).and_then(parse_node_key);
   if (!secret) return fail("{}: {}", config.node_key_file.string(), secret.error());
-  const Digest key_digest =
-      sha256(as_bytes(fmt::format("{}", fmt::join(own_node_keys(config, *secret), " "))));
+  Bytes key_and_revision;
+  Writer{key_and_revision}(node_public_key(*secret), config.node_key_revision);
+  const Digest key_digest = sha256(key_and_revision);
   Reader{key_digest}(settings.node_key_tag);
   for (const ControllerConfig& listed : config.controllers) {
     const Result<Controller> controller = make_controller(config, *secret, listed);

@@ -84,6 +84,7 @@ void read_peers(Section& top, Config& config) {
 void read_paths(Section& top, const fs::path& folder, Config& config) {
   const auto path = [&](std::string_view key) { return folder / top.text(key); };
   config.node_key_file = path("node_key_file");
+  if (top.has("node_key_revision")) config.node_key_revision = top.number("node_key_revision");
   config.data_dir = path("data_dir");
   config.socket = path("socket");
   if (top.has("pid_file")) config.pid_file = path("pid_file");

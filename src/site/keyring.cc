@@ -47,6 +47,7 @@ Result<Keyring> Keyring::open(const fs::path& site, const std::string& host) {
     if (top->has(name(use))) ring.keys_[size_t(use)] = read_signing_keys(*top, name(use));
   }
   if (top->has("former_node")) ring.former_node_keys_ = top->texts("former_node");
+  if (top->has("node_key_revision")) ring.node_key_revision_ = top->number("node_key_revision");
   if (const Result<> verdict = top->verdict(); !verdict) {
     return fail("{}: {}", ring.record().string(), verdict.error());
   }
@@ -88,6 +89,12 @@ Result<> Keyring::revoke_node_keys() {
     if (is_controller) former_node_keys_.push_back(key.public_key);
   }
   keys.erase(keys.begin(), keys.end() - 1);
+  return save();
+}
+
+Result<> Keyring::finish_node_key() {
+  if (accepted(KeyUse::kNode) > 1) return fail("{}'s old node key is not yet revoked", host_);
+  ++node_key_revision_;
   return save();
 }
 
@@ -169,6 +176,7 @@ Result<> Keyring::save() const {
   std::string text;
   if (!former_node_keys_.empty())
     text = fmt::format("former_node = {}\n", toml_list(former_node_keys_));
+  if (node_key_revision_ > 0) text += fmt::format("node_key_revision = {}\n", node_key_revision_);
   for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {
     if (!keys(use).empty()) text += fmt::format("{} = {}\n", name(use), toml_list(keys(use)));
   }

@@ -1,4 +1,4 @@
-// One host's keys, the three steps that replace one, and the one step that revokes a controller.
+// One host's keys, the steps that replace one, and the one step that revokes a controller.
 //
 //     keys/HOST.toml            the public keys that others accept, the newest last
 //     keys/HOST.node.key.next   a new secret, from add() until switch_over(); likewise for signing
@@ -25,6 +25,9 @@ class Keyring {
   Result<> switch_over(KeyUse use);
   // All but the newest.
   Result<> revoke_node_keys();
+  // Changes this host's config alone, so that it stops trusting what it noted under its old key.
+  Result<> finish_node_key();
+  uint64_t node_key_revision() const { return node_key_revision_; }
   Result<> revoke_signing_keys(Seq last_seq);
 
   // For a compromised controller: replaces both secrets at once, and stops accepting the old node
@@ -48,6 +51,7 @@ class Keyring {
   std::array<std::vector<ControllerConfig::Key>, 2> keys_;  // by use
   // Of a controller. Nobody accepts them, but the operator may need one for `former_node_keys`.
   std::vector<std::string> former_node_keys_;
+  uint64_t node_key_revision_ = 0;
 };
 
 }  // namespace toruscast

@@ -152,6 +152,7 @@ Config Site::config_for(NodeId node) const {
   Config config = inventory_.common;
   config.node = node;
   config.listen = inventory_.addresses[node.value];
+  config.node_key_revision = keyrings_[node.value].node_key_revision();
   if (config.own_controller()) config.signing_key_file = "signing.key";
   drop_grants_for_other_hosts(config);
   for (ControllerConfig& controller : config.controllers) {
@@ -170,8 +171,8 @@ Config Site::config_for(NodeId node) const {
   }
   for (const NodeId peer : config.peers()) config.peer_keys[peer] = public_keys(peer);
   // With its new node key, a controller must still know the entries that it made with the old one.
-  // And any node must notice when its old key has stopped counting: see Settings::node_key_tag.
-  if (public_keys(node).size() > 1) config.peer_keys[node] = public_keys(node);
+  if (config.own_controller() && public_keys(node).size() > 1)
+    config.peer_keys[node] = public_keys(node);
   return config;
 }
 

@@ -117,6 +117,7 @@ class Init(SiteTest):
         self.key("add", "cn3")
         self.assert_fails(run("toruscast", "key", "revoke", self.inventory, "cn3"), "still uses")
         self.assert_fails(run("toruscast", "key", "add", self.inventory, "cn3"), "already")
+        self.assert_fails(run("toruscast", "key", "finish", self.inventory, "cn3"), "not yet revoked")
 
         good = self.inventory.read_text()
         for old, new, advice in [("cn[0-8]", "cn[0-7]", "line 4"),
@@ -143,6 +144,8 @@ class Init(SiteTest):
         self.assert_fails(run("toruscast", "init", self.inventory), "`key fence` was interrupted")
         self.assertEqual(self.change(*fence), self.nodes)
         self.assertEqual(self.change("init", self.inventory), [])
+        (self.dir / "site/keys/cn0.fencing").touch()  # as if it had died just after it saved the record
+        self.assertEqual(self.change(*fence), self.nodes)
 
     def test_a_new_source_inherits_no_fence_from_its_hosts_forgotten_one(self):
         without = self.inventory.read_text()
@@ -391,14 +394,14 @@ class UnderTraffic(SiteTest):
             node.wait_ready()
             return tag
 
-        # Itself, its neighbours, and 3 and 6, which are the controller's other neighbours.
-        readers = [self.nodes[n] for n in (0, 1, 2, 3, 4, 6, 7)]
-        tags = set()
-        for step, affected in [("add", readers), ("switch", [node]), ("revoke", readers)]:
+        # Its own neighbours, and 3 and 6, which are the controller's other neighbours.
+        readers = [self.nodes[n] for n in (0, 2, 3, 4, 6, 7)]
+        tags = [key_tag()]
+        for step, affected in [("add", readers), ("switch", [node]), ("revoke", readers), ("finish", [node])]:
             self.assertEqual(self.key(step, "cn1"), affected)
-            tags.add(key_tag())
-            self.roll([each for each in affected if each is not node] + [node])
-        self.assertEqual(len(tags | {key_tag()}), 4)
+            self.roll(affected)
+            tags.append(key_tag())
+        self.assertEqual([tags.index(tag) for tag in tags], [0, 0, 2, 2, 4])
 
         node.stop()
         (node.folder / "node.key").write_text(old_key)
