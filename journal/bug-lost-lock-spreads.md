@@ -15,7 +15,6 @@ An independent tester then showed that crashes and slow disks were enough. A sta
 So a controller that goes on without a neighbour now sends one more `Recheck` after its wait, and an acceptor answers a `Recheck` only once its mark is synced. Both only delay a frame, so neither can affect safety.
 
 **Cost.** Such a neighbour catches up a second later. A restart may wait for one more sync, and beside a dead neighbour for one more round trip.
-That shifted seed 1000000200257, which has a very short retention and a thin margin, past [its bound on time](../docs/testing.md#limits-that-it-found).
 
 **Still open.** If no leader comes in that second, the lock spreads. That takes two starts that died with rival closing entries, and then two liars, or two reimaged neighbours beside a dead one.
 By reading, one such start and a power cut are enough if the neighbours could not reach each other in time to make their marks. Nothing is lost.

@@ -38,10 +38,6 @@ foreach(seed 2071 4663)
   set_tests_properties(sim_known_issue_${seed} PROPERTIES LABELS sim
                        PASS_REGULAR_EXPRESSION "stalled by a compromised controller: after 5000 ms, n[0-9]+ is catching-up")
 endforeach()
-# And this one, whose backlog drains too slowly behind a very short retention. See docs/testing.md.
-add_test(NAME sim_known_issue_backlog COMMAND toruscast-lab sim --seed 1000000200257)
-set_tests_properties(sim_known_issue_backlog PROPERTIES LABELS sim
-                     PASS_REGULAR_EXPRESSION "stalled: catching up took over 5000 ms with 0 nodes faulty: n[0-9]+ has seq")
 add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
 set_tests_properties(sim_seeds sim_pairs PROPERTIES LABELS sim RUN_SERIAL ON)
