@@ -87,18 +87,19 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
-- [bug-undrained-renumbering.md](bug-undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again
-- [bug-way-back-forks.md](bug-way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
-- [bug-old-config-drops-state-again.md](bug-old-config-drops-state-again.md): A config from the time that a topic was dropped erased its state again, after it had been put back
 - [bug-restart-beside-two-faults.md](bug-restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
 - [bug-promise-strands-acknowledged-messages.md](bug-promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [bug-lost-lock-spreads.md](bug-lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
 - [bug-promise-that-few-have.md](bug-promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
+- [bug-lock-across-the-controller.md](bug-lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waits for an entry that only the opposite one holds
 - [bug-entry-signed-again.md](bug-entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
 - [bug-passed-descriptors.md](bug-passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [bug-state-holds-trim-disk-fills.md](bug-state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
 - [bug-cornered-and-unheard.md](bug-cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
 - [bug-too-many-closing-entries.md](bug-too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
+- [bug-slow-links-half-used.md](bug-slow-links-half-used.md): One controller uses only half of a slow link, and that link's queue is twice its least window
+- [bug-old-config-after-a-skip.md](bug-old-config-after-a-skip.md): A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
+- [bug-old-configs-in-a-block.md](bug-old-configs-in-a-block.md): A plane that came back with old configs was ready, and denied a new controller's keys
 - [bug-default-rates.md](bug-default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 
 **Fixed**
@@ -106,32 +107,41 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-acknowledged-messages-wait-for-a-dead-controller.md](bug-acknowledged-messages-wait-for-a-dead-controller.md): Acknowledged messages reached no node while their controller stayed down
 - [bug-answer-of-a-dead-peer.md](bug-answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
 - [bug-apply-arguments.md](bug-apply-arguments.md): `apply` ran its program with other arguments than it was given
+- [bug-apply-cursor-rot.md](bug-apply-cursor-rot.md): A flipped bit in the cursor made `apply` skip orders in silence
 - [bug-apply-expired.md](bug-apply-expired.md): `apply` handed over an order that had expired while its node was paused
 - [bug-apply-last-orders.md](bug-apply-last-orders.md): `apply` dropped waiting orders in silence when their topic became state
 - [bug-apply-late-rival.md](bug-apply-late-rival.md): `apply` chose a winner for a key that two controllers had published
 - [bug-apply-orphan.md](bug-apply-orphan.md): A child of a killed `apply`'s program installed an old value after the newest
+- [bug-apply-replays-forgotten-state.md](bug-apply-replays-forgotten-state.md): `apply` took a forgotten controller's old state for orders
+- [bug-apply-source-skips-orders.md](bug-apply-source-skips-orders.md): `apply --source` skipped another controller's waiting orders when their topic became state
 - [bug-apply-state-outruns-orders.md](bug-apply-state-outruns-orders.md): With a slow state topic, `apply` let retention overtake its ordered topic
 - [bug-apply-stream-anew.md](bug-apply-stream-anew.md): `apply` skipped orders in silence after a stream had begun anew
 - [bug-backstop-ignores-small-disks.md](bug-backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
+- [bug-backstop-small-entries.md](bug-backstop-small-entries.md): A slow node fell past retention while a controller sent small messages one at a time
 - [bug-backstop-waits-in-vain.md](bug-backstop-waits-in-vain.md): With a tiny log, a controller crept along for a node that had already lost the messages
 - [bug-behind-with-no-way-on.md](bug-behind-with-no-way-on.md): A node that was behind never delivered again, and `skip-gap` said that there was nothing to skip
 - [bug-bid-from-a-wrong-clock.md](bug-bid-from-a-wrong-clock.md): One start with a wrong clock kept a controller `recovering` at every later start
 - [bug-catching-up-trims-new-orders.md](bug-catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
 - [bug-clock-jump.md](bug-clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
 - [bug-colliding-publish-ids.md](bug-colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
+- [bug-controller-among-new-hosts.md](bug-controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
+- [bug-cornered-between-pauses.md](bug-cornered-between-pauses.md): A cornered node that was paused every few seconds never asked to leap
 - [bug-costly-stamps.md](bug-costly-stamps.md): A controller's stamps made every node rebuild its index, and a slow liar held up a reimaged node's state
+- [bug-crowd-starves-a-subscriber.md](bug-crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
 - [bug-crowds-of-clients.md](bug-crowds-of-clients.md): Clients could lock an operator out, or kill the daemon
 - [bug-empty-option.md](bug-empty-option.md): `publish --id= FILE` sent standard input instead of the file
 - [bug-entries-limit-bytes.md](bug-entries-limit-bytes.md): A low `max_entries_per_s` kept a controller below its `max_bytes_per_s`
 - [bug-evicted-history.md](bug-evicted-history.md): History that had left the page cache was served at one entry in many seconds
 - [bug-evicted-retry-refused.md](bug-evicted-retry-refused.md): A retry was refused when its connection was evicted, and its first try was then delivered
 - [bug-false-certificates.md](bug-false-certificates.md): False certificates took a whole core of each of a controller's neighbours
+- [bug-false-receipt.md](bug-false-receipt.md): A compromised controller got two contents for one seq across a renumbering
 - [bug-files-past-retain-bytes.md](bug-files-past-retain-bytes.md): A log's files could be a sixteenth larger than `retain_bytes`
 - [bug-folder-without-a-log.md](bug-folder-without-a-log.md): `log dump` and `last-entry --data` exited 0 on a folder with no log
 - [bug-force-recovery-of-every-source.md](bug-force-recovery-of-every-source.md): `force-recovery` for one controller also forced every other for which the node was waiting
 - [bug-force-recovery-refused.md](bug-force-recovery-refused.md): A controller beside one dead and one lying neighbour stayed `recovering`, named nobody, and refused `force-recovery`
 - [bug-foreign-topic-acknowledged.md](bug-foreign-topic-acknowledged.md): A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
 - [bug-forgotten-source-again.md](bug-forgotten-source-again.md): A controller that was added again after `init --forget` used its seqs a second time
+- [bug-forgotten-source-damage.md](bug-forgotten-source-damage.md): Damage to a forgotten controller's last entry kept `check` failing for good
 - [bug-forked-controller-answers.md](bug-forked-controller-answers.md): A `forked` controller handed out the state of its backup
 - [bug-forked-controller-never-answers.md](bug-forked-controller-never-answers.md): A controller that had become `forked` never answered the publishes that it had admitted
 - [bug-forked-node-skips.md](bug-forked-node-skips.md): A `forked` node skipped into the clean stream, and gave one seq two contents
@@ -147,6 +157,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-hole-everywhere.md](bug-hole-everywhere.md): Old entries that no node had never became a gap
 - [bug-hosts-with-many-dots.md](bug-hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
 - [bug-ids-of-a-new-controller.md](bug-ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
+- [bug-interrupted-fence.md](bug-interrupted-fence.md): After an interrupted `key fence`, `init` reported success without a fence
 - [bug-interrupted-key-change.md](bug-interrupted-key-change.md): After an interrupted `key revoke`, some hosts were never named, and kept the revoked key
 - [bug-interrupted-key-switch.md](bug-interrupted-key-switch.md): After an interrupted `key switch`, `init` did not name the host, and the next step cut it off
 - [bug-interrupted-trim-looks-like-damage.md](bug-interrupted-trim-looks-like-damage.md): After a start had failed on a full disk, the next one reported missing segments and had holes
@@ -154,11 +165,15 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-keys-that-print-alike.md](bug-keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
 - [bug-late-proposals-count-as-bad.md](bug-late-proposals-count-as-bad.md): An honest controller's proposals could count as bad frames
 - [bug-late-shards-throttle-a-stream.md](bug-late-shards-throttle-a-stream.md): One liar that sent its shards late throttled a stream for good
+- [bug-liar-spends-the-detour.md](bug-liar-spends-the-detour.md): One liar kept an honest controller `recovering`, by asking two of its neighbours for an old entry
 - [bug-liar-takes-every-turn.md](bug-liar-takes-every-turn.md): One liar kept a restarted neighbour from catching up, and so its controller from restarting
+- [bug-liar-trickles-its-turn.md](bug-liar-trickles-its-turn.md): One liar kept a controller `recovering` for minutes, by handing over its entries slowly
 - [bug-lists-pin-the-memory.md](bug-lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
 - [bug-log-fuzzer-crash.md](bug-log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
 - [bug-lower-key-limit.md](bug-lower-key-limit.md): A lower `max_state_keys` deleted current state for good
+- [bug-lowered-limit-false-stamp.md](bug-lowered-limit-false-stamp.md): A controller whose `max_state_keys` had been lowered could stamp a false fingerprint
 - [bug-many-keys.md](bug-many-keys.md): Many keys of state made an idle node deaf
+- [bug-mark-outlasts-a-stolen-key.md](bug-mark-outlasts-a-stolen-key.md): A compromised controller and two liars in turn split the nodes
 - [bug-metrics-idle-connections.md](bug-metrics-idle-connections.md): Two idle connections, from anybody, silenced the metrics endpoint
 - [bug-missing-controller-unseen.md](bug-missing-controller-unseen.md): `check --torus` said OK, although a node's config lacked a controller
 - [bug-missing-state-said-ok.md](bug-missing-state-said-ok.md): `check` said OK while all of a node's state was still missing
@@ -166,8 +181,10 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-moved-source.md](bug-moved-source.md): Moving a source to another host silently dropped its signing keys
 - [bug-neighbours-replaced-in-turn.md](bug-neighbours-replaced-in-turn.md): No node was ready again after three neighbours of a stopped controller had been replaced one by one
 - [bug-new-node-key-with-a-tail.md](bug-new-node-key-with-a-tail.md): Restarted neighbours waited without saying why, after their controller's node key had been replaced in mid-send
+- [bug-new-source-inherits-a-fence.md](bug-new-source-inherits-a-fence.md): A new source inherited the fence and the revoked keys of its host's former one
 - [bug-octal-options.md](bug-octal-options.md): `get --source 010` gave the value of controller 8
 - [bug-old-config-denies-a-key.md](bug-old-config-denies-a-key.md): A node with an old config said that an acknowledged key had never been published
+- [bug-old-config-drops-state-again.md](bug-old-config-drops-state-again.md): A config from the time that a topic was dropped erased its state again, after it had been put back
 - [bug-old-config-drops-state.md](bug-old-config-drops-state.md): A controller that came back with an old config erased a state topic on every node
 - [bug-old-disk-then-liar.md](bug-old-disk-then-liar.md): A neighbour caught up without a lock, on the denials of an old disk and of a liar that began afterwards
 - [bug-old-disks-beside-a-leader.md](bug-old-disks-beside-a-leader.md): While the controller ran, neighbours on old disks said where its stream ended, and `get` gave a replaced value
@@ -180,6 +197,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-overload-loses-messages.md](bug-overload-loses-messages.md): With no fault, healthy nodes fell past retention and never got acknowledged messages
 - [bug-pipelined-status.md](bug-pipelined-status.md): A reader that pipelined `status` slowed a controller's publishes fifty-fold
 - [bug-polls-in-step.md](bug-polls-in-step.md): Restarted neighbours never caught up, because their Polls always met a full link
+- [bug-promise-outlives-its-epoch.md](bug-promise-outlives-its-epoch.md): A promise of the old epoch kept a controller's neighbour from staging anything in the new one
 - [bug-publish-timeout.md](bug-publish-timeout.md): `publish --timeout` did not hold on a paused daemon
 - [bug-publishers-dropped.md](bug-publishers-dropped.md): Many publishers of large messages were disconnected instead of blocked
 - [bug-python-connect.md](bug-python-connect.md): Python's `status(timeout=)` blocked for as long as the daemon was paused
@@ -192,6 +210,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-reimaged-neighbour-passes-copies.md](bug-reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
 - [bug-remedy-for-lost-state.md](bug-remedy-for-lost-state.md): The runbook's remedy for state that no node has was refused
 - [bug-removed-segment.md](bug-removed-segment.md): A daemon exited when retention came to an old segment that had been removed
+- [bug-reopened-windows.md](bug-reopened-windows.md): A liar that closed and reopened its windows was sent 47 MiB a second, where the documents promise 2
 - [bug-repaired-liar-copies.md](bug-repaired-liar-copies.md): A repaired liar's copy helped a later liar and a compromised controller to split the nodes
 - [bug-replaced-liar-still-named.md](bug-replaced-liar-still-named.md): `torus` named a healthy node as lying, long after the liar in its place had been replaced
 - [bug-replayed-state.md](bug-replayed-state.md): `apply` installed an old value of state after the newest
@@ -200,6 +219,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-retired-config-key.md](bug-retired-config-key.md): Every config of the earlier release was refused, by `init` and `key` too
 - [bug-retired-controller-called-a-liar.md](bug-retired-controller-called-a-liar.md): `torus` called a controller that was being retired a liar
 - [bug-retry-at-a-former-controller.md](bug-retry-at-a-former-controller.md): A retry at a host that was no longer a controller was "refused", although its first try had been delivered
+- [bug-retry-refused-beside-its-first-try.md](bug-retry-refused-beside-its-first-try.md): A retry was refused, and its first try was then delivered
 - [bug-retry-refused.md](bug-retry-refused.md): A retry was refused, although its first try was delivered everywhere
 - [bug-revocation-forgets-dropped-topics.md](bug-revocation-forgets-dropped-topics.md): After a revocation, the stamp no longer named the topics that used to be state
 - [bug-revoked-signing-key.md](bug-revoked-signing-key.md): A revoked signing key erased a controller's state, or stopped that controller for good
@@ -211,6 +231,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-seqs-used-again-after-a-revocation.md](bug-seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
 - [bug-sighup.md](bug-sighup.md): SIGHUP stopped the daemon, and systemd did not restart it
 - [bug-simulator-missed-the-signature.md](bug-simulator-missed-the-signature.md): The simulator no longer changed an entry's signature
+- [bug-skip-keeps-planted-copies.md](bug-skip-keeps-planted-copies.md): A node delivered a forgery, because planted copies outlasted their liars
 - [bug-skip-to-the-present.md](bug-skip-to-the-present.md): A skip gave up history that the neighbours still kept
 - [bug-slow-node-uneven-lag.md](bug-slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
 - [bug-small-segments-fill-a-small-disk.md](bug-small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
@@ -227,6 +248,8 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-stranded-stream.md](bug-stranded-stream.md): A stranded stream had no way out, and two seeds stalled
 - [bug-tests-that-depended-on-the-machine.md](bug-tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
 - [bug-twelfth-state-topic.md](bug-twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
+- [bug-undecided-end.md](bug-undecided-end.md): A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it
+- [bug-undrained-renumbering.md](bug-undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again
 - [bug-unhelpful-errors.md](bug-unhelpful-errors.md): Two errors did not say what to do
 - [bug-unreadable-sector.md](bug-unreadable-sector.md): One unreadable sector ended a daemon, and it never started again
 - [bug-unready-beside-a-stalled-neighbour.md](bug-unready-beside-a-stalled-neighbour.md): Nodes that had every message were not `ready` while a running controller's neighbours were stalled
@@ -235,7 +258,9 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-wait-counts-a-forked-node.md](bug-wait-counts-a-forked-node.md): `publish --wait all` confirmed a node that had other bytes for that seq
 - [bug-wait-hides-a-node-with-a-gap.md](bug-wait-hides-a-node-with-a-gap.md): `publish --wait` did not confirm a node that had the message, and a gap after it
 - [bug-waiting-publishes-fill-the-memory.md](bug-waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
+- [bug-way-back-forks.md](bug-way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
 - [bug-way-back-loses-a-key.md](bug-way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
 - [bug-without-on-odd-links.md](bug-without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
 - [bug-without-says-ok.md](bug-without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
+- [bug-witnesses-in-turn.md](bug-witnesses-in-turn.md): Two liars in turn made every node hand over a value that no entry had held
 - [bug-wrongly-absent-key.md](bug-wrongly-absent-key.md): `get` said for certain that a key had not been published, although it had
