@@ -23,8 +23,8 @@ toruscast_folder(config    toruscast_log toruscast_net)
 toruscast_folder(site      toruscast_config)
 toruscast_folder(daemon    toruscast_config toruscast_assembly nlohmann_json::nlohmann_json)
 toruscast_folder(client    Threads::Threads)
-toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall nlohmann_json::nlohmann_json
-                           ${PROMETHEUS_CORE})
+toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall toruscast_state
+                           nlohmann_json::nlohmann_json ${PROMETHEUS_CORE})
 
 # The client library takes one file from wire/, so that its users need link nothing else.
 target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)

@@ -27,3 +27,9 @@ Such a cursor now records nothing for that source. The tests are the two `test_i
 
 **A retirement hid waiting orders too,** as another tester found, if the topic was state on another controller or had once been state on this one. A cursor that was following the topic in order now goes on to the end
 of that controller's stream, and passes over only what was sent as state. For that, `status` lists each source's `retired_topics`. The tests are the two `test_orders_that_wait_are_handed_over_although_their_topic_…` that retire it.
+
+**That let a running `apply` install an old order over newer state,** as an independent tester found. State waited for the last orders only until it had first been free to go, which a running `apply` had long been.
+So with a backlog of more than one batch of notices, another controller's value came first and the old order after it. The same happened if the first controller made the topic state.
+State now waits whenever a source has last orders. And since a value may have been handed over before the node knew of the change, each last order makes its key's value due again.
+The cost is that after such a change the topic's state waits as it does at a start, until the node has caught up with each of its controllers.
+The tests are the two `test_a_running_apply_puts_the_orders_of_…` and `test_state_that_was_handed_over_before_a_last_order_is_handed_over_again`.

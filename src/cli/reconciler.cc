@@ -5,6 +5,7 @@
 #include "cli/handler.h"
 #include "cli/output.h"
 #include "client/state_keys.h"
+#include "state/value.h"
 
 namespace toruscast::cli {
 namespace {
@@ -41,9 +42,16 @@ void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
       all_listed &= listed_[source].has_value();
     } else if (mode == ApplyMode::kUnknown || mode == ApplyMode::kLastOrders) {
       all_listed = false;
+      if (mode == ApplyMode::kLastOrders) knows_every_source_ = false;
     }
   }
   knows_every_source_ |= all_listed;
+}
+
+void Reconciler::note_last_order(std::string_view key) {
+  knows_every_source_ = false;
+  const Digest slot = state::slot_of(topic_, key);
+  if (keys_.contains(slot)) note_change(slot);
 }
 
 void Reconciler::list_changes(Source source) try {

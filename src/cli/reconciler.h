@@ -21,6 +21,8 @@ class Reconciler {
   void start_over(Source source);
   // Asks the node which keys have changed: for the source `only`, or for all.
   void refresh(const ApplyPlan& plan, std::optional<Source> only = std::nullopt);
+  // One of the topic's last orders may undo this key's value, which is then handed over again.
+  void note_last_order(std::string_view key);
 
   // When the next key is due, or Time::max().
   Time due_at() const;
@@ -51,7 +53,8 @@ class Reconciler {
   // until the node has answered for that source on this connection.
   std::map<Source, std::optional<Seq>> listed_;
   // Nothing is handed over until every source has been listed once, because any of them may have
-  // published the same key. What is known of that outlasts a restart of the daemon.
+  // published the same key. What is known of that outlasts a restart of the daemon. It starts
+  // anew while a source has last orders, since state must come after those.
   bool knows_every_source_ = false;
   std::set<Source> unready_;                 // at the last refresh
   std::map<std::string, Time> quiet_until_;  // for each reason to wait that has been reported

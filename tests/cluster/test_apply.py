@@ -594,6 +594,50 @@ class Apply(ClusterTest):
         wait_until(lambda: "4:1 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "4:1 state"])
 
+    def hold_up_a_running_apply(self, source):
+        """Its program is busy with this source's message for `k` until the returned file exists."""
+        release = self.dir / "release"
+        self.node.wait_ready()
+        self.start_apply()
+        self.nodes[0].publish(b":", key="done")
+        self.wait_handed(1)
+        self.nodes[source].publish(f"until test -e {release}; do sleep 0.05; done".encode())
+        self.wait_handed(2)
+        return release
+
+    def assert_a_running_apply_puts_the_last_order_first(self, end_orders):
+        release = self.hold_up_a_running_apply(0)
+        for _ in range(6):  # more than it reads at once
+            self.publish_and_wait(*[message_line(b"", "policy")] * 500)
+        self.publish_and_wait(message_line(b":", key="k"))
+        self.restart_controller(4, state_topics=["launch"])
+        end_orders()
+        self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
+        self.node.wait_ready()
+        release.touch()
+        self.wait_handed(4)
+        self.assertEqual(self.handed(), ["0:1 done", "0:2 k", "0:3003 k", "4:1 k"])
+
+    def test_a_running_apply_puts_the_orders_of_a_retired_topic_before_the_state(self):
+        self.assert_a_running_apply_puts_the_last_order_first(self.retire_launch_on_source_0)
+
+    def test_a_running_apply_puts_the_orders_of_a_topic_that_has_become_state_before_the_state(self):
+        def make_it_state():
+            self.restart_controller(0, state_topics=["launch"])
+            self.publish_and_wait(message_line(b"", "policy"))
+
+        self.assert_a_running_apply_puts_the_last_order_first(make_it_state)
+
+    def test_state_that_was_handed_over_before_a_last_order_is_handed_over_again(self):
+        self.restart_controller(4, state_topics=["launch"])
+        release = self.hold_up_a_running_apply(4)
+        self.publish_and_wait(message_line(b":", key="k"))
+        self.retire_launch_on_source_0()
+        self.node.wait_ready()
+        release.touch()
+        self.wait_handed(4)
+        self.assertEqual(self.handed(), ["0:1 done", "4:1 k", "0:2 k", "4:1 k"])
+
     def test_orders_that_wait_are_handed_over_although_their_topic_was_state_and_is_retired(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
