@@ -8,13 +8,14 @@ and answered for a key that two controllers had. After `skip-gap` it was `ready`
 **Cause.** The node noticed its old config only while its very next entry had the topic.
 
 **Fix.** A node whose table has keys of a topic that its config does not give that controller refuses the topic, and is not `ready`. Witnesses vouch for those keys, so no compromised controller can cause that.
-Before it has the table it cannot know. So without `--source`, `get` waits for every stream after a start, and while the node is behind retention. It says that a key has not been published only while it has caught up on all of them.
+Before it has the table it cannot know. So without `--source`, `get` waits for every stream after a start, and while the node is behind retention. `apply` waits too, once the node knows. `get` says that a key has not been published only while it has caught up on all of them.
 
 A second tester found the same with the config of a retirement, after the topic had come back. So keys that are newer than its `last_seq` count as foreign too, and without a `last_seq` the controller counts for as long as it keeps the topic.
 
 We did not make every answer wait for every stream at all times, since any one controller could then stop `get` for all topics.
 
 **Cost.** More refusals, each of which names the source. A node with an old config can still give one controller's newest value without seeing a rival, as [beside an unheard controller](../docs/current-state.md#a-controller-that-is-unheard):
-while it falls behind on the rival's stream as it runs, while it fetches that table, and in `apply`, which names its sources.
+while it falls behind on the rival's stream as it runs, and while it fetches that table. `apply` can until the node has that table.
+A refusal there would let a compromised controller stop a topic that it may not publish, with a false stamp. `KnownIssue.AnOldConfigOverlooksARivalWhoseTableTheNodeIsFetching` shows it, and is expected to fail.
 
 **Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`, and `Lookup.TheConfigOfARetirementDeniesNoKeyThatCameAfterIt` in `tests/state/keeper_test.cc`.

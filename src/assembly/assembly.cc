@@ -98,6 +98,7 @@ Status Assembly::status(Time now) const {
     const state::Table& table = keeper_->table(source);
     for (const auto& [topic, since] : table.topics()) {
       if (!state::has_foreign_rows(table, controller, topic)) continue;
+      status.foreign_topics.push_back(topic);
       status.worsen(State::kCatchingUp,
                     fmt::format("source {} keeps a topic that this node's config does not give it; "
                                 "compare that with the site's config. If the site has forgotten "

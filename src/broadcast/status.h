@@ -108,6 +108,8 @@ struct Status {
 
   // More neighbours than may lie have entries that this node lacks, of sources not in its config.
   std::optional<Source> unknown_source;
+  // Of which some source has state, although this node's config does not give it them.
+  std::vector<std::string> foreign_topics;
 
   // Of equally bad states, the first reason stays.
   void worsen(State to, std::string why);

@@ -73,6 +73,12 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
       }
     }
   }
+  const Json foreign = status.value("foreign_topics", Json::array());
+  for (auto& [name, topic] : topics_) {
+    topic.has_unknown_publisher =
+        !options.source && (status.value("lacks_a_source", false) ||
+                            std::find(foreign.begin(), foreign.end(), name) != foreign.end());
+  }
   find_last_orders(options.socket, cursor);
   if (options.source) take_state_only_from(Source(*options.source), cursor);
 }

@@ -26,6 +26,10 @@ class ApplyPlan {
   const EntryId& last_entry(Source source) const { return last_entries_.at(source); }
   bool is_ready(Source source) const { return ready_.contains(source); }
   ApplyMode mode(Source source, const std::string& topic) const;
+  // Whether a source may have keys of the topic, although the node's config does not say so.
+  bool has_unknown_publisher(const std::string& topic) const {
+    return topics_.at(topic).has_unknown_publisher;
+  }
   // Whether the source sent this message as state that it has since dropped.
   bool is_dropped_state(Source source, const std::string& topic, Seq seq) const;
   // Whether any of the topics has this mode for the source.
@@ -45,6 +49,7 @@ class ApplyPlan {
     std::map<Source, Index> kept_from;   // for those that keep it
     std::map<Source, Seq> orders_until;  // for those with kLastOrders
     std::set<Source> retired_by;
+    bool has_unknown_publisher = false;
     ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
   };
 

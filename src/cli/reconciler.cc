@@ -46,6 +46,10 @@ void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
     }
   }
   knows_every_source_ |= all_listed;
+  if (!listed_.empty() && plan.has_unknown_publisher(topic_)) {
+    knows_every_source_ = false;
+    report_waiting("this node's config is old, and may hide a rival; see its status");
+  }
 }
 
 void Reconciler::note_last_order(std::string_view key) {

@@ -178,6 +178,8 @@ std::string status_json(const Core& core, Time now) {
                        {"links", links},
                        {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe(core.keeper())},
+                       {"lacks_a_source", status.unknown_source.has_value()},
+                       {"foreign_topics", status.foreign_topics},
                        {"tally_bytes", status.tally_bytes},
                        {"round_trip_us", status.round_trip / 1us},
                        {"queueing_us", status.queueing / 1us},

@@ -4,6 +4,7 @@ import base64
 import itertools
 import json
 import os
+import re
 import subprocess
 import threading
 import time
@@ -11,7 +12,7 @@ import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
                     stream, wait_status, wipe, write_config)
-from harness import BIN, PATIENCE_S, message_line, wait_until
+from harness import BIN, PATIENCE_S, known_issue, message_line, wait_until
 from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
@@ -260,6 +261,29 @@ class RejoinTest(StateCluster):
             self.assertEqual(node.status()["state"], "catching-up")
             self.assert_has_state([node], options=("--source", "0"))
 
+    def assert_apply_waits(self, node):
+        """Source 0 has a key that the other source may have too."""
+        apply = ("apply", "--topic", "routes", "--cursor", self.dir / "cursor", "--count", "1")
+        waiting = self.spawn(*apply, "--socket", node.socket, "--", "true", stderr=subprocess.PIPE)
+        self.assertIn(b"config is old", waiting.stderr.readline())
+        waiting.kill()
+        waiting.wait()
+        self.assertEqual(node.command(*apply, "--source", 0, "--", "cat"), self.newest["routes", "rack-1"][1])
+
+    @known_issue("has not been published")
+    def test_a_plane_with_an_old_config_and_all_its_controllers_denies_no_key(self):
+        self.put(["rack-1"])
+        self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
+        plane, node = self.nodes[:9], self.nodes[4]
+        stop(plane)
+        for each in plane:
+            configure(each, controller=read_config(each)["controller"][:1])
+        wipe(node)
+        start(plane)
+        refusal = wait_until(lambda: re.search(b"has not been published|its config lacks",
+                                               node.try_command("get", "routes", "rack-2").stderr), "it has decided")
+        self.assertEqual(refusal[0], b"its config lacks")
+
     def test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller(self):
         self.put(["rack-1"])
         self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
@@ -274,6 +298,7 @@ class RejoinTest(StateCluster):
             wait_until(lambda: b"a stream that its config lacks" in node.try_command("get", "routes", "rack-2").stderr,
                        "it refuses")
             self.assertEqual(node.status()["state"], "catching-up")
+        self.assert_apply_waits(plane[0])
         stop(plane)
         for node in plane:
             configure(node, controller=[first, second])
@@ -307,6 +332,7 @@ class RejoinTest(StateCluster):
         for key in ("rack-1", "rack-2"):
             self.assert_fails(node.try_command("get", "routes", key), "does not give it")
         self.assert_has_state([node], options=("--source", "0"))
+        self.assert_apply_waits(node)
 
     def test_an_old_disk_gives_no_old_value_and_a_rotten_file_no_wrong_one(self):
         self.put_some_twice()

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "state/courier.h"
@@ -349,6 +350,29 @@ TEST(Lookup, TheConfigOfARetirementDeniesNoKeyThatCameAfterIt) {
   };
   EXPECT_TRUE(get(std::nullopt).value_or(std::nullopt));
   EXPECT_NE(get(Seq(1)).error().find("does not give it"), std::string::npos);
+}
+
+// See journal/bug-old-config-after-a-skip.md.
+TEST(KnownIssue, AnOldConfigOverlooksARivalWhoseTableTheNodeIsFetching) {
+  Author author;
+  Holder node;
+  const EntryPtr value = author.publish("routes", "table", "value");
+  ASSERT_TRUE(node.deliver(value));
+  const EntryPtr later = author.publish("launch", "", "");
+  Header header = later->header();
+  header.source = Source(2);
+  header.count = 0;
+  Bytes body;
+  append_stamp(body, later->stamp());
+  node.log->skip_to(Source(2), header.index);
+  node.log->append(Entry::seal(header, body, {}, Unsigned()));
+  ASSERT_FALSE(node.keeper->table(Source(2)).is_proven());
+
+  const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
+  const Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
+  const auto found =
+      look_up({"routes", slot_of("routes", "table")}, status, settings, *node.keeper);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(found) << "it answers", "it answers");
 }
 
 TEST(Notary, AnOldConfigFromBeforeTheFirstMessageDropsNothing) {
