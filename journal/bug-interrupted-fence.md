@@ -8,6 +8,7 @@
 
 **Fix.** It leaves a mark until the record is saved. While that is there, no command writes a config, and each says to run `key fence` again.
 A second tester found that this was refused as a second revocation if the record had just been saved. With the mark there, it no longer is.
+Our first repair then added a second generation, and the same tester showed that `--move` left every node `forked` after that. So the repeat replaces the key that was saved.
 
 **Cost.** None.
 

@@ -108,10 +108,14 @@ Result<> Keyring::revoke_signing_keys(Seq last_seq) {
   return save();
 }
 
-// The record is saved last, so a run that was cut short can simply be repeated.
+// A run that was cut short can simply be repeated. Its mark names the last signing key from before,
+// and a later one has reached no config.
 Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
+  auto& signing = keys_[size_t(KeyUse::kSigning)];
+  if (signing.size() > 1 && read_small_file(unfinished_fence()) == signing.end()[-2].public_key)
+    signing.pop_back();
   TRY(check_order(last_fence(), last_good));
-  TRY(write_small_file(unfinished_fence(), "", 0644));
+  TRY(write_small_file(unfinished_fence(), signing.back().public_key, 0644));
   keys_[size_t(KeyUse::kNode)].clear();
   former_node_keys_.clear();
   for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {

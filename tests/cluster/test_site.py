@@ -141,11 +141,14 @@ class Init(SiteTest):
         (secret / "in-the-way").mkdir(parents=True)  # so that it stops between the two secrets
         self.assertNotEqual(run("toruscast", *fence).returncode, 0)
         shutil.rmtree(secret)
+        mark = self.dir / "site/keys/cn0.fencing"
+        marked = mark.read_bytes()
         self.assert_fails(run("toruscast", "init", self.inventory), "`key fence` was interrupted")
         self.assertEqual(self.change(*fence), self.nodes)
         self.assertEqual(self.change("init", self.inventory), [])
-        (self.dir / "site/keys/cn0.fencing").touch()  # as if it had died just after it saved the record
+        mark.write_bytes(marked)  # as if it had died just after it saved the record
         self.assertEqual(self.change(*fence), self.nodes)
+        self.assertEqual((self.dir / "site/keys/cn0.toml").read_text().count("starts_after"), 1)
 
     def test_a_new_source_inherits_no_fence_from_its_hosts_forgotten_one(self):
         without = self.inventory.read_text()
