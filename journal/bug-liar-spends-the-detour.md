@@ -11,5 +11,6 @@ On a link to the controller all five peers shared it, so the liar's questions an
 **Fix.** There is an allowance for each source, port, author and addressee. A liar spends only those of the ways that it begins, ends or passes on. No frame and no rule of consensus has changed.
 
 **Cost.** A compromised controller, or one of its neighbours, can have up to six allowances on one link in place of one. A link that serves the detours of several controllers has allowances for each.
+On links that are slower than an allowance, [the attack still works](bug-liar-fills-a-slow-link.md).
 
-**Test.** `CatchUpTest.ALiarCannotUseUpTheWayThroughTheController`.
+**Test.** `LiarThatAsksForAnOldEntry.CannotUseUpTheWayThroughTheController`.

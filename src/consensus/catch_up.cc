@@ -13,10 +13,8 @@ using Answers = PeerPoll::Answers;
 constexpr Duration kFetchInterval = 200ms;
 // A peer that names a lock and withholds the entries wastes this long.
 constexpr Duration kTransferPatience = 1s;
-// One that sends them slowly loses its turn after this long, if another has a lock to offer. That
-// doubles with each round of turns, so that an honest peer behind slow links finishes in the end.
-constexpr Duration kFirstTurn = 2s;
-constexpr unsigned kMostDoublings = 8;
+// One that sends them slowly loses its turn after this long, if another has a lock to offer.
+constexpr Duration kTurn = 2s;
 // It waits this long for another answer before it takes over a lock that may have lost.
 constexpr Duration kLoneLockPatience = 1s;
 // It waits this long for a link to the controller before it takes a promise on the word of a few.
@@ -132,7 +130,11 @@ Time CatchUp::step(const Lead* lead) {
   if (!covered_at_ && (covers_a_quorum() || gives_up || is_vouched_for_by(lead)))
     covered_at_ = store.written();
   // A leader proposes all that can still be committed, and the peers' other locks it will release.
-  if (covered_at_ || lead) transfer_.reset();
+  if (covered_at_ || lead) {
+    transfer_.reset();
+    paused_.clear();
+    had_turn_.reset();
+  }
   if (!covered_at_) return lead ? Time::max() : continue_transfer();
 
   if (store.durable() < *covered_at_) return Time::max();
@@ -250,37 +252,46 @@ void CatchUp::begin_transfer() {
     const AcceptorReport& report = answers[peer.value]->report;
     return std::tuple(report.incarnation, is_seconded(report), report.index, peer);
   });
-  // Turns go by who has had one, since a liar chooses its own rank.
-  const auto has_failed = [this](Port peer) { return bool(failed_peers_[peer.value]); };
-  if (std::ranges::all_of(peers, has_failed)) {
-    failed_peers_.reset();
-    failed_rounds_ = std::min(failed_rounds_ + 1, kMostDoublings);
-  }
-  const Port peer = *std::ranges::find_if_not(peers, has_failed);
-  const AcceptorReport& report = answers[peer.value]->report;
-  transfer_ = {.peer = peer,
-               .wanted = {report.index, report.digest},
-               .began_at = context_.now,
-               .moved_at = context_.now};
+  // Turns go by who has had one, since a liar chooses its own rank, and how its turns end.
+  const auto has_had_turn = [this](Port peer) { return bool(had_turn_[peer.value]); };
+  if (std::ranges::all_of(peers, has_had_turn)) had_turn_.reset();
+  const Port peer = *std::ranges::find_if_not(peers, has_had_turn);
+  had_turn_.set(peer.value);
+  const EntryId lock{answers[peer.value]->report.index, answers[peer.value]->report.digest};
+  auto paused = paused_.extract(peer);
+  const bool resumes = paused && paused.mapped().chain.back().id == lock;
+  transfer_ = resumes ? std::move(paused.mapped()) : Transfer{.peer = peer, .wanted = lock};
+  transfer_->began_at = transfer_->moved_at = transfer_->fetch_at = context_.now;
 }
 
 // Every peer is asked for each entry, so the transfer serves those whose locks it has passed.
 bool CatchUp::is_turn_over() const {
   const auto is_waiting = [this](const Answer& a) {
-    const auto is_its_lock = [&](const EntryPtr& e) { return e->digest() == a.report.digest; };
+    const auto is_its_lock = [&](const Link& link) { return link.id.digest == a.report.digest; };
     return !covers(a.report) && may_inherit(a.report) &&
            std::ranges::none_of(transfer_->chain, is_its_lock);
   };
   return context_.now >= transfer_->moved_at + kTransferPatience ||
-         (context_.now >= transfer_->began_at + kFirstTurn * (1 << failed_rounds_) &&
+         (context_.now >= transfer_->began_at + kTurn &&
           count_where(poll_.answers(), is_waiting) > 0);
 }
 
+// There is room for the entries of only one chain. But with their digests, the peer's next turn
+// goes on where this one ends, so nothing that others do in their turns can set it back.
+void CatchUp::end_turn() {
+  for (Link& link : transfer_->chain) link.entry = {};
+  if (!transfer_->chain.empty()) paused_[transfer_->peer] = *transfer_;
+  transfer_.reset();
+}
+
+// It follows the chain down, and then fetches again, on the way up, the entries that it has let go.
+EntryId CatchUp::missing() const {
+  const bool is_going_up = transfer_->wanted.index < stream_.next() && !transfer_->chain.empty();
+  return is_going_up ? transfer_->chain.front().id : transfer_->wanted;
+}
+
 Time CatchUp::continue_transfer() {
-  if (transfer_ && is_turn_over()) {
-    failed_peers_.set(transfer_->peer.value);
-    transfer_.reset();
-  }
+  if (transfer_ && is_turn_over()) end_turn();
   if (!transfer_ && context_.now >= moved_at_ + kFetchInterval) begin_transfer();
   if (!transfer_) return context_.now + kFetchInterval;
 
@@ -291,10 +302,11 @@ Time CatchUp::continue_transfer() {
   }
   if (transfer_->wanted.index < stream_.next()) {
     stage_transfer();
-    return transfer_ ? context_.now + kFetchInterval : context_.now;
+    if (!transfer_) return context_.now;
+    if (transfer_->chain.front().entry) return context_.now + kFetchInterval;
   }
   if (context_.now >= transfer_->fetch_at) {
-    const Fetch fetch{transfer_->wanted.index, transfer_->wanted.index};
+    const Fetch fetch{missing().index, missing().index};
     const Port self = log_.attestor().self();
     send_detour(context_, stream_, *stream_.source_port(), transfer_->peer, fetch);
     for (Port peer : context_.ports) {
@@ -315,10 +327,12 @@ Time CatchUp::continue_transfer() {
 void CatchUp::receive(const Fetched& fetched) {
   if (!transfer_) return;
   EntryPtr entry = Entry::decode_copy(fetched.entry);
-  if (!entry || entry->id() != transfer_->wanted || !entry->body_matches()) return;
+  if (!entry || entry->id() != missing() || !entry->body_matches()) return;
+  const bool is_new = entry->id() == transfer_->wanted;
+  if (!is_new && transfer_->chain.front().entry) return;
   const Controller& controller = stream_.controller();
   if (entry->source() == stream_.source() && entry->counted_size() <= kMaxEntryBytes &&
-      transfer_->bytes + entry->bytes().size() <= kMaxProposedBytes &&
+      (!is_new || transfer_->bytes + entry->bytes().size() <= kMaxProposedBytes) &&
       entry->header().incarnation <= log_.promised() && !controller.is_void(*entry) &&
       controller.could_publish(*entry) &&
       controller.has_signed(*entry, context_.settings.cluster, verified_) &&
@@ -327,15 +341,19 @@ void CatchUp::receive(const Fetched& fetched) {
     add_to_transfer(std::move(entry));
   } else {
     has_refused_entry_ = true;
-    transfer_->wanted.digest = {};
+    transfer_->wanted = {entry->index(), {}};
+    transfer_->chain.clear();
   }
 }
 
 void CatchUp::add_to_transfer(EntryPtr entry) {
-  transfer_->wanted = {entry->index() - 1, entry->header().previous};
-  transfer_->bytes += entry->bytes().size();
+  if (entry->id() == transfer_->wanted) {
+    transfer_->wanted = {entry->index() - 1, entry->header().previous};
+    transfer_->bytes += entry->bytes().size();
+    transfer_->chain.push_front({entry->id(), entry->header().incarnation});
+  }
+  transfer_->chain.front().entry = std::move(entry);
   transfer_->moved_at = transfer_->fetch_at = context_.now;
-  transfer_->chain.push_front(std::move(entry));
 }
 
 // An honest controller seals one entry for each index in an incarnation, but a thief of its signing
@@ -343,10 +361,9 @@ void CatchUp::add_to_transfer(EntryPtr entry) {
 // the true entry, so it leaves a chain alone if too few peers would remain.
 bool CatchUp::is_transfer_outvoted() const {
   const auto names_a_twin = [this](const Answer& a) {
-    return !covers(a.report) && std::ranges::any_of(transfer_->chain, [&](const EntryPtr& entry) {
-      return entry->index() == a.report.index &&
-             entry->header().incarnation == a.report.incarnation &&
-             entry->digest() != a.report.digest;
+    return !covers(a.report) && std::ranges::any_of(transfer_->chain, [&](const Link& link) {
+      return link.id.index == a.report.index && link.incarnation == a.report.incarnation &&
+             link.id.digest != a.report.digest;
     });
   };
   return count_where(poll_.answers(), names_a_twin) + needed() >= context_.ports.size();
@@ -357,10 +374,12 @@ bool CatchUp::is_transfer_outvoted() const {
 void CatchUp::stage_transfer() {
   if (is_transfer_outvoted()) return;
   for (auto& chain = transfer_->chain; !chain.empty(); chain.pop_front()) {
-    const EntryPtr& entry = chain.front();
-    const StagedEntry* held = log_.find_staged(entry->index());
-    const bool is_held = held && held->entry->digest() == entry->digest();
-    if (entry->index() < stream_.next() || (is_held && held->is_locked())) continue;
+    auto& [id, incarnation, entry] = chain.front();
+    const StagedEntry* held = log_.find_staged(id.index);
+    const bool is_held = held && held->entry->id() == id;
+    if (id.index < stream_.next() || (is_held && held->is_locked())) continue;
+    if (is_held && !entry) entry = held->entry;
+    if (!entry) return;
     const bool is_locked = !is_held && !log_.locks_from(entry->index()).empty();
     is_in_conflict_ |= is_locked;
     if (is_locked || !log_.connects(*entry)) return;
@@ -370,8 +389,6 @@ void CatchUp::stage_transfer() {
     stream_.note_inherited(entry->index());
   }
   transfer_.reset();
-  failed_peers_.reset();
-  failed_rounds_ = 0;
 }
 
 bool CatchUp::force() {

@@ -11,6 +11,13 @@ namespace toruscast {
 // either on its disk again, or can never become part of a certificate.
 class CatchUp {
  public:
+  // One link of a peer's chain. Its entry is let go when that peer's turn ends.
+  struct Link {
+    EntryId id;
+    Incarnation incarnation;
+    EntryPtr entry;
+  };
+
   CatchUp(Context& context, Stream& stream, AcceptorLog& log, const PeerPoll& poll);
 
   void receive(const Fetched& fetched);
@@ -32,8 +39,8 @@ class CatchUp {
   // A peer's last lock and the entries below it, on their way to this node's disk.
   struct Transfer {
     Port peer;
-    EntryId wanted;              // the next to be fetched
-    std::deque<EntryPtr> chain;  // from the one after that
+    EntryId wanted;          // the next on the way down to what this node has decided
+    std::deque<Link> chain;  // from the one after that
     size_t bytes = 0;
     Time began_at;
     Time moved_at;
@@ -53,6 +60,8 @@ class CatchUp {
   bool is_seconded(const AcceptorReport& report) const;
   void begin_transfer();
   bool is_turn_over() const;
+  void end_turn();
+  EntryId missing() const;
   Time continue_transfer();
   void add_to_transfer(EntryPtr entry);
   bool is_transfer_outvoted() const;
@@ -74,8 +83,8 @@ class CatchUp {
   Time controller_seen_at_;        // at the other end of a link that was up
   Lsn marked_at_;
   std::optional<Transfer> transfer_;
-  PortSet failed_peers_;  // whose transfers were given up, in this round of turns
-  unsigned failed_rounds_ = 0;
+  std::map<Port, Transfer> paused_;  // until their peers' next turns
+  PortSet had_turn_;                 // in this round
   bool is_in_conflict_ = false;
   bool has_refused_entry_ = false;  // for the status
   VerifiedSeal verified_;

@@ -1,5 +1,6 @@
 #include "daemon/memory_bounds.h"
 
+#include "consensus/catch_up.h"
 #include "consensus/dedup_cache.h"
 #include "consensus/termination.h"
 #include "daemon/client_server.h"
@@ -93,7 +94,8 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
       {"the roll call", roll_call_bytes(settings)},
       // After it connects anew, a lying controller may propose rivals of all that is staged.
       {"proposals and staged entries",
-       beside * (2 * kMaxProposedBytes + Termination::kMaxTrailDigests * sizeof(Digest))},
+       beside * (2 * kMaxProposedBytes + Termination::kMaxTrailDigests * sizeof(Digest) +
+                 (links - 1) * kMaxProposedEntries * sizeof(CatchUp::Link))},
       {"publish ids", id_records * sizeof(IdRecord)},
       {"recovering or leading", own * proposer_bytes(links)},
   };

@@ -57,15 +57,18 @@ class CatchUpTest : public ScriptedWorld {
     }});
   }
 
-  // The acceptor says this in each of its Polls.
-  void lie(uint8_t port, AcceptorReport report) {
+  // The acceptor says this in each of its Polls. If it obstructs, it also sends no entry, and
+  // echoes no number, so that its answers never count.
+  void lie(uint8_t port, AcceptorReport report, bool obstructs = false) {
     Machine& liar = acceptor(port);
-    liar.intercept({.on_send = [&liar, port, report](Port out, const Frame& frame) {
+    liar.intercept({.on_send = [&liar, port, report, obstructs](Port out, const Frame& frame) {
       const auto* detour = std::get_if<Detour>(&frame);
+      if (detour && is_frame<Fetched>(detour->frame)) return !obstructs;
       if (!detour || !is_frame<Poll>(detour->frame)) return true;
       Poll poll = std::get<Poll>(*decode_frame(detour->frame));
       if (poll.from != Port(port)) return false;
       poll.report = report;
+      if (obstructs) poll.your_number = 0;
       const Bytes proof = Attestor(liar.settings(), liar.settings().controllers[0]).prove(poll);
       poll.proof = proof;
       Bytes bytes;
@@ -377,6 +380,71 @@ TEST_F(CatchUpTest, SlowTransfersFinishAlthoughTheyTakeTurns) {
   acceptor(4).intercept({});
 }
 
+// The first acceptor and the liar have the controller's last entries. The third restarts.
+class LiarThatSteersTheTurns : public CatchUpTest {
+ protected:
+  void hold_entries(int held_by_both, int held_by_liar_alone) {
+    prevent_termination();
+    controller().intercept(
+        {.on_send = [](Port port, const Frame&) { return port == Port(0) || port == Port(5); }});
+    publish(held_by_both);
+    controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(5); }});
+    publish(held_by_liar_alone);
+    controller().lose_power();
+    for (const StagedEntry& each : acceptor(5).store().staged(kSource)) held.push_back(each.entry);
+    acceptor(2).kill();
+  }
+
+  void name(const Entry& entry) {
+    const Incarnation incarnation = entry.header().incarnation;
+    lie(5, {kSound, incarnation, incarnation, entry.index(), entry.digest()}, /*obstructs=*/true);
+  }
+
+  // The liar sends no entry by itself. This hands over one, whether it is wanted or not.
+  void hand_over(const Entry& entry) {
+    Bytes bytes;
+    encode_frame(Fetched{entry.bytes()}, bytes);
+    acceptor(5).inject(Port(2), Detour{kSource, Port(5), Port(2), bytes});
+  }
+
+  std::vector<EntryPtr> held;
+};
+
+// At ten entries a second or fewer, the honest chain needs more than one turn.
+TEST_F(LiarThatSteersTheTurns, CannotCutAnHonestTransferShortByNamingOneEntryAfterAnother) {
+  hold_entries(/*held_by_both=*/40, /*held_by_liar_alone=*/0);
+  Time taken_at;
+  acceptor(2).intercept({.on_receive = [&](Port, const Frame& frame) {
+    const auto* detour = std::get_if<Detour>(&frame);
+    if (!detour) return true;
+    if (!is_frame<Fetched>(detour->frame)) return !is_frame<Certificate>(detour->frame);
+    if (world.clock().now() < taken_at + 100ms) return false;
+    taken_at = world.clock().now();
+    return true;
+  }});
+  name(*held[0]);
+  acceptor(2).start();
+  for (const Time end = world.clock().now() + 25s; world.clock().now() < end; world.run_for(1ms)) {
+    name(*held[std::min(acceptor(2).store().staged(kSource).size(), held.size() - 1)]);
+  }
+  EXPECT_FALSE(abstains(2)) << acceptor(2).status().reason;
+  acceptor(2).intercept({});
+}
+
+TEST_F(LiarThatSteersTheTurns, CannotEarnALongTurnWhileItIsAlone) {
+  hold_entries(/*held_by_both=*/1, /*held_by_liar_alone=*/50);
+  name(*held.back());
+  acceptor(0).set_paused(true);
+  acceptor(2).start();
+  world.run_for(12s);
+  for (size_t sent = 1; sent <= 30; ++sent) {
+    if (sent == 5) acceptor(0).set_paused(false);
+    hand_over(*held[held.size() - sent]);
+    world.run_for(500ms);
+  }
+  EXPECT_FALSE(abstains(2)) << acceptor(2).status().reason;
+}
+
 using KnownIssueOfALockAcrossTheController = CatchUpTest;
 
 // See journal/bug-lock-across-the-controller.md.
@@ -396,34 +464,55 @@ TEST_F(KnownIssueOfALockAcrossTheController, AnAcceptorAbstainsUntilItsDeadPeerI
 
 // The two acceptors face each other, so only the controller can carry the entries. The liar, which
 // is otherwise mute, keeps asking both of them for a large old entry by the same way.
-TEST_F(CatchUpTest, ALiarCannotUseUpTheWayThroughTheController) {
-  publish(1, 60'000);
-  ASSERT_TRUE(world.settle(kCatchUpBound));
-  const Index large = acceptor(0).store().next(kSource) - 1;
-  Machine& liar = acceptor(5);
-  liar.intercept({.on_send = [](Port, const Frame&) { return false; }});
-  controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(0); }});
-  publish(8);
-  controller().lose_power();
-  controller().intercept({});
-  acceptor(1).kill();
-  controller().start();
+class LiarThatAsksForAnOldEntry : public CatchUpTest {
+ protected:
+  void restart_beside_it() {
+    publish(1, 60'000);
+    ASSERT_TRUE(world.settle(kCatchUpBound));
+    const Index large = acceptor(0).store().next(kSource) - 1;
+    Machine& liar = acceptor(5);
+    liar.intercept({.on_send = [](Port, const Frame&) { return false; }});
+    controller().intercept({.on_send = [](Port port, const Frame&) { return port == Port(0); }});
+    publish(8);
+    controller().lose_power();
+    controller().intercept({});
+    acceptor(1).kill();
+    controller().start();
 
-  Bytes fetch;
-  encode_frame(Fetch{large, large}, fetch);
-  const Port to_controller = world.shape().opposite(Port(5));
-  const auto pester = [&](Duration time) {
-    for (; time > 0s; time -= 500us, world.run_for(500us)) {
-      for (const Port to : {Port(0), Port(1)}) {
-        liar.inject(to_controller, Detour{kSource, Port(5), to, fetch});
+    Bytes fetch;
+    encode_frame(Fetch{large, large}, fetch);
+    const Port to_controller = world.shape().opposite(Port(5));
+    const auto pester = [&](Duration time) {
+      for (; time > 0s; time -= 500us, world.run_for(500us)) {
+        for (const Port to : {Port(0), Port(1)}) {
+          liar.inject(to_controller, Detour{kSource, Port(5), to, fetch});
+        }
       }
-    }
-  };
-  pester(1s);
-  acceptor(1).start();
-  pester(kCatchUpBound);
+    };
+    pester(1s);
+    acceptor(1).start();
+    pester(kCatchUpBound);
+  }
+};
+
+TEST_F(LiarThatAsksForAnOldEntry, CannotUseUpTheWayThroughTheController) {
+  restart_beside_it();
   EXPECT_FALSE(abstains(1)) << acceptor(1).status().reason;
   EXPECT_EQ(controller().status().reason, "");
+}
+
+using KnownIssueOfALiarThatFillsASlowLink = LiarThatAsksForAnOldEntry;
+
+// See journal/bug-liar-fills-a-slow-link.md.
+TEST_F(KnownIssueOfALiarThatFillsASlowLink, AnAcceptorAbstainsUntilTheLiarStops) {
+  for (Port port : world.ports()) {
+    world.network().set_rate(kController, port, 2'500'000);
+    world.network().set_rate(acceptor(port.value).id(), world.shape().opposite(port), 2'500'000);
+  }
+  restart_beside_it();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(abstains(1)), "abstains");
+  world.run_for(kCatchUpBound);
+  EXPECT_FALSE(abstains(1));
 }
 
 TEST_F(CatchUpTest, BesideTwoDeadNeighboursItAbstainsUntilItIsForced) {
