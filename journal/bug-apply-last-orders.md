@@ -33,3 +33,7 @@ So with a backlog of more than one batch of notices, another controller's value 
 State now waits whenever a source has last orders. And since a value may have been handed over before the node knew of the change, each last order makes its key's value due again.
 The cost is that after such a change the topic's state waits as it does at a start, until the node has caught up with each of its controllers.
 The tests are the two `test_a_running_apply_puts_the_orders_of_…` and `test_state_that_was_handed_over_before_a_last_order_is_handed_over_again`.
+
+**A node that learned of a retirement before its controller did** lost orders too, as the same tester found. `apply` took the node's config for proof that the controller had stopped, and skipped in silence what that one acknowledged afterwards.
+A cursor that has been following the topic now takes orders for as long as the node does, which is up to the retirement's `last_seq`. State waits only for those that the node already had, and a later one makes its key's value due again.
+The cost is that a gap in that source stops such a cursor until it has passed `last_seq`, as on any ordered topic. The test is `test_it_loses_no_order_if_its_node_knows_of_a_retirement_before_the_controller_does`.

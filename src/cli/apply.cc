@@ -261,7 +261,7 @@ class Applier {
   // does not say what is state for a source that only the log knows.
   bool was_sent_as_state(const Delivery& notice, const ApplyPlan& plan) const {
     const Source source(notice.source);
-    if (plan.mode(source, notice.message.topic) != kLastOrders && plan.delivered().contains(source))
+    if (plan.mode(source, notice.message.topic) == kOrdered && plan.delivered().contains(source))
       return false;
     const auto entry = client::find_entry(options_.socket, {source, Index(), Seq(notice.seq)});
     if (!entry || entry->first_seq > Seq(notice.seq)) {
@@ -285,7 +285,7 @@ class Applier {
       const std::optional<Delivery> message = fetch(source, Seq(notice.seq));
       if (!message) throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));
       expect_same_daemon();
-      if (plan.mode(source, notice.message.topic) == kLastOrders)
+      if (plan.mode(source, notice.message.topic) != kOrdered)
         reconcilers_.at(notice.message.topic).note_last_order(message->message.key);
       // The fetch may have waited for a paused node.
       if (!pass_over_if_expired(*message)) return hand_over(*message);

@@ -71,6 +71,10 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
       } else if (retired.contains(name)) {
         topic.retired_by.insert(id);
       }
+      if (topic.retired_by.contains(id) && retired.contains(name) && cursor.was_ordered(id, name)) {
+        const Json& last = retired.at(name);
+        topic.accepted_until[id] = last.is_null() ? kNoEnd : Seq(last.get<uint64_t>());
+      }
     }
   }
   const Json foreign = status.value("foreign_topics", Json::array());
@@ -119,6 +123,8 @@ void ApplyPlan::take_state_only_from(Source chosen, const Bookmark& cursor) {
   for (auto& [name, topic] : topics_) {
     const ApplyMode own = topic.publishers.contains(chosen) ? topic.publishers[chosen] : kIgnored;
     const bool is_state = topic.kept_from.contains(chosen) && own != kUnknown;
+    if (is_state)
+      std::erase_if(topic.accepted_until, [&](auto& each) { return each.first != chosen; });
     for (auto& [source, mode] : topic.publishers) {
       if (source == chosen) continue;
       if (mode == kState || (is_state && !cursor.was_ordered(source, name))) mode = kIgnored;
@@ -152,8 +158,11 @@ bool ApplyPlan::has_mode(Source source, ApplyMode wanted) const {
 
 bool ApplyPlan::is_ordered(Source source, Seq seq, const std::string& topic) const {
   const ApplyMode its_mode = mode(source, topic);
-  return its_mode == kOrdered ||
-         (its_mode == kLastOrders && seq <= topics_.at(topic).orders_until.at(source));
+  if (its_mode == kOrdered) return true;
+  if (its_mode == kUnknown || !topics_.contains(topic)) return false;
+  const Topic& its = topics_.at(topic);
+  return (its_mode == kLastOrders && seq <= its.orders_until.at(source)) ||
+         (its.accepted_until.contains(source) && seq <= its.accepted_until.at(source));
 }
 
 bool ApplyPlan::has_orders_from(Source source, Seq seq) const {
@@ -176,6 +185,7 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
     const bool has_end =
         mode(source, name) == kLastOrders && topic.orders_until.at(source) < kNoEnd;
     if (has_end) cursor.set_orders_end(source, name, topic.orders_until.at(source));
+    if (mode(source, name) == kOrdered) cursor.set_orders_end(source, name, std::nullopt);
   }
 }
 

@@ -50,6 +50,9 @@ class ApplyPlan {
     std::map<Source, Seq> orders_until;  // for those with kLastOrders
     std::set<Source> retired_by;
     bool has_unknown_publisher = false;
+    // The node may learn of a retirement before the controller does. So a cursor that has been
+    // following the topic takes orders for as long as the node does. State does not wait for those.
+    std::map<Source, Seq> accepted_until;
     ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
   };
 

@@ -151,7 +151,7 @@ std::optional<Seq> Bookmark::orders_end(Source source, const std::string& topic)
   return found == ordered_.end() ? std::nullopt : found->second;
 }
 
-void Bookmark::set_orders_end(Source source, const std::string& topic, Seq end) {
+void Bookmark::set_orders_end(Source source, const std::string& topic, std::optional<Seq> end) {
   if (was_ordered(source, topic)) ordered_[{source.value, topic}] = end;
 }
 

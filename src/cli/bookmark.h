@@ -45,7 +45,7 @@ class Bookmark {
   void add_source(Source source);
   // The last seq of those orders, once that is known. It is not saved.
   std::optional<Seq> orders_end(Source source, const std::string& topic) const;
-  void set_orders_end(Source source, const std::string& topic, Seq end);
+  void set_orders_end(Source source, const std::string& topic, std::optional<Seq> end);
 
   // Power loss leaves the old file or the new.
   Result<> save();

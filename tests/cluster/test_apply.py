@@ -638,6 +638,31 @@ class Apply(ClusterTest):
         self.wait_handed(4)
         self.assertEqual(self.handed(), ["0:1 done", "4:1 k", "0:2 k", "4:1 k"])
 
+    def test_it_loses_no_order_if_its_node_knows_of_a_retirement_before_the_controller_does(self):
+        def retire_on_the_node(**last_seq):
+            self.node.stop()
+            first, second = read_config(self.node)["controller"]
+            retired = {"topics": ["routes", "policy"], "retired_topics": [{"topic": "launch", **last_seq}]}
+            configure(self.node, controller=[first | retired, second])
+            self.node.start()
+            self.node.wait_ready()
+
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.restart_controller(4, state_topics=["launch"])
+        self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
+        retire_on_the_node()
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.publish_and_wait(message_line(b":", key="k"))
+        apply = self.start_apply()
+        wait_until(lambda: self.handed()[-2:] == ["0:2 k", "4:1 k"], "the state has followed the order")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        self.publish_and_wait(message_line(b":", key="last"))
+        retire_on_the_node(last_seq=3)
+        self.start_apply()
+        wait_until(lambda: "0:3 last" in self.handed(), "it has the last order")
+
     def test_orders_that_wait_are_handed_over_although_their_topic_was_state_and_is_retired(self):
         self.publish_and_wait(message_line(b":", key="done"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
