@@ -18,4 +18,7 @@ We did not make every answer wait for every stream at all times, since any one c
 while it falls behind on the rival's stream as it runs, and while it fetches that table. `apply` can until the node has that table.
 A refusal there would let a compromised controller stop a topic that it may not publish, with a false stamp. `KnownIssue.AnOldConfigOverlooksARivalWhoseTableTheNodeIsFetching` shows it, and is expected to fail.
 
+A compromised controller can make the wait after a start last, by leaving its stream with an entry that cannot be finished. An independent tester saw 7 or 8 of 8 restarted nodes refuse another controller's topic for all of the 30 s that it watched.
+We kept the wait, since without it a node with an old config gives wrong answers. `get --source` still answers. `KnownIssue.AStalledStreamStopsTheTopicsOfOthersAtANodeThatHasRestarted` is expected to fail.
+
 **Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`, and `Lookup.TheConfigOfARetirementDeniesNoKeyThatCameAfterIt` in `tests/state/keeper_test.cc`.

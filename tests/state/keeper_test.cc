@@ -375,6 +375,25 @@ TEST(KnownIssue, AnOldConfigOverlooksARivalWhoseTableTheNodeIsFetching) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(found) << "it answers", "it answers");
 }
 
+// See journal/bug-old-config-after-a-skip.md. The node has restarted, and cannot catch up on a
+// stream that its compromised controller has left unfinished.
+TEST(KnownIssue, AStalledStreamStopsTheTopicsOfOthersAtANodeThatHasRestarted) {
+  Author author;
+  Holder node;
+  ASSERT_TRUE(node.deliver(author.publish("routes", "table", "value")));
+  const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
+  Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
+  status.sources[1].state = State::kCatchingUp;
+  status.sources[1].delivered = Seq(1);
+  status.sources[1].has_caught_up = false;
+
+  Question question{"routes", slot_of("routes", "table")};
+  const auto get = [&] { return look_up(question, status, settings, *node.keeper); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get()) << get().error(), "catching-up on source 2");
+  question.source = kKeeping;
+  EXPECT_TRUE(get().value_or(std::nullopt));
+}
+
 TEST(Notary, AnOldConfigFromBeforeTheFirstMessageDropsNothing) {
   Author author;
   author.restart({}, {"routes"});
