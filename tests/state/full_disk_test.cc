@@ -294,6 +294,17 @@ TEST(SmallDisk, SparesGiveWayToState) {
   EXPECT_TRUE(node.try_open());
 }
 
+TEST(SmallDisk, ItDeletesSparesWhenOtherFilesHaveTakenItsRoom) {
+  Holder node;
+  node.limits = {.segment_bytes = 1 * MiB, .retain_bytes = 40 * MiB, .spare_bytes = 40 * MiB};
+  node.disk.set_capacity(64 * MiB);
+  node.open();
+  node.disk.set_capacity(node.disk.used_bytes() + 2 * MiB);
+  node.log->note_other_files(2 * MiB, node.wall);
+  for (int turns = 0; turns < 10; ++turns) ASSERT_TRUE(take_turn(node));
+  EXPECT_GT(node.disk.free_bytes(), 8 * MiB);
+}
+
 TEST(SmallDisk, AStartWritesNoMoreSparesThanItHasRoomFor) {
   Holder node;
   node.limits = {.segment_bytes = 1 * MiB, .retain_bytes = 40 * MiB, .spare_bytes = 40 * MiB};
