@@ -34,7 +34,8 @@ bool Controller::could_publish(const Entry& entry) const {
 }
 
 bool Controller::has_ended(uint64_t epoch, const Entry* last) const {
-  return last && ended_epoch(*last) == epoch && last->header().first_seq > cancelled_end &&
+  return last && ended_epoch(*last) == epoch &&
+         last->header().first_seq > std::max(cancelled_end, earlier_epoch_end) &&
          generation_of(last->header().incarnation) == generation();
 }
 

@@ -162,9 +162,10 @@ Result<Seq> end_of_earlier_epoch(const Config& config, const ControllerConfig& c
   const uint64_t earlier = config.epoch - 1;
   const std::optional<Seq> end =
       read_receipt(controller.receipt, cluster_id(config.cluster), controller.source, earlier);
-  if (end && end == controller.cancelled_end) {
+  if (end && end <= controller.cancelled_end) {
     return fail(
-        "the `receipt` of source {} is for its `cancelled_end`; run `toruscast end-epoch` again",
+        "the `receipt` of source {} is not past its `cancelled_end`; run `toruscast end-epoch` "
+        "again, in the old epoch and with that setting",
         controller.source);
   }
   if (end) return *end;

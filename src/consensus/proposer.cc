@@ -72,8 +72,13 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     ids_after_batch_.extend(seq, hash_publish_id(message.topic, message.publish_id));
   }
   ids_.remember(message, seq);
-  if (is_end) end_of_epoch_ = seq;
   if (admission_) admission_->note_admitted(seq, size, batch_.header.count == 1);
+  // No node enforces an end at such a seq. So this one only uses it up, and the client tries again.
+  if (is_end && seq <= stream_.controller().cancelled_end) {
+    close_batch();
+    return refuse(Refusal::kBusy, "the seqs up to `cancelled_end` are not yet used up");
+  }
+  if (is_end) end_of_epoch_ = seq;
   return seq;
 }
 

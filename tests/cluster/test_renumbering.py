@@ -226,7 +226,7 @@ class Renumbering(FaultTest):
 
         config["controller"][0] |= {"receipt": own, "cancelled_end": 1}
         write_config(node, config)
-        self.assert_refuses_to_start(node, "is for its `cancelled_end`")
+        self.assert_refuses_to_start(node, "is not past its `cancelled_end`")
 
         del config["controller"][0]["cancelled_end"]
         write_config(node, config | {"epoch": 3})

@@ -104,6 +104,19 @@ TEST_F(EndOfEpoch, OneThatTheConfigCancelsIsCommittedLikeAnyTailAndTheEpochGoesO
   EXPECT_EQ(controller.node->publish(kEnd), Seq(2));
 }
 
+// The cancelled end has lost, so its seq is free again. No node would enforce an end there.
+TEST_F(EndOfEpoch, NoneIsAcknowledgedUpToTheSeqOfACancelledOne) {
+  controller.settings.controllers[0].cancelled_end = Seq(2);
+  controller.start();
+  controller.lead();
+  controller.deliver_proposals();
+  EXPECT_FALSE(controller.node->publish(kEnd));
+  EXPECT_EQ(controller.node->publish(kOrder), Seq(2));
+  EXPECT_EQ(controller.node->publish(kEnd), Seq(3));
+  controller.turn(1s);
+  for (const EntryPtr& entry : sealed) EXPECT_LE(entry->header().count, 1);
+}
+
 TEST_F(EndOfEpoch, ARevocationEndsTheWaitForOneThatIsUndecided) {
   revoke();
   restart(/*is_decided=*/false);
@@ -209,6 +222,11 @@ TEST_F(LiesAboutTheEnd, ANodeThatWasBehindGetsPastTheReceiptOnlyByTheEnd) {
   EXPECT_EQ(delivered({{kOrder}, {kEnd}, {kOrder}}), 3);
   EXPECT_EQ(delivered({{kOrder}, {kOrder}, {kOrder}}), 1);
   EXPECT_EQ(delivered({{kOrder, kOrder, kOrder}}), 0);
+}
+
+TEST_F(LiesAboutTheEnd, OneThatWasPlantedForALaterEpochStopsNobodyThere) {
+  receipt = Seq(2);
+  EXPECT_EQ(delivered({{{.topic = kEndOfEpochTopic, .key = "2"}}, {kEnd}, {kOrder}}), 3);
 }
 
 TEST_F(LiesAboutTheEnd, NewNeighboursStageNothingOfTheEarlierEpoch) {
