@@ -6,10 +6,11 @@
 
 **Cause.** The command writes each secret as it is made, and the record last. Nothing showed that it had begun.
 
-**Fix.** It leaves a mark until the record is saved. While that is there, no command writes a config, and each says to run `key fence` again.
+**Fix.** It leaves a mark until the configs are written. While that is there, no command writes a config, and each says to run `key fence` again.
 A second tester found that this was refused as a second revocation if the record had just been saved. With the mark there, it no longer is.
 Our first repair then added a second generation, and the same tester showed that `--move` left every node `forked` after that. So the repeat replaces the key that was saved.
+A third found the same for a second revocation that died while it wrote the configs, which the mark did not yet cover, and that `--move` then moved the wrong fence. It is now refused.
 
 **Cost.** None.
 
-**Test.** `test_init_does_not_pass_over_an_interrupted_fence` in `tests/cluster/test_site.py`.
+**Test.** `test_init_does_not_pass_over_an_interrupted_fence` and `test_a_second_fence_that_is_interrupted_can_be_repeated_and_not_moved` in `tests/cluster/test_site.py`.

@@ -88,7 +88,7 @@ Result<> key_fence(const KeyFenceOptions& options) {
   TRY(node);
   Keyring& keyring = site->keyring(*node);
   if (keyring.keys(KeyUse::kSigning).empty()) return fail("{} is not a controller", options.host);
-  // No config has been written with the keys of a run that was interrupted.
+  // No host has been named for the keys of a run that was interrupted.
   const bool is_repeat = !keyring.check_no_unfinished_fence();
   if (const auto last = keyring.last_fence();
       last && !options.move && !options.again && !is_repeat) {
@@ -110,6 +110,8 @@ Result<> key_fence(const KeyFenceOptions& options) {
   }
   TRY(options.move ? keyring.move_fence(*entry)
                    : keyring.fence(*entry, site->inventory().signing_algorithm));
+  TRY(site->write());
+  keyring.finish_fence();  // before any host is named, since a repeat replaces the keys
   TRY(write_and_name_hosts(*site));
 
   const Inventory& inventory = site->inventory();

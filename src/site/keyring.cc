@@ -109,7 +109,7 @@ Result<> Keyring::revoke_signing_keys(Seq last_seq) {
 }
 
 // A run that was cut short can simply be repeated. Its mark names the last signing key from before,
-// and a later one has reached no config.
+// and a later one has been given to no host.
 Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
   auto& signing = keys_[size_t(KeyUse::kSigning)];
   if (signing.size() > 1 && read_small_file(unfinished_fence()) == signing.end()[-2].public_key)
@@ -126,17 +126,19 @@ Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
     keys_[size_t(use)].push_back({pair.public_key});
   }
   keys_[size_t(KeyUse::kSigning)].back().starts_after = last_good;
-  TRY(save());
-  fs::remove(unfinished_fence());
-  return {};
+  is_fencing_ = true;
+  return save();
 }
 
+void Keyring::finish_fence() { fs::remove(unfinished_fence()); }
+
 Result<> Keyring::check_no_unfinished_fence() const {
-  if (!fs::exists(unfinished_fence())) return {};
+  if (is_fencing_ || !fs::exists(unfinished_fence())) return {};
   return fail("`key fence` was interrupted for {}, which is not yet revoked; run it again", host_);
 }
 
 Result<> Keyring::move_fence(const EntryId& last_good) {
+  TRY(check_no_unfinished_fence());
   auto& keys = keys_[size_t(KeyUse::kSigning)];
   if (!keys.back().starts_after) {
     return fail("{}'s newest signing key has no fence to move", host_);

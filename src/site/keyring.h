@@ -2,7 +2,7 @@
 //
 //     keys/HOST.toml            the public keys that others accept, the newest last
 //     keys/HOST.node.key.next   a new secret, from add() until switch_over(); likewise for signing
-//     keys/HOST.fencing         while fence() has not finished
+//     keys/HOST.fencing         from fence() until finish_fence()
 //     hosts/HOST/node.key       the secret in use. It need not stay here once the host has it
 #pragma once
 
@@ -33,6 +33,8 @@ class Keyring {
   // For a compromised controller: replaces both secrets at once, and stops accepting the old node
   // keys. The new signing key begins the next generation, after `last_good`.
   Result<> fence(const EntryId& last_good, Algorithm signing_algorithm);
+  // Once all configs have the fence.
+  void finish_fence();
   Result<> check_no_unfinished_fence() const;
   Result<> move_fence(const EntryId& last_good);
   std::optional<EntryId> last_fence() const;
@@ -52,6 +54,7 @@ class Keyring {
   // Of a controller. Nobody accepts them, but the operator may need one for `former_node_keys`.
   std::vector<std::string> former_node_keys_;
   uint64_t node_key_revision_ = 0;
+  bool is_fencing_ = false;  // in this run
 };
 
 }  // namespace toruscast
