@@ -9,7 +9,7 @@
 **Fix.** If more neighbours than may lie have entries that the node lacks, of a source that is not in its config, it is not `ready`, and `get` refuses unless it is given `--source`. It also refuses while the trees agree on an entry with a
 topic that its config does not give that source. Two liars can cause neither, and nor can a controller, whose [neighbours check its topics](bug-foreign-topic-acknowledged.md).
 
-**Cost.** None on the wire: neighbours already sent windows for such a source. A node that was behind on a source when `init --forget` removed it is unready until its neighbours have been rolled too.
+**Cost.** None on the wire: neighbours already sent windows for such a source.
 The node needs evidence, so it still cannot know while fewer than three neighbours have the new stream.
 
 **Test.** `test_a_node_with_an_old_config_does_not_deny_a_key_of_another_controller` in `tests/cluster/test_state.py`. A test in `test_monitoring.py` demanded that such a node's `check` said OK, and now demands the warning.

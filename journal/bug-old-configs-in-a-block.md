@@ -11,7 +11,6 @@ and answered for a key that two controllers had.
 The trees' own source has no say, so two liars, of which one may be a controller, still cannot cause a refusal.
 
 **Cost.** Eight more bytes in a `RangeAdvert`, only between nodes with an old config, in link protocol 14. The word may take one tick for each hop into the block.
-If a forgotten controller restarts with its old config in the middle of that roll, nodes that have been rolled refuse until it is over, so the runbook rolls it first.
 A block that holds every controller which it knows of may have too few paths that pass a node with the new config. `check --torus` warns of old configs in any case.
 
 **Test.** `test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller` in `tests/cluster/test_state.py`. `test_a_plane_with_an_old_config_and_all_its_controllers_denies_no_key` shows what is left, and is expected to fail.

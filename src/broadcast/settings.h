@@ -108,6 +108,7 @@ struct Settings {
   uint32_t node_key_tag = 0;  // changes with this node's key, and once its old one is revoked
   size_t fault_budget = 0;    // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
+  std::vector<Source> forgotten{};  // sources that the cluster once had
   // All undecided copies together. WindowAllocator divides it among the sources' own trees, and the
   // spares use what those leave empty.
   size_t tally_bytes = 12 * MiB;
@@ -135,6 +136,11 @@ struct Settings {
   uint64_t nonce = 0;                         // random, and new at every start
   std::function<void(const Entry&)> on_seal;  // if set, it is shown each entry that is proposed
 
+  // A node that has heard of any other source has an old config.
+  bool knows_of(Source source) const {
+    return std::ranges::count(controllers, source, &Controller::source) > 0 ||
+           std::ranges::count(forgotten, source) > 0;
+  }
   ErasureCoder coder() const;
   size_t narrowest_lane_bytes() const;
   // What each of a source's own trees may always hold.

@@ -106,7 +106,7 @@ struct Status {
   Duration queueing{};
   std::vector<NodeId> locked_neighbours;  // of a controller: they cannot yet stage its chain
 
-  // More neighbours than may lie have entries that this node lacks, of sources not in its config.
+  // More neighbours than may lie have entries of sources that are not in its config.
   std::optional<Source> unknown_source;
   // Of which some source has state, although this node's config does not give it them.
   std::vector<std::string> foreign_topics;

@@ -131,8 +131,7 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
   std::optional<Source> unknown;
   if (extent.unknown_source.value != 0) {
     const Source named(uint32_t(extent.unknown_source.value - 1));
-    if (std::ranges::count(context_.settings.controllers, named, &Controller::source) == 0)
-      unknown = named;
+    if (!context_.settings.knows_of(named)) unknown = named;
   }
   agenda_.stirred |= std::exchange(unknown_sources_[port.value], unknown) != unknown;
   agenda_.counted = true;

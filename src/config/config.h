@@ -66,6 +66,7 @@ struct Config {
   NodeId node;
   std::optional<size_t> fault_budget;  // by default, all that the shape gives
   std::vector<ControllerConfig> controllers;
+  std::vector<Source> forgotten;  // sources that the cluster once had
 
   std::string listen;
   std::vector<Neighbour> neighbours;                     // by port

@@ -71,6 +71,11 @@ void read_neighbours(Section& top, Config& config) {
   }
 }
 
+void read_forgotten(Section& top, Config& config) {
+  for (Section& section : top.has("forgotten") ? top.tables("forgotten") : std::vector<Section>())
+    config.forgotten.emplace_back(uint32_t(section.number("source", 0, UINT32_MAX)));
+}
+
 void read_peers(Section& top, Config& config) {
   for (Section& section : top.has("peer") ? top.tables("peer") : std::vector<Section>()) {
     const NodeId node = read_node(section, config.shape);
@@ -151,6 +156,7 @@ Result<Config> parse_config(std::string_view toml, const fs::path& folder) {
   read_neighbours(*top, config);
   read_controllers(*top, config);
   read_peers(*top, config);
+  read_forgotten(*top, config);
   read_paths(*top, folder, config);
   read_tuning(*top, config);
   read_grants(*top, config);

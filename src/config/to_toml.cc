@@ -159,6 +159,7 @@ std::string to_toml(const Config& config) {
   for (const auto& [node, keys] : config.peer_keys) {
     line(out, "\n[[peer]]\nnode = {}\npublic_keys = {}", node, toml_list(keys));
   }
+  for (const Source source : config.forgotten) line(out, "\n[[forgotten]]\nsource = {}", source);
   for (const ControllerConfig& controller : config.controllers) write_controller(out, controller);
   return out;
 }

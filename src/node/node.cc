@@ -128,7 +128,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
     if constexpr (std::is_same_v<Kind, Window>) {
-      if (!stream && frame.next > context.store.next(frame.source) &&
+      if (!stream && frame.next > Index(1) && !context.settings.knows_of(frame.source) &&
           !std::exchange(context.unknown_sources[port.value], frame.source)) {
         for (auto& each : streams) each->stir();
       }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/parse_number.h"
 #include "config/files.h"
 
 namespace toruscast {
@@ -136,6 +137,20 @@ Result<> Site::check_signing_keys_kept(const Config& before) const {
   return {};
 }
 
+std::vector<Source> Site::forgotten_sources() const {
+  std::vector<Source> sources;
+  std::error_code no_folder;
+  for (const auto& record : fs::directory_iterator(folder_ / "forgotten-sources", no_folder)) {
+    Source source;
+    if (parse_number(record.path().filename().string(), source.value) &&
+        std::ranges::count(inventory_.common.controllers, source, &ControllerConfig::source) == 0) {
+      sources.push_back(source);
+    }
+  }
+  std::ranges::sort(sources);
+  return sources;
+}
+
 Result<> Site::make_missing_keys() {
   const auto provide = [this](Keyring& ring, KeyUse use) {
     return ring.keys(use).empty() ? ring.add(use, inventory_.signing_algorithm) : Result<>();
@@ -179,6 +194,7 @@ Config Site::config_for(NodeId node) const {
 Result<std::vector<NodeId>> Site::write() {
   for (const Keyring& ring : keyrings_) TRY(ring.check_no_unfinished_fence());
   TRY(make_missing_keys());
+  inventory_.common.forgotten = forgotten_sources();
   std::vector<NodeId> changed;
   for (NodeId node; node.value < inventory_.hosts.size(); ++node) {
     const fs::path file = folder_ / "hosts" / inventory_.hosts[node.value] / "config.toml";

@@ -33,6 +33,7 @@ class Site {
   Result<> check_signing_keys_kept(const Config& before) const;
   Result<> retire_source_numbers(const Config& before) const;
   Result<> check_no_keys_inherited(const Config& before) const;
+  std::vector<Source> forgotten_sources() const;
   Result<> make_missing_keys();
   Config config_for(NodeId node) const;
 

@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -150,6 +151,19 @@ class Init(SiteTest):
         self.assertEqual(self.change(*fence), self.nodes)
         self.assertEqual((self.dir / "site/keys/cn0.toml").read_text().count("starts_after"), 1)
 
+    def test_a_second_fence_that_is_interrupted_can_be_repeated_and_not_moved(self):
+        def fence(index, option):
+            return run("toruscast", "key", "fence", self.inventory, "cn0", f"{index}:" + "ab" * 32, option)
+
+        self.assertEqual(fence(3, "--again").returncode, 0)
+        (self.dir / "site/hosts/cn5/config.toml.new/in-the-way").mkdir(parents=True)  # so that it stops there
+        self.assertNotEqual(fence(5, "--again").returncode, 0)
+        shutil.rmtree(self.dir / "site/hosts/cn5/config.toml.new")
+        self.assert_fails(fence(7, "--move"), "was interrupted")
+        self.assertEqual(fence(5, "--again").returncode, 0)
+        fences = re.findall(r'starts_after = "(\d+)', (self.dir / "site/keys/cn0.toml").read_text())
+        self.assertEqual(fences, ["3", "5"])
+
     def test_a_new_source_inherits_no_fence_from_its_hosts_forgotten_one(self):
         without = self.inventory.read_text()
         added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'
@@ -171,6 +185,7 @@ class Init(SiteTest):
         for text, options in [(added, []), (without, ["--forget"])]:
             self.inventory.write_text(text)
             self.change("init", self.inventory, *options)
+        self.assertIn("[[forgotten]]\nsource = 4\n", (self.dir / "site/hosts/cn1/config.toml").read_text())
         self.inventory.write_text(added)
         self.assert_fails(run("toruscast", "init", self.inventory), "source 4 was forgotten")
         self.inventory.write_text(added + "source = 1004\n")

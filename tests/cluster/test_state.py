@@ -261,6 +261,21 @@ class RejoinTest(StateCluster):
             self.assertEqual(node.status()["state"], "catching-up")
             self.assert_has_state([node], options=("--source", "0"))
 
+    def test_a_config_that_goes_back_denies_no_key_unless_it_says_that_the_source_is_forgotten(self):
+        self.put(["rack-1"])
+        node = self.nodes[13]
+        node.wait_delivered(26, self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"])
+        stop([node])
+        configure(node, controller=read_config(node)["controller"][:1])
+        start([node])
+        wait_until(lambda: b"its config lacks" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
+        stop([node])
+        configure(node, forgotten=[{"source": 26}])
+        start([node])
+        wait_status(node, lambda status: status["state"] == "ready" and all(link["up"] for link in status["links"]),
+                    "it is ready")
+        self.assert_has_state([node])
+
     def assert_apply_waits(self, node):
         """Source 0 has a key that the other source may have too."""
         apply = ("apply", "--topic", "routes", "--cursor", self.dir / "cursor", "--count", "1")
