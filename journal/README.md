@@ -84,6 +84,7 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 ## Bugs
 
 Each file says how the bug showed, who found it, its cause, the fix, its cost and its test.
+[changed-tests.md](changed-tests.md) says which tests have changed, and whether they are as strict.
 
 **Open, wholly or in part**
 
@@ -92,6 +93,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-lost-lock-spreads.md](bug-lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
 - [bug-promise-that-few-have.md](bug-promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 - [bug-lock-across-the-controller.md](bug-lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waits for an entry that only the opposite one holds
+- [bug-liar-fills-a-slow-link.md](bug-liar-fills-a-slow-link.md): On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
 - [bug-entry-signed-again.md](bug-entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
 - [bug-passed-descriptors.md](bug-passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [bug-state-holds-trim-disk-fills.md](bug-state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
@@ -124,6 +126,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-catching-up-trims-new-orders.md](bug-catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
 - [bug-clock-jump.md](bug-clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
 - [bug-colliding-publish-ids.md](bug-colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
+- [bug-config-goes-back.md](bug-config-goes-back.md): A node whose config had gone back denied keys that were in its own log
 - [bug-controller-among-new-hosts.md](bug-controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
 - [bug-cornered-between-pauses.md](bug-cornered-between-pauses.md): A cornered node that was paused every few seconds never asked to leap
 - [bug-costly-stamps.md](bug-costly-stamps.md): A controller's stamps made every node rebuild its index, and a slow liar held up a reimaged node's state
@@ -166,6 +169,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-late-proposals-count-as-bad.md](bug-late-proposals-count-as-bad.md): An honest controller's proposals could count as bad frames
 - [bug-late-shards-throttle-a-stream.md](bug-late-shards-throttle-a-stream.md): One liar that sent its shards late throttled a stream for good
 - [bug-liar-spends-the-detour.md](bug-liar-spends-the-detour.md): One liar kept an honest controller `recovering`, by asking two of its neighbours for an old entry
+- [bug-liar-steers-the-turns.md](bug-liar-steers-the-turns.md): One liar kept a controller `recovering` for minutes, by steering the length of the turns in a transfer
 - [bug-liar-takes-every-turn.md](bug-liar-takes-every-turn.md): One liar kept a restarted neighbour from catching up, and so its controller from restarting
 - [bug-liar-trickles-its-turn.md](bug-liar-trickles-its-turn.md): One liar kept a controller `recovering` for minutes, by handing over its entries slowly
 - [bug-lists-pin-the-memory.md](bug-lists-pin-the-memory.md): One local user could keep all others' longer requests from being read

@@ -303,7 +303,7 @@ class Renumbering(FaultTest):
         self.assert_stays_ended(controller)
         self.assert_refuses_to_start(self.nodes[13], "never runs again")
 
-    def test_an_end_that_a_power_cut_left_undecided_loses_nothing_below_it(self):
+    def test_cancelling_an_end_after_a_power_cut_loses_nothing_below_it(self):
         controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
         self.publish_on_both(5)
         self.end_epoch(sources=[26])

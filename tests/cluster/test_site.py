@@ -531,6 +531,7 @@ class UnderTraffic(SiteTest):
             node.start()
         self.controller.wait_ready()
         seq = self.controller.publish(b"new")["seq"]
+        self.assertEqual(seq, int(receipt.split(":")[1]) + 1)
         for node in self.nodes:
             node.wait_delivered(0, seq)
 

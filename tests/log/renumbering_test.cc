@@ -52,7 +52,7 @@ TEST_F(RenumberingTest, ALockedMessageThatTheReceiptCoversIsDropped) {
   log->stage({entry(kNear, 4), /*vouched=*/true});
   commit();
   options.epoch = 2;
-  options.earlier_epoch_ends[kNear] = Seq(5);
+  options.earlier_epoch_ends[kNear] = Seq(4);
   reopen();
   EXPECT_TRUE(log->staged(kNear).empty());
 }
