@@ -37,3 +37,6 @@ The tests are the two `test_a_running_apply_puts_the_orders_of_…` and `test_st
 **A node that learned of a retirement before its controller did** lost orders too, as the same tester found. `apply` took the node's config for proof that the controller had stopped, and skipped in silence what that one acknowledged afterwards.
 A cursor that has been following the topic now takes orders for as long as the node does, which is up to the retirement's `last_seq`. State waits only for those that the node already had, and a later one makes its key's value due again.
 The cost is that a gap in that source stops such a cursor until it has passed `last_seq`, as on any ordered topic. The test is `test_it_loses_no_order_if_its_node_knows_of_a_retirement_before_the_controller_does`.
+
+**An order that `apply` had read before the change** still ended over newer state, as an independent check found, since no plan ever counted it among the last orders. `apply` now remembers each key with a value that an order has overwritten,
+and hands that value over again when the order's controller retires the topic or makes it state. The cost is one more run of the program for such a key. The test is `test_state_that_an_order_has_overwritten_is_handed_over_again_when_the_orders_end`.

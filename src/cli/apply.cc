@@ -285,8 +285,7 @@ class Applier {
       const std::optional<Delivery> message = fetch(source, Seq(notice.seq));
       if (!message) throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));
       expect_same_daemon();
-      if (plan.mode(source, notice.message.topic) != kOrdered)
-        reconcilers_.at(notice.message.topic).note_last_order(message->message.key);
+      reconcilers_.at(notice.message.topic).note_order(plan, source, message->message.key);
       // The fetch may have waited for a paused node.
       if (!pass_over_if_expired(*message)) return hand_over(*message);
     }

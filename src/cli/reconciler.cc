@@ -32,6 +32,11 @@ void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
     const ApplyMode mode = plan.mode(source, topic_);
     if (mode != ApplyMode::kState && mode != ApplyMode::kUnknown) forget(source);
   }
+  for (auto& [source, slots] : overwritten_) {
+    const ApplyMode mode = plan.mode(source, topic_);
+    if (mode == ApplyMode::kOrdered || mode == ApplyMode::kUnknown) continue;
+    for (const Digest& slot : std::exchange(slots, {})) note_change(slot);
+  }
   unready_.clear();
   bool all_listed = true;
   for (const auto& [source, delivered] : plan.delivered()) {
@@ -52,10 +57,17 @@ void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
   }
 }
 
-void Reconciler::note_last_order(std::string_view key) {
-  knows_every_source_ = false;
+void Reconciler::note_order(const ApplyPlan& plan, Source source, std::string_view key) {
+  const bool is_last = plan.mode(source, topic_) != ApplyMode::kOrdered;
+  if (is_last) knows_every_source_ = false;
+  if (keys_.empty()) return;
   const Digest slot = state::slot_of(topic_, key);
-  if (keys_.contains(slot)) note_change(slot);
+  if (!keys_.contains(slot)) return;
+  if (is_last) {
+    note_change(slot);
+  } else {
+    overwritten_[source].insert(slot);
+  }
 }
 
 void Reconciler::list_changes(Source source) try {

@@ -21,8 +21,8 @@ class Reconciler {
   void start_over(Source source);
   // Asks the node which keys have changed: for the source `only`, or for all.
   void refresh(const ApplyPlan& plan, std::optional<Source> only = std::nullopt);
-  // One of the topic's last orders may undo this key's value, which is then handed over again.
-  void note_last_order(std::string_view key);
+  // An order may undo this key's value, which is handed over again once the source's orders end.
+  void note_order(const ApplyPlan& plan, Source source, std::string_view key);
 
   // When the next key is due, or Time::max().
   Time due_at() const;
@@ -49,6 +49,7 @@ class Reconciler {
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;
+  std::map<Source, std::set<Digest>> overwritten_;  // slots, by the source of the order
   // For each source that keeps the topic, the seq up to which its keys are in `keys_`. It is empty
   // until the node has answered for that source on this connection.
   std::map<Source, std::optional<Seq>> listed_;

@@ -638,6 +638,16 @@ class Apply(ClusterTest):
         self.wait_handed(4)
         self.assertEqual(self.handed(), ["0:1 done", "4:1 k", "0:2 k", "4:1 k"])
 
+    def test_state_that_an_order_has_overwritten_is_handed_over_again_when_the_orders_end(self):
+        self.restart_controller(4, state_topics=["launch"])
+        self.hold_up_a_running_apply(4).touch()
+        self.publish_and_wait(message_line(b":", key="k"))
+        self.wait_handed(3)
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b"", "policy"))
+        self.wait_handed(4)
+        self.assertEqual(self.handed(), ["0:1 done", "4:1 k", "0:2 k", "4:1 k"])
+
     def test_it_loses_no_order_if_its_node_knows_of_a_retirement_before_the_controller_does(self):
         def retire_on_the_node(**last_seq):
             self.node.stop()
