@@ -61,3 +61,12 @@ All 95 were run. Six were no longer caught by the test or the seeds that they na
 ## The simulator's excuses
 
 Its summary now counts the runs that stopped waiting for `ready` beside a compromised controller. Of seeds 0 to 1,999, 116 did, and 2 of those needed the excuse of rival locks.
+
+## After c5938a5
+
+Each of these was read by somebody who had not written it, and was accepted.
+
+- **`make test` on two cores failed two tests, and both were wrong.** One evicted a client before its socket was full, when it still ranks last; it now waits for that. One expected the default retention to fit in the temporary folder; it now sets a smaller one.
+- **The independent check's `force`** restarts a neighbour beside two dead ones, which has needed `force-recovery` since neighbours catch up. It now gives that command too.
+- **The tests of the way back from a renumbering** went with it. No real daemon is now shown to refuse a log with messages that "are only staged here"; a test of the log does that.
+- **Seed 1000000200257** was moved to the expected failures for a time. That was refused, and it is required to pass again. It passes only at its bound.
