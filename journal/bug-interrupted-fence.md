@@ -10,7 +10,8 @@
 A second tester found that this was refused as a second revocation if the record had just been saved. With the mark there, it no longer is.
 Our first repair then added a second generation, and the same tester showed that `--move` left every node `forked` after that. So the repeat replaces the key that was saved.
 A third found the same for a second revocation that died while it wrote the configs, which the mark did not yet cover, and that `--move` then moved the wrong fence. It is now refused.
+A fourth found that two marks then blocked each other for good. So no other controller is fenced until the first is done.
 
 **Cost.** None.
 
-**Test.** `test_init_does_not_pass_over_an_interrupted_fence` and `test_a_second_fence_that_is_interrupted_can_be_repeated_and_not_moved` in `tests/cluster/test_site.py`.
+**Test.** `test_init_does_not_pass_over_an_interrupted_fence`, `test_an_interrupted_fence_can_be_repeated_after_a_try_to_fence_another_controller` and `test_a_second_fence_that_is_interrupted_can_be_repeated_and_not_moved` in `tests/cluster/test_site.py`.

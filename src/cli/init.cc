@@ -88,6 +88,10 @@ Result<> key_fence(const KeyFenceOptions& options) {
   TRY(node);
   Keyring& keyring = site->keyring(*node);
   if (keyring.keys(KeyUse::kSigning).empty()) return fail("{} is not a controller", options.host);
+  // With two marks, each fence would wait for the other to write the configs.
+  for (NodeId other; other.value < site->inventory().hosts.size(); ++other) {
+    if (other != *node) TRY(site->keyring(other).check_no_unfinished_fence());
+  }
   // No host has been named for the keys of a run that was interrupted.
   const bool is_repeat = !keyring.check_no_unfinished_fence();
   if (const auto last = keyring.last_fence();

@@ -35,7 +35,8 @@ struct ControllerConfig {
   std::string receipt;               // for its end of the epoch before the config's
   uint64_t first_epoch = 1;          // in which it was added
   std::optional<Seq> cancelled_end;  // the seq of an end of the epoch that got no receipt
-  std::optional<Seq> resume_after;   // a seq that it is known to have used
+  uint64_t cancelled_in_epoch = 1;
+  std::optional<Seq> resume_after;  // a seq that it is known to have used
   // Keeps a revoked controller's seqs from being used again. The gap stops `apply` on every node,
   // so set it to 0 once it is certain that no node is past the fence. See
   // journal/bug-seqs-used-again-after-a-revocation.md.

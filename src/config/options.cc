@@ -162,11 +162,15 @@ Result<Seq> end_of_earlier_epoch(const Config& config, const ControllerConfig& c
   const uint64_t earlier = config.epoch - 1;
   const std::optional<Seq> end =
       read_receipt(controller.receipt, cluster_id(config.cluster), controller.source, earlier);
-  if (end && end <= controller.cancelled_end) {
+  // An end that was cancelled in this epoch comes after the receipt, and says nothing about it.
+  const bool is_cancelled_since =
+      controller.cancelled_in_epoch == config.epoch && end < controller.cancelled_end;
+  if (end && end <= controller.cancelled_end && !is_cancelled_since) {
     return fail(
         "the `receipt` of source {} is not past its `cancelled_end`; run `toruscast end-epoch` "
-        "again, in the old epoch and with that setting",
-        controller.source);
+        "again, in the old epoch and with that setting. Only if that end is one of epoch {}, which "
+        "has already run, set `cancelled_in_epoch` to that",
+        controller.source, config.epoch);
   }
   if (end) return *end;
   if (earlier == 0)

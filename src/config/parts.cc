@@ -109,6 +109,8 @@ void read_stream(Section& section, ControllerConfig& controller) {
   if (section.has("receipt")) controller.receipt = section.text("receipt");
   if (section.has("first_epoch")) controller.first_epoch = section.number("first_epoch", 1);
   controller.cancelled_end = read_seq(section, "cancelled_end");
+  if (section.has("cancelled_in_epoch"))
+    controller.cancelled_in_epoch = section.number("cancelled_in_epoch", 1);
   controller.resume_after = read_seq(section, "resume_after");
   if (section.has("unused_seqs_after_fence")) {
     controller.unused_seqs_after_fence =

@@ -109,6 +109,8 @@ void write_controller(std::string& out, const ControllerConfig& controller) {
   if (!controller.receipt.empty()) line(out, "receipt = {}", quote(controller.receipt));
   if (controller.first_epoch != 1) line(out, "first_epoch = {}", controller.first_epoch);
   if (controller.cancelled_end) line(out, "cancelled_end = {}", *controller.cancelled_end);
+  if (controller.cancelled_in_epoch != 1)
+    line(out, "cancelled_in_epoch = {}", controller.cancelled_in_epoch);
   if (controller.resume_after) line(out, "resume_after = {}", *controller.resume_after);
   if (controller.unused_seqs_after_fence != kSafeUnusedSeqs)
     line(out, "unused_seqs_after_fence = {}", controller.unused_seqs_after_fence);

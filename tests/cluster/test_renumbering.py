@@ -213,6 +213,16 @@ class Renumbering(FaultTest):
         copy_folder(controller.folder / "snapshot", controller.data)
         self.assert_no_daemon_begins_the_new_epoch_and_the_old_has_everything(resume_after=5)
 
+    def test_an_end_can_be_cancelled_in_a_later_epoch_too(self):
+        self.end_epoch()
+        stop(self.nodes)
+        for node, config in self.new_configs(list(range(27))).items():
+            config["controller"][0] |= {"cancelled_end": 3, "cancelled_in_epoch": 2}
+            write_config(node, config)
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        self.assertRegex(receipt_of(self.nodes[0]), "^2:4:")
+
     def test_nothing_stands_in_for_a_receipt(self):
         self.end_epoch()
         stop(self.nodes)
@@ -225,6 +235,10 @@ class Renumbering(FaultTest):
             self.assert_refuses_to_start(node, "source 0 needs the `receipt`")
 
         config["controller"][0] |= {"receipt": own, "cancelled_end": 1}
+        write_config(node, config)
+        self.assert_refuses_to_start(node, "is not past its `cancelled_end`")
+
+        config["controller"][0]["cancelled_end"] = 2
         write_config(node, config)
         self.assert_refuses_to_start(node, "is not past its `cancelled_end`")
 

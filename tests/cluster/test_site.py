@@ -164,6 +164,19 @@ class Init(SiteTest):
         fences = re.findall(r'starts_after = "(\d+)', (self.dir / "site/keys/cn0.toml").read_text())
         self.assertEqual(fences, ["3", "5"])
 
+    def test_an_interrupted_fence_can_be_repeated_after_a_try_to_fence_another_controller(self):
+        def fence(host):
+            return run("toruscast", "key", "fence", self.inventory, host, "3:" + "ab" * 32)
+
+        self.inventory.write_text(self.inventory.read_text() + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n')
+        self.change("init", self.inventory)
+        (self.dir / "site/hosts/cn5/config.toml.new/in-the-way").mkdir(parents=True)  # so that it stops there
+        self.assertNotEqual(fence("cn0").returncode, 0)
+        shutil.rmtree(self.dir / "site/hosts/cn5/config.toml.new")
+        self.assert_fails(fence("cn4"), "was interrupted for cn0")
+        for host in ("cn0", "cn4"):
+            self.assertEqual(fence(host).returncode, 0)
+
     def test_a_new_source_inherits_no_fence_from_its_hosts_forgotten_one(self):
         without = self.inventory.read_text()
         added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'
