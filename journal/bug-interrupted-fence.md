@@ -9,7 +9,7 @@
 **Fix.** It leaves a mark until the configs are written. While that is there, no command writes a config, and each says to run `key fence` again.
 A second tester found that this was refused as a second revocation if the record had just been saved. With the mark there, it no longer is.
 Our first repair then added a second generation, and the same tester showed that `--move` left every node `forked` after that. So the repeat replaces the key that was saved.
-A third found the same for a second revocation that died while it wrote the configs, which the mark did not yet cover, and that `--move` then moved the wrong fence. It is now refused.
+A third found the same for a second revocation that died while it wrote the configs, which the mark did not yet cover, and that `--move` then moved the wrong fence. It is now refused, and so is any other step for that host's keys.
 A fourth found that two marks then blocked each other for good. So no other controller is fenced until the first is done.
 
 **Cost.** None.

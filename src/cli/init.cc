@@ -24,6 +24,7 @@ Result<> write_and_name_hosts(Site& site) {
 
 Result<> take_step(const KeyOptions& options, Site& site, NodeId node) {
   Keyring& keyring = site.keyring(node);
+  TRY(keyring.check_no_unfinished_fence());
   const KeyUse use = options.signing ? KeyUse::kSigning : KeyUse::kNode;
   if (keyring.keys(use).empty()) {
     return fail("{} has no such key; `toruscast init` makes the first", options.host);
@@ -114,8 +115,6 @@ Result<> key_fence(const KeyFenceOptions& options) {
   }
   TRY(options.move ? keyring.move_fence(*entry)
                    : keyring.fence(*entry, site->inventory().signing_algorithm));
-  TRY(site->write());
-  keyring.finish_fence();  // before any host is named, since a repeat replaces the keys
   TRY(write_and_name_hosts(*site));
 
   const Inventory& inventory = site->inventory();

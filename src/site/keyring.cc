@@ -130,7 +130,9 @@ Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
   return save();
 }
 
-void Keyring::finish_fence() { fs::remove(unfinished_fence()); }
+void Keyring::finish_fence() {
+  if (is_fencing_) fs::remove(unfinished_fence());
+}
 
 Result<> Keyring::check_no_unfinished_fence() const {
   if (is_fencing_ || !fs::exists(unfinished_fence())) return {};

@@ -211,6 +211,8 @@ Result<std::vector<NodeId>> Site::write() {
   if (::syncfs(lock_.get()) != 0) {
     return fail("cannot sync {}: {}", folder_.string(), std::strerror(errno));
   }
+  // Before any host is named, since a repeat replaces the keys.
+  for (Keyring& ring : keyrings_) ring.finish_fence();
   return changed;
 }
 

@@ -160,6 +160,7 @@ class Init(SiteTest):
         self.assertNotEqual(fence(5, "--again").returncode, 0)
         shutil.rmtree(self.dir / "site/hosts/cn5/config.toml.new")
         self.assert_fails(fence(7, "--move"), "was interrupted")
+        self.assert_fails(run("toruscast", "key", "add", self.inventory, "cn0", "--signing"), "was interrupted")
         self.assertEqual(fence(5, "--again").returncode, 0)
         fences = re.findall(r'starts_after = "(\d+)', (self.dir / "site/keys/cn0.toml").read_text())
         self.assertEqual(fences, ["3", "5"])
