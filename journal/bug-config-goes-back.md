@@ -7,8 +7,8 @@ another controller's value for a key that both had.
 
 **Cause.** [A neighbour's stream counted as evidence](bug-old-config-denies-a-key.md) of an old config only if it went further than this node's log. Otherwise a source that had been deleted on purpose would have looked the same.
 
-**Fix.** The config names the sources that were deleted, and any entry of any other unknown source is evidence. That also ends the refusals of nodes that were behind on a deleted source while it was being rolled out of the configs.
+**Fix.** The config names the sources that were deleted, and any other unknown source is evidence even if this log has all of it, unless it has never kept state. That also ends the refusals of nodes that were behind on a deleted source while it was being rolled out of the configs.
 
-**Cost.** `init` writes a `[[forgotten]]` table for each such source. Configs that are written by hand need it too, or their nodes are not `ready` until their neighbours have been rolled.
+**Cost.** `init` writes a `[[forgotten]]` table for each such source. Configs that are written by hand need it too if that source has ever kept state, or their nodes are not `ready` until their neighbours have been rolled.
 
-**Test.** `test_a_config_that_goes_back_denies_no_key_unless_it_says_that_the_source_is_forgotten` in `tests/cluster/test_state.py`.
+**Test.** `test_a_config_that_goes_back_denies_no_key_unless_it_says_that_the_source_is_forgotten` and `WithoutStateTest` in `tests/cluster/test_state.py`.

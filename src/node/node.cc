@@ -25,6 +25,13 @@ concept Receives = requires(Part part, Port port, Kind frame) {
   part.receive(port, frame);
 };
 
+// A source that the config lacks does no harm while this log has all of it, and it keeps no state.
+bool shows_old_config(const Window& window, const Context& context) {
+  if (context.settings.knows_of(window.source)) return false;
+  const EntryPtr newest = context.store.newest(window.source);
+  return window.next > context.store.next(window.source) || (newest && !newest->stamp().empty());
+}
+
 }  // namespace
 
 struct Node::Parts {
@@ -128,7 +135,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
     if constexpr (std::is_same_v<Kind, Window>) {
-      if (!stream && frame.next > Index(1) && !context.settings.knows_of(frame.source) &&
+      if (!stream && shows_old_config(frame, context) &&
           !std::exchange(context.unknown_sources[port.value], frame.source)) {
         for (auto& each : streams) each->stir();
       }

@@ -57,7 +57,7 @@ foreach(group Revocation.test_what_it_planted Revocation.test_a_fence_that_is_to
   set_tests_properties(cluster/revocation/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
-foreach(group State Rejoin Hostile Controller Block Rack)
+foreach(group State Rejoin Hostile Controller Block Rack WithoutState)
   toruscast_cluster_test(cluster/state/${group} -B test_state.py -v ${group}Test)
   set_tests_properties(cluster/state/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

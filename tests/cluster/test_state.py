@@ -12,7 +12,7 @@ import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
                     stream, wait_status, wipe, write_config)
-from harness import BIN, PATIENCE_S, known_issue, message_line, wait_until
+from harness import BIN, PATIENCE_S, known_issue, message_line, succeed, wait_until
 from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
@@ -536,6 +536,28 @@ class BlockTest(StateCluster):
             wipe(node)
         start(block)
         self.assert_has_state([self.nodes[42], *block])  # the innermost first
+
+
+class WithoutStateTest(FaultTest):
+    def test_a_source_that_a_node_has_whole_can_be_left_out_of_its_config(self):
+        stop(self.nodes)
+        for node in self.nodes:
+            wipe(node)
+            controllers = read_config(node)["controller"]
+            for controller in controllers:
+                controller.pop("state_topics", None)
+            configure(node, controller=controllers)
+            succeed("toruscast", "first-boot", "--config", node.config)
+        start(self.nodes)
+        node = self.nodes[13]
+        self.nodes[26].wait_ready()
+        node.wait_delivered(26, self.nodes[26].publish(b"last")["seq"])
+        stop([node])
+        configure(node, controller=read_config(node)["controller"][:1])
+        start([node])
+        self.nodes[0].wait_ready()
+        node.wait_delivered(0, self.nodes[0].publish(b"it has heard its neighbours by then")["seq"])
+        self.assertFalse(node.status()["lacks_a_source"])
 
 
 class RackTest(StateCluster):
