@@ -25,11 +25,13 @@ concept Receives = requires(Part part, Port port, Kind frame) {
   part.receive(port, frame);
 };
 
-// A source that the config lacks does no harm while this log has all of it, and it keeps no state.
+// A source that the config lacks does no harm while this log has all of it, and it can have no
+// keys.
 bool shows_old_config(const Window& window, const Context& context) {
   if (context.settings.knows_of(window.source)) return false;
   const EntryPtr newest = context.store.newest(window.source);
-  return window.next > context.store.next(window.source) || (newest && !newest->stamp().empty());
+  return window.next > context.store.next(window.source) ||
+         (newest && newest->header().last_seq() > Seq() && !newest->stamp().empty());
 }
 
 }  // namespace

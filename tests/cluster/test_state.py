@@ -549,9 +549,17 @@ class WithoutStateTest(FaultTest):
             configure(node, controller=controllers)
             succeed("toruscast", "first-boot", "--config", node.config)
         start(self.nodes)
-        node = self.nodes[13]
         self.nodes[26].wait_ready()
-        node.wait_delivered(26, self.nodes[26].publish(b"last")["seq"])
+        self.nodes[13].wait_delivered(26, self.nodes[26].publish(b"last")["seq"])
+        self.assert_can_do_without_source_26(self.nodes[13])
+
+    def test_so_can_one_that_has_sent_no_message(self):
+        last_entry = stream(self.nodes[26].status(), 26)["last_entry"]
+        wait_status(self.nodes[13], lambda status: stream(status, 26)["last_entry"] == last_entry, "it has that stream")
+        self.nodes[13].wait_delivered(0, self.nodes[0].publish(b"it is on disk by then")["seq"])
+        self.assert_can_do_without_source_26(self.nodes[13])
+
+    def assert_can_do_without_source_26(self, node):
         stop([node])
         configure(node, controller=read_config(node)["controller"][:1])
         start([node])
