@@ -70,3 +70,5 @@ Each of these was read by somebody who had not written it, and was accepted.
 - **The independent check's `force`** restarts a neighbour beside two dead ones, which has needed `force-recovery` since neighbours catch up. It now gives that command too.
 - **The tests of the way back from a renumbering** went with it. No real daemon is now shown to refuse a log with messages that "are only staged here"; a test of the log does that.
 - **Seed 1000000200257** was moved to the expected failures for a time. That was refused, and it is required to pass again. It passes only at its bound.
+
+One more test failed once in CI's full run: after a restart of every node, it asked for an absent key before the node was `ready` on the other controller, and got the documented refusal. It now waits for `ready` first, with the same assertions.

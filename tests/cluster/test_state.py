@@ -98,6 +98,9 @@ class StateTest(StateCluster):
         start(self.nodes)
         self.assert_has_state(self.at(0, 1, 13))
 
+        # Those answers can come while source 26 is still unheard. That a key is absent cannot.
+        for node in self.nodes:
+            node.wait_ready()
         node = self.nodes[13]
         self.assertEqual(node.command("get", "policy", ""), self.newest["policy", ""][1])
         self.assert_fails(node.try_command("get", "routes", "none"), "has not been published")
