@@ -146,6 +146,12 @@ class Applier {
     return plan.has_orders_from(source, bookmark_.after(source) + 1);
   }
 
+  bool follows_in_order(Source source, const ApplyPlan& plan) const {
+    return std::ranges::any_of(options_.topics, [&](const std::string& topic) {
+      return plan.follows_in_order(source, topic, bookmark_);
+    });
+  }
+
   // Brings the cursor up to this plan, for each source whose stream is the one that it was kept
   // for.
   Result<> check_streams(const ApplyPlan& plan) {
@@ -166,7 +172,7 @@ class Applier {
   // followed those topics in order, and must get their state if they become state.
   bool cannot_begin(Source source, const ApplyPlan& plan) const {
     if (options_.accept_gaps || bookmark_.after(source) > Seq() ||
-        plan.delivered().at(source) == Seq() || !has_orders(source, plan)) {
+        plan.delivered().at(source) == Seq() || !follows_in_order(source, plan)) {
       return false;
     }
     const auto first = client::find_entry(options_.socket, {source, Index(), Seq(1)});
@@ -183,7 +189,7 @@ class Applier {
     const auto was_ordered = [&](auto& topic) { return bookmark_.was_ordered(source, topic); };
     const bool may_skip_orders =
         verdict == StreamCheck::kDiffers && std::ranges::any_of(options_.topics, was_ordered);
-    if (!has_orders(source, plan) && !may_skip_orders) {
+    if (!follows_in_order(source, plan) && !may_skip_orders) {
       bookmark_.forget(source);
       held_back_.insert(source);  // the subscription begins at the old place
     } else if (verdict == StreamCheck::kDiffers) {
@@ -276,7 +282,8 @@ class Applier {
     if (notice.gap > 0 && has_orders(source, plan)) {
       const std::string loss = fmt::format("this node lacks {} messages of source {} before seq {}",
                                            notice.gap, notice.source, notice.seq + 1);
-      if (!options_.accept_gaps) return fail("{}; --accept-gaps goes on without them", loss);
+      if (!options_.accept_gaps && follows_in_order(source, plan))
+        return fail("{}; --accept-gaps goes on without them", loss);
       warn(loss);
     }
     if (plan.is_ordered(source, Seq(notice.seq), notice.message.topic) &&

@@ -71,7 +71,8 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
       } else if (retired.contains(name)) {
         topic.retired_by.insert(id);
       }
-      if (topic.retired_by.contains(id) && retired.contains(name) && cursor.was_ordered(id, name)) {
+      if (topic.retired_by.contains(id) && retired.contains(name) &&
+          cursor.may_have_orders(id, name)) {
         const Json& last = retired.at(name);
         topic.accepted_until[id] = last.is_null() ? kNoEnd : Seq(last.get<uint64_t>());
       }
@@ -90,11 +91,11 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
 void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& cursor) {
   for (auto& [name, topic] : topics_) {
     for (const Source source : topic.retired_by) {
-      if (mode(source, name) == kIgnored && cursor.was_ordered(source, name))
+      if (mode(source, name) == kIgnored && cursor.may_have_orders(source, name))
         end_orders_at_present(source, name, cursor);
     }
     for (auto& [source, mode] : topic.publishers) {
-      if (mode != kState || !cursor.was_ordered(source, name)) continue;
+      if (mode != kState || !cursor.may_have_orders(source, name)) continue;
       // A controller that had yet to begin looked like one that keeps nothing.
       if (topic.kept_from.at(source) == Index(1)) continue;
       const auto first_kept = client::find_entry(socket, {source, topic.kept_from.at(source)});
@@ -170,8 +171,16 @@ bool ApplyPlan::has_orders_from(Source source, Seq seq) const {
       topics_, [&](const auto& topic) { return is_ordered(source, seq, topic.first); });
 }
 
+bool ApplyPlan::follows_in_order(Source source, const std::string& topic,
+                                 const Bookmark& cursor) const {
+  return is_ordered(source, cursor.after(source) + 1, topic) &&
+         (mode(source, topic) == kOrdered || cursor.was_ordered(source, topic));
+}
+
 void ApplyPlan::note_sources(Bookmark& cursor) const {
-  for (const auto& [source, delivered] : delivered_) cursor.add_source(source);
+  std::set<uint32_t> sources;
+  for (const auto& [source, delivered] : delivered_) sources.insert(source.value);
+  cursor.add_sources(sources);
   for (const auto& [name, topic] : topics_) {
     if (topic.others != kUnknown)
       cursor.set_ordered_for_new_sources(name, topic.others == kOrdered);
@@ -181,11 +190,17 @@ void ApplyPlan::note_sources(Bookmark& cursor) const {
 // A source that may not publish a topic yet counts too, since it can be given it at any time.
 void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
   for (const auto& [name, topic] : topics_) {
-    cursor.set_ordered(source, name, is_ordered(source, cursor.after(source) + 1, name));
+    const bool has_orders = is_ordered(source, cursor.after(source) + 1, name);
+    const bool is_followed = follows_in_order(source, name, cursor);
+    const bool has_had_right =
+        topic.publishers.contains(source) || topic.retired_by.contains(source);
+    cursor.set_ordered(source, name, is_followed);
+    cursor.set_barred(source, name, !is_followed && (has_orders || !has_had_right));
     const bool has_end =
         mode(source, name) == kLastOrders && topic.orders_until.at(source) < kNoEnd;
     if (has_end) cursor.set_orders_end(source, name, topic.orders_until.at(source));
-    if (mode(source, name) == kOrdered) cursor.set_orders_end(source, name, std::nullopt);
+    if (mode(source, name) == kOrdered || !has_orders)
+      cursor.set_orders_end(source, name, std::nullopt);
   }
 }
 

@@ -37,6 +37,9 @@ class ApplyPlan {
   // Whether this message of the source would be handed over in order, on the topic or on any.
   bool is_ordered(Source source, Seq seq, const std::string& topic) const;
   bool has_orders_from(Source source, Seq seq) const;
+  // Whether the cursor must miss none of the source's next messages for this topic's sake. That is
+  // not so if it only looks for orders that a source may have sent since it was barred.
+  bool follows_in_order(Source source, const std::string& topic, const Bookmark& cursor) const;
   // Records in the cursor which sources there are, and how the topics of a new one are to begin.
   void note_sources(Bookmark& cursor) const;
   // Records in the cursor on which topics the source's messages are orders.

@@ -78,7 +78,7 @@ Result<> Bookmark::load(std::set<uint32_t> sources) try {
       sources.insert(source);
     }
     for (const uint32_t source : sources) {
-      for (const std::string& topic : topics_) ordered_.try_emplace({source, topic});
+      for (const std::string& topic : topics_) ordered_.insert({source, topic});
     }
   }
   for (const auto& each : json.value("anchors", nlohmann::json::array())) {
@@ -86,8 +86,9 @@ Result<> Bookmark::load(std::set<uint32_t> sources) try {
     anchors_[each.at("source")] = entry.value_or(EntryId{});
   }
   for (const auto& each : json.value("ordered", nlohmann::json::array())) {
-    ordered_.try_emplace({each.at("source").get<uint32_t>(), each.at("topic").get<std::string>()});
+    ordered_.insert({each.at("source").get<uint32_t>(), each.at("topic").get<std::string>()});
   }
+  barred_ = json.value("barred", barred_);
   sources_ = json.value("sources", sources_);
   ordered_for_new_sources_ = json.value("ordered_for_new_sources", ordered_for_new_sources_);
   is_new_ = false;
@@ -125,7 +126,7 @@ void Bookmark::set_anchor(Source source, const EntryId& entry) {
 void Bookmark::set_ordered(Source source, const std::string& topic, bool is_ordered) {
   if (is_ordered == was_ordered(source, topic)) return;
   if (is_ordered) {
-    ordered_.try_emplace({source.value, topic});
+    ordered_.insert({source.value, topic});
   } else {
     ordered_.erase({source.value, topic});
   }
@@ -139,26 +140,48 @@ void Bookmark::set_ordered_for_new_sources(const std::string& topic, bool is_ord
   }
 }
 
-void Bookmark::add_source(Source source) {
-  if (!sources_.insert(source.value).second) return;
-  for (const std::string& topic : ordered_for_new_sources_)
-    ordered_.try_emplace({source.value, topic});
-  saved_ = false;
+bool Bookmark::was_barred(Source source, const std::string& topic) const {
+  return barred_.contains({source.value, topic}) ||
+         (!sources_.empty() && !sources_.contains(source.value));
+}
+
+void Bookmark::set_barred(Source source, const std::string& topic, bool is_barred) {
+  if (is_barred ? barred_.insert({source.value, topic}).second
+                : barred_.erase({source.value, topic}) > 0) {
+    saved_ = false;
+  }
+}
+
+void Bookmark::add_sources(const std::set<uint32_t>& sources) {
+  const bool has_been_used = !sources_.empty();
+  for (const uint32_t source : sources) {
+    if (!sources_.insert(source).second) continue;
+    for (const std::string& topic : topics_) {
+      if (ordered_for_new_sources_.contains(topic)) ordered_.insert({source, topic});
+      if (has_been_used) barred_.insert({source, topic});
+    }
+    saved_ = false;
+  }
 }
 
 std::optional<Seq> Bookmark::orders_end(Source source, const std::string& topic) const {
-  const auto found = ordered_.find({source.value, topic});
-  return found == ordered_.end() ? std::nullopt : found->second;
+  const auto found = orders_ends_.find({source.value, topic});
+  return found == orders_ends_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Bookmark::set_orders_end(Source source, const std::string& topic, std::optional<Seq> end) {
-  if (was_ordered(source, topic)) ordered_[{source.value, topic}] = end;
+  if (end) {
+    orders_ends_[{source.value, topic}] = *end;
+  } else {
+    orders_ends_.erase({source.value, topic});
+  }
 }
 
 Result<> Bookmark::save() {
   if (saved_) return {};
   nlohmann::json json{{"cluster", cluster_}, {"topics", topics_}};
   json["sources"] = sources_;
+  json["barred"] = barred_;
   json["ordered_for_new_sources"] = ordered_for_new_sources_;
   json["after"] = json["anchors"] = json["ordered"] = nlohmann::json::array();
   for (const auto& [source, seq] : after_) {
@@ -167,7 +190,7 @@ Result<> Bookmark::save() {
       json["anchors"].push_back({{"source", source}, {"entry", to_string(*entry)}});
     }
   }
-  for (const auto& [source, topic] : std::views::keys(ordered_)) {
+  for (const auto& [source, topic] : ordered_) {
     json["ordered"].push_back({{"source", source}, {"topic", topic}});
   }
   json["checksum"] = checksum_of(json);

@@ -39,10 +39,17 @@ class Bookmark {
            (!sources_.contains(source.value) && ordered_for_new_sources_.contains(topic));
   }
   void set_ordered(Source source, const std::string& topic, bool is_ordered);
-  // A controller may be added while the cursor is not in use. Until add_source(), was_ordered()
+  // Whether the source had no right to this topic, which others kept as state. It may have been
+  // given the right since, and have sent orders. A source that the cursor has yet to meet counts.
+  bool was_barred(Source source, const std::string& topic) const;
+  void set_barred(Source source, const std::string& topic, bool is_barred);
+  bool may_have_orders(Source source, const std::string& topic) const {
+    return was_ordered(source, topic) || was_barred(source, topic);
+  }
+  // A controller may be added while the cursor is not in use. Until add_sources(), was_ordered()
   // answers for it by what was last set here.
   void set_ordered_for_new_sources(const std::string& topic, bool is_ordered);
-  void add_source(Source source);
+  void add_sources(const std::set<uint32_t>& sources);
   // The last seq of those orders, once that is known. It is not saved.
   std::optional<Seq> orders_end(Source source, const std::string& topic) const;
   void set_orders_end(Source source, const std::string& topic, std::optional<Seq> end);
@@ -51,6 +58,8 @@ class Bookmark {
   Result<> save();
 
  private:
+  using SourceAndTopic = std::pair<uint32_t, std::string>;
+
   Result<> load(std::set<uint32_t> sources);
 
   std::filesystem::path file_;
@@ -59,8 +68,9 @@ class Bookmark {
   std::set<std::string> topics_;
   std::map<uint32_t, uint64_t> after_;
   std::map<uint32_t, EntryId> anchors_;
-  // By source and topic, each with its orders_end().
-  std::map<std::pair<uint32_t, std::string>, std::optional<Seq>> ordered_;
+  std::set<SourceAndTopic> ordered_;
+  std::set<SourceAndTopic> barred_;
+  std::map<SourceAndTopic, Seq> orders_ends_;
   std::set<uint32_t> sources_;
   std::set<std::string> ordered_for_new_sources_;
   bool is_new_ = true;

@@ -453,6 +453,63 @@ class Apply(ClusterTest):
     def test_it_loses_no_order_of_a_controller_that_was_added_while_it_was_stopped(self):
         self.assert_loses_no_order_of_source_4(read_config(self.node)["controller"][:1])
 
+    def give_source_4_a_state_topic_while_apply_is_stopped(self, controllers_before):
+        """`launch` is state on source 0. The controllers are the node's while `apply` first runs."""
+        controllers = read_config(self.node)["controller"]
+        self.restart_controller(0, state_topics=["launch"])
+        self.restart_node(controller=controllers_before)
+        self.publish_and_wait(message_line(b":", key="kept"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.restart_node(controller=controllers)
+        self.nodes[4].publish_lines([message_line(b":", key="waiting")] * 2)
+
+    def restart_node(self, **settings):
+        self.node.stop()
+        configure(self.node, **settings)
+        self.node.start()
+
+    def controllers_without_launch_on_4(self):
+        first, second = read_config(self.node)["controller"]
+        return [first, second | {"topics": ["routes", "policy"]}]
+
+    def assert_the_orders_of_source_4_come_before_the_state(self):
+        self.restart_controller(4, state_topics=["launch"])
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
+        self.start_apply()
+        wait_until(lambda: self.handed().count("0:1 kept") == 2 and "4:3 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed()[:3], ["0:1 kept", "4:1 waiting", "4:2 waiting"])
+        self.assertEqual(len(self.handed()), 5)
+
+    def test_it_loses_no_order_of_a_controller_that_got_a_state_topic_while_it_was_stopped(self):
+        self.give_source_4_a_state_topic_while_apply_is_stopped(self.controllers_without_launch_on_4())
+        self.assert_the_orders_of_source_4_come_before_the_state()
+
+    def test_it_loses_no_order_of_a_controller_that_was_added_beside_a_state_topic(self):
+        self.give_source_4_a_state_topic_while_apply_is_stopped(read_config(self.node)["controller"][:1])
+        self.assert_the_orders_of_source_4_come_before_the_state()
+
+    def test_it_loses_no_order_of_a_controller_that_got_a_state_topic_and_retired_it(self):
+        first, second = self.controllers_without_launch_on_4()
+        self.give_source_4_a_state_topic_while_apply_is_stopped([first, second])
+        self.restart_node(controller=[first, second | {"retired_topics": [{"topic": "launch", "last_seq": 2}]}])
+        self.node.wait_delivered(4, 2)
+        self.start_apply()
+        wait_until(lambda: self.handed().count("0:1 kept") == 2, "it has the state")
+        self.assertEqual(self.handed(), ["0:1 kept", "4:1 waiting", "4:2 waiting", "0:1 kept"])
+
+    def test_a_gap_where_such_orders_may_have_been_is_reported_and_stops_no_state(self):
+        self.restart_node(log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.node.wait_delivered(4, self.nodes[4].publish(b"", topic="policy")["seq"])
+        self.give_source_4_a_state_topic_while_apply_is_stopped(self.controllers_without_launch_on_4())
+        self.restart_controller(4, state_topics=["launch"])
+        self.node.wait_delivered(4, self.nodes[4].publish(b":", key="state")["seq"])
+        while any(line["source"] == 4 and line["seq"] <= 3 for line in self.node.dump()):
+            self.publish_and_wait(message_line(os.urandom(60000), "policy"))
+        done = self.apply("--count", "2")
+        self.assertEqual(done.returncode, 0, done)
+        self.assertIn(b"messages of source 4 before seq 4", done.stderr)
+        self.assertCountEqual(self.handed(), ["0:1 kept", "0:1 kept", "4:4 state"])
+
     def test_a_start_that_failed_at_a_gap_does_not_stop_the_topic_once_it_is_state(self):
         self.node.stop()
         configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
