@@ -77,7 +77,10 @@ class Applier {
         tick_at = steady_clock::now() + kSaveEvery;
       }
       if (due_at() <= steady_clock::now()) TRY(hand_over_state(plan));
-      if (std::ranges::any_of(held_back_, [&](Source each) { return is_known(each, plan); })) break;
+      const auto may_go_on = [&](const auto& each) {
+        return is_known(each.first, plan) && plan.mode(each.first, each.second) != kUnknown;
+      };
+      if (std::ranges::any_of(held_back_, may_go_on)) break;
     }
     return {};
   }
@@ -138,7 +141,7 @@ class Applier {
 
   // A source that only the log knows gets no new messages, and so is not checked.
   bool is_known(Source source, const ApplyPlan& plan) const {
-    return !plan.has_mode(source, kUnknown) &&
+    return !plan.lacks_stream(source) &&
            (checked_.contains(source) || !plan.delivered().contains(source));
   }
 
@@ -157,13 +160,14 @@ class Applier {
   Result<> check_streams(const ApplyPlan& plan) {
     plan.note_sources(bookmark_);
     for (const auto& [source, delivered] : plan.delivered()) {
-      if (plan.has_mode(source, kUnknown)) continue;
+      if (plan.lacks_stream(source)) continue;
       if (!checked_.contains(source)) TRY(check_stream(source, plan));
       if (!checked_.contains(source)) continue;
       bookmark_.set_anchor(source, plan.last_entry(source));
       if (!cannot_begin(source, plan)) plan.note_ordered_topics(source, bookmark_);
       // Where nothing is handed over in order, there is no need to read the log's history.
-      if (!has_orders(source, plan)) bookmark_.advance(source.value, delivered.value);
+      if (!has_orders(source, plan) && !plan.has_mode(source, kUnknown))
+        bookmark_.advance(source.value, delivered.value);
     }
     return {};
   }
@@ -182,6 +186,7 @@ class Applier {
   Result<> check_stream(Source source, const ApplyPlan& plan) {
     const StreamCheck::Verdict verdict = stream_check_.check(source, bookmark_, plan);
     if (verdict == StreamCheck::kNotYet) return {};
+    if (verdict != StreamCheck::kSame && plan.has_mode(source, kUnknown)) return {};
     checked_.insert(source);
     if (verdict == StreamCheck::kSame) return {};
     for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over(source);
@@ -191,7 +196,7 @@ class Applier {
         verdict == StreamCheck::kDiffers && std::ranges::any_of(options_.topics, was_ordered);
     if (!follows_in_order(source, plan) && !may_skip_orders) {
       bookmark_.forget(source);
-      held_back_.insert(source);  // the subscription begins at the old place
+      held_back_.try_emplace(source);  // the subscription begins at the old place
     } else if (verdict == StreamCheck::kDiffers) {
       return fail(
           "source {}'s stream is not the one that {} was kept for, as when every log has been "
@@ -244,13 +249,30 @@ class Applier {
       if (plan.mode(source, notice.message.topic) == kState) {
         changed.emplace(notice.message.topic, source);
       }
-      if (!is_known(source, plan) && held_back_.insert(source).second) {
-        warn(fmt::format("waiting until this node has caught up with source {}", source));
-      }
+      hold_back_if_unknown(notice, plan);
       if (!is_done() && !held_back_.contains(source)) TRY(take(notice, plan));
     }
     for (const auto& [topic, source] : changed) reconcilers_.at(topic).refresh(plan, source);
     return {};
+  }
+
+  // That another source's stream is lacking holds this one up only at a message which may be of
+  // that source's topic.
+  void hold_back_if_unknown(const Delivery& notice, const ApplyPlan& plan) {
+    const Source source(notice.source);
+    if (held_back_.contains(source)) return;
+    const auto unknown = std::ranges::find_if(options_.topics, [&](const std::string& topic) {
+      return (notice.gap > 0 || notice.message.topic == topic) &&
+             plan.mode(source, topic) == kUnknown;
+    });
+    if (!is_known(source, plan)) {
+      held_back_.try_emplace(source);
+      warn(fmt::format("waiting until this node has caught up with source {}", source));
+    } else if (unknown != options_.topics.end() && Seq(notice.seq) > bookmark_.after(source)) {
+      held_back_.emplace(source, *unknown);
+      warn(fmt::format("source {} waits until this node has caught up with all that may publish {}",
+                       source, *unknown));
+    }
   }
 
   bool pass_over_if_dropped(const Delivery& notice, const ApplyPlan& plan) {
@@ -332,8 +354,9 @@ class Applier {
   Bookmark bookmark_;
   std::map<std::string, Reconciler> reconcilers_;  // by topic; idle unless a source keeps it
   std::optional<client::Subscriber> subscriber_;
-  // Sources whose notices this subscription drops, because they were not known when one came.
-  std::set<Source> held_back_;
+  // Sources whose notices this subscription drops, because they were not known when one came. With
+  // each is the topic whose mode it waits for, if any.
+  std::map<Source, std::string> held_back_;
   std::vector<Delivery> notices_;  // the batch that is being read
   LogBacklog backlog_;
   StreamCheck stream_check_;

@@ -67,6 +67,7 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
           topic.others = kIgnored;
           topic.kept_from[id] = Index(kept.at("kept_from").at(name).get<uint64_t>());
         }
+        if (mode == kUnknown) lacking_.insert(id);
         if (mode == kUnknown && topic.others == kOrdered) topic.others = kUnknown;
       } else if (retired.contains(name)) {
         topic.retired_by.insert(id);
@@ -101,6 +102,7 @@ void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& curs
       const auto first_kept = client::find_entry(socket, {source, topic.kept_from.at(source)});
       if (!first_kept) {
         mode = kUnknown;
+        lacking_.insert(source);
       } else if (cursor.after(source) + 1 < first_kept->first_seq) {
         mode = kLastOrders;
         topic.orders_until[source] = first_kept->first_seq - 1;
@@ -190,10 +192,14 @@ void ApplyPlan::note_sources(Bookmark& cursor) const {
 // A source that may not publish a topic yet counts too, since it can be given it at any time.
 void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
   for (const auto& [name, topic] : topics_) {
-    const bool has_orders = is_ordered(source, cursor.after(source) + 1, name);
-    const bool is_followed = follows_in_order(source, name, cursor);
     const bool has_had_right =
         topic.publishers.contains(source) || topic.retired_by.contains(source);
+    if (mode(source, name) == kUnknown) {
+      if (!has_had_right) cursor.set_barred(source, name, true);
+      continue;
+    }
+    const bool has_orders = is_ordered(source, cursor.after(source) + 1, name);
+    const bool is_followed = follows_in_order(source, name, cursor);
     cursor.set_ordered(source, name, is_followed);
     cursor.set_barred(source, name, !is_followed && (has_orders || !has_had_right));
     const bool has_end =

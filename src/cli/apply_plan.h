@@ -13,7 +13,7 @@ enum class ApplyMode {
   kLastOrders,
   kState,    // the source keeps the topic as state, so only the newest messages count
   kIgnored,  // the topic is state, and this source may not publish it or --source names another
-  kUnknown,  // the node has too little of the stream to tell
+  kUnknown,  // the node has too little of this stream, or of another publisher's, to tell
 };
 
 class ApplyPlan {
@@ -32,6 +32,10 @@ class ApplyPlan {
   }
   // Whether the source sent this message as state that it has since dropped.
   bool is_dropped_state(Source source, const std::string& topic, Seq seq) const;
+  // Whether a topic is kUnknown for want of this source's own stream.
+  bool lacks_stream(Source source) const {
+    return lacking_.contains(source) && has_mode(source, ApplyMode::kUnknown);
+  }
   // Whether any of the topics has this mode for the source.
   bool has_mode(Source source, ApplyMode mode) const;
   // Whether this message of the source would be handed over in order, on the topic or on any.
@@ -66,6 +70,7 @@ class ApplyPlan {
   std::map<Source, Seq> delivered_;
   std::map<Source, EntryId> last_entries_;
   std::set<Source> ready_;
+  std::set<Source> lacking_;
   std::map<std::string, Topic> topics_;
 };
 

@@ -408,6 +408,34 @@ class Apply(ClusterTest):
         self.wait_handed(1)
         self.assertEqual(self.handed(), ["0:2 fresh"])
 
+    def test_a_controller_that_is_not_heard_holds_up_another_only_at_a_message_of_its_topic(self):
+        first, second = read_config(self.node)["controller"]
+        stop(self.nodes)
+        for node in self.nodes:
+            configure(node, controller=[first | {"topics": [*first["topics"], "jobs"]}, second])
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        self.publish_and_wait(message_line(b":", "jobs", "done"), message_line(b":", "jobs", "waiting"),
+                              message_line(b":", "launch", "stale"), message_line(b":", "jobs", "last"))
+        self.assertEqual(self.apply("--topic", "jobs", "--count", "1").returncode, 0)
+
+        # `launch` moves to source 4 as state, and the node is cut off before it learns that.
+        self.node.stop()
+        self.restart_controller(4, state_topics=["launch"])
+        self.nodes[4].publish(b":", key="state")
+        neighbours = [self.nodes[node] for node in (2, 5, 6, 7)]
+        stop(neighbours)
+        configure(self.node, controller=[first | {"topics": ["jobs", "routes", "policy"]}, second])
+        self.node.start()
+        said = self.dir / "said"
+        with open(said, "wb") as log:
+            self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "jobs"), stderr=log)
+        wait_until(lambda: "has caught up with" in said.read_text(), "it waits")
+        self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting"])
+        start(neighbours)
+        self.wait_handed(4)
+        self.assertCountEqual(self.handed()[2:], ["0:4 last", "4:1 state"])
+
     def restart_controller(self, source, **changes):
         stop([self.nodes[source]])
         controllers = read_config(self.nodes[source])["controller"]
