@@ -7,8 +7,10 @@ another controller's value for a key that both had.
 
 **Cause.** [A neighbour's stream counted as evidence](bug-old-config-denies-a-key.md) of an old config only if it went further than this node's log. Otherwise a source that had been deleted on purpose would have looked the same.
 
-**Fix.** The config names the sources that were deleted, and any other unknown source is evidence even if this log has all of it, unless it has never kept state, or has sent no message. That also ends the refusals of nodes that were behind on a deleted source while it was being rolled out of the configs.
+**Fix.** The config names the sources that were deleted, and any other unknown source is evidence even if this log has all of it, unless it has sent no message, or no controller has ever kept state. That also ends the refusals of nodes that were behind on a deleted source while it was being rolled out of the configs.
 
-**Cost.** `init` writes a `[[forgotten]]` table for each such source. Configs that are written by hand need it too if that source has ever kept state, or their nodes are not `ready` until their neighbours have been rolled.
+At first only the unknown source's own state counted. A review found that it may publish a topic that another controller keeps, for which the right config refuses.
+
+**Cost.** `init` writes a `[[forgotten]]` table for each such source. Configs that are written by hand need it too if any controller has ever kept state, or their nodes are not `ready` until their neighbours have been rolled.
 
 **Test.** `test_a_config_that_goes_back_denies_no_key_unless_it_says_that_the_source_is_forgotten` and `WithoutStateTest` in `tests/cluster/test_state.py`.

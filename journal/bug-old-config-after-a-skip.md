@@ -12,13 +12,15 @@ Before it has the table it cannot know. So without `--source`, `get` waits for e
 
 A second tester found the same with the config of a retirement, after the topic had come back. So keys that are newer than its `last_seq` count as foreign too, and without a `last_seq` the controller counts for as long as it keeps the topic.
 
+The node also overlooked the rival while it fetched that table. Now `get` and `apply` refuse a topic that such a controller's stamp names, for as long as its table is unproven after a start or a gap.
+A node that has missed nothing knows that the stamp is false, and goes on.
+
 We did not make every answer wait for every stream at all times, since any one controller could then stop `get` for all topics.
 
-**Cost.** More refusals, each of which names the source. A node with an old config can still give one controller's newest value without seeing a rival, as [beside an unheard controller](../docs/current-state.md#a-controller-that-is-unheard):
-while it falls behind on the rival's stream as it runs, and while it fetches that table. `apply` can until the node has that table.
-A refusal there would let a compromised controller stop a topic that it may not publish, with a false stamp. `KnownIssue.AnOldConfigOverlooksARivalWhoseTableTheNodeIsFetching` shows it, and is expected to fail.
+**Cost.** More refusals, each of which names the source. A node with an old config can still give one controller's newest value without seeing a rival, as [beside an unheard controller](../docs/current-state.md#a-controller-that-is-unheard),
+while it falls behind on the rival's stream as it runs.
 
 A compromised controller can make the wait after a start last, by leaving its stream with an entry that cannot be finished. An independent tester saw 7 or 8 of 8 restarted nodes refuse another controller's topic for all of the 30 s that it watched.
-We kept the wait, since without it a node with an old config gives wrong answers. `get --source` still answers. `KnownIssue.AStalledStreamStopsTheTopicsOfOthersAtANodeThatHasRestarted` is expected to fail.
+A false stamp does the same to `get` and `apply` at those nodes. We kept the wait, since without it a node with an old config gives wrong answers. `get --source` still answers. `KnownIssue.AStalledStreamStopsTheTopicsOfOthersAtANodeThatHasRestarted` is expected to fail.
 
-**Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`, and `Lookup.TheConfigOfARetirementDeniesNoKeyThatCameAfterIt` in `tests/state/keeper_test.cc`.
+**Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`, and `Lookup.TheConfigOfARetirementDeniesNoKeyThatCameAfterIt` and `Lookup.AnOldConfigOverlooksNoRivalWhoseTableTheNodeIsFetching` in `tests/state/keeper_test.cc`.

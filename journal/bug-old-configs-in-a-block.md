@@ -7,10 +7,13 @@ and answered for a key that two controllers had.
 
 **Cause.** [The guard](bug-old-config-denies-a-key.md) wanted three neighbours that have the unknown stream. A node in a plane has two, and one inside a rack has none.
 
-**Fix.** A node that hears of such a source from its parent in a tree says so to its children in that tree, and a node that knows the source ends the rumour. A node believes it once more of one source's trees say so than may lie.
-The trees' own source has no say, so two liars, of which one may be a controller, still cannot cause a refusal.
+**First fix.** The word of an unknown source went down the trees of the sources that a node knew. That failed in a block which held all of those controllers, since too few of their paths left it.
 
-**Cost.** Eight more bytes in a `RangeAdvert`, only between nodes with an old config, in link protocol 14. The word may take one tick for each hop into the block.
-A block that holds every controller which it knows of may have too few paths that pass a node with the new config. `check --torus` warns of old configs in any case.
+**Fix.** The word goes down the trees of the unknown source's own host, all of which begin among nodes that know it. [A node asks its neighbours for that host.](../docs/current-state.md#an-old-config)
+Two liars, of which one may be that host, still cannot cause a refusal. We did not let one neighbour's word count, since one liar could then stop `get`.
 
-**Test.** `test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller` in `tests/cluster/test_state.py`. `test_a_plane_with_an_old_config_and_all_its_controllers_denies_no_key` shows what is left, and is expected to fail.
+**Cost.** A new frame, which is sent only where a config is old, in link protocol 15. The word takes up to 100 ms for each hop into the block.
+
+**What cannot be fixed.** A node that has not heard of a controller, and reaches too few nodes that have, sees just what it would see in a cluster without that controller. A liar can add to that: a frame names at most 128 sources, so it can crowd out the true one on links near it.
+
+**Test.** `test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller` and `test_a_plane_with_an_old_config_and_all_its_controllers_denies_no_key` in `tests/cluster/test_state.py`, and `tests/sim/old_config_guard_test.cc`.

@@ -42,13 +42,13 @@ std::string describe(const Entry& entry) {
 
 const char* frame_name(size_t kind) {
   static constexpr const char* kNames[] = {
-      "Copy",      "Window",   "RangeAdvert",     "Prepare",       "Fetch",       "Lead",
-      "Accept",    "Promise",  "Fetched",         "Accepted",      "RollCall",    "RollAnswer",
-      "Bid",       "Noted",    "RowsWanted",      "RowsSent",      "ValueWanted", "ValueSent",
-      "IdsWanted", "IdsSent",  "BackfillRequest", "BackfillReply", "Certificate", "Progress",
-      "Locked",    "Query",    "Disowned",        "Release",       "Detour",      "SealMacs",
-      "Ping",      "Pong",     "Retract",         "Pull",          "Pulled",      "Poll",
-      "Recheck",   "Rechecked"};
+      "Copy",      "Window",    "RangeAdvert",     "Prepare",       "Fetch",       "Lead",
+      "Accept",    "Promise",   "Fetched",         "Accepted",      "RollCall",    "RollAnswer",
+      "Bid",       "Noted",     "RowsWanted",      "RowsSent",      "ValueWanted", "ValueSent",
+      "IdsWanted", "IdsSent",   "BackfillRequest", "BackfillReply", "Certificate", "Progress",
+      "Locked",    "Query",     "Disowned",        "Release",       "Detour",      "SealMacs",
+      "Ping",      "Pong",      "Retract",         "Pull",          "Pulled",      "Poll",
+      "Recheck",   "Rechecked", "UnknownSources"};
   return kind < std::size(kNames) ? kNames[kind] : "Frame";
 }
 

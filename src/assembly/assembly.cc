@@ -97,8 +97,10 @@ Status Assembly::status(Time now) const {
     const Source source = controller.source;
     const state::Table& table = keeper_->table(source);
     for (const auto& [topic, since] : table.topics()) {
-      if (!state::has_foreign_rows(table, controller, topic)) continue;
-      status.foreign_topics.push_back(topic);
+      const bool is_foreign = state::has_foreign_rows(table, controller, topic);
+      if (is_foreign || state::may_lack_foreign_rows(*keeper_, controller, topic))
+        status.foreign_topics.push_back(topic);
+      if (!is_foreign) continue;
       status.worsen(State::kCatchingUp,
                     fmt::format("source {} keeps a topic that this node's config does not give it; "
                                 "compare that with the site's config. If the site has forgotten "

@@ -65,8 +65,6 @@ struct Context {
   } furthest_behind;
   std::vector<Port> ports;
   std::array<PortStatus, kMaxLinks> port_status;
-  // By port: a source that this config lacks, of which that neighbour has entries.
-  std::array<std::optional<Source>, kMaxLinks> unknown_sources;
   Bytes scratch;                  // for ErasureCoder::cut
   Time now;                       // of this step
   std::vector<ReadBudget> reads;  // by port, across connections

@@ -108,7 +108,7 @@ struct Status {
 
   // More neighbours than may lie have entries of sources that are not in its config.
   std::optional<Source> unknown_source;
-  // Of which some source has state, although this node's config does not give it them.
+  // Of which some source has state, or may have, although this node's config does not give it them.
   std::vector<std::string> foreign_topics;
 
   // Of equally bad states, the first reason stays.

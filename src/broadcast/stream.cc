@@ -32,7 +32,6 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
 void Stream::link_down(Port port) {
   own_.link_down(port);
   advertised_[port.value] = {};
-  unknown_sources_[port.value].reset();
   backfill_.link_down(port);
   puller_.link_down(port);
   pull_server_.link_down(port);
@@ -128,12 +127,6 @@ void Stream::receive(Port port, const RangeAdvert& extent) {
   for (const HeadClaim& spare : extent.spares) highest = std::max(highest, spare.head);
   heard_of_lag_ |= highest >= next() && highest - next() >= next() - next_at_tick_ &&
                    lag_balancer_.lag() < HeadTracker::kMostLag;
-  std::optional<Source> unknown;
-  if (extent.unknown_source.value != 0) {
-    const Source named(uint32_t(extent.unknown_source.value - 1));
-    if (!context_.settings.knows_of(named)) unknown = named;
-  }
-  agenda_.stirred |= std::exchange(unknown_sources_[port.value], unknown) != unknown;
   agenda_.counted = true;
   agenda_.stirred |=
       heard_of_lag_ || port == source_port() || start != heads_.start(routes().in[port.value]);

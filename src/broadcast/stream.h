@@ -115,8 +115,6 @@ class Stream final : public Flow {
   bool is_past_fence() const;
   // While `disk_lags`, entries that are decided but not yet on disk count as lacking.
   SourceStatus status(Time now, bool disk_lags) const;
-  // A source that this config lacks, and that a node has on the path which ends at this port.
-  std::optional<Source> unknown_source_above(Port port) const;
   size_t tally_bytes() const { return own_.tally().bytes() + spare_bytes(); }
   size_t spare_bytes() const { return spares_.tally_bytes(); }
 
@@ -197,7 +195,6 @@ class Stream final : public Flow {
   std::optional<Time> undecided_since_;
   Time leap_wait_began_;  // at the last leap, or the first of several skips in a row
   Lsn caught_up_at_;
-  std::array<std::optional<Source>, kMaxLinks> unknown_sources_;  // as each parent has told
   bool has_caught_up_ = false;
   bool behind_retention_ = false;
   bool may_skip_ = false;

@@ -160,21 +160,7 @@ RangeAdvert Stream::range_for(Port port) const {
         is_own() ? HeadClaim{next() - 1, 1}
                  : heads_.pass_on(trees.id(), trees.routes().out[port.value], next() - 1);
   }
-  for (Port parent : context_.ports) {
-    const std::optional<Source> unknown = unknown_source_above(parent);
-    if (unknown && routes().in[parent.value] == routes().out[port.value])
-      extent.unknown_source = TrailingNumber(uint64_t{unknown->value} + 1);
-  }
   return extent;
-}
-
-// In a block of nodes that all have an old config, too few neighbours know better. So their word
-// goes down the trees, where a liar taints only its own. The source is in them all, so it has no
-// say.
-std::optional<Source> Stream::unknown_source_above(Port port) const {
-  if (is_own() || port == source_port()) return std::nullopt;
-  const std::optional<Source>& seen = context_.unknown_sources[port.value];
-  return seen ? seen : unknown_sources_[port.value];
 }
 
 // It leaves out what a revocation has made void.

@@ -10,7 +10,7 @@
 namespace toruscast {
 
 // Raise it whenever a frame or an entry changes its layout or its meaning.
-constexpr uint32_t kProtocolVersion = 14;
+constexpr uint32_t kProtocolVersion = 15;
 
 struct Hello {
   uint32_t protocol_version = kProtocolVersion;

@@ -6,6 +6,7 @@
 
 #include "base/source_map.h"
 #include "broadcast/claims.h"
+#include "broadcast/old_config_guard.h"
 #include "broadcast/window_allocator.h"
 #include "consensus/acceptor.h"
 #include "consensus/id_sync.h"
@@ -24,15 +25,6 @@ template <class Part, class Kind>
 concept Receives = requires(Part part, Port port, Kind frame) {
   part.receive(port, frame);
 };
-
-// A source that the config lacks does no harm while this log has all of it, and it can have no
-// keys.
-bool shows_old_config(const Window& window, const Context& context) {
-  if (context.settings.knows_of(window.source)) return false;
-  const EntryPtr newest = context.store.newest(window.source);
-  return window.next > context.store.next(window.source) ||
-         (newest && newest->header().last_seq() > Seq() && !newest->stamp().empty());
-}
 
 }  // namespace
 
@@ -67,6 +59,7 @@ struct Node::Parts {
   std::array<Time, kMaxLinks> acceptors_idle_until{};  // so that the idle are not even touched
   std::unique_ptr<Proposer> proposer;                  // if this node is one
   std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
+  OldConfigGuard old_config_guard{context};
 
   WindowAllocator shares;  // in the order of `streams`
   size_t tally_room = 0;   // when the tallies were last added up
@@ -127,6 +120,8 @@ template <class Kind>
 bool Node::Parts::route(Port port, const Kind& frame) {
   if constexpr (std::is_same_v<Kind, Detour>) {
     return route_detour(port, frame);
+  } else if constexpr (std::is_same_v<Kind, UnknownSources>) {
+    return old_config_guard.hear(port, frame);
   } else if constexpr (Receives<LinkScheduler, Kind>) {
     context.links.receive(port, frame);
     return true;
@@ -137,10 +132,7 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
     if constexpr (std::is_same_v<Kind, Window>) {
-      if (!stream && shows_old_config(frame, context) &&
-          !std::exchange(context.unknown_sources[port.value], frame.source)) {
-        for (auto& each : streams) each->stir();
-      }
+      if (!stream) old_config_guard.note_window(port, frame);
     }
     // While a controller is being added, a neighbour may speak of a source before this node has it.
     return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest> ||
@@ -332,7 +324,7 @@ void Node::link_up(Port port) {
 
 void Node::link_down(Port port) {
   parts_->context.port_status[port.value].up = false;
-  parts_->context.unknown_sources[port.value].reset();
+  parts_->old_config_guard.link_down(port);
   parts_->context.links.link_down(port);
   parts_->context.round_trips.link_down(port);
   for (auto& stream : parts_->streams) stream->link_down(port);
@@ -477,6 +469,7 @@ Time Node::step(Time now) {
   wake = std::min(wake, parts.step_streams(now));
   wake = std::min(wake, parts.step_acceptors());
   for (IdSync& sync : parts.id_syncs) sync.step();
+  parts.old_config_guard.step();
   wake = std::min(wake, std::exchange(parts.context.retry_at, Time::max()));
   parts.date_writes(now);
   return parts.wake_at = std::max(wake, now);
@@ -538,17 +531,7 @@ Status Node::status(Time now) const {
     status.locked_neighbours = replicator->locked();
     parts.judge_own_source(status);
   }
-  const auto heed = [&](auto unknown_source_on) {
-    size_t witnesses = 0;
-    for (Port port : parts.context.ports) {
-      const std::optional<Source> unknown = unknown_source_on(port);
-      if (unknown && ++witnesses > parts.context.settings.fault_budget)
-        status.unknown_source = unknown;
-    }
-  };
-  heed([&](Port port) { return parts.context.unknown_sources[port.value]; });
-  for (const auto& stream : parts.streams)
-    heed([&](Port port) { return stream->unknown_source_above(port); });
+  status.unknown_source = parts.old_config_guard.unknown_source();
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);
     status.ports.back().bad_frames_lately = now < parts.bad_frames[port.value].lately_until;

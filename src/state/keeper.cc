@@ -18,6 +18,11 @@ Keeper::Keeper(Disk& disk, size_t max_keys) : shelf_(disk), max_keys_(max_keys),
 
 void Keeper::apply(const Entry& entry) {
   const Source source = entry.source();
+  if (Shown& shown = shown_[source]; entry.index() > shown.last) {
+    // While the log is being opened, nothing is hashed.
+    const bool had_gap = log_ ? is_filling_gap(source) : shown.had_gap;
+    shown = {entry.index(), had_gap || entry.index() > shown.last + 1};
+  }
   if (entry.stamp().empty() && !agendas_.contains(source)) return;
   agendas_.try_emplace(source);
   Table& table = tables_.try_emplace(source, table_limit_).first->second;
@@ -221,6 +226,11 @@ void Keeper::clear_out() {
 const Table& Keeper::table(Source source) const {
   const auto found = tables_.find(source);
   return found == tables_.end() ? empty_ : found->second;
+}
+
+bool Keeper::is_filling_gap(Source source) const {
+  const auto shown = shown_.find(source);
+  return shown != shown_.end() && shown->second.had_gap && !table(source).is_proven();
 }
 
 std::optional<Bytes> Keeper::read(Source source, const Slot& slot) {

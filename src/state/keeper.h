@@ -11,7 +11,7 @@ namespace toruscast::state {
 // still the newest after a second or two, it is copied to the shelf. So a busy key costs no writes.
 // All work after the start is in proportion to the rows that change, and not to those that stay.
 //
-// Until an entry has a stamp this holds nothing, and does nothing.
+// Until an entry has a stamp this holds no table, and writes nothing.
 class Keeper {
  public:
   explicit Keeper(Disk& disk, size_t max_keys = kDefaultStateKeys);
@@ -38,6 +38,8 @@ class Keeper {
   const std::map<Source, Table>& tables() const { return tables_; }
   // How often a table has had to go on after entries that it was not shown.
   uint64_t gaps() const { return gaps_; }
+  // Whether the table is unproven since such entries. If it is so without them, its stamp is false.
+  bool is_filling_gap(Source source) const;
   // An empty one if the source keeps nothing.
   const Table& table(Source source) const;
   // The encoded value. Nothing if the slot is empty, or its value is not here.
@@ -76,6 +78,11 @@ class Keeper {
     Index settled;  // the table's newest entry at the last round
   };
 
+  struct Shown {
+    Index last;
+    bool had_gap = false;  // since the table was last seen to be proven
+  };
+
   Table::OnChange tracker(Source source);
   void enlist(Source source, const Slot& slot, const Row& row);
   void note_unreadable(Source source, const Slot& slot);
@@ -93,6 +100,7 @@ class Keeper {
   std::map<Source, Table> tables_;
   std::map<Source, Agenda> agendas_;  // for each source that has a table or a file
   const Table empty_;
+  std::map<Source, Shown> shown_;
   uint64_t gaps_ = 0;
   bool expects_trimming_ = false;
   bool has_recorded_limit_;

@@ -57,6 +57,12 @@ Result<Authorities> authorities(const Question& question, const Status& status,
           "with the site's config",
           source);
     }
+    if (may_lack_foreign_rows(keeper, controller, question.topic)) {
+      return fail(
+          "source {} says that it keeps this topic, which this node's config does not give it, and "
+          "the node is asking its neighbours for that state; wait, or name a source",
+          source);
+    }
     const bool is_ready = stream->state == State::kReady;
     if (!controller.may_publish(question.topic) &&
         !(may_go_on_with(controller, question.topic) && table.topics().contains(question.topic))) {
@@ -127,6 +133,13 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
 bool has_foreign_rows(const Table& table, const Controller& controller, std::string_view topic) {
   return !may_go_on_with(controller, topic) &&
          !table.changed_after(topic, controller.retired_after(topic).value_or(Seq()), 1).empty();
+}
+
+bool may_lack_foreign_rows(const Keeper& keeper, const Controller& controller,
+                           std::string_view topic) {
+  return !may_go_on_with(controller, topic) &&
+         keeper.table(controller.source).topics().contains(topic) &&
+         keeper.is_filling_gap(controller.source);
 }
 
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,

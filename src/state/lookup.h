@@ -23,6 +23,9 @@ struct Found {
 // Whether the table has keys of a topic that this node's config does not give the controller. Each
 // row was in an entry that some healthy node delivered, so the configs differ.
 bool has_foreign_rows(const Table& table, const Controller& controller, std::string_view topic);
+// Whether it may turn out to have such rows, once the node has fetched what it missed.
+bool may_lack_foreign_rows(const Keeper& keeper, const Controller& controller,
+                           std::string_view topic);
 
 // Nothing if the key has not been published. An error whenever this node cannot be sure.
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,

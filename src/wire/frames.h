@@ -89,13 +89,10 @@ struct RangeAdvert {
   std::array<HeadClaim, kMaxFamilies - 1> spares;  // the tree of each spare family on this link
   // How long news of the head may take to come down the tree to me, in units of 32 ms.
   uint8_t delay = 0;
-  // If not 0, one more than a source that my config lacks, and that a node above me in this tree
-  // has.
-  TrailingNumber unknown_source{};
   auto fields() {
     auto& [a, b, c] = spares;
     return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
-                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay, unknown_source);
+                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay);
   }
 };
 
@@ -140,6 +137,15 @@ struct BackfillReply {
   Index last;
   ByteSpan entries;
   auto fields() { return std::tie(source, last, entries); }
+};
+
+// To any neighbour, and only where a config lacks a source. It replaces the one before.
+struct UnknownSources {
+  static constexpr NodeId kAsks{UINT32_MAX};
+  // Each is a source and its host: a node above you in that host's tree has entries of the source.
+  // With kAsks for the host: you have such entries and my config lacks the source, so tell me that.
+  ByteSpan items;
+  auto fields() { return std::tie(items); }
 };
 
 // From a controller to its neighbours. The link tells the source.
@@ -407,7 +413,7 @@ using Frame =
                  Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted,
                  ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply, Certificate,
                  Progress, Locked, Query, Disowned, Release, Detour, SealMacs, Ping, Pong, Retract,
-                 Pull, Pulled, Poll, Recheck, Rechecked>;
+                 Pull, Pulled, Poll, Recheck, Rechecked, UnknownSources>;
 
 // Calls `function` with all that the frame is encoded from: its first byte, and then its fields.
 template <class Function>

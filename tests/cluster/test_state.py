@@ -277,6 +277,8 @@ class RejoinTest(StateCluster):
         start([node])
         wait_status(node, lambda status: status["state"] == "ready" and all(link["up"] for link in status["links"]),
                     "it is ready")
+        node.wait_delivered(0, self.nodes[0].publish(b"it has heard its neighbours by then")["seq"])
+        self.assertFalse(node.status()["lacks_a_source"])
         self.assert_has_state([node])
 
     def assert_apply_waits(self, node):
@@ -288,7 +290,6 @@ class RejoinTest(StateCluster):
         waiting.wait()
         self.assertEqual(node.command(*apply, "--source", 0, "--", "cat"), self.newest["routes", "rack-1"][1])
 
-    @known_issue("has not been published")
     def test_a_plane_with_an_old_config_and_all_its_controllers_denies_no_key(self):
         self.put(["rack-1"])
         self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
@@ -297,7 +298,10 @@ class RejoinTest(StateCluster):
         for each in plane:
             configure(each, controller=read_config(each)["controller"][:1])
         wipe(node)
-        start(plane)
+        start(each for each in plane if each is not node)
+        for each in self.at(1, 3, 5, 7):
+            wait_status(each, lambda status: status["lacks_a_source"], "the word has got into the plane")
+        start([node])
         refusal = wait_until(lambda: re.search(b"has not been published|its config lacks",
                                                node.try_command("get", "routes", "rack-2").stderr), "it has decided")
         self.assertEqual(refusal[0], b"its config lacks")
@@ -543,18 +547,45 @@ class BlockTest(StateCluster):
 
 class WithoutStateTest(FaultTest):
     def test_a_source_that_a_node_has_whole_can_be_left_out_of_its_config(self):
+        self.begin_again_without_state_at(0, 26)
+        self.nodes[13].wait_delivered(26, self.nodes[26].publish(b"last")["seq"])
+        self.assert_can_do_without_source_26(self.nodes[13])
+
+    def test_but_not_if_it_may_have_published_a_topic_that_another_controller_keeps(self):
+        node = self.restart_without(lambda first, second: [first])
+        wait_until(lambda: b"its config lacks" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
+
+    @known_issue("has not been published")
+    def test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key(self):
+        node = self.restart_without(lambda first, second: [first, second | {"topics": ["launch"]}])
+        node.wait_ready()
+        self.assertNotIn(b"has not been published", node.try_command("get", "routes", "rack-2").stderr)
+
+    def restart_without(self, old_controllers):
+        """Source 26 publishes a key of a topic that only source 0 keeps, and a node's config goes back."""
+        self.begin_again_without_state_at(26)
+        node = self.nodes[13]
+        node.wait_delivered(0, self.nodes[0].publish(b"one", topic="routes", key="rack-1")["seq"])
+        node.wait_delivered(26, self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"])
+        wait_until(lambda: b"does not keep it" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
+        stop([node])
+        configure(node, controller=old_controllers(*read_config(node)["controller"]))
+        start([node])
+        return node
+
+    def begin_again_without_state_at(self, *hosts):
         stop(self.nodes)
         for node in self.nodes:
             wipe(node)
             controllers = read_config(node)["controller"]
             for controller in controllers:
-                controller.pop("state_topics", None)
+                if controller["node"] in hosts:
+                    controller.pop("state_topics", None)
             configure(node, controller=controllers)
             succeed("toruscast", "first-boot", "--config", node.config)
         start(self.nodes)
-        self.nodes[26].wait_ready()
-        self.nodes[13].wait_delivered(26, self.nodes[26].publish(b"last")["seq"])
-        self.assert_can_do_without_source_26(self.nodes[13])
+        for host in self.CONTROLLERS:
+            self.nodes[host].wait_ready()
 
     def test_so_can_one_that_has_sent_no_message(self):
         last_entry = stream(self.nodes[26].status(), 26)["last_entry"]

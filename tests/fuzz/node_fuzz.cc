@@ -484,6 +484,13 @@ class Siege final : public Links {
         nested_.clear();
         if (!choose_.rarely()) Writer{nested_}(bytes);
         return BackfillReply{source, index, nested_};
+      case kKind<UnknownSources>:
+        nested_.clear();
+        for (size_t items = choose_.below(4); items > 0; --items) {
+          Writer{nested_}(choose_.near(kSource),
+                          choose_.flag() ? choose_.near(kController) : UnknownSources::kAsks);
+        }
+        return UnknownSources{choose_.rarely() ? bytes : ByteSpan(nested_)};
       default:  // also in place of the frames that Node leaves to the roll call and the state
         return detour_about(entry, bytes);
     }

@@ -352,27 +352,39 @@ TEST(Lookup, TheConfigOfARetirementDeniesNoKeyThatCameAfterIt) {
   EXPECT_NE(get(Seq(1)).error().find("does not give it"), std::string::npos);
 }
 
-// See journal/bug-old-config-after-a-skip.md.
-TEST(KnownIssue, AnOldConfigOverlooksARivalWhoseTableTheNodeIsFetching) {
+// Source 2 has a stamp that names "routes", and rows that the node lacks. Its config does not give
+// that source the topic.
+Result<std::optional<Found>> get_beside_an_unproven_rival(bool has_missed_an_entry) {
   Author author;
   Holder node;
-  const EntryPtr value = author.publish("routes", "table", "value");
-  ASSERT_TRUE(node.deliver(value));
+  EXPECT_TRUE(node.deliver(author.publish("routes", "table", "value")));
   const EntryPtr later = author.publish("launch", "", "");
-  Header header = later->header();
-  header.source = Source(2);
-  header.count = 0;
+  const EntryPtr first =
+      Entry::seal(header_after(Source(2), nullptr, Incarnation(1)), {}, {}, Unsigned());
+  if (has_missed_an_entry) {
+    node.log->skip_to(Source(2), Index(2));
+  } else {
+    node.log->append(first);
+  }
   Bytes body;
   append_stamp(body, later->stamp());
-  node.log->skip_to(Source(2), header.index);
-  node.log->append(Entry::seal(header, body, {}, Unsigned()));
-  ASSERT_FALSE(node.keeper->table(Source(2)).is_proven());
+  node.log->append(
+      Entry::seal(header_after(Source(2), first.get(), Incarnation(1)), body, {}, Unsigned()));
+  EXPECT_FALSE(node.keeper->table(Source(2)).is_proven());
 
   const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
   const Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
-  const auto found =
-      look_up({"routes", slot_of("routes", "table")}, status, settings, *node.keeper);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(found) << "it answers", "it answers");
+  return look_up({"routes", slot_of("routes", "table")}, status, settings, *node.keeper);
+}
+
+TEST(Lookup, AnOldConfigOverlooksNoRivalWhoseTableTheNodeIsFetching) {
+  const auto found = get_beside_an_unproven_rival(true);
+  ASSERT_FALSE(found);
+  EXPECT_NE(found.error().find("source 2 says that it keeps this topic"), std::string::npos);
+}
+
+TEST(Lookup, AFalseStampStopsNoTopicOfAnotherSourceAtANodeThatHasMissedNothing) {
+  EXPECT_TRUE(get_beside_an_unproven_rival(false).value_or(std::nullopt));
 }
 
 // See journal/bug-old-config-after-a-skip.md. The node has restarted, and cannot catch up on a
