@@ -21,8 +21,9 @@ Where a test had lost something, its old form was run on the new code.
 ## Looser, and shown by a test that is expected to fail
 
 - **`FullLinks` and the credit's test** did not exist at a9480c5. They are looser than in a version that was withdrawn, and [the stricter limits fail](bug-slow-links-half-used.md).
-- **The model's `progress-with-dead-and-wiped`** no longer holds, since an acceptor that has lost its disk must now catch up. The limit is `locked-with-dead-and-a-later-loss`, and
-  in the simulator [a restart beside two faults](bug-restart-beside-two-faults.md).
+- **The model's `progress-with-dead-and-wiped`** is back, in both sizes, and holds. But its wiped acceptor goes on at once, which the code now does only when it is forced. If it must catch up, the check fails, as
+  `locked-with-dead-and-a-later-wipe`, and [so does the code](bug-lock-beside-a-reimaged-neighbour.md).
+- **The test of `Release`** no longer restarts an acceptor just as two others fail. That is [a restart beside two faults](bug-restart-beside-two-faults.md).
 
 ## Different, because the behaviour was changed on purpose
 
@@ -72,3 +73,17 @@ Each of these was read by somebody who had not written it, and was accepted.
 - **Seed 1000000200257** was moved to the expected failures for a time. That was refused, and it is required to pass again. It passes only at its bound.
 
 One more test failed once in CI's full run: after a restart of every node, it asked for an absent key before the node was `ready` on the other controller, and got the documented refusal. It now waits for `ready` first, with the same assertions.
+
+## A second reading, from a9480c5 to 0aa382e
+
+This covered every removed or changed line of the node's fuzzer, `crashed_controller_test.cc`, the model and its runner, the planted bugs and the window allocator's tests.
+
+- **The node's fuzzer** had lost its short proofs: each had all its nonces, unless a mutation of the frame happened to cut it. It now cuts a proof at any length, down to none. Its invariants had not changed.
+- **The model** had lost the two checks that are named above. A wiped disk is now a rollback to the start, and the restored checks visit exactly as many states as at a9480c5.
+- **The planted bugs** lost five, whose code went with the old requests for parity. Every other changed one plants the same error.
+- **`promises-of-different-times-add-up` got through.** Its tests leave one neighbour unheard, and the `Recheck` that a controller has since come to send in that case covered for the bug. With all six answers there is no such cover,
+  and `StalePromise.OfAllSixDoNotCountUntilFiveAreConfirmed` now catches it. The two older tests fail if both safeguards are taken out.
+- **The window allocator** still misses two of its old bounds: it gives 91% of the widest lane where all was asked, and 29 ms where 100 were. Both are about speed. The second test asked for only 21 ms, and now asks for 25.
+  A newer test that asked for eight ninths of the widest lane now asks for all.
+- **Two tests had not been seen to fail without their fixes.** `Retention.TheHistoryIsNoMoreThanTheIndexCanHold` fails without either half of its fix. `FalseTip.APromiseWhoseEntriesAreWithheldDoesNotEndTheBidding` fails
+  if the controller bids again only for a neighbour that has fallen silent.

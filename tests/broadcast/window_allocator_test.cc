@@ -72,7 +72,7 @@ TEST_F(LaneSharesTest, StormsLeaveABusySourceTheLanesThatItNeeds) {
 TEST_F(LaneSharesTest, FastStormsLeaveABusySourceLanesThatLastLongerThanTheirOwn) {
   run([](size_t source) { return source == 0 ? 3 * KiB : 0; });
   run([](size_t source) { return source == 0 ? 3 * KiB : source < 3 ? 64 * KiB : 0; });
-  EXPECT_GT(shares.bytes(0), kLeast);
+  EXPECT_GE(shares.bytes(0), 25 * 3 * KiB);
   EXPECT_GT(shares.bytes(0) / (3 * KiB), kMaxLaneBytes / (64 * KiB));
 }
 
@@ -108,7 +108,7 @@ TEST_F(LaneSharesTest, ItGetsThemBesideQuietSourcesToo) {
   for (int second = 0; second < 4; ++second) {
     run([this](size_t source) { return source == 7 ? most(7, 250) : 150; });
   }
-  EXPECT_GE(shares.bytes(7), kWide);
+  EXPECT_EQ(shares.bytes(7), kMaxLaneBytes);
 }
 
 TEST_F(LaneSharesTest, AStalledSourceGivesItsLanesUpAndGetsThemBack) {

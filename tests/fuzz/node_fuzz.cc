@@ -346,8 +346,9 @@ class Siege final : public Links {
       bytes[8 * kMaxLinks] = bytes[8 * kMaxLinks + 2] = 1;
       return bytes;
     }();
-    return ByteSpan(kProof).subspan(8 * (kMaxLinks - links()) + 2 * choose_.rarely(),
-                                    8 * links() + 1 - choose_.rarely());
+    const ByteSpan whole =
+        ByteSpan(kProof).subspan(8 * (kMaxLinks - links()) + 2 * choose_.rarely(), 8 * links() + 1);
+    return choose_.rarely() ? whole.first(choose_.below(whole.size())) : whole;
   }
 
   // By way of the controller, and mostly as the answer to this run's first question.

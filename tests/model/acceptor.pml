@@ -56,7 +56,7 @@
 #define MAY_LEARN(e) (HAS(deliverable, e) && FITS(e))
 
 /* An old disk is one from the moment at which it vouched for some entry, or from the start. */
-#define MAY_ROLL_BACK_TO(e) (MAY_LOSE_DISK && HAS(me.accepted | committed, e))
+#define MAY_ROLL_BACK_TO(e) (MAY_LOSE_DISK && HAS(me.accepted | committed, e) && (ROLLBACKS || (e) == 0))
 
 inline end_chain_with(e) {
   me.chain = chain_of[e];

@@ -48,6 +48,8 @@ PROMISES = [
     Check("forced-with-lost-disk", f"{FORCED} FORGETFUL=1 ENTRIES=1 RESTARTS=1"),
     Check("bids", "BIDS OVERLAP=0 LIARS=2 ENTRIES=1 RESTARTS=2"),
     Check("progress-with-liar", f"{CALM} LIARS=1 ENTRIES=1 RESTARTS=2"),
+    # Here the wiped acceptor goes on at once, as a forced one does.
+    Check("progress-with-dead-and-wiped", f"{CALM} DEAD=1 FORGETFUL=1 ROLLBACKS=0 ENTRIES=1 RESTARTS=1"),
     Check("progress-with-dead-and-disks-in-turn", f"{CALM} IN_TURN=1 DEAD=1 ENTRIES=1"),
     Check("restart-after-disks-and-one-dead", f"{CALM} IN_TURN=1 DEAD=1 LOSSES_UNTIL=1 ENTRIES=1 RESTARTS=1"),
     Check("power-cut", f"{POWER_CUT} ENTRIES=2 RESTARTS=1"),
@@ -120,6 +122,7 @@ CATCH_UP = [
     # Limits.
     Check("lying-controller-and-three-old-disks", f"{LYING} IN_TURN=3 OVERLAP=0 {ONE_INCARNATION}", "agreement"),
     Check("locked-with-dead-and-a-later-loss", f"{CALM} IN_TURN=1 DEAD=1 ENTRIES=1 RESTARTS=1", "progress"),
+    Check("locked-with-dead-and-a-later-wipe", f"{CALM} IN_TURN=1 ROLLBACKS=0 DEAD=1 ENTRIES=1 RESTARTS=1", "progress"),
     # Errors.
     Check("release-outlasts-its-authors", f"RELEASE_OUTLASTS_ITS_AUTHORS {LYING} {IN_TURN} {FOUR_LINKS}", "agreement"),
     Check("any-poll-is-fresh", "ANY_POLL_IS_FRESH", "freshness", model="nonces.pml"),
@@ -139,6 +142,7 @@ LARGE = [
     Check("large-revocation-and-lost-disk", f"{REVOKED} PROGRESS FORGETFUL=1 ENTRIES=2"),
     Check("large-forced-with-liar", f"{FORCED} LIARS=1 ENTRIES=2 RESTARTS=2"),
     Check("large-progress-with-liar", f"{CALM} LIARS=1 ENTRIES=1 RESTARTS=3"),
+    Check("large-progress-with-dead-and-wiped", f"{CALM} DEAD=1 FORGETFUL=1 ROLLBACKS=0 ENTRIES=1 RESTARTS=2"),
     # It takes three restarts to lock two acceptors, and only then does progress need a Release.
     Check("large-no-release", f"NO_RELEASE {CALM} LIARS=1 ENTRIES=1 RESTARTS=3", "progress"),
 ] + CATCH_UP

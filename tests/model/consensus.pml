@@ -19,6 +19,9 @@
 #ifndef FORGETFUL     /* Acceptors that follow the rules, but lose their disks any number of times. */
 #define FORGETFUL 0
 #endif
+#ifndef ROLLBACKS     /* Whether a lost disk may also come back old, and not only empty. */
+#define ROLLBACKS 1
+#endif
 #ifndef REIMAGED      /* Acceptors that lost their disks before the model starts, and have caught up. */
 #define REIMAGED 0
 #endif

@@ -485,6 +485,58 @@ TEST_F(RivalLocksAndSlowDisks, TheControllerRestartsBesideADeadNeighbour) {
   EXPECT_EQ(controller().status().reason, "");
 }
 
+// Only the first acceptor has the controller's last entry, and misses its restart. It is back when
+// the closing entry goes out, but by then one neighbour is dead and another has been reimaged.
+// See journal/bug-lock-beside-a-reimaged-neighbour.md.
+class KnownIssueOfALockBesideAReimagedNeighbour : public ScriptedWorld {
+ protected:
+  KnownIssueOfALockBesideAReimagedNeighbour() : ScriptedWorld("3x3x3") {}
+
+  void SetUp() override {
+    ScriptedWorld::SetUp();
+    controller().intercept({.on_send = [](Port port, const Frame& frame) {
+      return port == Port(0) || !std::holds_alternative<Accept>(frame);
+    }});
+    world.publish(kSource, 64, /*with_publish_id=*/false);
+    world.run_for(10ms);
+    controller().lose_power();
+    world.network().set_cut(kController, Port(0), true);
+    controller().intercept({.on_send = [this](Port, const Frame& frame) {
+      has_proposed |= std::holds_alternative<Accept>(frame);
+      return !std::holds_alternative<Accept>(frame);
+    }});
+    controller().start();
+    ASSERT_TRUE(world.run_until([&] { return has_proposed; }, kCatchUpBound));
+
+    acceptor(5).lose_power();
+    acceptor(2).lose_power();
+    acceptor(2).damage_disk().wipe();
+    controller().intercept({});
+    for (Port port : world.ports()) world.network().reset(kController, port);
+    world.network().set_cut(kController, Port(0), false);
+    acceptor(2).start();
+    publish(1);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on()), "goes_on");
+    ASSERT_THAT(controller().status().reason, testing::HasSubstr("are locked"));
+  }
+
+  bool goes_on() {
+    return world.run_until([&] { return world.ledger().acknowledgements() == 2; }, kCatchUpBound);
+  }
+
+  bool has_proposed = false;
+};
+
+TEST_F(KnownIssueOfALockBesideAReimagedNeighbour, ARestartWaitsUntilTheDeadOneIsBack) {
+  acceptor(5).start();
+  EXPECT_TRUE(goes_on());
+}
+
+TEST_F(KnownIssueOfALockBesideAReimagedNeighbour, OrUntilTheReimagedOneIsForced) {
+  EXPECT_TRUE(acceptor(2).force_recovery());
+  EXPECT_TRUE(goes_on());
+}
+
 // See journal/bug-lost-lock-spreads.md.
 class KnownIssueOfALostLock : public ScriptedWorld {
  protected:

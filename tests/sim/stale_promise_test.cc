@@ -131,6 +131,26 @@ TEST_F(StalePromise, OfAnAcceptorThatHasSinceCaughtUpDoesNotCount) {
   expect_to_go_on();
 }
 
+// With all six answers in hand it waits for nothing else. Two of them may be from runs that have
+// ended since.
+TEST_F(StalePromise, OfAllSixDoNotCountUntilFiveAreConfirmed) {
+  for (uint8_t port : {0, 1}) {
+    acceptor(port).intercept({.on_send = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Rechecked>(frame);
+    }});
+  }
+  controller().lose_power();
+  controller().start();
+  world.run_for(3s);
+  EXPECT_EQ(controller().status().state, State::kRecovering);
+
+  acceptor(0).intercept({});
+  world.network().reset(kController, Port(0));
+  publish(1);
+  EXPECT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
 // To the operator such a liar is as good as dead.
 TEST_F(StalePromise, ThatIsNeverConfirmedBesideADeadNeighbourIsNamedAndCanBeOverruled) {
   bool has_promised = false;
