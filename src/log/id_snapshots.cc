@@ -63,6 +63,7 @@ void IdSnapshots::add(const Entry& entry, SegmentNumber segment) {
   if (!tracks(entry.source())) return;
   Tracked& tracked = tracked_.at(entry.source());
   tracked.history.add(entry);
+  tracked.was_incomplete |= tracked.history.missing().has_value();
   if (!tracked.unsaved_from && entry.has_ids()) tracked.unsaved_from = segment;
 }
 
@@ -83,6 +84,8 @@ std::vector<std::string> IdSnapshots::load(Disk& disk) {
     findings.push_back(fmt::format("The file {} is damaged.", name_of(source)));
     tracked.only_in_memory = true;
   }
+  for (auto& [source, tracked] : tracked_)
+    tracked.was_incomplete = tracked.history.missing().has_value();
   return findings;
 }
 

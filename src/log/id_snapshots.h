@@ -56,7 +56,7 @@ class IdSnapshots {
     std::optional<SegmentNumber>
         unsaved_from;  // the first segment with an id that is not being saved
     std::optional<SegmentNumber> saving_from;  // the same for the ids that are being saved
-    bool was_incomplete = false;
+    bool was_incomplete = false;  // at any time since begin_saving() last found it complete
     bool only_in_memory = false;  // it has ids that are in no segment and not being saved
   };
 

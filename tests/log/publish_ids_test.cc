@@ -143,6 +143,31 @@ TEST_F(PublishIdsTest, AGapTakesOnlyTheTrueRecordAndKeepsItAcrossARestart) {
   EXPECT_EQ(find("3").value(), Seq(3));
 }
 
+TEST_F(PublishIdsTest, ThoseFetchedBeforeTheNextChoreAreSaved) {
+  append(2);
+  const IdRecord fetched = next_entry()->id_records().front();
+  log->skip_to(kNear, Index(4));
+  log->append(next_entry());
+  ASSERT_TRUE(log->id_history(kNear).fill(fetched));
+  commit();
+  reopen();
+  EXPECT_FALSE(log->id_history(kNear).missing());
+}
+
+TEST_F(PublishIdsTest, ThoseFetchedBeforeTheFirstChoreOfAStartAreSaved) {
+  options.limits = {};  // so that nothing else is a reason to save them
+  reopen();
+  append(2);
+  const IdRecord fetched = next_entry()->id_records().front();
+  log->skip_to(kNear, Index(4));
+  append(1);
+  reopen();
+  ASSERT_TRUE(log->id_history(kNear).fill(fetched));
+  commit();
+  reopen();
+  EXPECT_FALSE(log->id_history(kNear).missing());
+}
+
 TEST_F(PublishIdsTest, OnlyTheLatestAreKeptAndAnIdWithABoundKnowsIt) {
   append(kRememberedPublishIds / 1024 + 1, 1024);
   turn_over();
