@@ -278,6 +278,9 @@ class Applier {
   bool pass_over_if_dropped(const Delivery& notice, const ApplyPlan& plan) {
     const std::string& topic = notice.message.topic;
     if (!plan.is_dropped_state(Source(notice.source), topic, Seq(notice.seq))) return false;
+    // The orders from before that state are due only to a cursor that was following them.
+    if (bookmark_.was_ordered(Source(notice.source), topic) && !is_stamped_as_state(notice))
+      return false;
     if (reported_dropped_.emplace(notice.source, topic).second) {
       warn(fmt::format("passing over what source {} sent on {} before it dropped that state",
                        notice.source, topic));
@@ -291,6 +294,11 @@ class Applier {
     const Source source(notice.source);
     if (plan.mode(source, notice.message.topic) == kOrdered && plan.delivered().contains(source))
       return false;
+    return is_stamped_as_state(notice);
+  }
+
+  bool is_stamped_as_state(const Delivery& notice) const {
+    const Source source(notice.source);
     const auto entry = client::find_entry(options_.socket, {source, Index(), Seq(notice.seq)});
     if (!entry || entry->first_seq > Seq(notice.seq)) {
       throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));

@@ -199,7 +199,10 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
       continue;
     }
     const bool has_orders = is_ordered(source, cursor.after(source) + 1, name);
-    const bool is_followed = follows_in_order(source, name, cursor);
+    // A cursor that comes to a topic after its state was dropped follows it from that drop on.
+    const bool is_before_drop = is_dropped_state(source, name, cursor.after(source) + 1) &&
+                                !cursor.was_ordered(source, name);
+    const bool is_followed = follows_in_order(source, name, cursor) && !is_before_drop;
     cursor.set_ordered(source, name, is_followed);
     cursor.set_barred(source, name, !is_followed && (has_orders || !has_had_right));
     const bool has_end =

@@ -30,7 +30,7 @@ class ApplyPlan {
   bool has_unknown_publisher(const std::string& topic) const {
     return topics_.at(topic).has_unknown_publisher;
   }
-  // Whether the source sent this message as state that it has since dropped.
+  // Whether the source has dropped the topic's state since it sent this message.
   bool is_dropped_state(Source source, const std::string& topic, Seq seq) const;
   // Whether a topic is kUnknown for want of this source's own stream.
   bool lacks_stream(Source source) const {

@@ -40,7 +40,8 @@ class Bookmark {
   }
   void set_ordered(Source source, const std::string& topic, bool is_ordered);
   // Whether the source had no right to this topic, which others kept as state. It may have been
-  // given the right since, and have sent orders. A source that the cursor has yet to meet counts.
+  // given the right since, and have sent orders. A source that the cursor has yet to meet counts,
+  // and so does one whose dropped state the cursor has yet to pass.
   bool was_barred(Source source, const std::string& topic) const;
   void set_barred(Source source, const std::string& topic, bool is_barred);
   bool may_have_orders(Source source, const std::string& topic) const {

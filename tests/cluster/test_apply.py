@@ -635,6 +635,23 @@ class Apply(ClusterTest):
         wait_until(lambda: "0:4 state" in self.handed(), "it has the state")
         self.assertEqual(self.handed(), ["0:1 done", "0:3 waiting", "0:4 state"])
 
+    def test_orders_from_before_a_spell_of_state_go_only_to_a_cursor_that_was_following_them(self):
+        self.publish_and_wait(message_line(b":", key="done"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="dropped"))
+        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"],
+                                drop_state_at_entry=int(stream(self.node.status())["last_entry"].split(":")[0]))
+        self.publish_and_wait(*[message_line(b":", key="later")] * 2)
+        self.assertEqual(self.apply("--count", "2").returncode, 0)
+        self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:4 later"])
+
+        self.cursor.unlink()
+        for count in ("0", "1"):
+            self.assertEqual(self.apply("--count", count).returncode, 0)
+        self.assertEqual(self.handed()[3:], ["0:4 later"])
+
     def move_a_key(self):
         """From source 0 to source 4."""
         self.nodes[0].publish_lines([message_line(b":", "routes", "moved")] * 2 +
