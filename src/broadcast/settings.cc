@@ -39,6 +39,13 @@ bool Controller::has_ended(uint64_t epoch, const Entry* last) const {
          generation_of(last->header().incarnation) == generation();
 }
 
+bool Controller::belies_receipt(uint64_t epoch, Seq next, const Entry& entry) const {
+  const Header& header = entry.header();
+  if (earlier_epoch_end < next || header.next_seq() <= earlier_epoch_end) return false;
+  return ended_epoch(entry) != epoch - 1 || header.first_seq != earlier_epoch_end ||
+         generation_of(header.incarnation) < earlier_epoch_generation;
+}
+
 Generation Controller::generation() const {
   return Generation(std::ranges::count_if(
       keys, [](const ControllerKey& key) { return key.starts_after.has_value(); }));

@@ -75,6 +75,7 @@ struct Controller {
   std::vector<std::shared_ptr<const Verifier>> node_keys;
   uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
   Seq earlier_epoch_end;                 // the seq of its receipt, or 0 if it has none
+  Generation earlier_epoch_generation;   // the last that could run in an earlier epoch
   Seq cancelled_end;  // up to this seq, the end of an epoch is a message like any other
 
   bool may_publish(std::string_view topic) const;
@@ -85,6 +86,9 @@ struct Controller {
   // Whether `last` ends that epoch, so that no entry may follow it there. A revoked controller's
   // end does not bind its successor.
   bool has_ended(uint64_t epoch, const Entry* last) const;
+  // Whether the entry takes the seq of the receipt, or leaves it out, and is not the end that the
+  // receipt stands for. `next` is the seq after the entry before it.
+  bool belies_receipt(uint64_t epoch, Seq next, const Entry& entry) const;
   Generation generation() const;
   Index fence() const;  // the last entry of the earlier generations, or 0
   // Whether the entry is of another generation than its index, or a rival of a fence.

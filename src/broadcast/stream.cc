@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 
@@ -225,10 +224,9 @@ Result<> Stream::check(const Entry& entry) {
   if (!controller_.could_publish(entry)) return fail("{}", kForeignTopic);
   const uint64_t epoch = context_.settings.epoch;
   if (controller_.has_ended(epoch, previous_.get())) return fail("it follows the epoch's end");
-  if (const Seq end = controller_.earlier_epoch_end; entry.header().first_seq <= end &&
-                                                     end < entry.header().next_seq() &&
-                                                     ended_epoch(entry) != epoch - 1) {
-    return fail("it has the seq of the `receipt`, and does not end the earlier epoch");
+  const Seq next_seq = after_gap ? entry.header().first_seq : seq_after(previous_.get());
+  if (controller_.belies_receipt(epoch, next_seq, entry)) {
+    return fail("it reaches the seq of the `receipt`, and does not end the earlier epoch");
   }
   if (controller_.is_void(entry)) return fail("the key that signed it has been revoked");
   if (!controller_.has_signed(entry, context_.settings.cluster, verified_,

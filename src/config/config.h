@@ -20,8 +20,9 @@ constexpr uint64_t kMinMemoryBytes = kFixedMemoryBytes + 1 * MiB;
 struct ControllerConfig {
   struct Key {
     std::string public_key;
-    std::optional<Seq> last_seq;          // set when the key is revoked
-    std::optional<EntryId> starts_after;  // set on the key that replaces a compromised one
+    std::optional<Seq> last_seq;              // set when the key is revoked
+    std::optional<EntryId> starts_after;      // set on the key that replaces a compromised one
+    std::optional<uint64_t> fenced_in_epoch;  // set on that key by the next renumbering
   };
   NodeId node;
   Source source;  // the node's id, unless the cluster has been renumbered

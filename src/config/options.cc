@@ -40,19 +40,26 @@ std::vector<std::string> node_keys_of(NodeId controller, const Config& config,
   return keys;
 }
 
+Generation earlier_epoch_generation(const Config& config, const ControllerConfig& controller) {
+  return Generation(std::ranges::count_if(controller.keys, [&](const ControllerConfig::Key& key) {
+    return key.starts_after && key.fenced_in_epoch && key.fenced_in_epoch < config.epoch;
+  }));
+}
+
 Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secret,
                                    const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
   const Result<Seq> end = end_of_earlier_epoch(node, config);
   TRY(end);
   controller.earlier_epoch_end = *end;
+  controller.earlier_epoch_generation = earlier_epoch_generation(node, config);
   controller.cancelled_end = config.cancelled_end.value_or(Seq());
   controller.resume_after = std::max(*end, config.resume_after.value_or(Seq()));
   controller.unused_seqs_after_fence = config.unused_seqs_after_fence;
   controller.retired_topics = config.retired_topics;
   controller.rate = config.rate;
   controller.weight = config.weight;
-  for (const auto& [public_key, last_seq, starts_after] : config.keys) {
+  for (const auto& [public_key, last_seq, starts_after, fenced_in_epoch] : config.keys) {
     const auto verifier = parse_verifier(public_key);
     if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());
     controller.keys.push_back({.verifier = *verifier, .starts_after = starts_after});
@@ -251,6 +258,8 @@ LogOptions make_log_options(const Config& config) {
     if (controller.node == config.node) options.own_source = controller.source;
     options.earlier_epoch_ends[controller.source] =
         end_of_earlier_epoch(config, controller).value_or(Seq());
+    options.earlier_epoch_generations[controller.source] =
+        earlier_epoch_generation(config, controller);
   }
   return options;
 }

@@ -148,6 +148,7 @@ std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::stri
         !(keys.back().starts_after = parse_entry_id(key.text("starts_after")))) {
       key.reject("starts_after", "must be a `last_entry` from `toruscast status --json`");
     }
+    if (key.has("fenced_in_epoch")) keys.back().fenced_in_epoch = key.number("fenced_in_epoch", 1);
   }
   return keys;
 }

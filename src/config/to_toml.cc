@@ -42,8 +42,9 @@ std::string inline_table(const RetiredTopic& retired) {
 
 std::string inline_table(const ControllerConfig::Key& key) {
   return fmt::format(
-      "{{ public_key = {}{}{} }}", quote(key.public_key), last_seq_field(key.last_seq),
-      key.starts_after ? ", starts_after = " + quote(to_string(*key.starts_after)) : "");
+      "{{ public_key = {}{}{}{} }}", quote(key.public_key), last_seq_field(key.last_seq),
+      key.starts_after ? ", starts_after = " + quote(to_string(*key.starts_after)) : "",
+      key.fenced_in_epoch ? fmt::format(", fenced_in_epoch = {}", *key.fenced_in_epoch) : "");
 }
 
 std::string inline_tables(const auto& items) {

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "wire/end_of_epoch.h"
+
 namespace toruscast {
 
 AcceptorLog::AcceptorLog(Context& context, Stream& stream)
@@ -89,12 +91,15 @@ AcceptorLog::Stance AcceptorLog::stance(const EntryId& entry) {
 // since that may take this node's own vote.
 //
 // An entry of an earlier epoch was for other acceptors to commit, and comes only by the trees. And
-// what follows the end of this epoch is for those of the next.
+// what follows the end of this epoch is for those of the next. The end of a later epoch would give
+// a receipt that binds nobody in that epoch.
 bool AcceptorLog::connects(const Entry& entry) const {
   const Controller& controller = stream_.controller();
-  if (entry.header().first_seq <= controller.earlier_epoch_end) return false;
+  if (entry.header().first_seq <= controller.earlier_epoch_end || ended_epoch(entry) > epoch_)
+    return false;
   const auto follows = [&](const Entry* before) {
-    return entry.follows(before) && !controller.has_ended(epoch_, before);
+    return entry.follows(before) && seq_after(before) > controller.earlier_epoch_end &&
+           !controller.has_ended(epoch_, before);
   };
   const EntryPtr newest = store_.newest(source_);
   if (entry.index() == stream_.next()) {

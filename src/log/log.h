@@ -60,6 +60,8 @@ struct LogOptions {
   uint64_t epoch = 1;
   // The seq of each source's receipt, or 0 if the source is new in this epoch.
   std::map<Source, Seq> earlier_epoch_ends;
+  // The last generation of each source that could run in an earlier epoch. The end must be its own.
+  std::map<Source, Generation> earlier_epoch_generations;
   // Changes with the node's keys. See AcceptorState::complete_below.
   uint32_t node_key_tag = 0;
   // These two are for a start on a full disk. The first gives the entries that keep_from() is

@@ -36,12 +36,17 @@ Result<> check_drained(const LogOptions& options, const Recovered& log) {
       return fail("this node has delivered seq {} of source {}, whose `receipt` is for seq {}",
                   last_decided_seq(*stream), source, end);
     }
-    if (stream->newest() && last_decided_seq(*stream) == end &&
-        ended_epoch(*stream->newest()) != options.epoch - 1) {
+    if (!stream->newest() || last_decided_seq(*stream) < end) continue;
+    if (ended_epoch(*stream->newest()) != options.epoch - 1) {
       return fail(
           "this node has delivered seq {} of source {}, but that did not end the epoch as its "
           "`receipt` says",
           end, source);
+    }
+    const auto generation = options.earlier_epoch_generations.find(source);
+    if (generation != options.earlier_epoch_generations.end() &&
+        generation_of(stream->newest()->header().incarnation) < generation->second) {
+      return fail("the `receipt` of source {} is from before its revocation", source);
     }
   }
   return {};

@@ -150,6 +150,16 @@ Result<> Keyring::move_fence(const EntryId& last_good) {
   return save();
 }
 
+Result<> Keyring::date_fences(uint64_t epoch) {
+  bool has_changed = false;
+  for (ControllerConfig::Key& key : keys_[size_t(KeyUse::kSigning)]) {
+    if (!key.starts_after || key.fenced_in_epoch) continue;
+    key.fenced_in_epoch = epoch;
+    has_changed = true;
+  }
+  return has_changed ? save() : Result<>();
+}
+
 std::optional<EntryId> Keyring::last_fence() const { return last_fence_of(keys(KeyUse::kSigning)); }
 
 fs::path Keyring::record() const { return site_ / "keys" / (host_ + ".toml"); }

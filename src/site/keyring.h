@@ -37,6 +37,8 @@ class Keyring {
   void finish_fence();
   Result<> check_no_unfinished_fence() const;
   Result<> move_fence(const EntryId& last_good);
+  // At a renumbering: notes the epoch that it ends on each fence that has none yet.
+  Result<> date_fences(uint64_t epoch);
   std::optional<EntryId> last_fence() const;
 
  private:

@@ -65,7 +65,7 @@ std::optional<fs::path> Site::earlier_config() const {
   return newest;
 }
 
-Result<> Site::check_change(bool forget) const {
+Result<> Site::check_change(bool forget) {
   const std::optional<fs::path> file = earlier_config();
   if (!file) return {};
   const Result<Config> before = load_config(*file);
@@ -75,7 +75,11 @@ Result<> Site::check_change(bool forget) const {
   TRY(check_nothing_added(*before, inventory_.common));
   TRY(check_signing_keys_kept(*before));
   TRY(retire_source_numbers(*before));
-  return check_no_keys_inherited(*before);
+  TRY(check_no_keys_inherited(*before));
+  if (inventory_.common.epoch == before->epoch) return {};
+  // A controller's successor may have run in the epoch that ends, so only its own receipt will do.
+  for (Keyring& ring : keyrings_) TRY(ring.date_fences(before->epoch));
+  return {};
 }
 
 // A node that is replaced while a source is in no config does not learn where its stream ended. So

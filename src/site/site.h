@@ -29,7 +29,7 @@ class Site {
  private:
   std::filesystem::path unnamed_hosts() const { return folder_ / "hosts-to-roll"; }
   std::optional<std::filesystem::path> earlier_config() const;
-  Result<> check_change(bool forget) const;
+  Result<> check_change(bool forget);
   Result<> check_signing_keys_kept(const Config& before) const;
   Result<> retire_source_numbers(const Config& before) const;
   Result<> check_no_keys_inherited(const Config& before) const;

@@ -27,7 +27,7 @@ std::optional<Seq> read_receipt(std::string_view receipt, const ClusterId& clust
                                 uint64_t epoch) {
   const std::string_view rest = receipt.substr(receipt.find(':') + 1);
   Seq seq;
-  if (!parse_number(rest.substr(0, rest.find(':')), seq.value)) return std::nullopt;
+  if (!parse_number(rest.substr(0, rest.find(':')), seq.value) || seq == Seq()) return std::nullopt;
   return receipt == make_receipt(cluster, source, epoch, seq) ? std::optional(seq) : std::nullopt;
 }
 

@@ -16,7 +16,7 @@ std::optional<uint64_t> ended_epoch(const Entry& entry);
 // EPOCH:SEQ:CHECKSUM, where the seq is that of the message. The checksum is no secret. It keeps a
 // guessed or mistyped receipt, or another source's, from being taken.
 std::string make_receipt(const ClusterId& cluster, Source source, uint64_t epoch, Seq seq);
-// The seq, if this is a receipt of that source and epoch.
+// The seq, if this is a receipt of that source and epoch. It is never 0, which names no message.
 std::optional<Seq> read_receipt(std::string_view receipt, const ClusterId& cluster, Source source,
                                 uint64_t epoch);
 

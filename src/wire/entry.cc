@@ -153,6 +153,8 @@ Header header_after(Source source, const Entry* previous, Incarnation incarnatio
           .ids = previous->ids_after()};
 }
 
+Seq seq_after(const Entry* previous) { return previous ? previous->header().next_seq() : Seq(1); }
+
 const size_t Entry::kMaxOverheadBytes = kHeaderBytes + kMaxSealBytes;
 const size_t Entry::kMaxBodyBytes =
     kMaxEntryBytes - kMaxOverheadBytes - sizeof(uint32_t) - kMaxStampBytes;

@@ -118,6 +118,9 @@ using EntryPtr = std::shared_ptr<const Entry>;
 // For an entry without messages that follows `previous`, or is the first if that is null.
 Header header_after(Source source, const Entry* previous, Incarnation incarnation);
 
+// The first seq that neither `previous` nor an entry before it has used. It may be null.
+Seq seq_after(const Entry* previous);
+
 // Whether this header's entry comes right after `previous`, or is the first if that is null.
 bool follows(const Header& header, const Entry* previous);
 

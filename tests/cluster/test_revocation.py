@@ -10,7 +10,7 @@ import tomllib
 import unittest
 
 from faults import copy_folder, links_up, read_config, start_rogue, stop, stream, wait_status, wipe
-from harness import json_lines, run, succeed, wait_until
+from harness import PATIENCE_S, json_lines, run, succeed, wait_until
 from test_site import SiteTest, Traffic
 
 NOTHING = "0:" + "00" * 32
@@ -266,6 +266,67 @@ class LostNodeKey(SiteTest):
             node.wait_delivered(0, 2)
             self.assertEqual([line["sha256"] for line in node.dump()],
                              [hashlib.sha256(data).hexdigest() for data in (b"acknowledged", b"next")])
+
+
+class AfterAnEnd(SiteTest):
+    """The controller has ended epoch 1, and is revoked at that end."""
+
+    def setUp(self):
+        super().setUp()
+        self.controller, self.node = self.nodes[0], self.nodes[4]
+        for node in self.nodes:
+            self.push(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+        self.receipt = self.run_until_the_end()
+        self.end = succeed("toruscast", "last-entry", "--source", 0, "--data", self.node.data).decode().strip()
+        wipe(self.controller)
+
+    def start_all(self):
+        for node in self.nodes:
+            self.push(node)
+            node.start()
+
+    def run_until_the_end(self):
+        self.start_all()
+        self.controller.wait_ready()
+        receipt = self.controller.command("end-epoch", "--timeout", PATIENCE_S).decode().splitlines()[-1]
+        stop(self.nodes)
+        return receipt
+
+    def renumber(self, receipt):
+        self.edit("shape =", "epoch = 2\nshape =")
+        self.edit("topics =", receipt + "\ntopics =")
+        self.change("init", self.inventory)
+
+    def assert_goes_on_with(self, seq):
+        self.controller.wait_ready()
+        self.assertEqual(self.controller.publish(b"clean")["seq"], seq)
+        self.node.stop()
+        wipe(self.node)
+        self.node.start()
+        for node in self.nodes:
+            node.wait_delivered(0, seq)
+
+    def test_a_successor_that_could_run_in_that_epoch_needs_a_receipt_of_its_own(self):
+        site, copy = self.inventory.parent, self.dir / "copy"
+        self.key("fence", "cn0", self.end)
+        copy_folder(site, copy)
+        self.renumber(self.receipt)
+        self.push(self.node)
+        self.assert_fails(run("toruscastd", "--config", self.node.config), "is from before its revocation")
+
+        copy_folder(copy, site)
+        self.renumber(self.run_until_the_end())
+        self.start_all()
+        self.assert_goes_on_with(100_003)
+
+    def test_a_successor_whose_keys_are_of_the_next_epoch_keeps_that_receipt(self):
+        self.renumber(self.receipt)
+        self.key("fence", "cn0", self.end)
+        self.start_all()
+        wait_until(lambda: b"from before its revocation" in self.controller.command("status"), "it says why")
+        self.controller.command("force-recovery", "--accept-risk")
+        self.assert_goes_on_with(100_002)
 
 
 class PastTheFence(SiteTest):

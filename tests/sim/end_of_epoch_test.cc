@@ -13,8 +13,10 @@ constexpr MessageView kEnd{.topic = kEndOfEpochTopic, .key = "1"};
 constexpr MessageView kOrder{.topic = "routes"};
 
 EntryPtr seal_after(const Solo& solo, const EntryPtr& previous,
-                    const std::vector<MessageView>& messages) {
-  Header header = header_after(Solo::kSource, previous.get(), Incarnation(1));
+                    const std::vector<MessageView>& messages,
+                    Incarnation incarnation = Incarnation(1), uint64_t unused_seqs = 0) {
+  Header header = header_after(Solo::kSource, previous.get(), incarnation);
+  header.first_seq = header.first_seq + unused_seqs;
   header.count = messages.size();
   Bytes body;
   for (const MessageView& message : messages) append_message(body, message);
@@ -232,6 +234,74 @@ TEST_F(LiesAboutTheEnd, OneThatWasPlantedForALaterEpochStopsNobodyThere) {
 TEST_F(LiesAboutTheEnd, NewNeighboursStageNothingOfTheEarlierEpoch) {
   receipt = Seq(2);
   EXPECT_EQ(staged({{kOrder}, {kEnd}, {kOrder}}), 0);
+}
+
+TEST_F(LiesAboutTheEnd, TheEndOfALaterEpochIsNotStaged) {
+  EXPECT_EQ(staged({{kOrder}, {{.topic = kEndOfEpochTopic, .key = "2"}}}), 1);
+}
+
+// Epoch 2, with a receipt for seq 2. The controller was revoked in epoch 1, and its successor lies.
+class LiesOfASuccessor : public testing::Test {
+ protected:
+  static constexpr Incarnation kSuccessor = first_incarnation_of(Generation(1));
+
+  static void start(Solo& solo, const EntryPtr& fence) {
+    solo.settings.epoch = 2;
+    Controller& controller = solo.settings.controllers[0];
+    controller.earlier_epoch_end = Seq(2);
+    controller.earlier_epoch_generation = Generation(1);
+    controller.keys.push_back({.verifier = solo.key, .starts_after = fence->id()});
+    solo.start();
+    for (Port port; port.value < 6; ++port) solo.reconnect(port);
+    solo.turn();
+  }
+
+  size_t delivered(const EntryPtr& fence, const std::vector<EntryPtr>& entries) {
+    start(far, fence);
+    for (const EntryPtr& entry : entries) {
+      for (Port port; port.value < 6; ++port) far.hear_copy(port, *entry);
+      far.turn();
+    }
+    return far.log->next(Solo::kSource).value - 1;
+  }
+
+  Solo far{Solo::settings_of(NodeId(13))};
+  const EntryPtr first = seal_after(far, nullptr, {kOrder});
+};
+
+TEST_F(LiesOfASuccessor, ItsOwnEndIsTaken) {
+  const EntryPtr end = seal_after(far, first, {kEnd}, kSuccessor);
+  EXPECT_EQ(delivered(first, {first, end, seal_after(far, end, {kOrder}, kSuccessor)}), 3);
+}
+
+TEST_F(LiesOfASuccessor, TheRevokedControllersEndIsNotTaken) {
+  const EntryPtr end = seal_after(far, first, {kEnd});
+  EXPECT_EQ(delivered(end, {first, end, seal_after(far, end, {kOrder}, kSuccessor)}), 1);
+}
+
+TEST_F(LiesOfASuccessor, AnEntryThatLeavesOutTheSeqOfTheReceiptIsNotDelivered) {
+  EXPECT_EQ(delivered(first, {first, seal_after(far, first, {kOrder}, kSuccessor, 100)}), 1);
+}
+
+TEST_F(LiesOfASuccessor, AnEntryThatLeavesOutTheSeqOfTheReceiptIsNotStaged) {
+  Solo near(Solo::settings_of(NodeId(1)));
+  near.log->append(first);
+  near.turn();
+  start(near, first);
+  const Port controller = *near.settings.port_to(NodeId(0));
+  near.hear(controller, Lead{kSuccessor});
+  near.hear(controller, Accept{seal_after(near, first, {kOrder}, kSuccessor, 100)->bytes()});
+  near.turn();
+  EXPECT_TRUE(near.log->staged(Solo::kSource).empty());
+}
+
+TEST(Receipt, OneForSeq0IsRefused) {
+  const ClusterId cluster = cluster_id("solo");
+  const auto read_back = [&](Seq seq) {
+    return read_receipt(make_receipt(cluster, Source(0), 1, seq), cluster, Source(0), 1);
+  };
+  EXPECT_EQ(read_back(Seq(1)), Seq(1));
+  EXPECT_EQ(read_back(Seq(0)), std::nullopt);
 }
 
 }  // namespace
