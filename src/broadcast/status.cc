@@ -24,6 +24,12 @@ std::string SourceStatus::obstacle() const {
         "on without whatever they cannot supply",
         delivered, source);
   }
+  if (has_ended_epoch) {
+    return fmt::format(
+        "source {} has ended the epoch of this node's config, and may have gone on in the next. "
+        "Finish the renumbering, or give this node its newest config",
+        source);
+  }
   if (news_is_late) {
     return fmt::format(
         "news of source {} takes over a second to get here, through slow links; or its neighbours "

@@ -66,6 +66,7 @@ struct SourceStatus {
   bool on_spares = false;  // spare trees have lately decided its entries, or tell where it ends
 
   std::optional<Seq> lacks_up_to;  // `resume_after`, if it has not delivered that far
+  bool has_ended_epoch = false;    // so the stream may have gone on, out of this node's sight
   // The trees agree on an entry with a topic that this node's config does not give the source.
   bool has_unknown_topic = false;
 

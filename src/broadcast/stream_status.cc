@@ -46,8 +46,12 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
     status.state = State::kCatchingUp;
     status.lacks_up_to = controller_.resume_after;
   }
-  status.at_standstill = !status.lacks_up_to && status.state == State::kCatchingUp &&
-                         status.lag_entries == 0 && is_at_standstill();
+  // Nor do they know of a later epoch's, however well they agree with each other.
+  status.has_ended_epoch = controller_.has_ended(context_.settings.epoch, newest.get());
+  if (status.has_ended_epoch) status.state = std::max(status.state, State::kCatchingUp);
+  status.at_standstill = !status.lacks_up_to && !status.has_ended_epoch &&
+                         status.state == State::kCatchingUp && status.lag_entries == 0 &&
+                         is_at_standstill();
   stats_.fill_in(status, now);
   return status;
 }

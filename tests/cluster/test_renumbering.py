@@ -33,6 +33,13 @@ def receipt_of(controller, *options):
     return tomllib.loads(said.decode().splitlines()[-1])["receipt"]
 
 
+def wait_until_it_takes_publishes(controller, source):
+    """Once another source has ended the epoch, its node is no longer `ready`."""
+    wait_status(controller, lambda status: status["state"] == "ready" or
+                (status["state"] == "catching-up" and stream(status, source)["state"] == "ready" and
+                 "has ended the epoch" in status["reason"]), "it takes publishes")
+
+
 class Renumbering(FaultTest):
     def setUp(self):
         super().setUp()
@@ -40,7 +47,7 @@ class Renumbering(FaultTest):
 
     def end_epoch(self, *options, sources=FaultTest.CONTROLLERS):
         for source in sources:
-            self.nodes[source].wait_ready()
+            wait_until_it_takes_publishes(self.nodes[source], source)
             self.receipts[source] = receipt_of(self.nodes[source], *options)
             self.sent[source].append(b"")
 
@@ -184,7 +191,7 @@ class Renumbering(FaultTest):
         for node, config in old_configs.items():
             write_config(node, config)
         start(self.nodes)
-        self.nodes[0].wait_ready()
+        wait_until_it_takes_publishes(self.nodes[0], 0)
         self.publish(1)
         self.assert_delivered()
 
@@ -208,7 +215,7 @@ class Renumbering(FaultTest):
         stop([controller], signal.SIGTERM)
         copy_folder(controller.data, controller.folder / "snapshot")
         start([controller])
-        controller.wait_ready()
+        wait_until_it_takes_publishes(controller, 0)
         self.stage_messages_and_cut_the_power()
         copy_folder(controller.folder / "snapshot", controller.data)
         self.assert_no_daemon_begins_the_new_epoch_and_the_old_has_everything(resume_after=5)
@@ -390,6 +397,31 @@ class Renumbering(FaultTest):
         start(self.nodes)
         self.publish_on_both(1)
         self.assert_delivered()
+
+    def test_nodes_with_the_config_of_an_ended_epoch_are_not_ready_and_answer_no_get(self):
+        """They cannot tell whether the stream has gone on in the next epoch, among other nodes."""
+        node = self.nodes[13]
+        self.nodes[0].publish(b"old", "--wait", "all", topic="routes")
+        self.end_epoch()
+
+        def assert_refuses():
+            status = wait_status(node, lambda status: links_up(status) == 6 and
+                                 (status["state"] == "ready" or "has ended the epoch" in status["reason"]), "it is linked")
+            self.assertEqual((status["state"], stream(status)["state"]), ("catching-up", "catching-up"))
+            for key in ("k", "another"):
+                for options in ([], ["--source", 0]):
+                    self.assert_fails(node.try_command("get", "routes", key, *options), "may lack a newer message")
+
+        assert_refuses()
+        stop(self.nodes)
+        start(self.nodes)
+        assert_refuses()
+
+        stop(self.nodes)
+        self.renumber(list(range(27)))
+        start(self.nodes)
+        node.wait_ready()
+        self.assertEqual(node.command("get", "routes", "k"), b"old")
 
     def test_a_node_is_not_ready_below_the_receipt_whatever_its_trees_say(self):
         """As when the part of the torus that starts first missed the draining. Here all of it does."""
