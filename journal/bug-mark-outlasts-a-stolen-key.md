@@ -15,8 +15,11 @@ A second tester broke that fix in two ways, each with a split. The statements' k
 So such a note counts only under its key too. And in the three ordinary steps of a replacement the old key is valid for a while beside the new one. We first had `key revoke` change the node's own tag, and had it rolled last. A third tester showed that any earlier start spent that change, and that in a rotation of many keys not every node can be last.
 So there is now a fourth step, `key finish`, which changes only the node's tag, and is run once the others have been rolled.
 
+A review then asked what a backup from between `key switch` and `key finish` brings back. The data folder alone is harmless, since its tag is no longer the node's. But with the config of that time the tag matched again, the node still had its links, and the second tester's attack split the nodes as before.
+So that config now says `replacing_node_key`, and with it each start draws a new tag. A backup that an earlier release made at that stage has no such line: give that host its newest config.
+
 A disk that an attacker could write to proves nothing under any key. The runbook now says to empty it.
 
-**Cost.** Four bytes of the header, in log format 13, and one more step and restart in the replacement of a node key. A start with another tag forgets that note, also at the upgrade. So [a stopped controller's last messages can then wait](bug-promise-strands-acknowledged-messages.md) for it, as if that holder were down. The first catch-up after a new key, or after the upgrade, may take over [a lock that has lost](bug-lost-lock-spreads.md).
+**Cost.** Four bytes of the header, in log format 13, and one more step and restart in the replacement of a node key. A start with another tag forgets that note, also at the upgrade, and so does every start between `key switch` and `key finish`. So [a stopped controller's last messages can then wait](bug-promise-strands-acknowledged-messages.md) for it, as if that holder were down. The first catch-up after a new key, or after the upgrade, may take over [a lock that has lost](bug-lost-lock-spreads.md).
 
-**Test.** `NodeKeyTest` in `tests/log/start_test.cc`. `test_replacing_nodes_and_rotating_a_node_key` in `tests/cluster/test_site.py` shows that the daemon's tag changes at the switch and at the last step. The testers' scripts now end without a split.
+**Test.** `NodeKeyTest` in `tests/log/start_test.cc`. `test_replacing_nodes_and_rotating_a_node_key` in `tests/cluster/test_site.py` shows that the daemon's tag changes at each start from the switch to the last step, and `test_a_host_that_is_restored_to_the_middle_of_a_key_replacement_trusts_no_mark_of_that_time` that a backup's does not come back. The testers' scripts now end without a split.

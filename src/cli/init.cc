@@ -65,6 +65,13 @@ Result<> init(const InitOptions& options) {
     if (!controller.former_node_keys.empty())
       warn(fmt::format("remove `former_node_keys` once source {} is ready", controller.source));
   }
+  std::vector<std::string> unfinished;
+  for (NodeId node; node.value < site->inventory().hosts.size(); ++node) {
+    if (site->keyring(node).is_replacing_node_key())
+      unfinished.push_back(site->inventory().hosts[node.value]);
+  }
+  if (!unfinished.empty())
+    warn(fmt::format("the new node key of {} still needs `key finish`", fold_hostlist(unfinished)));
   for (const std::string& warning : rack_warnings(site->inventory())) warn(warning);
   return {};
 }

@@ -76,6 +76,7 @@ struct Config {
   std::filesystem::path node_key_file;
   // Raised once no host accepts an earlier key of this node any more.
   uint64_t node_key_revision = 0;
+  bool replacing_node_key = false;         // some host may still accept an earlier one
   std::filesystem::path signing_key_file;  // controllers only
 
   std::filesystem::path data_dir;

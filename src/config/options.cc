@@ -210,8 +210,10 @@ Result<Settings> make_settings(const Config& config) {
   const Result<NodeKeyBytes> secret =
       read_secret_key(config.node_key_file).and_then(parse_node_key);
   if (!secret) return fail("{}: {}", config.node_key_file.string(), secret.error());
+  // A config from the middle of a replacement may come back with a backup, long after its end.
+  const uint64_t revision = config.replacing_node_key ? random_number() : config.node_key_revision;
   Bytes key_and_revision;
-  Writer{key_and_revision}(node_public_key(*secret), config.node_key_revision);
+  Writer{key_and_revision}(node_public_key(*secret), revision);
   const Digest key_digest = sha256(key_and_revision);
   Reader{key_digest}(settings.node_key_tag);
   for (const ControllerConfig& listed : config.controllers) {

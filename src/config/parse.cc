@@ -90,6 +90,7 @@ void read_paths(Section& top, const fs::path& folder, Config& config) {
   const auto path = [&](std::string_view key) { return folder / top.text(key); };
   config.node_key_file = path("node_key_file");
   if (top.has("node_key_revision")) config.node_key_revision = top.number("node_key_revision");
+  if (top.has("replacing_node_key")) config.replacing_node_key = top.flag("replacing_node_key");
   config.data_dir = path("data_dir");
   config.socket = path("socket");
   if (top.has("pid_file")) config.pid_file = path("pid_file");

@@ -73,6 +73,7 @@ void write_node(std::string& out, const Config& config) {
   line(out, "\nlisten = {}", quote(config.listen));
   path_line(out, "node_key_file", config.node_key_file);
   if (config.node_key_revision > 0) line(out, "node_key_revision = {}", config.node_key_revision);
+  if (config.replacing_node_key) line(out, "replacing_node_key = true");
   path_line(out, "signing_key_file", config.signing_key_file);
   path_line(out, "data_dir", config.data_dir);
   path_line(out, "pid_file", config.pid_file);

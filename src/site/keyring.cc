@@ -48,6 +48,7 @@ Result<Keyring> Keyring::open(const fs::path& site, const std::string& host) {
   }
   if (top->has("former_node")) ring.former_node_keys_ = top->texts("former_node");
   if (top->has("node_key_revision")) ring.node_key_revision_ = top->number("node_key_revision");
+  if (top->has("replacing_node_key")) ring.is_replacing_node_key_ = top->flag("replacing_node_key");
   if (const Result<> verdict = top->verdict(); !verdict) {
     return fail("{}: {}", ring.record().string(), verdict.error());
   }
@@ -76,6 +77,8 @@ Result<> Keyring::check_switchable(KeyUse use) const {
 
 Result<> Keyring::switch_over(KeyUse use) {
   TRY(check_switchable(use));
+  is_replacing_node_key_ |= use == KeyUse::kNode;
+  TRY(save());
   fs::create_directories(secret(use).parent_path());
   fs::rename(next_secret(use), secret(use));
   return {};
@@ -95,6 +98,7 @@ Result<> Keyring::revoke_node_keys() {
 Result<> Keyring::finish_node_key() {
   if (accepted(KeyUse::kNode) > 1) return fail("{}'s old node key is not yet revoked", host_);
   ++node_key_revision_;
+  is_replacing_node_key_ = false;
   return save();
 }
 
@@ -118,6 +122,7 @@ Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
   TRY(write_small_file(unfinished_fence(), signing.back().public_key, 0644));
   keys_[size_t(KeyUse::kNode)].clear();
   former_node_keys_.clear();
+  is_replacing_node_key_ = false;
   for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {
     const SigningKeyPair pair = generate(use, signing_algorithm);
     fs::create_directories(secret(use).parent_path());
@@ -195,6 +200,7 @@ Result<> Keyring::save() const {
   if (!former_node_keys_.empty())
     text = fmt::format("former_node = {}\n", toml_list(former_node_keys_));
   if (node_key_revision_ > 0) text += fmt::format("node_key_revision = {}\n", node_key_revision_);
+  if (is_replacing_node_key_) text += "replacing_node_key = true\n";
   for (const KeyUse use : {KeyUse::kNode, KeyUse::kSigning}) {
     if (!keys(use).empty()) text += fmt::format("{} = {}\n", name(use), toml_list(keys(use)));
   }

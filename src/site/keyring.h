@@ -28,6 +28,7 @@ class Keyring {
   // Changes this host's config alone, so that it stops trusting what it noted under its old key.
   Result<> finish_node_key();
   uint64_t node_key_revision() const { return node_key_revision_; }
+  bool is_replacing_node_key() const { return is_replacing_node_key_; }  // from switch to finish
   Result<> revoke_signing_keys(Seq last_seq);
 
   // For a compromised controller: replaces both secrets at once, and stops accepting the old node
@@ -56,6 +57,7 @@ class Keyring {
   // Of a controller. Nobody accepts them, but the operator may need one for `former_node_keys`.
   std::vector<std::string> former_node_keys_;
   uint64_t node_key_revision_ = 0;
+  bool is_replacing_node_key_ = false;
   bool is_fencing_ = false;  // in this run
 };
 

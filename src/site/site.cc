@@ -172,6 +172,7 @@ Config Site::config_for(NodeId node) const {
   config.node = node;
   config.listen = inventory_.addresses[node.value];
   config.node_key_revision = keyrings_[node.value].node_key_revision();
+  config.replacing_node_key = keyrings_[node.value].is_replacing_node_key();
   if (config.own_controller()) config.signing_key_file = "signing.key";
   drop_grants_for_other_hosts(config);
   for (ControllerConfig& controller : config.controllers) {

@@ -135,6 +135,28 @@ class Init(SiteTest):
         (self.dir / "site/keys/cn5.toml").unlink()
         self.assert_fails(run("toruscast", "init", self.inventory), "restore it")
 
+    def test_a_host_that_is_restored_to_the_middle_of_a_key_replacement_trusts_no_mark_of_that_time(self):
+        """A mark counts only in a segment with the present tag, which the log's own tests show."""
+        node, backup = self.nodes[1], self.dir / "backup"
+
+        def tag_of_a_run():
+            node.start()
+            node.stop(signal.SIGTERM)
+            return max(node.data.glob("segment*")).read_bytes()[121:125]
+
+        self.key("add", "cn1")
+        self.key("switch", "cn1")
+        self.push(node)
+        in_the_backup = tag_of_a_run()
+        shutil.copytree(node.folder, backup, ignore=shutil.ignore_patterns("*.sock"))
+        self.key("revoke", "cn1")
+        warning = run("toruscast", "init", self.inventory).stderr
+        self.key("finish", "cn1")
+        copy_folder(backup, node.folder)
+        self.assertNotEqual(tag_of_a_run(), in_the_backup)
+        self.assertIn(b"cn1 still needs `key finish`", warning)
+        self.assertNotIn(b"`key finish`", run("toruscast", "init", self.inventory).stderr)
+
     def test_init_does_not_pass_over_an_interrupted_fence(self):
         fence = ("key", "fence", self.inventory, "cn0", "6:" + "ab" * 32)
         secret = self.dir / "site/hosts/cn0/signing.key"
@@ -433,7 +455,8 @@ class UnderTraffic(SiteTest):
             self.assertEqual(self.key(step, "cn1"), affected)
             self.roll(affected)
             tags.append(key_tag())
-        self.assertEqual([tags.index(tag) for tag in tags], [0, 0, 2, 2, 4])
+        tags.append(key_tag())
+        self.assertEqual([tags.index(tag) for tag in tags], [0, 0, 2, 3, 4, 4])
 
         node.stop()
         (node.folder / "node.key").write_text(old_key)
