@@ -123,6 +123,7 @@ Result<> force_recovery(const ForceRecoveryOptions& options);
 
 struct EndEpochOptions {
   std::string socket;
+  uint64_t epoch = 1;
   std::string wait = "all";  // or a count or a hostlist
   double timeout_s = 30;
 };

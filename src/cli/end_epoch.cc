@@ -8,6 +8,14 @@ namespace toruscast::cli {
 
 Result<> end_epoch(const EndEpochOptions& options) {
   const NodeStatus node(options.socket);
+  // It is not taken from the node, or a late retry would end the next epoch too.
+  const uint64_t epoch = options.epoch;
+  if (const uint64_t present = node.json.at("epoch"); present != epoch) {
+    return fail(
+        "nothing was done: this controller is in epoch {0}, and not in epoch {1}. Only to renumber "
+        "once more, give --epoch {0}",
+        present, epoch);
+  }
   const Result<Arrival> arrival = Arrival::plan(
       {.socket = options.socket, .wait = options.wait, .timeout_s = options.timeout_s});
   TRY(arrival);
@@ -16,7 +24,6 @@ Result<> end_epoch(const EndEpochOptions& options) {
                 node.shape.nodes());
   }
 
-  const uint64_t epoch = node.json.at("epoch");
   client::Publisher publisher(options.socket);
   const client::Answer answer =
       publish_by(arrival->deadline(), publisher,

@@ -284,6 +284,8 @@ void define_end_epoch(CLI::App& app, Commands& commands) {
       "a stop of the whole cluster. Running it again prints the same receipt. See renumbering.md.");
   auto& options = commands.bind(command, end_epoch);
   add_socket(command, options.socket);
+  add_number(command, "--epoch", options.epoch, "The epoch to end, which must be the present one")
+      ->capture_default_str();
   command->add_option("--wait", options.wait, "The nodes that must have the whole stream first")
       ->type_name("all|COUNT|HOSTLIST")
       ->capture_default_str();

@@ -29,7 +29,7 @@ def with_other_neighbours():
 
 
 def receipt_of(controller, *options):
-    said = controller.command("end-epoch", "--timeout", PATIENCE_S, *options)
+    said = controller.command("end-epoch", "--epoch", read_config(controller)["epoch"], "--timeout", PATIENCE_S, *options)
     return tomllib.loads(said.decode().splitlines()[-1])["receipt"]
 
 
@@ -229,6 +229,16 @@ class Renumbering(FaultTest):
         start(self.nodes)
         self.nodes[0].wait_ready()
         self.assertRegex(receipt_of(self.nodes[0]), "^2:4:")
+
+    def test_a_late_retry_of_the_command_does_not_end_the_new_epoch(self):
+        self.end_epoch()
+        stop(self.nodes)
+        self.renumber(list(range(27)))
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        for options in ([], ["--epoch", 1], ["--epoch", 3]):
+            self.assert_fails(self.nodes[0].try_command("end-epoch", *options), "is in epoch 2")
+        self.publish(1)
 
     def test_nothing_stands_in_for_a_receipt(self):
         self.end_epoch()
