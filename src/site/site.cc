@@ -107,20 +107,26 @@ Result<> Site::retire_source_numbers(const Config& before) const {
 }
 
 // Keys are kept by host, but their fences and last seqs hold only for the stream that they signed.
+// And whoever has had another source's key must not sign for this one.
 Result<> Site::check_no_keys_inherited(const Config& before) const {
+  std::map<std::string, std::string> owners;  // by public key
+  for (const ControllerConfig& old : before.controllers) {
+    for (const ControllerConfig::Key& key : old.keys)
+      owners[key.public_key] = std::to_string(old.source.value);
+  }
+  std::error_code no_folder;
+  for (const auto& record : fs::directory_iterator(folder_ / "forgotten-sources", no_folder))
+    owners[read_small_file(record.path()).value_or("")] = record.path().filename().string();
+
   for (const ControllerConfig& now : inventory_.common.controllers) {
-    const auto& keys = keyrings_[now.node.value].keys(KeyUse::kSigning);
-    if (keys.size() < 2 ||
-        std::ranges::count(before.controllers, now.source, &ControllerConfig::source) > 0)
-      continue;
-    std::error_code no_folder;
-    for (const auto& record : fs::directory_iterator(folder_ / "forgotten-sources", no_folder)) {
-      if (read_small_file(record.path()) != keys.front().public_key) continue;
+    if (std::ranges::count(before.controllers, now.source, &ControllerConfig::source) > 0) continue;
+    for (const ControllerConfig::Key& key : keyrings_[now.node.value].keys(KeyUse::kSigning)) {
+      const auto owner = owners.find(key.public_key);
+      if (owner == owners.end()) continue;
       return fail(
-          "source {} would inherit the replaced keys of the forgotten source {}. Remove the "
-          "`signing` line "
-          "from keys/{}.toml",
-          now.source, record.path().filename().string(), inventory_.hosts[now.node.value]);
+          "source {} would inherit the signing keys of source {}. Remove the `signing` line from "
+          "keys/{}.toml",
+          now.source, owner->second, inventory_.hosts[now.node.value]);
     }
   }
   return {};

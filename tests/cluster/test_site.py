@@ -225,7 +225,26 @@ class Init(SiteTest):
         self.inventory.write_text(added)
         self.assert_fails(run("toruscast", "init", self.inventory), "source 4 was forgotten")
         self.inventory.write_text(added + "source = 1004\n")
+        self.assert_needs_its_own_signing_key("cn4")
+
+    def assert_needs_its_own_signing_key(self, host):
+        self.assert_fails(run("toruscast", "init", self.inventory), "Remove the `signing` line")
+        record = self.dir / f"site/keys/{host}.toml"
+        node_keys, _, signing_keys = record.read_text().partition("signing =")
+        record.write_text(node_keys)
         self.assertEqual(self.change("init", self.inventory), self.nodes)
+        self.assertNotIn(signing_keys.split('"')[1], record.read_text())
+
+    def test_a_new_source_does_not_inherit_the_keys_that_a_move_has_left_on_its_host(self):
+        _, line, signing_keys = (self.dir / "site/keys/cn0.toml").read_text().partition("signing =")
+        with open(self.dir / "site/keys/cn4.toml", "a") as record:
+            record.write(line + signing_keys)
+        self.edit('host = "cn0"', f'host = "cn4"\nsource = 0\n{receipt_line(0)}')
+        self.edit("shape =", "epoch = 2\nshape =")
+        self.change("init", self.inventory)
+        self.inventory.write_text(self.inventory.read_text() +
+                                  '[[controller]]\nhost = "cn0"\nsource = 1000\nfirst_epoch = 2\ntopics = ["launch"]\n')
+        self.assert_needs_its_own_signing_key("cn0")
 
     def test_a_renumbering_needs_a_receipt_for_every_source_and_so_adds_none(self):
         raised = self.inventory.read_text().replace("shape =", "epoch = 2\nshape =")
