@@ -59,4 +59,10 @@ Result<> write_small_file(const std::filesystem::path& file, std::string_view te
   return {};
 }
 
+Result<> sync_file_system(const std::filesystem::path& folder) {
+  const Fd fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!fd || ::syncfs(fd.get()) != 0) return failed_to("sync", folder);
+  return {};
+}
+
 }  // namespace toruscast

@@ -120,6 +120,7 @@ Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
     signing.pop_back();
   TRY(check_order(last_fence(), last_good));
   TRY(write_small_file(unfinished_fence(), signing.back().public_key, 0644));
+  TRY(sync_file_system(site_));
   keys_[size_t(KeyUse::kNode)].clear();
   former_node_keys_.clear();
   is_replacing_node_key_ = false;
@@ -135,8 +136,10 @@ Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
   return save();
 }
 
-void Keyring::finish_fence() {
-  if (is_fencing_) fs::remove(unfinished_fence());
+Result<> Keyring::finish_fence() {
+  if (!is_fencing_) return {};
+  fs::remove(unfinished_fence());
+  return sync_file_system(site_);
 }
 
 Result<> Keyring::check_no_unfinished_fence() const {

@@ -35,7 +35,7 @@ class Keyring {
   // keys. The new signing key begins the next generation, after `last_good`.
   Result<> fence(const EntryId& last_good, Algorithm signing_algorithm);
   // Once all configs have the fence.
-  void finish_fence();
+  Result<> finish_fence();
   Result<> check_no_unfinished_fence() const;
   Result<> move_fence(const EntryId& last_good);
   // At a renumbering: notes the epoch that it ends on each fence that has none yet.

@@ -219,11 +219,9 @@ Result<std::vector<NodeId>> Site::write() {
     }
     if (fs::exists(unnamed_hosts() / inventory_.hosts[node.value])) changed.push_back(node);
   }
-  if (::syncfs(lock_.get()) != 0) {
-    return fail("cannot sync {}: {}", folder_.string(), std::strerror(errno));
-  }
+  TRY(sync_file_system(folder_));
   // Before any host is named, since a repeat replaces the keys.
-  for (Keyring& ring : keyrings_) ring.finish_fence();
+  for (Keyring& ring : keyrings_) TRY(ring.finish_fence());
   return changed;
 }
 

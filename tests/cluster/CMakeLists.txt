@@ -75,6 +75,9 @@ target_compile_definitions(toruscastd-other-rule PRIVATE TORUSCAST_VERSION="othe
 target_link_libraries(toruscastd-other-rule PRIVATE toruscast_daemon)
 set_target_properties(toruscastd-other-rule PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
+add_library(sync_snapshots MODULE sync_snapshots.cc)
+set_target_properties(sync_snapshots PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
 # Operating it. A test exits 77 where the machine lacks what it needs, and says what.
 foreach(name apply site package routes rights)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)

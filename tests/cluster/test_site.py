@@ -173,6 +173,18 @@ class Init(SiteTest):
         self.assertEqual(self.change(*fence), self.nodes)
         self.assertEqual((self.dir / "site/keys/cn0.toml").read_text().count("starts_after"), 1)
 
+    def test_the_mark_of_a_fence_is_synced_before_the_keys_change_and_its_removal_before_hosts_are_named(self):
+        site, snapshots = self.inventory.parent, self.dir / "snapshots"
+        snapshots.mkdir()
+        secret = (site / "hosts/cn0/node.key").read_text()
+        subprocess.run([BIN / "toruscast", "key", "fence", self.inventory, "cn0", "6:" + "ab" * 32], check=True, capture_output=True,
+                       env=os.environ | {"LD_PRELOAD": BIN / "libsync_snapshots.so", "SYNC_SNAPSHOTS": snapshots})
+        first, last = min(snapshots.iterdir()), max(snapshots.iterdir())
+        self.assertFalse((last / "keys/cn0.fencing").exists(), "a repeat would replace keys that are in use")
+        self.assertTrue((last / "hosts-to-roll/cn0").exists())
+        self.assertTrue((first / "keys/cn0.fencing").exists())
+        self.assertEqual((first / "hosts/cn0/node.key").read_text(), secret)
+
     def test_a_second_fence_that_is_interrupted_can_be_repeated_and_not_moved(self):
         def fence(index, option):
             return run("toruscast", "key", "fence", self.inventory, "cn0", f"{index}:" + "ab" * 32, option)
