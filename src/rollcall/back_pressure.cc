@@ -243,6 +243,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     const std::optional<Position>& position = positions[id];
     node.is_silent =
         !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
+    node.silent_s = node.is_silent ? node.silent_s + waited_s : 0;
     if (node.is_silent) {
       silent.push_back(&node);
       node.is_gone |= node.waited_s >= seconds(kAwayAfter) && node.lag < window_of(node) / 2;
@@ -251,7 +252,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
       lagging += is_followed(node) && !keeps_up(node);
     }
     node.is_away |= node.waited_s >= seconds(kAwayAfter);
-    node.is_gone |= node.waited_s >= seconds(kGoneAfter);
+    node.is_gone |= node.waited_s >= patience_s(node);
   }
   // When more than a minority are silent, the reports may be stuck in queues. But a plane that is
   // off can hide half of a small torus too, and then the nodes that answer are up to date.
@@ -270,6 +271,7 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
   // What it lacks from before this controller's start it may go on lacking, but no more.
   if (node.round == 0) node.allowed_lag = earlier_bytes_lacking(decided);
+  node.has_moved |= node.round != 0 && decided > node.decided;
   const Round* earlier = find_round(std::exchange(node.round, round_number));
   const uint64_t before = admitted_.after(node.decided);
   const uint64_t position = admitted_.after(decided);
@@ -289,11 +291,20 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   const float lag_with_slack = earlier_bytes_lacking(decided) + lag + payload_part_ * most / 2;
   node.allowed_lag = node.is_gone || has_lost_its_log ? lag_with_slack
                                                       : std::min(node.allowed_lag, lag_with_slack);
+  node.has_moved |= lag == 0;
   if (has_advanced || lag == 0) {
     node.waited_s = 0;
     node.is_away = node.is_gone = false;
   }
   return true;
+}
+
+// A node decides nothing while its disk writes a full backlog, and that disk need be no quicker
+// than the guaranteed rate.
+float BackPressure::patience_s(const Follower& node) const {
+  if (!node.has_moved || node.silent_s >= seconds(kGoneAfter)) return seconds(kGoneAfter);
+  const auto rate = float(std::max<uint64_t>(options_.guaranteed_bytes_per_s, kMaxDataBytes));
+  return std::max(seconds(kGoneAfter), float(kLogBacklogBytes) / rate);
 }
 
 size_t BackPressure::slow_minority() const {

@@ -80,9 +80,11 @@ class BackPressure final : public AdmissionControl {
     // So much of its lag is overlooked, because it is catching up from an outage.
     float forgiven = 0;
     float waited_s = 0;  // since it was last seen to advance or to be up to date
+    float silent_s = 0;  // since its last report
     // The lag at which the backstop holds, if it came back with nearly its share or more.
     float allowed_lag = 0;
     bool is_silent = false;  // the last round brought no news of it
+    bool has_moved = false;  // between two reports, or it has been up to date
     bool is_away = false;
     bool is_gone = false;  // not even the backstop waits for it
 
@@ -93,6 +95,7 @@ class BackPressure final : public AdmissionControl {
   bool is_within_guarantee() const { return guarantee_bytes_ > 0; }
   void step_trial(Time now, bool has_committed);
   bool take_report(Follower& node, Seq decided, uint32_t round_number);
+  float patience_s(const Follower& node) const;
   size_t slow_minority() const;
   void choose_pace_setter(Time now);
   const Round* find_round(uint32_t number) const;

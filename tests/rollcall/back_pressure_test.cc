@@ -149,6 +149,26 @@ TEST_F(Pressure, ASingleSlowNodeNeverLacksMoreThanItsShareAndIsNamed) {
   EXPECT_EQ(pressure_->status().held_back_by[0].value, 10u);
 }
 
+// It takes four times the guaranteed rate, but decides a backlog at once and then writes it.
+TEST_F(Pressure, NorOneWhoseDiskTakesFifteenSecondsForEachCommit) {
+  start_with_most_window(10 * MiB);
+  run_for(1s);
+  set(10, 1, 0);
+  for (int commit = 0; commit < 4; ++commit) {
+    nodes_[10].decided += std::min(lag_bytes(10), 3e6) / kMessageBytes;
+    run_for(15s);
+    EXPECT_LT(lag_bytes(10), 11.0 * MiB) << commit;
+  }
+}
+
+TEST_F(Pressure, ANodeThatAnswersAndStandsStillIsGivenUpInTheEnd) {
+  start_with_most_window(10 * MiB);
+  run_for(1s);
+  set(10, 1, 0);
+  run_for(75s);
+  EXPECT_GT(run_for(5s), kCapacity / 2);
+}
+
 TEST_F(Pressure, NorHoweverOftenTheControllerRestarts) {
   set(10, 1, kCapacity / 20);
   for (int start = 0; start < 5; ++start) {
