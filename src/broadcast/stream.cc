@@ -190,7 +190,7 @@ EntryPtr Stream::decide() {
         "shards of it",
         next(), own_.tally().false_shards());
   }
-  for (size_t i = 0; !entry && i < spares_.active().size(); ++i) {
+  for (size_t i = 0; !entry && !is_contradicted() && i < spares_.active().size(); ++i) {
     entry = decide_by(spares_.active()[i]->trees());
   }
   return entry;
@@ -206,11 +206,21 @@ EntryPtr Stream::decide_by(TreeFamily& family) {
     const bool is_left_over = next() > controller_.fence() &&
                               generation_of(entry->header().incarnation) < controller_.generation();
     if (is_left_over) return nullptr;
+    if (previous_ && !entry->follows(previous_.get()) &&
+        controller_.has_signed(*entry, context_.settings.cluster)) {
+      of_another_history_ = {&family, entry->digest()};
+    }
     alarm_ = fmt::format("a majority of the trees agreed on entry {}, but {}", next(), objection_);
     return nullptr;
   }
   accept(entry, family.id());
   return entry;
+}
+
+bool Stream::is_contradicted() const {
+  if (!of_another_history_) return false;
+  const auto majority = of_another_history_->first->tally().majority_for(next());
+  return majority && majority->digest == of_another_history_->second;
 }
 
 // Checks the hash chain, the topics and the signature. Within the fault budget, and with an honest
@@ -297,6 +307,7 @@ void Stream::follow_store() {
   previous_ = has_previous ? context_.store.read(source(), next() - 1) : nullptr;
   waiting_since_.reset();
   objection_.clear();
+  of_another_history_.reset();
   agenda_.counted = true;
 }
 

@@ -113,6 +113,8 @@ class Stream final : public Flow {
   // It has decided an entry that a revocation has since made void, so nothing valid follows its
   // log.
   bool is_past_fence() const;
+  // Most of its trees carry a signed entry that does not follow this log, so the stream has forked.
+  bool is_contradicted() const;
   // While `disk_lags`, entries that are decided but not yet on disk count as lacking.
   SourceStatus status(Time now, bool disk_lags) const;
   size_t tally_bytes() const { return own_.tally().bytes() + spare_bytes(); }
@@ -218,6 +220,8 @@ class Stream final : public Flow {
   std::array<Advertised, kMaxLinks> advertised_;  // by port
   Backfill backfill_;
   std::string alarm_;
+  // A family's entry at next(), if it is.
+  std::optional<std::pair<const TreeFamily*, Digest>> of_another_history_;
 };
 
 }  // namespace toruscast

@@ -24,11 +24,11 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
       .undecided = own_.tally().open_tallies(),
       .lag_entries = unwritten + lag_entries(),
       .retention_left = retention_left(now),
-      .state = is_past_fence()              ? State::kForked
-               : behind_retention_          ? State::kBehindRetention
-               : unwritten > 0              ? State::kCatchingUp
-               : caught_up || !window_open_ ? State::kReady
-                                            : State::kCatchingUp,
+      .state = is_past_fence()                      ? State::kForked
+               : behind_retention_                  ? State::kBehindRetention
+               : unwritten > 0 || is_contradicted() ? State::kCatchingUp
+               : caught_up || !window_open_         ? State::kReady
+                                                    : State::kCatchingUp,
       .waiting_for = undecided(now),
       .alarm = alarm_,
       .forgot = source_port() && context_.store.acceptor_state(source()).forgot,

@@ -269,7 +269,8 @@ void Acceptor::send_progress() {
       .digest = committed.digest,
       .decided = stream_.next() - 1,
       .delivered = store_.durable_next(source_) - 1,
-      .diverged = proposal && stream_.previous() && !proposal->follows(stream_.previous().get())};
+      .diverged = stream_.is_contradicted() ||
+                  (proposal && stream_.previous() && !proposal->follows(stream_.previous().get()))};
 
   if (std::optional<Progress>& told = leader_->told) {
     const bool urgent = progress.committed != told->committed ||

@@ -9,7 +9,7 @@ import unittest
 import raw_client as raw
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop, stream,
                     wait_status, wipe, write_config)
-from harness import PATIENCE_S, Node
+from harness import PATIENCE_S, Node, known_issue
 
 
 class Rack(FaultTest):
@@ -167,6 +167,53 @@ class RestoredRack(Rack):
         elif wait_status(self.controller, lambda status: status["state"] in ("ready", "forked"),
                          "its recovery has ended")["state"] == "forked":
             self.expect_it_to_say_that_it_has_forked()
+        self.publish(1)
+        self.assert_delivered()
+
+
+class RestoredBlock(FaultTest):
+    """A whole block around the controller comes back from one backup, and is started before the rest."""
+
+    SHAPE = "4x4x4"
+    CONTROLLERS = (0,)
+
+    def setUp(self):
+        super().setUp()
+        self.controller = self.nodes[0]
+        self.block = self.at(*(node for node in range(64) if all(node // step % 4 != 2 for step in (1, 4, 16))))
+        self.publish(1)
+        self.assert_delivered()
+        stop(self.block)
+        for node in self.block:
+            copy_folder(node.data, node.folder / "backup")
+        start(self.block)
+        self.controller.wait_ready()
+        for _ in range(6):
+            self.publish(1)
+            self.assert_delivered()
+        stop(self.nodes)
+        for node in self.block:
+            copy_folder(node.folder / "backup", node.data)
+        start(self.block)
+        self.controller.wait_ready()
+
+    @known_issue("that seq is taken")
+    def test_it_acknowledges_no_seq_that_the_rest_has(self):
+        self.assertGreater(self.controller.publish(b"rival")["seq"], 7, "that seq is taken")
+
+    def test_it_stops_once_the_rest_is_back(self):
+        start(self.others(self.block))
+        wait_status(self.controller, lambda status: status["state"] == "forked", "it says so")
+        self.assert_refuses_to_publish(self.controller)
+        for node in self.neighbours(self.controller):
+            wait_status(node, lambda status: status["state"] != "ready", "it is not ready")
+
+        # The runbook's way out.
+        stop([*self.block, self.nodes[42]])
+        for node in self.block:
+            copy_folder(self.nodes[42].data, node.data)
+        start([*self.block, self.nodes[42]])
+        self.controller.wait_ready()
         self.publish(1)
         self.assert_delivered()
 
