@@ -16,8 +16,13 @@ constexpr uint8_t kLateDelay = HeadTracker::kMostLag / HeadTracker::kDelayUnit;
 HeadTracker::HeadTracker(const Settings& settings)
     : trees_(settings.shape.links()),
       majority_(settings.shape.majority()),
+      quorum_(settings.shape.quorum_without_source(settings.fault_budget)),
       fault_budget_(settings.fault_budget) {
   ceilings_.fill(end_);
+}
+
+bool HeadTracker::Heard::has_lost_source() const {
+  return told_firm_hearsay != 0 && delay < kLateDelay;
 }
 
 void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
@@ -25,16 +30,19 @@ void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
   highest_start_ = {};
   for (Tree each; each.value < trees_; ++each)
     highest_start_ = std::max(highest_start_, start(each));
-  hear(kOwnFamily, tree, {extent.head, extent.hearsay, extent.delay});
+  hear(kOwnFamily, tree, {extent.head, extent.hearsay, extent.delay},
+       std::min<uint64_t>(extent.firm_hearsay.value, kUnknown));
 }
 
 void HeadTracker::forget(Tree tree) { hear(tree, {.hearsay = kUnknown}); }
 
+void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) { hear(family, tree, claim, 0); }
+
 // The head of a tree that has gone quiet stays, since a stream does not shrink.
-void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) {
+void HeadTracker::hear(Family family, Tree tree, HeadClaim claim, uint8_t firm_hearsay) {
   const Heard& heard = heard_[family.value][tree.value];
   if (claim.hearsay >= kUnknown) claim = {heard.head, kUnknown};
-  revise(family, tree, {claim.head, claim.hearsay, claim.delay, heard.link_delay});
+  revise(family, tree, {claim.head, claim.hearsay, firm_hearsay, claim.delay, heard.link_delay});
 }
 
 void HeadTracker::set_link_delay(Family family, Tree tree, uint8_t delay) {
@@ -46,10 +54,14 @@ void HeadTracker::set_link_delay(Family family, Tree tree, uint8_t delay) {
 void HeadTracker::revise(Family family, Tree tree, Heard claim) {
   claim.delay = std::min<int>(claim.told_delay + claim.link_delay, kLateDelay);
   claim.hearsay = std::max<uint8_t>(claim.told_hearsay, claim.delay == kLateDelay ? kLate : 0);
+  claim.firm_hearsay = std::max(claim.hearsay, claim.told_firm_hearsay);
   const Heard before = std::exchange(heard_[family.value][tree.value], claim);
   if (before == claim) return;
 
-  if (before.hearsay != claim.hearsay) choose_family();
+  if (before.hearsay != claim.hearsay || before.firm_hearsay != claim.firm_hearsay ||
+      before.has_lost_source() != claim.has_lost_source()) {
+    choose_family();
+  }
   if (before.delay != claim.delay) delay_ = delay(best_);
   highest_head_ = std::max(highest_head_, claim.head);
   ceilings_[family.value] = ceiling(family);
@@ -84,7 +96,10 @@ RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) c
   // A patch tells the child that the stream ends there. A node that is behind may say so only if a
   // majority do, since head() alone may be the word of liars that claim too little.
   const bool can_patch = caught_up_ || own.head >= end_;
-  own.hearsay = std::min<uint8_t>(parent.hearsay, can_patch ? hearsay_ + 1 : kUnknown);
+  const uint8_t patched = can_patch ? hearsay_ + 1 : kUnknown;
+  own.hearsay = std::min(parent.hearsay, patched);
+  if (parent.has_lost_source())
+    own.firm_hearsay = TrailingNumber(std::min(parent.firm_hearsay, patched));
   if (own.hearsay < kLate) own.delay = own.hearsay < parent.hearsay ? delay_ : parent.delay;
   return own;
 }
@@ -100,17 +115,24 @@ HeadClaim HeadTracker::pass_on(Family spare, Tree tree, Index own_head) const {
           hearsay < parent.hearsay ? delay_ : parent.delay};
 }
 
-uint8_t HeadTracker::witness(Family family, size_t tree) const {
-  const uint8_t hearsay = heard_[family.value][tree].hearsay;
+uint8_t HeadTracker::witness(Family family, size_t tree, uint8_t Heard::*kind) const {
+  const uint8_t hearsay = heard_[family.value][tree].*kind;
   return dissent_[family.value][tree] ? std::max(hearsay, kLate) : hearsay;
 }
 
 uint8_t HeadTracker::hearsay(Family family) const {
   Claims<uint8_t> freshness;
+  Claims<uint8_t> firmness;
+  Claims<uint8_t> without_source;
   for (size_t tree = 0; tree < trees_; ++tree) {
     freshness.add(kUnknown - witness(family, tree));
+    firmness.add(kUnknown - witness(family, tree, &Heard::firm_hearsay));
+    const bool is_lost = heard_[family.value][tree].has_lost_source();
+    without_source.add(kUnknown - (is_lost ? 0 : witness(family, tree)));
   }
-  return kUnknown - freshness.reached_by(majority_);
+  return kUnknown -
+         std::max(firmness.reached_by(majority_),
+                  std::min(freshness.reached_by(majority_), without_source.reached_by(quorum_)));
 }
 
 // A majority of the trees are at least this quick, so the fault budget's liars can neither raise it
@@ -142,11 +164,19 @@ Index HeadTracker::head_without(Tree tree, size_t count) const {
 // A tree that is silent may know of more, and must not side with those that claim little.
 Index HeadTracker::ceiling(Family family) const {
   Claims<Index> heads;
+  Claims<Index> firm_heads;
+  Claims<Index> without_source;
   for (size_t tree = 0; tree < trees_; ++tree) {
     const Heard& claim = heard_[family.value][tree];
-    heads.add(claim.hearsay < kLate ? claim.head : Index{UINT64_MAX});
+    const Index head = claim.hearsay < kLate ? claim.head : Index{UINT64_MAX};
+    heads.add(head);
+    without_source.add(claim.has_lost_source() ? Index() : head);
+    firm_heads.add(claim.firm_hearsay < kLate ? claim.head : Index{UINT64_MAX});
   }
-  return heads.reached_by(trees_ - majority_ + 1);
+  const size_t rank = trees_ - majority_ + 1;
+  return std::min(
+      firm_heads.reached_by(rank),
+      std::max(heads.reached_by(rank), without_source.reached_by(trees_ - quorum_ + 1)));
 }
 
 // Silence is no evidence: a tree that is quiet may be an honest one that restarts, beside liars

@@ -28,6 +28,11 @@ namespace toruscast {
 // So does a tree that has for kMostLag named an entry which this node lacks, unless the node admits
 // that it may be that far behind. Otherwise two trees that name an acknowledged entry and two that
 // know nothing of it would keep patches alive, and the patches would outvote the first two.
+//
+// A neighbour that has lost touch with the source cannot tell whether that goes on with the other
+// neighbours. Its claim is not firm until a node that has caught up has borne it out. A majority
+// that is not firm counts only if so many trees agree with it, or have lost the source too, that
+// the source has no majority left.
 class HeadTracker {
  public:
   // With this much hearsay a claim no longer shows that a node has caught up. The worst box that
@@ -61,9 +66,9 @@ class HeadTracker {
   void set_link_delay(Family family, Tree tree, uint8_t delay);
   HeadClaim pass_on(Family spare, Tree tree, Index own_head) const;
 
-  // Whether a majority of some family's trees are heard from.
+  // Whether enough of some family's trees are heard from.
   bool in_touch() const { return hearsay_ < kLate; }
-  // A majority are heard from, but too late.
+  // Enough are heard from, but too late.
   bool is_late() const { return hearsay_ == kLate; }
   bool is_on_spares() const { return best_ != kOwnFamily; }
   // It moves whenever the hearsay that this node passes on may have.
@@ -90,12 +95,15 @@ class HeadTracker {
   struct Heard {
     Index head;
     uint8_t told_hearsay = kUnknown;
+    uint8_t told_firm_hearsay = 0;
     uint8_t told_delay = 0;
     uint8_t link_delay = 0;
-    // These two include the link's delay.
+    // These three include the link's delay.
     uint8_t hearsay = kUnknown;
+    uint8_t firm_hearsay = kUnknown;  // never less
     uint8_t delay = 0;
 
+    bool has_lost_source() const;
     bool operator==(const Heard&) const = default;
   };
   using FamilyClaims = std::array<Heard, kMaxLinks>;  // by tree
@@ -110,17 +118,18 @@ class HeadTracker {
     Time overdue_at;
   };
 
+  void hear(Family family, Tree tree, HeadClaim claim, uint8_t firm_hearsay);
   void revise(Family family, Tree tree, Heard claim);
   void choose_family();
   void find_end();
   Time set_dissent_aside(Index next, Time now);
   Time judge(Index next, Time now);
   // The hearsay with which the tree bears out where this node says that the stream ends.
-  uint8_t witness(Family family, size_t tree) const;
+  uint8_t witness(Family family, size_t tree, uint8_t Heard::*kind = &Heard::hearsay) const;
   uint8_t hearsay(Family family) const;
   uint8_t delay(Family family) const;
   Index head(Family family) const;
-  // A majority of the trees say that the stream ends no later than this.
+  // Enough trees say that the stream ends no later than this.
   Index ceiling(Family family) const;
 
   // What is asked at every step comes first, and is kept up to date by hear().
@@ -139,6 +148,7 @@ class HeadTracker {
 
   size_t trees_;
   size_t majority_;
+  size_t quorum_;  // of trees that leave the source no majority
   size_t fault_budget_;
   std::array<Index, kMaxFamilies> ceilings_;
   std::array<FamilyClaims, kMaxFamilies> heard_;

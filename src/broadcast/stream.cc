@@ -43,10 +43,14 @@ void Stream::link_down(Port port) {
   stir();
 }
 
-// The source's own links do not count. It acknowledges nothing that its neighbours lack, and a
+// The source's own links add no delay. It acknowledges nothing that its neighbours lack, and a
 // controller that is paused or withholds its answers must not make every node unready.
 void Stream::set_link_delay(Port port, uint8_t delay) {
-  if (port == source_port()) return;
+  if (port == source_port()) {
+    const bool is_late = delay == HeadTracker::to_delay(HeadTracker::kMostLag);
+    agenda_.counted |= std::exchange(is_source_silent_, is_late) != is_late;
+    return;
+  }
   heads_.set_link_delay(kOwnFamily, routes().in[port.value], delay);
   for (const SpareFamily& spare : spares_.families()) {
     heads_.set_link_delay(spare.trees().id(), spare.trees().routes().in[port.value], delay);
@@ -289,6 +293,7 @@ void Stream::compare_with_staged(const Entry& decided) {
 }
 
 void Stream::report_equivocation(const Entry& entry) {
+  if (generation_of(entry.header().incarnation) < controller().generation()) return;  // revoked
   alarm_ = fmt::format("the controller sent two values for seq {} in incarnation {}",
                        entry.header().first_seq, entry.header().incarnation);
 }

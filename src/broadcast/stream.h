@@ -197,6 +197,7 @@ class Stream final : public Flow {
   std::optional<Time> undecided_since_;
   Time leap_wait_began_;  // at the last leap, or the first of several skips in a row
   Lsn caught_up_at_;
+  bool is_source_silent_ = false;  // on this neighbour's link to it
   bool has_caught_up_ = false;
   bool behind_retention_ = false;
   bool may_skip_ = false;

@@ -28,6 +28,10 @@ constexpr int kMostSpareChangesPerTick = 8;
 // How often it may be told a head that this node is far from reaching. News comes once a tick.
 constexpr int kMostHeadChangesPerTick = 2;
 
+int all_hearsay(const RangeAdvert& extent) {
+  return extent.hearsay + std::max<int>(extent.hearsay, int(extent.firm_hearsay.value));
+}
+
 }  // namespace
 
 // Most steps follow a copy, and then there is nothing to tell unless an entry has been decided.
@@ -122,7 +126,7 @@ void Stream::report_range(Port port, bool tick) {
   if (!tick && !outran_child && !has_news && !heard_of_lag_) return;
 
   RangeAdvert extent = range_for(port);
-  const int change = extent.hearsay - told.hearsay;
+  const int change = all_hearsay(extent) - all_hearsay(told);
   if (tick || outran_child || (change != 0 && change * since_tick.change >= 0)) {
     if (change == 0 && extent.spares == told.spares &&
         (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
@@ -205,6 +209,7 @@ void Stream::weigh_source_range(Time now) {
   // What rests on the word of others must not confirm them in turn, or it would outlast its origin.
   range.hearsay = range.head > std::max(next() - 1, known);
   if (may_lack_acknowledged()) range.hearsay = HeadTracker::kLate;
+  range.firm_hearsay = TrailingNumber(is_source_silent_ ? HeadTracker::kUnknown : 0);
   heads_.hear(source_tree(), range);
 }
 

@@ -104,7 +104,8 @@ std::vector<NodeId> unheard_without(const NodeStatus& node, const rollcall::Find
     for (Port port; port.value < node.shape.links(); ++port) {
       left += !is_gone(node.shape.neighbour(root, port));
     }
-    if (is_gone(root) && left < node.shape.majority()) unheard.insert(root);
+    if (is_gone(root) && left < node.shape.quorum_without_source(node.json.at("fault_budget")))
+      unheard.insert(root);
   }
   return {unheard.begin(), unheard.end()};
 }

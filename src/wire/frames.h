@@ -89,10 +89,13 @@ struct RangeAdvert {
   std::array<HeadClaim, kMaxFamilies - 1> spares;  // the tree of each spare family on this link
   // How long news of the head may take to come down the tree to me, in units of 32 ms.
   uint8_t delay = 0;
+  // If not 0, this tree's first node has lost touch with the source, and this is the hearsay with
+  // which a node on the way has borne the head out.
+  TrailingNumber firm_hearsay{};
   auto fields() {
     auto& [a, b, c] = spares;
     return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
-                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay);
+                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay, firm_hearsay);
   }
 };
 

@@ -167,7 +167,10 @@ BUGS = {
         ("broadcast/head_tracker.cc", "claim.told_delay + claim.link_delay", "claim.link_delay"),
     ],
     "silent-trees-claim-nothing": [
-        ("broadcast/head_tracker.cc", ": Index{UINT64_MAX});", ": Index{});"),
+        ("broadcast/head_tracker.cc", "claim.hearsay < kLate ? claim.head : Index{UINT64_MAX}",
+         "claim.hearsay < kLate ? claim.head : Index{}"),
+        ("broadcast/head_tracker.cc", "firm_hearsay < kLate ? claim.head : Index{UINT64_MAX}",
+         "firm_hearsay < kLate ? claim.head : Index{}"),
     ],
     "one-disk-backlog-for-all-sources": [
         ("log/backlog.h", "total_bytes + own / 2 >= kLogBacklogBytes", "total_bytes + 0 * own >= 3 * MiB"),

@@ -512,6 +512,19 @@ TEST_F(CompromisedController, IsReportedByTheAcceptorsThatGotTheLosingValue) {
               testing::UnorderedElementsAre(acceptor(4).id().value, acceptor(5).id().value));
 }
 
+// The acceptor that got the losing value learns of the other one only after it has the fence.
+TEST_F(CompromisedController, LeavesNoAlarmAtAnAcceptorThatCatchesUpAfterItsRevocation) {
+  const EntryPtr a = sign("A"), b = sign("B");
+  tell(everybody, Lead{incarnation, last->index()});
+  tell({0, 1, 2, 3}, Accept{a->bytes()});
+  tell({5}, Accept{b->bytes()});
+  acceptor(5).lose_power();
+  tell({0, 1, 2, 3}, commit(a));
+  world.run_for(100ms);
+  expect_a_clean_start(Seq(2));
+  EXPECT_EQ(acceptor(5).status().sources[0].alarm, "");
+}
+
 TEST_F(CompromisedController, CannotTakeBackWhatItCommittedWithTheHelpOfAnAcceptor) {
   const EntryPtr a = sign("A");
   const EntryPtr b = world.sign(kSource, last, incarnation + 1, "B");

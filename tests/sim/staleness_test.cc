@@ -1,5 +1,7 @@
 // A node that may be more than about a second behind does not say `ready`, and every other one
 // does.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/scripted_world.h"
 #include "tests/sim/solo.h"
 
@@ -64,6 +66,7 @@ class StalenessWorld : public ScriptedWorld {
       RangeAdvert lie = std::get<RangeAdvert>(frame);
       lie.head = head.value_or(lie.head);
       lie.hearsay = 0;
+      lie.firm_hearsay = {};
       lie.delay = delay;
       lie.spares.fill({lie.head, 0, delay});
       liar.inject(port, lie);
@@ -143,6 +146,20 @@ TEST_F(Staleness, AControllerThatAnswersNoPingsOrStopsLeavesTheOthersReady) {
   EXPECT_EQ(ever_unready, std::set{kController.value});
 }
 
+TEST_F(Staleness, SoDoesOneThatStopsBesideASilentNeighbourOrTwoOtherNodes) {
+  const auto unready_without = [&](const std::vector<NodeId>& silent) {
+    for (NodeId node : world.nodes())
+      world.machine(node).set_paused(node == kController || std::ranges::count(silent, node) > 0);
+    world.run_for(4s);
+    return nodes_where([&](Machine& machine) {
+      return std::ranges::count(silent, machine.id()) == 0 &&
+             machine.status().state != State::kReady;
+    });
+  };
+  EXPECT_THAT(unready_without({NodeId(1)}), IsEmpty());
+  EXPECT_THAT(unready_without({NodeId(41), NodeId(43)}), IsEmpty());
+}
+
 TEST_F(Staleness, ANodeWhoseDiskHangsIsNotReadyThoughItDecidesEveryEntry) {
   world.machine(kFar).set_extra_sync_time(1min);
   run(2s);
@@ -183,6 +200,52 @@ TEST_F(Staleness, NodesThatWakeTogetherBehindSilentCablesDoNotReassureEachOther)
   set_paused(false);
   run(3s);
   EXPECT_LT(most_behind_while_ready_ms, 2000);
+}
+
+// The controller's side has just a majority of its neighbours, and goes on without the other two.
+// Those have lost their links to it, and the liars lie on further trees of some nodes.
+class PartitionedWorld : public StalenessWorld {
+ protected:
+  using StalenessWorld::StalenessWorld;
+
+  void run_beside(const std::vector<uint32_t>& liars, const std::function<bool(NodeId)>& is_near) {
+    for (const uint32_t liar : liars)
+      lie_about_delay(NodeId(liar), 0, Index(1), /*answers_pings=*/true);
+    const auto silence = [&](NodeId from, Port port) {
+      world.network().set_extra_delay(from, port, 1h);
+    };
+    for_links_into(is_near, silence);
+    for_links_into(std::not_fn(is_near), silence);
+    run(6s);
+    EXPECT_GT(most_behind_ms, 5000);
+  }
+};
+
+struct StalenessBehindAPartition : PartitionedWorld {
+  StalenessBehindAPartition() : PartitionedWorld("4x4x4") {}
+};
+
+TEST_F(StalenessBehindAPartition, TwoLiarsKeepNobodyReady) {
+  run_beside({17, 19}, [](NodeId node) { return node.value < 16; });
+  EXPECT_LT(most_behind_while_ready_ms, 3500);
+}
+
+struct StalenessOnFiveLinks : PartitionedWorld {
+  StalenessOnFiveLinks() : PartitionedWorld("3x3x2") {}
+  static bool is_near(NodeId node) { return node.value % 3 == 0; }
+};
+
+TEST_F(StalenessOnFiveLinks, OneLiarBehindAPartitionKeepsNobodyReady) {
+  run_beside({4}, is_near);
+  EXPECT_LT(most_behind_while_ready_ms, 3500);
+}
+
+// See journal/bug-ready-behind-a-partition.md.
+using KnownIssueOfFiveLinks = StalenessOnFiveLinks;
+
+TEST_F(KnownIssueOfFiveLinks, TwoLiarsBehindAPartitionKeepNodesReady) {
+  run_beside({4, 10}, is_near);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most_behind_while_ready_ms, 3500), "most_behind_while_ready");
 }
 
 // Node 13 of an idle cluster, whose first neighbours may fall silent.
