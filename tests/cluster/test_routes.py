@@ -173,9 +173,11 @@ class ScriptTest(unittest.TestCase):
 
     def test_what_a_killed_run_left_does_not_take_the_place_of_the_whole_table(self):
         table = ["10.8.0.0/16 via 10.1.0.1", "10.9.0.0/16 via 10.1.0.1"]
-        dying_ip = self.dir / "ip"  # it adds one route, and kills the script
+        dying_ip = self.dir / "ip"  # it adds one route to the main table, and kills the script
         ip = shutil.which("ip")
-        dying_ip.write_text(f'#!/bin/sh\n[ "$2" = -batch ] || exec {ip} "$@"\nhead -n 1 | {ip} "$@"; kill -9 0\n')
+        dying_ip.write_text(f'#!/bin/sh\n[ "$2" = -batch ] || exec {ip} "$@"\nlines=$(cat)\n'
+                            f'case $lines in *"table main"*) echo "$lines" | head -n 1 | {ip} "$@"; kill -9 0; esac\n'
+                            f'echo "$lines" | {ip} "$@"\n')
         dying_ip.chmod(0o755)
         for _ in range(3):
             self.assertEqual(self.install(table).returncode, 0)
@@ -183,6 +185,24 @@ class ScriptTest(unittest.TestCase):
                 self.assertNotEqual(self.install(table).returncode, 0)
             self.assertNotEqual(self.install(["nonsense"]).returncode, 0)
             self.assertEqual(list(self.machine.routes()), ["10.8.0.0/16", "10.9.0.0/16"])
+
+    def test_no_line_of_a_rejected_table_is_ever_in_force(self):
+        self.assertEqual(self.install(["10.8.0.0/16 via 10.1.0.1"]).returncode, 0)
+        seen, watching_ip, ip = self.dir / "seen", self.dir / "ip", shutil.which("ip")
+        watching_ip.write_text(f'#!/bin/sh\n{ip} "$@"; code=$?\n{ip} route show >>{seen}; exit $code\n')
+        watching_ip.chmod(0o755)
+        before = self.kernel_table(self.machine)
+        for bad in ("10.9.0.0/16 dev typo", "10.9.0.0/16 via 10.2.0.1", "10.8.0.0/16 dev eth0"):
+            with mock.patch.dict(os.environ, PATH=f"{self.dir}:{os.environ['PATH']}"):
+                self.assertNotEqual(self.install(["blackhole 10.8.0.0/16", bad]).returncode, 0)
+            self.assertNotIn("blackhole", seen.read_text())
+            self.assertEqual(self.kernel_table(self.machine), before)
+
+    def test_a_gateway_may_be_reached_by_an_earlier_line_or_by_anothers_route_in_that_table(self):
+        self.machine.ip("route", "add", "10.6.0.0/24", "dev", "eth0", "table", "7")
+        lines = ["10.5.0.0/24 dev eth0", "10.8.0.0/16 via 10.5.0.1", "10.9.0.0/16 via 10.6.0.1"]
+        self.assertEqual(self.install(lines, key="7").returncode, 0)
+        self.assertEqual(self.machine.routes("7"), {"10.8.0.0/16": "10.5.0.1", "10.9.0.0/16": "10.6.0.1"})
 
     def test_it_reports_no_failure_once_the_old_table_is_gone(self):
         self.assertEqual(self.install(["10.5.0.0/24 dev eth0", "10.8.0.0/16 via 10.1.0.1"]).returncode, 0)
