@@ -75,7 +75,8 @@ std::string to_json(const client::Delivery& delivery) {
 
 Result<client::Message> parse_message(std::string_view line) {
   Json object = Json::parse(line, nullptr, false);
-  if (!object.is_object()) {
+  // The parser takes a NUL for the end of its input.
+  if (!object.is_object() || line.find('\0') != std::string_view::npos) {
     return fail(
         R"(the line is not a JSON object; write {{"topic": ..., "key": ..., "data": ...}})");
   }

@@ -143,6 +143,7 @@ class BadInput(ClusterTest):
     def test_each_bad_line_is_answered_in_its_place(self):
         bad = [b"not json\n", b"\n", b"[1]\n", b"\xff\xfe\n", b"[" * 500_000 + b"\n",
                b'{"topic": "launch", "key": "k"}\n',
+               message_line(b"one").rstrip() + b"\0" + message_line(b"two"),
                b'{"topic": "launch", "key": 7, "data": ""}\n',
                b'{"topic": "launch", "key": "k", "data": "a=b!"}\n',
                message_line(b"", topic="gossip"), message_line(b"", topic=""),
