@@ -94,8 +94,12 @@ DroppedTopics Notary::dropped_after(const Stamp& earlier, const Topics& kept, Se
 
 std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, Seq seq) {
   if (!draft_) {
+    // The stamp that it repeats would hide a message of a topic that has come out of retirement.
+    const Stamp repeated = decode_stamp(last_stamp_);
+    const auto dropped = repeated.dropped.find(message.topic);
+    const bool was_retired = dropped != repeated.dropped.end() && dropped->second == kRetired;
     if (std::ranges::count(to_keep_, message.topic) == 0 &&
-        !decode_stamp(last_stamp_).topics.contains(message.topic)) {
+        !repeated.topics.contains(message.topic) && !was_retired) {
       return std::nullopt;
     }
     return Refusal{

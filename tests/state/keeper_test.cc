@@ -273,6 +273,26 @@ TEST(Notary, WithoutItsStateItRepeatsItsStampAndAdmitsOnlyOtherTopics) {
   EXPECT_TRUE(same_bytes(notary.stamp(), author.last->stamp()));
 }
 
+// Or `apply` would pass over those orders.
+TEST(Notary, WithoutItsStateItAdmitsNoTopicThatItsStampCallsRetired) {
+  Author author({"policy", "routes"});
+  author.publish("policy", "a", "1");
+  author.publish("routes", "a", "1");
+  author.controller.topics = {"launch", "routes"};
+  author.controller.retired_topics = {{"policy"}};
+  author.restart({"routes"}, {});
+  Holder reimaged;
+  ASSERT_TRUE(reimaged.deliver(author.publish("launch", "", "")));
+
+  Notary notary(*reimaged.keeper, kController, {"routes"});
+  notary.resume(author.last, {});
+  ASSERT_EQ(decode_stamp(notary.stamp()).dropped, (DroppedTopics{{"policy", kRetired}}));
+  const auto refusal = notary.admit(uncompressed({.topic = "policy"}), Index(4), Seq(4));
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->kind, Refusal::kNotReady);
+  EXPECT_FALSE(notary.admit(uncompressed({.topic = "launch"}), Index(4), Seq(4)));
+}
+
 TEST(Notary, NamesTheTopicsThatItNoLongerKeeps) {
   Author author;
   const auto dropped = [&] {
