@@ -44,7 +44,10 @@ one of which cuts the power at every write. No format has changed.
 **Spares.** A tester found that `spare_bytes` took no notice of the disk. A start wrote spares until the disk was full, and failed, and a running daemon stopped for lack of room beside unused spares.
 A start now writes only as many as the disk has room for, and all but one are deleted when other files need their room (`SparesGiveWayToState`, `AStartWritesNoMoreSparesThanItHasRoomFor`).
 
-**Still open.** Large commits can take a log up to 18 MiB past its limit, so a disk that has less than that beside its state and four segments can still fill. A `KnownIssue` test shows it with 12 MB of state on 20 MiB.
+**Still open.** Large commits can take a log up to 18 MiB past its limit. The log leaves that much free only if the disk has 41 MiB beside its state, since it shares a smaller room between that margin and history. So a disk with less can still fill.
+A `KnownIssue` test shows it with 12 MB of state on 20 MiB. With 20 MB of state and segments of 128 KiB, a real daemon stopped in 7 of 13 bursts on 40 MiB, and in none of 4 on 52 MiB.
+To give the margin all of the room would leave so little history that a node which is a moment behind could not catch up, so we left it.
+In none of those runs did the early trims give a prompt subscriber a gap.
 
 If the disk has no free block, and every surplus segment has an unsaved value, a start has nothing that it may
 delete, and fails. No value is lost. The pause above is meant to keep a log from filling its own disk in this way, so it takes
