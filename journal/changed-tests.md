@@ -87,4 +87,4 @@ This covered every removed or changed line of the node's fuzzer, `crashed_contro
   A newer test that asked for eight ninths of the widest lane now asks for all.
 - **Two tests had not been seen to fail without their fixes.** `Retention.TheHistoryIsNoMoreThanTheIndexCanHold` fails without either half of its fix. `FalseTip.APromiseWhoseEntriesAreWithheldDoesNotEndTheBidding` fails
   if the controller bids again only for a neighbour that has fallen silent.
-- **All 95 planted bugs were run at 0aa382e, and 93 were caught.** One of the two others is above. **None of 2,000 seeds catches `old-incarnation-vouched-for`** any more, so a full `tests/planted/run` fails until that bug names a scripted test.
+- **All 95 planted bugs were run at 0aa382e, and 93 were caught.** One of the two others is above. **None of 2,000 seeds catches `old-incarnation-vouched-for`** any more. It now names a test of `ManyRestarts` that fails with it. That test is about progress, so only the model shows the split that this bug allows.

@@ -394,6 +394,7 @@ SCRIPTED = {
     "certificates-outlast-a-revocation": ("sim_test", "CompromisedController.LeavesNoCertificate*"),
     "inherited-locks-wait-for-a-statement": ("sim_test", "ThreeHoldersAndAPromise.*IfTheyKeepRunning"),
     "recovery-stops-short-of-the-fence": ("sim_test", "CompromisedController.ItsSuccessorWaits*"),
+    "old-incarnation-vouched-for": ("sim_test", "ManyRestarts.ThatDoNotFitAreEnded*"),
     "a-thiefs-tip-is-adopted": ("sim_test", "FalseTip.AMessageUnderAStolen*"),
     "a-tip-inside-a-gap-is-ignored": ("sim_test", "RecoveryAfterAGap.*"),
     "trimmed-entries-never-proposed": ("sim_test", "RestartedController.ProposesAgain*"),
