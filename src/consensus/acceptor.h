@@ -50,6 +50,11 @@ class Acceptor {
     EntryId entry;
   };
 
+  struct RefusedLead {
+    Incarnation incarnation;
+    std::optional<uint32_t> ping;  // once it has been told
+  };
+
   // A controller that recovers. It lasts as long as the link.
   struct Candidate {
     std::optional<Bid> bid;
@@ -60,8 +65,8 @@ class Acceptor {
     std::optional<Answer> provisional;  // it was sent before this node had caught up
     std::optional<Recheck> recheck;
     std::optional<Fetch> fetch;
-    bool refused_lead = false;  // and it has not been told yet
-    bool owes_excuse = false;   // its bid has to wait, and it has not been told yet
+    std::optional<RefusedLead> refused_lead;
+    bool owes_excuse = false;  // its bid has to wait, and it has not been told yet
   };
 
   // A controller that leads. It lasts as long as the link.
@@ -95,6 +100,7 @@ class Acceptor {
 
   // For a candidate, in acceptor_recovery.cc.
   void serve_candidate();
+  void refuse_lead();
   bool take_request();
   bool may_note() const;
   void note(const Bid& bid);

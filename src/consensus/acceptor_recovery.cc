@@ -27,11 +27,8 @@ void Acceptor::receive(const Fetch& fetch) {
 void Acceptor::receive(const Lead& lead) {
   if (leader_ || !is_current(lead.incarnation)) return;
   if (lead.incarnation < log_.promised()) {
-    candidate_.refused_lead = true;
-    return stream_.raise_alarm(fmt::format(
-        "the controller leads as incarnation {}, but this node has promised {} and stages nothing "
-        "for it, which is one fault. It may be running twice: stop one, and restart the other",
-        lead.incarnation, log_.promised()));
+    candidate_.refused_lead = {lead.incarnation};
+    return;
   }
   if (lead.incarnation > store_.acceptor_state(source_).promised) {
     log_.record_promise(lead.incarnation, /*nonce=*/0);
@@ -59,9 +56,22 @@ void Acceptor::serve_candidate() {
     send_promise();
   } while (take_request());
   send_rechecked();
-  if (candidate_.refused_lead && context_.can_send(port_)) {
-    context_.links.send(port_, Progress{.diverged = std::exchange(candidate_.refused_lead, false)});
+  if (candidate_.refused_lead) refuse_lead();
+}
+
+// The Lead may be that of a run which has died since. Only one that answers a later ping is a twin.
+void Acceptor::refuse_lead() {
+  auto& [incarnation, ping] = *candidate_.refused_lead;
+  if (!ping && context_.can_send(port_)) {
+    context_.links.send(port_, Progress{.diverged = true});
+    ping = context_.links.ping(port_, context_.round_trips.figures(), context_.now);
   }
+  if (!ping || !context_.links.credit(port_).is_acknowledged(*ping)) return;
+  stream_.raise_alarm(fmt::format(
+      "the controller leads as incarnation {}, but this node has promised {} and stages nothing "
+      "for it, which is one fault. It may be running twice: stop one, and restart the other",
+      incarnation, log_.promised()));
+  candidate_.refused_lead.reset();
 }
 
 // One at a time waits for the disk, and a later one takes the place of one that has had to wait.

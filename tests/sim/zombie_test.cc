@@ -96,6 +96,19 @@ TEST_F(Zombie, IsFencedOffByItsReplacementsPromisesAlone) {
               testing::HasSubstr("running twice"));
 }
 
+// The neighbour reads the Lead only after its run has died, and a later one has its promise.
+TEST_F(Zombie, ThatHasDiedRaisesNoAlarm) {
+  gather_promises(new_run);
+  Solo& neighbour = at(NodeId(1));
+  const Port port = *neighbour.settings.port_to(kController);
+  neighbour.reconnect(port);
+  neighbour.answers_pings = false;
+  neighbour.hear(port, Lead{Incarnation(1)});
+  neighbour.turn();
+  EXPECT_TRUE(std::ranges::any_of(neighbour.outbox[port.value], is_frame<Progress>));
+  EXPECT_EQ(neighbour.node->status(neighbour.now).sources[0].alarm, "");
+}
+
 // `get` goes by the state of the source.
 TEST_F(Zombie, DoesNotVouchForItsOwnStreamWhileItIsCutOff) {
   const auto own_state = [&] { return old_run.node->status(old_run.now).sources[0].state; };
