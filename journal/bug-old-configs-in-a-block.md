@@ -9,11 +9,11 @@ and answered for a key that two controllers had.
 
 **First fix.** The word of an unknown source went down the trees of the sources that a node knew. That failed in a block which held all of those controllers, since too few of their paths left it.
 
-**Fix.** The word goes down the trees of the unknown source's own host, all of which begin among nodes that know it. [A node asks its neighbours for that host.](../docs/current-state.md#an-old-config)
-Two liars, of which one may be that host, still cannot cause a refusal. We did not let one neighbour's word count, since one liar could then stop `get`.
+**Fix.** The word [also goes down the trees of the unknown source's own host and of its spare roots](../docs/current-state.md#an-old-config), which lie in other planes. We first used that host's trees alone, and a tester showed that this failed in a plane which held it.
+Two liars, of which one may be a root, still cannot cause a refusal. We did not let one neighbour's word count, since one liar could then stop `get`.
 
 **Cost.** A new frame, which is sent only where a config is old, in link protocol 15. The word takes up to 100 ms for each hop into the block.
 
-**What cannot be fixed.** A node that has not heard of a controller, and reaches too few nodes that have, sees just what it would see in a cluster without that controller. A liar can add to that: a frame names at most 128 sources, so it can crowd out the true one on links near it.
+**What cannot be fixed.** A node that has not heard of a controller, and reaches too few nodes that have, sees just what it would see in a cluster without that controller. Nor is it sure to hear in a block that holds every root, that source's own host too. A liar can add to that: a frame names at most 128 pairs of a source and a root, so it can crowd out the true one on links near it.
 
-**Test.** `test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller` and `test_a_plane_with_an_old_config_and_all_its_controllers_denies_no_key` in `tests/cluster/test_state.py`, and `tests/sim/old_config_guard_test.cc`.
+**Test.** `test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller` and the two tests before it in `tests/cluster/test_state.py`, and `tests/sim/old_config_guard_test.cc`.

@@ -10,10 +10,12 @@ With every node up again it went on, and each side answered `get` by its own his
 **Cause.** A controller that restarts waits until its neighbours have delivered its closing entry, trusting that the trees know better. But the spare trees let a large block decide by itself.
 Once the rest was back, the neighbours raised an alarm about the true entries, and went on with the rival.
 
-**Fix.** A node whose trees agree on a signed entry that does not follow its log is not `ready`, and takes nothing from other spares. If it is a neighbour, it tells the controller, which stops as `forked`. That needs the true history to be the longer one.
+**Fix.** A node whose trees agree on a signed entry that does not follow its log is not `ready`, and takes nothing from other spares. If it is a neighbour, it tells the controller, which stops as `forked`.
 
 **What is left.** Until the rest is back, the block sees just what it would see after a power cut of its own, while the rest is off. The only rule that tells them apart is to wait for nodes outside.
 Any number that it waits for can come from a larger backup, and would stop a controller that restarts beside a large outage. We did not build that. This is far past the limit of two neighbours on old disks.
+
+The fix does not act if the block has by then made its history the longer one, or has the configs of an earlier epoch. It then goes on acknowledging, and the nodes outside are `catching-up`, with an alarm or with refused links.
 
 **What to do.** [Restore as the runbook says.](../docs/runbook.md#restoring-many-nodes)
 

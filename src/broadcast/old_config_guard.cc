@@ -25,15 +25,24 @@ std::set<Item> decode_items(ByteSpan bytes) {
   return items;
 }
 
-bool is_by_a_tree(const Settings& settings, Port port, NodeId host) {
-  return host.value < settings.shape.nodes() && host != settings.self &&
-         host != settings.shape.neighbour(settings.self, port);
+bool is_by_a_tree(const Settings& settings, Port port, NodeId root) {
+  return root.value < settings.shape.nodes() && root != settings.self &&
+         root != settings.shape.neighbour(settings.self, port);
 }
 
-Bytes encode_items(const std::set<Source>& questions, const std::set<Item>& hosts) {
+// None if the source is unknown here. The word gets into a block that lacks any one of these.
+std::vector<NodeId> roots_for(const Settings& settings, Source source) {
+  const auto known = std::ranges::find(settings.controllers, source, &Controller::source);
+  if (known == settings.controllers.end()) return {};
+  std::vector<NodeId> roots = family_roots(settings.shape, known->node);
+  for (const Controller& controller : settings.controllers) roots.push_back(controller.node);
+  return roots;
+}
+
+Bytes encode_items(const std::set<Source>& questions, const std::set<Item>& words) {
   Bytes bytes;
   for (const Source source : questions) Writer{bytes}(source, UnknownSources::kAsks);
-  for (const auto& [source, host] : hosts) Writer{bytes}(source, host);
+  for (const auto& [source, root] : words) Writer{bytes}(source, root);
   bytes.resize(std::min(bytes.size(), OldConfigGuard::kMostItems * kItemBytes));
   return bytes;
 }
@@ -91,23 +100,23 @@ void OldConfigGuard::step() {
 
 void OldConfigGuard::sum_up() {
   const Settings& settings = context_.settings;
-  std::array<std::set<Item>, kMaxLinks> hosts;  // by the port that they are to leave by
+  std::array<std::set<Item>, kMaxLinks> words;  // by the port that they are to leave by
   for (Port port : context_.ports) {
-    for (const auto& [source, host] : decode_items(links_[port.value].heard)) {
-      if (host == UnknownSources::kAsks) {
-        const auto known = std::ranges::find(settings.controllers, source, &Controller::source);
-        if (known != settings.controllers.end()) hosts[port.value].emplace(source, known->node);
+    for (const auto& [source, root] : decode_items(links_[port.value].heard)) {
+      if (root == UnknownSources::kAsks) {
+        for (const NodeId each : roots_for(settings, source))
+          words[port.value].emplace(source, each);
       }
-      if (!is_by_a_tree(settings, port, host)) continue;
-      const Routes routes = routes_at(settings.shape, host, settings.self);
+      if (!is_by_a_tree(settings, port, root)) continue;
+      const Routes routes = routes_at(settings.shape, root, settings.self);
       for (Port child : context_.ports) {
         if (routes.out[child.value] == routes.in[port.value])
-          hosts[child.value].emplace(source, host);
+          words[child.value].emplace(source, root);
       }
     }
   }
   for (Port port : context_.ports)
-    links_[port.value].to_tell = encode_items(links_[port.value].seen, hosts[port.value]);
+    links_[port.value].to_tell = encode_items(links_[port.value].seen, words[port.value]);
 }
 
 std::optional<Source> OldConfigGuard::unknown_source() const {
@@ -117,8 +126,8 @@ std::optional<Source> OldConfigGuard::unknown_source() const {
   for (Port port : context_.ports) {
     const Link& link = links_[port.value];
     if (!link.seen.empty() && ++neighbours > settings.fault_budget) return *link.seen.begin();
-    for (const auto& [source, host] : decode_items(link.heard)) {
-      if (is_by_a_tree(settings, port, host) && ++trees[{source, host}] > settings.fault_budget &&
+    for (const auto& [source, root] : decode_items(link.heard)) {
+      if (is_by_a_tree(settings, port, root) && ++trees[{source, root}] > settings.fault_budget &&
           !settings.knows_of(source)) {
         return source;
       }

@@ -12,10 +12,10 @@ namespace toruscast {
 
 struct Context;
 
-// A node that sees a neighbour's window for an unknown source asks it for that source's host. The
-// answer goes down the trees of that host, so it reaches the middle of any block of old configs. A
-// liar taints only the one tree in which it lies above a node. The host is in them all, so it has
-// no say.
+// A node that sees a neighbour's window for an unknown source asks it for roots: that source's
+// host, its spare roots and the other controllers. The word goes down the trees of each, and so
+// into the middle of a block of old configs. A liar taints only the one tree of each root in which
+// it lies above a node. The root is in them all, so it has no say.
 class OldConfigGuard {
  public:
   // A frame has at most so many items, and at most half of them are questions.

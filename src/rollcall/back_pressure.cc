@@ -243,7 +243,6 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     const std::optional<Position>& position = positions[id];
     node.is_silent =
         !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
-    node.silent_s = node.is_silent ? node.silent_s + waited_s : 0;
     if (node.is_silent) {
       silent.push_back(&node);
       node.is_gone |= node.waited_s >= seconds(kAwayAfter) && node.lag < window_of(node) / 2;
@@ -302,7 +301,9 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
 // A node decides nothing while its disk writes a full backlog, and that disk need be no quicker
 // than the guaranteed rate.
 float BackPressure::patience_s(const Follower& node) const {
-  if (!node.has_moved || node.silent_s >= seconds(kGoneAfter)) return seconds(kGoneAfter);
+  const Round* answered = find_round(node.round);
+  if (!node.has_moved || !answered || rounds_.back().begun - answered->begun >= kGoneAfter)
+    return seconds(kGoneAfter);
   const auto rate = float(std::max<uint64_t>(options_.guaranteed_bytes_per_s, kMaxDataBytes));
   return std::max(seconds(kGoneAfter), float(kLogBacklogBytes) / rate);
 }

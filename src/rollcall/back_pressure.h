@@ -80,7 +80,6 @@ class BackPressure final : public AdmissionControl {
     // So much of its lag is overlooked, because it is catching up from an outage.
     float forgiven = 0;
     float waited_s = 0;  // since it was last seen to advance or to be up to date
-    float silent_s = 0;  // since its last report
     // The lag at which the backstop holds, if it came back with nearly its share or more.
     float allowed_lag = 0;
     bool is_silent = false;  // the last round brought no news of it

@@ -145,8 +145,8 @@ struct BackfillReply {
 // To any neighbour, and only where a config lacks a source. It replaces the one before.
 struct UnknownSources {
   static constexpr NodeId kAsks{UINT32_MAX};
-  // Each is a source and its host: a node above you in that host's tree has entries of the source.
-  // With kAsks for the host: you have such entries and my config lacks the source, so tell me that.
+  // Each is a source and a root: a node above you in that root's tree has entries of the source.
+  // With kAsks for the root: you have such entries and my config lacks the source, so tell me that.
   ByteSpan items;
   auto fields() { return std::tie(items); }
 };

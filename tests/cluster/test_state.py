@@ -306,6 +306,21 @@ class RejoinTest(StateCluster):
                                                node.try_command("get", "routes", "rack-2").stderr), "it has decided")
         self.assertEqual(refusal[0], b"its config lacks")
 
+    def test_nor_does_one_that_holds_the_host_of_the_new_controller(self):
+        self.put(["rack-1"])
+        seq = self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"]
+        for node in self.nodes:
+            node.wait_delivered(26, seq)
+        plane = self.nodes[18:]
+        stop(plane)
+        for node in plane:
+            config = read_config(node)
+            config.pop("signing_key_file", None)
+            write_config(node, config | {"controller": config["controller"][:1]})
+        start(plane)
+        for node in plane:
+            wait_until(lambda: b"its config lacks" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
+
     def test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller(self):
         self.put(["rack-1"])
         self.nodes[26].publish_lines([message_line(b"two", "routes", "rack-2")])
