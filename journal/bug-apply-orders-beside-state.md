@@ -14,3 +14,7 @@ The next `apply` handed over the state, never the orders, and said nothing. One 
 A cursor of an earlier release gets it at its first use.
 
 **Test.** `test_it_loses_no_order_of_a_controller_that_got_a_state_topic_while_it_was_stopped` and the three tests after it in `tests/cluster/test_apply.py`.
+
+**Three holes,** found by an independent tester. Orders were still skipped if the controller got back a topic that it had retired, or dropped the topic's state, and then made it state. And a cursor that had begun after a drop was handed
+replaced orders from before it, once the topic was state again. The cursor now records, as `no_orders_at`, where such a topic last had no orders for it, and looks for orders only after that place when the topic is kept from a later entry.
+So it also looks after a revocation, and may report that gap. The tests are the two `test_a_cursor_that_…_state_again`.

@@ -96,7 +96,11 @@ void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& curs
         end_orders_at_present(source, name, cursor);
     }
     for (auto& [source, mode] : topic.publishers) {
-      if (mode != kState || !cursor.may_have_orders(source, name)) continue;
+      const auto place = cursor.no_orders_at(source, name);
+      if (place && mode != kOrdered) topic.state_until[source] = place->second;
+      if (mode != kState) continue;
+      const bool is_kept_anew = place && topic.kept_from.at(source) > place->first;
+      if (!is_kept_anew && !cursor.may_have_orders(source, name)) continue;
       // A controller that had yet to begin looked like one that keeps nothing.
       if (topic.kept_from.at(source) == Index(1)) continue;
       const auto first_kept = client::find_entry(socket, {source, topic.kept_from.at(source)});
@@ -205,6 +209,14 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
     const bool is_followed = follows_in_order(source, name, cursor) && !is_before_drop;
     cursor.set_ordered(source, name, is_followed);
     cursor.set_barred(source, name, !is_followed && (has_orders || !has_had_right));
+    const auto place = cursor.no_orders_at(source, name);
+    const auto kept = topic.kept_from.find(source);
+    if (is_before_drop && mode(source, name) == kOrdered) {
+      cursor.set_no_orders_at(source, name, last_entry(source).index, topic.state_until.at(source));
+    } else if (!has_orders && has_had_right &&
+               (!place || (kept != topic.kept_from.end() && kept->second > place->first))) {
+      cursor.set_no_orders_at(source, name, last_entry(source).index, delivered_.at(source));
+    }
     const bool has_end =
         mode(source, name) == kLastOrders && topic.orders_until.at(source) < kNoEnd;
     if (has_end) cursor.set_orders_end(source, name, topic.orders_until.at(source));

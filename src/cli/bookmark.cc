@@ -89,6 +89,7 @@ Result<> Bookmark::load(std::set<uint32_t> sources) try {
     ordered_.insert({each.at("source").get<uint32_t>(), each.at("topic").get<std::string>()});
   }
   barred_ = json.value("barred", barred_);
+  no_orders_at_ = json.value("no_orders_at", no_orders_at_);
   sources_ = json.value("sources", sources_);
   ordered_for_new_sources_ = json.value("ordered_for_new_sources", ordered_for_new_sources_);
   is_new_ = false;
@@ -111,6 +112,7 @@ void Bookmark::advance(uint32_t source, uint64_t seq) {
 void Bookmark::forget(Source source) {
   after_.erase(source.value);
   anchors_.erase(source.value);
+  for (const std::string& topic : topics_) no_orders_at_.erase({source.value, topic});
   saved_ = false;
 }
 
@@ -127,6 +129,7 @@ void Bookmark::set_ordered(Source source, const std::string& topic, bool is_orde
   if (is_ordered == was_ordered(source, topic)) return;
   if (is_ordered) {
     ordered_.insert({source.value, topic});
+    no_orders_at_.erase({source.value, topic});
   } else {
     ordered_.erase({source.value, topic});
   }
@@ -150,6 +153,19 @@ void Bookmark::set_barred(Source source, const std::string& topic, bool is_barre
                 : barred_.erase({source.value, topic}) > 0) {
     saved_ = false;
   }
+}
+
+std::optional<std::pair<Index, Seq>> Bookmark::no_orders_at(Source source,
+                                                            const std::string& topic) const {
+  const auto found = no_orders_at_.find({source.value, topic});
+  if (found == no_orders_at_.end()) return std::nullopt;
+  return std::pair(Index(found->second.first), Seq(found->second.second));
+}
+
+void Bookmark::set_no_orders_at(Source source, const std::string& topic, Index index, Seq seq) {
+  const std::pair place(index.value, seq.value);
+  const auto [found, is_new] = no_orders_at_.emplace(std::pair(source.value, topic), place);
+  if (std::exchange(found->second, place) != place || is_new) saved_ = false;
 }
 
 void Bookmark::add_sources(const std::set<uint32_t>& sources) {
@@ -182,6 +198,7 @@ Result<> Bookmark::save() {
   nlohmann::json json{{"cluster", cluster_}, {"topics", topics_}};
   json["sources"] = sources_;
   json["barred"] = barred_;
+  json["no_orders_at"] = no_orders_at_;
   json["ordered_for_new_sources"] = ordered_for_new_sources_;
   json["after"] = json["anchors"] = json["ordered"] = nlohmann::json::array();
   for (const auto& [source, seq] : after_) {

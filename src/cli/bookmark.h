@@ -47,6 +47,10 @@ class Bookmark {
   bool may_have_orders(Source source, const std::string& topic) const {
     return was_ordered(source, topic) || was_barred(source, topic);
   }
+  // The entry and the seq at which the source's messages on this topic last were no orders to this
+  // cursor. Orders may lie after that seq if the topic turns out to be kept from a later entry.
+  std::optional<std::pair<Index, Seq>> no_orders_at(Source source, const std::string& topic) const;
+  void set_no_orders_at(Source source, const std::string& topic, Index index, Seq seq);
   // A controller may be added while the cursor is not in use. Until add_sources(), was_ordered()
   // answers for it by what was last set here.
   void set_ordered_for_new_sources(const std::string& topic, bool is_ordered);
@@ -71,6 +75,7 @@ class Bookmark {
   std::map<uint32_t, EntryId> anchors_;
   std::set<SourceAndTopic> ordered_;
   std::set<SourceAndTopic> barred_;
+  std::map<SourceAndTopic, std::pair<uint64_t, uint64_t>> no_orders_at_;
   std::map<SourceAndTopic, Seq> orders_ends_;
   std::set<uint32_t> sources_;
   std::set<std::string> ordered_for_new_sources_;

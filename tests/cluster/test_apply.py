@@ -652,6 +652,37 @@ class Apply(ClusterTest):
             self.assertEqual(self.apply("--count", count).returncode, 0)
         self.assertEqual(self.handed()[3:], ["0:4 later"])
 
+    def drop_launch_on_source_0(self):
+        self.restart_controller(0, state_topics=["policy"], drop_state_topics=["launch"],
+                                drop_state_at_entry=int(stream(self.nodes[0].status())["last_entry"].split(":")[0]))
+
+    def assert_gets_only_the_order_between_two_spells_of_state(self):
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.restart_controller(0, state_topics=["launch"], drop_state_topics=["routes"])
+        self.publish_and_wait(message_line(b":", key="state"))
+        self.notes.write_text("")
+        self.start_apply()
+        wait_until(lambda: "0:4 state" in self.handed(), "it has the state")
+        self.assertEqual(self.handed(), ["0:3 waiting", "0:4 state"])
+
+    def test_a_cursor_that_followed_state_gets_the_orders_before_the_topic_is_state_again(self):
+        self.publish_and_wait(message_line(b":", key="replaced"))
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="replaced"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.drop_launch_on_source_0()
+        self.assert_gets_only_the_order_between_two_spells_of_state()
+
+    def test_a_cursor_that_began_after_a_drop_gets_no_earlier_order_when_the_topic_is_state_again(self):
+        self.publish_and_wait(message_line(b":", key="replaced"))
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="replaced"))
+        self.drop_launch_on_source_0()
+        wait_until(lambda: "launch" not in self.node.status()["kept"][0]["topics"], "it has the drop")
+        self.node.wait_ready()
+        self.assertEqual(self.apply("--count", "0").returncode, 0)
+        self.assert_gets_only_the_order_between_two_spells_of_state()
+
     def move_a_key(self):
         """From source 0 to source 4."""
         self.nodes[0].publish_lines([message_line(b":", "routes", "moved")] * 2 +
