@@ -18,3 +18,7 @@ A cursor of an earlier release gets it at its first use.
 **Three holes,** found by an independent tester. Orders were still skipped if the controller got back a topic that it had retired, or dropped the topic's state, and then made it state. And a cursor that had begun after a drop was handed
 replaced orders from before it, once the topic was state again. The cursor now records, as `no_orders_at`, where such a topic last had no orders for it, and looks for orders only after that place when the topic is kept from a later entry.
 So it also looks after a revocation, and may report that gap. The tests are the two `test_a_cursor_that_…_state_again`.
+
+**Still open.** A cursor that last saw a topic as state misses the orders that follow a drop, if the topic is then retired, or made state and dropped again, all before its next use. After a retirement it says nothing.
+We did not send every such cursor through the log at each retirement of a state topic, since that is the common case and the change came too late to be tried well. Run `apply` between such changes.
+`test_a_cursor_that_followed_state_gets_the_orders_between_a_drop_and_a_retirement` is expected to fail.

@@ -11,7 +11,7 @@ import time
 import unittest
 
 from faults import configure, flip_a_bit_in, read_config, start, stop, stream, wipe
-from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, known_issue, message_line, succeed, wait_until
 
 # Notes each message in the file $1, and then does what the message says.
 HANDLER = 'order=$(cat); echo "$TORUSCAST_SOURCE:$TORUSCAST_SEQ $TORUSCAST_KEY" >>"$1"; eval "$order"'
@@ -682,6 +682,19 @@ class Apply(ClusterTest):
         self.node.wait_ready()
         self.assertEqual(self.apply("--count", "0").returncode, 0)
         self.assert_gets_only_the_order_between_two_spells_of_state()
+
+    @known_issue("the order is passed over")
+    def test_a_cursor_that_followed_state_gets_the_orders_between_a_drop_and_a_retirement(self):
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="dropped"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.drop_launch_on_source_0()
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.retire_launch_on_source_0()
+        self.publish_and_wait(message_line(b"", "policy"))
+        self.start_apply()
+        wait_until(lambda: {"source": 0, "seq": 3} in json.loads(self.cursor.read_text())["after"], "it is through")
+        self.assertIn("0:2 waiting", self.handed(), "the order is passed over")
 
     def move_a_key(self):
         """From source 0 to source 4."""
