@@ -69,7 +69,8 @@ void Acceptor::refuse_lead() {
   if (!ping || !context_.links.credit(port_).is_acknowledged(*ping)) return;
   stream_.raise_alarm(fmt::format(
       "the controller leads as incarnation {}, but this node has promised {} and stages nothing "
-      "for it, which is one fault. It may be running twice: stop one, and restart the other",
+      "for it, which is one fault. It may be running twice: stop one, and restart the other. If "
+      "instead this node's key has been stolen and replaced, empty its data folder",
       incarnation, log_.promised()));
   candidate_.refused_lead.reset();
 }

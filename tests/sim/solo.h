@@ -50,7 +50,9 @@ class Solo final : private Store, private Links {
   // With the log that is on the disk, and no links.
   void start() {
     node.reset();
-    log = std::move(*Log::open(disk, {settings.cluster, settings.self, {}, {kSource}}, {}));
+    LogOptions options{settings.cluster, settings.self, {}, {kSource}};
+    options.node_key_tag = settings.node_key_tag;
+    log = std::move(*Log::open(disk, options, {}));
     node = std::make_unique<Node>(settings, static_cast<Store&>(*this), static_cast<Links&>(*this),
                                   now);
     if (settings.port_to(NodeId(0))) catch_up();
@@ -73,7 +75,7 @@ class Solo final : private Store, private Links {
                 .number = 1,
                 .echo = nonce,
                 .your_nonce = nonce,
-                .report = {kSound},
+                .report = {kSound, peers_promised},
                 .your_number = 1};
       const Bytes proof = Attestor(theirs, theirs.controllers[0]).prove(poll);
       poll.proof = proof;
@@ -167,6 +169,7 @@ class Solo final : private Store, private Links {
   std::bitset<kMaxLinks> full;                      // the links that have no room
   bool disk_is_slow = false;                        // every read would have to wait
   bool reads_fail = false;
+  Incarnation peers_promised;  // as they say in catch_up()
   size_t bytes_read = 0;
   bool answers_pings = true;  // if so, pings do not reach the outbox
   mutable size_t looks_at_staged = 0;
