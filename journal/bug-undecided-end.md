@@ -19,4 +19,4 @@ We did not let a second end follow the first, since a liar could then have that 
 **Cost.** After such a crash, every daemon must be restarted with a new config before the stream goes on.
 
 **Test.** `test_cancelling_an_end_after_a_power_cut_loses_nothing_below_it` and `test_an_end_can_be_cancelled_in_a_later_epoch_too` in `tests/cluster/test_renumbering.py`, and the tests of a cancellation and of a planted end in `tests/sim/end_of_epoch_test.cc`.
-In the first, the neighbours usually finish the end by themselves, so only the others are sure to meet one that is undecided.
+In the first, the neighbours usually finish the end by themselves, so `test_cancelling_an_end_that_stays_undecided_loses_nothing_below_it` keeps them from that.

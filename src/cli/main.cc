@@ -258,7 +258,8 @@ void define_forget_ids(CLI::App& app, Commands& commands) {
       "forget-ids", "Let a controller go on without publish ids that no neighbour has kept");
   command->footer(
       "A retry of an earlier publish is then sent a second time, unless its id has the form\n"
-      "after:SEQ:NAME. Stop the clients that are still retrying first.");
+      "after:SEQ:NAME. Stop the clients that are still retrying first.\n"
+      "After a renumbering, first give the controller a copy of a former neighbour's data folder.");
   auto& options = commands.bind(command, forget_ids);
   add_socket(command, options.socket);
   command->add_flag("--json", options.json, "Answer in JSON");

@@ -27,7 +27,8 @@ std::optional<std::string> DedupCache::obstacle() const {
   if (loaded_ || !history_.missing()) return std::nullopt;
   return "this controller is fetching its latest publish ids from its neighbours, and takes no "
          "message with an id until it has them. If all its neighbours are ready and this lasts, "
-         "the ids are lost: see `toruscast forget-ids --help`";
+         "the ids are lost, unless its neighbours from before a renumbering have them: see "
+         "`toruscast forget-ids --help`";
 }
 
 tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& message,

@@ -33,7 +33,7 @@ set_target_properties(sleeping_host PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 toruscast_cluster_test(cluster/sleep -B test_sleep.py -v)
 set_tests_properties(cluster/sleep PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
-foreach(name back_pressure clock forgery miswiring renumbering restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression hung_disk)
+foreach(name back_pressure clock forgery miswiring restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression hung_disk)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
@@ -45,6 +45,11 @@ target_link_libraries(resuming_subscriber PRIVATE toruscast_client)
 foreach(name subscriptions passed_descriptors)
   toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
   set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()
+
+foreach(group Renumbering Mishaps)
+  toruscast_cluster_test(cluster/renumbering/${group} -B test_renumbering.py -v ${group})
+  set_tests_properties(cluster/renumbering/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
 foreach(group Subscribers Publishers SharedMemory Monitors Getters Connections)

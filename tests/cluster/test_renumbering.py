@@ -6,9 +6,9 @@ import subprocess
 import tomllib
 import unittest
 
-from faults import (FaultTest, copy_folder, links_up, read_config, start, stop, stream, wait_status,
-                    wipe, write_config)
-from harness import BIN, PATIENCE_S, run, wait_until
+from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop,
+                    stream, wait_status, wipe, write_config)
+from harness import BIN, PATIENCE_S, message_line, run, wait_until
 
 LEADS = "the entry that ends its recovery"
 ENDED = "has ended epoch 1"
@@ -40,7 +40,7 @@ def wait_until_it_takes_publishes(controller, source):
                  "has ended the epoch" in status["reason"]), "it takes publishes")
 
 
-class Renumbering(FaultTest):
+class RenumberingTest(FaultTest):
     def setUp(self):
         super().setUp()
         self.receipts = {}
@@ -97,6 +97,14 @@ class Renumbering(FaultTest):
         self.assertIn(advice, (node.folder / "start.log").read_text())
         self.assertEqual({file: file.read_bytes() for file in node.data.glob("*")}, before)
 
+    def stage_messages_and_cut_the_power(self):
+        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
+        stop(self.others([controller, *acceptors]))
+        self.publish(3)
+        stop([controller, *acceptors])
+
+
+class Renumbering(RenumberingTest):
     def test_streams_go_on_and_a_node_that_missed_it_all_is_refused_until_it_is_told(self):
         self.publish_on_both(5)
         absent = self.nodes[13]
@@ -195,12 +203,6 @@ class Renumbering(FaultTest):
         self.publish(1)
         self.assert_delivered()
 
-    def stage_messages_and_cut_the_power(self):
-        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
-        stop(self.others([controller, *acceptors]))
-        self.publish(3)
-        stop([controller, *acceptors])
-
     def test_a_wiped_controller_whose_first_messages_are_only_staged_is_not_taken_for_a_new_one(self):
         self.end_epoch(sources=[26])
         self.stage_messages_and_cut_the_power()
@@ -229,16 +231,6 @@ class Renumbering(FaultTest):
         start(self.nodes)
         self.nodes[0].wait_ready()
         self.assertRegex(receipt_of(self.nodes[0]), "^2:4:")
-
-    def test_a_late_retry_of_the_command_does_not_end_the_new_epoch(self):
-        self.end_epoch()
-        stop(self.nodes)
-        self.renumber(list(range(27)))
-        start(self.nodes)
-        self.nodes[0].wait_ready()
-        for options in ([], ["--epoch", 1], ["--epoch", 3]):
-            self.assert_fails(self.nodes[0].try_command("end-epoch", *options), "is in epoch 2")
-        self.publish(1)
 
     def test_nothing_stands_in_for_a_receipt(self):
         self.end_epoch()
@@ -408,6 +400,41 @@ class Renumbering(FaultTest):
         self.publish_on_both(1)
         self.assert_delivered()
 
+    def test_a_node_is_not_ready_below_the_receipt_whatever_its_trees_say(self):
+        """As when the part of the torus that starts first missed the draining. Here all of it does."""
+        controller, node = self.at(0, 13)
+        controller.publish(b"old", topic="routes")
+        self.end_epoch(sources=[26])
+        for each in self.nodes:
+            each.wait_delivered(0, 1)
+        stop(self.nodes, signal.SIGTERM)
+        for each in self.nodes:
+            copy_folder(each.data, each.folder / "snapshot")
+        start(self.nodes)
+        self.end_epoch(sources=[0])
+        stop(self.nodes, signal.SIGTERM)
+        for each in self.nodes:
+            copy_folder(each.folder / "snapshot", each.data)
+        self.renumber(list(range(27)))
+        start(self.others([controller]))
+        status = wait_status(node, lambda status: status["state"] == "ready" or
+                             ("`receipt`" in status["reason"] and stream(status, 26)["state"] == "ready"),
+                             "it has heard its trees")
+        self.assertEqual(status["state"], "catching-up")
+        self.assert_fails(node.try_command("get", "routes", "k"), "may lack a newer message")
+
+
+class Mishaps(RenumberingTest):
+    def test_a_late_retry_of_the_command_does_not_end_the_new_epoch(self):
+        self.end_epoch()
+        stop(self.nodes)
+        self.renumber(list(range(27)))
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        for options in ([], ["--epoch", 1], ["--epoch", 3]):
+            self.assert_fails(self.nodes[0].try_command("end-epoch", *options), "is in epoch 2")
+        self.publish(1)
+
     def test_nodes_with_the_config_of_an_ended_epoch_are_not_ready_and_answer_no_get(self):
         """They cannot tell whether the stream has gone on in the next epoch, among other nodes."""
         node = self.nodes[13]
@@ -433,28 +460,106 @@ class Renumbering(FaultTest):
         node.wait_ready()
         self.assertEqual(node.command("get", "routes", "k"), b"old")
 
-    def test_a_node_is_not_ready_below_the_receipt_whatever_its_trees_say(self):
-        """As when the part of the torus that starts first missed the draining. Here all of it does."""
-        controller, node = self.at(0, 13)
-        controller.publish(b"old", topic="routes")
+    def test_cancelling_an_end_that_stays_undecided_loses_nothing_below_it(self):
+        controller, acceptors = self.nodes[0], self.neighbours(self.nodes[0])
+        holder, absent, far = acceptors[0], acceptors[5], self.others([controller, *acceptors])
+        self.publish_on_both(5)
         self.end_epoch(sources=[26])
-        for each in self.nodes:
-            each.wait_delivered(0, 1)
-        stop(self.nodes, signal.SIGTERM)
-        for each in self.nodes:
-            copy_folder(each.data, each.folder / "snapshot")
-        start(self.nodes)
+        self.assert_delivered()
+        stop(far)
+        self.publish(1)
+        stop([absent])
+        send_signal(acceptors[1:5], signal.SIGSTOP)
+        wait_status(controller, lambda status: links_up(status) == 1, "only one can get the end")
+        ending = self.spawn("end-epoch", "--socket", controller.socket, "--timeout", "1h", stderr=subprocess.DEVNULL)
+        wait_until(lambda: b" 7 are not" in run("toruscast", "log", "dump", "--data", holder.data).stderr, "it is staged")
+        stop([controller, holder])
+        self.assertEqual(ending.wait(), 1)
+        self.sent[0].append(b"")
+        wipe(controller)
+
+        # These four have not restarted, so they never inherit the end. The controller needs its holder's answer too.
+        send_signal(acceptors[1:5], signal.SIGCONT)
+        start([controller])
+        wait_status(controller, lambda status: "4 have answered" in status["reason"], "they have promised")
+        start([holder])
+        wait_status(controller, lambda status: "waits for seq 7" in status["reason"], "it has found the end")
+        self.assertEqual([node.delivered(0) for node in acceptors[:5]], [5] * 5)
+
+        stop([controller, *acceptors[:5]], signal.SIGTERM)
+        for node in self.nodes:
+            config = read_config(node)
+            config["controller"][0]["cancelled_end"] = 7
+            write_config(node, config)
+        start(self.others([absent]))
+        wait_until_it_takes_publishes(controller, 0)
+        start([absent])
         self.end_epoch(sources=[0])
-        stop(self.nodes, signal.SIGTERM)
-        for each in self.nodes:
-            copy_folder(each.folder / "snapshot", each.data)
+        self.assert_delivered()
+
+    def test_a_neighbour_with_messages_staged_past_the_receipt_refuses_to_start(self):
+        """The receipt is from a copy of the cluster, as a compromised controller could print it."""
+        self.publish_on_both(5)
+        acceptors = self.neighbours(self.nodes[0])
+        stop(self.nodes)
+        for node in self.nodes:
+            copy_folder(node.data, node.folder / "snapshot")
+        start(self.nodes)
+        self.end_epoch()
+        stop(self.nodes)
+        for node in self.nodes:
+            copy_folder(node.folder / "snapshot", node.data)
+        self.sent[0].pop()
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        self.stage_messages_and_cut_the_power()
+        holders = [node for node in acceptors
+                   if b" 8 are not" in run("toruscast", "log", "dump", "--data", node.data).stderr]
+        self.assertGreaterEqual(len(holders), 4)
         self.renumber(list(range(27)))
-        start(self.others([controller]))
-        status = wait_status(node, lambda status: status["state"] == "ready" or
-                             ("`receipt`" in status["reason"] and stream(status, 26)["state"] == "ready"),
-                             "it has heard its trees")
-        self.assertEqual(status["state"], "catching-up")
-        self.assert_fails(node.try_command("get", "routes", "k"), "may lack a newer message")
+        for node in holders:
+            self.assert_refuses_to_start(node, "that are only staged here")
+
+    def renumber_around_trimmed_ids_and_wipe_the_controller(self):
+        """Returns a publish whose first try, seq 1, no log has any more."""
+        stop(self.nodes)
+        for node in self.nodes:
+            configure(node, skip_gaps=True, log={"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})
+        start(self.nodes)
+        for source in self.CONTROLLERS:
+            self.nodes[source].wait_ready()
+        retry = message_line(b"job", id="job")
+        self.nodes[0].publish_lines([retry])
+        self.nodes[0].publish(b"later", "--wait", "all")
+        while any((line["source"], line["seq"]) == (0, 1) for node in self.nodes for line in node.dump()):
+            self.publish(4, source=26, size=60_000)
+            for node in self.nodes:
+                node.wait_delivered(26, len(self.sent[26]))
+        self.end_epoch()
+        stop(self.nodes, signal.SIGTERM)
+        self.renumber(with_other_neighbours())
+        wipe(self.nodes[0])
+        return retry
+
+    def test_new_neighbours_with_a_former_ones_folder_give_a_wiped_controller_its_publish_ids(self):
+        retry = self.renumber_around_trimmed_ids_and_wipe_the_controller()
+        for node in self.at(4, 8):
+            copy_folder(self.nodes[1].data, node.data)
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        self.assertEqual(self.nodes[0].publish_lines([retry]), [{"source": 0, "seq": 1}])
+
+    def test_a_controller_does_not_call_its_publish_ids_lost_while_former_neighbours_have_them(self):
+        retry = self.renumber_around_trimmed_ids_and_wipe_the_controller()
+        controller, former = self.at(0, 1)
+        start(self.nodes)
+        status = wait_status(controller, lambda status: "publish ids" in status["reason"], "it lacks them")
+        self.assertIn("from before a renumbering", status["reason"])
+        stop([controller, former])
+        copy_folder(former.data, controller.data)
+        start([controller, former])
+        controller.wait_ready()
+        self.assertEqual(controller.publish_lines([retry]), [{"source": 0, "seq": 1}])
 
 
 if __name__ == "__main__":
