@@ -11,3 +11,5 @@
 **Cost.** If three neighbours of one controller do so together while it is not running, one must be seeded.
 
 **Test.** `DamageTest.OwnsUpTo*` in `tests/log/damage_test.cc`.
+
+A chain at the end of a leap [is now kept](bug-leap-drops-staged-entries.md), since dropping it could lose acknowledged messages.

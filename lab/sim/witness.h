@@ -62,6 +62,9 @@ class Witness final : public Store, public Links {
   const std::deque<StagedEntry>& staged(Source source) const override {
     return store_.staged(source);
   }
+  const std::map<Index, EntryPtr>& leapt_over(Source source) const override {
+    return store_.leapt_over(source);
+  }
   IdHistory& id_history(Source source) override { return store_.id_history(source); }
   Lsn written() const override { return store_.written(); }
   Lsn durable() const override { return store_.durable(); }

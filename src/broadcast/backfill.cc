@@ -93,8 +93,10 @@ Time Backfill::step(Time now) {
   }
 
   choose_hole();
+  restore_own_entries();
   // With all of the hole fetched, it waits for the disk.
   if (!anchor_ || wanted() < hole_from_) return wake;
+  if (context_.store.congested(source_) && find_undecided(wanted())) return wake;
   wake = std::min(wake, consider_giving_up(now));
   if (!anchor_ || context_.store.congested(source_)) return wake;
   for (Port port : context_.ports) wake = std::min(wake, ask(port, now));
@@ -115,6 +117,17 @@ void Backfill::choose_hole() {
   if (!anchor_ || hole->from != hole_from_ || (is_settled && hole->to != anchor_->index)) {
     hole_from_ = hole->from;
     move_anchor(context_.store.read(source_, hole->to));  // null until that entry is decided
+  }
+}
+
+// This node may have staged the wanted entries before it leapt, and be the last to have them.
+void Backfill::restore_own_entries() {
+  while (anchor_ && wanted() >= hole_from_ && !context_.store.congested(source_)) {
+    const EntryPtr own = find_undecided(wanted());
+    if (!own || !follows(*anchor_, own.get())) return;
+    move_anchor(own);
+    context_.store.restore({own});
+    restored_at_ = context_.store.written();
   }
 }
 
@@ -246,10 +259,16 @@ Time Backfill::forward(Port port, Time now) {
 
 // A staged entry will do as well as a decided one, since the asker checks its hash.
 EntryPtr Backfill::find(Index index) {
-  if (index < context_.store.next(source_)) return context_.store.read(source_, index);
-  const auto& staged = context_.store.staged(source_);
-  const uint64_t place = staged.empty() ? 0 : index - staged.front().entry->index();
-  return place < staged.size() ? staged[place].entry : nullptr;
+  const bool is_passed = index < context_.store.next(source_);
+  EntryPtr decided = is_passed ? context_.store.read(source_, index) : nullptr;
+  return decided || (is_passed && !is_in_open_hole(index)) ? decided : find_undecided(index);
+}
+
+EntryPtr Backfill::find_undecided(Index index) const {
+  if (const StagedEntry* staged = context_.store.find_staged(source_, index)) return staged->entry;
+  const auto& leapt_over = context_.store.leapt_over(source_);
+  const auto found = leapt_over.find(index);
+  return found == leapt_over.end() ? nullptr : found->second;
 }
 
 }  // namespace toruscast

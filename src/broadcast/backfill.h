@@ -45,6 +45,7 @@ class Backfill {
   // The entry that is needed next. Call it only while there is an anchor.
   Index wanted() const { return anchor_->index - 1; }
   void choose_hole();
+  void restore_own_entries();
   void move_anchor(const EntryPtr& anchor);
   Time ask(Port port, Time now);
   Time consider_giving_up(Time now);
@@ -56,6 +57,7 @@ class Backfill {
   bool is_in_open_hole(Index index) const;
   Time forward(Port port, Time now);
   EntryPtr find(Index index);
+  EntryPtr find_undecided(Index index) const;
 
   Context& context_;
   const Source source_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "wire/entry.h"
@@ -103,7 +104,7 @@ class Store {
   // The last staged entry for which this node has taken a certificate. It may be long decided.
   virtual EntryId certified(Source) const = 0;
   virtual void set_certified(Source, EntryId) = 0;
-  // The undecided chain. It follows newest(), or begins where a skip ended.
+  // The undecided chain. It follows newest(), or begins where a skip or a leap ended.
   virtual const std::deque<StagedEntry>& staged(Source) const = 0;
   const StagedEntry* find_staged(Source source, Index index) const {
     const auto& entries = staged(source);
@@ -114,6 +115,9 @@ class Store {
   // remains, as after a skip, it begins a new chain. But if a staged entry only becomes
   // `inherited`, or stops being so, those after it stay.
   virtual void stage(StagedEntry) = 0;
+  // The entries that have left the staged chain after a leap, and lie in a hole that is still open.
+  // They may have been acknowledged and yet be decided nowhere, so they are kept for the backfill.
+  virtual const std::map<Index, EntryPtr>& leapt_over(Source) const = 0;
 
   // The publish ids up to newest(), which retention does not take. They are kept only for this
   // node's own source and for the neighbouring controllers.

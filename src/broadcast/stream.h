@@ -144,6 +144,7 @@ class Stream final : public Flow {
   void mind_retention(Time now);
   bool is_left_behind() const;
   bool is_short_leap(Index to) const;
+  bool has_room_for_leap() const;
   void resume_after_gap(Time now);
   void wake_by(Time time) { agenda_.wake_at = std::min(agenda_.wake_at, time); }
   bool has_room(Port port);

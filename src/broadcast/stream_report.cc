@@ -266,7 +266,8 @@ void Stream::mind_retention(Time now) {
   // further would stop it for good. Only a first skip puts that off, or it might never leap.
   const bool may_leap =
       leap_target <= high_water_mark || (may_skip_ && (is_cornered || is_short_leap(leap_target)));
-  if (may_leap && (stuck || has_waited(std::max(*undecided_since_, leap_wait_began_), kPatience))) {
+  if (may_leap && (stuck || has_waited(std::max(*undecided_since_, leap_wait_began_), kPatience)) &&
+      has_room_for_leap()) {
     context_.store.leap_to(source(), leap_target);
     leap_wait_began_ = now;
     resume_after_gap(now);
@@ -279,6 +280,18 @@ bool Stream::is_short_leap(Index to) const {
   const std::vector<Hole>& holes = context_.store.holes(source());
   const Index from = !holes.empty() && holes.back().to == next() ? holes.back().from : next();
   return to - from <= std::max<uint64_t>(kWindowEntries, (heads_.head() - from) / 4);
+}
+
+// The staged entries that a leap passes stay in memory until its hole is filled. Those of several
+// leaps may come to no more than one chain can.
+bool Stream::has_room_for_leap() const {
+  const auto& earlier = context_.store.leapt_over(source());
+  const auto& chain = context_.store.staged(source());
+  if (earlier.empty() || chain.empty()) return true;
+  size_t bytes = 0;
+  for (const auto& [index, entry] : earlier) bytes += entry->bytes().size();
+  for (const StagedEntry& staged : chain) bytes += staged.entry->bytes().size();
+  return bytes <= kMaxProposedBytes;
 }
 
 // So many neighbours have gone past the next entry, and no longer keep it, that the others are no

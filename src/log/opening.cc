@@ -89,6 +89,7 @@ void SegmentedLog::add_checkpoint() {
   pending_.add(record);
   staged_places_.clear();
   for (const auto& [source, stream] : streams_) {
+    for (const auto& [index, entry] : stream.leapt_over()) pending_.add(staged_record({entry}));
     for (const StagedEntry& staged : stream.staged()) {
       staged_places_.note(staged.entry, place(staged_record(staged)));
     }

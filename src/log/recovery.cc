@@ -401,14 +401,20 @@ class Recovery {
               index, source);
         }
       }
-      // A leap is not logged, so a chain that was begun at its end now follows nothing.
-      if (!stream.staged().empty() && stream.staged().front().entry->index() > stream.next())
-        out_.lost_newest.insert(source);
-      stream.set_newest(std::move(newest));
       stream.find_holes();
+      repeat_leap(source, stream);
+      stream.set_newest(std::move(newest));
       stream.delivered = stream.frontier();
     }
     return {};
+  }
+
+  // A leap is not logged, but a chain that was begun at its end shows it, and may have been
+  // acknowledged. After damage, the chain may instead have lost its first records.
+  void repeat_leap(Source source, LoggedStream& stream) {
+    if (stream.staged().empty()) return;
+    const Index first = stream.staged().front().entry->index();
+    if (first > stream.next() && !out_.in_doubt(source)) stream.leap_to(first);
   }
 
   const SegmentHeader* header_of(SegmentNumber number) const {

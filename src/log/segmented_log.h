@@ -50,6 +50,9 @@ class SegmentedLog final : public Log {
   const std::deque<StagedEntry>& staged(Source source) const override {
     return stream(source).staged();
   }
+  const std::map<Index, EntryPtr>& leapt_over(Source source) const override {
+    return stream(source).leapt_over();
+  }
   void stage(StagedEntry staged) override;
 
   IdHistory& id_history(Source source) override { return ids_.history(source); }

@@ -17,14 +17,32 @@ void LoggedStream::hold(const RunOutline& run, SegmentNumber segment) {
 
 void LoggedStream::note_held(Index index) {
   facts_.highest = std::max(facts_.highest, index);
-  while (!staged_.empty() && staged_.front().entry->index() <= index) staged_.pop_front();
+  set_aside_before(index);
+  if (!staged_.empty() && staged_.front().entry->index() == index) staged_.pop_front();
   advance();
+}
+
+// A leap is not logged, so recovery cannot tell yet which of these lie in a hole.
+void LoggedStream::set_aside_before(Index index) {
+  for (; !staged_.empty() && staged_.front().entry->index() < index; staged_.pop_front())
+    leapt_over_[staged_.front().entry->index()] = staged_.front().entry;
+}
+
+void LoggedStream::prune_leapt_over() {
+  auto kept = leapt_over_.begin();
+  for (const Hole& hole : holes_) {
+    if (!hole.is_open()) continue;
+    leapt_over_.erase(kept, leapt_over_.lower_bound(hole.from));
+    kept = leapt_over_.lower_bound(hole.to);
+  }
+  leapt_over_.erase(kept, leapt_over_.end());
 }
 
 // Entries are chained by hash, so if a different entry was decided, none of the staged follows it.
 // A chain that was begun after a skip has nothing to follow.
 void LoggedStream::set_newest(EntryPtr entry) {
   newest_ = std::move(entry);
+  prune_leapt_over();
   if (staged_.empty()) return;
   const Entry& first = *staged_.front().entry;
   const bool after_gap = held_.highest() + 1 < first.index() && first.index() <= next_;
@@ -33,6 +51,10 @@ void LoggedStream::set_newest(EntryPtr entry) {
 
 void LoggedStream::stage(StagedEntry staged) {
   const Index index = staged.entry->index();
+  if (index < held_.highest()) {  // an opening has repeated it
+    leapt_over_[index] = std::move(staged.entry);
+    return;
+  }
   const uint64_t place = staged_.empty() ? 0 : index - staged_.front().entry->index();
   if (place < staged_.size() && staged_[place].entry->digest() == staged.entry->digest() &&
       (staged.inherited || staged_[place].inherited)) {
@@ -40,8 +62,9 @@ void LoggedStream::stage(StagedEntry staged) {
     return;
   }
   while (!staged_.empty() && staged_.back().entry->index() >= index) staged_.pop_back();
-  // Only damage breaks the chain, by taking a record from the middle of it.
-  if (!staged_.empty() && !staged.entry->follows(staged_.back().entry.get())) staged_.clear();
+  // A gap breaks the chain, and so does damage that takes a record from the middle of it.
+  if (!staged_.empty() && !staged.entry->follows(staged_.back().entry.get()))
+    set_aside_before(index);
   staged_.push_back(std::move(staged));
 }
 
@@ -98,6 +121,7 @@ void LoggedStream::fill_holes(Index first, Index end) {
     if (hole.to > end) left.push_back({std::max(hole.from, end), hole.to, hole.lost});
   }
   holes_ = std::move(left);
+  prune_leapt_over();
 }
 
 void LoggedStream::give_up(Index from) {
@@ -105,6 +129,7 @@ void LoggedStream::give_up(Index from) {
   INVARIANT(hole != holes_.end());
   hole->lost = true;
   floor_ = std::max(floor_, hole->to);
+  prune_leapt_over();
 }
 
 bool LoggedStream::has_open_hole_between(Seq seq, Index index) const {
@@ -122,6 +147,7 @@ bool LoggedStream::trim(SegmentNumber first_kept) {
       takes_newest ? newest_->header().first_seq - 1 : held_.last_seq_before(last + 1);
   std::erase_if(facts_.skips, [&](Skip skip) { return skip.to <= facts_.first; });
   std::erase_if(holes_, [&](const Hole& hole) { return hole.to <= facts_.first; });
+  prune_leapt_over();
   held_.drop_before(last + 1);
   advance();
   return takes_newest;

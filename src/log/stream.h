@@ -20,6 +20,7 @@ class LoggedStream {
   EntryIndex& held() { return held_; }  // for its pages
   const EntryPtr& newest() const { return newest_; }
   const std::deque<StagedEntry>& staged() const { return staged_; }
+  const std::map<Index, EntryPtr>& leapt_over() const { return leapt_over_; }
 
   // Notes where a decided entry is.
   void hold(const EntryLabel& label, Location location);
@@ -60,6 +61,8 @@ class LoggedStream {
 
  private:
   void note_held(Index index);
+  void set_aside_before(Index index);
+  void prune_leapt_over();
   void advance();
 
   Index next_{1};
@@ -69,6 +72,7 @@ class LoggedStream {
   std::vector<Hole> holes_;
   EntryPtr newest_;
   std::deque<StagedEntry> staged_;
+  std::map<Index, EntryPtr> leapt_over_;
 };
 
 using Streams = SourceMap<LoggedStream>;

@@ -145,14 +145,58 @@ TEST_F(DamageTest, OwnsUpToTheStagedEntriesOfAControllerThatOneStartDidNotKnow) 
   EXPECT_TRUE(log->acceptor_state(kNear).forgot);
 }
 
-TEST_F(DamageTest, OwnsUpToStagedEntriesThatFollowedALeap) {
+TEST_F(DamageTest, KeepsStagedEntriesThatFollowedALeap) {
   fill(kNear, 1);
-  log->leap_to(kNear, Index(3));
-  log->stage({entry(kNear, 3), true});
+  log->stage({entry(kNear, 2), true});
+  log->leap_to(kNear, Index(4));
+  log->stage({entry(kNear, 4), true});
   commit();
+  for (int start = 0; start < 2; ++start) {
+    reopen_in_a_new_segment();
+    ASSERT_EQ(log->staged(kNear).size(), 1u);
+    EXPECT_TRUE(same(log->staged(kNear)[0].entry, entry(kNear, 4)));
+    EXPECT_TRUE(log->staged(kNear)[0].vouched);
+    EXPECT_EQ(log->next(kNear), Index(4));
+    EXPECT_EQ(log->holes(kNear), std::vector({Hole{Index(2), Index(4)}}));
+    EXPECT_TRUE(log->leapt_over(kNear).contains(Index(2)));
+    EXPECT_FALSE(log->acceptor_state(kNear).forgot);
+  }
+}
+
+TEST_F(DamageTest, OwnsUpToAChainWithoutItsFirstEntryAndTakesThatForNoLeap) {
+  fill(kNear, 1);
+  for (uint64_t index : {2, 3}) {
+    log->stage({entry(kNear, index), true});
+    commit();
+  }
+  rot(entry(kNear, 2));
+  for (int start = 0; start < 2; ++start) {
+    reopen();
+    EXPECT_THAT(log->staged(kNear), IsEmpty());
+    EXPECT_EQ(log->next(kNear), Index(2));
+    EXPECT_TRUE(log->acceptor_state(kNear).forgot);
+  }
+}
+
+TEST_F(DamageTest, KeepsStagedEntriesInAHoleUntilItIsFilled) {
+  fill(kNear, 1);
+  for (uint64_t index : {2, 3}) log->stage({entry(kNear, index), true});
+  log->leap_to(kNear, Index(6));
+  log->append(entry(kNear, 6));
+  log->stage({entry(kNear, 7), true});
+  commit();
+  options.limits.scanned_bytes = 0;
+  for (int start = 0; start < 4; ++start) {
+    start == 0 ? reopen() : reopen_in_a_new_segment();
+    ASSERT_EQ(log->leapt_over(kNear).size(), 2u);
+    EXPECT_TRUE(same(log->leapt_over(kNear).at(Index(3)), entry(kNear, 3)));
+    EXPECT_EQ(log->staged(kNear).size(), 1u);
+    EXPECT_FALSE(log->acceptor_state(kNear).forgot);
+  }
+  fill(kNear, 6);
+  EXPECT_THAT(log->leapt_over(kNear), IsEmpty());
   reopen();
-  EXPECT_THAT(log->staged(kNear), IsEmpty());
-  EXPECT_TRUE(log->acceptor_state(kNear).forgot);
+  EXPECT_THAT(log->leapt_over(kNear), IsEmpty());
 }
 
 TEST_F(DamageTest, KnownDamageIsForgottenOnlyOnce) {

@@ -5,6 +5,7 @@
 
 #include "lab/sim/campaigns.h"
 #include "tests/sim/solo.h"
+#include "wire/codec.h"
 
 namespace toruscast::lab {
 namespace {
@@ -370,6 +371,76 @@ TEST(Gap, ANodeFollowsParentsThatHaveLeaptAndGivesNothingUp) {
   EXPECT_EQ(node.log->floor(kSource), Index(1));
   EXPECT_EQ(node.log->next(kSource), Index(20));
   EXPECT_EQ(last_advert(node, Port(0)).hole_end, Index(20));
+}
+
+// A neighbour of the controller has staged five entries that no node has decided. They may have
+// been acknowledged. Two liars say that they keep nothing before a later one.
+class LeapOverStagedEntries : public testing::Test {
+ protected:
+  LeapOverStagedEntries() {
+    for (int i = 0; i < 8; ++i) entries.push_back(node.seal(i > 0 ? entries.back() : nullptr, 8));
+    for (int i = 0; i < 5; ++i) node.log->stage({entries[i], true});
+    for (Port port; port.value < 6; ++port) node.reconnect(port);
+  }
+
+  void leap_to(Index head) {
+    for (Port port; port.value < 6; ++port)
+      node.hear(port, RangeAdvert{kSource, port >= Port(4) ? head : Index(1), head});
+    for (int i = 0; i < 50; ++i) node.turn(100ms);
+    ASSERT_TRUE(node.node->skip_gaps());
+    node.turn();
+    ASSERT_EQ(node.log->next(kSource), head);
+  }
+  void decide(const EntryPtr& entry) {
+    for (Port port; port.value < 6; ++port) node.hear_copy(port, *entry);
+    node.turn();
+    ASSERT_EQ(node.log->next(kSource), entry->index() + 1);
+  }
+  bool supplies(Index index) {
+    node.outbox[kAsker.value].clear();
+    node.hear(kAsker, BackfillRequest{kSource, index, index});
+    node.turn();
+    return std::ranges::any_of(node.outbox[kAsker.value], [](const Bytes& bytes) {
+      return is_frame<BackfillReply>(bytes) &&
+             !std::get<BackfillReply>(*decode_frame(bytes)).entries.empty();
+    });
+  }
+
+  static constexpr Port kAsker{2};
+  Solo node{Solo::settings_of(NodeId(1))};
+  std::vector<EntryPtr> entries;
+};
+
+TEST_F(LeapOverStagedEntries, TheNodeFillsTheHoleWithThem) {
+  leap_to(Index(5));
+  EXPECT_TRUE(supplies(Index(4)));
+  decide(entries[4]);
+  EXPECT_TRUE(node.log->holes(kSource).empty());
+  EXPECT_EQ(node.log->held_around(kSource, Seq(1)).count, 5u);
+}
+
+TEST_F(LeapOverStagedEntries, TheyOutlastARestartUntilTheHashesLeadBackToThem) {
+  leap_to(Index(7));
+  decide(entries[6]);
+  node.start();
+  for (Port port; port.value < 6; ++port) node.reconnect(port);
+  node.turn();
+  EXPECT_TRUE(supplies(Index(5)));
+  EXPECT_EQ(node.log->held_around(kSource, Seq(1)).count, 1u);
+
+  Bytes sixth;
+  Writer{sixth}(entries[5]->bytes());
+  node.hear(kAsker, BackfillReply{kSource, Index(6), sixth});
+  node.turn();
+  EXPECT_EQ(node.log->held_around(kSource, Seq(1)).count, 7u);
+}
+
+TEST_F(LeapOverStagedEntries, ThoseOfAChainThatHasLostAreNotDelivered) {
+  EntryPtr rival;
+  for (int i = 0; i < 5; ++i) rival = node.seal(rival, 9);
+  leap_to(Index(5));
+  decide(rival);
+  EXPECT_EQ(node.log->held_around(kSource, Seq(1)).count, 1u);
 }
 
 // A node that has been told to skip, and has decided the newest entry that its parents have named.

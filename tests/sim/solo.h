@@ -224,6 +224,9 @@ class Solo final : private Store, private Links {
     ++looks_at_staged;
     return log->staged(source);
   }
+  const std::map<Index, EntryPtr>& leapt_over(Source source) const override {
+    return log->leapt_over(source);
+  }
   Index next(Source source) const override { return log->next(source); }
   Index high_water_mark(Source source) const override { return log->high_water_mark(source); }
   uint64_t damage_events() const override { return log->damage_events(); }
