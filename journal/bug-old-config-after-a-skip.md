@@ -23,4 +23,7 @@ while it falls behind on the rival's stream as it runs.
 A compromised controller can make the wait after a start last, by leaving its stream with an entry that cannot be finished. An independent tester saw 7 or 8 of 8 restarted nodes refuse another controller's topic for all of the 30 s that it watched.
 A false stamp does the same to `get` and `apply` at those nodes. We kept the wait, since without it a node with an old config gives wrong answers. `get --source` still answers. `KnownIssue.AStalledStreamStopsTheTopicsOfOthersAtANodeThatHasRestarted` is expected to fail.
 
+With one lying neighbour, that controller can also make every node say `behind-retention`, and then they refuse without any restart. A node cannot tell that from having fallen behind a rival's stream while it ran, so we kept this refusal too.
+`KnownIssue.AStreamThatIsBehindRetentionStopsTheTopicsOfOthers` is expected to fail.
+
 **Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`, and `Lookup.TheConfigOfARetirementDeniesNoKeyThatCameAfterIt` and `Lookup.AnOldConfigOverlooksNoRivalWhoseTableTheNodeIsFetching` in `tests/state/keeper_test.cc`.

@@ -78,6 +78,9 @@ class SimLedger {
   void clean(Source source);
   // For a test that goes past the budget, where acceptors may vote for rival entries.
   void allow_rival_votes() { rival_votes_allowed_ = true; }
+  // For a test in which a compromised controller makes nodes skip entries that none has decided.
+  void allow_skips_past_the_end() { skips_past_the_end_allowed_ = true; }
+  bool allows_skips_past_the_end() const { return skips_past_the_end_allowed_; }
 
   // Every node has delivered all that is decided now.
   void mark_everywhere();
@@ -131,6 +134,7 @@ class SimLedger {
   uint64_t spare_copies_ = 0;
   StretchCounts stretches_;
   bool rival_votes_allowed_ = false;
+  bool skips_past_the_end_allowed_ = false;
   std::string violation_;
 };
 

@@ -201,7 +201,7 @@ void Witness::skip_to(Source source, Index index) {
   clock_.trace("n{} skips to {}/{}", settings_.self, source, index);
   if (!may_skip_ && controller(source)->node != settings_.self)
     ledger_.violate("n{} skipped to {}/{} unasked", settings_.self, source, index);
-  if (!ledger_.entry(source, index - 1)) {
+  if (!ledger_.entry(source, index - 1) && !ledger_.allows_skips_past_the_end()) {
     ledger_.violate("n{} skipped to {}/{}, past the stream's end", settings_.self, source, index);
   }
   // A hole that no entry follows goes with the skip.

@@ -31,6 +31,8 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   options.save_state = [this](const Entry& entry) { return keeper_->save_now(entry); };
   for (const Controller& controller : settings_.controllers) {
     options.rates.emplace_back(controller.source, controller.rate);
+    if (controller.generation() > Generation())
+      options.fences[controller.source] = {controller.fence(), controller.generation()};
   }
   options.node_key_tag = settings_.node_key_tag;
   auto log = Log::open(disk_, std::move(options), now);

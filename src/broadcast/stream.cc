@@ -109,8 +109,11 @@ void Stream::receive(Port port, const Window& window) {
       before != std::tuple(child.is_open(), child.wants_shards(), child.is_pulling());
 }
 
-void Stream::receive(Port port, const RangeAdvert& extent) {
+void Stream::receive(Port port, const RangeAdvert& told) {
   prefetch();
+  const RangeAdvert extent = speaks_of_void_entries(told)
+                                 ? RangeAdvert{.source = source(), .hearsay = HeadTracker::kUnknown}
+                                 : told;
   const Index start = heads_.start(routes().in[port.value]);
   if (port == source_port()) {
     source_range_ = extent;
@@ -230,15 +233,14 @@ bool Stream::is_contradicted() const {
 // Checks the hash chain, the topics and the signature. Within the fault budget, and with an honest
 // controller, a majority already implies all three.
 Result<> Stream::check(const Entry& entry) {
-  const bool after_gap = !previous_ && next() > Index{1};
   if (entry.source() != source() || entry.index() != next() ||
-      !(after_gap ? !is_past_fence() : entry.follows(previous_.get()))) {
+      !(is_after_gap() ? !is_past_fence() : entry.follows(previous_.get()))) {
     return fail("it does not continue the stream");
   }
   if (!controller_.could_publish(entry)) return fail("{}", kForeignTopic);
   const uint64_t epoch = context_.settings.epoch;
   if (controller_.has_ended(epoch, previous_.get())) return fail("it follows the epoch's end");
-  const Seq next_seq = after_gap ? entry.header().first_seq : seq_after(previous_.get());
+  const Seq next_seq = is_after_gap() ? entry.header().first_seq : seq_after(previous_.get());
   if (controller_.belies_receipt(epoch, next_seq, entry)) {
     return fail("it reaches the seq of the `receipt`, and does not end the earlier epoch");
   }

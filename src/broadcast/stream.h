@@ -38,8 +38,9 @@ class Stream final : public Flow {
   Index next() const { return own_.tally().next(); }
   // The decided entry before next(). Null at the start of the stream, and after a gap.
   const EntryPtr& previous() const { return previous_; }
-  // Whether a majority of the trees say that the stream ends about where this node is.
-  bool is_caught_up() const { return heads_.caught_up(); }
+  // Whether a majority of the trees say that the stream ends about where this node is. A gap ends
+  // at an entry that they have named, so it must have decided that one, whatever they say now.
+  bool is_caught_up() const { return heads_.caught_up() && !is_after_gap(); }
   // Whether this node pulls all its entries, as every node does while the controller is held back.
   bool is_pulled() const { return puller_.is_behind(); }
   MacTree& macs() { return macs_; }
@@ -53,7 +54,7 @@ class Stream final : public Flow {
   void receive(Port port, const Window& window);
   void receive(Port port, const Pull& pull);
   void receive(Port port, const Pulled& pulled);
-  void receive(Port port, const RangeAdvert& extent);
+  void receive(Port port, const RangeAdvert& told);
   void receive(Port port, const SealMacs& macs) { macs_.receive(port, macs, next()); }
   void receive(Port port, const BackfillRequest& request);
   void receive(Port port, const BackfillReply& reply);
@@ -125,6 +126,7 @@ class Stream final : public Flow {
       "it has a topic that the controller may not publish";
 
   bool is_own() const { return controller_.node == context_.settings.self; }
+  bool is_after_gap() const { return !previous_ && next() > Index{1}; }
   Tree source_tree() const { return routes().in[source_port()->value]; }
   const Routes& routes() const { return own_.routes(); }
   void prefetch() const;
@@ -151,6 +153,7 @@ class Stream final : public Flow {
   void report_windows(Port port, bool tick);
   void report_range(Port port, bool tick);
   RangeAdvert range_for(Port port) const;
+  bool speaks_of_void_entries(const RangeAdvert& extent) const;
 
   // In stream_status.cc.
   bool is_owed() const;

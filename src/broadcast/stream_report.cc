@@ -93,8 +93,7 @@ bool Stream::is_outpaced() const {
 bool Stream::choose_demand() {
   const bool needs_news = !is_outpaced() || lag_balancer_.lag() < kLagPastTicks;
   // The neighbours may have skipped too, and then none of them has the entry for a pull.
-  const bool is_after_gap = !previous_ && next() > Index{1};
-  const std::pair demand(is_after_gap ? TreeSet().set() : puller_.wanted_shards(had_it_staged_),
+  const std::pair demand(is_after_gap() ? TreeSet().set() : puller_.wanted_shards(had_it_staged_),
                          puller_.is_pulling() && needs_news);
   own_.set_demand(demand.first, demand.second);
   return std::exchange(demand_, demand) != demand;
@@ -145,6 +144,7 @@ void Stream::report_range(Port port, bool tick) {
     ++since_tick.other_changes;
     told.source = source();
     told.spares = extent.spares;
+    told.generation = extent.generation;
   } else {
     return;
   }
@@ -164,7 +164,18 @@ RangeAdvert Stream::range_for(Port port) const {
         is_own() ? HeadClaim{next() - 1, 1}
                  : heads_.pass_on(trees.id(), trees.routes().out[port.value], next() - 1);
   }
+  if (controller_.generation() > Generation() && !is_past_fence())
+    extent.generation = TrailingShort(controller_.generation().value);
   return extent;
+}
+
+// While a revocation is rolled out, nodes that lack the fence still speak of void entries. A gap
+// made on their word would pass over the clean controller's entries, which have the same indexes.
+bool Stream::speaks_of_void_entries(const RangeAdvert& extent) const {
+  if (extent.generation.value >= controller_.generation().value) return false;
+  const Index fence = controller_.fence();
+  return extent.head > fence || std::max(extent.floor, extent.hole_end) > fence + 1 ||
+         std::ranges::any_of(extent.spares, [=](const HeadClaim& c) { return c.head > fence; });
 }
 
 // It leaves out what a revocation has made void.
@@ -224,7 +235,7 @@ void Stream::track_head(Time now) {
   const bool was_caught_up = heads_.caught_up();
   wake_by(heads_.update(next(), now));
   if (heads_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
-  has_caught_up_ = (has_caught_up_ || heads_.caught_up()) && !behind_retention_;
+  has_caught_up_ = (has_caught_up_ || is_caught_up()) && !behind_retention_;
   if (heads_.caught_up() && next() > heads_.head()) may_skip_ = false;
 }
 
@@ -257,7 +268,7 @@ void Stream::mind_retention(Time now) {
   may_skip_ = may_skip_ || (behind_retention_ && (context_.settings.skip_gaps || is_own()));
 
   if (may_skip_ && heads_.first_within_reach() > high_water_mark) {
-    if (previous_ || next() == Index{1}) leap_wait_began_ = now;
+    if (!is_after_gap()) leap_wait_began_ = now;
     context_.store.skip_to(source(), heads_.first_within_reach());
     return resume_after_gap(now);
   }

@@ -14,7 +14,7 @@ constexpr Duration kLongestForecast = 24h * 365;
 SourceStatus Stream::status(Time now, bool disk_lags) const {
   const uint64_t unwritten =
       disk_lags ? next() - std::min(next(), context_.store.durable_next(source())) : 0;
-  const bool caught_up = heads_.caught_up() && context_.store.durable() >= caught_up_at_;
+  const bool caught_up = is_caught_up() && context_.store.durable() >= caught_up_at_;
   const EntryPtr newest = context_.store.newest(source());
   SourceStatus status{
       .source = source(),

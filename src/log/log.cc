@@ -28,6 +28,24 @@ void settle_acceptor_states(Recovered& recovered, const LogOptions& options) {
   }
 }
 
+// A gap that reaches past a fence may have been made before the revocation, on the word of entries
+// that are now void. It would hide their successors. So it stands only once an entry of the present
+// generation follows it. If it was a true gap, the node makes it again.
+void undo_gaps_past_fences(Recovered& recovered, const LogOptions& options) {
+  for (auto& [source, stream] : recovered.streams) {
+    const auto fence = options.fences.find(source);
+    if (fence == options.fences.end() || stream.next() <= fence->second.index) continue;
+    const auto is_present = [&](const EntryPtr& entry) {
+      return entry && generation_of(entry->header().incarnation) >= fence->second.generation;
+    };
+    if (is_present(stream.newest()) ||
+        (!stream.staged().empty() && is_present(stream.staged().back().entry))) {
+      continue;
+    }
+    if (stream.undo_last_gap()) recovered.resumable.reset();  // a checkpoint has to record it
+  }
+}
+
 // Has recovery show its entries to `ids` as well.
 void gather_ids(LogOptions& options, IdSnapshots& ids) {
   if (options.staging_for.empty() && !options.own_source) return;
@@ -85,6 +103,7 @@ Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime 
   auto recovered = recover(disk, &options, now);
   TRY(recovered);
   TRY(enter_epoch(disk, options, *recovered, now));
+  undo_gaps_past_fences(*recovered, options);
   settle_acceptor_states(*recovered, options);
   std::ranges::move(ids.load(disk), std::back_inserter(recovered->findings));
   TRY(gather_older_ids(disk, options, *recovered, now, ids));

@@ -36,6 +36,12 @@ struct LogLimits {
   std::chrono::seconds scrub_interval{60};
 };
 
+// Where the present generation of a revoked controller's stream begins.
+struct Fence {
+  Index index;  // of the last entry of the earlier ones
+  Generation generation;
+};
+
 struct LogOptions {
   ClusterId cluster{};
   NodeId self;
@@ -68,6 +74,8 @@ struct LogOptions {
   // waiting for. The second saves what it needs of one of them, durably, before it returns.
   std::function<std::set<Index>(Source)> unsaved_entries;
   std::function<Result<>(const Entry&)> save_state;
+  // Of the controllers that have been revoked.
+  std::map<Source, Fence> fences;
 };
 
 // A commit in two steps, with a write between them that the caller may make asynchronously.

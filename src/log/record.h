@@ -12,7 +12,8 @@ namespace toruscast {
 
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
-constexpr uint32_t kLogFormatVersion = 13;
+constexpr uint32_t kLogFormatVersion = 14;
+// In format 13 no checkpoint takes a skip back, and a release that wrote it would not see that.
 // Format 12 has no message that ends an epoch, and a release that wrote it would lead past one.
 // Format 11 also has zeros in place of the epoch, and no records of certified entries. Their
 // segments are read, and never added to.

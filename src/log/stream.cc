@@ -76,6 +76,19 @@ void LoggedStream::skip(Skip skip) {
   advance();
 }
 
+bool LoggedStream::undo_last_gap() {
+  const Index end = std::max(facts_.first, held_.highest() + 1);
+  if (next_ == end) return false;
+  std::erase_if(facts_.skips, [=](Skip skip) { return skip.to > end; });
+  std::erase_if(holes_, [=](const Hole& hole) { return hole.to > end; });
+  prune_leapt_over();
+  if (!staged_.empty() && staged_.front().entry->index() > end) staged_.clear();
+  floor_ = next_ = Index(1);
+  advance();
+  delivered = frontier();
+  return true;
+}
+
 void LoggedStream::find_holes() {
   auto skip = facts_.skips.begin();
   for (Index from = held_.first_missing(facts_.first); from < next_;) {
@@ -178,6 +191,7 @@ void LoggedStream::restore(StreamFacts facts) {
   facts_ = std::move(facts);
   held_.drop_before(facts_.first);
   facts_.highest = std::max(facts_.highest, held_.highest());
+  floor_ = next_ = Index(1);  // a skip may have been undone
   advance();
 }
 

@@ -31,6 +31,9 @@ class LoggedStream {
   void drop_staged() { staged_.clear(); }
   void set_acceptor_state(AcceptorState acceptor) { facts_.acceptor = acceptor; }
   void skip(Skip skip);
+  // Takes back the skips and leaps that no held entry follows, and drops a chain that was begun at
+  // their end. False if there are none. Call it only before the log is in use.
+  bool undo_last_gap();
 
   // Called once, when recovery has told it of all records. The other four keep the list true.
   void find_holes();

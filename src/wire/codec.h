@@ -17,6 +17,8 @@ static_assert(std::endian::native == std::endian::little);
 
 // A number that may only be the last field, and takes no bytes if it is 0.
 using TrailingNumber = Number<struct TrailingTag, uint64_t>;
+// The same, but it may follow a TrailingNumber, from which its size tells it apart.
+using TrailingShort = Number<struct TrailingTag, uint16_t>;
 
 // Appends fields to Bytes, or to anything that has `append(ByteSpan)`. `out(a, b, c)` writes three.
 template <class Sink>
@@ -45,7 +47,8 @@ class BasicWriter {
   void put(Number<Tag, T> number) {
     put(number.value);
   }
-  void put(TrailingNumber number) {
+  template <class T>
+  void put(Number<TrailingTag, T> number) {
     if (number.value != 0) put(number.value);
   }
   template <size_t N>
@@ -141,9 +144,10 @@ class Reader {
   void get(Number<Tag, T>& number) {
     get(number.value);
   }
-  void get(TrailingNumber& number) {
+  template <class T>
+  void get(Number<TrailingTag, T>& number) {
     number = {};
-    if (rest_.empty()) return;
+    if (rest_.size() < sizeof(T)) return;
     get(number.value);
     ok_ = ok_ && number.value != 0;
   }

@@ -92,10 +92,12 @@ struct RangeAdvert {
   // If not 0, this tree's first node has lost touch with the source, and this is the hearsay with
   // which a node on the way has borne the head out.
   TrailingNumber firm_hearsay{};
+  // Of the controller's key in my config, or 0 if I have delivered past its fence.
+  TrailingShort generation{};
   auto fields() {
     auto& [a, b, c] = spares;
     return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
-                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay, firm_hearsay);
+                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay, firm_hearsay, generation);
   }
 };
 

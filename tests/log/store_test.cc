@@ -360,6 +360,43 @@ TEST_F(StoreTest, ASegmentOfFormat11IsReadAndNotAddedTo) {
   EXPECT_EQ(decode_header(contents(segments().back()))->version, kLogFormatVersion);
 }
 
+TEST_F(StoreTest, ASkipPastAFenceIsTakenBackForGood) {
+  fill(kNear, 2);
+  log->skip_to(kNear, Index(9));
+  log->stage({entry(kNear, 9), true});
+  commit();
+  options.fences[kNear] = {Index(2), Generation(1)};
+  reopen();
+  EXPECT_EQ(log->next(kNear), Index(3));
+  EXPECT_EQ(log->floor(kNear), Index(1));
+  EXPECT_TRUE(log->staged(kNear).empty());
+  EXPECT_FALSE(log->acceptor_state(kNear).forgot);
+
+  options.fences.clear();
+  fill(kNear, 3);
+  reopen();
+  EXPECT_EQ(log->next(kNear), Index(4));
+  EXPECT_EQ(log->floor(kNear), Index(1));
+}
+
+TEST_F(StoreTest, ASkipStandsIfItEndsByTheFenceOrACleanEntryFollowsIt) {
+  const auto clean = [](Source source) {
+    return Entry::seal({source, Index(9), first_incarnation_of(Generation(1)), Seq(9), 0}, {},
+                       cluster_id("test"), NoSigner());
+  };
+  constexpr Source kThird{3};
+  for (Source source : {kNear, kFar, kThird}) {
+    log->skip_to(source, Index(9));
+    options.fences[source] = {Index(source == kThird ? 9 : 2), Generation(1)};
+  }
+  log->stage({clean(kNear), true});
+  log->append(clean(kFar));
+  commit();
+  reopen();
+  for (Source source : {kNear, kFar, kThird}) EXPECT_EQ(log->floor(source), Index(9));
+  EXPECT_EQ(log->staged(kNear).size(), 1u);
+}
+
 TEST_F(StoreTest, OpeningShowsEveryEntryAndInspectingChangesNothing) {
   fill(kFar, 30);
   int shown = 0;

@@ -124,6 +124,66 @@ class CompromisedController : public ScriptedWorld {
   Incarnation incarnation;
 };
 
+// Three neighbours hold entries as committed that no node can decide. The attackers say that
+// nothing before the last of them is kept, and every node gives its consent.
+class ProvokedGap : public CompromisedController {
+ protected:
+  ProvokedGap() : CompromisedController("3x3x3") {}
+
+  void provoke() {
+    for (NodeId node : world.nodes()) world.machine(node).settings().skip_gaps = true;
+    world.ledger().allow_skips_past_the_end();
+    fence = last->index();
+    tell(everybody, Lead{incarnation, fence});
+    for (int i = 0; i < 2; ++i) {
+      last = sign("void");
+      tell({0, 2, 4}, Accept{last->bytes()});
+    }
+    recruit(5, {last});
+    for (uint8_t reader : {1, 3}) accepted[last->digest()][5][6 * 8 + 16 * reader] ^= 1;
+    tell({0, 2, 4}, commit(last));
+    const RangeAdvert lie{kSource, last->index(), last->index()};
+    for (int i = 0; i < 30; ++i, world.run_for(200ms)) {
+      tell({1, 3}, lie);
+      for (Port port : world.ports()) acceptor(5).inject(port, lie);
+      for (NodeId node : world.nodes()) {
+        if (node != kController) world.machine(node).skip_gaps();
+      }
+    }
+    ASSERT_GT(past_the_fence().size(), 20u);
+    acceptor(5).intercept({});
+  }
+
+  std::vector<uint32_t> past_the_fence() {
+    return nodes_where([&](Machine& machine) { return machine.store().next(kSource) > fence + 1; });
+  }
+
+  Index fence;
+};
+
+TEST_F(ProvokedGap, EndsWithTheRevocation) {
+  provoke();
+  expect_a_clean_start(Seq(1));
+}
+
+TEST_F(ProvokedGap, IsNotMadeAgainOnTheWordOfNodesThatLackTheFence) {
+  provoke();
+  world.reimage_controller(kSource);
+  world.move_fence(kSource);
+  for (NodeId node : world.nodes()) {
+    world.give_new_key(node, kSource);
+    if (node == kController) continue;
+    world.machine(node).start();
+    world.run_for(1500ms);
+  }
+  EXPECT_THAT(past_the_fence(), IsEmpty());
+  world.ledger().clean(kSource);
+  controller().start();
+  publish(1);
+  EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
 // Some nodes would take the MAC, and the others would refuse the signature.
 TEST_F(CompromisedController, CannotSplitTheNodesWithGoodMacsForABadSignature) {
   const Settings& settings = controller().settings();

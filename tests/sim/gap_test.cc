@@ -470,6 +470,20 @@ class Consent : public testing::Test {
   Solo node{Solo::settings_of(kVictim)};
 };
 
+TEST(Gap, ANodeIsNotReadyBeforeItHasDecidedAnEntryAfterIt) {
+  Solo node(Solo::settings_of(kVictim));
+  node.log->skip_to(kSource, Index(100));
+  node.turn();
+  node.start();
+  for (Port port; port.value < 6; ++port) {
+    node.reconnect(port);
+    node.hear(port, RangeAdvert{kSource, Index(1), Index(5)});
+  }
+  for (int i = 0; i < 10; ++i) node.turn(200ms);
+  EXPECT_EQ(node.node->status(node.now).state, State::kCatchingUp);
+  EXPECT_FALSE(node.node->status(node.now).sources[0].has_caught_up);
+}
+
 // Parents that are catching up themselves name a head that is out of date at once, and trim as they
 // go. Reaching that head is not catching up.
 TEST_F(Consent, OutlastsAHeadThatWasOutOfDate) {

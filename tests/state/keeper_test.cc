@@ -426,6 +426,22 @@ TEST(KnownIssue, AStalledStreamStopsTheTopicsOfOthersAtANodeThatHasRestarted) {
   EXPECT_TRUE(get().value_or(std::nullopt));
 }
 
+// A compromised controller and one liar can make a node that has run all along say so.
+TEST(KnownIssue, AStreamThatIsBehindRetentionStopsTheTopicsOfOthers) {
+  Author author;
+  Holder node;
+  ASSERT_TRUE(node.deliver(author.publish("routes", "table", "value")));
+  const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
+  Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
+  status.sources[1].state = State::kBehindRetention;
+
+  Question question{"routes", slot_of("routes", "table")};
+  const auto get = [&] { return look_up(question, status, settings, *node.keeper); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get()) << get().error(), "on source 2");
+  question.source = kKeeping;
+  EXPECT_TRUE(get().value_or(std::nullopt));
+}
+
 TEST(Notary, AnOldConfigFromBeforeTheFirstMessageDropsNothing) {
   Author author;
   author.restart({}, {"routes"});
