@@ -271,18 +271,25 @@ void Replicator::resolve_lock(Port port) {
 // so it costs the acceptor nothing of its read budget.
 EntryPtr Replicator::read_for(Port port, Index index) {
   if (const Proposal* proposal = find(index)) return proposal->entry;
-  if (index < context_.store.floor(stream_.source())) return fetch_trimmed(port, index);
+  if (const Index floor = context_.store.floor(stream_.source()); index < floor)
+    return fetch_trimmed(port, index, floor);
+  // The backfill cannot begin before the entry at the end of a leap is decided, and that may take
+  // this acceptor's word.
+  const std::vector<Hole>& holes = context_.store.holes(stream_.source());
+  if (!holes.empty() && holes.back().to == stream_.next() && holes.back().from <= index &&
+      index < stream_.next()) {
+    return fetch_trimmed(port, index, stream_.next());
+  }
   if (!context_.may_read_for(port, stream_.source(), index)) return nullptr;
   return context_.charge_read(port, context_.store.read(stream_.source(), index));
 }
 
 // Retention may take an entry that is acknowledged, and that no node has decided yet. After a power
 // cut and one lost disk, too few acceptors hold it to go on without this controller. So it fetches
-// the entry back from them, going down one by one from the first that it still has.
-EntryPtr Replicator::fetch_trimmed(Port asker, Index index) {
+// the entry back from them, going down one by one from `end`, the next that it still has.
+EntryPtr Replicator::fetch_trimmed(Port asker, Index index, Index end) {
   if (trimmed_.empty() || trimmed_.back()->index() < index) {
-    const Index floor = context_.store.floor(stream_.source());
-    const EntryPtr first = read_for(asker, floor);
+    const EntryPtr first = read_for(asker, end);
     if (!first) return nullptr;
     trimmed_ = {first};
     trimmed_bytes_ = 0;

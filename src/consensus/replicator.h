@@ -95,7 +95,7 @@ class Replicator final : public Flow {
   void resolve_lock(Port port);
   EntryPtr read_for(Port port, Index index);
   bool has_room_for_trimmed() const;
-  EntryPtr fetch_trimmed(Port asker, Index index);
+  EntryPtr fetch_trimmed(Port asker, Index index, Index end);
 
   Context& context_;
   Stream& stream_;
@@ -108,9 +108,9 @@ class Replicator final : public Flow {
   std::optional<EntryId> unstaged_tail_;
   Time ask_for_tail_at_;
   size_t empty_in_tail_ = 0;
-  // Entries that the log has trimmed and an acceptor lacks, up to one that the log still had.
-  // They stay once it has them, or a liar could have the others send them again and again. They
-  // give way only to proposals.
+  // Entries that the log has trimmed or leapt over and an acceptor lacks, up to one that the log
+  // still had. They stay once it has them, or a liar could have the others send them again and
+  // again. They give way only to proposals.
   std::deque<EntryPtr> trimmed_;
   size_t trimmed_bytes_ = 0;
   std::vector<Follower> followers_;           // by port

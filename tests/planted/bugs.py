@@ -313,7 +313,7 @@ BUGS = {
         ("consensus/recovery.cc", "neighbour.tip_rank = rank(tip);", ""),
     ],
     "trimmed-entries-never-proposed": [
-        ("consensus/replicator.cc", "return fetch_trimmed(port, index);", "return nullptr;"),
+        ("consensus/replicator.cc", "return fetch_trimmed(port, index, floor);", "return nullptr;"),
     ],
     "generation-not-checked": [
         ("consensus/acceptor_recovery.cc", "if (generation_of(incarnation) == expected) return true;",

@@ -97,6 +97,38 @@ TEST_F(Acknowledged, ABurstThatTheNeighboursDecideSlowlyMakesThemUnready) {
   }
 }
 
+// Two of the four holders lie: they name a false floor, promise only once the controller has leapt
+// to it, and help with nothing. So the other two neighbours need the entries in its hole.
+TEST_F(Acknowledged, AControllerThatHasLeaptOverThemStillHasThemDelivered) {
+  publish_to(4);
+  publish(4);
+  ASSERT_EQ(world.ledger().acknowledgements(), 6u);
+  const Index last = controller().store().next(kSource) - 1;
+  controller().kill();
+  controller().damage_disk().wipe();
+  controller().intercept({});
+  for (uint8_t port : {0, 1}) {
+    withhold<Detour>(acceptor(port));
+    for (Port link : world.ports()) world.network().reset(acceptor(port).id(), link);
+  }
+  for (uint8_t port : {2, 3}) {
+    acceptor(port).intercept({.on_send = [this, port, last](Port to, const Frame& frame) {
+      if (std::holds_alternative<RangeAdvert>(frame))
+        acceptor(port).inject(to, RangeAdvert{kSource, last, last});
+      return std::holds_alternative<Ping>(frame) || std::holds_alternative<Pong>(frame) ||
+             std::holds_alternative<Noted>(frame) || std::holds_alternative<Window>(frame) ||
+             (controller().running() && controller().store().next(kSource) >= last &&
+              (std::holds_alternative<Promise>(frame) || std::holds_alternative<Rechecked>(frame)));
+    }});
+  }
+  controller().start();
+  ASSERT_TRUE(world.run_until([&] { return controller().store().next(kSource) == last; }, 10s));
+  for (uint8_t port : {2, 3}) world.network().reset(kController, Port(port));
+  EXPECT_TRUE(world.run_until([&] { return acceptor(4).delivered(kSource) == Seq(6); }, 10s))
+      << controller().status().headline();
+  for (uint8_t port : {2, 3}) acceptor(port).kill();
+}
+
 TEST_F(Acknowledged, TwoOfItsFourHoldersKeepAllUnreadyAfterAPowerCut) {
   publish_to(4);
   cut_the_power(/*down=*/{1, 2});
