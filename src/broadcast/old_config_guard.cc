@@ -13,16 +13,18 @@ namespace {
 constexpr Duration kSumEvery = 100ms;
 constexpr size_t kItemBytes = sizeof(Source) + sizeof(NodeId);
 
-using Item = std::pair<Source, NodeId>;
+// One source for each root, so that a liar displaces the word only in its own tree of that root.
+using Words = std::map<NodeId, Source>;
 
-std::set<Item> decode_items(ByteSpan bytes) {
-  std::set<Item> items;
+Words decode_items(ByteSpan bytes) {
+  Words words;
   for (Reader in(bytes); !in.rest().empty();) {
-    Item item;
-    in(item.first, item.second);
-    items.insert(item);
+    Source source;
+    NodeId root;
+    in(source, root);
+    words.emplace(root, source);
   }
-  return items;
+  return words;
 }
 
 bool is_by_a_tree(const Settings& settings, Port port, NodeId root) {
@@ -39,10 +41,14 @@ std::vector<NodeId> roots_for(const Settings& settings, Source source) {
   return roots;
 }
 
-Bytes encode_items(const std::set<Source>& questions, const std::set<Item>& words) {
+// A liar can fill the frame with other roots, so the controllers come first.
+Bytes encode_items(const Settings& settings, std::optional<Source> question, Words words) {
   Bytes bytes;
-  for (const Source source : questions) Writer{bytes}(source, UnknownSources::kAsks);
-  for (const auto& [source, root] : words) Writer{bytes}(source, root);
+  if (question) Writer{bytes}(*question, UnknownSources::kAsks);
+  for (const Controller& controller : settings.controllers) {
+    if (const auto word = words.extract(controller.node)) Writer{bytes}(word.mapped(), word.key());
+  }
+  for (const auto& [root, source] : words) Writer{bytes}(source, root);
   bytes.resize(std::min(bytes.size(), OldConfigGuard::kMostItems * kItemBytes));
   return bytes;
 }
@@ -65,9 +71,10 @@ bool OldConfigGuard::shows_old_config(const Window& window) const {
 }
 
 void OldConfigGuard::note_window(Port port, const Window& window) {
-  std::set<Source>& seen = links_[port.value].seen;
-  if (seen.size() < kMostItems / 2 && shows_old_config(window))
-    has_news_ |= seen.insert(window.source).second;
+  std::optional<Source>& seen = links_[port.value].seen;
+  if ((seen && *seen <= window.source) || !shows_old_config(window)) return;
+  seen = window.source;
+  has_news_ = true;
 }
 
 bool OldConfigGuard::hear(Port port, const UnknownSources& frame) {
@@ -80,7 +87,7 @@ bool OldConfigGuard::hear(Port port, const UnknownSources& frame) {
 
 void OldConfigGuard::link_down(Port port) {
   Link& link = links_[port.value];
-  has_news_ |= !link.seen.empty() || !link.heard.empty();
+  has_news_ |= link.seen || !link.heard.empty();
   link = {.to_tell = std::move(link.to_tell)};
 }
 
@@ -100,35 +107,35 @@ void OldConfigGuard::step() {
 
 void OldConfigGuard::sum_up() {
   const Settings& settings = context_.settings;
-  std::array<std::set<Item>, kMaxLinks> words;  // by the port that they are to leave by
+  std::array<Words, kMaxLinks> words;  // by the port that they are to leave by
   for (Port port : context_.ports) {
-    for (const auto& [source, root] : decode_items(links_[port.value].heard)) {
+    for (const auto& [root, source] : decode_items(links_[port.value].heard)) {
       if (root == UnknownSources::kAsks) {
-        for (const NodeId each : roots_for(settings, source))
-          words[port.value].emplace(source, each);
+        for (const NodeId each : roots_for(settings, source)) words[port.value][each] = source;
       }
       if (!is_by_a_tree(settings, port, root)) continue;
       const Routes routes = routes_at(settings.shape, root, settings.self);
       for (Port child : context_.ports) {
         if (routes.out[child.value] == routes.in[port.value])
-          words[child.value].emplace(source, root);
+          words[child.value].emplace(root, source);
       }
     }
   }
   for (Port port : context_.ports)
-    links_[port.value].to_tell = encode_items(links_[port.value].seen, words[port.value]);
+    links_[port.value].to_tell =
+        encode_items(settings, links_[port.value].seen, std::move(words[port.value]));
 }
 
 std::optional<Source> OldConfigGuard::unknown_source() const {
   const Settings& settings = context_.settings;
   size_t neighbours = 0;
-  std::map<Item, size_t> trees;
+  std::map<NodeId, size_t> trees;  // by root
   for (Port port : context_.ports) {
     const Link& link = links_[port.value];
-    if (!link.seen.empty() && ++neighbours > settings.fault_budget) return *link.seen.begin();
-    for (const auto& [source, root] : decode_items(link.heard)) {
-      if (is_by_a_tree(settings, port, root) && ++trees[{source, root}] > settings.fault_budget &&
-          !settings.knows_of(source)) {
+    if (link.seen && ++neighbours > settings.fault_budget) return link.seen;
+    for (const auto& [root, source] : decode_items(link.heard)) {
+      if (is_by_a_tree(settings, port, root) && !settings.knows_of(source) &&
+          ++trees[root] > settings.fault_budget) {
         return source;
       }
     }

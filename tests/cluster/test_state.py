@@ -298,10 +298,7 @@ class RejoinTest(StateCluster):
         for each in plane:
             configure(each, controller=read_config(each)["controller"][:1])
         wipe(node)
-        start(each for each in plane if each is not node)
-        for each in self.at(1, 3, 5, 7):
-            wait_status(each, lambda status: status["lacks_a_source"], "the word has got into the plane")
-        start([node])
+        start(plane)
         refusal = wait_until(lambda: re.search(b"has not been published|its config lacks",
                                                node.try_command("get", "routes", "rack-2").stderr), "it has decided")
         self.assertEqual(refusal[0], b"its config lacks")

@@ -11,8 +11,7 @@
 namespace toruscast::lab {
 namespace {
 
-constexpr Source kNew{7};
-constexpr NodeId kHost{100};
+constexpr Source kNew{700};
 
 // A torus of nodes that have nothing but their guards, and one empty log among them.
 class Guards : public testing::Test {
@@ -33,18 +32,23 @@ class Guards : public testing::Test {
     bool runs = true;
   };
 
-  Guards() {
+  // Only the new source's host and its neighbours know of it.
+  Guards()
+      : Guards("6x6x6", NodeId(100),
+               [this](NodeId node) { return node == host || shape.port_to(host, node); }) {}
+
+  Guards(std::string_view sides, NodeId new_host, std::function<bool(NodeId)> has_new_config)
+      : shape(*Shape::parse(sides)), host(new_host), knows(std::move(has_new_config)) {
     const ClusterId cluster = cluster_id("guards");
     INVARIANT(Log::found(disk, cluster, NodeId(0), {}));
     log = std::move(*Log::open(disk, {cluster, NodeId(0), {}, {}}, {}));
     for (NodeId node; node.value < shape.nodes(); ++node) {
       Settings settings{.shape = shape, .self = node, .fault_budget = 2};
-      if (knows(node)) settings.controllers = {{kNew, kHost}};
+      settings.controllers = {{Source(1), NodeId(0)}};
+      if (knows(node)) settings.controllers.push_back({kNew, host});
       members.emplace_back(*this, std::move(settings));
     }
   }
-
-  bool knows(NodeId node) const { return node == kHost || shape.port_to(kHost, node); }
 
   void tell(NodeId from, Port port, const UnknownSources& frame) {
     EXPECT_TRUE(members[shape.neighbour(from, port).value].guard.hear(shape.opposite(port), frame));
@@ -52,19 +56,19 @@ class Guards : public testing::Test {
 
   void show_the_new_stream() {
     for (NodeId node; node.value < shape.nodes(); ++node) {
-      for (Port port; port.value < shape.links() && knows(node) && node != kHost; ++port) {
+      for (Port port; port.value < shape.links() && knows(node) && node != host; ++port) {
         members[shape.neighbour(node, port).value].guard.note_window(shape.opposite(port),
                                                                      {kNew, Index(2)});
       }
     }
   }
 
-  // It names the same made-up source on each of the first hosts, to all its neighbours.
+  // It names the same made-up source on each of the first roots, to all its neighbours.
   void lie(NodeId liar) {
     members[liar.value].runs = false;
     Bytes items;
-    for (NodeId host; host.value < OldConfigGuard::kMostItems; ++host)
-      Writer{items}(Source(9), host);
+    for (NodeId root; root.value < OldConfigGuard::kMostItems; ++root)
+      Writer{items}(Source(2), root);
     for (Port port; port.value < shape.links(); ++port) tell(liar, port, {items});
   }
 
@@ -86,7 +90,9 @@ class Guards : public testing::Test {
         members, [](Member& member) { return member.runs && member.guard.unknown_source(); });
   }
 
-  const Shape shape = *Shape::parse("6x6x6");
+  const Shape shape;
+  const NodeId host;
+  const std::function<bool(NodeId)> knows;
   SimDisk disk{1};
   std::unique_ptr<Log> log;
   std::deque<Member> members;
@@ -96,7 +102,7 @@ TEST_F(Guards, AllLearnOfASourceThatOnlyItsHostAndThreeOfItsNeighboursCanTellOf)
   EXPECT_EQ(nodes_that_refuse(), 0u);
   show_the_new_stream();
   EXPECT_EQ(nodes_that_refuse(), shape.nodes() - 7);
-  for (uint8_t port = 0; port < 3; ++port) switch_off(shape.neighbour(kHost, Port(port)));
+  for (uint8_t port = 0; port < 3; ++port) switch_off(shape.neighbour(host, Port(port)));
   EXPECT_EQ(nodes_that_refuse(), shape.nodes() - 7);
 }
 
@@ -115,6 +121,26 @@ TEST_F(Guards, TheWordOfALiarEndsWithItsLinks) {
   switch_off(NodeId(0));
   lie(NodeId(93));
   EXPECT_EQ(nodes_that_refuse(), 0u);
+}
+
+struct GuardsOfAnOldPlane : Guards {
+  GuardsOfAnOldPlane()
+      : Guards("3x3x3", NodeId(26), [](NodeId node) { return node.value / 9 != 1; }) {}
+};
+
+TEST_F(GuardsOfAnOldPlane, AllLearnThoughALiarFillsItsFramesWithLowerSources) {
+  constexpr NodeId kLiar{4};
+  members[kLiar.value].runs = false;
+  show_the_new_stream();
+  // By port. Below the liar, their trees take the most links into the plane.
+  constexpr std::array<uint32_t, 6> kRoots{7, 7, 22, 13, 3, 1};
+  for (Port port; port.value < shape.links(); ++port) {
+    Bytes items;
+    for (uint32_t item = 0; item < OldConfigGuard::kMostItems; ++item)
+      Writer{items}(Source(2 + item), NodeId(kRoots[port.value]));
+    tell(kLiar, port, {items});
+  }
+  EXPECT_EQ(nodes_that_refuse(), 9u);
 }
 
 }  // namespace
