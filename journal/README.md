@@ -88,6 +88,13 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
+- [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
+- [bug-apply-orders-beside-state.md](bug-apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
+- [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denies a key that a controller has published without keeping it
+- [bug-ready-behind-a-partition.md](bug-ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
+- [bug-lock-beside-a-reimaged-neighbour.md](bug-lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
+- [bug-promise-outlasts-a-stolen-key.md](bug-promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
+- [bug-very-slow-links-wasted.md](bug-very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
 - [bug-restart-beside-two-faults.md](bug-restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
 - [bug-promise-strands-acknowledged-messages.md](bug-promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [bug-lost-lock-spreads.md](bug-lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
@@ -107,6 +114,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 **Fixed**
 
 - [bug-acknowledged-messages-wait-for-a-dead-controller.md](bug-acknowledged-messages-wait-for-a-dead-controller.md): Acknowledged messages reached no node while their controller stayed down
+- [bug-alarm-outlasts-a-revocation.md](bug-alarm-outlasts-a-revocation.md): After a revocation, a neighbour raised an alarm about the revoked key
 - [bug-answer-of-a-dead-peer.md](bug-answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
 - [bug-apply-arguments.md](bug-apply-arguments.md): `apply` ran its program with other arguments than it was given
 - [bug-apply-cursor-rot.md](bug-apply-cursor-rot.md): A flipped bit in the cursor made `apply` skip orders in silence
@@ -116,8 +124,10 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-apply-orphan.md](bug-apply-orphan.md): A child of a killed `apply`'s program installed an old value after the newest
 - [bug-apply-replays-forgotten-state.md](bug-apply-replays-forgotten-state.md): `apply` took a forgotten controller's old state for orders
 - [bug-apply-source-skips-orders.md](bug-apply-source-skips-orders.md): `apply --source` skipped another controller's waiting orders when their topic became state
+- [bug-apply-spell-of-state.md](bug-apply-spell-of-state.md): `apply` dropped waiting orders if their topic was made state and then ordered again
 - [bug-apply-state-outruns-orders.md](bug-apply-state-outruns-orders.md): With a slow state topic, `apply` let retention overtake its ordered topic
 - [bug-apply-stream-anew.md](bug-apply-stream-anew.md): `apply` skipped orders in silence after a stream had begun anew
+- [bug-apply-unheard-standby.md](bug-apply-unheard-standby.md): One unheard controller made `apply` hold back the others' orders, until retention took them
 - [bug-backstop-ignores-small-disks.md](bug-backstop-ignores-small-disks.md): With disks smaller than `retain_bytes`, a slow node lost acknowledged messages
 - [bug-backstop-small-entries.md](bug-backstop-small-entries.md): A slow node fell past retention while a controller sent small messages one at a time
 - [bug-backstop-waits-in-vain.md](bug-backstop-waits-in-vain.md): With a tiny log, a controller crept along for a node that had already lost the messages
@@ -128,6 +138,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-colliding-publish-ids.md](bug-colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
 - [bug-config-goes-back.md](bug-config-goes-back.md): A node whose config had gone back denied keys that were in its own log
 - [bug-controller-among-new-hosts.md](bug-controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
+- [bug-controller-leaps-over-its-tail.md](bug-controller-leaps-over-its-tail.md): A liar's floor made a recovering controller leap over its undecided tail, and the stream stayed stuck after the liars had gone
 - [bug-cornered-between-pauses.md](bug-cornered-between-pauses.md): A cornered node that was paused every few seconds never asked to leap
 - [bug-costly-stamps.md](bug-costly-stamps.md): A controller's stamps made every node rebuild its index, and a slow liar held up a reimaged node's state
 - [bug-crowd-starves-a-subscriber.md](bug-crowd-starves-a-subscriber.md): One local reader could starve another user's subscriber until retention took its messages
@@ -138,6 +149,8 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-evicted-retry-refused.md](bug-evicted-retry-refused.md): A retry was refused when its connection was evicted, and its first try was then delivered
 - [bug-false-certificates.md](bug-false-certificates.md): False certificates took a whole core of each of a controller's neighbours
 - [bug-false-receipt.md](bug-false-receipt.md): A compromised controller got two contents for one seq across a renumbering
+- [bug-false-twin-alarm.md](bug-false-twin-alarm.md): A plain restart of a controller left a neighbour saying that it ran twice
+- [bug-fetched-ids-not-saved.md](bug-fetched-ids-not-saved.md): Publish ids that were fetched quickly were not saved
 - [bug-files-past-retain-bytes.md](bug-files-past-retain-bytes.md): A log's files could be a sixteenth larger than `retain_bytes`
 - [bug-folder-without-a-log.md](bug-folder-without-a-log.md): `log dump` and `last-entry --data` exited 0 on a folder with no log
 - [bug-force-recovery-of-every-source.md](bug-force-recovery-of-every-source.md): `force-recovery` for one controller also forced every other for which the node was waiting
@@ -166,8 +179,10 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-interrupted-trim-looks-like-damage.md](bug-interrupted-trim-looks-like-damage.md): After a start had failed on a full disk, the next one reported missing segments and had holes
 - [bug-invented-state.md](bug-invented-state.md): A compromised controller had `apply` hand over a routing table that no log held
 - [bug-keys-that-print-alike.md](bug-keys-that-print-alike.md): Different keys that were not UTF-8 printed alike in JSON
+- [bug-late-end-epoch.md](bug-late-end-epoch.md): A late retry of `end-epoch` ended the new epoch
 - [bug-late-proposals-count-as-bad.md](bug-late-proposals-count-as-bad.md): An honest controller's proposals could count as bad frames
 - [bug-late-shards-throttle-a-stream.md](bug-late-shards-throttle-a-stream.md): One liar that sent its shards late throttled a stream for good
+- [bug-leap-drops-staged-entries.md](bug-leap-drops-staged-entries.md): Two liars made a controller's neighbours leap over acknowledged entries that only they had, and those were lost
 - [bug-liar-spends-the-detour.md](bug-liar-spends-the-detour.md): One liar kept an honest controller `recovering`, by asking two of its neighbours for an old entry
 - [bug-liar-steers-the-turns.md](bug-liar-steers-the-turns.md): One liar kept a controller `recovering` for minutes, by steering the length of the turns in a transfer
 - [bug-liar-takes-every-turn.md](bug-liar-takes-every-turn.md): One liar kept a restarted neighbour from catching up, and so its controller from restarting
@@ -186,6 +201,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-neighbours-replaced-in-turn.md](bug-neighbours-replaced-in-turn.md): No node was ready again after three neighbours of a stopped controller had been replaced one by one
 - [bug-new-node-key-with-a-tail.md](bug-new-node-key-with-a-tail.md): Restarted neighbours waited without saying why, after their controller's node key had been replaced in mid-send
 - [bug-new-source-inherits-a-fence.md](bug-new-source-inherits-a-fence.md): A new source inherited the fence and the revoked keys of its host's former one
+- [bug-nul-in-a-json-line.md](bug-nul-in-a-json-line.md): `publish --jsonl` ignored whatever followed a NUL in a line
 - [bug-octal-options.md](bug-octal-options.md): `get --source 010` gave the value of controller 8
 - [bug-old-config-denies-a-key.md](bug-old-config-denies-a-key.md): A node with an old config said that an acknowledged key had never been published
 - [bug-old-config-drops-state-again.md](bug-old-config-drops-state-again.md): A config from the time that a topic was dropped erased its state again, after it had been put back
@@ -209,11 +225,13 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-ready-after-a-hung-disk.md](bug-ready-after-a-hung-disk.md): When a hung disk answered at last, the node said `ready` before it had written what had waited
 - [bug-ready-behind-slow-links.md](bug-ready-behind-slow-links.md): A node behind slow or cut cables, or on a hung disk, said `ready` and gave old values
 - [bug-ready-below-resume-after.md](bug-ready-below-resume-after.md): After a renumbering, nodes were `ready` without the old epoch's last messages, and `get` gave replaced values
+- [bug-ready-in-an-ended-epoch.md](bug-ready-in-an-ended-epoch.md): Hosts with the config of an ended epoch were `ready`, and `get` gave replaced values
 - [bug-ready-without-an-acknowledged-message.md](bug-ready-without-an-acknowledged-message.md): After a power cut, every node said `ready` and gave a replaced value while the controller and two neighbours stayed down
 - [bug-ready-without-state.md](bug-ready-without-state.md): A replaced node said `ready` before it had any state, and replacing all nodes in turn lost values for good
 - [bug-reimaged-neighbour-passes-copies.md](bug-reimaged-neighbour-passes-copies.md): A compromised controller alone split healthy nodes through two neighbours that had been reimaged long before
 - [bug-remedy-for-lost-state.md](bug-remedy-for-lost-state.md): The runbook's remedy for state that no node has was refused
 - [bug-removed-segment.md](bug-removed-segment.md): A daemon exited when retention came to an old segment that had been removed
+- [bug-renumbering-leaves-ids-on-one-disk.md](bug-renumbering-leaves-ids-on-one-disk.md): After a renumbering, a controller called its publish ids lost while its former neighbours had them
 - [bug-reopened-windows.md](bug-reopened-windows.md): A liar that closed and reopened its windows was sent 47 MiB a second, where the documents promise 2
 - [bug-repaired-liar-copies.md](bug-repaired-liar-copies.md): A repaired liar's copy helped a later liar and a compromised controller to split the nodes
 - [bug-replaced-liar-still-named.md](bug-replaced-liar-still-named.md): `torus` named a healthy node as lying, long after the liar in its place had been replaced
@@ -222,6 +240,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-resuming-skips.md](bug-resuming-skips.md): The documented way to resume a subscription skipped messages, with no gap
 - [bug-retired-config-key.md](bug-retired-config-key.md): Every config of the earlier release was refused, by `init` and `key` too
 - [bug-retired-controller-called-a-liar.md](bug-retired-controller-called-a-liar.md): `torus` called a controller that was being retired a liar
+- [bug-retired-stamp-hides-orders.md](bug-retired-stamp-hides-orders.md): A controller without its state acknowledged orders under a stamp that called their topic retired
 - [bug-retry-at-a-former-controller.md](bug-retry-at-a-former-controller.md): A retry at a host that was no longer a controller was "refused", although its first try had been delivered
 - [bug-retry-refused-beside-its-first-try.md](bug-retry-refused-beside-its-first-try.md): A retry was refused, and its first try was then delivered
 - [bug-retry-refused.md](bug-retry-refused.md): A retry was refused, although its first try was delivered everywhere
@@ -231,12 +250,15 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-rot-stops-a-controller.md](bug-rot-stops-a-controller.md): One flipped bit in a controller's old history stopped its stream
 - [bug-routes-example.md](bug-routes-example.md): The routes example installed another table than was sent, and exited 0
 - [bug-routes-nhid.md](bug-routes-nhid.md): One route with `nhid` kept the routes example from ever removing a route again
+- [bug-routes-rejected-table.md](bug-routes-rejected-table.md): The routes example put part of a rejected table in force at every retry, and a kill left it there
 - [bug-segments-in-a-tight-loop.md](bug-segments-in-a-tight-loop.md): The log began new segments without a pause while unsaved state held an old one back
 - [bug-seqs-used-again-after-a-revocation.md](bug-seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
 - [bug-sighup.md](bug-sighup.md): SIGHUP stopped the daemon, and systemd did not restart it
 - [bug-simulator-missed-the-signature.md](bug-simulator-missed-the-signature.md): The simulator no longer changed an entry's signature
 - [bug-skip-keeps-planted-copies.md](bug-skip-keeps-planted-copies.md): A node delivered a forgery, because planted copies outlasted their liars
+- [bug-skip-outlasts-a-revocation.md](bug-skip-outlasts-a-revocation.md): A skip that a compromised controller had provoked outlasted its revocation
 - [bug-skip-to-the-present.md](bug-skip-to-the-present.md): A skip gave up history that the neighbours still kept
+- [bug-slow-disk-given-up.md](bug-slow-disk-given-up.md): A node on a slow disk was given up between two commits, and fell past retention
 - [bug-slow-node-uneven-lag.md](bug-slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
 - [bug-small-segments-fill-a-small-disk.md](bug-small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
 - [bug-staged-entries-dropped.md](bug-staged-entries-dropped.md): A start could drop staged entries without saying that the node forgot
@@ -250,6 +272,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-stolen-signing-key.md](bug-stolen-signing-key.md): A stolen signing key and one lying neighbour got a forgery delivered everywhere when the controller restarted
 - [bug-stop-behind-a-reload.md](bug-stop-behind-a-reload.md): SIGTERM hung while a reload of the config was blocked
 - [bug-stranded-stream.md](bug-stranded-stream.md): A stranded stream had no way out, and two seeds stalled
+- [bug-successor-false-receipt.md](bug-successor-false-receipt.md): A controller that lied from its first start got two contents for one seq across a renumbering
 - [bug-tests-that-depended-on-the-machine.md](bug-tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
 - [bug-twelfth-state-topic.md](bug-twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
 - [bug-undecided-end.md](bug-undecided-end.md): A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it

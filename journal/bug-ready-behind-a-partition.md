@@ -15,7 +15,7 @@ It also showed that on five links, to demand all five trees leaves no node ready
 
 **What is left.** Two cases look just like faults within the budget, in which nodes must be ready. Both take two liars on top of a partition, or of a dead controller.
 
-- On five or seven links, where one side of the torus is 2, this stops one liar and not two. On eight it stops two and not three. That is at the default `fault_budget`: one less than that closes the gap, for as many liars.
+- On five or seven links, where one side of the torus is 2, this stops one liar and not two. On eight it stops two and not three. That is at the default `fault_budget`.
 - The liars deny the last entries that were acknowledged before the cut, and an honest holder on this side cannot finish them.
 
 **Cost.** While a controller is off or paused together with two of its neighbours, no node is `ready`, and `get` refuses the keys that may be that controller's. It took three before. With three links one is enough.
