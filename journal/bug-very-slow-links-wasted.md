@@ -11,4 +11,4 @@ The node received 325 KB a second and delivered 90. After 55 s it said `behind-r
 
 **What to do.** Mend the links, and run `skip-gap`. The other nodes have the messages. A node on such links counts as faulty.
 
-**Test.** None. No fix was tried.
+**Test.** `KnownIssueOfVerySlowLinks` in `tests/sim/pull_test.cc` is expected to fail. No fix was tried.

@@ -206,6 +206,29 @@ TEST_F(KnownIssueOfSlowLinks, OneSourceGetsLessThanThreeQuartersOfTheirRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered, 2 * kBytesPerS * 3 / 4), "delivered");
 }
 
+// See journal/bug-very-slow-links-wasted.md. Each source is guaranteed one such message a second,
+// and sends three. The links carry five.
+TEST(KnownIssueOfVerySlowLinks, ANodeTakesLessThanTheGuaranteedRatesOfThreeSources) {
+  constexpr NodeId kSlow{13};
+  constexpr uint64_t kSeconds = 60;
+  World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0), NodeId(8), NodeId(26)}});
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  for (Port port : world.ports()) {
+    world.network().set_rate(kSlow, port, 56'250);
+    world.network().set_rate(world.shape().neighbour(kSlow, port), world.shape().opposite(port),
+                             56'250);
+  }
+  for (uint64_t second = 0; second < kSeconds; ++second) {
+    for (int i = 0; i < 3; ++i)
+      for (Source source : world.sources()) world.publish(source, 65000);
+    world.run_for(1s);
+  }
+  uint64_t delivered = 0;
+  for (Source source : world.sources()) delivered += world.machine(kSlow).delivered(source).value;
+  EXPECT_EQ(world.violation(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered, 3 * kSeconds), "delivered");
+}
+
 // Six shards of each entry could carry two thirds of the rate at most.
 TEST(FullLinksOfSixSources, MakeNodesCheaperSoThatTheyDeliverMoreThanShardsCouldCarry) {
   Replay load{.shape = *Shape::parse("4x3x3"),
