@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 #include "broadcast/context.h"
 #include "torus/trees.h"
@@ -13,18 +14,16 @@ namespace {
 constexpr Duration kSumEvery = 100ms;
 constexpr size_t kItemBytes = sizeof(Source) + sizeof(NodeId);
 
-// One source for each root, so that a liar displaces the word only in its own tree of that root.
-using Words = std::map<NodeId, Source>;
+using Item = std::pair<Source, NodeId>;
 
-Words decode_items(ByteSpan bytes) {
-  Words words;
+std::set<Item> decode_items(ByteSpan bytes) {
+  std::set<Item> items;
   for (Reader in(bytes); !in.rest().empty();) {
-    Source source;
-    NodeId root;
-    in(source, root);
-    words.emplace(root, source);
+    Item item;
+    in(item.first, item.second);
+    items.insert(item);
   }
-  return words;
+  return items;
 }
 
 bool is_by_a_tree(const Settings& settings, Port port, NodeId root) {
@@ -41,14 +40,19 @@ std::vector<NodeId> roots_for(const Settings& settings, Source source) {
   return roots;
 }
 
-// A liar can fill the frame with other roots, so the controllers come first.
-Bytes encode_items(const Settings& settings, std::optional<Source> question, Words words) {
-  Bytes bytes;
-  if (question) Writer{bytes}(*question, UnknownSources::kAsks);
-  for (const Controller& controller : settings.controllers) {
-    if (const auto word = words.extract(controller.node)) Writer{bytes}(word.mapped(), word.key());
+// A liar can fill the frame, so the controllers' roots come first, and they take turns. It then
+// displaces a root's first words only in its own tree of that root.
+Bytes encode_items(const Settings& settings, const std::set<Source>& questions,
+                   const std::set<Item>& words) {
+  std::map<NodeId, size_t> turns;  // by root
+  std::set<std::tuple<bool, size_t, Item>> in_order;
+  for (const auto& [source, root] : words) {
+    const bool is_other = std::ranges::count(settings.controllers, root, &Controller::node) == 0;
+    in_order.emplace(is_other, turns[root]++, Item(source, root));
   }
-  for (const auto& [root, source] : words) Writer{bytes}(source, root);
+  Bytes bytes;
+  for (const Source source : questions) Writer{bytes}(source, UnknownSources::kAsks);
+  for (const auto& [is_other, turn, word] : in_order) Writer{bytes}(word.first, word.second);
   bytes.resize(std::min(bytes.size(), OldConfigGuard::kMostItems * kItemBytes));
   return bytes;
 }
@@ -71,10 +75,9 @@ bool OldConfigGuard::shows_old_config(const Window& window) const {
 }
 
 void OldConfigGuard::note_window(Port port, const Window& window) {
-  std::optional<Source>& seen = links_[port.value].seen;
-  if ((seen && *seen <= window.source) || !shows_old_config(window)) return;
-  seen = window.source;
-  has_news_ = true;
+  std::set<Source>& seen = links_[port.value].seen;
+  if (seen.size() < kMostItems / 2 && shows_old_config(window))
+    has_news_ |= seen.insert(window.source).second;
 }
 
 bool OldConfigGuard::hear(Port port, const UnknownSources& frame) {
@@ -87,7 +90,7 @@ bool OldConfigGuard::hear(Port port, const UnknownSources& frame) {
 
 void OldConfigGuard::link_down(Port port) {
   Link& link = links_[port.value];
-  has_news_ |= link.seen || !link.heard.empty();
+  has_news_ |= !link.seen.empty() || !link.heard.empty();
   link = {.to_tell = std::move(link.to_tell)};
 }
 
@@ -107,35 +110,35 @@ void OldConfigGuard::step() {
 
 void OldConfigGuard::sum_up() {
   const Settings& settings = context_.settings;
-  std::array<Words, kMaxLinks> words;  // by the port that they are to leave by
+  std::array<std::set<Item>, kMaxLinks> words;  // by the port that they are to leave by
   for (Port port : context_.ports) {
-    for (const auto& [root, source] : decode_items(links_[port.value].heard)) {
+    for (const auto& [source, root] : decode_items(links_[port.value].heard)) {
       if (root == UnknownSources::kAsks) {
-        for (const NodeId each : roots_for(settings, source)) words[port.value][each] = source;
+        for (const NodeId each : roots_for(settings, source))
+          words[port.value].emplace(source, each);
       }
       if (!is_by_a_tree(settings, port, root)) continue;
       const Routes routes = routes_at(settings.shape, root, settings.self);
       for (Port child : context_.ports) {
         if (routes.out[child.value] == routes.in[port.value])
-          words[child.value].emplace(root, source);
+          words[child.value].emplace(source, root);
       }
     }
   }
   for (Port port : context_.ports)
-    links_[port.value].to_tell =
-        encode_items(settings, links_[port.value].seen, std::move(words[port.value]));
+    links_[port.value].to_tell = encode_items(settings, links_[port.value].seen, words[port.value]);
 }
 
 std::optional<Source> OldConfigGuard::unknown_source() const {
   const Settings& settings = context_.settings;
   size_t neighbours = 0;
-  std::map<NodeId, size_t> trees;  // by root
+  std::map<Item, size_t> trees;
   for (Port port : context_.ports) {
     const Link& link = links_[port.value];
-    if (link.seen && ++neighbours > settings.fault_budget) return link.seen;
-    for (const auto& [root, source] : decode_items(link.heard)) {
-      if (is_by_a_tree(settings, port, root) && !settings.knows_of(source) &&
-          ++trees[root] > settings.fault_budget) {
+    if (!link.seen.empty() && ++neighbours > settings.fault_budget) return *link.seen.begin();
+    for (const auto& [source, root] : decode_items(link.heard)) {
+      if (is_by_a_tree(settings, port, root) && ++trees[{source, root}] > settings.fault_budget &&
+          !settings.knows_of(source)) {
         return source;
       }
     }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 
 #include "base/time.h"
 #include "wire/frames.h"
@@ -17,7 +18,8 @@ struct Context;
 // it lies above a node. The root is in them all, so it has no say.
 class OldConfigGuard {
  public:
-  static constexpr size_t kMostItems = 128;  // in a frame
+  // A frame has at most so many items, and at most half of them are questions.
+  static constexpr size_t kMostItems = 128;
 
   explicit OldConfigGuard(Context& context) : context_(context) {}
 
@@ -32,7 +34,7 @@ class OldConfigGuard {
 
  private:
   struct Link {
-    std::optional<Source> seen;  // the lowest in that neighbour's windows
+    std::set<Source> seen;  // in that neighbour's windows
     Bytes heard;
     Bytes to_tell;
     Bytes told;

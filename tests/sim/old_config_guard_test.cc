@@ -12,6 +12,7 @@ namespace toruscast::lab {
 namespace {
 
 constexpr Source kNew{700};
+constexpr Source kEarlier{500};
 
 // A torus of nodes that have nothing but their guards, and one empty log among them.
 class Guards : public testing::Test {
@@ -37,7 +38,8 @@ class Guards : public testing::Test {
       : Guards("6x6x6", NodeId(100),
                [this](NodeId node) { return node == host || shape.port_to(host, node); }) {}
 
-  Guards(std::string_view sides, NodeId new_host, std::function<bool(NodeId)> has_new_config)
+  Guards(std::string_view sides, NodeId new_host, std::function<bool(NodeId)> has_new_config,
+         std::function<bool(NodeId)> knows_the_earlier = {})
       : shape(*Shape::parse(sides)), host(new_host), knows(std::move(has_new_config)) {
     const ClusterId cluster = cluster_id("guards");
     INVARIANT(Log::found(disk, cluster, NodeId(0), {}));
@@ -46,6 +48,8 @@ class Guards : public testing::Test {
       Settings settings{.shape = shape, .self = node, .fault_budget = 2};
       settings.controllers = {{Source(1), NodeId(0)}};
       if (knows(node)) settings.controllers.push_back({kNew, host});
+      if (knows_the_earlier && knows_the_earlier(node))
+        settings.controllers.push_back({kEarlier, NodeId(2)});
       members.emplace_back(*this, std::move(settings));
     }
   }
@@ -141,6 +145,24 @@ TEST_F(GuardsOfAnOldPlane, AllLearnThoughALiarFillsItsFramesWithLowerSources) {
     tell(kLiar, port, {items});
   }
   EXPECT_EQ(nodes_that_refuse(), 9u);
+}
+
+struct GuardsOfTwoOldConfigs : Guards {
+  GuardsOfTwoOldConfigs()
+      : Guards(
+            "4x4x3", NodeId(47), [](NodeId node) { return node.value / 16 != 1; },
+            [this](NodeId node) { return knows(node) || node == NodeId(21); }) {}
+};
+
+TEST_F(GuardsOfTwoOldConfigs, ANodeLearnsAmongOthersThatAlsoLackASourceWhichItKnows) {
+  for (NodeId node; node.value < shape.nodes(); ++node) {
+    for (Port port; port.value < shape.links() && knows(node); ++port) {
+      members[shape.neighbour(node, port).value].guard.note_window(shape.opposite(port),
+                                                                   {kEarlier, Index(2)});
+    }
+  }
+  show_the_new_stream();
+  EXPECT_EQ(nodes_that_refuse(), 16u);
 }
 
 }  // namespace
