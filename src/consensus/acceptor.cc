@@ -174,7 +174,7 @@ void Acceptor::follow_leader() {
 }
 
 // False if the entry must wait: for the trees to decide those before it, for a Release, for the
-// disk, or for the source's rate.
+// disk, for room, or for the source's rate.
 bool Acceptor::try_to_stage(EntryPtr& entry) {
   if (!log_.connects(*entry)) return false;
 
@@ -188,8 +188,8 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
       if (store_.congested(source_)) return false;
       log_.stage({entry, vouched, /*inherited=*/!vouched});
     }
-  } else if (is_locked_against(*entry) || store_.congested(source_) || !stream_.within_rate() ||
-             !check_proposal(*entry)) {
+  } else if (is_locked_against(*entry) || store_.congested(source_) || log_.is_full() ||
+             !stream_.within_rate() || !check_proposal(*entry)) {
     return false;
   } else {
     stream_.charge(*entry);

@@ -110,6 +110,19 @@ bool AcceptorLog::connects(const Entry& entry) const {
   return before && follows(before->entry.get());
 }
 
+// The entries that a gap passes stay until a later one is decided, and no longer count as proposed.
+// A compromised controller and one liar can cause gap after gap, and have nothing decided.
+bool AcceptorLog::is_full() const {
+  if (stream_.previous()) return false;
+  size_t bytes = 0;
+  for (const auto& [index, entry] : store_.leapt_over(source_)) bytes += entry->bytes().size();
+  for (const StagedEntry& staged : store_.staged(source_)) {
+    if (staged.entry->index() >= stream_.next()) break;
+    bytes += staged.entry->bytes().size();
+  }
+  return bytes > kMaxProposedBytes;
+}
+
 std::vector<EntryPtr> AcceptorLog::locks_from(Index index) const {
   std::vector<EntryPtr> locks;
   for (const StagedEntry* staged; (staged = find_staged(index)); ++index) {

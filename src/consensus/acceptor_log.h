@@ -52,6 +52,8 @@ class AcceptorLog {
 
   // Whether the chain has a place for this entry: after its predecessor, or at the end of a gap.
   bool connects(const Entry& entry) const;
+  // Whether gaps have passed more than a chain of staged entries, with nothing decided since.
+  bool is_full() const;
   // The first entry of each incarnation that it is locked on, from `index` on.
   std::vector<EntryPtr> locks_from(Index index) const;
   // The last entry of each incarnation, of the newest decided one and those that it has vouched

@@ -139,6 +139,12 @@ class ProvokedGap : public CompromisedController {
       last = sign("void");
       tell({0, 2, 4}, Accept{last->bytes()});
     }
+    claim_a_floor();
+    ASSERT_GT(past_the_fence().size(), 20u);
+    acceptor(5).intercept({});
+  }
+
+  void claim_a_floor() {
     recruit(5, {last});
     for (uint8_t reader : {1, 3}) accepted[last->digest()][5][6 * 8 + 16 * reader] ^= 1;
     tell({0, 2, 4}, commit(last));
@@ -150,8 +156,6 @@ class ProvokedGap : public CompromisedController {
         if (node != kController) world.machine(node).skip_gaps();
       }
     }
-    ASSERT_GT(past_the_fence().size(), 20u);
-    acceptor(5).intercept({});
   }
 
   std::vector<uint32_t> past_the_fence() {
@@ -182,6 +186,28 @@ TEST_F(ProvokedGap, IsNotMadeAgainOnTheWordOfNodesThatLackTheFence) {
   publish(1);
   EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), world.sources());
   EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
+}
+
+TEST_F(ProvokedGap, AgainAndAgainDoesNotFillANeighboursMemory) {
+  provoke();
+  recruit(5, {});
+  const Settings& settings = controller().settings();
+  Bytes body;
+  append_message(body, {.topic = settings.controllers[0].topics[0], .data = Bytes(60 * KiB)});
+  for (int round = 0; round < 4; ++round) {
+    for (int i = 0; i < 60; ++i) {
+      Header header = header_after(kSource, last.get(), incarnation);
+      header.count = 1;
+      last = Entry::seal(header, body, settings.cluster, *settings.signer);
+      tell({0, 2, 4}, Accept{last->bytes()});
+    }
+    claim_a_floor();
+    ASSERT_TRUE(round > 0 || acceptor(0).store().next(kSource) == last->index());
+  }
+  size_t bytes = 0;
+  for (const StagedEntry& staged : acceptor(0).store().staged(kSource))
+    bytes += staged.entry->bytes().size();
+  EXPECT_LE(bytes, 2 * kMaxProposedBytes);
 }
 
 // Some nodes would take the MAC, and the others would refuse the signature.
