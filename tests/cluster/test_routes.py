@@ -204,6 +204,10 @@ class ScriptTest(unittest.TestCase):
         self.assertEqual(self.install(lines, key="7").returncode, 0)
         self.assertEqual(self.machine.routes("7"), {"10.8.0.0/16": "10.5.0.1", "10.9.0.0/16": "10.6.0.1"})
 
+    def test_a_gateway_may_be_reached_by_anothers_route_with_several_next_hops(self):
+        self.machine.ip(*"route add 10.6.0.0/24 table 7 scope link nexthop dev eth0 nexthop dev eth0 weight 2".split())
+        self.assertEqual(self.install(["10.9.0.0/16 via 10.6.0.1"], key="7").returncode, 0)
+
     def test_it_reports_no_failure_once_the_old_table_is_gone(self):
         self.assertEqual(self.install(["10.5.0.0/24 dev eth0", "10.8.0.0/16 via 10.1.0.1"]).returncode, 0)
         # Only the old table leads to the second gateway.
