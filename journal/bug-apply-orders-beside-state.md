@@ -19,6 +19,8 @@ A cursor of an earlier release gets it at its first use.
 replaced orders from before it, once the topic was state again. The cursor now records, as `no_orders_at`, where such a topic last had no orders for it, and looks for orders only after that place when the topic is kept from a later entry.
 So it also looks after a revocation, and may report that gap. The tests are the two `test_a_cursor_that_…_state_again`.
 
-**Still open.** A cursor that last saw a topic as state misses the orders that follow a drop, if the topic is then retired, or made state and dropped again, all before its next use. After a retirement it says nothing.
-We did not send every such cursor through the log at each retirement of a state topic, since that is the common case and the change came too late to be tried well. Run `apply` between such changes.
-`test_a_cursor_that_followed_state_gets_the_orders_between_a_drop_and_a_retirement` is expected to fail.
+**A drop and then a retirement.** A cursor that last saw a topic as state missed the orders in between, and said nothing. It now looks once through the log when the stamp first calls the topic retired, and reports a gap there.
+That topic's state waits meanwhile. The test is `test_a_cursor_that_followed_state_gets_the_orders_between_a_drop_and_a_retirement`.
+
+**Still open.** A cursor that last saw a topic as state misses the orders that follow a drop, if the topic is made state and dropped again before its next use. It says that it passes over them.
+One that last saw such a topic retired says nothing, if the topic is given back and retired again before its next use. Run `apply` between such changes.

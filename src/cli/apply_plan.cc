@@ -61,6 +61,7 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
       if ((keeps && !may_publish) || (dropped && dropped->is_null())) {
         topic.publishers[id] = kIgnored;
         topic.retired_by.insert(id);
+        if (!keeps) topic.stamped_as_retired.insert(id);
       } else if (may_publish) {
         const ApplyMode mode = topic.publishers[id] = keeps ? kState : unkept_mode(source, cursor);
         if (mode == kState) {
@@ -98,6 +99,12 @@ void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& curs
     for (auto& [source, mode] : topic.publishers) {
       const auto place = cursor.no_orders_at(source, name);
       if (place && mode != kOrdered) topic.state_until[source] = place->second;
+      if (place && place->first > Index() && topic.stamped_as_retired.contains(source) &&
+          !cursor.may_have_orders(source, name)) {
+        const Seq end = cursor.orders_end(source, name).value_or(delivered_.at(source));
+        if (cursor.after(source) < end) mode = kLastOrders;
+        topic.orders_until[source] = end;
+      }
       if (mode != kState) continue;
       const bool is_kept_anew = place && topic.kept_from.at(source) > place->first;
       if (!is_kept_anew && !cursor.may_have_orders(source, name)) continue;
@@ -207,12 +214,20 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
     const bool is_before_drop = is_dropped_state(source, name, cursor.after(source) + 1) &&
                                 !cursor.was_ordered(source, name);
     const bool is_followed = follows_in_order(source, name, cursor) && !is_before_drop;
+    const bool is_retired = topic.stamped_as_retired.contains(source);
+    // To look before a retirement is no reason to go on looking after it.
+    const bool looks_back = is_retired && !cursor.may_have_orders(source, name);
     cursor.set_ordered(source, name, is_followed);
-    cursor.set_barred(source, name, !is_followed && (has_orders || !has_had_right));
+    cursor.set_barred(source, name, !is_followed && !looks_back && (has_orders || !has_had_right));
     const auto place = cursor.no_orders_at(source, name);
     const auto kept = topic.kept_from.find(source);
     if (is_before_drop && mode(source, name) == kOrdered) {
       cursor.set_no_orders_at(source, name, last_entry(source).index, topic.state_until.at(source));
+    } else if (looks_back && has_orders && !place) {  // the cursor has just forgotten its place
+      cursor.set_no_orders_at(source, name, last_entry(source).index, Seq());
+    } else if (!has_orders && is_retired) {
+      if (!place || place->first > Index())
+        cursor.set_no_orders_at(source, name, Index(), delivered_.at(source));
     } else if (!has_orders && has_had_right &&
                (!place || (kept != topic.kept_from.end() && kept->second > place->first))) {
       cursor.set_no_orders_at(source, name, last_entry(source).index, delivered_.at(source));

@@ -683,7 +683,6 @@ class Apply(ClusterTest):
         self.assertEqual(self.apply("--count", "0").returncode, 0)
         self.assert_gets_only_the_order_between_two_spells_of_state()
 
-    @known_issue("the order is passed over")
     def test_a_cursor_that_followed_state_gets_the_orders_between_a_drop_and_a_retirement(self):
         self.restart_controller(0, state_topics=["launch"])
         self.publish_and_wait(message_line(b":", key="dropped"))
@@ -694,6 +693,21 @@ class Apply(ClusterTest):
         self.publish_and_wait(message_line(b"", "policy"))
         self.start_apply()
         wait_until(lambda: {"source": 0, "seq": 3} in json.loads(self.cursor.read_text())["after"], "it is through")
+        self.assertIn("0:2 waiting", self.handed(), "the order is passed over")
+
+    @known_issue("the order is passed over")
+    def test_a_cursor_that_followed_state_gets_the_orders_between_two_drops(self):
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="dropped"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.drop_launch_on_source_0()
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.restart_controller(0, state_topics=["launch"], drop_state_topics=["routes"])
+        self.publish_and_wait(message_line(b":", key="dropped"))
+        self.drop_launch_on_source_0()
+        self.publish_and_wait(message_line(b":", key="last"))
+        self.start_apply()
+        wait_until(lambda: "0:4 last" in self.handed(), "it is through")
         self.assertIn("0:2 waiting", self.handed(), "the order is passed over")
 
     def move_a_key(self):
