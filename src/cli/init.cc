@@ -23,8 +23,8 @@ Result<> write_and_name_hosts(Site& site) {
 }
 
 Result<> take_step(const KeyOptions& options, Site& site, NodeId node) {
+  TRY(site.check_no_unfinished_fence());  // first, so that a refused step is not taken
   Keyring& keyring = site.keyring(node);
-  TRY(keyring.check_no_unfinished_fence());
   const KeyUse use = options.signing ? KeyUse::kSigning : KeyUse::kNode;
   if (keyring.keys(use).empty()) {
     return fail("{} has no such key; `toruscast init` makes the first", options.host);

@@ -202,8 +202,13 @@ Config Site::config_for(NodeId node) const {
   return config;
 }
 
-Result<std::vector<NodeId>> Site::write() {
+Result<> Site::check_no_unfinished_fence() const {
   for (const Keyring& ring : keyrings_) TRY(ring.check_no_unfinished_fence());
+  return {};
+}
+
+Result<std::vector<NodeId>> Site::write() {
+  TRY(check_no_unfinished_fence());
   TRY(make_missing_keys());
   inventory_.common.forgotten = forgotten_sources();
   std::vector<NodeId> changed;

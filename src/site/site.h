@@ -17,6 +17,9 @@ class Site {
   const Inventory& inventory() const { return inventory_; }
   Keyring& keyring(NodeId node) { return keyrings_[node.value]; }
 
+  // Fails if any host's `key fence` was interrupted, since write() then does.
+  Result<> check_no_unfinished_fence() const;
+
   // Makes the keys that are missing, and syncs. Returns the nodes whose config is new or changed.
   // It returns them again, also in a later run, until note_hosts_named().
   Result<std::vector<NodeId>> write();

@@ -212,6 +212,23 @@ class Init(SiteTest):
         for host in ("cn0", "cn4"):
             self.assertEqual(fence(host).returncode, 0)
 
+    def test_a_step_that_is_refused_for_another_hosts_interrupted_fence_is_not_taken(self):
+        site = self.inventory.parent
+
+        def files():
+            return {file: file.read_bytes() for file in site.rglob("*") if file.is_file()}
+
+        for index, step in enumerate(("add", "switch", "revoke", "finish"), 1):
+            fence = ("key", "fence", self.inventory, "cn0", f"{index}:" + "ab" * 32, "--again")
+            (site / "hosts/cn5/config.toml.new/in-the-way").mkdir(parents=True)  # so that it stops there
+            self.assertNotEqual(run("toruscast", *fence).returncode, 0)
+            shutil.rmtree(site / "hosts/cn5/config.toml.new")
+            before = files()
+            self.assert_fails(run("toruscast", "key", step, self.inventory, "cn3"), "was interrupted for cn0")
+            self.assertTrue(files() == before, f"`key {step}` failed, and was taken")
+            self.change(*fence)
+            self.assertNotEqual(self.key(step, "cn3"), [])
+
     def test_a_new_source_inherits_no_fence_from_its_hosts_forgotten_one(self):
         without = self.inventory.read_text()
         added = without + '[[controller]]\nhost = "cn4"\ntopics = ["launch"]\n'
