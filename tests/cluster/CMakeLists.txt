@@ -57,7 +57,7 @@ foreach(group Subscribers Publishers SharedMemory Monitors Getters Connections)
   set_tests_properties(cluster/crowds/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
 
-foreach(group Revocation.test_what_it_planted Revocation.test_a_fence_that_is_too_low Command LostNodeKey AfterAnEnd PastTheFence)
+foreach(group Revocation.test_what_it_planted Revocation.test_a_fence_that_is_too_low Command LostNodeKey StolenNodeKey AfterAnEnd PastTheFence)
   toruscast_cluster_test(cluster/revocation/${group} -B test_revocation.py -v -k ${group})
   set_tests_properties(cluster/revocation/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

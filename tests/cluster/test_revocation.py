@@ -268,6 +268,33 @@ class LostNodeKey(SiteTest):
                              [hashlib.sha256(data).hexdigest() for data in (b"acknowledged", b"next")])
 
 
+class StolenNodeKey(SiteTest):
+    def test_the_roll_beside_the_stopped_node_comes_to_an_end(self):
+        for node in self.nodes:
+            self.push(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+            node.start()
+        self.nodes[0].wait_ready()
+        self.nodes[0].publish(b"before")
+        victim, neighbours = self.nodes[1], [self.nodes[n] for n in (0, 2, 4, 7)]
+        for node in self.nodes:
+            node.wait_delivered(0, 1)
+            node.wait_ready()
+        victim.stop()
+
+        named = {node for step in ("add", "switch", "revoke", "finish") for node in self.key(step, "cn1")}
+        for node in (node for node in self.nodes if node in named - {victim}):
+            self.push(node)
+            node.stop(signal.SIGTERM)
+            node.start()
+            links = 3 if node in neighbours else 4
+            wait_status(node, lambda status: links_up(status) == links and status["state"] == "ready", "it is back")
+        self.push(victim)
+        victim.start()
+        wait_status(victim, lambda status: links_up(status) == 4 and status["state"] == "ready", "it is back")
+        victim.wait_delivered(0, self.nodes[0].publish(b"after")["seq"])
+
+
 class AfterAnEnd(SiteTest):
     """The controller has ended epoch 1, and is revoked at that end."""
 
