@@ -44,3 +44,12 @@ bytes. The link layer never holds a frame back; only its caller can trade delay 
   would leave TLS waiting for kilobytes that arrive as heartbeats, on a link that looked alive.
 - **Key updates.** OpenSSL 3.0 does not count records against AES-GCM's limit, which a busy link
   would reach within hours. The sender counts them.
+
+## Why the handshake does not compare the sources' hosts
+
+Two drafts of one epoch's configs can put a source on different hosts. Such nodes link up, although they build different trees for it, so each counts as faulty for the other.
+With seven of 27 nodes on the wrong draft, the next message raised alarms, and `check --torus` named those seven configs. It also suspected healthy nodes of lying.
+
+We listed each source's host in the Hello, and refused a link if one source had two. That was worse. We gave each half of a 3x3x6 torus its own draft, with the source's host in its middle.
+With the refusal, both hosts acknowledged seqs 3 and 4, and each half was `ready` with its own value. Without it, in seven runs of seven, one host stopped as `forked` before it had acknowledged anything, and the other's messages stood.
+The links between the halves are how it finds out. So we took the refusal out again. Those runs are no proof: give every host the final config before you start any.
