@@ -176,7 +176,7 @@ BUGS = {
         ("log/backlog.h", "total_bytes + own / 2 >= kLogBacklogBytes", "total_bytes + 0 * own >= 3 * MiB"),
     ],
     "neighbours-enforce-no-rate": [
-        ("consensus/acceptor.cc", " || !stream_.within_rate()", ""),
+        ("consensus/acceptor.cc", "!stream_.within_rate() || ", ""),
     ],
     "neighbours-pay-only-for-what-they-stage": [
         ("broadcast/stream.cc", "charge(decided);", ""),
