@@ -17,3 +17,4 @@ Two liars, of which one may be a root, still cannot cause a refusal. We did not 
 **What cannot be fixed.** A node that has not heard of a controller, and reaches too few nodes that have, sees just what it would see in a cluster without that controller. Nor is it sure to hear in a block that holds every root, that source's own host too. A frame has room for 128 pairs of a source and a root, so a liar can crowd out all roots but those of the controllers that a node knows, which take turns. At first it could crowd out those too, as a tester showed. One source for each root was not enough: nodes that lacked two passed on only the one that a node among them knew.
 
 **Test.** `test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller` and the two tests before it in `tests/cluster/test_state.py`, and `tests/sim/old_config_guard_test.cc`.
+`test_nodes_with_an_old_config_deny_no_key_while_all_that_know_better_are_off` shows what is left, and is expected to fail.

@@ -54,9 +54,9 @@ void Assembly::start(Store& store, Links& links, Time now) {
 
   const auto own = std::ranges::find(settings_.controllers, settings_.self, &Controller::node);
   if (own == settings_.controllers.end()) return;
-  notary_ =
-      std::make_unique<state::Notary>(*keeper_, *own, options_.state_topics,
-                                      options_.drop_state_topics, options_.drop_state_at_entry);
+  notary_ = std::make_unique<state::Notary>(*keeper_, *own, options_.state_topics,
+                                            options_.drop_state_topics,
+                                            options_.drop_state_at_entry, options_.kept_elsewhere);
   node_->set_stamper(*notary_);
 }
 

@@ -15,6 +15,7 @@ struct AssemblyOptions {
   std::vector<std::string> state_topics;  // those that this node's own controller keeps as state
   std::vector<std::string> drop_state_topics;  // and those that it is to stop keeping
   Index drop_state_at_entry;                   // if it has kept them since this entry
+  state::UnkeptTopics kept_elsewhere;          // its topics that another controller keeps
   std::optional<Duration> pace;                // a fixed interval between turns
 };
 

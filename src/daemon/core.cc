@@ -21,6 +21,12 @@ AssemblyOptions make_assembly_options(const Config& config) {
     options.state_topics = own->state_topics;
     options.drop_state_topics = own->drop_state_topics;
     options.drop_state_at_entry = own->drop_state_at_entry;
+    for (const ControllerConfig& other : config.controllers) {
+      for (const std::string& topic : other.state_topics) {
+        if (&other != own && std::ranges::count(own->topics, topic) > 0)
+          options.kept_elsewhere.insert(topic);
+      }
+    }
   }
   return options;
 }

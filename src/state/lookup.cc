@@ -27,6 +27,9 @@ struct Authorities {
   std::vector<Source> unheard;
   // The config does not give it the topic, but the node cannot check that against its stream.
   std::optional<Source> unchecked;
+  // The config does not give it the topic, but it says that it publishes it without keeping it. A
+  // compromised one could say that of any topic, so this stops no answer that gives a value.
+  std::optional<Source> unlisted;
 };
 
 // A config may be older than the right to publish, so a node that has been away first catches up.
@@ -69,6 +72,7 @@ Result<Authorities> authorities(const Question& question, const Status& status,
       if (!is_ready && is_catching_up_after_absence(*stream)) return not_caught_up(*stream);
       if (!is_ready || (table.topics().contains(question.topic) && !table.is_proven()))
         found.unchecked = source;
+      if (table.unkept_topics().contains(question.topic)) found.unlisted = source;
       continue;
     }
     if (!is_ready && !(stream->at_standstill && is_linked)) return not_caught_up(*stream);
@@ -115,6 +119,12 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
         "this node lacks part of source {}, so it cannot be sure that only other controllers have "
         "this topic; see its status, or name a source",
         *sources.unchecked);
+  }
+  if (sources.unlisted) {
+    return fail(
+        "source {} says that it may publish this topic, which this node's config does not give it; "
+        "compare the two configs, or name a source",
+        *sources.unlisted);
   }
   for (const Source source : sources.ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;

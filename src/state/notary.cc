@@ -47,7 +47,10 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
     if (topics.size() < kMaxStateTopics) topics.emplace(topic, since);
   }
   dropped_ = dropped_after(earlier, topics, last_seq);
-  const bool changed = topics != earlier.topics || dropped_ != earlier.dropped;
+  unkept_ = kept_elsewhere_;
+  std::erase_if(unkept_, [&](const std::string& topic) { return topics.contains(topic); });
+  const bool changed =
+      topics != earlier.topics || dropped_ != earlier.dropped || unkept_ != earlier.unkept;
   draft_->keep_only(std::move(topics));
   return changed;
 }
@@ -59,7 +62,7 @@ Stamp Notary::as_successor(Stamp revoked, Seq last_seq) const {
   std::erase_if(revoked.dropped, [this](const auto& each) {
     return !controller_.may_publish(each.first) && !is_retired(each.first);
   });
-  return {.dropped = std::move(revoked.dropped)};
+  return {.dropped = std::move(revoked.dropped), .unkept = std::move(revoked.unkept)};
 }
 
 bool Notary::is_retired(std::string_view topic) const {
@@ -98,8 +101,10 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
     const Stamp repeated = decode_stamp(last_stamp_);
     const auto dropped = repeated.dropped.find(message.topic);
     const bool was_retired = dropped != repeated.dropped.end() && dropped->second == kRetired;
+    const bool is_unnamed =
+        kept_elsewhere_.contains(message.topic) && !repeated.unkept.contains(message.topic);
     if (std::ranges::count(to_keep_, message.topic) == 0 &&
-        !repeated.topics.contains(message.topic) && !was_retired) {
+        !repeated.topics.contains(message.topic) && !was_retired && !is_unnamed) {
       return std::nullopt;
     }
     return Refusal{
@@ -129,8 +134,8 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
 
 Bytes Notary::stamp() const {
   if (!draft_) return last_stamp_;
-  if (draft_->topics().empty() && dropped_.empty()) return {};
-  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_});
+  if (draft_->topics().empty() && dropped_.empty() && unkept_.empty()) return {};
+  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_, unkept_});
 }
 
 }  // namespace toruscast::state

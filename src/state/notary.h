@@ -19,16 +19,18 @@ namespace toruscast::state {
 // dropped or retired.
 //
 // A controller that has never kept state has an empty stamp, unless its config dropped or retired
-// a topic before its first message.
+// a topic before its first message, or gives it a topic that another controller keeps.
 class Notary final : public Stamper {
  public:
   Notary(const Keeper& keeper, const Controller& controller, std::vector<std::string> to_keep,
-         std::vector<std::string> to_drop = {}, Index drop_at = {})
+         std::vector<std::string> to_drop = {}, Index drop_at = {},
+         UnkeptTopics kept_elsewhere = {})
       : keeper_(keeper),
         controller_(controller),
         to_keep_(std::move(to_keep)),
         to_drop_(std::move(to_drop)),
-        drop_at_(drop_at) {}
+        drop_at_(drop_at),
+        kept_elsewhere_(std::move(kept_elsewhere)) {}
 
   bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) override;
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
@@ -44,9 +46,11 @@ class Notary final : public Stamper {
   const std::vector<std::string> to_keep_;
   const std::vector<std::string> to_drop_;
   const Index drop_at_;
+  const UnkeptTopics kept_elsewhere_;  // those of its topics that another controller keeps
   Bytes last_stamp_;
   std::optional<Table> draft_;
   DroppedTopics dropped_;
+  UnkeptTopics unkept_;
 };
 
 }  // namespace toruscast::state

@@ -60,6 +60,7 @@ class Table {
   bool has_reached(const Row& row) const { return row.index <= at_ && row.seq <= last_seq_; }
   const Topics& topics() const { return stamp_.topics; }
   const DroppedTopics& dropped_topics() const { return stamp_.dropped; }
+  const UnkeptTopics& unkept_topics() const { return stamp_.unkept; }
   const Rows& rows() const { return rows_; }
   // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
   std::vector<std::pair<Seq, Slot>> changed_after(std::string_view topic, Seq after,

@@ -340,6 +340,21 @@ class RejoinTest(StateCluster):
         for node in self.nodes:
             node.wait_ready()
 
+    @known_issue("has not been published")
+    def test_nodes_with_an_old_config_deny_no_key_while_all_that_know_better_are_off(self):
+        self.put(["rack-1"])
+        self.nodes[13].wait_delivered(26, self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"])
+        self.settle(self.nodes)
+        old = self.nodes[:26]
+        stop(self.nodes)
+        wipe(old[13])
+        for node in old:
+            configure(node, controller=read_config(node)["controller"][:1])
+        start(old)
+        answer = wait_until(lambda: re.search(b"has not been published|its config lacks",
+                                              old[13].try_command("get", "routes", "rack-2").stderr), "it has decided")
+        self.assertEqual(answer[0], b"its config lacks")
+
     def test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped(self):
         self.put(["rack-1"])
         node, rival = self.at(13, 26)
@@ -567,11 +582,11 @@ class WithoutStateTest(FaultTest):
         node = self.restart_without(lambda first, second: [first])
         wait_until(lambda: b"its config lacks" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
 
-    @known_issue("has not been published")
     def test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key(self):
         node = self.restart_without(lambda first, second: [first, second | {"topics": ["launch"]}])
         node.wait_ready()
-        self.assertNotIn(b"has not been published", node.try_command("get", "routes", "rack-2").stderr)
+        self.assertIn(b"says that it may publish this topic", node.try_command("get", "routes", "rack-2").stderr)
+        self.assertEqual(node.try_command("get", "routes", "rack-1").stdout, b"one")
 
     def restart_without(self, old_controllers):
         """Source 26 publishes a key of a topic that only source 0 keeps, and a node's config goes back."""

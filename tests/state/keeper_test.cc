@@ -467,6 +467,29 @@ TEST(Notary, DoesNotNameARetiredTopicOfWhichNoMessageWasState) {
   EXPECT_TRUE(decode_stamp(author.notary->stamp()).dropped.empty());
 }
 
+TEST(Notary, NamesATopicThatOnlyAnotherControllerKeeps) {
+  SimDisk disk(1);
+  Keeper keeper(disk, kDefaultStateKeys);
+  Notary notary(keeper, kController, {"policy"}, {}, {}, {"policy", "routes"});
+  EXPECT_TRUE(notary.resume(nullptr, {}));
+  EXPECT_EQ(decode_stamp(notary.stamp()).unkept, UnkeptTopics{"routes"});
+}
+
+TEST(Stamp, LeavesOutTheUnkeptTopicsForWhichItHasNoRoom) {
+  for (size_t length = 1; length <= kMaxTopicBytes; ++length) {
+    Stamp stamp{.dropped = {{std::string(length, 'z'), kRetired}}};
+    for (char name = 'a'; stamp.topics.size() + 1 < kMaxStateTopics; ++name)
+      stamp.topics.emplace(std::string(length, name), Index(1));
+    for (char name = 'A'; name <= 'Z'; ++name) stamp.unkept.emplace(length, name);
+    const Bytes bytes = encode_stamp(stamp);
+    ASSERT_LE(bytes.size(), kMaxStampBytes);
+    const Stamp decoded = decode_stamp(bytes);
+    EXPECT_EQ(decoded.topics, stamp.topics);
+    EXPECT_EQ(decoded.dropped, stamp.dropped);
+    EXPECT_TRUE(std::ranges::includes(stamp.unkept, decoded.unkept));
+  }
+}
+
 TEST(Notary, StampsNoFalseFingerprintIfItsTailPassesALoweredLimit) {
   Author author;
   const EntryPtr decided = author.publish("routes", "a", "1");
