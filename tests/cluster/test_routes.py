@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -207,6 +208,23 @@ class ScriptTest(unittest.TestCase):
     def test_a_gateway_may_be_reached_by_anothers_route_with_several_next_hops(self):
         self.machine.ip(*"route add 10.6.0.0/24 table 7 scope link nexthop dev eth0 nexthop dev eth0 weight 2".split())
         self.assertEqual(self.install(["10.9.0.0/16 via 10.6.0.1"], key="7").returncode, 0)
+
+    def test_anothers_route_with_several_next_hops_does_not_stay_in_the_trial_table(self):
+        self.machine.ip(*"route add 10.6.0.0/24 table 7 proto static scope link nexthop dev eth0 nexthop dev eth0".split())
+        self.assertEqual(self.install(["10.9.0.0/16 via 10.6.0.1"], key="7").returncode, 0)
+        self.assertNotIn(b"170170", self.machine.ip("-4", "route", "show", "table", "all"))
+
+    def test_a_next_hop_whose_link_is_down_does_not_fail_the_trial(self):
+        self.machine.ip(*"link add eth1 up type veth peer name unplugged".split())
+        self.machine.ip(*"route add 10.6.0.0/24 table 7 scope link nexthop dev eth1 nexthop dev eth0".split())
+        self.assertEqual(self.install(["10.9.0.0/16 via 10.6.0.1"], key="7").returncode, 0)
+
+    def test_runs_for_different_keys_do_not_spoil_each_others_trials(self):
+        def install_many(key):
+            return {self.install([f"10.8.0.0/16 via 10.1.0.{key}"], key=key).returncode for _ in range(20)}
+
+        with ThreadPoolExecutor(3) as pool:
+            self.assertEqual(list(pool.map(install_many, "789")), [{0}] * 3)
 
     def test_it_reports_no_failure_once_the_old_table_is_gone(self):
         self.assertEqual(self.install(["10.5.0.0/24 dev eth0", "10.8.0.0/16 via 10.1.0.1"]).returncode, 0)
