@@ -164,6 +164,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-from-now-after-a-retired-controller.md](bug-from-now-after-a-retired-controller.md): `apply --from-now` exited 1 once a retired controller had been deleted from the config
 - [bug-full-disk.md](bug-full-disk.md): A node whose log had filled its disk could not start again
 - [bug-gap-of-a-quiet-controller.md](bug-gap-of-a-quiet-controller.md): `apply` said nothing of orders that retention had taken
+- [bug-gaps-in-a-row-fill-memory.md](bug-gaps-in-a-row-fill-memory.md): A compromised controller and one liar could fill their neighbours' memory, gap after gap
 - [bug-gets-fill-the-memory.md](bug-gets-fill-the-memory.md): A controller stopped serving all its clients, with no fault
 - [bug-growing-the-torus.md](bug-growing-the-torus.md): Growing the torus by the documented steps left a controller `recovering`
 - [bug-guard-hung-up-on-its-group.md](bug-guard-hung-up-on-its-group.md): The exit of `apply`'s program sent SIGHUP and SIGCONT to `apply`'s whole process group
