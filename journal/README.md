@@ -157,6 +157,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-foreign-topic-acknowledged.md](bug-foreign-topic-acknowledged.md): A controller with an old config acknowledged messages that no node delivered, and its stream stopped for good
 - [bug-forgotten-source-again.md](bug-forgotten-source-again.md): A controller that was added again after `init --forget` used its seqs a second time
 - [bug-forgotten-source-damage.md](bug-forgotten-source-damage.md): Damage to a forgotten controller's last entry kept `check` failing for good
+- [bug-forgotten-state-topic.md](bug-forgotten-state-topic.md): A state topic that was forgotten as `init` advised left no node ready
 - [bug-forked-controller-answers.md](bug-forked-controller-answers.md): A `forked` controller handed out the state of its backup
 - [bug-forked-controller-never-answers.md](bug-forked-controller-never-answers.md): A controller that had become `forked` never answered the publishes that it had admitted
 - [bug-forked-node-skips.md](bug-forked-node-skips.md): A `forked` node skipped into the clean stream, and gave one seq two contents
@@ -255,6 +256,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-segments-in-a-tight-loop.md](bug-segments-in-a-tight-loop.md): The log began new segments without a pause while unsaved state held an old one back
 - [bug-seqs-used-again-after-a-revocation.md](bug-seqs-used-again-after-a-revocation.md): After a revocation, a seq that some node had delivered was used again for other bytes
 - [bug-sighup.md](bug-sighup.md): SIGHUP stopped the daemon, and systemd did not restart it
+- [bug-signing-key-left-by-a-move.md](bug-signing-key-left-by-a-move.md): `key revoke` revoked the signing key that was in use, after its source had moved
 - [bug-simulator-missed-the-signature.md](bug-simulator-missed-the-signature.md): The simulator no longer changed an entry's signature
 - [bug-skip-keeps-planted-copies.md](bug-skip-keeps-planted-copies.md): A node delivered a forgery, because planted copies outlasted their liars
 - [bug-skip-outlasts-a-revocation.md](bug-skip-outlasts-a-revocation.md): A skip that a compromised controller had provoked outlasted its revocation

@@ -188,6 +188,22 @@ Result<> check_nothing_added(const Config& before, const Config& after) {
   return {};
 }
 
+Result<> check_no_state_orphaned(const Config& before, const Config& after) {
+  for (const ControllerConfig& now : after.controllers) {
+    const auto old = std::ranges::find(before.controllers, now.source, &ControllerConfig::source);
+    if (old == before.controllers.end()) continue;
+    for (const std::string& topic : old->state_topics) {
+      if (std::ranges::count(all_topics(now), topic) > 0) continue;
+      return fail(
+          "source {} would lose its state topic {}, but would keep its keys, and no node would be "
+          "ready. "
+          "Move it to `retired_topics` first",
+          now.source, topic);
+    }
+  }
+  return {};
+}
+
 Result<> check_nothing_dropped(const Config& before, const Config& after) {
   for (const ControllerConfig& old : before.controllers) {
     const auto now = std::ranges::find(after.controllers, old.source, &ControllerConfig::source);

@@ -30,5 +30,7 @@ Result<Algorithm> parse_algorithm(std::string_view name);
 Result<> check_same_torus(const Config& before, const Config& after);
 Result<> check_nothing_added(const Config& before, const Config& after);
 Result<> check_nothing_dropped(const Config& before, const Config& after);
+// State outlives the logs, so this holds even for what may be forgotten.
+Result<> check_no_state_orphaned(const Config& before, const Config& after);
 
 }  // namespace toruscast

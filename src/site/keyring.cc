@@ -25,6 +25,14 @@ std::optional<EntryId> last_fence_of(std::span<const ControllerConfig::Key> keys
   return last;
 }
 
+// Also false if the secret cannot be read.
+bool is_pair(const fs::path& secret, const std::string& public_key) {
+  const auto signer = read_small_file(secret).and_then(parse_signer);
+  const auto verifier = parse_verifier(public_key);
+  const ByteSpan statement = as_bytes("toruscast: is this a pair of keys?");
+  return signer && verifier && (*verifier)->verify(statement, (*signer)->sign(statement));
+}
+
 Result<> check_order(const std::optional<EntryId>& earlier, const EntryId& fence) {
   if (!earlier || *earlier == fence || earlier->index < fence.index) return {};
   return fail("that entry does not follow the earlier fence, {}", to_string(*earlier));
@@ -106,6 +114,15 @@ Result<> Keyring::finish_node_key() {
 Result<> Keyring::revoke_signing_keys(Seq last_seq) {
   TRY(check_revocable(KeyUse::kSigning));
   auto& keys = keys_[size_t(KeyUse::kSigning)];
+  const auto is_in_use = [this](const ControllerConfig::Key& key) {
+    return is_pair(secret(KeyUse::kSigning), key.public_key);
+  };
+  if (std::any_of(keys.begin(), keys.end() - 1, is_in_use)) {
+    return fail(
+        "{} still uses that signing key. If its source has moved, rename the former host's "
+        "`.signing.key.next` to {}, and `switch`",
+        host_, next_secret(KeyUse::kSigning).string());
+  }
   for (ControllerConfig::Key& key : std::span(keys).first(keys.size() - 1)) {
     key.last_seq = key.last_seq.value_or(last_seq);
   }

@@ -275,6 +275,33 @@ class Init(SiteTest):
                                   '[[controller]]\nhost = "cn0"\nsource = 1000\nfirst_epoch = 2\ntopics = ["launch"]\n')
         self.assert_needs_its_own_signing_key("cn0")
 
+    def test_a_signing_key_is_not_revoked_if_a_move_has_left_its_successor_behind(self):
+        site = self.inventory.parent
+        self.key("add", "cn0", "--signing")
+        _, line, signing_keys = (site / "keys/cn0.toml").read_text().partition("signing =")
+        with open(site / "keys/cn4.toml", "a") as record:
+            record.write(line + signing_keys)
+        (site / "hosts/cn0/signing.key").rename(site / "hosts/cn4/signing.key")
+        self.edit('host = "cn0"', f'host = "cn4"\nsource = 0\n{receipt_line(0)}')
+        self.edit("shape =", "epoch = 2\nshape =")
+        self.change("init", self.inventory)
+        revoke = ("key", "revoke", self.inventory, "cn4", "--signing", "--last-seq", "9")
+        self.assert_fails(run("toruscast", *revoke), "still uses")
+        (site / "keys/cn0.signing.key.next").rename(site / "keys/cn4.signing.key.next")
+        self.key("switch", "cn4", "--signing")
+        self.change(*revoke)
+
+    def test_a_state_topic_cannot_be_forgotten_before_it_is_retired(self):
+        without = self.inventory.read_text()
+        self.inventory.write_text(without.replace('"policy"]', '"policy", "routes"]\nstate_topics = ["routes"]'))
+        self.change("init", self.inventory)
+        self.inventory.write_text(without)
+        self.assert_fails(run("toruscast", "init", self.inventory, "--forget"), "would keep its keys")
+        self.inventory.write_text(without + 'retired_topics = [{ topic = "routes" }]\n')
+        self.change("init", self.inventory)
+        self.inventory.write_text(without)
+        self.change("init", self.inventory, "--forget")
+
     def test_a_renumbering_needs_a_receipt_for_every_source_and_so_adds_none(self):
         raised = self.inventory.read_text().replace("shape =", "epoch = 2\nshape =")
         renumbered = raised + receipt_line(0)
