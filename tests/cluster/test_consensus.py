@@ -9,7 +9,7 @@ import unittest
 import raw_client as raw
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop, stream,
                     wait_status, wipe, write_config)
-from harness import PATIENCE_S, Node, known_issue
+from harness import PATIENCE_S, Node, known_issue, wait_until
 
 
 class Rack(FaultTest):
@@ -216,6 +216,49 @@ class RestoredBlock(FaultTest):
         self.controller.wait_ready()
         self.publish(1)
         self.assert_delivered()
+
+
+class RestoredPastRetention(FaultTest):
+    """The same block comes back while the rest is up, but has trimmed what follows the backup."""
+
+    SHAPE = "4x4x4"
+    CONTROLLERS = (0,)
+
+    def setUp(self):
+        super().setUp()
+        self.controller = self.nodes[0]
+        self.block = self.at(*(node for node in range(64) if all(node // step % 4 != 2 for step in (1, 4, 16))))
+        self.rest = self.others(self.block)
+        self.publish(1)
+        self.assert_delivered()
+        stop(self.nodes)
+        for node in self.block:
+            copy_folder(node.data, node.folder / "backup")
+        for node in self.nodes:
+            configure(node, log=read_config(node)["log"] | {"segment_bytes": 128 << 10, "retain_bytes": 1 << 20})
+        start(self.nodes)
+        self.controller.wait_ready()
+        for _ in range(10):
+            self.publish(4, size=50_000)
+            for node in self.nodes:
+                wait_status(node, self.has_everything, "it keeps up")
+        for node in self.rest:
+            wait_until(lambda: node.dump()[0]["seq"] > 3, "it has trimmed")
+
+        stop(self.block)
+        for node in self.block:
+            copy_folder(node.folder / "backup", node.data)
+        start(self.block[1:])
+        for node in self.block[1:]:
+            wait_status(node, lambda status: all(link["up"] or link["neighbour"] == 0 for link in status["links"]),
+                        "it has met the rest")
+        start([self.controller])
+
+    @known_issue("that seq is taken")
+    def test_it_acknowledges_nothing(self):
+        status = wait_status(self.controller, lambda status: status["state"] in ("ready", "forked"), "it has recovered")
+        self.assertNotEqual(status["state"], "ready", "it would give out seq 2, and that seq is taken")
+        self.assert_refuses_to_publish(self.controller)
 
 
 class ReplacedController(Rack):
