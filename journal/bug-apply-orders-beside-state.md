@@ -22,5 +22,9 @@ So it also looks after a revocation, and may report that gap. The tests are the 
 **A drop and then a retirement.** A cursor that last saw a topic as state missed the orders in between, and said nothing. It now looks once through the log when the stamp first calls the topic retired, and reports a gap there.
 That topic's state waits meanwhile. The test is `test_a_cursor_that_followed_state_gets_the_orders_between_a_drop_and_a_retirement`.
 
-**Still open.** A cursor that last saw a topic as state misses the orders that follow a drop, if the topic is made state and dropped again before its next use. It says that it passes over them.
-One that last saw such a topic retired says nothing, if the topic is given back and retired again before its next use. Run `apply` between such changes.
+**Two drops.** A cursor that last saw a topic as state passed over the orders between two drops. It now keeps its `no_orders_at` until it has passed the last drop, and hands over what follows that place and is not stamped as state.
+That costs one look at the log for each dropped message. The test is `test_a_cursor_that_followed_state_gets_the_orders_between_two_drops`.
+
+**Still open.** A cursor that last saw such a topic retired misses its orders, and says nothing, if the topic is given back and retired again before its next use. Run `apply` between such changes.
+The newest stamp is the same after both retirements. To read the log at every start would find the orders, but would hold up the topic's state each time; that has not been tried.
+`test_a_cursor_gets_the_orders_between_two_retirements` is expected to fail.

@@ -278,9 +278,12 @@ class Applier {
   bool pass_over_if_dropped(const Delivery& notice, const ApplyPlan& plan) {
     const std::string& topic = notice.message.topic;
     if (!plan.is_dropped_state(Source(notice.source), topic, Seq(notice.seq))) return false;
-    // The orders from before that state are due only to a cursor that was following them.
-    if (bookmark_.was_ordered(Source(notice.source), topic) && !is_stamped_as_state(notice))
-      return false;
+    // The orders from before that state are due only to a cursor that was following them, or that
+    // is older than they are.
+    const auto place = bookmark_.no_orders_at(Source(notice.source), topic);
+    const bool is_due = bookmark_.was_ordered(Source(notice.source), topic) ||
+                        (place && Seq(notice.seq) > place->second);
+    if (is_due && !is_stamped_as_state(notice)) return false;
     if (reported_dropped_.emplace(notice.source, topic).second) {
       warn(fmt::format("passing over what source {} sent on {} before it dropped that state",
                        notice.source, topic));

@@ -222,7 +222,9 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
     const auto place = cursor.no_orders_at(source, name);
     const auto kept = topic.kept_from.find(source);
     if (is_before_drop && mode(source, name) == kOrdered) {
-      cursor.set_no_orders_at(source, name, last_entry(source).index, topic.state_until.at(source));
+      // An earlier place stays, since orders may lie between it and the state that was dropped.
+      const Seq no_orders_until = place ? place->second : topic.state_until.at(source);
+      cursor.set_no_orders_at(source, name, last_entry(source).index, no_orders_until);
     } else if (looks_back && has_orders && !place) {  // the cursor has just forgotten its place
       cursor.set_no_orders_at(source, name, last_entry(source).index, Seq());
     } else if (!has_orders && is_retired) {

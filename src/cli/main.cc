@@ -16,13 +16,22 @@ class Commands {
   explicit Commands(std::vector<std::string> words) : words_(std::move(words)) {}
 
   // The words in reverse, as CLI11 takes them. It would give `--id=` the next word for its value,
-  // so that becomes `--id` and an empty word.
-  std::vector<std::string> words_to_parse() const {
+  // so that becomes `--id` and an empty word, unless it is itself the value of an option.
+  std::vector<std::string> words_to_parse(const CLI::App& app) const {
+    const auto takes_value = [&](const std::string& word) {
+      return std::ranges::any_of(app.get_subcommands({}), [&](const CLI::App* command) {
+        if (!word.starts_with("--") || command->get_name() != words_.front()) return false;
+        const CLI::Option* option = command->get_option_no_throw(word);
+        return option != nullptr && option->get_items_expected_min() > 0;
+      });
+    };
     std::vector<std::string> words;
     const auto dashes = std::ranges::find(words_, "--");
     for (auto word = words_.begin(); word != words_.end(); ++word) {
       words.push_back(*word);
-      if (word < dashes && word->starts_with("--") && word->find('=') == word->size() - 1) {
+      if (word < dashes && word + 1 != words_.end() && takes_value(*word)) {
+        words.push_back(*++word);
+      } else if (word < dashes && word->starts_with("--") && word->find('=') == word->size() - 1) {
         words.back().pop_back();
         words.emplace_back();
       }
@@ -332,7 +341,7 @@ int dispatch(int argc, char** argv) {
     define(app, commands);
   }
   try {
-    app.parse(commands.words_to_parse());
+    app.parse(commands.words_to_parse(app));
   } catch (const CLI::ParseError& error) {
     const int code = app.exit(error);
     return code != 0 && app.got_subcommand("check") ? kCheckUnknown : code;

@@ -58,6 +58,11 @@ class Apply(ClusterTest):
                                    "--count", "1", "--", "sh", "-c", script)
         self.assertEqual(output, data + b"unset YQBi\n")
 
+    def test_a_key_that_looks_like_an_option_arrives_whole(self):
+        self.nodes[0].command("publish", "--topic", "launch", "--key", "--a=", input=b":")
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:1 --a="])
+
     def test_the_program_gets_its_arguments_as_they_were_given(self):
         self.nodes[0].publish(b"")
         words = ["[0-7,12]", "[]", "[:space:]", "", "--id=", "--", "++", "a,b"]
@@ -696,6 +701,32 @@ class Apply(ClusterTest):
         self.assertIn("0:2 waiting", self.handed(), "the order is passed over")
 
     @known_issue("the order is passed over")
+    def test_a_cursor_gets_the_orders_between_two_retirements(self):
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="dropped"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        with_the_topic = {node: read_config(node)["controller"] for node in (self.node, self.nodes[0])}
+        self.retire_launch_on_source_0()
+        self.publish_and_wait(message_line(b"", "policy"))
+        self.node.wait_ready()
+        apply = self.start_apply()
+        wait_until(lambda: any(at == [0, 2] for _, at in json.loads(self.cursor.read_text())["no_orders_at"]),
+                   "it has passed the retirement")
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        for node, (first, second) in with_the_topic.items():
+            node.stop()
+            configure(node, controller=[first | {"state_topics": ["routes", "policy"]}, second])
+            node.start()
+            node.wait_ready()
+        self.drop_launch_on_source_0()
+        self.publish_and_wait(message_line(b":", key="waiting"))
+        self.retire_launch_on_source_0()
+        self.publish_and_wait(message_line(b"", "policy"))
+        self.start_apply()
+        wait_until(lambda: {"source": 0, "seq": 4} in json.loads(self.cursor.read_text())["after"], "it is through")
+        self.assertIn("0:3 waiting", self.handed(), "the order is passed over")
+
     def test_a_cursor_that_followed_state_gets_the_orders_between_two_drops(self):
         self.restart_controller(0, state_topics=["launch"])
         self.publish_and_wait(message_line(b":", key="dropped"))
@@ -708,7 +739,7 @@ class Apply(ClusterTest):
         self.publish_and_wait(message_line(b":", key="last"))
         self.start_apply()
         wait_until(lambda: "0:4 last" in self.handed(), "it is through")
-        self.assertIn("0:2 waiting", self.handed(), "the order is passed over")
+        self.assertEqual(self.handed(), ["0:1 dropped", "0:2 waiting", "0:4 last"])
 
     def move_a_key(self):
         """From source 0 to source 4."""
