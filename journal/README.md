@@ -135,6 +135,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-bid-from-a-wrong-clock.md](bug-bid-from-a-wrong-clock.md): One start with a wrong clock kept a controller `recovering` at every later start
 - [bug-catching-up-trims-new-orders.md](bug-catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
 - [bug-clock-jump.md](bug-clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
+- [bug-closed-standard-descriptors.md](bug-closed-standard-descriptors.md): `apply` died at its first warning if it was started with its standard descriptors closed
 - [bug-colliding-publish-ids.md](bug-colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
 - [bug-config-goes-back.md](bug-config-goes-back.md): A node whose config had gone back denied keys that were in its own log
 - [bug-controller-among-new-hosts.md](bug-controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
@@ -175,6 +176,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-hole-everywhere.md](bug-hole-everywhere.md): Old entries that no node had never became a gap
 - [bug-hosts-with-many-dots.md](bug-hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
 - [bug-ids-of-a-new-controller.md](bug-ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
+- [bug-input-that-does-not-block.md](bug-input-that-does-not-block.md): `publish --jsonl` gave lines the wrong answers if its input did not block
 - [bug-interrupted-fence.md](bug-interrupted-fence.md): After an interrupted `key fence`, `init` reported success without a fence
 - [bug-interrupted-key-change.md](bug-interrupted-key-change.md): After an interrupted `key revoke`, some hosts were never named, and kept the revoked key
 - [bug-interrupted-key-switch.md](bug-interrupted-key-switch.md): After an interrupted `key switch`, `init` did not name the host, and the next step cut it off

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <fcntl.h>
 #include <unistd.h>
 
+#include <initializer_list>
 #include <utility>
 
 namespace toruscast {
@@ -27,5 +29,13 @@ class Fd {
  private:
   int fd_ = -1;
 };
+
+// A file or socket would otherwise get the number of a standard descriptor that is closed, and with
+// it the program's output. Input and output still fail when they are used. Errors go nowhere.
+inline void occupy_standard_descriptors() {
+  for (int fd = 0; const int mode : {O_WRONLY, O_RDONLY, O_WRONLY}) {
+    if (::fcntl(fd++, F_GETFD) < 0) ::open("/dev/null", mode);
+  }
+}
 
 }  // namespace toruscast

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/fd.h"
 #include "base/parse_number.h"
 #include "cli/commands.h"
 #include "cli/node_status.h"
@@ -355,4 +356,7 @@ int dispatch(int argc, char** argv) {
 }  // namespace
 }  // namespace toruscast::cli
 
-int main(int argc, char** argv) { return toruscast::cli::dispatch(argc, argv); }
+int main(int argc, char** argv) {
+  toruscast::occupy_standard_descriptors();
+  return toruscast::cli::dispatch(argc, argv);
+}

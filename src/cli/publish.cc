@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <poll.h>
 
 #include <condition_variable>
 #include <cstring>
@@ -58,7 +59,13 @@ class Input {
 
   bool fill() {
     char chunk[64 * KiB];
-    const ssize_t got = ::read(fd_.get(), chunk, sizeof chunk);
+    if (!outcome_) return false;  // or the rest of a broken line would count as another
+    ssize_t got = 0;
+    // The pipe may be non-blocking, which is not this process's to change.
+    while ((got = ::read(fd_.get(), chunk, sizeof chunk)) < 0 && errno == EAGAIN) {
+      pollfd readable{.fd = fd_.get(), .events = POLLIN};
+      ::poll(&readable, 1, -1);
+    }
     if (got < 0) outcome_ = fail("cannot read the input: {}", std::strerror(errno));
     if (got > 0) buffer_.append(chunk, got);
     return got > 0;

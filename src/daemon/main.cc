@@ -1,3 +1,4 @@
+#include "base/fd.h"
 #include "daemon/daemon.h"
 
 namespace {
@@ -22,6 +23,7 @@ toruscast::Result<> run(const std::vector<std::string_view>& arguments) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  toruscast::occupy_standard_descriptors();
   const toruscast::Result<> outcome = run({argv + 1, argv + argc});
   if (!outcome) std::fprintf(stderr, "toruscastd: %s\n", outcome.error().c_str());
   return outcome ? 0 : 1;

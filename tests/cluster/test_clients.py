@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import random
+import select
 import shutil
 import signal
 import socket
@@ -14,7 +15,7 @@ import time
 import unittest
 
 import raw_client as raw
-from harness import ClusterTest, json_lines, message_line, run, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, run, wait_until
 from raw_client import RawClient
 
 LARGEST = 65536
@@ -66,6 +67,35 @@ class GoodInput(ClusterTest):
     def test_both_programs_say_their_version(self):
         for program in ("toruscast", "toruscastd"):
             self.assertRegex(run(program, "--version").stdout.decode(), rf"^{program} \d+\.\d+\.\d+\n$")
+
+    def test_a_line_may_come_in_pieces_through_a_pipe_that_does_not_block(self):
+        line = message_line(b"whole")
+        reader, writer = os.pipe()
+        self.addCleanup(os.close, reader)
+        os.set_blocking(reader, False)
+        with open(writer, "wb", buffering=0) as pipe:
+            pipe.write(line[:10])
+            publisher = subprocess.Popen([BIN / "toruscast", "publish", "--socket", self.nodes[0].socket, "--jsonl"],
+                                         stdin=reader, stdout=subprocess.PIPE)
+            wait_until(lambda: not select.select([reader], [], [], 0)[0], "it has read the first piece")
+            time.sleep(0.2)
+            pipe.write(line[10:])
+        self.assertEqual(json_lines(publisher.communicate(timeout=PATIENCE_S)[0]), [{"source": 0, "seq": 1}])
+
+    def test_no_file_or_socket_takes_the_place_of_a_closed_standard_descriptor(self):
+        node = self.nodes[1]
+        without_them = ["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"]
+        node.stop()
+        node.start(program=[*without_them, BIN / "toruscastd"])
+        self.assertEqual([os.readlink(f"/proc/{node.pid()}/fd/{fd}") for fd in range(3)], ["/dev/null"] * 3)
+
+        self.nodes[0].publish(b"it warns of this one", "--expires-in", "1ms")
+        time.sleep(0.01)
+        node.wait_delivered(0, self.nodes[0].publish(b"order")["seq"])
+        subprocess.run([*without_them, BIN / "toruscast", "apply", "--socket", node.socket, "--topic", "launch",
+                        "--cursor", self.dir / "cursor", "--count", "1", "--", "sh", "-c", f"cat >{self.dir}/handed"],
+                       check=True, timeout=PATIENCE_S)
+        self.assertEqual((self.dir / "handed").read_bytes(), b"order")
 
     def test_pipes_get_each_line_without_waiting_for_the_next(self):
         subscriber = self.spawn("subscribe", "--socket", self.nodes[8].socket, "--from-start",
