@@ -3,7 +3,7 @@
 namespace toruscast::state {
 
 bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
-  if (draft_) return false;
+  if (draft_) return name_what_others_keep();
   const EntryPtr& last = proposed.empty() ? decided : proposed.back();
   if (last) last_stamp_.assign(last->stamp().begin(), last->stamp().end());
   // Until the first entry after a gap is logged, the table is proven only for an older entry.
@@ -48,11 +48,28 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   }
   dropped_ = dropped_after(earlier, topics, last_seq);
   unkept_ = kept_elsewhere_;
-  std::erase_if(unkept_, [&](const std::string& topic) { return topics.contains(topic); });
-  const bool changed =
-      topics != earlier.topics || dropped_ != earlier.dropped || unkept_ != earlier.unkept;
+  unkept_.insert(earlier.unkept.begin(), earlier.unkept.end());
+  std::erase_if(unkept_, [&](const std::string& topic) {
+    return topics.contains(topic) || !controller_.may_publish(topic);
+  });
+  const bool changed = topics != earlier.topics || dropped_ != earlier.dropped;
   draft_->keep_only(std::move(topics));
-  return changed;
+  name_what_others_keep();
+  return changed || unkept_ != earlier.unkept;
+}
+
+// Its config need not list the others' state topics, so their stamps count too. No name is taken
+// back, so a false stamp costs at most one entry for each topic. True if a name is new.
+bool Notary::name_what_others_keep() {
+  const size_t before = unkept_.size();
+  for (const auto& [source, table] : keeper_.tables()) {
+    if (source == controller_.source) continue;
+    for (const auto& [topic, since] : table.topics()) {
+      if (controller_.may_publish(topic) && !draft_->topics().contains(topic))
+        unkept_.insert(topic);
+    }
+  }
+  return unkept_.size() > before;
 }
 
 // It keeps none of its predecessor's state, but must still name it, or `apply` would take the old

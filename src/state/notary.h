@@ -37,6 +37,7 @@ class Notary final : public Stamper {
   Bytes stamp() const override;
 
  private:
+  bool name_what_others_keep();
   Stamp as_successor(Stamp revoked, Seq last_seq) const;
   bool is_retired(std::string_view topic) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
@@ -46,7 +47,7 @@ class Notary final : public Stamper {
   const std::vector<std::string> to_keep_;
   const std::vector<std::string> to_drop_;
   const Index drop_at_;
-  const UnkeptTopics kept_elsewhere_;  // those of its topics that another controller keeps
+  const UnkeptTopics kept_elsewhere_;  // its topics that others keep, by its config
   Bytes last_stamp_;
   std::optional<Table> draft_;
   DroppedTopics dropped_;

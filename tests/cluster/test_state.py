@@ -588,11 +588,18 @@ class WithoutStateTest(FaultTest):
         self.assertIn(b"says that it may publish this topic", node.try_command("get", "routes", "rack-2").stderr)
         self.assertEqual(node.try_command("get", "routes", "rack-1").stdout, b"one")
 
+    def test_nor_does_it_if_the_publishers_config_lacks_the_others_state_topics(self):
+        configure(self.nodes[26], controller=[{name: value for name, value in each.items() if name != "state_topics"}
+                                              for each in read_config(self.nodes[26])["controller"]])
+        self.test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key()
+
     def restart_without(self, old_controllers):
         """Source 26 publishes a key of a topic that only source 0 keeps, and a node's config goes back."""
         self.begin_again_without_state_at(26)
         node = self.nodes[13]
-        node.wait_delivered(0, self.nodes[0].publish(b"one", topic="routes", key="rack-1")["seq"])
+        seq = self.nodes[0].publish(b"one", topic="routes", key="rack-1")["seq"]
+        for each in (node, self.nodes[26]):
+            each.wait_delivered(0, seq)
         node.wait_delivered(26, self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"])
         wait_until(lambda: b"does not keep it" in node.try_command("get", "routes", "rack-2").stderr, "it refuses")
         stop([node])

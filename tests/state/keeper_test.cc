@@ -475,6 +475,32 @@ TEST(Notary, NamesATopicThatOnlyAnotherControllerKeeps) {
   EXPECT_EQ(decode_stamp(notary.stamp()).unkept, UnkeptTopics{"routes"});
 }
 
+TEST(Notary, LearnsOfSuchATopicFromTheOthersStreamAndRemembersIt) {
+  Author keeping;
+  Controller other{Source(2), NodeId(2), {"launch", "routes"}};
+  SimDisk disk(1);
+  Keeper keeper(disk, kDefaultStateKeys);
+  Notary notary(keeper, other, {});
+  EXPECT_FALSE(notary.resume(nullptr, {}));
+  keeper.apply(*keeping.publish("routes", "a", "1"));
+  EXPECT_TRUE(notary.resume(nullptr, {}));
+  EXPECT_FALSE(notary.resume(nullptr, {}));
+
+  Bytes body;
+  append_stamp(body, notary.stamp());
+  const EntryPtr last =
+      Entry::seal(header_after(other.source, nullptr, Incarnation(1)), body, {}, Unsigned());
+  const auto named_after_a_reimage = [&] {
+    const Keeper empty(disk, kDefaultStateKeys);
+    Notary again(empty, other, {});
+    again.resume(last, {});
+    return decode_stamp(again.stamp()).unkept;
+  };
+  EXPECT_EQ(named_after_a_reimage(), UnkeptTopics{"routes"});
+  other.topics = {"launch"};
+  EXPECT_EQ(named_after_a_reimage(), UnkeptTopics{});
+}
+
 TEST(Stamp, LeavesOutTheUnkeptTopicsForWhichItHasNoRoom) {
   for (size_t length = 1; length <= kMaxTopicBytes; ++length) {
     Stamp stamp{.dropped = {{std::string(length, 'z'), kRetired}}};
