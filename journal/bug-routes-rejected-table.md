@@ -13,4 +13,4 @@ An independent tester then found two ways to spoil that trial. Two runs at once,
 
 **Cost.** Each route is written three times, and the script owns the kernel's table 170170. A table that passes its trial can still fail a moment later, as when a device goes down. It is then taken out as before.
 
-**Test.** `test_no_line_of_a_rejected_table_is_ever_in_force` in `tests/cluster/test_routes.py`. The test of a killed run now lets the trial pass, so that its kill still falls on the live table. For the trial itself: `test_runs_for_different_keys_do_not_spoil_each_others_trials`, `test_anothers_route_with_several_next_hops_does_not_stay_in_the_trial_table` and `test_a_next_hop_whose_link_is_down_does_not_fail_the_trial`.
+**Test.** `test_no_line_of_a_rejected_table_is_ever_in_force` in `tests/cluster/test_routes.py`. The test of a killed run now lets the trial pass, so that its kill still falls on the live table. For the trial itself: `test_runs_for_different_keys_do_not_spoil_each_others_trials`, `test_anothers_route_with_several_next_hops_does_not_stay_in_the_trial_table` and `test_a_next_hop_whose_link_is_down_does_not_fail_the_trial`, with the test after it.

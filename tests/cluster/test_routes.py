@@ -219,6 +219,11 @@ class ScriptTest(unittest.TestCase):
         self.machine.ip(*"route add 10.6.0.0/24 table 7 scope link nexthop dev eth1 nexthop dev eth0".split())
         self.assertEqual(self.install(["10.9.0.0/16 via 10.6.0.1"], key="7").returncode, 0)
 
+    def test_nor_does_a_device_whose_name_begins_like_such_a_state(self):
+        self.machine.ip(*"link add dead0 up type veth peer name other".split())
+        self.machine.ip(*"route add 10.6.0.0/24 table 7 scope link dev dead0".split())
+        self.assertEqual(self.install(["10.9.0.0/16 via 10.6.0.1"], key="7").returncode, 0)
+
     def test_runs_for_different_keys_do_not_spoil_each_others_trials(self):
         def install_many(key):
             return {self.install([f"10.8.0.0/16 via 10.1.0.{key}"], key=key).returncode for _ in range(20)}
