@@ -88,3 +88,14 @@ This covered every removed or changed line of the node's fuzzer, `crashed_contro
 - **Two tests had not been seen to fail without their fixes.** `Retention.TheHistoryIsNoMoreThanTheIndexCanHold` fails without either half of its fix. `FalseTip.APromiseWhoseEntriesAreWithheldDoesNotEndTheBidding` fails
   if the controller bids again only for a neighbour that has fallen silent.
 - **All 95 planted bugs were run at 0aa382e, and 93 were caught.** One of the two others is above. **None of 2,000 seeds catches `old-incarnation-vouched-for`** any more. It now names a test of `ManyRestarts` that fails with it. That test is about progress, so only the model shows the split that this bug allows.
+
+## A second reading, after 0aa382e
+
+A reader who had written none of them went through every removed or changed line in `tests/`, from 0aa382e to 2c3e0b3. `lab/check` had none.
+
+- **One test had become looser.** In the rotation of a node key, the tag now changes at every start in mid-replacement, on purpose. So the test no longer showed that `key finish` itself changes it, and passed with that line of the code taken out. It now takes that step once more, and fails without the line.
+- **Stricter:** the window allocator's two bounds, and two expected failures that are now required to pass: the plane with an old config, and the rival whose table is being fetched.
+- **Different, because the behaviour was changed on purpose.** The tests of renumbering wait for the controller's own source to be `ready`, and take no reason for the node not to be but [another source's end](bug-ready-in-an-ended-epoch.md). They also give `end-epoch` its epoch.
+  The log [keeps the staged entries after a leap](bug-leap-drops-staged-entries.md), where a test required it to drop them and own up. A new test still requires that of a chain that has lost its first entry.
+- **As strict as before.** The killed run of the routes example still dies after one route in the live table. The fuzzer cuts a proof at any length. The model has rollbacks in every check that had them. Three planted bugs plant the same errors in code that has changed.
+  The new groups in CMake leave out no test. The rest are imports, helpers that have moved, and new parameters whose defaults are the old values.

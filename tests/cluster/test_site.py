@@ -532,6 +532,9 @@ class UnderTraffic(SiteTest):
             tags.append(key_tag())
         tags.append(key_tag())
         self.assertEqual([tags.index(tag) for tag in tags], [0, 0, 2, 3, 4, 4])
+        # The last step changes the tag by itself too, as it must if an earlier release took the others.
+        self.roll(self.key("finish", "cn1"))
+        self.assertNotIn(key_tag(), tags)
 
         node.stop()
         (node.folder / "node.key").write_text(old_key)
