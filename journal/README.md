@@ -89,7 +89,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 **Open, wholly or in part**
 
 - [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
-- [bug-value-like-an-option.md](bug-value-like-an-option.md): the command line cut short a value that looked like an option
+- [bug-value-like-an-option.md](bug-value-like-an-option.md): The command line cut short a value that looked like an option
 - [bug-apply-orders-beside-state.md](bug-apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
 - [bug-ready-behind-a-partition.md](bug-ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
 - [bug-lock-beside-a-reimaged-neighbour.md](bug-lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
@@ -281,6 +281,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-stranded-stream.md](bug-stranded-stream.md): A stranded stream had no way out, and two seeds stalled
 - [bug-successor-false-receipt.md](bug-successor-false-receipt.md): A controller that lied from its first start got two contents for one seq across a renumbering
 - [bug-tests-that-depended-on-the-machine.md](bug-tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
+- [bug-topic-in-brackets.md](bug-topic-in-brackets.md): `subscribe --topic '[launch]'` gave the messages of `launch`
 - [bug-twelfth-state-topic.md](bug-twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
 - [bug-undecided-end.md](bug-undecided-end.md): A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it
 - [bug-undrained-renumbering.md](bug-undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again

@@ -131,7 +131,8 @@ void define_subscribe(CLI::App& app, Commands& commands) {
   command->add_flag("--from-start", options.from_start, "Begin with all that the log holds");
   command->add_option("--after", options.after, "Resume a source after a seq")
       ->type_name("SOURCE:SEQ");
-  command->add_option("--topic", options.topics, "Only these topics");
+  command->add_option("--topic", options.topics, "Only this topic. May be repeated")
+      ->allow_extra_args(false);
   add_number(command, "--count", options.count, "Exit after this many messages");
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");
 }

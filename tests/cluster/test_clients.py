@@ -107,6 +107,12 @@ class GoodInput(ClusterTest):
             self.assertEqual(json.loads(publisher.stdout.readline())["seq"], seq)
             self.assertEqual(json.loads(subscriber.stdout.readline())["seq"], seq)
 
+    def test_a_topic_in_brackets_is_not_taken_for_a_list(self):
+        self.nodes[0].publish_lines(message_line(b"", topic) for topic in ["launch", "routes"])
+        first = self.nodes[0].command("subscribe", "--from-start", "--topic", "[launch]", "--topic", "routes",
+                                      "--count", 1, "--jsonl")
+        self.assertEqual(json.loads(first)["topic"], "routes")
+
     def test_a_subscriber_chooses_its_topics_and_where_to_begin(self):
         self.nodes[0].publish_lines(message_line(b"", topic) for topic in ["launch", "routes"] * 3)
         chosen = self.nodes[0].command("subscribe", "--after", "0:2", "--topic", "routes",
