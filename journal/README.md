@@ -90,6 +90,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 - [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
 - [bug-value-like-an-option.md](bug-value-like-an-option.md): The command line cut short a value that looked like an option
+- [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [bug-apply-orders-beside-state.md](bug-apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
 - [bug-ready-behind-a-partition.md](bug-ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
 - [bug-lock-beside-a-reimaged-neighbour.md](bug-lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
@@ -193,7 +194,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-liar-trickles-its-turn.md](bug-liar-trickles-its-turn.md): One liar kept a controller `recovering` for minutes, by handing over its entries slowly
 - [bug-lists-pin-the-memory.md](bug-lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
 - [bug-log-fuzzer-crash.md](bug-log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
-- [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [bug-lower-key-limit.md](bug-lower-key-limit.md): A lower `max_state_keys` deleted current state for good
 - [bug-lowered-limit-false-stamp.md](bug-lowered-limit-false-stamp.md): A controller whose `max_state_keys` had been lowered could stamp a false fingerprint
 - [bug-many-keys.md](bug-many-keys.md): Many keys of state made an idle node deaf

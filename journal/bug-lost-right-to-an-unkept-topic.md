@@ -18,6 +18,9 @@ It could already turn "not published" into a refusal, by stalling its stream.
 We did not have nodes remember the topics that their logs have held. That misses skipped entries, and would refuse for ever once a topic has been forgotten on purpose.
 
 **Cost.** The stamp has a third list, which is empty unless a topic has been shared in this way. If the right is taken from a controller that is off, `get` needs `--source` to deny a key until that controller has started again or is deleted.
-A stamp has 1,024 bytes, and leaves out the names for which it has no room. A controller that has been off since before another began to keep the topic has not named it.
+A stamp has 1,024 bytes, and leaves out the names for which it has no room.
+
+**What is left.** A controller that has been off since before another began to keep the topic has not named it, and a name may not fit. Only a list of all topics in every entry, also where there is no state, would cover that.
+`test_nor_does_it_if_the_publisher_has_been_off_since_before_the_topic_was_state` shows it, and is expected to fail.
 
 **Test.** `test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key` and the test after it in `tests/cluster/test_state.py`, and `Notary.NamesATopicThatOnlyAnotherControllerKeeps` and the test after that.

@@ -593,6 +593,23 @@ class WithoutStateTest(FaultTest):
                                               for each in read_config(self.nodes[26])["controller"]])
         self.test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key()
 
+    @known_issue("that key has not been published")
+    def test_nor_does_it_if_the_publisher_has_been_off_since_before_the_topic_was_state(self):
+        self.begin_again_without_state_at(0, 26)
+        keeper, node = self.at(0, 13)
+        seq = self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"]
+        for each in self.nodes:
+            each.wait_delivered(26, seq)
+        stop([self.nodes[26], keeper, node])
+        first, second = read_config(node)["controller"]
+        configure(keeper, controller=[first | {"state_topics": ["routes"]}, second])
+        configure(node, controller=[first, second | {"topics": ["launch"]}])
+        start([keeper, node])
+        node.wait_delivered(0, keeper.publish(b"one", topic="routes", key="rack-1")["seq"])
+        node.wait_ready()
+        answer = node.try_command("get", "routes", "rack-2", "--json")
+        self.assertEqual(answer.stdout, b"", answer.stderr)
+
     def restart_without(self, old_controllers):
         """Source 26 publishes a key of a topic that only source 0 keeps, and a node's config goes back."""
         self.begin_again_without_state_at(26)
