@@ -19,12 +19,15 @@ A cursor of an earlier release gets it at its first use.
 replaced orders from before it, once the topic was state again. The cursor now records, as `no_orders_at`, where such a topic last had no orders for it, and looks for orders only after that place when the topic is kept from a later entry.
 So it also looks after a revocation, and may report that gap. The tests are the two `test_a_cursor_that_…_state_again`.
 
-**A drop and then a retirement.** A cursor that last saw a topic as state missed the orders in between, and said nothing. It now looks once through the log when the stamp first calls the topic retired, and reports a gap there.
+**A drop and then a retirement.** A cursor that last saw a topic as state missed the orders in between, and said nothing. It was made to look through the log when the stamp first calls the topic retired, and reports a gap there.
 That topic's state waits meanwhile. The test is `test_a_cursor_that_followed_state_gets_the_orders_between_a_drop_and_a_retirement`.
 
 **Two drops.** A cursor that last saw a topic as state passed over the orders between two drops. It now keeps its `no_orders_at` until it has passed the last drop, and hands over what follows that place and is not stamped as state.
 That costs one look at the log for each dropped message. The test is `test_a_cursor_that_followed_state_gets_the_orders_between_two_drops`.
 
-**Still open.** A cursor that last saw such a topic retired misses its orders, and says nothing, if the topic is given back and retired again before its next use. Run `apply` between such changes.
-The newest stamp is the same after both retirements. To read the log at every start would find the orders, but would hold up the topic's state each time; that has not been tried.
-`test_a_cursor_gets_the_orders_between_two_retirements` is expected to fail.
+**Two retirements.** A cursor that last saw a topic retired missed its orders, and said nothing, if the topic was given back and retired again before its next use. The newest stamp is the same after both retirements,
+so only the log can tell. `apply` now reads the log for a retired topic's orders until the cursor has passed the `last_seq` in the node's config, and hands over what follows `no_orders_at` and is not stamped as state.
+This replaces the single look above, and also covers a topic that was state only on another controller. A cursor that follows the topic in order goes on doing so while the node's config has yet to retire it.
+
+Until the node's config has that `last_seq`, and again once the topic has been deleted from it while the stamp still names it, this has a cost. At each start the topic's state waits until `apply` has read that controller's stream
+from the cursor on, and every gap in that stream is reported. The tests are the two `test_…_between_two_retirements…`.

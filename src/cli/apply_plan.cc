@@ -61,7 +61,6 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
       if ((keeps && !may_publish) || (dropped && dropped->is_null())) {
         topic.publishers[id] = kIgnored;
         topic.retired_by.insert(id);
-        if (!keeps) topic.stamped_as_retired.insert(id);
       } else if (may_publish) {
         const ApplyMode mode = topic.publishers[id] = keeps ? kState : unkept_mode(source, cursor);
         if (mode == kState) {
@@ -73,10 +72,15 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
       } else if (retired.contains(name)) {
         topic.retired_by.insert(id);
       }
-      if (topic.retired_by.contains(id) && retired.contains(name) &&
-          cursor.may_have_orders(id, name)) {
-        const Json& last = retired.at(name);
-        topic.accepted_until[id] = last.is_null() ? kNoEnd : Seq(last.get<uint64_t>());
+      if (!topic.retired_by.contains(id)) continue;
+      const Json last = retired.value(name, Json());
+      const Seq last_seq = last.is_null() ? kNoEnd : Seq(last.get<uint64_t>());
+      if (cursor.may_have_orders(id, name)) {
+        if (retired.contains(name) || may_publish) topic.accepted_until[id] = last_seq;
+      } else if (const auto place = cursor.no_orders_at(id, name)) {
+        // Only the log can tell whether the topic has had orders again since.
+        if (std::max(cursor.after(id), place->second) < last_seq)
+          topic.accepted_until[id] = last_seq;
       }
     }
   }
@@ -93,18 +97,18 @@ ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
 void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& cursor) {
   for (auto& [name, topic] : topics_) {
     for (const Source source : topic.retired_by) {
-      if (mode(source, name) == kIgnored && cursor.may_have_orders(source, name))
+      if (mode(source, name) != kIgnored) continue;
+      if (cursor.may_have_orders(source, name)) {
         end_orders_at_present(source, name, cursor);
+      } else if (topic.accepted_until.contains(source)) {
+        const Seq end = cursor.orders_end(source, name).value_or(delivered_.at(source));
+        topic.publishers[source] = cursor.after(source) < end ? kLastOrders : kIgnored;
+        topic.orders_until[source] = end;
+      }
     }
     for (auto& [source, mode] : topic.publishers) {
       const auto place = cursor.no_orders_at(source, name);
       if (place && mode != kOrdered) topic.state_until[source] = place->second;
-      if (place && place->first > Index() && topic.stamped_as_retired.contains(source) &&
-          !cursor.may_have_orders(source, name)) {
-        const Seq end = cursor.orders_end(source, name).value_or(delivered_.at(source));
-        if (cursor.after(source) < end) mode = kLastOrders;
-        topic.orders_until[source] = end;
-      }
       if (mode != kState) continue;
       const bool is_kept_anew = place && topic.kept_from.at(source) > place->first;
       if (!is_kept_anew && !cursor.may_have_orders(source, name)) continue;
@@ -214,9 +218,10 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
     const bool is_before_drop = is_dropped_state(source, name, cursor.after(source) + 1) &&
                                 !cursor.was_ordered(source, name);
     const bool is_followed = follows_in_order(source, name, cursor) && !is_before_drop;
-    const bool is_retired = topic.stamped_as_retired.contains(source);
-    // To look before a retirement is no reason to go on looking after it.
-    const bool looks_back = is_retired && !cursor.may_have_orders(source, name);
+    // To look for a retired topic's orders does not bar the source, or state would wait for
+    // `ready`.
+    const bool looks_back = topic.retired_by.contains(source) && mode(source, name) != kOrdered &&
+                            !cursor.may_have_orders(source, name);
     cursor.set_ordered(source, name, is_followed);
     cursor.set_barred(source, name, !is_followed && !looks_back && (has_orders || !has_had_right));
     const auto place = cursor.no_orders_at(source, name);
@@ -227,9 +232,6 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
       cursor.set_no_orders_at(source, name, last_entry(source).index, no_orders_until);
     } else if (looks_back && has_orders && !place) {  // the cursor has just forgotten its place
       cursor.set_no_orders_at(source, name, last_entry(source).index, Seq());
-    } else if (!has_orders && is_retired) {
-      if (!place || place->first > Index())
-        cursor.set_no_orders_at(source, name, Index(), delivered_.at(source));
     } else if (!has_orders && has_had_right &&
                (!place || (kept != topic.kept_from.end() && kept->second > place->first))) {
       cursor.set_no_orders_at(source, name, last_entry(source).index, delivered_.at(source));

@@ -56,10 +56,10 @@ class ApplyPlan {
     std::map<Source, Index> kept_from;   // for those that keep it
     std::map<Source, Seq> orders_until;  // for those with kLastOrders
     std::set<Source> retired_by;
-    std::set<Source> stamped_as_retired;  // those of them that used to keep it
     bool has_unknown_publisher = false;
-    // The node may learn of a retirement before the controller does. So a cursor that has been
-    // following the topic takes orders for as long as the node does. State does not wait for those.
+    // The node may learn of a retirement before the controller does, and a topic may be given back
+    // and retired again unseen. So a cursor takes orders for as long as the node does. State does
+    // not wait for those.
     std::map<Source, Seq> accepted_until;
     ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
   };

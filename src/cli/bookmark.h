@@ -49,7 +49,7 @@ class Bookmark {
   }
   // The entry and the seq at which the source's messages on this topic last were no orders to this
   // cursor. Orders may lie after that seq if the topic turns out to be kept from a later entry,
-  // or retired. The index is 0 once the cursor has passed that retirement.
+  // or retired.
   std::optional<std::pair<Index, Seq>> no_orders_at(Source source, const std::string& topic) const;
   void set_no_orders_at(Source source, const std::string& topic, Index index, Seq seq);
   // A controller may be added while the cursor is not in use. Until add_sources(), was_ordered()

@@ -11,7 +11,7 @@ import time
 import unittest
 
 from faults import configure, flip_a_bit_in, read_config, start, stop, stream, wipe
-from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, known_issue, message_line, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 
 # Notes each message in the file $1, and then does what the message says.
 HANDLER = 'order=$(cat); echo "$TORUSCAST_SOURCE:$TORUSCAST_SEQ $TORUSCAST_KEY" >>"$1"; eval "$order"'
@@ -700,7 +700,6 @@ class Apply(ClusterTest):
         wait_until(lambda: {"source": 0, "seq": 3} in json.loads(self.cursor.read_text())["after"], "it is through")
         self.assertIn("0:2 waiting", self.handed(), "the order is passed over")
 
-    @known_issue("the order is passed over")
     def test_a_cursor_gets_the_orders_between_two_retirements(self):
         self.restart_controller(0, state_topics=["launch"])
         self.publish_and_wait(message_line(b":", key="dropped"))
@@ -710,7 +709,7 @@ class Apply(ClusterTest):
         self.publish_and_wait(message_line(b"", "policy"))
         self.node.wait_ready()
         apply = self.start_apply()
-        wait_until(lambda: any(at == [0, 2] for _, at in json.loads(self.cursor.read_text())["no_orders_at"]),
+        wait_until(lambda: {"source": 0, "seq": 2} in json.loads(self.cursor.read_text())["after"],
                    "it has passed the retirement")
         apply.terminate()
         apply.wait(PATIENCE_S)
@@ -725,7 +724,27 @@ class Apply(ClusterTest):
         self.publish_and_wait(message_line(b"", "policy"))
         self.start_apply()
         wait_until(lambda: {"source": 0, "seq": 4} in json.loads(self.cursor.read_text())["after"], "it is through")
-        self.assertIn("0:3 waiting", self.handed(), "the order is passed over")
+        self.assertEqual(self.handed(), ["0:1 dropped", "0:3 waiting"])
+
+    def test_orders_between_two_retirements_come_before_the_state_of_another_controller(self):
+        first, second = read_config(self.node)["controller"]
+
+        def retire_on_the_node(last_seq):
+            retired = {"topics": ["routes", "policy"], "retired_topics": [{"topic": "launch", "last_seq": last_seq}]}
+            self.restart_node(controller=[first | retired, second])
+            self.node.wait_ready()
+
+        self.restart_controller(4, state_topics=["launch"])
+        self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
+        self.publish_and_wait(message_line(b":", key="older than the cursor"))
+        retire_on_the_node(1)
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.restart_node(controller=[first, second])
+        self.publish_and_wait(message_line(b":", key="k"))
+        retire_on_the_node(2)
+        self.start_apply()
+        wait_until(lambda: self.handed().count("4:1 k") == 2, "it has the state")
+        self.assertEqual(self.handed(), ["4:1 k", "0:2 k", "4:1 k"])
 
     def test_a_cursor_that_followed_state_gets_the_orders_between_two_drops(self):
         self.restart_controller(0, state_topics=["launch"])
