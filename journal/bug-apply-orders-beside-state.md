@@ -30,4 +30,7 @@ so only the log can tell. `apply` now reads the log for a retired topic's orders
 This replaces the single look above, and also covers a topic that was state only on another controller. A cursor that follows the topic in order goes on doing so while the node's config has yet to retire it.
 
 Until the node's config has that `last_seq`, and again once the topic has been deleted from it while the stamp still names it, this has a cost. At each start the topic's state waits until `apply` has read that controller's stream
-from the cursor on, and every gap in that stream is reported. The tests are the two `test_…_between_two_retirements…`.
+from the cursor on, and every gap in that stream is reported. Keys then take turns with the log, as beside an ordered topic. The tests are the two `test_…_between_two_retirements…`.
+
+**A cursor of an earlier release** has no `no_orders_at`, and so missed all such orders that were sent before its first use by this one. A review found it.
+Its own position now stands in for that place. The test is `test_so_does_a_cursor_of_an_earlier_release`.

@@ -89,6 +89,13 @@ Result<> Bookmark::load(std::set<uint32_t> sources) try {
     ordered_.insert({each.at("source").get<uint32_t>(), each.at("topic").get<std::string>()});
   }
   barred_ = json.value("barred", barred_);
+  // The file of an earlier release has no such places, so the cursor's own stands in for them.
+  for (const auto& [source, entry] : anchors_) {
+    for (const std::string& topic : topics_) {
+      if (!json.contains("no_orders_at") && !ordered_.contains({source, topic}))
+        set_no_orders_at(Source(source), topic, entry.index, after(Source(source)));
+    }
+  }
   no_orders_at_ = json.value("no_orders_at", no_orders_at_);
   sources_ = json.value("sources", sources_);
   ordered_for_new_sources_ = json.value("ordered_for_new_sources", ordered_for_new_sources_);

@@ -678,6 +678,17 @@ class Apply(ClusterTest):
         self.drop_launch_on_source_0()
         self.assert_gets_only_the_order_between_two_spells_of_state()
 
+    def test_so_does_a_cursor_of_an_earlier_release(self):
+        self.publish_and_wait(message_line(b":", key="replaced"))
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="replaced"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        fields = json.loads(self.cursor.read_text())
+        self.cursor.write_text(json.dumps({name: value for name, value in fields.items()
+                                           if name not in ("barred", "no_orders_at", "checksum")}))
+        self.drop_launch_on_source_0()
+        self.assert_gets_only_the_order_between_two_spells_of_state()
+
     def test_a_cursor_that_began_after_a_drop_gets_no_earlier_order_when_the_topic_is_state_again(self):
         self.publish_and_wait(message_line(b":", key="replaced"))
         self.restart_controller(0, state_topics=["launch"])
