@@ -34,3 +34,8 @@ from the cursor on, and every gap in that stream is reported. Keys then take tur
 
 **A cursor of an earlier release** has no `no_orders_at`, and so missed all such orders that were sent before its first use by this one. A review found it.
 Its own position now stands in for that place. The test is `test_so_does_a_cursor_of_an_earlier_release`.
+
+**Old orders came back.** An independent tester showed two ways in which that look at the log handed over a retired topic's orders from before it was state, and so installed a key that had been withdrawn.
+A new cursor on a node that was catching up took its `no_orders_at` in the middle of the stream's history. It now takes its first one only once the node is `ready` on that source.
+So a cursor that has never seen a source `ready` does not look back in its stream. And a cursor whose entry lay in a gap, as after a restore from an old backup, began again at seq 1, where the log still had those orders.
+It now begins again only in a stream that is shown to be another. The tests are `test_a_cursor_that_began_while_the_node_was_behind_…` and the one after it.

@@ -195,6 +195,8 @@ class Applier {
     const bool may_skip_orders =
         verdict == StreamCheck::kDiffers && std::ranges::any_of(options_.topics, was_ordered);
     if (!follows_in_order(source, plan) && !may_skip_orders) {
+      // A log with a gap may still hold old orders that the cursor has passed.
+      if (verdict != StreamCheck::kDiffers) return {};
       bookmark_.forget(source);
       held_back_.try_emplace(source);  // the subscription begins at the old place
     } else if (verdict == StreamCheck::kDiffers) {

@@ -222,6 +222,8 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
     // `ready`.
     const bool looks_back = topic.retired_by.contains(source) && mode(source, name) != kOrdered &&
                             !cursor.may_have_orders(source, name);
+    // What the node has yet to catch up with may be older than a new cursor.
+    const bool may_take_place = is_ready(source) || cursor.may_have_orders(source, name);
     cursor.set_ordered(source, name, is_followed);
     cursor.set_barred(source, name, !is_followed && !looks_back && (has_orders || !has_had_right));
     const auto place = cursor.no_orders_at(source, name);
@@ -233,7 +235,8 @@ void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
     } else if (looks_back && has_orders && !place) {  // the cursor has just forgotten its place
       cursor.set_no_orders_at(source, name, last_entry(source).index, Seq());
     } else if (!has_orders && has_had_right &&
-               (!place || (kept != topic.kept_from.end() && kept->second > place->first))) {
+               (place ? kept != topic.kept_from.end() && kept->second > place->first
+                      : may_take_place)) {
       cursor.set_no_orders_at(source, name, last_entry(source).index, delivered_.at(source));
     }
     const bool has_end =

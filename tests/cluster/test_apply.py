@@ -10,7 +10,7 @@ import subprocess
 import time
 import unittest
 
-from faults import configure, flip_a_bit_in, read_config, start, stop, stream, wipe
+from faults import configure, copy_folder, flip_a_bit_in, read_config, start, stop, stream, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, succeed, wait_until
 
 # Notes each message in the file $1, and then does what the message says.
@@ -756,6 +756,57 @@ class Apply(ClusterTest):
         self.start_apply()
         wait_until(lambda: self.handed().count("4:1 k") == 2, "it has the state")
         self.assertEqual(self.handed(), ["4:1 k", "0:2 k", "4:1 k"])
+
+    def retire_an_order_beside_the_state_of_source_4(self):
+        """The node is stopped meanwhile, and stays so."""
+        self.restart_controller(4, state_topics=["launch"])
+        self.node.wait_delivered(4, self.nodes[4].publish(b":")["seq"])
+        self.node.stop()
+        self.nodes[0].publish(b":", key="replaced")
+        self.restart_controller(0, state_topics=["launch"])
+        self.nodes[0].publish(b":", key="replaced")
+        retired = {"topics": ["routes", "policy"], "state_topics": ["routes", "policy"],
+                   "retired_topics": [{"topic": "launch"}]}
+        self.restart_controller(0, **retired,
+                                drop_state_at_entry=int(stream(self.nodes[0].status())["last_entry"].split(":")[0]))
+        first, second = read_config(self.node)["controller"]
+        configure(self.node, controller=[first | retired, second])
+
+    def test_a_cursor_that_began_while_the_node_was_behind_gets_no_old_order_of_a_retired_topic(self):
+        self.retire_an_order_beside_the_state_of_source_4()
+        stop(self.nodes[:8])
+        self.node.start()
+        self.assertEqual(self.apply("--count", "0").returncode, 0)
+        start(self.nodes[:8])
+        self.node.wait_ready()
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["4:1 k"])
+
+    def test_nor_does_one_whose_entry_lies_in_a_gap_after_that_order(self):
+        self.retire_an_order_beside_the_state_of_source_4()
+        self.node.start()
+        self.publish_and_wait(message_line(b"", "policy"))
+        self.node.stop()
+        copy_folder(self.node.data, self.dir / "backup")
+        self.node.start()
+        self.publish_and_wait(message_line(b"", "policy"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        stop(self.nodes)
+        for node in self.nodes[:8]:
+            configure(node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        start(self.nodes[:8])
+        self.nodes[0].wait_ready()
+        for _ in range(60):
+            last = self.nodes[0].publish(os.urandom(60000), topic="policy")["seq"]
+        copy_folder(self.dir / "backup", self.node.data)
+        configure(self.node, skip_gaps=True)
+        self.node.start()
+        self.node.wait_delivered(0, last)
+        self.node.wait_ready()
+        self.start_apply()
+        wait_until(lambda: {"source": 0, "seq": last} in json.loads(self.cursor.read_text())["after"], "it is through")
+        self.wait_handed(2)
+        self.assertEqual(self.handed(), ["4:1 k"] * 2)
 
     def test_a_cursor_that_followed_state_gets_the_orders_between_two_drops(self):
         self.restart_controller(0, state_topics=["launch"])
