@@ -206,6 +206,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-neighbours-replaced-in-turn.md](bug-neighbours-replaced-in-turn.md): No node was ready again after three neighbours of a stopped controller had been replaced one by one
 - [bug-new-node-key-with-a-tail.md](bug-new-node-key-with-a-tail.md): Restarted neighbours waited without saying why, after their controller's node key had been replaced in mid-send
 - [bug-new-source-inherits-a-fence.md](bug-new-source-inherits-a-fence.md): A new source inherited the fence and the revoked keys of its host's former one
+- [bug-no-leap-after-a-skip.md](bug-no-leap-after-a-skip.md): A controller's neighbour never leapt after a skip in a burst, and beside two dead nodes the stream stopped
 - [bug-nul-in-a-json-line.md](bug-nul-in-a-json-line.md): `publish --jsonl` ignored whatever followed a NUL in a line
 - [bug-octal-options.md](bug-octal-options.md): `get --source 010` gave the value of controller 8
 - [bug-old-config-denies-a-key.md](bug-old-config-denies-a-key.md): A node with an old config said that an acknowledged key had never been published

@@ -294,7 +294,8 @@ bool Stream::is_short_leap(Index to) const {
 }
 
 // The staged entries that a leap passes stay in memory until its hole is filled. Those of several
-// leaps may come to no more than one chain can.
+// leaps may come to no more than one chain can. But a node that has decided nothing since a gap may
+// have staged a second chain after it, and may have no other way on.
 bool Stream::has_room_for_leap() const {
   const auto& earlier = context_.store.leapt_over(source());
   const auto& chain = context_.store.staged(source());
@@ -302,7 +303,7 @@ bool Stream::has_room_for_leap() const {
   size_t bytes = 0;
   for (const auto& [index, entry] : earlier) bytes += entry->bytes().size();
   for (const StagedEntry& staged : chain) bytes += staged.entry->bytes().size();
-  return bytes <= kMaxProposedBytes;
+  return bytes <= (is_after_gap() ? 2 : 1) * kMaxProposedBytes;
 }
 
 // So many neighbours have gone past the next entry, and no longer keep it, that the others are no

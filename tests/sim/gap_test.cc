@@ -443,6 +443,25 @@ TEST_F(LeapOverStagedEntries, ThoseOfAChainThatHasLostAreNotDelivered) {
   EXPECT_EQ(node.log->held_around(kSource, Seq(1)).count, 1u);
 }
 
+// It had staged a burst when it fell behind, and stages the next one after the gap. Beside a dead
+// parent, only a leap brings it to an entry that four trees still keep.
+TEST_F(LeapOverStagedEntries, AChainOnEachSideOfAGapDoesNotStopTheNextLeap) {
+  while (entries.size() < 150) entries.push_back(node.seal(entries.back(), 60 * KiB));
+  const auto stage = [this](size_t from, size_t to) {
+    for (size_t i = from; i < to; ++i) {
+      node.log->stage({entries[i], true});
+      node.turn();
+    }
+  };
+  stage(5, 65);
+  leap_to(Index(80));
+  stage(79, 139);
+  for (Port port; port.value < 6; ++port)
+    node.hear(port, RangeAdvert{kSource, Index(port >= Port(4) ? 150 : 1), Index(150)});
+  for (int i = 0; i < 50; ++i) node.turn(100ms);
+  EXPECT_EQ(node.log->next(kSource), Index(150));
+}
+
 // A node that has been told to skip, and has decided the newest entry that its parents have named.
 class Consent : public testing::Test {
  protected:
