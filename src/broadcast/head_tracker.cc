@@ -36,7 +36,20 @@ void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
 
 void HeadTracker::forget(Tree tree) { hear(tree, {.hearsay = kUnknown}); }
 
-void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) { hear(family, tree, claim, 0); }
+void HeadTracker::hear(Family family, Tree tree, HeadClaim claim) {
+  if (family != kOwnFamily) note_logged(family, tree, claim.head);
+  hear(family, tree, claim, 0);
+}
+
+void HeadTracker::note_logged(Family spare, Tree tree, Index head) {
+  if (std::exchange(logged_[spare.value][tree.value], head) == head) return;
+  logged_elsewhere_ = {};
+  for (const auto& family : logged_) {
+    Claims<Index> heads;
+    for (size_t each = 0; each < trees_; ++each) heads.add(family[each]);
+    logged_elsewhere_ = std::max(logged_elsewhere_, heads.reached_by(fault_budget_ + 1));
+  }
+}
 
 // The head of a tree that has gone quiet stays, since a stream does not shrink.
 void HeadTracker::hear(Family family, Tree tree, HeadClaim claim, uint8_t firm_hearsay) {
@@ -110,9 +123,9 @@ HeadClaim HeadTracker::pass_on(Family spare, Tree tree, Index own_head) const {
   const Heard& parent = heard_[spare.value][tree.value];
   const uint8_t patched = caught_up_ ? hearsay_ + 1 : kUnknown;
   const uint8_t hearsay = std::min(parent.hearsay, patched);
-  if (hearsay >= kLate) return {};
-  return {parent.hearsay < kLate ? std::max(own_head, parent.head) : own_head, hearsay,
-          hearsay < parent.hearsay ? delay_ : parent.delay};
+  const Index head = std::max(own_head, logged_[spare.value][tree.value]);
+  if (hearsay >= kLate) return {head};
+  return {head, hearsay, hearsay < parent.hearsay ? delay_ : parent.delay};
 }
 
 uint8_t HeadTracker::witness(Family family, size_t tree, uint8_t Heard::*kind) const {
@@ -245,7 +258,7 @@ Time HeadTracker::judge(Index next, Time now) {
   if (!settled_at_) settled_at_ = now + kSettle;
   if (now < *settled_at_) return *settled_at_;
 
-  const Index end = end_;
+  const Index end = std::max(end_, logged_elsewhere_);
   if (next > end) {
     caught_up_ = true;
     behind_since_.reset();

@@ -20,6 +20,10 @@ namespace toruscast {
 // Spare trees carry heads too, which begin at nodes that have caught up. A node goes by the family
 // with the least hearsay, which without an outage is the source's own.
 //
+// A spare's head is always that of some node's log, so it is passed on whatever its hearsay. No
+// node has caught up while it lacks what more trees of one spare name than may lie. The source's
+// own trees cannot tell that to a block around the source that has come back from a backup.
+//
 // A claim waits in the same queues as the entries, so a node behind slow links would hear nothing
 // of what it lacks. Each claim therefore adds up the delays of the links that it has crossed. One
 // whose delay comes to kMostLag is late: it still tells of heads and floors, but for catching up
@@ -75,6 +79,8 @@ class HeadTracker {
   uint64_t hearsay_version() const { return 2 * hearsay_changes_ + caught_up_; }
   // The source has sent at least this much.
   Index head() const { return head_; }
+  // Some honest node has logged this entry, as the trees of a spare show.
+  Index logged_elsewhere() const { return logged_elsewhere_; }
   // The highest head that `count` trees other than `tree` claim at first hand.
   Index head_without(Tree tree, size_t count) const;
 
@@ -119,6 +125,7 @@ class HeadTracker {
   };
 
   void hear(Family family, Tree tree, HeadClaim claim, uint8_t firm_hearsay);
+  void note_logged(Family spare, Tree tree, Index head);
   void revise(Family family, Tree tree, Heard claim);
   void choose_family();
   void find_end();
@@ -135,6 +142,7 @@ class HeadTracker {
   // What is asked at every step comes first, and is kept up to date by hear().
   Index head_;
   Index end_{UINT64_MAX};  // a node that has logged this entry has caught up
+  Index logged_elsewhere_;
   Index highest_start_;
   Index highest_head_;  // that any tree has ever named
   std::array<TreeSet, kMaxFamilies> dissent_;
@@ -153,7 +161,8 @@ class HeadTracker {
   std::array<Index, kMaxFamilies> ceilings_;
   std::array<FamilyClaims, kMaxFamilies> heard_;
   std::array<std::array<Awaited, kMaxLinks>, kMaxFamilies> awaited_;
-  std::array<Start, kMaxLinks> starts_;  // of the source's own trees
+  std::array<std::array<Index, kMaxLinks>, kMaxFamilies> logged_;  // a spare tree's last word
+  std::array<Start, kMaxLinks> starts_;                            // of the source's own trees
 };
 
 }  // namespace toruscast

@@ -41,6 +41,8 @@ class Stream final : public Flow {
   // Whether a majority of the trees say that the stream ends about where this node is. A gap ends
   // at an entry that they have named, so it must have decided that one, whatever they say now.
   bool is_caught_up() const { return heads_.caught_up() && !is_after_gap(); }
+  // Some honest node has logged this entry, whatever the source's own trees say.
+  Index logged_elsewhere() const { return heads_.logged_elsewhere(); }
   // Whether this node pulls all its entries, as every node does while the controller is held back.
   bool is_pulled() const { return puller_.is_behind(); }
   MacTree& macs() { return macs_; }

@@ -32,6 +32,12 @@ int all_hearsay(const RangeAdvert& extent) {
   return extent.hearsay + std::max<int>(extent.hearsay, int(extent.firm_hearsay.value));
 }
 
+// A head that nobody vouches for is news for nodes that are just starting, and must beat their
+// start.
+std::pair<uint8_t, Index> urgent_part(const HeadClaim& claim) {
+  return {claim.hearsay, claim.hearsay < HeadTracker::kUnknown ? Index() : claim.head};
+}
+
 }  // namespace
 
 // Most steps follow a copy, and then there is nothing to tell unless an entry has been decided.
@@ -139,8 +145,7 @@ void Stream::report_range(Port port, bool tick) {
     ++since_tick.other_changes;
     told = extent;
   } else if (since_tick.other_changes < kMostSpareChangesPerTick &&
-             !std::ranges::equal(extent.spares, told.spares, {}, &HeadClaim::hearsay,
-                                 &HeadClaim::hearsay)) {
+             !std::ranges::equal(extent.spares, told.spares, {}, urgent_part, urgent_part)) {
     ++since_tick.other_changes;
     told.source = source();
     told.spares = extent.spares;

@@ -74,7 +74,8 @@ bool Stream::is_at_standstill() const {
 }
 
 uint64_t Stream::lag_entries() const {
-  return window_open_ && heads_.head() >= next() ? heads_.head() - next() + 1 : 0;
+  const Index head = std::max(heads_.head(), heads_.logged_elsewhere());
+  return window_open_ && head >= next() ? head - next() + 1 : 0;
 }
 
 // The time until the lag has grown to all that the trees keep. Until they begin to trim, they are

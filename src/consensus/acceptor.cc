@@ -271,6 +271,8 @@ void Acceptor::send_progress() {
       .delivered = store_.durable_next(source_) - 1,
       .diverged = stream_.is_contradicted() ||
                   (proposal && stream_.previous() && !proposal->follows(stream_.previous().get()))};
+  if (stream_.logged_elsewhere() >= stream_.next())
+    progress.logged_elsewhere = stream_.logged_elsewhere();
 
   if (std::optional<Progress>& told = leader_->told) {
     const bool urgent = progress.committed != told->committed ||

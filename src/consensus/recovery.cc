@@ -238,7 +238,8 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   for (Port port : context_.ports) ask(port, now);
 
   const auto counts = [&](const Neighbour& n) { return answer_counts(n); };
-  if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
+  if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || lacks_logged_entry() ||
+      !is_quorum(counts))
     return std::nullopt;
   if (!quorum_since_) quorum_since_ = now;
   if (!std::ranges::all_of(neighbours_, counts) &&
@@ -359,6 +360,11 @@ bool Recovery::lacks_earlier_epoch() const {
 
 bool Recovery::lacks_fence() const {
   return stream_.next() <= stream_.controller().fence() && !best();
+}
+
+// Within the budget, a quorum's best chain has every entry that any node has logged.
+bool Recovery::lacks_logged_entry() const {
+  return stream_.logged_elsewhere() > (best() ? best()->chain.back()->index() : stream_.next() - 1);
 }
 
 // After a gap there is no decided entry for a chain to follow, and it need only reach down to the
@@ -537,6 +543,13 @@ std::string Recovery::obstacle() const {
           "this controller waits to get its stream back as far as entry {}, where its old key was "
           "revoked",
           stream_.controller().fence());
+    }
+    if (lacks_logged_entry() && is_quorum([&](const Neighbour& n) { return answer_counts(n); })) {
+      return fmt::format(
+          "other nodes have this controller's stream as far as entry {}, and its neighbours do "
+          "not. If that lasts, they have come back from a backup: see \"Restoring many nodes\" in "
+          "runbook.md",
+          stream_.logged_elsewhere());
     }
     return obstacle_to_adopting();
   }

@@ -90,6 +90,7 @@ class Recovery {
   bool lacks_earlier_epoch() const;
   End find_end(const Entry& tip, bool is_decided) const;
   bool lacks_fence() const;
+  bool lacks_logged_entry() const;
   bool is_withholding(const Neighbour& neighbour) const;
   bool has_fallen_silent(const Neighbour& neighbour) const;
   bool is_overdue(const Neighbour& neighbour) const;

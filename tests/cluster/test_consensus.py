@@ -254,11 +254,24 @@ class RestoredPastRetention(FaultTest):
                         "it has met the rest")
         start([self.controller])
 
-    @known_issue("that seq is taken")
     def test_it_acknowledges_nothing(self):
-        status = wait_status(self.controller, lambda status: status["state"] in ("ready", "forked"), "it has recovered")
+        status = wait_status(self.controller, lambda status: status["state"] in ("ready", "forked")
+                             or "from a backup" in status["reason"], "it has recovered, or says why not")
         self.assertNotEqual(status["state"], "ready", "it would give out seq 2, and that seq is taken")
         self.assert_refuses_to_publish(self.controller)
+        for node in self.block[1:]:
+            status = wait_status(node, lambda status: stream(status)["lag_entries"] > 0, "it knows that it is behind")
+            self.assertNotEqual(status["state"], "ready")
+
+        # The runbook's way out.
+        stop([*self.block, self.nodes[42]])
+        for node in self.block:
+            copy_folder(self.nodes[42].data, node.data)
+        start([*self.block, self.nodes[42]])
+        self.controller.wait_ready()
+        self.publish(1)
+        for node in self.nodes:
+            wait_status(node, self.has_everything, "it has the next message")
 
 
 class ReplacedController(Rack):
