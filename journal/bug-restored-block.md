@@ -17,10 +17,10 @@ Any number that it waits for can come from a larger backup, and would stop a con
 
 The fix does not act if the block has by then made its history the longer one, or has the configs of an earlier epoch. It then goes on acknowledging, and the nodes outside are `catching-up`, with an alarm or with refused links.
 
-Nor does it act if the rest has trimmed the entries that follow the backup, even if it is up all the time. No true entry can then flow in, and the block takes the higher heads that it hears for those of liars. Only its corners say `behind-retention`.
+If the rest has trimmed the entries that follow the backup, [another rule](bug-restored-past-retention.md) acts in its place.
 
 **What to do.** [Restore as the runbook says.](../docs/runbook.md#restoring-many-nodes)
 
 **Cost.** None within the budget, where no majority can carry such an entry.
 
-**Test.** `RestoredBlock` in `tests/cluster/test_consensus.py`. `test_it_acknowledges_no_seq_that_the_rest_has` and `RestoredPastRetention` show what is left, and are expected to fail.
+**Test.** `RestoredBlock` in `tests/cluster/test_consensus.py`. `test_it_acknowledges_no_seq_that_the_rest_has` shows what is left, and is expected to fail.

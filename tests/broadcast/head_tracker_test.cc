@@ -37,6 +37,22 @@ TEST_F(HorizonTest, TwoLiarsCanNeitherRaiseNorLowerTheHead) {
   EXPECT_FALSE(caught_up_at(50));
 }
 
+TEST_F(HorizonTest, ItTakesThreeTreesOfOneSpareToShowThatMoreHasBeenLogged) {
+  say({0, 1, 2, 3, 4, 5}, 1, 50);
+  const HeadClaim more{Index{90}};
+  for (Family spare{1}; spare.value < kMaxFamilies; ++spare) {
+    horizon.hear(spare, Tree{spare.value}, more);
+    horizon.hear(spare, Tree{5}, more);
+  }
+  EXPECT_TRUE(caught_up_at(51));
+  horizon.hear(Family{1}, Tree{0}, more);
+  EXPECT_FALSE(caught_up_at(51));
+  EXPECT_EQ(horizon.pass_on(Family{1}, Tree{0}, Index{50}), more);
+  EXPECT_EQ(horizon.pass_on(Family{1}, Tree{4}, Index{50}).head, Index{50});
+  horizon.hear(Family{1}, Tree{0}, HeadClaim{});
+  EXPECT_TRUE(caught_up_at(51));
+}
+
 TEST_F(HorizonTest, TwoLiarsCannotPutAnEntryOutOfReach) {
   say({0, 1, 2, 3}, 1, 50);
   say({4, 5}, 40, 50);

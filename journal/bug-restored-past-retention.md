@@ -1,0 +1,24 @@
+# A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
+
+**How it showed.** The 27 nodes around a controller, in a torus of 64, were restored from one backup. The other 37 ran all the time, and had trimmed the entries that follow the backup.
+The block's eight corners said `behind-retention`. Its other nodes were `ready` with replaced values, and the controller acknowledged seq 2 although the rest had 137. Nobody said `forked`.
+
+**Found by** an independent tester, who followed the runbook.
+
+**Cause.** Most of the controller's own trees reach its neighbours without leaving the block, so they agreed on the old head. With a recent backup the true entries flow in and [contradict the block](bug-restored-block.md). Here none could.
+The spare trees, whose roots lie outside, did name the true head. But a node went by the family with the least hearsay, which was the controller's own.
+
+**Fix.** A spare's head is passed on by nodes that have not caught up too, since it is always that of some log. An index that more trees of one spare name than may lie has been logged by an honest node.
+
+- A node that lacks that entry is not `ready`.
+- A controller that recovers adopts no chain that ends before it, and says why.
+- Its neighbours report it in Progress, which every acknowledgement waits for. If it is past the controller's last proposal, the controller stops as `forked`.
+
+Within the budget the last two never act, since whatever is logged was committed, and so is in the chain that a recovery adopts. Nothing is stored, so the effect of more liars ends when they do. No signature is involved, so a stolen key is of no use.
+
+**What is left.** The block must have met the rest. Half of those links are dialled from outside, up to half a second after the block's start, and until enough are up it [runs without the rest](bug-restored-block.md).
+A block that holds the roots of all three spares and most of their neighbours may not hear of it at all. And the block does not catch up by itself: [seed it](../docs/runbook.md#restoring-many-nodes).
+
+**Cost.** Progress is 8 bytes longer.
+
+**Test.** `RestoredPastRetention` in `tests/cluster/test_consensus.py`.
