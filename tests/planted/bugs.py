@@ -152,7 +152,7 @@ BUGS = {
         ("broadcast/tally.cc", "if (lane.bytes <= lane_bytes_) return;", "return;"),
     ],
     "ready-before-catching-up": [
-        ("broadcast/head_tracker.cc", "const Index end = end_;", "const Index end;"),
+        ("broadcast/head_tracker.cc", "const Index end = std::max(end_, logged_elsewhere_);", "const Index end;"),
     ],
     "slow-links-go-unnoticed": [
         ("broadcast/head_tracker.cc", "claim.told_delay + claim.link_delay", "claim.told_delay"),
