@@ -90,6 +90,8 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 - [bug-restored-past-retention.md](bug-restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
 - [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
+- [bug-value-like-an-option.md](bug-value-like-an-option.md): The command line cut short a value that looked like an option
+- [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [bug-apply-orders-beside-state.md](bug-apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
 - [bug-ready-behind-a-partition.md](bug-ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
 - [bug-lock-beside-a-reimaged-neighbour.md](bug-lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
@@ -135,6 +137,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-bid-from-a-wrong-clock.md](bug-bid-from-a-wrong-clock.md): One start with a wrong clock kept a controller `recovering` at every later start
 - [bug-catching-up-trims-new-orders.md](bug-catching-up-trims-new-orders.md): A node that had caught up trimmed a quiet controller's newest orders first
 - [bug-clock-jump.md](bug-clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
+- [bug-closed-standard-descriptors.md](bug-closed-standard-descriptors.md): `apply` died at its first warning if it was started with its standard descriptors closed
 - [bug-colliding-publish-ids.md](bug-colliding-publish-ids.md): A publisher could choose ids that froze its controller for seconds after each start
 - [bug-config-goes-back.md](bug-config-goes-back.md): A node whose config had gone back denied keys that were in its own log
 - [bug-controller-among-new-hosts.md](bug-controller-among-new-hosts.md): After a renumbering, a controller among new or long absent hosts stayed `recovering`
@@ -175,6 +178,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-hole-everywhere.md](bug-hole-everywhere.md): Old entries that no node had never became a gap
 - [bug-hosts-with-many-dots.md](bug-hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
 - [bug-ids-of-a-new-controller.md](bug-ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
+- [bug-input-that-does-not-block.md](bug-input-that-does-not-block.md): `publish --jsonl` gave lines the wrong answers if its input did not block
 - [bug-interrupted-fence.md](bug-interrupted-fence.md): After an interrupted `key fence`, `init` reported success without a fence
 - [bug-interrupted-key-change.md](bug-interrupted-key-change.md): After an interrupted `key revoke`, some hosts were never named, and kept the revoked key
 - [bug-interrupted-key-switch.md](bug-interrupted-key-switch.md): After an interrupted `key switch`, `init` did not name the host, and the next step cut it off
@@ -191,7 +195,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-liar-trickles-its-turn.md](bug-liar-trickles-its-turn.md): One liar kept a controller `recovering` for minutes, by handing over its entries slowly
 - [bug-lists-pin-the-memory.md](bug-lists-pin-the-memory.md): One local user could keep all others' longer requests from being read
 - [bug-log-fuzzer-crash.md](bug-log-fuzzer-crash.md): A forged checkpoint left a hole at entry 0, and the log's fuzzer crashed on it
-- [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [bug-lower-key-limit.md](bug-lower-key-limit.md): A lower `max_state_keys` deleted current state for good
 - [bug-lowered-limit-false-stamp.md](bug-lowered-limit-false-stamp.md): A controller whose `max_state_keys` had been lowered could stamp a false fingerprint
 - [bug-many-keys.md](bug-many-keys.md): Many keys of state made an idle node deaf
@@ -279,6 +282,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-stranded-stream.md](bug-stranded-stream.md): A stranded stream had no way out, and two seeds stalled
 - [bug-successor-false-receipt.md](bug-successor-false-receipt.md): A controller that lied from its first start got two contents for one seq across a renumbering
 - [bug-tests-that-depended-on-the-machine.md](bug-tests-that-depended-on-the-machine.md): Tests failed for reasons that lay in the machine
+- [bug-topic-in-brackets.md](bug-topic-in-brackets.md): `subscribe --topic '[launch]'` gave the messages of `launch`
 - [bug-twelfth-state-topic.md](bug-twelfth-state-topic.md): A topic in `state_topics` was not kept, and its acknowledged values went with retention
 - [bug-undecided-end.md](bug-undecided-end.md): A power cut during `end-epoch` stranded an acknowledged message, and the documented way out dropped it
 - [bug-undrained-renumbering.md](bug-undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again

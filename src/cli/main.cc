@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/fd.h"
 #include "base/parse_number.h"
 #include "cli/commands.h"
 #include "cli/node_status.h"
@@ -16,13 +17,22 @@ class Commands {
   explicit Commands(std::vector<std::string> words) : words_(std::move(words)) {}
 
   // The words in reverse, as CLI11 takes them. It would give `--id=` the next word for its value,
-  // so that becomes `--id` and an empty word.
-  std::vector<std::string> words_to_parse() const {
+  // so that becomes `--id` and an empty word, unless it is itself the value of an option.
+  std::vector<std::string> words_to_parse(const CLI::App& app) const {
+    const auto takes_value = [&](const std::string& word) {
+      return std::ranges::any_of(app.get_subcommands({}), [&](const CLI::App* command) {
+        if (!word.starts_with("--") || command->get_name() != words_.front()) return false;
+        const CLI::Option* option = command->get_option_no_throw(word);
+        return option != nullptr && option->get_items_expected_min() > 0;
+      });
+    };
     std::vector<std::string> words;
     const auto dashes = std::ranges::find(words_, "--");
     for (auto word = words_.begin(); word != words_.end(); ++word) {
       words.push_back(*word);
-      if (word < dashes && word->starts_with("--") && word->find('=') == word->size() - 1) {
+      if (word < dashes && word + 1 != words_.end() && takes_value(*word)) {
+        words.push_back(*++word);
+      } else if (word < dashes && word->starts_with("--") && word->find('=') == word->size() - 1) {
         words.back().pop_back();
         words.emplace_back();
       }
@@ -121,7 +131,8 @@ void define_subscribe(CLI::App& app, Commands& commands) {
   command->add_flag("--from-start", options.from_start, "Begin with all that the log holds");
   command->add_option("--after", options.after, "Resume a source after a seq")
       ->type_name("SOURCE:SEQ");
-  command->add_option("--topic", options.topics, "Only these topics");
+  command->add_option("--topic", options.topics, "Only this topic. May be repeated")
+      ->allow_extra_args(false);
   add_number(command, "--count", options.count, "Exit after this many messages");
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");
 }
@@ -332,7 +343,7 @@ int dispatch(int argc, char** argv) {
     define(app, commands);
   }
   try {
-    app.parse(commands.words_to_parse());
+    app.parse(commands.words_to_parse(app));
   } catch (const CLI::ParseError& error) {
     const int code = app.exit(error);
     return code != 0 && app.got_subcommand("check") ? kCheckUnknown : code;
@@ -346,4 +357,7 @@ int dispatch(int argc, char** argv) {
 }  // namespace
 }  // namespace toruscast::cli
 
-int main(int argc, char** argv) { return toruscast::cli::dispatch(argc, argv); }
+int main(int argc, char** argv) {
+  toruscast::occupy_standard_descriptors();
+  return toruscast::cli::dispatch(argc, argv);
+}
