@@ -26,6 +26,8 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
   if (source_port()) unsure_up_to_ = last_staged();
+  next_at_start_ = next();
+  if (next() > Index{1} && context.settings.dial_wait > Duration()) dialled_by_ = Time::max();
 }
 
 void Stream::link_down(Port port) {

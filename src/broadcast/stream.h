@@ -40,7 +40,14 @@ class Stream final : public Flow {
   const EntryPtr& previous() const { return previous_; }
   // Whether a majority of the trees say that the stream ends about where this node is. A gap ends
   // at an entry that they have named, so it must have decided that one, whatever they say now.
-  bool is_caught_up() const { return heads_.caught_up() && !is_after_gap(); }
+  bool is_caught_up() const { return heads_.caught_up() && !is_after_gap() && !awaits_dials(); }
+  // It may be in a block that has just started from a backup, and that the rest has yet to dial.
+  bool awaits_dials() const { return context_.now < dialled_by_; }
+  // What the controller may take as delivered here. Its recovery so outlasts awaits_dials().
+  Index delivered_for_controller() const {
+    const Index next = context_.store.durable_next(source());
+    return (awaits_dials() ? std::min(next, next_at_start_) : next) - 1;
+  }
   // Some honest node has logged this entry, whatever the source's own trees say.
   Index logged_elsewhere() const { return heads_.logged_elsewhere(); }
   // Whether this node pulls all its entries, as every node does while the controller is held back.
@@ -189,6 +196,8 @@ class Stream final : public Flow {
   bool heard_of_lag_ = false;  // since the last report, a tree has named a head far past the log
 
   const Time started_;
+  Index next_at_start_;
+  Time dialled_by_ = Time::min();  // Time::max() until enough nodes are up for it to begin to wait
   // At the controller's neighbour: what it knows to be committed now, at the last tick, and at the
   // one before. Its tree names the oldest, so that entries which are merely on their way make no
   // node take itself to lag.

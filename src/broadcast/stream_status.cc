@@ -64,6 +64,7 @@ bool Stream::is_past_fence() const {
 // Nodes that have none of the stream may all have lost their disks, so they prove nothing.
 bool Stream::is_at_standstill() const {
   if (heads_.in_touch() || heads_.is_late() || !previous_) return false;
+  if (context_.now < started_ + context_.settings.dial_wait) return false;
   size_t level = 0;
   for (Port port : context_.ports) {
     const ChildProgress& neighbour = own_.relay().child(port);

@@ -268,7 +268,7 @@ void Acceptor::send_progress() {
       .committed = committed.index,
       .digest = committed.digest,
       .decided = stream_.next() - 1,
-      .delivered = store_.durable_next(source_) - 1,
+      .delivered = stream_.delivered_for_controller(),
       .diverged = stream_.is_contradicted() ||
                   (proposal && stream_.previous() && !proposal->follows(stream_.previous().get()))};
   if (stream_.logged_elsewhere() >= stream_.next())

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+import time
 import unittest
 
 import raw_client as raw
@@ -216,6 +217,19 @@ class RestoredBlock(FaultTest):
         self.controller.wait_ready()
         self.publish(1)
         self.assert_delivered()
+
+
+class RestartedRack(Rack):
+    def test_it_is_not_ready_before_the_rest_has_had_time_to_dial(self):
+        self.publish(1)
+        self.assert_delivered()
+        for _ in range(3):
+            stop(self.rack)
+            start(self.rack[:3])
+            began = time.monotonic()  # too few neighbours are up as yet
+            start(self.rack[3:])
+            self.controller.wait_ready()
+            self.assertGreaterEqual(time.monotonic() - began, 0.7)
 
 
 class RestoredPastRetention(FaultTest):
