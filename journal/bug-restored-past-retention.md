@@ -15,12 +15,12 @@ The spare trees, whose roots lie outside, did name the true head. But a node wen
 - Its neighbours report it in Progress, which every acknowledgement waits for. If it is past the controller's last proposal, the controller stops as `forked`.
 
 The rest dials half of the links, up to half a second after the block's start, and a review got acknowledgements in that time. So a node that starts with a log waits 0.7 s from when it is first in touch or decides an entry.
-Till then it is not `ready`, and tells a controller of no new delivery, which holds up the end of a recovery. The simulator runs without this wait.
+It is not `ready` before it has the entries that it heard of meanwhile. While it waits, it tells a controller of no new delivery, which holds up the end of a recovery. The simulator runs without this wait.
 
 Within the budget the last two rules never act, since whatever is logged was committed, and so is in the chain that a recovery adopts. Nothing is stored, so the effect of more liars ends when they do. No signature is involved, so a stolen key is of no use.
 
 **What is left.** The block must have met the rest. If those links take more than 0.7 s longer than its own, it [runs without the rest](bug-restored-block.md) meanwhile. A backup from before the stream's first entry does not wait at all.
-A block that holds the roots of all three spares and most of their neighbours may not hear of it at all. And the block does not catch up by itself: [seed it](../docs/runbook.md#restoring-many-nodes).
+A block that holds the roots of all three spares and most of their neighbours may not hear of it at all. On small tori, such as 4x4x2 and 4x3, a review found one or two nodes of the block that stayed `ready` with old values. And the block does not catch up by itself: [seed it](../docs/runbook.md#restoring-many-nodes).
 
 **Cost.** A node that restarts with a log is `ready` 0.7 s after it is in touch, and not 0.3 s. A controller that restarts together with three or more of its neighbours recovers up to 0.7 s later. Progress is 8 bytes longer.
 

@@ -40,7 +40,10 @@ class Stream final : public Flow {
   const EntryPtr& previous() const { return previous_; }
   // Whether a majority of the trees say that the stream ends about where this node is. A gap ends
   // at an entry that they have named, so it must have decided that one, whatever they say now.
-  bool is_caught_up() const { return heads_.caught_up() && !is_after_gap() && !awaits_dials(); }
+  bool is_caught_up() const {
+    return heads_.caught_up() && !is_after_gap() && !awaits_dials() &&
+           next() > std::min(logged_when_dialled_, logged_elsewhere());
+  }
   // It may be in a block that has just started from a backup, and that the rest has yet to dial.
   bool awaits_dials() const { return context_.now < dialled_by_; }
   // What the controller may take as delivered here. Its recovery so outlasts awaits_dials().
@@ -197,6 +200,7 @@ class Stream final : public Flow {
 
   const Time started_;
   Index next_at_start_;
+  Index logged_when_dialled_;  // it may not trail this, even for a moment
   Time dialled_by_ = Time::min();  // Time::max() until enough nodes are up for it to begin to wait
   // At the controller's neighbour: what it knows to be committed now, at the last tick, and at the
   // one before. Its tree names the oldest, so that entries which are merely on their way make no

@@ -241,7 +241,10 @@ void Stream::track_head(Time now) {
   wake_by(heads_.update(next(), now));
   if (dialled_by_ == Time::max() && (heads_.in_touch() || next() > next_at_start_))
     dialled_by_ = now + context_.settings.dial_wait;
-  if (awaits_dials()) wake_by(dialled_by_);
+  if (awaits_dials()) {
+    logged_when_dialled_ = logged_elsewhere();
+    wake_by(dialled_by_);
+  }
   if (heads_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
   has_caught_up_ = (has_caught_up_ || is_caught_up()) && !behind_retention_;
   if (heads_.caught_up() && next() > heads_.head()) may_skip_ = false;
