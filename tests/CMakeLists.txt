@@ -29,7 +29,7 @@ add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
                                        --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
 set_tests_properties(sim_failed_seeds PROPERTIES LABELS sim PROCESSORS 2)
 # A known issue. It passes only as long as that seed stalls in this way.
-add_test(NAME sim_known_issue COMMAND toruscast-lab sim --seed 1000000402157)
+add_test(NAME sim_known_issue COMMAND toruscast-lab sim --seed 1000000402276)
 set_tests_properties(sim_known_issue PROPERTIES LABELS sim
                      PASS_REGULAR_EXPRESSION "stalled: catching up took over 5000 ms with 1 nodes faulty")
 # So do these two. See journal/bug-promise-that-few-have.md.

@@ -200,7 +200,7 @@ class Stream final : public Flow {
 
   const Time started_;
   Index next_at_start_;
-  Index logged_when_dialled_;  // it may not trail this, even for a moment
+  Index logged_when_dialled_;      // it may not trail this, even for a moment
   Time dialled_by_ = Time::min();  // Time::max() until enough nodes are up for it to begin to wait
   // At the controller's neighbour: what it knows to be committed now, at the last tick, and at the
   // one before. Its tree names the oldest, so that entries which are merely on their way make no
