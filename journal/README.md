@@ -88,6 +88,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
+- [bug-restored-past-retention.md](bug-restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
 - [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
 - [bug-value-like-an-option.md](bug-value-like-an-option.md): The command line cut short a value that looked like an option
 - [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it

@@ -32,6 +32,12 @@ int all_hearsay(const RangeAdvert& extent) {
   return extent.hearsay + std::max<int>(extent.hearsay, int(extent.firm_hearsay.value));
 }
 
+// A head that nobody vouches for is news for nodes that are just starting, and must beat their
+// start.
+std::pair<uint8_t, Index> urgent_part(const HeadClaim& claim) {
+  return {claim.hearsay, claim.hearsay < HeadTracker::kUnknown ? Index() : claim.head};
+}
+
 }  // namespace
 
 // Most steps follow a copy, and then there is nothing to tell unless an entry has been decided.
@@ -139,8 +145,7 @@ void Stream::report_range(Port port, bool tick) {
     ++since_tick.other_changes;
     told = extent;
   } else if (since_tick.other_changes < kMostSpareChangesPerTick &&
-             !std::ranges::equal(extent.spares, told.spares, {}, &HeadClaim::hearsay,
-                                 &HeadClaim::hearsay)) {
+             !std::ranges::equal(extent.spares, told.spares, {}, urgent_part, urgent_part)) {
     ++since_tick.other_changes;
     told.source = source();
     told.spares = extent.spares;
@@ -234,6 +239,12 @@ void Stream::track_head(Time now) {
 
   const bool was_caught_up = heads_.caught_up();
   wake_by(heads_.update(next(), now));
+  if (dialled_by_ == Time::max() && (heads_.in_touch() || next() > next_at_start_))
+    dialled_by_ = now + context_.settings.dial_wait;
+  if (awaits_dials()) {
+    logged_when_dialled_ = logged_elsewhere();
+    wake_by(dialled_by_);
+  }
   if (heads_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
   has_caught_up_ = (has_caught_up_ || is_caught_up()) && !behind_retention_;
   if (heads_.caught_up() && next() > heads_.head()) may_skip_ = false;

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+import time
 import unittest
 
 import raw_client as raw
@@ -218,6 +219,19 @@ class RestoredBlock(FaultTest):
         self.assert_delivered()
 
 
+class RestartedRack(Rack):
+    def test_it_is_not_ready_before_the_rest_has_had_time_to_dial(self):
+        self.publish(1)
+        self.assert_delivered()
+        for _ in range(3):
+            stop(self.rack)
+            start(self.rack[:3])
+            began = time.monotonic()  # too few neighbours are up as yet
+            start(self.rack[3:])
+            self.controller.wait_ready()
+            self.assertGreaterEqual(time.monotonic() - began, 0.7)
+
+
 class RestoredPastRetention(FaultTest):
     """The same block comes back while the rest is up, but has trimmed what follows the backup."""
 
@@ -254,11 +268,24 @@ class RestoredPastRetention(FaultTest):
                         "it has met the rest")
         start([self.controller])
 
-    @known_issue("that seq is taken")
     def test_it_acknowledges_nothing(self):
-        status = wait_status(self.controller, lambda status: status["state"] in ("ready", "forked"), "it has recovered")
+        status = wait_status(self.controller, lambda status: status["state"] in ("ready", "forked")
+                             or "from a backup" in status["reason"], "it has recovered, or says why not")
         self.assertNotEqual(status["state"], "ready", "it would give out seq 2, and that seq is taken")
         self.assert_refuses_to_publish(self.controller)
+        for node in self.block[1:]:
+            status = wait_status(node, lambda status: stream(status)["lag_entries"] > 0, "it knows that it is behind")
+            self.assertNotEqual(status["state"], "ready")
+
+        # The runbook's way out.
+        stop([*self.block, self.nodes[42]])
+        for node in self.block:
+            copy_folder(self.nodes[42].data, node.data)
+        start([*self.block, self.nodes[42]])
+        self.controller.wait_ready()
+        self.publish(1)
+        for node in self.nodes:
+            wait_status(node, self.has_everything, "it has the next message")
 
 
 class ReplacedController(Rack):
