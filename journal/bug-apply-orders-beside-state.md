@@ -34,6 +34,7 @@ from the cursor on, and every gap in that stream is reported. Keys then take tur
 
 **A cursor of an earlier release** has no `no_orders_at`, and so missed all such orders that were sent before its first use by this one. A review found it.
 Its own position now stands in for that place. The test is `test_so_does_a_cursor_of_an_earlier_release`.
+An independent tester showed that this handed replaced orders to a cursor that lagged for another topic's sake. So the place moves on to the end of the cursor's anchor, once the node has shown that entry. The next test shows that.
 
 **Old orders came back.** An independent tester showed two ways in which that look at the log handed over a retired topic's orders from before it was state, and so installed a key that had been withdrawn.
 A new cursor on a node that was catching up took its `no_orders_at` in the middle of the stream's history. It now takes its first one only once the node is `ready` on that source.

@@ -183,10 +183,30 @@ class Applier {
     return first && first->first_seq > Seq(1);
   }
 
+  // The cursor of an earlier release begins with its own position as `no_orders_at`. That may lag
+  // behind its anchor for another topic's sake, and what lies between was no orders either.
+  void move_places_to_anchor(Source source, const ApplyPlan& plan) {
+    const std::optional<EntryId> anchor = bookmark_.anchor(source);
+    for (const std::string& topic : options_.topics) {
+      if (!anchor || bookmark_.may_have_orders(source, topic) ||
+          bookmark_.no_orders_at(source, topic) !=
+              std::pair(anchor->index, bookmark_.after(source))) {
+        continue;
+      }
+      if (*anchor == plan.last_entry(source)) {
+        bookmark_.set_no_orders_at(source, topic, anchor->index, plan.delivered().at(source));
+      } else if (const auto next = client::find_entry(options_.socket, {source, anchor->index + 1});
+                 next && next->index == anchor->index + 1) {
+        bookmark_.set_no_orders_at(source, topic, anchor->index, next->first_seq - 1);
+      }
+    }
+  }
+
   Result<> check_stream(Source source, const ApplyPlan& plan) {
     const StreamCheck::Verdict verdict = stream_check_.check(source, bookmark_, plan);
     if (verdict == StreamCheck::kNotYet) return {};
     if (verdict != StreamCheck::kSame && plan.has_mode(source, kUnknown)) return {};
+    if (verdict == StreamCheck::kSame) move_places_to_anchor(source, plan);
     checked_.insert(source);
     if (verdict == StreamCheck::kSame) return {};
     for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over(source);

@@ -689,6 +689,24 @@ class Apply(ClusterTest):
         self.drop_launch_on_source_0()
         self.assert_gets_only_the_order_between_two_spells_of_state()
 
+    def test_such_a_cursor_gets_no_replaced_order_although_it_lags_on_another_topic(self):
+        self.restart_controller(0, state_topics=["routes"], drop_state_topics=["policy"])
+        self.publish_and_wait(message_line(b":", "policy", "first"), message_line(b":", key="replaced"))
+        self.restart_controller(0, state_topics=["launch"])
+        self.publish_and_wait(message_line(b":", key="replaced"))
+        self.restart_controller(0, topics=["routes", "policy"], state_topics=["routes"],
+                                retired_topics=[{"topic": "launch"}],
+                                drop_state_at_entry=int(stream(self.nodes[0].status())["last_entry"].split(":")[0]))
+        self.publish_and_wait(message_line(b":", "policy", "second"))
+        self.assertEqual(self.apply("--topic", "policy", "--count", "1").returncode, 0)
+        fields = {name: value for name, value in json.loads(self.cursor.read_text()).items()
+                  if name not in ("barred", "no_orders_at", "checksum")}
+        for _ in range(2):  # its anchor is the last entry, and then it is not
+            self.cursor.write_text(json.dumps(fields))
+            self.assertEqual(self.apply("--topic", "policy", "--count", "1").returncode, 0)
+            self.publish_and_wait(message_line(b":", "routes"))
+        self.assertEqual(self.handed(), ["0:1 first", "0:4 second", "0:4 second"])
+
     def test_a_cursor_that_began_after_a_drop_gets_no_earlier_order_when_the_topic_is_state_again(self):
         self.publish_and_wait(message_line(b":", key="replaced"))
         self.restart_controller(0, state_topics=["launch"])
