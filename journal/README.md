@@ -177,6 +177,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-hole-everywhere.md](bug-hole-everywhere.md): Old entries that no node had never became a gap
 - [bug-hosts-with-many-dots.md](bug-hosts-with-many-dots.md): `init` wrote configs that nothing could load, if `hosts` had over 256 dots
 - [bug-ids-of-a-new-controller.md](bug-ids-of-a-new-controller.md): A node that became a controller said that ids were lost, although its log held them
+- [bug-inherited-promise-refused.md](bug-inherited-promise-refused.md): A controller bid again and again, because its reimaged neighbours had inherited each promise before they were asked for it
 - [bug-input-that-does-not-block.md](bug-input-that-does-not-block.md): `publish --jsonl` gave lines the wrong answers if its input did not block
 - [bug-interrupted-fence.md](bug-interrupted-fence.md): After an interrupted `key fence`, `init` reported success without a fence
 - [bug-interrupted-key-change.md](bug-interrupted-key-change.md): After an interrupted `key revoke`, some hosts were never named, and kept the revoked key

@@ -128,7 +128,7 @@ void Acceptor::send_promise() {
   std::optional<Answer>& answer = candidate_.answer;
   const bool is_sound = log_.standing() == kSound;
   if (is_sound && candidate_.provisional) answer = std::exchange(candidate_.provisional, {});
-  const bool may_grant = log_.standing() != kRestarted || catch_up_.is_in_conflict();
+  const bool may_grant = catch_up_.may_grant();
   if (answer && answer->granted && !may_grant) candidate_.withheld = std::exchange(answer, {});
   if (may_grant && candidate_.withheld) answer = std::exchange(candidate_.withheld, {});
   if (!answer || answer->lsn > store_.durable() || !context_.can_send(port_)) return;

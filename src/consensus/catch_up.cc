@@ -19,6 +19,8 @@ constexpr Duration kTurn = 2s;
 constexpr Duration kLoneLockPatience = 1s;
 // It waits this long for a link to the controller before it takes a promise on the word of a few.
 constexpr Duration kControllerPatience = 1s;
+// It waits this long for a controller's Prepare before it takes that promise from its peers.
+constexpr Duration kPreparePatience = 1s;
 // Once it is forced, it has this long to take over what it can.
 constexpr Duration kForcedPatience = 3s;
 
@@ -125,7 +127,7 @@ Time CatchUp::step(const Lead* lead) {
   }
   if (std::exchange(next_, stream_.next()) != stream_.next()) moved_at_ = context_.now;
   const bool gives_up = forced_at_ && context_.has_come(*forced_at_ + kForcedPatience);
-  if (!covered_at_) inherit_promise();
+  if (!covered_at_) inherit_promise(lead);
   note_covered();
   if (!covered_at_ && (covers_a_quorum() || gives_up || is_vouched_for_by(lead)))
     covered_at_ = store.written();
@@ -175,7 +177,7 @@ bool CatchUp::wants_answers() const {
 // word of more peers than may lie. What fewer have promised, the controller outbids. If it is gone,
 // and they are too many to be left out, an honest node's note of the bid shows that the number is
 // real.
-void CatchUp::inherit_promise() {
+void CatchUp::inherit_promise(const Lead* lead) {
   Claims<Incarnation> promises;
   Claims<Incarnation> bids;
   for (const std::optional<Answer>& answer : poll_.answers()) {
@@ -186,14 +188,22 @@ void CatchUp::inherit_promise() {
   const Incarnation bid = std::max(context_.store.acceptor_state(stream_.source()).bid,
                                    bids.reached_by(context_.settings.fault_budget + 1));
   Incarnation promised = promises.reached_by(context_.settings.fault_budget + 1);
-  if (context_.port_status[stream_.source_port()->value].up) controller_seen_at_ = context_.now;
+  const bool has_controller = context_.port_status[stream_.source_port()->value].up;
+  if (has_controller) controller_seen_at_ = context_.now;
   const Incarnation in_the_way =
       promises.reached_by(context_.ports.size() - context_.settings.poll_quorum());
   if (context_.now >= controller_seen_at_ + kControllerPatience && in_the_way <= bid) {
     promised = std::max(promised, in_the_way);
   }
-  if (promised > log_.promised() && generation_of(promised) == stream_.controller().generation())
-    log_.record_promise(promised, /*nonce=*/0);
+  if (promised <= log_.promised() || generation_of(promised) != stream_.controller().generation())
+    return outbid_since_.reset();
+  // An inherited promise may have been made to another run, so a Prepare for it is refused. If the
+  // peers' Polls overtook the Prepare in every round, the controller would never get this answer.
+  outbid_since_ = outbid_since_.value_or(context_.now);
+  const bool expects_prepare = has_controller && !lead && may_grant();
+  if (expects_prepare && !context_.has_come(*outbid_since_ + kPreparePatience)) return;
+  log_.record_promise(promised, /*nonce=*/0);
+  outbid_since_.reset();
 }
 
 // An honest controller's entries of one incarnation are one chain.

@@ -29,8 +29,8 @@ class CatchUp {
   bool wants_answers() const;
   // Whether a peer has promised more than this node, which the controller can mend.
   bool lacks_a_promise() const;
-  // Whether its own lock has kept it from taking over a peer's. Only a leader can release that.
-  bool is_in_conflict() const { return is_in_conflict_; }
+  // Whether a controller may be told of a promise now, or only once this node has caught up.
+  bool may_grant() const { return log_.standing() != kRestarted || is_in_conflict_; }
   // False while the mark that its disk is complete waits for a sync.
   bool is_mark_durable() const { return marked_at_ <= context_.store.durable(); }
   std::string obstacle() const;
@@ -53,7 +53,7 @@ class CatchUp {
   bool is_quorum(const PeerPoll::Answers& answers, auto test) const;
   bool covers_a_quorum() const;
   bool is_vouched_for_by(const Lead* lead) const;
-  void inherit_promise();
+  void inherit_promise(const Lead* lead);
   void mark_complete();
   bool may_have_lost(const AcceptorReport& report) const;
   bool may_inherit(const AcceptorReport& report) const;
@@ -76,6 +76,7 @@ class CatchUp {
   // Its first one after that. On a busy stream this node may never draw level with the latest.
   PeerPoll::Answers pending_;
   std::optional<Time> forced_at_;
+  std::optional<Time> outbid_since_;      // its peers have had a promise for it to inherit
   std::optional<Time> has_enough_since_;  // answers, if it took over every lock that they name
   std::optional<Lsn> covered_at_;  // the log had been written up to here when it covered a quorum
   Index next_;                     // the stream's, at the last step
@@ -85,6 +86,7 @@ class CatchUp {
   std::optional<Transfer> transfer_;
   std::map<Port, Transfer> paused_;  // until their peers' next turns
   PortSet had_turn_;                 // in this round
+  // Its own lock has kept it from taking over a peer's. Only a leader can release that.
   bool is_in_conflict_ = false;
   bool has_refused_entry_ = false;  // for the status
   VerifiedSeal verified_;

@@ -393,6 +393,50 @@ TEST_F(KnownIssueOfALonePromise, BesideADeadNeighbourNodesAreNotReadyUntilItIsBa
   EXPECT_TRUE(all_are_ready());
 }
 
+// The controller and its first three neighbours have lost their disks. Those hear of each promise
+// from the other three before they get its Prepare. See journal/bug-inherited-promise-refused.md.
+class OvertakenPrepare : public ScriptedWorld {
+ protected:
+  OvertakenPrepare() : ScriptedWorld("3x3x3") {}
+
+  void SetUp() override {
+    ScriptedWorld::SetUp();
+    const auto wiped = {&controller(), &acceptor(0), &acceptor(1), &acceptor(2)};
+    for (Machine* machine : wiped) {
+      machine->lose_power();
+      machine->damage_disk().wipe();
+    }
+    controller().intercept({.on_send = [this](Port port, const Frame& frame) {
+      if (port >= Port(3) || !std::holds_alternative<Prepare>(frame)) return true;
+      held.emplace_back(port, std::get<Prepare>(frame));
+      return false;
+    }});
+    for (Machine* machine : wiped) machine->start();
+  }
+
+  Incarnation promised(uint8_t port) {
+    return acceptor(port).store().acceptor_state(kSource).promised;
+  }
+
+  std::vector<std::pair<Port, Prepare>> held;
+};
+
+TEST_F(OvertakenPrepare, IsGrantedAllTheSame) {
+  for (int i = 0; i < 50; ++i) {
+    const auto due = std::exchange(held, {});
+    world.run_for(200ms);
+    for (const auto& [port, prepare] : due) controller().inject(port, prepare);
+  }
+  EXPECT_THAT(controller().status().reason,
+              testing::HasSubstr("6 have answered, of which 3 lost theirs. Seed 1"));
+}
+
+TEST_F(OvertakenPrepare, IsNotWaitedForLong) {
+  world.run_for(2s);
+  ASSERT_FALSE(held.empty());
+  for (uint8_t port : {0, 1, 2}) EXPECT_EQ(promised(port), held.back().second.incarnation);
+}
+
 class PromiseThatOneOfFiveHas : public PromiseThatFewHave {
  protected:
   PromiseThatOneOfFiveHas() : PromiseThatFewHave("2x3x4") {}
