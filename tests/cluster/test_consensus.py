@@ -232,16 +232,15 @@ class RestartedRack(Rack):
             self.assertGreaterEqual(time.monotonic() - began, 0.7)
 
 
-class RestoredPastRetention(FaultTest):
-    """The same block comes back while the rest is up, but has trimmed what follows the backup."""
+class PastRetention(FaultTest):
+    """The block around the controller comes back while the rest is up, but has trimmed what follows the backup."""
 
-    SHAPE = "4x4x4"
     CONTROLLERS = (0,)
 
     def setUp(self):
         super().setUp()
         self.controller = self.nodes[0]
-        self.block = self.at(*(node for node in range(64) if all(node // step % 4 != 2 for step in (1, 4, 16))))
+        self.block = self.at(*self.BLOCK)
         self.rest = self.others(self.block)
         self.publish(1)
         self.assert_delivered()
@@ -267,6 +266,22 @@ class RestoredPastRetention(FaultTest):
             wait_status(node, lambda status: all(link["up"] or link["neighbour"] == 0 for link in status["links"]),
                         "it has met the rest")
         start([self.controller])
+
+
+class RestoredPastRetentionOnASmallTorus(PastRetention):
+    SHAPE = "4x3"
+    BLOCK = [node for node in range(12) if node % 4 != 2]
+
+    @known_issue("ready with the old values")
+    def test_no_node_of_it_stays_ready(self):
+        time.sleep(10)
+        ready = [node.folder.name for node in self.block if node.status()["state"] == "ready"]
+        self.assertEqual(ready, [], "these are ready with the old values")
+
+
+class RestoredPastRetention(PastRetention):
+    SHAPE = "4x4x4"
+    BLOCK = [node for node in range(64) if all(node // step % 4 != 2 for step in (1, 4, 16))]
 
     def test_it_acknowledges_nothing(self):
         status = wait_status(self.controller, lambda status: status["state"] in ("ready", "forked")
