@@ -271,6 +271,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-slow-node-uneven-lag.md](bug-slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
 - [bug-small-segments-fill-a-small-disk.md](bug-small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
 - [bug-staged-entries-dropped.md](bug-staged-entries-dropped.md): A start could drop staged entries without saying that the node forgot
+- [bug-staged-entries-skipped.md](bug-staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
 - [bug-stale-config-of-a-returning-host.md](bug-stale-config-of-a-returning-host.md): `init` accepted a falling epoch when a former host came back
 - [bug-stale-neighbours-under-overload.md](bug-stale-neighbours-under-overload.md): Under overload a controller's neighbours stayed `ready`, and `get` gave a table that had been replaced 7 s before
 - [bug-stale-promise.md](bug-stale-promise.md): A restarted controller proposed a rival of a delivered entry, on the promise of a neighbour that had since lost its disk

@@ -24,4 +24,4 @@ A block that holds the roots of all three spares and most of their neighbours ma
 
 **Cost.** A node that restarts with a log is `ready` 0.7 s after it is in touch, and not 0.3 s. A controller that restarts together with three or more of its neighbours recovers up to 0.7 s later. Progress is 8 bytes longer.
 
-**Test.** `RestoredPastRetention` and `RestartedRack` in `tests/cluster/test_consensus.py`. `RestoredPastRetentionOnASmallTorus` shows the nodes that stay `ready`, and is expected to fail. The fix changed the simulator's timing, so that the seed of `sim_known_issue`, 1000000402157, passes, and is now required to. Its place is taken by 1000000402276, which stalls with the same words with and without the fix.
+**Test.** `RestoredPastRetention` and `RestartedRack` in `tests/cluster/test_consensus.py`. `RestoredPastRetentionOnASmallTorus` shows the nodes that stay `ready`, and is expected to fail. The fix changed the simulator's timing, so that the seed of `sim_known_issue`, 1000000402157, passes, and is now required to. Its place is taken by 1000000402276, which stalls with and without the fix, but [for another cause](bug-cornered-and-unheard.md).

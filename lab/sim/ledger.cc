@@ -58,6 +58,19 @@ void SimLedger::decided(NodeId node, const EntryPtr& entry) {
   }
 }
 
+// They are the proposals to which the hashes lead back, and each is judged like any decision. If
+// one is missing, or the chain does not join what is decided, the check of order fails.
+void SimLedger::settle_leapt_over(NodeId node, Index from, const Entry& next) {
+  if (next.index() <= from || entry(next.source(), next.index() - 1)) return;
+  const std::vector<EntryPtr>& known = proposals(next.source());
+  const auto before =
+      std::ranges::find_if(known, [&](const EntryPtr& each) { return next.follows(each.get()); });
+  if (before == known.end()) return;
+  settle_leapt_over(node, from, **before);
+  clock_.trace("n{} has leapt over {}, which no node had decided", node, describe(**before));
+  decided(node, *before);
+}
+
 // A forgery that the controller never proposed is left to the signature check.
 void SimLedger::voted(NodeId node, Source source, const EntryId& entry) {
   Stream& stream = streams_[source];

@@ -44,6 +44,9 @@ class SimLedger {
   std::optional<Time> acknowledged_at(MessageId id) const { return offers_[id].acknowledged_at; }
 
   void decided(NodeId node, const EntryPtr& entry);
+  // The node has leapt from `from` to this entry, and is about to decide it. That settles the
+  // entries in between too, which may be committed although no node has decided them.
+  void settle_leapt_over(NodeId node, Index from, const Entry& next);
   void shown_to_subscriber(NodeId node, const Entry& entry);
   void acknowledged(Source source, MessageId id, Seq seq);
   // A controller has sent this entry to a neighbour. It may never be decided.

@@ -168,6 +168,9 @@ void Witness::check_relay(Port port, const Copy& copy) {
 void Witness::append(EntryPtr entry) {
   const Source source = entry->source();
   if (clock_.tracing()) clock_.trace("n{} decides {}", settings_.self, describe(*entry));
+  const std::vector<Hole>& holes = store_.holes(source);
+  if (!holes.empty() && holes.back().to == entry->index())
+    ledger_.settle_leapt_over(settings_.self, holes.back().from, *entry);
   ledger_.decided(settings_.self, entry);
 
   // The operator may yet move the fence past this entry, and the ledger would then not object.

@@ -220,6 +220,13 @@ void Stream::weigh_source_range(Time now) {
     range.floor = std::min(range.floor, range.head + 1);
     range.hole_end = std::min(range.hole_end, range.head + 1);
   }
+  // Its own tree still has what it has staged and knows to be committed, whatever the source has
+  // trimmed. A skip would throw away what may be the last copies of acknowledged messages. A leap
+  // keeps them, so the floor counts only as the end of a hole.
+  if (range.floor > next() && std::min(committed_, last_staged()) >= next()) {
+    range.hole_end = std::max(range.hole_end, range.floor);
+    range.floor = next();
+  }
   const Index known = std::min(long_committed_, committed_);
   range.head = std::max(range.head, known);
   // What rests on the word of others must not confirm them in turn, or it would outlast its origin.

@@ -325,6 +325,55 @@ TEST(KnownIssue, RestartedNeighboursThatAreCorneredNeverAskToLeap) {
   EXPECT_EQ(world.violation(), "");
 }
 
+// So many nodes are down that four of the controller's neighbours hear of each other's heads, but
+// cannot decide. The controller acknowledges what they have staged, and trims it.
+TEST(Gap, NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt) {
+  World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}, .skip_gaps = true});
+  Machine& controller = world.controller(kSource);
+  controller.kill();
+  controller.set_log_limits({.segment_bytes = 32 * KiB, .retain_bytes = 128 * KiB});
+  controller.start();
+  world.publish(kSource);
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const Index first = controller.store().next(kSource);
+
+  for (uint32_t node : {5, 7, 11, 12, 16, 17, 19, 20, 24}) world.machine(NodeId(node)).kill();
+  for (uint32_t node : {9, 18}) world.machine(NodeId(node)).kill();  // the other two neighbours
+  for (int i = 0; i < 24; ++i, world.run_for(5ms)) world.publish(kSource, 8 * KiB);
+  ASSERT_EQ(world.ledger().acknowledgements(), 25u);
+  ASSERT_GT(controller.store().floor(kSource), first);
+  world.run_for(5s);
+
+  world.repair();
+  EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
+  for (NodeId node : world.neighbours(NodeId(0)))
+    EXPECT_EQ(world.machine(node).store().floor(kSource), Index(1)) << "n" << node.value;
+  EXPECT_EQ(world.violation(), "");
+}
+
+// What the ledger says if a node leaps from entry `from` to the third, which it is first to decide.
+std::string verdict_on_leap(Index from, bool is_of_the_chain) {
+  World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}});
+  SimLedger& ledger = world.ledger();
+  ledger.compromise(kSource);  // no client has sent these
+  const EntryPtr first = world.sign(kSource, nullptr, Incarnation(1), "first");
+  const EntryPtr rival = world.sign(kSource, nullptr, Incarnation(1), "rival");
+  const EntryPtr second = world.sign(kSource, is_of_the_chain ? first : rival, Incarnation(1), "2");
+  const EntryPtr third = world.sign(kSource, second, Incarnation(1), "3");
+  for (const EntryPtr& entry : {first, rival, second, third}) ledger.proposed(entry->bytes());
+  ledger.decided(kVictim, first);
+  ledger.settle_leapt_over(kVictim, from, *third);
+  ledger.decided(kVictim, third);
+  return ledger.violation();
+}
+
+TEST(CheckOfOrder, AllowsALeapOverUndecidedEntriesOnlyAlongTheChain) {
+  EXPECT_EQ(verdict_on_leap(Index(2), true), "");
+  EXPECT_TRUE(verdict_on_leap(Index(2), false).starts_with("order:"));
+  EXPECT_TRUE(verdict_on_leap(Index(1), false).starts_with("order:"));
+  EXPECT_TRUE(verdict_on_leap(Index(3), true).starts_with("order:"));
+}
+
 // Three neighbours keep only entries 100 to 200.
 class ThreeHaveTrimmed : public testing::Test {
  protected:
