@@ -99,3 +99,9 @@ A reader who had written none of them went through every removed or changed line
   The log [keeps the staged entries after a leap](bug-leap-drops-staged-entries.md), where a test required it to drop them and own up. A new test still requires that of a chain that has lost its first entry.
 - **As strict as before.** The killed run of the routes example still dies after one route in the live table. The fuzzer cuts a proof at any length. The model has rollbacks in every check that had them. Three planted bugs plant the same errors in code that has changed.
   The new groups in CMake leave out no test. The rest are imports, helpers that have moved, and new parameters whose defaults are the old values.
+
+Other readers took the later changes, up to ee9b1e7.
+
+- **The tests of `apply`** that were expected to fail now ask for exact lists, and pass. The test of a lost right has one more wait, and the same assertions.
+- **`sim_known_issue` has another seed.** The old one, 1000000402157, came to pass by a change of timing, and is now required to. Its cause is not fixed, and no seed in CI shows it any more. The new one misses the same bound, for [another cause](bug-cornered-and-unheard.md).
+- **The simulator's check of order** now follows the hashes over a node's own leap. [The old check had hidden a loss](bug-staged-entries-skipped.md) by failing first.
