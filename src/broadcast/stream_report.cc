@@ -285,9 +285,13 @@ void Stream::mind_retention(Time now) {
   // its own stream, which nobody else could continue.
   may_skip_ = may_skip_ || (behind_retention_ && (context_.settings.skip_gaps || is_own()));
 
-  if (may_skip_ && heads_.first_within_reach() > high_water_mark) {
+  if (const Index to = heads_.first_within_reach(); may_skip_ && to > high_water_mark) {
+    // Committed entries that it has staged may be the last copies, whatever the trees say. If its
+    // chain reaches the end of the gap, it can fill the hole of a leap by itself.
+    const bool has_it_staged = committed_ >= next() && context_.store.find_staged(source(), to - 1);
+    if (has_it_staged && !has_room_for_leap()) return;
     if (!is_after_gap()) leap_wait_began_ = now;
-    context_.store.skip_to(source(), heads_.first_within_reach());
+    has_it_staged ? context_.store.leap_to(source(), to) : context_.store.skip_to(source(), to);
     return resume_after_gap(now);
   }
   // A node may leap over entries that it had delivered before damage took them. With consent it may

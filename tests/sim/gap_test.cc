@@ -351,6 +351,63 @@ TEST(Gap, NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt)
   EXPECT_EQ(world.violation(), "");
 }
 
+// The parameters are the shape and the number of liars.
+class StagedByAMajority : public testing::TestWithParam<std::tuple<std::string, size_t>> {};
+
+// The other neighbours come back when the controller has trimmed the entries. They hear its floor
+// and pass it on, and it dies before they have any entry. The liars name that floor too.
+TEST_P(StagedByAMajority, EntriesOutlastLiarsAndNeighboursThatNeverHadThem) {
+  const auto [shape, liars] = GetParam();
+  World world({.shape = *Shape::parse(shape), .controllers = {NodeId(0)}, .skip_gaps = true});
+  Machine& controller = world.controller(kSource);
+  controller.kill();
+  controller.set_log_limits({.segment_bytes = 32 * KiB, .retain_bytes = 128 * KiB});
+  controller.start();
+  world.publish(kSource);
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const Index first = controller.store().next(kSource);
+
+  std::vector<NodeId> holders = world.neighbours(NodeId(0));
+  holders.resize(world.shape().majority());
+  for (NodeId node : world.nodes()) {
+    if (node != NodeId(0) && !std::ranges::count(holders, node)) world.machine(node).kill();
+  }
+  for (int i = 0; i < 24; ++i, world.run_for(5ms)) world.publish(kSource, 8 * KiB);
+  ASSERT_EQ(world.ledger().acknowledgements(), 25u);
+  const RangeAdvert lie{kSource, controller.store().floor(kSource), first + 23};
+  ASSERT_GT(lie.floor, first);
+  for (NodeId node : holders) ASSERT_EQ(world.machine(node).store().next(kSource), first);
+
+  controller.intercept(
+      {.on_send = [](Port, const Frame& frame) { return !std::holds_alternative<Accept>(frame); }});
+  for (size_t i = 0; i < liars; ++i, holders.pop_back()) {
+    Machine& liar = world.machine(holders.back());
+    liar.intercept({.on_send = [&liar, lie](Port to, const Frame& frame) {
+      if (const auto* copy = std::get_if<Copy>(&frame)) return copy->index >= lie.floor;
+      if (!std::holds_alternative<RangeAdvert>(frame)) return true;
+      liar.inject(to, lie);
+      return false;
+    }});
+  }
+  for (NodeId node : holders) world.machine(node).kill();
+  for (NodeId node : world.nodes()) world.machine(node).start();
+  world.run_for(300ms);
+  controller.kill();
+  world.run_for(6s);
+
+  world.repair();
+  EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
+  for (NodeId node : holders) {
+    EXPECT_EQ(world.machine(node).store().floor(kSource), Index(1)) << "n" << node.value;
+    EXPECT_TRUE(world.machine(node).store().holes(kSource).empty()) << "n" << node.value;
+  }
+  EXPECT_EQ(world.violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(, StagedByAMajority,
+                         testing::Values(std::tuple("4x4", 1), std::tuple("3x3x3", 1),
+                                         std::tuple("3x3x3", 2)));
+
 // What the ledger says if a node leaps from entry `from` to the third, which it is first to decide.
 std::string verdict_on_leap(Index from, bool is_of_the_chain) {
   World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}});
