@@ -90,6 +90,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 - [bug-restored-past-retention.md](bug-restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
 - [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
+- [bug-staged-entries-skipped.md](bug-staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
 - [bug-value-like-an-option.md](bug-value-like-an-option.md): The command line cut short a value that looked like an option
 - [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [bug-apply-orders-beside-state.md](bug-apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
@@ -271,7 +272,6 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-slow-node-uneven-lag.md](bug-slow-node-uneven-lag.md): A slow node fell more than a second and a half further behind on one source than on another
 - [bug-small-segments-fill-a-small-disk.md](bug-small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
 - [bug-staged-entries-dropped.md](bug-staged-entries-dropped.md): A start could drop staged entries without saying that the node forgot
-- [bug-staged-entries-skipped.md](bug-staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
 - [bug-stale-config-of-a-returning-host.md](bug-stale-config-of-a-returning-host.md): `init` accepted a falling epoch when a former host came back
 - [bug-stale-neighbours-under-overload.md](bug-stale-neighbours-under-overload.md): Under overload a controller's neighbours stayed `ready`, and `get` gave a table that had been replaced 7 s before
 - [bug-stale-promise.md](bug-stale-promise.md): A restarted controller proposed a rival of a delivered entry, on the promise of a neighbour that had since lost its disk

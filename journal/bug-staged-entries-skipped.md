@@ -15,7 +15,7 @@ Each neighbour passed the controller's floor down its tree, although it had the 
 A neighbour that never had the entries still passes the floor on, and liars can name it too. The controller usually sends that neighbour the entries in time. But when it died first, and the holders had just restarted,
 every honest holder skipped them: with one liar at 4x4, and with two at 3x3x3. So a node that has staged all of a gap, and knows its first entry to be committed, now leaps over it whatever the trees say, and fills the hole by itself (`Stream::mind_retention`).
 
-**Cost.** Nodes leap or wait where they used to skip. In that second case, other nodes with consent still skip the entries, and tell their subscribers of the gap, although the holders keep them.
+**Cost.** Nodes leap or wait where they used to skip. In that second case, other nodes with consent still skip the entries, and tell their subscribers of the gap, although the holders keep them. By reading, so does a holder that has staged only a part of the gap.
 Taking the controller's floor for the end of a hole at every neighbour prevented that too, in the simulator. It was not adopted: by reading, a cluster in which only the controller has kept its log could then no longer skip, and would have to wait until it is cornered.
 
-**Test.** `Gap.NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt`, and that seed. `StagedByAMajority` shows the second case. `CheckOfOrder` tests the check.
+**Test.** `Gap.NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt`, and that seed. `StagedByAMajority` shows the second case. `CheckOfOrder` tests the check. `KnownIssueOfEntriesStagedByAMajority` shows the skips that are left, and is expected to fail.

@@ -351,58 +351,80 @@ TEST(Gap, NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt)
   EXPECT_EQ(world.violation(), "");
 }
 
-// The parameters are the shape and the number of liars.
-class StagedByAMajority : public testing::TestWithParam<std::tuple<std::string, size_t>> {};
+// The parameters are the shape and the number of liars. The other neighbours come back when the
+// controller has trimmed the entries. They hear its floor and pass it on, and it dies before they
+// have any entry. The liars name that floor too.
+class StagedByAMajority : public testing::TestWithParam<std::tuple<std::string, size_t>> {
+ protected:
+  void SetUp() override {
+    const size_t liars = std::get<1>(GetParam());
+    Machine& controller = world.controller(kSource);
+    controller.kill();
+    controller.set_log_limits({.segment_bytes = 32 * KiB, .retain_bytes = 128 * KiB});
+    controller.start();
+    world.publish(kSource);
+    ASSERT_TRUE(world.settle(kCatchUpBound));
+    const Index first = controller.store().next(kSource);
 
-// The other neighbours come back when the controller has trimmed the entries. They hear its floor
-// and pass it on, and it dies before they have any entry. The liars name that floor too.
-TEST_P(StagedByAMajority, EntriesOutlastLiarsAndNeighboursThatNeverHadThem) {
-  const auto [shape, liars] = GetParam();
-  World world({.shape = *Shape::parse(shape), .controllers = {NodeId(0)}, .skip_gaps = true});
-  Machine& controller = world.controller(kSource);
-  controller.kill();
-  controller.set_log_limits({.segment_bytes = 32 * KiB, .retain_bytes = 128 * KiB});
-  controller.start();
-  world.publish(kSource);
-  ASSERT_TRUE(world.settle(kCatchUpBound));
-  const Index first = controller.store().next(kSource);
+    holders = world.neighbours(NodeId(0));
+    holders.resize(world.shape().majority());
+    for (NodeId node : world.nodes()) {
+      if (node != NodeId(0) && !std::ranges::count(holders, node)) world.machine(node).kill();
+    }
+    for (int i = 0; i < 24; ++i, world.run_for(5ms)) world.publish(kSource, 8 * KiB);
+    ASSERT_EQ(world.ledger().acknowledgements(), 25u);
+    const RangeAdvert lie{kSource, controller.store().floor(kSource), first + 23};
+    ASSERT_GT(lie.floor, first);
+    for (NodeId node : holders) ASSERT_EQ(world.machine(node).store().next(kSource), first);
 
-  std::vector<NodeId> holders = world.neighbours(NodeId(0));
-  holders.resize(world.shape().majority());
-  for (NodeId node : world.nodes()) {
-    if (node != NodeId(0) && !std::ranges::count(holders, node)) world.machine(node).kill();
-  }
-  for (int i = 0; i < 24; ++i, world.run_for(5ms)) world.publish(kSource, 8 * KiB);
-  ASSERT_EQ(world.ledger().acknowledgements(), 25u);
-  const RangeAdvert lie{kSource, controller.store().floor(kSource), first + 23};
-  ASSERT_GT(lie.floor, first);
-  for (NodeId node : holders) ASSERT_EQ(world.machine(node).store().next(kSource), first);
-
-  controller.intercept(
-      {.on_send = [](Port, const Frame& frame) { return !std::holds_alternative<Accept>(frame); }});
-  for (size_t i = 0; i < liars; ++i, holders.pop_back()) {
-    Machine& liar = world.machine(holders.back());
-    liar.intercept({.on_send = [&liar, lie](Port to, const Frame& frame) {
-      if (const auto* copy = std::get_if<Copy>(&frame)) return copy->index >= lie.floor;
-      if (!std::holds_alternative<RangeAdvert>(frame)) return true;
-      liar.inject(to, lie);
-      return false;
+    controller.intercept({.on_send = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Accept>(frame);
     }});
-  }
-  for (NodeId node : holders) world.machine(node).kill();
-  for (NodeId node : world.nodes()) world.machine(node).start();
-  world.run_for(300ms);
-  controller.kill();
-  world.run_for(6s);
+    for (size_t i = 0; i < liars; ++i, holders.pop_back()) {
+      Machine& liar = world.machine(holders.back());
+      liar.intercept({.on_send = [&liar, lie](Port to, const Frame& frame) {
+        if (const auto* copy = std::get_if<Copy>(&frame)) return copy->index >= lie.floor;
+        if (!std::holds_alternative<RangeAdvert>(frame)) return true;
+        liar.inject(to, lie);
+        return false;
+      }});
+    }
+    for (NodeId node : holders) world.machine(node).kill();
+    for (NodeId node : world.nodes()) world.machine(node).start();
+    world.run_for(300ms);
+    controller.kill();
+    world.run_for(6s);
 
-  world.repair();
-  EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
+    world.repair();
+    EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
+  }
+
+  World world{{.shape = *Shape::parse(std::get<0>(GetParam())),
+               .controllers = {NodeId(0)},
+               .skip_gaps = true}};
+  std::vector<NodeId> holders;  // the honest neighbours that have staged the entries
+};
+
+TEST_P(StagedByAMajority, EntriesOutlastLiarsAndNeighboursThatNeverHadThem) {
   for (NodeId node : holders) {
     EXPECT_EQ(world.machine(node).store().floor(kSource), Index(1)) << "n" << node.value;
     EXPECT_TRUE(world.machine(node).store().holes(kSource).empty()) << "n" << node.value;
   }
   EXPECT_EQ(world.violation(), "");
 }
+
+// See journal/bug-staged-entries-skipped.md.
+using KnownIssueOfEntriesStagedByAMajority = StagedByAMajority;
+
+TEST_P(KnownIssueOfEntriesStagedByAMajority, OtherNodesSkipThem) {
+  const auto skipped = std::ranges::count_if(world.nodes(), [this](NodeId node) {
+    return node != NodeId(0) && world.machine(node).store().floor(kSource) > Index(1);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped, 0), "skipped");
+}
+
+INSTANTIATE_TEST_SUITE_P(, KnownIssueOfEntriesStagedByAMajority,
+                         testing::Values(std::tuple("3x3x3", 2)));
 
 INSTANTIATE_TEST_SUITE_P(, StagedByAMajority,
                          testing::Values(std::tuple("4x4", 1), std::tuple("3x3x3", 1),
