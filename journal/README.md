@@ -279,6 +279,7 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-stand-ins-outvote-two-trees.md](bug-stand-ins-outvote-two-trees.md): Nodes stayed `ready`, and `get` gave a replaced value, while two trees named the newer one
 - [bug-starved-subscribers.md](bug-starved-subscribers.md): Retention took messages from a subscriber that read at once
 - [bug-state-asked-for-late.md](bug-state-asked-for-late.md): A controller that had skipped said `ready`, and refused messages on its state topics for half a second
+- [bug-status-miscounts-lost-disks.md](bug-status-miscounts-lost-disks.md): A recovering controller said for a moment that it needed more neighbours, when it needed one seeded
 - [bug-stolen-key-roll-waits.md](bug-stolen-key-roll-waits.md): The runbook's roll for a stolen node key waited for an OK that could not come
 - [bug-stolen-signing-key.md](bug-stolen-signing-key.md): A stolen signing key and one lying neighbour got a forgery delivered everywhere when the controller restarted
 - [bug-stop-behind-a-reload.md](bug-stop-behind-a-reload.md): SIGTERM hung while a reload of the config was blocked

@@ -514,8 +514,10 @@ std::string Recovery::obstacle() const {
   size_t forgot = 0;
   bool is_any_restarted = false;
   for (const Neighbour& neighbour : neighbours_) {
+    // A provisional promise may overtake the Noted that says whether the disk was lost.
+    const bool is_granted = neighbour.granted && (neighbour.standing || !neighbour.forgot);
     promised += neighbour.asked
-                    ? neighbour.granted || (neighbour.standing == kRestarted && !neighbour.answered)
+                    ? is_granted || (neighbour.standing == kRestarted && !neighbour.answered)
                     : neighbour.standing.has_value();
     forgot += neighbour.standing && has_forgotten(*neighbour.standing);
     is_any_restarted |=

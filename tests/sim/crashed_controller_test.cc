@@ -431,6 +431,17 @@ TEST_F(OvertakenPrepare, IsGrantedAllTheSame) {
               testing::HasSubstr("6 have answered, of which 3 lost theirs. Seed 1"));
 }
 
+TEST_F(OvertakenPrepare, APromiseWhoseNoteIsLateIsNotCountedAsThatOfASoundDisk) {
+  controller().intercept({});
+  acceptor(0).intercept(
+      {.on_send = [](Port, const Frame& frame) { return !std::holds_alternative<Noted>(frame); }});
+  for (int i = 0; i < 100; ++i) {
+    world.run_for(20ms);
+    ASSERT_THAT(controller().status().reason,
+                testing::Not(testing::HasSubstr("6 have answered, of which 2 lost theirs")));
+  }
+}
+
 TEST_F(OvertakenPrepare, IsNotWaitedForLong) {
   world.run_for(2s);
   ASSERT_FALSE(held.empty());
