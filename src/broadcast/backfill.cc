@@ -71,6 +71,7 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
     in(bytes);
     if (index > wanted()) continue;  // a quicker neighbour has supplied it
     EntryPtr entry = Entry::decode_copy(bytes);
+    // planted: backfill-takes-any-entry
     if (!entry || !entry->body_matches() || !follows(*anchor_, entry.get())) break;
     move_anchor(entry);
     found.push_back(std::move(entry));
@@ -229,6 +230,7 @@ Time Backfill::answer(Port port, Time now) {
                           own_lacking_radius() > context_.settings.shape.diameter();
   if (!entries.empty() || wants->last < context_.store.floor(source_) || is_nowhere) {
     context_.links.send(port, BackfillReply{source_, wants->last, entries});
+    // planted: backfill-is-not-forwarded
   } else if ((wants->last >= context_.store.next(source_) || shares_hole) && !at_source_) {
     return forward(port, now);
   }

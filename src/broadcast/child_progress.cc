@@ -14,6 +14,7 @@ void ChildProgress::move_window(const Window& window) {
   lane_bytes_ = window.lane_bytes;
   pulling_ = window.pulling;
   if (std::exchange(votes_only_, window.votes_only) && !votes_only_) {
+    // planted: bare-votes-never-get-their-shards
     for (Index index = next_; index < cursor(); ++index) offer_shard(index);
   }
   if (is_open()) return;

@@ -44,6 +44,7 @@ struct Context {
 
   // Charges the neighbour for an entry that has been read on its behalf, unless it is null.
   EntryPtr charge_read(Port port, EntryPtr entry) {
+    // planted: the-log-is-read-without-a-limit
     if (entry) reads[port.value].spend(entry->bytes().size());
     return entry;
   }

@@ -65,6 +65,8 @@ void HeadTracker::set_link_delay(Family family, Tree tree, uint8_t delay) {
 }
 
 void HeadTracker::revise(Family family, Tree tree, Heard claim) {
+  // planted: slow-links-go-unnoticed
+  // planted: delays-do-not-add-up
   claim.delay = std::min<int>(claim.told_delay + claim.link_delay, kLateDelay);
   claim.hearsay = std::max<uint8_t>(claim.told_hearsay, claim.delay == kLateDelay ? kLate : 0);
   claim.firm_hearsay = std::max(claim.hearsay, claim.told_firm_hearsay);
@@ -98,6 +100,7 @@ void HeadTracker::find_end() {
 
 RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) const {
   // The parent's floor matters only to a child that has had all that this node holds.
+  // planted: false-floor-passed-on-by-a-holder
   if (child_next > own.head) {
     const Start& start = starts_[tree.value];
     if (start.floor > own.head + 1) own.floor = start.floor;
@@ -121,6 +124,7 @@ RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) c
 // that it had merely heard of could go round from family to family for ever.
 HeadClaim HeadTracker::pass_on(Family spare, Tree tree, Index own_head) const {
   const Heard& parent = heard_[spare.value][tree.value];
+  // planted: spare-heads-gain-no-hearsay
   const uint8_t patched = caught_up_ ? hearsay_ + 1 : kUnknown;
   const uint8_t hearsay = std::min(parent.hearsay, patched);
   const Index head = std::max(own_head, logged_[spare.value][tree.value]);
@@ -181,9 +185,11 @@ Index HeadTracker::ceiling(Family family) const {
   Claims<Index> without_source;
   for (size_t tree = 0; tree < trees_; ++tree) {
     const Heard& claim = heard_[family.value][tree];
+    // planted: silent-trees-claim-nothing
     const Index head = claim.hearsay < kLate ? claim.head : Index{UINT64_MAX};
     heads.add(head);
     without_source.add(claim.has_lost_source() ? Index() : head);
+    // planted: silent-trees-claim-nothing
     firm_heads.add(claim.firm_hearsay < kLate ? claim.head : Index{UINT64_MAX});
   }
   const size_t rank = trees_ - majority_ + 1;
@@ -198,6 +204,7 @@ Index HeadTracker::first_within_reach() const {
   Claims<Index> floors;
   for (size_t tree = 0; tree < trees_; ++tree) floors.add(starts_[tree].floor);
   // A liar's floor may be past the end.
+  // planted: a-liar-widens-a-gap
   return std::min(floors.reached_by(trees_ - majority_ + 1), head());
 }
 
@@ -258,6 +265,7 @@ Time HeadTracker::judge(Index next, Time now) {
   if (!settled_at_) settled_at_ = now + kSettle;
   if (now < *settled_at_) return *settled_at_;
 
+  // planted: ready-before-catching-up
   const Index end = std::max(end_, logged_elsewhere_);
   if (next > end) {
     caught_up_ = true;

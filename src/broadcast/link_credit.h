@@ -49,6 +49,7 @@ class LinkCredit {
   // All bytes so far on this connection.
   uint64_t sent() const { return sent_; }
   uint64_t acknowledged() const { return acknowledged_; }
+  // planted: links-ignore-their-credit
   bool has_credit() const { return sent_ - acknowledged_ < window_; }
   void note_sent(size_t bytes) { sent_ += bytes; }
   // Something is waiting for credit. Only then may the window grow.

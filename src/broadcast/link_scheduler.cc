@@ -85,6 +85,7 @@ void LinkScheduler::note_full(Port port, Time now) {
   Link& link = state_[port.value];
   link.full_until = now + std::max(kFullFor, 2 * link.credit.last_round_trip());
   const auto is_full = [now](const Link& each) { return now < each.full_until; };
+  // planted: two-liars-claim-a-backlog
   if (size_t(std::ranges::count_if(state_, is_full)) > fault_budget_) {
     congested_until_ = now + kCongestedFor;
   }

@@ -19,6 +19,7 @@ void MacTree::receive(Port port, const SealMacs& frame, Index next) {
   last_ = frame.index;
   late_ += frame.index < next;
   copy_bytes(frame.macs.first(sizeof(SealMac)), own_[frame.index.value % own_.size()].data());
+  // planted: some-macs-are-late
   send(frame.index, frame.macs);
 }
 

@@ -30,6 +30,7 @@ class MacTree {
   const Source source_;
   const ShortestPathLinks links_;
   Index last_;  // the highest that has been passed on
+  // planted: some-macs-are-late
   uint64_t late_ = 0;
   std::array<SealMac, kWindowEntries> own_{};
 };

@@ -44,6 +44,8 @@ Duration Puller::usual_pull_time() const {
   const bool is_loaded = context_.is_congested() || (is_behind() && !context_.settings.prefer_pull);
   const Duration for_load =
       is_loaded ? std::max(kQuickestLoadedPull, times.reached_by(rank)) : kQuickestPull;
+  // planted: liars-stretch-the-pull-timeout
+  // planted: pulls-ignore-the-round-trip
   return std::max(for_load, round_trips.reached_by(rank));
 }
 
@@ -59,6 +61,7 @@ bool Puller::awaits_bytes() const {
 TreeSet Puller::wanted_shards(bool gets_entries_whole) const {
   if (is_starved() && !awaits_bytes()) return TreeSet().set();
   if (is_behind() || gets_entries_whole) return {};
+  // planted: a-current-node-declines-parity
   return context_.is_congested() ? context_.coder.data_trees() : TreeSet().set();
 }
 
@@ -77,6 +80,7 @@ bool Puller::receive(Port port, const Pulled& pulled) {
   if (request->from < request->to) return false;
 
   EntryPtr entry = Entry::decode(std::move(request->received));
+  // planted: a-pulled-entry-is-not-checked
   if (entry && entry->id() == request->id && entry->body_matches()) {
     request->entry = std::move(entry);
     note_answer(port, *request);
@@ -176,6 +180,7 @@ Time Puller::step() {
   if (now >= pulling_until_ && requests_.empty()) suppliers_ = {};
   if (now >= context_.pulling_until) context_.pull_times = {};
   context_.pulling_until = pulling_until_ = now + kHold;
+  // planted: entries-are-never-pulled
   return std::min(wake, request_entries());
 }
 
@@ -221,6 +226,7 @@ Time Puller::pursue(Request& request) {
   const auto patience = [&] {
     return timeout() * (1 + request.failures / (context_.settings.fault_budget + 1));
   };
+  // planted: a-pull-is-never-repeated
   if (const Time due = request.asked_at + patience(); request.supplier && now < due) return due;
   Time wake = Time::max();
   const std::optional<Port> port = choose_supplier(request, wake);

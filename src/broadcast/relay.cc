@@ -95,6 +95,9 @@ bool Relay::send_one(Port port, const Tally& tally) {
 // A recovering source is sent copies too, but no tree leads through it.
 bool Relay::may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const {
   if (at_root_) return false;
+  // planted: controllers-copies-passed-on-unconfirmed
+  // planted: controllers-copies-confirmed-by-one-tree
+  // planted: a-lost-disk-passes-on-the-controllers-copies
   return family_ != kOwnFamily || !root_port_ || tree != routes_.in[root_port_->value] ||
          vote.certified ||
          tally.trees_for(vote.index, vote.digest) > context_.settings.confirmations();
@@ -117,6 +120,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
     if (!child(port).holds(index)) context_.links.send(port, make_copy());
     if (index >= tally.next())
       undecided_[port.value].spend(shard_bytes + kCostPerEntryBytes, context_.now);
+    // planted: windows-reopened-without-a-limit
     if (child(port).is_repeating()) {
       context_.repeats[port.value].spend((with_shard ? shard_bytes : 0) + kCostPerEntryBytes,
                                          context_.now);
@@ -137,6 +141,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
            });
   }
   const Tally::Vote* vote = tally.find(tree, index);
+  // planted: no-relaying-of-undecided-copies
   if (!vote || !may_pass_on(tree, *vote, tally)) return false;
   const ByteSpan shard = is_wanted(vote->entry_bytes) ? shard_for(*vote) : ByteSpan();
   return send_if_it_fits(vote->entry_bytes, !shard.empty(), [&] {

@@ -22,6 +22,7 @@ constexpr Duration kLongestRoundTrip = 1s;
 // pings a link this often while copies come in on it, and until it is quick again.
 constexpr Duration kProbeEvery = 250ms;
 // Every other link is pinged this often, so that the next entry does not meet unknown delays.
+// planted: idle-links-are-not-pinged
 constexpr Duration kIdleProbeEvery = 1s;
 constexpr Duration kLongestProbeGap = kProbeEvery + kIdleProbeEvery;
 constexpr Duration kLongestSilence = 2s;
@@ -30,6 +31,7 @@ constexpr Duration kLongestSilence = 2s;
 // node, can do little: it counts for at most a multiple of the estimate.
 constexpr int kRising = 4;
 constexpr Duration kFallingTime = 16 * kPingEvery;
+// planted: a-pause-counts-as-a-round-trip
 constexpr int kMostTimesEstimate = 4;
 // The least round trip rises towards the others over this many pings, in case the link has changed.
 constexpr int kMemoryOfLeast = 8192;
@@ -157,6 +159,8 @@ void RoundTrips::sum_up() {
     const Duration extra = link.smoothed - std::min(link.least, link.smoothed);
     queueing.add(std::max(extra - context_.links.credit(port).queueing(), link.told.queueing));
   }
+  // planted: one-neighbour-stretches-every-timeout
+  // planted: two-neighbours-stretch-every-timeout
   const size_t rank = context_.settings.fault_budget + 1;
   slowest_ = {round_trips.reached_by(rank), queueing.reached_by(rank)};
   across_ = slowest_.round_trip * context_.settings.shape.diameter();
@@ -165,6 +169,8 @@ void RoundTrips::sum_up() {
 // The spares add four and a half times an entry's bytes, so they are opened only well after the
 // time that it takes to cross the torus.
 Duration RoundTrips::spare_timeout() const {
+  // planted: spares-open-without-a-wait
+  // planted: spares-ignore-the-round-trip
   return std::clamp(across_ * 6, kShortestSpareTimeout, kLongestSpareTimeout);
 }
 

@@ -64,6 +64,7 @@ bool Controller::is_void(const Entry& entry) const {
     if (entry.index() == key.starts_after->index && entry.id() != *key.starts_after) return true;
     if (entry.index() > key.starts_after->index) ++owner;
   }
+  // planted: no-fence
   return generation_of(entry.header().incarnation) != owner;
 }
 
@@ -91,9 +92,12 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, Verifi
     return false;
   };
   const auto is_known = [&](const ControllerKey& key) {
+    // planted: any-mac-is-good
+    // planted: a-checked-seal-holds-for-every-key
     return (last.verifier == key.verifier.get() && last.digest == seal) ||
            (mac && key.mac_key && is_seal_mac(*mac, *key.mac_key, seal));
   };
+  // planted: a-checked-seal-covers-any-entry
   if (by_any_key(is_known)) return entry.is_named_by_seal();
   return by_any_key([&](const ControllerKey& key) {
     ++last.signature_checks;

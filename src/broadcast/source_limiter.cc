@@ -24,6 +24,7 @@ void SourceLimiter::charge_bytes(size_t bytes, Time now) {
 
 void SourceLimiter::add_debt(Time& paid_at, double cost_s, double largest_cost_s, Time now) const {
   const auto time_for = [](double seconds) { return std::chrono::ceil<Duration>(seconds * 1.0s); };
+  // planted: no-cap-on-a-neighbours-debt
   paid_at = std::min(std::max(paid_at, now - burst_) + time_for(cost_s),
                      now + burst_ + time_for(largest_cost_s));
 }

@@ -88,6 +88,7 @@ void SpareFamily::close_all() {
 }
 
 void SpareFamily::decided(const Entry& entry, bool won, size_t wide_bytes, Time now) {
+  // planted: spares-close-although-they-help
   for_itself_.note_entry(won, now);
   bool was_of_use = won;
   bool any_open = false;
@@ -97,6 +98,7 @@ void SpareFamily::decided(const Entry& entry, bool won, size_t wide_bytes, Time 
                                below(port).cursor > entry.index();
     lane.for_children.note_entry(was_passed_on, now);
     lane.timer.advance(entry.index() + 1, was_passed_on, now);
+    // planted: spares-never-close
     if (!for_itself_.is_held() && !lane.for_children.is_held()) close(port);
     was_of_use = was_of_use || was_passed_on;
     any_open = any_open || trees_.is_open(port);
@@ -125,6 +127,8 @@ Time SpareFamily::serve_children(Time now) {
     lane.timer.watch(asked, kShortestTimeoutForChild, now);
     if (lane.timer.fire(now)) {
       lane.for_children.begin_trial(now);
+      // planted: requests-for-spares-are-not-passed-up
+      // planted: a-request-opens-every-lane
       open(port, asked);
     }
     wake = std::min(wake, lane.timer.deadline());

@@ -17,6 +17,7 @@ class SpareFamily {
   TreeFamily& trees() { return trees_; }
   const TreeFamily& trees() const { return trees_; }
   // The root lies on all six paths to every node, so nothing that it says in this family counts.
+  // planted: a-spares-root-is-believed
   bool listens_to(Port port) const { return port != trees_.root_port(); }
   // No lane is open, and no child's.
   bool is_idle() const;

@@ -25,6 +25,7 @@ SpareTrees::SpareTrees(Context& context, const Controller& controller, const Tre
 // No healthy neighbour names a family that does not exist.
 SpareFamily* SpareTrees::find(Port port, Family family) {
   for (SpareFamily& spare : families_) {
+    // planted: unknown-family-taken-for-a-spare
     if (spare.trees().id() == family) return &spare;
   }
   ++context_.port_status[port.value].bad_frames;

@@ -73,6 +73,7 @@ void Stream::prefetch() const {
 
 void Stream::receive(Port port, const Copy& copy) {
   if (copy.index >= next()) prefetch();
+  // planted: families-share-a-tally
   ++context_.port_status[port.value].copies;
   agenda_.counted |=
       copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
@@ -125,6 +126,7 @@ void Stream::receive(Port port, const RangeAdvert& told) {
     heads_.hear(routes().in[port.value], extent);
   }
   for (const SpareFamily& spare : spares_.families()) {
+    // planted: spares-carry-no-heads
     if (!spare.listens_to(port)) continue;
     const TreeFamily& trees = spare.trees();
     heads_.hear(trees.id(), trees.routes().in[port.value], extent.spares[trees.id().value - 1]);
@@ -178,6 +180,7 @@ bool Stream::send_next(Port port) {
     agenda_.blocked |= outcome == Sending::kLater;
     return outcome == Sending::kSent;
   };
+  // planted: undecided-copy-passed-on-in-another-family
   return was_sent(own_.send_next(port)) ||
          std::ranges::any_of(
              spares_.active(),
@@ -247,6 +250,7 @@ Result<> Stream::check(const Entry& entry) {
     return fail("it reaches the seq of the `receipt`, and does not end the earlier epoch");
   }
   if (controller_.is_void(entry)) return fail("the key that signed it has been revoked");
+  // planted: no-signature-check
   if (!controller_.has_signed(entry, context_.settings.cluster, verified_,
                               &macs_.mac_for(next()))) {
     return fail("it lacks the controller's signature");
@@ -289,6 +293,7 @@ void Stream::compare_with_staged(const Entry& decided) {
   if (had_it_staged_) return;
   // It also pays for what only the others staged. Otherwise a controller could multiply its rate by
   // leaving out each neighbour in turn.
+  // planted: neighbours-pay-only-for-what-they-stage
   charge(decided);
   if (own && own->index() == decided.index() &&
       own->header().incarnation == decided.header().incarnation) {

@@ -104,6 +104,7 @@ class Stream final : public Flow {
   // The source's rate, at its controller and at its neighbours. Ask before sealing or staging an
   // entry, and charge it afterwards. If the answer is no, a step follows when it would be yes.
   bool within_rate() { return context_.has_come(limiter_.paid_at()); }
+  // planted: rates-count-compressed-bytes
   void charge(const Entry& entry) { charge_entry(entry.counted_size()); }
   void charge_entry(size_t bytes) { limiter_.charge(bytes, context_.now); }
   void charge_bytes(size_t bytes) { limiter_.charge_bytes(bytes, context_.now); }

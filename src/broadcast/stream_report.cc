@@ -199,6 +199,7 @@ Index Stream::last_staged() const {
 bool Stream::may_lack_acknowledged() {
   if (is_disk_in_doubt_) return true;
   if (unsure_up_to_ >= next()) unsure_up_to_ = std::min(unsure_up_to_, last_staged());
+  // planted: staged-entries-denied-after-a-start
   if (unsure_up_to_ >= next()) return true;
   return std::min(long_committed_, committed_) >= next() &&
          !context_.port_status[source_port()->value].up;
@@ -216,6 +217,7 @@ void Stream::weigh_source_range(Time now) {
   RangeAdvert range = source_range_.value_or(RangeAdvert{source()});
   if (trusts_own_log) {
     const Index confirmed = heads_.head_without(source_tree(), context_.settings.confirmations());
+    // planted: controllers-range-believed
     range.head = std::min(range.head, std::max(next() - 1, confirmed));
     range.floor = std::min(range.floor, range.head + 1);
     range.hole_end = std::min(range.hole_end, range.head + 1);
@@ -228,6 +230,7 @@ void Stream::weigh_source_range(Time now) {
     range.floor = next();
   }
   const Index known = std::min(long_committed_, committed_);
+  // planted: committed-entries-are-no-head
   range.head = std::max(range.head, known);
   // What rests on the word of others must not confirm them in turn, or it would outlast its origin.
   range.hearsay = range.head > std::max(next() - 1, known);

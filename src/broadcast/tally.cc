@@ -27,6 +27,7 @@ std::unique_ptr<uint8_t[]> keep(ByteSpan shard) {
 
 }  // namespace
 
+// planted: majority-of-three
 Tally::Tally(size_t trees, size_t lane_bytes, Index next)
     : next_(next), lane_bytes_(lane_bytes), majority_(trees / 2 + 1) {}
 
@@ -89,6 +90,7 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder
                       (copy.shard.empty() || same_bytes(place->shard(), copy.shard));
     // A certified vote is final, so no copy replaces it.
     if (place->certified || (same && !certified)) return Verdict::kRepeated;
+    // planted: no-replacement-of-copies
     lane.bytes -= lane_cost(place->shard_bytes);
   } else {
     place = votes_.emplace(place);
@@ -107,6 +109,7 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder
 // The copies needed last go first. An honest parent counts alike, and will send them again.
 void Tally::fit(Tree tree) {
   Lane& lane = lanes_[tree.value];
+  // planted: no-bound-on-a-lane
   if (lane.bytes <= lane_bytes_) return;
   lane.newest = {};
   for (const Vote& vote : votes_ | std::views::reverse) {

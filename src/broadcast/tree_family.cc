@@ -32,6 +32,7 @@ void TreeFamily::set_lane_bytes(size_t bytes) {
 void TreeFamily::link_down(Port port) {
   relay_.child(port) = {};
   parents_[port.value] = {.open = is_open(port)};
+  // planted: copies-outlast-their-link
   retract(port, tally_.next());
 }
 
@@ -41,12 +42,14 @@ void TreeFamily::retract(Port port, Index from) {
   if (port == root_port()) return;
   const Tree tree = routes_.in[port.value];
   tally_.clear(tree, from);
+  // planted: a-retraction-is-not-passed-on
   relay_.retract(tree, std::max(from, tally_.next()));
 }
 
 // The link tells the tree, so a copy can count only for the tree in which its sender is parent.
 bool TreeFamily::receive(Port port, const Copy& copy) {
   if (!is_open(port)) return false;
+  // planted: copy-from-a-non-parent
   const Tally::Verdict verdict = count(routes_.in[port.value], copy, /*certified=*/false);
   if (verdict == Tally::Verdict::kRefused) ++context_.port_status[port.value].bad_frames;
   return verdict == Tally::Verdict::kCounted;

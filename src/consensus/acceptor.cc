@@ -81,6 +81,7 @@ void Acceptor::receive(const Release& release) {
   if (!leader_ || leader_->lock != entry || release.promised > log_.promised()) return;
   const Attestor& attestor = log_.attestor();
   const StagedEntry* locked = log_.find_staged(entry.index);
+  // planted: release-from-the-same-incarnation
   if (locked && release.promised > locked->entry->header().incarnation &&
       attestor.is_release(attestor.valid({entry, release.promised}, release.proofs, log_.nonces()),
                           log_.nonces())) {
@@ -111,6 +112,7 @@ Time Acceptor::catch_up() {
     if (leader_) {
       leader_->staged = 0;
     } else {
+      // planted: inherited-locks-wait-for-a-statement
       termination_.vouch_for_inherited();
     }
   }
@@ -180,6 +182,7 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
 
   // Statements about an entry from two incarnations could add up to a certificate that no later
   // recovery is bound to find. So an older entry is staged, but nothing is said of it.
+  // planted: old-incarnation-vouched-for
   const bool vouched = entry->header().incarnation == leader_->lead.incarnation && !log_.abstains();
   const StagedEntry* held = log_.find_staged(entry->index());
   if (held && held->entry->digest() == entry->digest()) {
@@ -188,10 +191,13 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
       if (store_.congested(source_)) return false;
       log_.stage({entry, vouched, /*inherited=*/!vouched});
     }
+    // planted: neighbours-enforce-no-rate
+    // planted: lock-dropped-without-a-release
   } else if (is_locked_against(*entry) || store_.congested(source_) || log_.is_full() ||
              !stream_.within_rate() || !check_proposal(*entry)) {
     return false;
   } else {
+    // planted: relay-before-staging
     stream_.charge(*entry);
     log_.stage({entry, vouched, /*inherited=*/log_.abstains()});
   }
@@ -207,6 +213,7 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
 // could have an entry delivered where its MACs arrive, and refused everywhere else. And an entry
 // with a topic that the nodes refuse would be acknowledged, and then stop the stream for good.
 bool Acceptor::check_proposal(const Entry& entry) {
+  // planted: acceptors-check-no-signature
   if (leader_->is_refused) return false;
   const Controller& controller = stream_.controller();
   const bool is_signed = controller.has_signed(entry, context_.settings.cluster, verified_);
@@ -244,8 +251,10 @@ void Acceptor::send_accepted() {
     context_.links.send(port_, Accepted{entry.index, entry.digest, log_.attest({entry})});
   };
   auto& unsynced = leader_->unsynced;
+  // planted: accepted-before-the-sync
   for (; !unsynced.empty() && unsynced.front().lsn <= store_.durable(); unsynced.pop_front()) {
     if (!context_.can_send(port_)) return;
+    // planted: vote-before-the-certificate
     const EntryId& entry = unsynced.front().entry;
     if (entry.index > leader_->answered.index && log_.is_staged(entry)) say(entry);
   }

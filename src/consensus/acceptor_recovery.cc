@@ -41,6 +41,7 @@ void Acceptor::receive(const Lead& lead) {
 // successor.
 bool Acceptor::is_current(Incarnation incarnation) {
   const Generation expected = stream_.controller().generation();
+  // planted: generation-not-checked
   if (generation_of(incarnation) == expected) return true;
   stream_.raise_alarm(
       fmt::format("the controller speaks for generation {} of its key, but this node's config has "

@@ -51,10 +51,12 @@ OwnedProofs Attestor::valid(const Statement& statement, const Proofs& proofs,
 }
 
 bool Attestor::is_certificate(const OwnedProofs& valid, const Nonces& present) const {
+  // planted: acknowledged-when-three-have-staged
   return has_agreeing(valid, present, settings_.shape.majority());
 }
 
 bool Attestor::is_release(const OwnedProofs& valid, const Nonces& present) const {
+  // planted: release-by-three
   return has_agreeing(valid, present, settings_.release_quorum());
 }
 
@@ -66,6 +68,7 @@ bool Attestor::has_agreeing(const OwnedProofs& valid, const Nonces& present, siz
   for (size_t author = 0; author < kMaxLinks; ++author) {
     if (valid[author].empty()) continue;
     listed[author] = nonces_in(valid[author]);
+    // planted: statements-outlast-their-run
     if (listed[author][author] == present[author]) authors |= 1u << author;
   }
   std::array<unsigned, kMaxLinks> knows{};  // by author: those whose own nonce it lists
@@ -95,6 +98,7 @@ Bytes Attestor::encode(const Statement& statement, Port author, ByteSpan nonces)
   Bytes bytes;
   bytes.reserve(192);
   Writer out(bytes);
+  // planted: certificates-outlast-a-revocation
   out(std::string_view(statement.disowned_after ? "disowned" : "accepted"), settings_.cluster,
       controller_.source, controller_.generation(), author, nonces, statement.entry.index,
       statement.entry.digest, statement.disowned_after.value_or(Incarnation()));

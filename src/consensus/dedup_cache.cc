@@ -66,6 +66,7 @@ void DedupCache::load() {
   complete_after_ = first > 1 ? history_.record(first).seq - 1 : history_.chain().begins_after;
   for (uint64_t number = first; number <= history_.chain().count; ++number) {
     const IdRecord record = history_.record(number);
+    // planted: restart-forgets-publish-ids
     insert(record.id, record.seq);
   }
 }

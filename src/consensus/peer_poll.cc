@@ -71,6 +71,7 @@ void PeerPoll::hear(const Poll& poll) {
   if (poll.your_nonce != log_.nonces()[self_.value]) return;
   const bool has_same_promise = answer && answer->report.promised == poll.report.promised;
   has_news_ |= !has_same_promise;
+  // planted: a-later-lie-counts-from-the-start-of-its-run
   answer = {.report = poll.report,
             .nonce = poll.nonce,
             .heard_since = polls_made_,

@@ -188,6 +188,7 @@ void Proposer::lead(Recovery::Outcome outcome) {
   replicator_.emplace(context_, stream_, outcome.incarnation);
   stream_.close_window();
   for (const EntryPtr& entry : outcome.tail) stream_.charge(*entry);
+  // planted: reused-seq
   for (EntryPtr& entry : outcome.tail) propose(std::move(entry));
   resume_stamper();
 

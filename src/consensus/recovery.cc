@@ -97,6 +97,7 @@ void Recovery::receive(Port port, const Promise& promise) {
       neighbour.is_unproven =
           !own.could_publish(*tip) ||
           (tip->index() > own.fence() && !own.has_countersigned(*tip, context_.settings.cluster));
+      // planted: a-tip-inside-a-gap-is-ignored
       neighbour.tip_rank = rank(tip);
       neighbour.chain = {std::move(tip)};
       expose_rival_seals(neighbour);
@@ -246,6 +247,7 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
       !(waited(*quorum_since_, kWaitForAll, now) && are_marks_durable(now))) {
     return std::nullopt;
   }
+  // planted: promises-of-different-times-add-up
   if (!is_quorum_at_one_moment()) return std::nullopt;
 
   Outcome outcome{incarnation_, best() ? best()->chain : std::deque<EntryPtr>()};
@@ -359,6 +361,7 @@ bool Recovery::lacks_earlier_epoch() const {
 }
 
 bool Recovery::lacks_fence() const {
+  // planted: recovery-stops-short-of-the-fence
   return stream_.next() <= stream_.controller().fence() && !best();
 }
 
@@ -379,6 +382,8 @@ bool Recovery::is_complete(const Neighbour& neighbour) const {
 const Recovery::Neighbour* Recovery::best() const {
   const Neighbour* best = nullptr;
   for (const Neighbour& neighbour : neighbours_) {
+    // planted: a-thiefs-tip-is-adopted
+    // planted: longest-chain-wins
     if (is_complete(neighbour) && !neighbour.is_unproven &&
         (!best || rank(neighbour.chain.back()) > rank(best->chain.back()))) {
       best = &neighbour;
@@ -408,6 +413,8 @@ bool Recovery::is_quorum(auto counts) const {
   const size_t remembering = std::ranges::count_if(
       neighbours_, [&](const Neighbour& n) { return counts(n) && !n.forgot; });
   if (forced_) return remembering >= context_.settings.shape.majority();
+  // planted: recovery-quorum-of-three
+  // planted: recovery-quorum-of-four
   const size_t quorum = quorum_size(context_.settings);
   return remembering >= quorum ||
          (all >= quorum && neighbours_.size() - remembering <= context_.settings.fault_budget);

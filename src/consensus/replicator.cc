@@ -240,6 +240,7 @@ void Replicator::send_certificates(Port port) {
                                  proposals_.front().entry->index(), head());
   for (Index index = first; index < follower.cursor; ++index) {
     auto& [entry, proposed_at, accepted] = *find(index);
+    // planted: acknowledged-when-three-have-staged
     if (is_ready_for(accepted, context_.settings.shape.majority(), port)) {
       context_.links.send(port, Certificate{index, entry->digest(), views(accepted.proofs)});
       // It is sent again with each further proof, but only the first is waited for.
@@ -271,6 +272,7 @@ void Replicator::resolve_lock(Port port) {
 // so it costs the acceptor nothing of its read budget.
 EntryPtr Replicator::read_for(Port port, Index index) {
   if (const Proposal* proposal = find(index)) return proposal->entry;
+  // planted: trimmed-entries-never-proposed
   if (const Index floor = context_.store.floor(stream_.source()); index < floor)
     return fetch_trimmed(port, index, floor);
   // The backfill cannot begin before the entry at the end of a leap is decided, and that may take

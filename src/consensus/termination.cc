@@ -66,6 +66,7 @@ Termination::Termination(Context& context, Stream& stream, AcceptorLog& log)
 
 // The way to the acceptor on the controller's port p begins at this node's own port p.
 void Termination::send(Port peer, const Frame& frame) {
+  // planted: no-termination
   send_detour(context_, stream_, peer, peer, frame);
 }
 

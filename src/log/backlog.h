@@ -40,6 +40,7 @@ class BacklogShares {
       return false;  // even if it is all its own
     const Waiting* waiting = waiting_.find(source);
     const size_t own = waiting ? waiting->pending + waiting->in_flight : 0;
+    // planted: one-disk-backlog-for-all-sources
     return total_bytes + own / 2 >= kLogBacklogBytes;
   }
 

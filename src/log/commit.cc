@@ -33,6 +33,7 @@ struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
   Result<> confirm() override {
     synced_at = std::chrono::system_clock::now();
     // After the sync, so that success proves that the file was still there with the group in it.
+    // planted: commit-to-a-vanished-segment
     TRY(check_in_place(writer->segment()));
     succeeded = true;
     return {};

@@ -27,6 +27,7 @@ bool decode_into(IdHistory& history, ByteSpan bytes) {
     for (in(number); !in.rest().empty(); ++number) {
       IdRecord record;
       id_record_fields(in, record);
+      // planted: retention-takes-publish-ids
       history.offer(number, record);
     }
     bytes = bytes.subspan(std::min(bytes.size(), piece_bytes(content)));

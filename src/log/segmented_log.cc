@@ -153,6 +153,7 @@ void SegmentedLog::append(EntryPtr entry) {
   to.hold(EntryLabel::of(*entry), location);
   newest_bytes_ += EntryCache::cost(*entry);
   if (to.newest()) newest_bytes_ -= EntryCache::cost(*to.newest());
+  // planted: delivery-before-the-sync
   to.set_newest(entry);
   staged_places_.keep_only(entry->source(), to.staged());
   ++segments_.back().entries;

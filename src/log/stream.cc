@@ -198,6 +198,7 @@ void LoggedStream::restore(StreamFacts facts) {
 void LoggedStream::advance() {
   floor_ =
       std::max({floor_, facts_.first, facts_.skips.empty() ? Index() : facts_.skips.back().to});
+  // planted: damage-moves-the-window-back
   next_ = std::max({next_, floor_, held_.highest() + 1});
 }
 

@@ -203,9 +203,11 @@ void Node::Parts::decide(size_t place) {
 // and give it back when it runs out. The stream that holds the most is usually one that is stuck.
 void Node::Parts::bound_tallies() {
   if (context.tally_bytes_added <= tally_room) return;
+  // planted: no-memory-for-the-spares
   const size_t limit = context.settings.tally_bytes + kSpareReserveBytes;
   size_t held = 0;
   for (const auto& stream : streams) held += stream->tally_bytes();
+  // planted: no-bound-on-the-spares
   while (held > limit) {
     Stream& fullest = **std::ranges::max_element(streams, {}, &Stream::spare_bytes);
     if (fullest.spare_bytes() == 0) break;

@@ -267,6 +267,7 @@ std::vector<bool> Clerk::who_holds(Seq seq, Round since) const {
   };
   for (NodeId node; node.value < settings_.shape.nodes(); ++node) {
     const size_t say_so = std::ranges::count_if(versions(node, since, room), holds);
+    // planted: three-trees-confirm-an-arrival
     holders.push_back(say_so >= (node == settings_.self ? 1 : settings_.shape.majority()));
   }
   return holders;

@@ -82,6 +82,7 @@ class BlockDecoder {
   }
 
   bool copy_match(size_t offset, size_t length) {
+    // planted: a-match-may-have-offset-zero
     if (offset == 0 || offset > written_ || length > unwritten()) return false;
     uint8_t* const to = data_.data() + written_;
     const uint8_t* const from = to - offset;

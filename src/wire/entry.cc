@@ -53,6 +53,7 @@ Bytes statement(const ClusterId& cluster, ByteSpan signed_digests, ByteSpan coun
 
 // A stretch of one may not be spelt out, or its entry would have a second form.
 bool is_well_formed_stretch(ByteSpan stretch) {
+  // planted: a-stretch-of-one-may-be-spelt-out
   return stretch.empty() ||
          (stretch.size() % sizeof(Digest) == 0 && stretch.size() > 2 * sizeof(Digest) &&
           stretch.size() <= kMaxStretchBytes);
@@ -209,6 +210,7 @@ EntryPtr Entry::decode(Bytes bytes) {
   // No counter may come near wrapping around.
   constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
   const Header& header = entry->header_;
+  // planted: an-entry-expands-without-a-bound
   if (!in.ok() || header.index.value - 1 >= kMaxCounter ||
       header.first_seq.value - 1 >= kMaxCounter || entry->signature_.size() > kMaxSignatureBytes ||
       entry->countersignature_.size() > kMaxCountersignatureBytes ||

@@ -40,6 +40,7 @@ struct ErasureCoder::Decoder {
 // The first `majority` shards are the entry itself, cut up and padded with zeros. The rest are rows
 // of a Cauchy matrix, so that every majority of the rows can be inverted.
 struct ErasureCoder::Code {
+  // planted: majority-of-three
   explicit Code(size_t trees) : majority(trees / 2 + 1) {
     Bytes matrix(trees * majority);
     gf_gen_cauchy1_matrix(matrix.data(), static_cast<int>(trees), static_cast<int>(majority));

@@ -73,6 +73,7 @@ class RsaVerifier final : public Verifier {
 
   bool verify(ByteSpan statement, ByteSpan signature) const override {
     // RFC 8017 asks for this check, but OpenSSL takes a signature without its leading zeros too.
+    // planted: signature-without-its-leading-zero
     if (signature.size() != signature_bytes_) return false;
     const Digest digest = sha256(statement);
     const std::lock_guard lock(mutex_);
