@@ -1,3 +1,5 @@
+add_custom_target(unit_tests)
+
 # One test program for each folder here, linked with the rest of the arguments.
 function(toruscast_unit_tests folder)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
@@ -5,6 +7,7 @@ function(toruscast_unit_tests folder)
   set_target_properties(${folder}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_include_directories(${folder}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${folder}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  add_dependencies(unit_tests ${folder}_test)
   add_test(NAME ${folder} COMMAND ${folder}_test)
   set_tests_properties(${folder} PROPERTIES LABELS unit)
 endfunction()
@@ -44,7 +47,8 @@ set_tests_properties(sim_seeds sim_pairs PROPERTIES LABELS sim RUN_SERIAL ON)
 # It has one thread but takes 4 GB, so on a machine of up to eight cores it runs alone.
 set_tests_properties(sim_full_size PROPERTIES LABELS sim PROCESSORS 8)
 add_test(NAME planted_bugs_fit COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/run --fit)
-set_tests_properties(planted_bugs_fit PROPERTIES LABELS unit)
+add_test(NAME planted_markers COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/planted/markers_test.py)
+set_tests_properties(planted_bugs_fit planted_markers PROPERTIES LABELS unit)
 
 toruscast_unit_tests(stalls toruscast_lab_stalls)
 add_test(NAME stalls_scattered COMMAND toruscast-lab stalls --shape 8x8x8 --tables triples,scattered --trials 200 --jobs 2)
@@ -59,6 +63,22 @@ toruscast_unit_tests(lab toruscast_lab_fleet)
 target_compile_definitions(lab_test PRIVATE BENCH_FOLDER="${PROJECT_SOURCE_DIR}/bench")
 add_test(NAME scale_tables COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/scale_tables_test.py)
 set_tests_properties(scale_tables PROPERTIES LABELS unit)
+
+# Any other folder that holds a NAME_test.cc is a test program too. It is linked with the targets
+# that its libraries.txt lists, one a line, or else with the simulator and all that it runs.
+file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
+list(TRANSFORM folders REPLACE "/.*" "")
+foreach(folder ${folders})
+  if(NOT TARGET ${folder}_test)
+    set(libraries toruscast_lab_sim)
+    file(GLOB list CONFIGURE_DEPENDS ${folder}/libraries.txt)
+    if(list)
+      set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${list})
+      file(STRINGS ${list} libraries)
+    endif()
+    toruscast_unit_tests(${folder} ${libraries})
+  endif()
+endforeach()
 
 add_test(NAME alerts_lint COMMAND promtool check rules --lint-fatal ${PROJECT_SOURCE_DIR}/packaging/prometheus/alerts.yml)
 add_test(NAME alerts COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts/alerts_test.yml)

@@ -4,6 +4,16 @@ function(toruscast_cluster_test name)
   set_tests_properties(${name} PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 300)
 endfunction()
 
+# The test cluster/NAME or cluster/NAME/GROUP runs test_NAME.py with the rest of the arguments.
+# It exits 77 where the machine lacks what it needs, and says what.
+function(toruscast_python_test name)
+  string(REGEX MATCH "^[^/]+" stem ${name})
+  toruscast_cluster_test(cluster/${name} -B test_${stem}.py -v ${ARGN})
+  set_tests_properties(cluster/${name} PROPERTIES SKIP_RETURN_CODE 77
+                       ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  set(registered_files ${registered_files} test_${stem}.py PARENT_SCOPE)
+endfunction()
+
 file(GLOB scenarios CONFIGURE_DEPENDS ../scenarios/*.toml)
 foreach(scenario ${scenarios})
   get_filename_component(name ${scenario} NAME_WE)
@@ -30,42 +40,11 @@ set_target_properties(jumping_clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 
 add_library(sleeping_host MODULE sleeping_host.cc)
 set_target_properties(sleeping_host PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-toruscast_cluster_test(cluster/sleep -B test_sleep.py -v)
-set_tests_properties(cluster/sleep PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-
-foreach(name back_pressure clock forgery miswiring restarts consensus old_damage retries clients daemon arrival monitoring vanished_log spares compression hung_disk)
-  toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
-  set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-endforeach()
 
 add_library(old_kernel MODULE old_kernel.cc)
 set_target_properties(old_kernel PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 add_executable(resuming_subscriber resuming_subscriber.cc)
 target_link_libraries(resuming_subscriber PRIVATE toruscast_client)
-foreach(name subscriptions passed_descriptors)
-  toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
-  set_tests_properties(cluster/${name} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-endforeach()
-
-foreach(group Renumbering Mishaps)
-  toruscast_cluster_test(cluster/renumbering/${group} -B test_renumbering.py -v ${group})
-  set_tests_properties(cluster/renumbering/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-endforeach()
-
-foreach(group Subscribers Publishers SharedMemory Monitors Getters Connections)
-  toruscast_cluster_test(cluster/crowds/${group} -B test_crowds.py -v ${group})
-  set_tests_properties(cluster/crowds/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-endforeach()
-
-foreach(group Revocation.test_what_it_planted Revocation.test_a_fence_that_is_too_low Command LostNodeKey StolenNodeKey AfterAnEnd PastTheFence)
-  toruscast_cluster_test(cluster/revocation/${group} -B test_revocation.py -v -k ${group})
-  set_tests_properties(cluster/revocation/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-endforeach()
-
-foreach(group State Rejoin Hostile Controller Block Rack WithoutState)
-  toruscast_cluster_test(cluster/state/${group} -B test_state.py -v ${group}Test)
-  set_tests_properties(cluster/state/${group} PROPERTIES ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-endforeach()
 
 # A daemon of a release with another tree rule. Its own topology_validator.cc takes the place
 # of the library's.
@@ -83,12 +62,28 @@ set_target_properties(toruscastd-other-rule PROPERTIES RUNTIME_OUTPUT_DIRECTORY 
 add_library(sync_snapshots MODULE sync_snapshots.cc)
 set_target_properties(sync_snapshots PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
-# Operating it. A test exits 77 where the machine lacks what it needs, and says what.
-foreach(name apply site package routes rights)
-  toruscast_cluster_test(cluster/${name} -B test_${name}.py -v)
-  set_tests_properties(cluster/${name} PROPERTIES SKIP_RETURN_CODE 77
-                       ENVIRONMENT TORUSCAST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+# These files take too long for one test, so each of their groups is one.
+foreach(group Renumbering Mishaps)
+  toruscast_python_test(renumbering/${group} ${group})
 endforeach()
+foreach(group Subscribers Publishers SharedMemory Monitors Getters Connections)
+  toruscast_python_test(crowds/${group} ${group})
+endforeach()
+foreach(group Revocation.test_what_it_planted Revocation.test_a_fence_that_is_too_low Command LostNodeKey StolenNodeKey AfterAnEnd PastTheFence)
+  toruscast_python_test(revocation/${group} -k ${group})
+endforeach()
+foreach(group State Rejoin Hostile Controller Block Rack WithoutState)
+  toruscast_python_test(state/${group} ${group}Test)
+endforeach()
+
+# Every other test_NAME.py is the test cluster/NAME.
+file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
+list(REMOVE_ITEM files ${registered_files})
+foreach(file ${files})
+  string(REGEX REPLACE "^test_(.*)[.]py$" "\\1" name ${file})
+  toruscast_python_test(${name})
+endforeach()
+
 if(TORUSCAST_SANITIZE OR TORUSCAST_FUZZ)
   set_tests_properties(cluster/package PROPERTIES DISABLED ON)
 endif()
