@@ -1,6 +1,7 @@
 #include "lab/sim/keys.h"
 
 #include "lab/sim/test_keys.h"
+#include "torus/sentinels.h"
 #include "torus/shortest_paths.h"
 #include "wire/codec.h"
 
@@ -68,7 +69,18 @@ std::shared_ptr<const Signer> controller_signer(std::shared_ptr<const Signer> si
   return with_node_key(std::move(signing_key), node_key_of(owner, generation));
 }
 
+KeyPair sentinel_key(NodeId owner) {
+  const auto key = std::make_shared<ToyKey>(owner, Generation(2000));
+  return {key, key};
+}
+
 void add_authenticators(Settings& settings) {
+  settings.node_signer = sentinel_key(settings.self).signer;
+  settings.sentinel_quorum = sentinel_quorum(settings.shape);
+  settings.sentinels.clear();
+  for (const NodeId node : sentinels_of(settings.shape)) {
+    settings.sentinels.push_back({node, {sentinel_key(node).verifier}});
+  }
   settings.mac_keys = nullptr;
   for (Controller& controller : settings.controllers) {
     add_mac_keys(settings, controller);

@@ -18,9 +18,12 @@ KeyPair make_key(std::optional<Algorithm> algorithm, NodeId owner, Generation ge
 std::shared_ptr<const Signer> controller_signer(std::shared_ptr<const Signer> signing_key,
                                                 NodeId owner, Generation generation);
 
-// Gives the node the controllers' node keys, an authenticator for each controller beside it, and
-// the keys for the MACs of seals. The MACs are real, under keys that follow from the two nodes'
-// ids. A simulated liar uses only its own.
+// What that node signs its statements with.
+KeyPair sentinel_key(NodeId owner);
+
+// Gives the node the sentinels' and the controllers' node keys, an authenticator for each
+// controller beside it, and the keys for the MACs of seals. The MACs are real, under keys that
+// follow from the two nodes' ids. A simulated liar uses only its own.
 void add_authenticators(Settings& settings);
 
 }  // namespace toruscast::lab

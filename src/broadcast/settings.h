@@ -104,6 +104,13 @@ struct Controller {
   bool has_countersigned(const Entry& entry, const ClusterId& cluster) const;
 };
 
+// One of the nodes whose signed statements make the torus's quorum. See torus/sentinels.h.
+struct Sentinel {
+  NodeId node;
+  // Its node key, or two while that is being replaced.
+  std::vector<std::shared_ptr<const Verifier>> keys;
+};
+
 struct Settings {
   Shape shape;
   NodeId self;
@@ -112,7 +119,10 @@ struct Settings {
   uint32_t node_key_tag = 0;  // changes with this node's key, and once its old one is revoked
   size_t fault_budget = 0;    // at most shape.max_fault_budget()
   std::vector<Controller> controllers;
-  std::vector<Source> forgotten{};  // sources that the cluster once had
+  std::vector<Source> forgotten{};    // sources that the cluster once had
+  std::vector<Sentinel> sentinels{};  // by rising node
+  size_t sentinel_quorum = 0;
+  std::shared_ptr<const Signer> node_signer{};  // this node's own key
   // All undecided copies together. WindowAllocator divides it among the sources' own trees, and the
   // spares use what those leave empty.
   size_t tally_bytes = 12 * MiB;

@@ -98,8 +98,8 @@ struct Config {
   std::optional<std::chrono::microseconds> pace;
 
   const ControllerConfig* own_controller() const;  // null unless this node is one
-  // The nodes with which this one shares a key for MACs: the other neighbours of the controllers
-  // that it is a neighbour of, and for a controller all nodes.
+  // The nodes whose public keys this one needs: the sentinels, the other neighbours of the
+  // controllers that it is a neighbour of, and for a controller all nodes.
   std::set<NodeId> peers() const;
   // How much history the log keeps even if every controller always sends at its full rate.
   std::chrono::milliseconds least_retention() const;

@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "config/files.h"
+#include "torus/sentinels.h"
 #include "torus/shortest_paths.h"
 #include "wire/end_of_epoch.h"
 #include "wire/node_key.h"
@@ -46,6 +47,10 @@ Generation earlier_epoch_generation(const Config& config, const ControllerConfig
   }));
 }
 
+Result<std::shared_ptr<const Verifier>> parse_node_verifier(const std::string& text) {
+  return parse_node_key(text).and_then([&](auto) { return parse_verifier(text); });
+}
+
 Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secret,
                                    const ControllerConfig& config) {
   Controller controller{.source = config.source, .node = config.node, .topics = config.topics};
@@ -74,27 +79,49 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
   std::vector<std::string> node_keys = node_keys_of(config.node, node, secret);
   node_keys.insert(node_keys.end(), config.former_node_keys.begin(), config.former_node_keys.end());
   for (const std::string& text : node_keys) {
-    const auto verifier = parse_node_key(text).and_then([&](auto) { return parse_verifier(text); });
+    const auto verifier = parse_node_verifier(text);
     if (!verifier) return fail("a node key of controller {}: {}", config.node, verifier.error());
     controller.node_keys.push_back(*verifier);
   }
   return controller;
 }
 
+// Empty if the config does not list that node.
+std::vector<std::string> public_keys_of(NodeId node, const Config& config,
+                                        const NodeKeyBytes& secret) {
+  if (node == config.node) return {node_key_text(node_public_key(secret))};
+  const auto listed = config.peer_keys.find(node);
+  return listed == config.peer_keys.end() ? std::vector<std::string>() : listed->second;
+}
+
+Result<std::vector<Sentinel>> load_sentinels(const Config& config, const NodeKeyBytes& secret) {
+  std::vector<Sentinel> sentinels;
+  std::vector<NodeId> unlisted;
+  for (const NodeId node : sentinels_of(config.shape)) {
+    Sentinel& sentinel = sentinels.emplace_back(Sentinel{.node = node});
+    for (const std::string& text : public_keys_of(node, config, secret)) {
+      const auto verifier = parse_node_verifier(text);
+      if (!verifier) return fail("a public key of peer {}: {}", node, verifier.error());
+      sentinel.keys.push_back(*verifier);
+    }
+    if (sentinel.keys.empty()) unlisted.push_back(node);
+  }
+  if (unlisted.empty()) return sentinels;
+  return fail(
+      "the config lacks the sentinels' keys. Run `toruscast init` on the site's inventory, and "
+      "give every host its new config.toml. In a config that is written by hand, add a [[peer]] "
+      "with the public_keys of each of these nodes: {}",
+      fmt::join(unlisted, ", "));
+}
+
 // For a neighbour of the controller at `center`.
 Result<std::shared_ptr<const Authenticator>> load_authenticator(const Config& config,
                                                                 const NodeKeyBytes& secret,
                                                                 NodeId center) {
-  const auto public_keys_of = [&](NodeId node) -> std::vector<std::string> {
-    if (node == config.node) return {node_key_text(node_public_key(secret))};
-    const auto listed = config.peer_keys.find(node);
-    return listed == config.peer_keys.end() ? std::vector<std::string>() : listed->second;
-  };
-
   std::vector<std::vector<Digest>> shared(config.shape.links());
   for (Port port; port.value < shared.size(); ++port) {
     const NodeId peer = config.shape.neighbour(center, port);
-    const std::vector<std::string> public_keys = public_keys_of(peer);
+    const std::vector<std::string> public_keys = public_keys_of(peer, config, secret);
     if (public_keys.empty()) {
       return fail(
           "add a [[peer]] with the public_keys of node {}, which is another neighbour of "
@@ -217,6 +244,7 @@ Result<Settings> make_settings(const Config& config) {
   Writer{key_and_revision}(node_public_key(*secret), revision);
   const Digest key_digest = sha256(key_and_revision);
   Reader{key_digest}(settings.node_key_tag);
+  settings.node_signer = parse_signer(node_key_text(*secret)).value();
   for (const ControllerConfig& listed : config.controllers) {
     const Result<Controller> controller = make_controller(config, *secret, listed);
     TRY(controller);
@@ -229,9 +257,11 @@ Result<Settings> make_settings(const Config& config) {
     if (listed.node != config.node) continue;
     const auto signer = load_signer(config.signing_key_file, *controller);
     TRY(signer);
-    settings.signer = with_node_key(*signer, parse_signer(node_key_text(*secret)).value());
+    settings.signer = with_node_key(*signer, settings.node_signer);
     TRY(load_mac_keys(config).map([&](auto keys) { settings.mac_keys = std::move(keys); }));
   }
+  TRY(load_sentinels(config, *secret).map([&](auto all) { settings.sentinels = std::move(all); }));
+  settings.sentinel_quorum = sentinel_quorum(config.shape);
   TRY(check_settings(settings));
   return settings;
 }

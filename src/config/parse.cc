@@ -5,6 +5,7 @@
 #include "config/files.h"
 #include "config/parts.h"
 #include "log/retention.h"
+#include "torus/sentinels.h"
 
 namespace toruscast {
 namespace {
@@ -134,7 +135,8 @@ std::optional<std::string> drop_warning(const ControllerConfig& controller) {
 }
 
 std::set<NodeId> Config::peers() const {
-  std::set<NodeId> found;
+  const std::vector<NodeId> sentinels = sentinels_of(shape);
+  std::set<NodeId> found(sentinels.begin(), sentinels.end());
   if (own_controller() && shape.nodes() <= kMaxNodesWithMacs) {
     for (NodeId other; other.value < shape.nodes(); ++other) found.insert(found.end(), other);
   }

@@ -106,6 +106,27 @@ TEST_F(Provision, AnotherControllersSigningKeyIsRefused) {
   EXPECT_THAT(make_settings(mixed_up).error(), HasSubstr("matches none of controller 0's"));
 }
 
+TEST_F(Provision, LetsEveryNodeTellTheSentinelsSignaturesApart) {
+  const Settings reader = make_settings(config(8)).value();
+  ASSERT_EQ(reader.sentinels.size(), 9);
+  EXPECT_EQ(reader.sentinel_quorum, 6);
+  const ByteSpan text = as_bytes("a statement");
+  for (int node = 0; node < 9; ++node) {
+    const Bytes signature = make_settings(config(node)).value().node_signer->sign(text);
+    for (const Sentinel& sentinel : reader.sentinels) {
+      EXPECT_EQ(sentinel.keys.at(0)->verify(text, signature), sentinel.node == NodeId(node));
+    }
+  }
+}
+
+TEST_F(Provision, AConfigWithoutTheSentinelsKeysIsRefusedWithTheWayToGetThem) {
+  Config old = config(8);
+  old.peer_keys.erase(NodeId(2));
+  old.peer_keys.erase(NodeId(7));
+  EXPECT_THAT(make_settings(old).error(),
+              testing::AllOf(HasSubstr("`toruscast init`"), HasSubstr("these nodes: 2, 7")));
+}
+
 TEST_F(Provision, EachStartHasANewNonce) {
   EXPECT_NE(make_settings(config(0)).value().nonce, make_settings(config(0)).value().nonce);
 }
