@@ -46,13 +46,11 @@ fuzz: test-packages
 	cmake --build build-fuzz -j $(JOBS) --target fuzzers
 	tests/fuzz/run $(FUZZ_S)
 
-# clang-tidy on what is installed, and a search everywhere for two classes with one name.
-lint: packages
+# The linters and the type checker, on FILES or on everything, and a search for two classes with one name.
+lint: test-packages
 	@packaging/install-packages packaging/lint-packages.txt
 	@.ci/duplicate-types $(SOURCES)
-	@cmake -S . -B build -G Ninja >/dev/null
-	find src -name '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy-16 -p build --quiet \
-	  --extra-arg=-w --extra-arg=-fno-caret-diagnostics
+	.ci/lint --jobs $(JOBS) $(FILES)
 
 # The systems that the benchmarks compare with.
 peers: packages
