@@ -1,0 +1,66 @@
+// What a node knows of the torus as a whole, from the signed statements of the sentinels.
+// src/quorum implements it, and docs/quorum.md explains it. It never decides a delivery.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/time.h"
+#include "wire/entry.h"
+
+namespace toruscast {
+
+// A sentinel renews its word this often. After an entry that somebody waits for, which is one with
+// a message on a state topic or with no message at all, it speaks at once.
+constexpr Duration kHeartbeatInterval = 1s;
+// A node that lacks nothing is fresh as of one heartbeat ago, plus a round trip. When a node on the
+// way fails, it takes up to half a second more. So an age beyond this one is a sign of trouble.
+constexpr Duration kFreshFor = 5 * kHeartbeatInterval / 2;
+
+// The answers change only in a step of the Assembly, before that of the Node. They are kept in
+// memory, so each start begins with nothing settled and nothing fresh. No time that they give is
+// earlier than this start, except after a suspension, which moves them all back by its length.
+class Quorum {
+ public:
+  virtual ~Quorum() = default;
+
+  // A quorum of the sentinels have stated that they hold this entry of this node's log, by digest,
+  // and all before it. It never falls, and is 0 until something is known to be settled. The entry
+  // is decided here, but need not be on this node's disk yet.
+  virtual Index settled(Source) const = 0;
+  // The last seq up to that entry.
+  virtual Seq settled_seq(Source) const = 0;
+
+  // Every entry of the source that was settled anywhere before this time lies before the end of
+  // this node's log, on the same chain. Holes and gaps in that log are not considered. It has a
+  // value only once a quorum have spoken after this start, which no clock is needed to tell.
+  virtual std::optional<Time> fresh_as_of(Source) const = 0;
+  // The same for another chain than the log, such as a staged or an adopted one, judged by each
+  // sentinel's newest statement. `has` says whether an entry is on that chain. It is not asked
+  // about index 0.
+  virtual std::optional<Time> fresh_as_of(Source,
+                                          const std::function<bool(const EntryId&)>& has) const = 0;
+  // Up to this time, nothing was settled by a source that this node's config lacks.
+  virtual std::optional<Time> knows_all_sources_as_of() const = 0;
+  // At this time a quorum had this node's table of controllers and topics. So nothing had been
+  // settled under a later table, and a topic can only be in the streams that this config names.
+  virtual std::optional<Time> has_same_table_as_of() const = 0;
+
+  // These three take the newest statements at their word, without a digest or a date, so they also
+  // tell of entries that this node lacks.
+  // A quorum say that they hold the stream up to here.
+  virtual Index held_by_quorum(Source) const = 0;
+  // More sentinels than may lie have come this far, so an honest node has logged such an entry.
+  virtual Index logged_elsewhere(Source) const = 0;
+  // How many sentinels name an entry at an index where this node's log has a different one. Those
+  // that are behind settled() are not compared.
+  virtual size_t dissenters(Source) const = 0;
+
+  // Sends a new nonce to every sentinel in the next step. One round trip later the times above are
+  // no earlier than that step, if this node lacks nothing. Use it after a pause, or for an answer
+  // that must not be old. It costs a signature check on each node on the way, and calls that come
+  // faster than 20 a second are served together.
+  virtual void challenge() = 0;
+};
+
+}  // namespace toruscast
