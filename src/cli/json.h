@@ -16,7 +16,4 @@ std::string key_members(std::string_view key);
 
 std::string to_json(const client::Delivery& delivery);
 
-// {"topic", "key", "data": base64}, and optionally "id" and "expires_unix_ms".
-Result<client::Message> parse_message(std::string_view line);
-
 }  // namespace toruscast::cli

@@ -13,6 +13,7 @@
 #include "cli/arrival.h"
 #include "cli/commands.h"
 #include "cli/json.h"
+#include "cli/message_line.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
 

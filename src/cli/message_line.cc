@@ -1,0 +1,143 @@
+#include "cli/message_line.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/json.h"
+
+namespace toruscast::cli {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::string_view kMembers[] = {"topic", "key", "key_base64",
+                                         "data",  "id",  "expires_unix_ms"};
+constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq", "gap"};
+
+// Sees each step of the parser, and stops it with an exception at the first that no message has.
+// The finished object would no longer show a member that was given twice.
+class MemberCheck {
+ public:
+  bool operator()(int depth, Json::parse_event_t event, const Json& parsed) {
+    using enum Json::parse_event_t;
+    if (event == key) note(parsed.get_ref<const std::string&>());
+    if (depth > 0 && (event == object_start || event == array_start)) {
+      throw std::invalid_argument(
+          last_.empty() ? "the line is a list; write each JSON object on a line of its own"
+                        : fmt::format("\"{}\" cannot be an object or a list", last_));
+    }
+    return true;
+  }
+
+ private:
+  void note(const std::string& name) {
+    if (std::ranges::count(kMembers, name) + std::ranges::count(kMembersOfDeliveries, name) == 0) {
+      throw std::invalid_argument(fmt::format("unknown member {}; remove it, or use one of: {}",
+                                              json_string(name.substr(0, 80)),
+                                              fmt::join(kMembers, ", ")));
+    }
+    if (!seen_.insert(name).second) {
+      throw std::invalid_argument(fmt::format("the line has \"{}\" twice; remove one", name));
+    }
+    last_ = name;
+  }
+
+  std::set<std::string> seen_;
+  std::string last_;
+};
+
+auto not_an_object(std::string_view cause) {
+  return fail(
+      R"(the line is not a JSON object: {}; write {{"topic": ..., "key": ..., "data": ...}})"
+      " on one line, in UTF-8, and end it with LF",
+      cause);
+}
+
+Result<Json> parse_object(std::string_view line) try {
+  if (line.find_first_not_of(" \t\r") == line.npos) return not_an_object("it is empty");
+  // The parser would take a NUL for the end of its input.
+  if (line.find('\0') != line.npos) return not_an_object("it has NUL bytes, as UTF-16 does");
+  Json object = Json::parse(line, MemberCheck());
+  if (!object.is_object()) return not_an_object(fmt::format("it is a JSON {}", object.type_name()));
+  return object;
+} catch (const std::invalid_argument& error) {
+  return fail("{}", error.what());
+} catch (const Json::exception& error) {
+  // The library's text begins with its own error code, and may end with the whole message's data.
+  std::string_view cause = error.what();
+  cause.remove_prefix(cause.find(' ') + 1);
+  return not_an_object(cause.substr(0, std::min<size_t>(cause.find("; last read"), 200)));
+}
+
+// OpenSSL's decoder is faster, but turns misplaced padding into data. base64(1) wraps its lines.
+Result<std::string> from_base64(std::string_view text, const char* name) {
+  std::string bytes(text.size(), '\0');
+  size_t size = 0;
+  if (sodium_base642bin(reinterpret_cast<uint8_t*>(bytes.data()), bytes.size(), text.data(),
+                        text.size(), "\r\n", &size, nullptr, sodium_base64_VARIANT_ORIGINAL) != 0 ||
+      text.find('\0') != text.npos) {
+    return fail("\"{}\" is not base64; use the standard alphabet, with padding", name);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+Result<> take_string(Json& object, const char* name, std::string& into) {
+  if (!object[name].is_string()) return fail("the line needs \"{}\" to be a string", name);
+  into = std::move(object[name].get_ref<std::string&>());
+  return {};
+}
+
+// The reverse of key_members().
+Result<> take_key(Json& object, std::string& key) {
+  if (object["key_base64"].is_null()) return take_string(object, "key", key);
+  TRY(take_string(object, "key_base64", key));
+  Result<std::string> exact = from_base64(key, "key_base64");
+  TRY(exact);
+  if (!object["key"].is_null() && object["key"] != Json::parse(json_string(*exact))) {
+    return fail(R"("key" and "key_base64" name different keys; remove one of them)");
+  }
+  key = std::move(*exact);
+  return {};
+}
+
+// A time of this century in another unit would be read as 1970, or as never.
+Result<> take_expiry(const Json& expiry, uint64_t& unix_ms) {
+  constexpr uint64_t kYear2001 = 1'000'000'000;
+  constexpr uint64_t kYear2100 = 4'102'444'800;
+  constexpr std::pair<uint64_t, const char*> kOtherUnits[] = {
+      {1, "seconds"}, {1'000'000, "microseconds"}, {1'000'000'000, "nanoseconds"}};
+  if (!expiry.is_number_unsigned()) return fail("\"expires_unix_ms\" must be a whole number");
+  unix_ms = expiry;
+  for (const auto& [per_second, unit] : kOtherUnits) {
+    if (unix_ms / per_second < kYear2001 || unix_ms / per_second > kYear2100) continue;
+    return fail("\"expires_unix_ms\" is {}, which is a time in {}; give it in milliseconds",
+                unix_ms, unit);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<client::Message> parse_message(std::string_view line) {
+  Result<Json> parsed = parse_object(line);
+  TRY(parsed);
+  Json& object = *parsed;
+  client::Message message;
+  TRY(take_string(object, "topic", message.topic));
+  TRY(take_key(object, message.key));
+  TRY(take_string(object, "data", message.data));
+  if (!object["id"].is_null()) TRY(take_string(object, "id", message.id));
+  if (const Json& expiry = object["expires_unix_ms"]; !expiry.is_null()) {
+    TRY(take_expiry(expiry, message.expires_unix_ms));
+  }
+  Result<std::string> data = from_base64(message.data, "data");
+  TRY(data);
+  message.data = std::move(*data);
+  return message;
+}
+
+}  // namespace toruscast::cli

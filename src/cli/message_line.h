@@ -1,0 +1,15 @@
+// One line of the input of `publish --jsonl`.
+#pragma once
+
+#include "base/result.h"
+#include "toruscast/client.h"
+
+namespace toruscast::cli {
+
+// {"topic", "key", "data": base64}, and optionally "id" and "expires_unix_ms". Any other member is
+// an error, because an order that lost its id or its expiry to a typing mistake would run twice or
+// late. Only those that `subscribe --jsonl` adds are passed over, so that its lines can be
+// replayed.
+Result<client::Message> parse_message(std::string_view line);
+
+}  // namespace toruscast::cli
