@@ -26,8 +26,8 @@ toruscast_folder(client    Threads::Threads)
 toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall toruscast_state
                            nlohmann_json::nlohmann_json ${PROMETHEUS_CORE})
 
-# The client library takes one file from wire/, so that its users need link nothing else.
-target_sources(toruscast_client PRIVATE src/wire/client_frames.cc)
+# The client library takes these files from wire/, so that its users need link nothing else.
+target_sources(toruscast_client PRIVATE src/wire/client_frames.cc src/wire/targets.cc)
 
 if(IPSEC_MB AND IPSEC_MB_HAS_VAES)
   target_link_libraries(toruscast_net PUBLIC ${IPSEC_MB})

@@ -12,7 +12,8 @@ namespace toruscast {
 
 using SegmentNumber = Number<struct SegmentNumberTag, uint32_t>;
 
-constexpr uint32_t kLogFormatVersion = 14;
+constexpr uint32_t kLogFormatVersion = 15;
+// In format 14 no message has attributes, and a release that wrote it would take one for damage.
 // In format 13 no checkpoint takes a skip back, and a release that wrote it would not see that.
 // Format 12 has no message that ends an epoch, and a release that wrote it would lead past one.
 // Format 11 also has zeros in place of the epoch, and no records of certified entries. Their

@@ -3,14 +3,6 @@
 #include "wire/codec.h"
 
 namespace toruscast::state {
-namespace {
-
-void fields(auto& io, auto& value) {
-  io(value.index, value.seq);
-  stored_message_fields(io, value.message);
-}
-
-}  // namespace
 
 Slot slot_of(std::string_view topic, std::string_view key) {
   Bytes bytes;
@@ -21,15 +13,16 @@ Slot slot_of(std::string_view topic, std::string_view key) {
 Bytes encode_value(const Value& value) {
   Bytes bytes;
   bytes.reserve(sizeof value.index + sizeof value.seq + encoded_size(value.message));
-  Writer out(bytes);
-  fields(out, value);
+  Writer{bytes}(value.index, value.seq);
+  append_stored(bytes, value.message);
   return bytes;
 }
 
 std::optional<Value> decode_value(ByteSpan bytes) {
   Value value;
   Reader in(bytes);
-  fields(in, value);
+  in(value.index, value.seq);
+  value.message = read_stored(in);
   return in.done() && is_within_limits(value.message) ? std::optional(value) : std::nullopt;
 }
 

@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/parse_number.h"
 #include "wire/codec.h"
+#include "wire/targets.h"
 
 namespace toruscast {
 namespace {
@@ -14,6 +15,22 @@ constexpr size_t kHeaderBytes = 137;
 constexpr size_t kMaxStretchBytes = (1 + kMaxStretchEntries) * sizeof(Digest);
 constexpr size_t kMaxSealBytes =
     3 * sizeof(uint32_t) + kMaxStretchBytes + kMaxCountersignatureBytes + kMaxSignatureBytes;
+
+// The targets of a message with the most data. That is enough for any set of 4,096 nodes. Those of
+// a shorter message may also take the room that its data leaves.
+constexpr size_t kTargetsRoomBytes = 12 + 4096 / 8;
+
+// The attributes of a stored message, in the order in which they follow its data. A tag is a bit of
+// the word that holds the data's size, so a message without attributes has the bytes that it had
+// in log format 14. A reader that does not know a tag sees an impossible size, and refuses the
+// entry rather than misread it. So a new tag needs a new log format. Bits 17 to 29 are free.
+void for_each_attribute(auto& message, const auto& visit) {
+  visit(uint32_t{1} << 31, message.targets);
+  visit(uint32_t{1} << 30, message.content_hash);
+}
+
+bool is_present(ByteSpan attribute) { return !attribute.empty(); }
+bool is_present(uint64_t attribute) { return attribute != 0; }
 
 // Each kind of hash input begins with a byte of its own, so that none can pass for another.
 enum class Domain : uint8_t { kContent = 1, kSeal, kEntry };
@@ -63,8 +80,7 @@ bool is_well_formed_stretch(ByteSpan stretch) {
 bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size, size_t& padding) {
   Reader in(body);
   for (; count > 0; --count) {
-    StoredMessage message;
-    stored_message_fields(in, message);
+    const StoredMessage message = read_stored(in);
     if (!in.ok() || !is_within_limits(message)) return false;
     const size_t saved = message.data.size - message.data.stored.size();
     size += saved;
@@ -80,18 +96,30 @@ bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size
 ClusterId cluster_id(std::string_view name) { return sha256(as_bytes(name)); }
 
 StoredMessage uncompressed(const MessageView& message) {
-  return {message.topic, message.key, message.publish_id, message.expires_unix_ms,
-          StoredData::uncompressed(message.data)};
+  return {message.topic,
+          message.key,
+          message.publish_id,
+          message.expires_unix_ms,
+          StoredData::uncompressed(message.data),
+          message.targets};
 }
 
 StoredMessage compress(const MessageView& message, Bytes& scratch) {
-  return {message.topic, message.key, message.publish_id, message.expires_unix_ms,
-          compress(message.data, scratch)};
+  return {message.topic,
+          message.key,
+          message.publish_id,
+          message.expires_unix_ms,
+          compress(message.data, scratch),
+          message.targets};
 }
 
 MessageView decompress(const StoredMessage& message, Bytes& scratch) {
-  return {message.topic, message.key, message.publish_id, message.expires_unix_ms,
-          decompress(message.data, scratch)};
+  return {message.topic,
+          message.key,
+          message.publish_id,
+          message.expires_unix_ms,
+          decompress(message.data, scratch),
+          message.targets};
 }
 
 Result<> check_limits(const MessageView& message) {
@@ -103,22 +131,55 @@ Result<> check_limits(const MessageView& message) {
   TRY(at_most("topic", message.topic.size(), kMaxTopicBytes));
   TRY(at_most("key", message.key.size(), kMaxKeyBytes));
   TRY(at_most("publish id", message.publish_id.size(), kMaxPublishIdBytes));
-  return at_most("message", message.data.size(), kMaxDataBytes);
+  TRY(at_most("message", message.data.size(), kMaxDataBytes));
+  if (message.targets.empty()) return {};
+  if (!Targets::decode(message.targets)) return fail("the message's targets are malformed");
+  if (message.data.size() + message.targets.size() <= kMaxDataBytes + kTargetsRoomBytes) return {};
+  return fail(
+      "the ids of its nodes lie so far apart that they take {} bytes, and with the data that may "
+      "come to {}; shorten the message, or send it to the nodes in groups",
+      message.targets.size(), kMaxDataBytes + kTargetsRoomBytes);
 }
 
 bool is_within_limits(const StoredMessage& message) {
-  return check_limits({message.topic, message.key, message.publish_id}) &&
-         message.data.stored.size() <= message.data.size && message.data.size <= kMaxDataBytes;
+  return check_limits({message.topic, message.key, message.publish_id, 0, {}, message.targets}) &&
+         message.data.stored.size() <= message.data.size && message.data.size <= kMaxDataBytes &&
+         message.data.size + message.targets.size() <= kMaxDataBytes + kTargetsRoomBytes;
 }
 
 size_t encoded_size(const StoredMessage& message) {
-  return 5 * sizeof(uint32_t) + sizeof message.expires_unix_ms + message.topic.size() +
-         message.key.size() + message.publish_id.size() + message.data.stored.size();
+  size_t size = encoded_bytes(message.topic, message.key, message.publish_id,
+                              message.expires_unix_ms, message.data.size, message.data.stored);
+  for_each_attribute(message, [&](uint32_t, const auto& attribute) {
+    if (is_present(attribute)) size += encoded_bytes(attribute);
+  });
+  return size;
 }
 
 void append_stored(Bytes& body, const StoredMessage& message) {
+  uint32_t size_and_tags = message.data.size;
+  for_each_attribute(message, [&](uint32_t tag, const auto& attribute) {
+    if (is_present(attribute)) size_and_tags |= tag;
+  });
   Writer out(body);
-  stored_message_fields(out, message);
+  out(message.topic, message.key, message.publish_id, message.expires_unix_ms, size_and_tags,
+      message.data.stored);
+  for_each_attribute(message, [&](uint32_t, const auto& attribute) {
+    if (is_present(attribute)) out(attribute);
+  });
+}
+
+StoredMessage read_stored(Reader& in) {
+  StoredMessage message;
+  in(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data.size,
+     message.data.stored);
+  for_each_attribute(message, [&](uint32_t tag, auto& attribute) {
+    if ((message.data.size & tag) == 0) return;
+    in(attribute);
+    // The tag of an empty attribute stays in the size, so that no message has a second form.
+    if (is_present(attribute)) message.data.size &= ~tag;
+  });
+  return message;
 }
 
 void append_message(Bytes& body, const MessageView& message) {
@@ -231,7 +292,7 @@ EntryPtr Entry::decode(Bytes bytes) {
 MessageIterator& MessageIterator::operator++() {
   if (--left_ == 0) return *this;
   Reader in(rest_);
-  stored_message_fields(in, message_);
+  message_ = read_stored(in);
   rest_ = in.rest();
   return *this;
 }

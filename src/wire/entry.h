@@ -27,6 +27,7 @@ struct MessageView {
   std::string_view publish_id;  // chosen by the client, so that a retry is not sent twice; or empty
   uint64_t expires_unix_ms = 0;  // 0: never
   ByteSpan data;
+  ByteSpan targets;  // encoded Targets, or empty if the message is for every node
 };
 
 // A message as entries and the state's values hold it.
@@ -36,13 +37,14 @@ struct StoredMessage {
   std::string_view publish_id;
   uint64_t expires_unix_ms = 0;
   StoredData data;
+  // The attributes. One that is empty or zero takes no bytes.
+  ByteSpan targets;
+  uint64_t content_hash = 0;  // tells a retry from another message with the same publish id
 };
 
-// `io` is a Reader or a Writer.
-void stored_message_fields(auto& io, auto& message) {
-  io(message.topic, message.key, message.publish_id, message.expires_unix_ms, message.data.size,
-     message.data.stored);
-}
+class Reader;
+// The result points into the reader's input, and is well formed only if is_within_limits().
+StoredMessage read_stored(Reader& in);
 
 // Each result points into the message's memory, or into `scratch`.
 StoredMessage uncompressed(const MessageView& message);

@@ -321,14 +321,14 @@ TEST_F(StoreTest, AnotherClustersLogIsRefusedAndLeftAlone) {
   EXPECT_EQ(disk.changes(), before);
 }
 
-TEST_F(StoreTest, ALogOfAnEarlierFormatIsRefusedAndLeftAlone) {
+TEST_F(StoreTest, ALogOfAnUnknownFormatIsRefusedAndLeftAlone) {
   log.reset();
   const auto file = *disk.open(list_files(disk)->segments.begin()->second);
   BlockBuffer buffer;
   const std::span<uint8_t> blocks = buffer.take(2 * kBlockBytes);
   ASSERT_TRUE(file->read(0, blocks));
   SegmentHeader header = decode_header(blocks).value();
-  for (const uint32_t version : {6, 10}) {
+  for (const uint32_t version : {6u, 10u, kLogFormatVersion + 1}) {
     header.version = version;
     encode_headers(header, blocks);
     ASSERT_TRUE(file->write(0, blocks));

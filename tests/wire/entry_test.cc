@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "tests/wire/sample_entries.h"
 #include "wire/codec.h"
+#include "wire/targets.h"
 
 namespace toruscast {
 namespace {
@@ -82,6 +83,78 @@ TEST(Entry, MustFitEvenIfItsMessagesWereNotCompressed) {
   EXPECT_EQ(decode_with_data({{kMaxDataBytes + 1}}), nullptr);
   EXPECT_EQ(decode_with_data({{UINT32_MAX}, {2}}), nullptr);
   EXPECT_EQ(decode_with_data({{4, as_bytes("block")}}), nullptr);
+}
+
+Bytes targets_of(std::initializer_list<uint32_t> ids, uint64_t epoch = 1) {
+  return Targets::encode(epoch, std::vector<NodeId>(ids.begin(), ids.end()));
+}
+
+bool is_well_formed(const Bytes& bytes) {
+  Reader in(bytes);
+  const StoredMessage message = read_stored(in);
+  return in.done() && is_within_limits(message);
+}
+
+TEST(StoredMessage, WithoutAttributesHasTheBytesOfFormat14) {
+  Bytes bytes;
+  append_message(bytes, {"t", "k", "i", 5, as_bytes("data")});
+  EXPECT_EQ(to_hex(bytes),
+            "0100000074010000006b01000000690500000000000000040000000400000064617461");
+}
+
+TEST(StoredMessage, KeepsItsAttributes) {
+  const Bytes targets = targets_of({3, 700});
+  const StoredMessage message{"t",     "k", "i", 5, StoredData::uncompressed(as_bytes("data")),
+                              targets, 77};
+  Bytes bytes;
+  append_stored(bytes, message);
+  EXPECT_EQ(bytes.size(), encoded_size(message));
+  ASSERT_TRUE(is_well_formed(bytes));
+  Reader in(bytes);
+  const StoredMessage read = read_stored(in);
+  Bytes scratch;
+  EXPECT_EQ(as_text(decompress(read, scratch).data), "data");
+  EXPECT_EQ(to_hex(decompress(read, scratch).targets), to_hex(targets));
+  EXPECT_EQ(read.content_hash, 77u);
+}
+
+TEST(StoredMessage, IsMalformedWithAnUnknownTagOrAnEmptyOrBrokenAttribute) {
+  const auto with = [](int bit, const auto&... attribute) {
+    Bytes bytes;
+    Writer{bytes}(std::string_view("t"), ByteSpan(), ByteSpan(), uint64_t{0}, uint32_t{1} << bit,
+                  ByteSpan(), attribute...);
+    return bytes;
+  };
+  EXPECT_TRUE(is_well_formed(with(31, ByteSpan(targets_of({1})))));
+  EXPECT_FALSE(is_well_formed(with(31, ByteSpan())));
+  EXPECT_FALSE(is_well_formed(with(31, as_bytes("no targets"))));
+  EXPECT_FALSE(is_well_formed(with(30, uint64_t{0})));
+  for (int bit = 17; bit < 30; ++bit) EXPECT_FALSE(is_well_formed(with(bit))) << bit;
+}
+
+TEST(StoredMessage, TheLargestHasRoomForAnySetOf4096Nodes) {
+  const std::string topic(kMaxTopicBytes, 't'), key(kMaxKeyBytes, 'k'), id(kMaxPublishIdBytes, 'i');
+  const Bytes data(kMaxDataBytes), all = targets_of({0, 4095}), wider = targets_of({0, 4096});
+  EXPECT_TRUE(check_limits({topic, key, id, 0, data, all}));
+  StoredMessage stored = uncompressed({topic, key, id, 0, data, all});
+  stored.content_hash = 1;
+  EXPECT_LE(encoded_size(stored), Entry::kMaxBodyBytes);
+  EXPECT_FALSE(check_limits({topic, key, id, 0, data, wider}));
+  EXPECT_FALSE(is_within_limits(uncompressed({topic, key, id, 0, data, wider})));
+  EXPECT_TRUE(check_limits({topic, key, id, 0, ByteSpan(data).subspan(1), wider}));
+}
+
+TEST(Targets, NameTheirNodesInTheirOwnEpochAlone) {
+  const Bytes bytes = targets_of({5, 12, 13, 30}, 2);
+  EXPECT_EQ(Targets::decode(bytes)->nodes(),
+            (std::vector{NodeId(5), NodeId(12), NodeId(13), NodeId(30)}));
+  for (uint32_t id = 0; id < 64; ++id) {
+    const bool is_named = id == 5 || id == 12 || id == 13 || id == 30;
+    EXPECT_EQ(addressee(bytes, 2, NodeId(id)),
+              is_named ? Addressee::kThisNode : Addressee::kOtherNodes);
+    EXPECT_EQ(addressee(bytes, 3, NodeId(id)), Addressee::kUnknown);
+    EXPECT_EQ(addressee({}, 3, NodeId(id)), Addressee::kThisNode);
+  }
 }
 
 }  // namespace
