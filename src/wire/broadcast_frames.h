@@ -1,0 +1,152 @@
+// The frames that carry entries down the trees and repair what was missed.
+#pragma once
+
+#include <tuple>
+
+#include "base/limits.h"
+#include "wire/codec.h"
+#include "wire/hash.h"
+
+namespace toruscast {
+
+// Between any two neighbours. Within a family the link tells the tree, so no frame names one.
+
+// Parent to child: this tree's vote for an entry, and its shard of the payload or nothing.
+struct Copy {
+  Source source;
+  Index index;
+  Digest digest{};
+  uint32_t entry_bytes = 0;
+  ByteSpan shard;
+  Family family = kOwnFamily;
+  auto fields() { return std::tie(source, family, index, digest, entry_bytes, shard); }
+};
+
+// Parent to child: forget my copies from this index on. They came by a link that has since fallen,
+// and I will send again those that I still stand by.
+struct Retract {
+  Source source;
+  Index from;
+  Family family = kOwnFamily;
+  auto fields() { return std::tie(source, family, from); }
+};
+
+// Child to parent: send me entries from `next` on, up to `lane_bytes` by lane_cost(). 0 closes it.
+struct Window {
+  Source source;
+  Index next;
+  uint32_t lane_bytes = 0;
+  Family family = kOwnFamily;
+  // In a spare: this entry is overdue at my node or below it. If you lack it too, ask your parent.
+  Index overdue;
+  bool votes_only = false;  // leave the shards out
+  bool pulling = false;     // I pull entries, so tell me at once of each that you decide
+  auto fields() { return std::tie(source, family, next, lane_bytes, overdue, votes_only, pulling); }
+};
+
+// To a neighbour that has decided this entry: I have its majority, so send me these of its bytes.
+struct Pull {
+  Source source;
+  Index index;
+  uint32_t from = 0;
+  uint32_t to = UINT32_MAX;  // the first that I do not need
+  auto fields() { return std::tie(source, index, from, to); }
+};
+
+// The answer to Pull, in pieces. It ends if I no longer keep the entry, or your window has passed
+// it.
+struct Pulled {
+  Source source;
+  Index index;
+  uint32_t offset = 0;
+  ByteSpan piece;
+  auto fields() { return std::tie(source, index, offset, piece); }
+};
+
+// Where one spare tree says that a stream ends. The other fields are as below. By default it says
+// nothing.
+struct HeadClaim {
+  Index head;
+  uint8_t hearsay = UINT8_MAX;
+  uint8_t delay = 0;
+  bool operator==(const HeadClaim&) const = default;
+};
+
+// Parent to child: as far as this tree knows the stream ends at `head`, and it has nothing before
+// `floor`.
+struct RangeAdvert {
+  Source source;
+  Index floor;
+  Index head;
+  // 0 if this came down the tree from the source, else how many times it was patched on the way.
+  uint8_t hearsay = 0;
+  // If not 0, the child's window begins in a hole that ends here, and which may yet be filled.
+  Index hole_end;
+  std::array<HeadClaim, kMaxFamilies - 1> spares;  // the tree of each spare family on this link
+  // How long news of the head may take to come down the tree to me, in units of 32 ms.
+  uint8_t delay = 0;
+  // If not 0, this tree's first node has lost touch with the source, and this is the hearsay with
+  // which a node on the way has borne the head out.
+  TrailingNumber firm_hearsay{};
+  // Of the controller's key in my config, or 0 if I have delivered past its fence.
+  TrailingShort generation{};
+  auto fields() {
+    auto& [a, b, c] = spares;
+    return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
+                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay, firm_hearsay, generation);
+  }
+};
+
+// Parent to child in the source's tree of shortest paths: the MACs of the seal whose stretch begins
+// at `index`, for the child's subtree in preorder.
+struct SealMacs {
+  Source source;
+  Index index;
+  ByteSpan macs;
+  auto fields() { return std::tie(source, index, macs); }
+};
+
+// To any neighbour: answer with a Pong of this number. Round trips around me take so long, and
+// spend so much of that in queues.
+struct Ping {
+  uint32_t number = 0;
+  uint32_t round_trip_us = 0;
+  uint32_t queueing_us = 0;
+  auto fields() { return std::tie(number, round_trip_us, queueing_us); }
+};
+
+struct Pong {
+  uint32_t number = 0;
+  uint32_t step_gap_us = 0;  // the ping may have waited this long for me to look at my links
+  auto fields() { return std::tie(number, step_gap_us); }
+};
+
+// To any neighbour: my log has a hole. Send me these entries, from `last` down.
+struct BackfillRequest {
+  Source source;
+  Index first;
+  Index last;
+  // Every node that is fewer hops than this from me lacks `last`. 0 if the request is passed on.
+  uint32_t lacking_radius = 0;
+  auto fields() { return std::tie(source, first, last, lacking_radius); }
+};
+
+// The entries from `last` down, as many as fit, each after its length. None means that I no longer
+// keep `last`.
+struct BackfillReply {
+  Source source;
+  Index last;
+  ByteSpan entries;
+  auto fields() { return std::tie(source, last, entries); }
+};
+
+// To any neighbour, and only where a config lacks a source. It replaces the one before.
+struct UnknownSources {
+  static constexpr NodeId kAsks{UINT32_MAX};
+  // Each is a source and a root: a node above you in that root's tree has entries of the source.
+  // With kAsks for the root: you have such entries and my config lacks the source, so tell me that.
+  ByteSpan items;
+  auto fields() { return std::tie(items); }
+};
+
+}  // namespace toruscast
