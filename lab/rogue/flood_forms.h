@@ -7,7 +7,7 @@
 namespace toruscast::lab {
 
 constexpr auto kFloodForms = std::to_array<std::string_view>(
-    {// One for each kind of frame, in the order of wire/frames.h.
+    {// One for each kind of frame in wire/frames.h.
      "copy", "window", "range-advert", "prepare", "fetch", "lead", "accept", "promise", "fetched",
      "accepted", "roll-call", "roll-answer", "bid", "noted", "rows-wanted", "rows-sent",
      "value-wanted", "value-sent", "ids-wanted", "ids-sent", "backfill-request", "backfill-reply",

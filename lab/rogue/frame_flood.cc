@@ -13,8 +13,9 @@
 namespace toruscast::lab {
 namespace {
 
-static_assert(kFloodForms[std::variant_size_v<Frame> - 1] != "large-copy" &&
-                  kFloodForms[std::variant_size_v<Frame>] == "large-copy",
+// ServiceFrame is no kind of its own.
+constexpr size_t kKindsOfFrame = std::variant_size_v<Frame> - 1;
+static_assert(kFloodForms[kKindsOfFrame] == "large-copy",
               "each kind of frame needs a form of flood");
 
 // Time for the links to come up again, or for the state to be delivered.

@@ -25,6 +25,8 @@ std::string field(const auto& value) {
     for (size_t port = 0; port < value.size(); ++port)
       authors += value[port].empty() ? "" : std::to_string(port);
     return authors;
+  } else if constexpr (requires { value.is_set(); }) {
+    return field(value.value);
   } else {
     return fmt::format("{}", value);
   }
@@ -42,14 +44,16 @@ std::string describe(const Entry& entry) {
 
 const char* frame_name(size_t kind) {
   static constexpr const char* kNames[] = {
-      "Copy",      "Window",    "RangeAdvert",     "Prepare",       "Fetch",       "Lead",
-      "Accept",    "Promise",   "Fetched",         "Accepted",      "RollCall",    "RollAnswer",
-      "Bid",       "Noted",     "RowsWanted",      "RowsSent",      "ValueWanted", "ValueSent",
-      "IdsWanted", "IdsSent",   "BackfillRequest", "BackfillReply", "Certificate", "Progress",
-      "Locked",    "Query",     "Disowned",        "Release",       "Detour",      "SealMacs",
-      "Ping",      "Pong",      "Retract",         "Pull",          "Pulled",      "Poll",
-      "Recheck",   "Rechecked", "UnknownSources"};
-  return kind < std::size(kNames) ? kNames[kind] : "Frame";
+      "Copy",          "Retract",        "Window",      "Pull",        "Pulled",
+      "RangeAdvert",   "SealMacs",       "Ping",        "Pong",        "BackfillRequest",
+      "BackfillReply", "UnknownSources", "Bid",         "Prepare",     "Recheck",
+      "Fetch",         "Lead",           "Accept",      "Certificate", "Query",
+      "Release",       "Noted",          "Promise",     "Rechecked",   "Fetched",
+      "Accepted",      "Progress",       "Locked",      "Disowned",    "Detour",
+      "Poll",          "IdsWanted",      "IdsSent",     "RollCall",    "RollAnswer",
+      "RowsWanted",    "RowsSent",       "ValueWanted", "ValueSent",   "ServiceFrame"};
+  static_assert(std::size(kNames) == std::variant_size_v<Frame>);
+  return kNames[kind];
 }
 
 std::string describe_frame(ByteSpan bytes) {
@@ -62,6 +66,9 @@ std::string describe_frame(ByteSpan bytes) {
   if (const Window* window = std::get_if<Window>(&*frame)) {
     return fmt::format("Window {} {} {} {} overdue {}", window->source, field(window->family),
                        window->next, window->lane_bytes, window->overdue);
+  }
+  if (std::holds_alternative<ServiceFrame>(*frame)) {
+    return fmt::format("ServiceFrame {} ({} bytes)", bytes[0], bytes.size());
   }
   std::string text = frame_name(frame->index());
   const auto add = [&](const auto&... values) { ((text += " " + field(values)), ...); };

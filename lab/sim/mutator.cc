@@ -56,6 +56,10 @@ class Mutator {
   void change(Number<Tag, T>& number) {
     change(number.value);
   }
+  template <uint8_t kTag, class T>
+  void change(Extension<kTag, T>& extension) {
+    change(extension.value);
+  }
   template <size_t N>
   void change(std::array<uint8_t, N>& digest) {
     random_.one_in(4) ? digest.fill(0) : flip_a_bit(digest);
@@ -70,7 +74,9 @@ class Mutator {
   Bytes changed(ByteSpan bytes) {
     if (random_.one_in(8)) return scribbled(bytes);
     if (const EntryPtr entry = Entry::decode_copy(bytes)) return changed_entry(*entry);
-    if (const auto frame = decode_frame(bytes)) return mutate_frame(*frame, random_);
+    const std::optional<Frame> frame = decode_frame(bytes);
+    if (frame && !std::holds_alternative<ServiceFrame>(*frame))
+      return mutate_frame(*frame, random_);
 
     Reader list(bytes);
     ByteSpan first;

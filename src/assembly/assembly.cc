@@ -45,12 +45,15 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
 void Assembly::start(Store& store, Links& links, Time now) {
   disk_answered_ = now;
   node_ = std::make_unique<Node>(settings_, store, links, now);
+  router_ = std::make_unique<Router>(*node_);
   reporter_ = std::make_unique<rollcall::NodeReporter>(settings_.self, *node_, *log_,
                                                        [this] { return courier_->is_fetching(); });
-  clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *node_, *reporter_);
+  clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *reporter_);
+  router_->add(*clerk_, Router::Order::kBeforeProtocol);
   clerk_->set_history_bytes(log_->least_history_bytes());
   if (clerk_->back_pressure()) node_->set_admission_control(*clerk_->back_pressure());
-  courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links(), *clerk_);
+  courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links());
+  router_->add(*courier_, Router::Order::kAfterProtocol);
 
   const auto own = std::ranges::find(settings_.controllers, settings_.self, &Controller::node);
   if (own == settings_.controllers.end()) return;
@@ -86,9 +89,8 @@ Time Assembly::step(Time now) {
   if (chore_ != Chore::kNone) {
     node_->note_disk_wait(std::max(chore_began_, disk_answered_ + kDiskHung));
   }
-  const Time roll_call = clerk_->step(now);  // first, or a backlog would leave it no room on a link
-  return std::min({roll_call, node_->step(now), courier_->step(now),
-                   keeper_->step(now, log_->waits_for_state())});
+  const Time wake = router_->step(now);
+  return std::min(wake, keeper_->step(now, log_->waits_for_state()));
 }
 
 // An operator replaces the next node once this one is ready, so it must have its state by then. The

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "assembly/pacer.h"
-#include "node/node.h"
+#include "node/router.h"
 #include "rollcall/clerk.h"
 #include "state/courier.h"
 #include "state/notary.h"
@@ -30,7 +30,7 @@ class Assembly {
   Result<> open_log(LogOptions options, WallTime now);
   // `store` is log(), or something that passes everything on to it.
   void start(Store& store, Links& links, Time now);
-  LinkListener& listener() const { return *courier_; }
+  LinkListener& listener() const { return *router_; }
 
   // `cpu_time` is all that the process has used so far. True if the node is busy, and has already
   // relayed the copies that had come: the links should then be written before the step.
@@ -66,6 +66,7 @@ class Assembly {
   std::unique_ptr<Log> log_;
   std::unique_ptr<state::Notary> notary_;  // on a controller
   std::unique_ptr<Node> node_;
+  std::unique_ptr<Router> router_;
   std::unique_ptr<rollcall::Reporter> reporter_;
   std::unique_ptr<rollcall::Clerk> clerk_;
   std::unique_ptr<state::Courier> courier_;

@@ -31,7 +31,7 @@ void HeadTracker::hear(Tree tree, const RangeAdvert& extent) {
   for (Tree each; each.value < trees_; ++each)
     highest_start_ = std::max(highest_start_, start(each));
   hear(kOwnFamily, tree, {extent.head, extent.hearsay, extent.delay},
-       std::min<uint64_t>(extent.firm_hearsay.value, kUnknown));
+       std::min(extent.firm_hearsay.value, kUnknown));
 }
 
 void HeadTracker::forget(Tree tree) { hear(tree, {.hearsay = kUnknown}); }
@@ -114,8 +114,7 @@ RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) c
   const bool can_patch = caught_up_ || own.head >= end_;
   const uint8_t patched = can_patch ? hearsay_ + 1 : kUnknown;
   own.hearsay = std::min(parent.hearsay, patched);
-  if (parent.has_lost_source())
-    own.firm_hearsay = TrailingNumber(std::min(parent.firm_hearsay, patched));
+  if (parent.has_lost_source()) own.firm_hearsay = {std::min(parent.firm_hearsay, patched)};
   if (own.hearsay < kLate) own.delay = own.hearsay < parent.hearsay ? delay_ : parent.delay;
   return own;
 }

@@ -170,7 +170,7 @@ RangeAdvert Stream::range_for(Port port) const {
                  : heads_.pass_on(trees.id(), trees.routes().out[port.value], next() - 1);
   }
   if (controller_.generation() > Generation() && !is_past_fence())
-    extent.generation = TrailingShort(controller_.generation().value);
+    extent.generation = {controller_.generation().value};
   return extent;
 }
 
@@ -235,7 +235,7 @@ void Stream::weigh_source_range(Time now) {
   // What rests on the word of others must not confirm them in turn, or it would outlast its origin.
   range.hearsay = range.head > std::max(next() - 1, known);
   if (may_lack_acknowledged()) range.hearsay = HeadTracker::kLate;
-  range.firm_hearsay = TrailingNumber(is_source_silent_ ? HeadTracker::kUnknown : 0);
+  range.firm_hearsay = {is_source_silent_ ? HeadTracker::kUnknown : uint8_t{0}};
   heads_.hear(source_tree(), range);
 }
 

@@ -9,11 +9,14 @@
 
 namespace toruscast {
 
-// Raise it whenever a frame or an entry changes its layout or its meaning.
-constexpr uint32_t kProtocolVersion = 15;
+// This release speaks the versions from the oldest to the newest, and a link uses the newest that
+// both ends speak. Raise the newest whenever a frame or an entry changes its layout or its meaning.
+// A new extension or ignorable frame needs no new version.
+constexpr uint32_t kProtocolVersion = 16;
+constexpr uint32_t kOldestProtocolVersion = 16;
 
 struct Hello {
-  uint32_t protocol_version = kProtocolVersion;
+  uint32_t protocol_version = kProtocolVersion;  // the newest that the sender speaks
   uint32_t tree_rule_version = 0;
   std::string cluster;
   uint64_t epoch = 0;
@@ -23,12 +26,18 @@ struct Hello {
   Port port;  // the sender's
   NodeId to;
   uint64_t run = 0;  // drawn at each start
+  uint32_t oldest_protocol_version = kOldestProtocolVersion;
 
+  // Whether the sender and this release have a protocol version in common.
+  bool is_compatible() const {
+    return protocol_version >= kOldestProtocolVersion &&
+           oldest_protocol_version <= kProtocolVersion;
+  }
   bool operator==(const Hello&) const = default;
 };
 
 Bytes encode_hello(const Hello& hello);
-// Of another protocol version's Hello, only that field is read.
+// Of a Hello that is not compatible, only the versions are read.
 std::optional<Hello> decode_hello(ByteSpan bytes);
 
 // A peer's text, made fit for a log line.

@@ -91,7 +91,7 @@ Result<> TopologyValidator::check_keys_are_distinct(Port port) const {
 
 Result<> TopologyValidator::check_same_cluster(const Hello& theirs) const {
   const NodeId self = mine_.from;
-  if (theirs.protocol_version != mine_.protocol_version) {
+  if (!theirs.is_compatible()) {
     return fail("another protocol version: node {} speaks {} and its peer {}; upgrade the older",
                 self, mine_.protocol_version, theirs.protocol_version);
   }

@@ -155,7 +155,8 @@ bool Node::Parts::route(Port port, const Kind& frame) {
     if (sync != id_syncs.end()) sync->receive(port, frame);
     return sync != id_syncs.end() || !find(frame.source);
   } else {
-    return false;  // of the roll call or the state, whose sound frames never get here
+    static_assert(std::is_same_v<Kind, Poll>, "no part of the node receives this kind of frame");
+    return false;  // it is sound only inside a Detour
   }
 }
 
@@ -337,12 +338,15 @@ void Node::link_down(Port port) {
 
 void Node::receive(Port port, ByteSpan bytes) {
   parts_->context.links.note_received(bytes.size());
-  const std::optional<Frame> frame = decode_frame(bytes);
-  if (!frame || !std::visit([&](const auto& kind) { return parts_->route(port, kind); }, *frame)) {
-    ++parts_->context.port_status[port.value].bad_frames;
-  }
+  const auto route = [&](const auto& frame) { return parts_->route(port, frame); };
+  const bool is_consensus = !bytes.empty() && kConsensusRange.contains(bytes[0]);
+  const bool is_sound = is_consensus ? ConsensusFrames::dispatch(bytes, route)
+                                     : BroadcastFrames::dispatch(bytes, route);
+  if (!is_sound) count_bad_frame(port);
   parts_->bound_tallies();
 }
+
+void Node::count_bad_frame(Port port) { ++parts_->context.port_status[port.value].bad_frames; }
 
 tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
   if (parts_->proposer) return parts_->proposer->publish(message);

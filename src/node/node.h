@@ -26,6 +26,8 @@ class Node final : public LinkListener {
   void link_up(Port port) override;
   void link_down(Port port) override;
   void receive(Port port, ByteSpan frame) override;
+  // A service has had a frame that no healthy neighbour sends.
+  void count_bad_frame(Port port);
 
   // The message's seq. Acknowledge it once store.delivered(*own_source()) has reached that. A
   // publish id that was seen before gives its first seq again.

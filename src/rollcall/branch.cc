@@ -105,9 +105,9 @@ Time Branch::collect(Ports up) {
     if (child.answered || !has_port(up, child.port)) continue;
     give_up_at = std::max(give_up_at, begun_ + patience_ * (child.height + 2));
     if (child.called || !links_.has_room(child.port)) continue;
-    links_.send(child.port,
-                RollCall{source_, round_, question_, static_cast<uint8_t>(patience_ / 1ms),
-                         TrailingNumber(seq_.value)});
+    links_.send(
+        child.port,
+        RollCall{source_, round_, question_, static_cast<uint8_t>(patience_ / 1ms), {seq_}});
     child.called = true;
   }
   return give_up_at;

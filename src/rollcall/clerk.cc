@@ -21,8 +21,8 @@ constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
 }  // namespace
 
-Clerk::Clerk(const Settings& settings, Links& links, LinkListener& protocol, Reporter& reporter)
-    : settings_(settings), links_(links), protocol_(protocol), reporter_(reporter) {
+Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
+    : settings_(settings), links_(links), reporter_(reporter) {
   const auto own = std::ranges::find(settings.controllers, settings.self, &Controller::node);
   if (own == settings.controllers.end()) return;
   own_ = &*own;
@@ -57,27 +57,13 @@ void Clerk::set_history_bytes(uint64_t bytes) {
                             bytes >= kLeastHistoryBytes);
 }
 
-void Clerk::link_up(Port port) {
-  up_ |= 1 << port.value;
-  protocol_.link_up(port);
-}
+void Clerk::link_up(Port port) { up_ |= 1 << port.value; }
 
-void Clerk::link_down(Port port) {
-  up_ &= ~(1 << port.value);
-  protocol_.link_down(port);
-}
+void Clerk::link_down(Port port) { up_ &= ~(1 << port.value); }
 
-// The protocol counts what is refused here as a bad frame.
-void Clerk::receive(Port port, ByteSpan bytes) {
-  if (is_frame<RollCall, RollAnswer>(bytes)) {
-    stirred_ = true;
-    const std::optional<Frame> frame = decode_frame(bytes);
-    if (frame && (is_frame<RollCall>(bytes) ? take(port, std::get<RollCall>(*frame))
-                                            : take(port, std::get<RollAnswer>(*frame)))) {
-      return;
-    }
-  }
-  protocol_.receive(port, bytes);
+bool Clerk::receive(Port port, ByteSpan bytes) {
+  stirred_ = true;
+  return RollCallFrames::dispatch(bytes, [&](const auto& frame) { return take(port, frame); });
 }
 
 bool Clerk::take(Port port, const RollCall& call) {
@@ -88,7 +74,7 @@ bool Clerk::take(Port port, const RollCall& call) {
   if (call.question > kPositionQuestion) return false;
   Calls& calls = calls_of(*controller, call.question);
   branch(calls, calls.routes.in[port.value])
-      .call(call.round, call.patience_ms * 1ms, Seq(call.seq.value));
+      .call(call.round, call.patience_ms * 1ms, call.seq.value);
   calls.wake_at = Time::min();
   return true;
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "broadcast/service.h"
 #include "broadcast/settings.h"
 #include "rollcall/back_pressure.h"
 #include "rollcall/branch.h"
@@ -23,17 +24,17 @@ class Reporter {
   virtual Duration least_round_trip() const = 0;
 };
 
-// Stands between the links and the protocol, and takes out the frames that are its own.
-class Clerk final : public LinkListener {
+class Clerk final : public Service {
  public:
-  Clerk(const Settings& settings, Links& links, LinkListener& protocol, Reporter& reporter);
+  Clerk(const Settings& settings, Links& links, Reporter& reporter);
 
+  FrameRange frames() const override { return RollCallFrames::kRange; }
+  bool receive(Port port, ByteSpan frame) override;
   void link_up(Port port) override;
   void link_down(Port port) override;
-  void receive(Port port, ByteSpan frame) override;
   // Call after any of the above, after ask(), after a publish, after a link has drained, and at the
   // time returned.
-  Time step(Time now);
+  Time step(Time now) override;
 
   // How much history the logs are sure to have. Until this is called, they are taken to keep it
   // all.
@@ -90,7 +91,6 @@ class Clerk final : public LinkListener {
 
   const Settings& settings_;
   Links& links_;
-  LinkListener& protocol_;
   Reporter& reporter_;
   Ports up_ = 0;
   std::map<std::pair<Source, Question>, Calls> calls_;

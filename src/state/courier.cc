@@ -11,58 +11,46 @@ constexpr Duration kPause = 250ms;
 // A value on a bad sector never comes, so the question is dropped once its asker has lost patience.
 constexpr int kMostLooksAtDisk = kValuePatience / kReadWait;
 
-bool is_about_state(ByteSpan frame) {
-  return is_frame<RowsWanted, RowsSent, ValueWanted, ValueSent>(frame);
-}
-
 }  // namespace
 
-Courier::Courier(const Settings& settings, Keeper& keeper, Links& links, LinkListener& protocol)
-    : keeper_(keeper),
-      links_(links),
-      protocol_(protocol),
-      witnesses_(settings, keeper),
-      peers_(settings.shape.links()) {
+Courier::Courier(const Settings& settings, Keeper& keeper, Links& links)
+    : keeper_(keeper), links_(links), witnesses_(settings, keeper), peers_(settings.shape.links()) {
   for (Port port; port.value < peers_.size(); ++port)
     inquiries_.emplace_back(keeper, witnesses_, port);
 }
 
-void Courier::link_up(Port port) {
-  peers_[port.value].up = true;
-  protocol_.link_up(port);
-}
+void Courier::link_up(Port port) { peers_[port.value].up = true; }
 
 void Courier::link_down(Port port) {
   peers_[port.value] = {.allowance = peers_[port.value].allowance};
   inquiries_[port.value].link_down();
   witnesses_.link_down(port);
-  protocol_.link_down(port);
 }
 
-// What is malformed goes on to the protocol, which counts it against the link.
-void Courier::receive(Port port, ByteSpan bytes) {
-  const auto frame = is_about_state(bytes) ? decode_frame(bytes) : std::nullopt;
-  if (!frame || !take(port, *frame)) protocol_.receive(port, bytes);
+bool Courier::receive(Port port, ByteSpan bytes) {
+  return StateFrames::dispatch(bytes, [&](const auto& frame) {
+    questioned_ = true;
+    take(port, frame);
+    return true;
+  });
 }
 
-bool Courier::take(Port port, const Frame& frame) {
+void Courier::take(Port port, const RowsWanted& wanted) { peers_[port.value].wants_rows = wanted; }
+
+void Courier::take(Port port, const ValueWanted& wanted) {
+  peers_[port.value].wants_value = wanted;
+  peers_[port.value].looks_at_disk = 0;
+}
+
+void Courier::take(Port port, const RowsSent& page) {
+  peers_[port.value].is_clogged = false;
+  inquiries_[port.value].receive(page);
+}
+
+void Courier::take(Port port, const ValueSent& sent) {
   Peer& peer = peers_[port.value];
-  questioned_ = true;
-  if (const auto* wanted = std::get_if<RowsWanted>(&frame)) {
-    peer.wants_rows = *wanted;
-  } else if (const auto* wanted = std::get_if<ValueWanted>(&frame)) {
-    peer.wants_value = *wanted;
-    peer.looks_at_disk = 0;
-  } else if (const auto* page = std::get_if<RowsSent>(&frame)) {
-    peer.is_clogged = false;
-    inquiries_[port.value].receive(*page);
-  } else if (const auto* sent = std::get_if<ValueSent>(&frame)) {
-    if (!std::exchange(peer.owes_value, false)) return true;
-    peer.had_value = keeper_.shelf().has_room() && keeper_.offer_value(sent->source, sent->value);
-  } else {
-    return false;
-  }
-  return true;
+  if (!std::exchange(peer.owes_value, false)) return;
+  peer.had_value = keeper_.shelf().has_room() && keeper_.offer_value(sent.source, sent.value);
 }
 
 Time Courier::step(Time now) {

@@ -4,22 +4,21 @@
 
 #include "base/limits.h"
 #include "base/rate_limit.h"
-#include "broadcast/links.h"
+#include "broadcast/service.h"
 #include "state/inquiry.h"
 
 namespace toruscast::state {
 
-// Stands between the links and the protocol, and takes out the frames that are its own.
-class Courier final : public LinkListener {
+class Courier final : public Service {
  public:
   // The settings must outlive it.
-  Courier(const Settings& settings, Keeper& keeper, Links& links, LinkListener& protocol);
+  Courier(const Settings& settings, Keeper& keeper, Links& links);
 
+  FrameRange frames() const override { return StateFrames::kRange; }
+  bool receive(Port port, ByteSpan frame) override;
   void link_up(Port port) override;
   void link_down(Port port) override;
-  void receive(Port port, ByteSpan frame) override;
-  // Call after any of the above, after a link has drained, and at the time returned.
-  Time step(Time now);
+  Time step(Time now) override;
   // Whether rows or values are lacking.
   bool is_fetching() const;
 
@@ -37,7 +36,10 @@ class Courier final : public LinkListener {
     RateLimit allowance = RateLimit::per_second(kReplayBytesPerS, kStateBurstBytes);
   };
 
-  bool take(Port port, const Frame& frame);
+  void take(Port port, const RowsWanted& wanted);
+  void take(Port port, const ValueWanted& wanted);
+  void take(Port port, const RowsSent& page);
+  void take(Port port, const ValueSent& sent);
   Time answer(Port port, Time now);
   Time ask_for_rows(Port port, Time now);
   Time ask_for_value(Port port, Time now);
@@ -45,7 +47,6 @@ class Courier final : public LinkListener {
 
   Keeper& keeper_;
   Links& links_;
-  LinkListener& protocol_;
   Witnesses witnesses_;
   std::vector<Peer> peers_;         // by port
   std::vector<Inquiry> inquiries_;  // by port

@@ -1,10 +1,8 @@
 // The frames that carry entries down the trees and repair what was missed.
 #pragma once
 
-#include <tuple>
-
 #include "base/limits.h"
-#include "wire/codec.h"
+#include "wire/frame_set.h"
 #include "wire/hash.h"
 
 namespace toruscast {
@@ -13,6 +11,7 @@ namespace toruscast {
 
 // Parent to child: this tree's vote for an entry, and its shard of the payload or nothing.
 struct Copy {
+  static constexpr uint8_t kType = 1;
   Source source;
   Index index;
   Digest digest{};
@@ -25,6 +24,7 @@ struct Copy {
 // Parent to child: forget my copies from this index on. They came by a link that has since fallen,
 // and I will send again those that I still stand by.
 struct Retract {
+  static constexpr uint8_t kType = 2;
   Source source;
   Index from;
   Family family = kOwnFamily;
@@ -33,6 +33,7 @@ struct Retract {
 
 // Child to parent: send me entries from `next` on, up to `lane_bytes` by lane_cost(). 0 closes it.
 struct Window {
+  static constexpr uint8_t kType = 3;
   Source source;
   Index next;
   uint32_t lane_bytes = 0;
@@ -46,6 +47,7 @@ struct Window {
 
 // To a neighbour that has decided this entry: I have its majority, so send me these of its bytes.
 struct Pull {
+  static constexpr uint8_t kType = 4;
   Source source;
   Index index;
   uint32_t from = 0;
@@ -56,6 +58,7 @@ struct Pull {
 // The answer to Pull, in pieces. It ends if I no longer keep the entry, or your window has passed
 // it.
 struct Pulled {
+  static constexpr uint8_t kType = 5;
   Source source;
   Index index;
   uint32_t offset = 0;
@@ -75,6 +78,7 @@ struct HeadClaim {
 // Parent to child: as far as this tree knows the stream ends at `head`, and it has nothing before
 // `floor`.
 struct RangeAdvert {
+  static constexpr uint8_t kType = 6;
   Source source;
   Index floor;
   Index head;
@@ -87,9 +91,9 @@ struct RangeAdvert {
   uint8_t delay = 0;
   // If not 0, this tree's first node has lost touch with the source, and this is the hearsay with
   // which a node on the way has borne the head out.
-  TrailingNumber firm_hearsay{};
+  Extension<1, uint8_t> firm_hearsay{};
   // Of the controller's key in my config, or 0 if I have delivered past its fence.
-  TrailingShort generation{};
+  Extension<2, uint16_t> generation{};
   auto fields() {
     auto& [a, b, c] = spares;
     return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
@@ -100,6 +104,7 @@ struct RangeAdvert {
 // Parent to child in the source's tree of shortest paths: the MACs of the seal whose stretch begins
 // at `index`, for the child's subtree in preorder.
 struct SealMacs {
+  static constexpr uint8_t kType = 7;
   Source source;
   Index index;
   ByteSpan macs;
@@ -109,6 +114,7 @@ struct SealMacs {
 // To any neighbour: answer with a Pong of this number. Round trips around me take so long, and
 // spend so much of that in queues.
 struct Ping {
+  static constexpr uint8_t kType = 8;
   uint32_t number = 0;
   uint32_t round_trip_us = 0;
   uint32_t queueing_us = 0;
@@ -116,6 +122,7 @@ struct Ping {
 };
 
 struct Pong {
+  static constexpr uint8_t kType = 9;
   uint32_t number = 0;
   uint32_t step_gap_us = 0;  // the ping may have waited this long for me to look at my links
   auto fields() { return std::tie(number, step_gap_us); }
@@ -123,6 +130,7 @@ struct Pong {
 
 // To any neighbour: my log has a hole. Send me these entries, from `last` down.
 struct BackfillRequest {
+  static constexpr uint8_t kType = 10;
   Source source;
   Index first;
   Index last;
@@ -134,6 +142,7 @@ struct BackfillRequest {
 // The entries from `last` down, as many as fit, each after its length. None means that I no longer
 // keep `last`.
 struct BackfillReply {
+  static constexpr uint8_t kType = 11;
   Source source;
   Index last;
   ByteSpan entries;
@@ -142,11 +151,16 @@ struct BackfillReply {
 
 // To any neighbour, and only where a config lacks a source. It replaces the one before.
 struct UnknownSources {
+  static constexpr uint8_t kType = 12;
   static constexpr NodeId kAsks{UINT32_MAX};
   // Each is a source and a root: a node above you in that root's tree has entries of the source.
   // With kAsks for the root: you have such entries and my config lacks the source, so tell me that.
   ByteSpan items;
   auto fields() { return std::tie(items); }
 };
+
+using BroadcastFrames =
+    FrameSet<kBroadcastRange, Copy, Retract, Window, Pull, Pulled, RangeAdvert, SealMacs, Ping,
+             Pong, BackfillRequest, BackfillReply, UnknownSources>;
 
 }  // namespace toruscast

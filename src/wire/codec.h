@@ -6,6 +6,8 @@
 #include <bit>
 #include <concepts>
 #include <cstring>
+#include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -15,10 +17,38 @@ namespace toruscast {
 
 static_assert(std::endian::native == std::endian::little);
 
-// A number that may only be the last field, and takes no bytes if it is 0.
-using TrailingNumber = Number<struct TrailingTag, uint64_t>;
-// The same, but it may follow a TrailingNumber, from which its size tells it apart.
-using TrailingShort = Number<struct TrailingTag, uint16_t>;
+// An optional field, which a format may gain without a new version. Extensions follow all the fixed
+// fields, by rising tag, each as its u8 tag and then its value as a byte string. One that has its
+// default value is left out. A tag is never given a second meaning within its format.
+template <uint8_t kTag, class T>
+struct Extension {
+  static_assert(kTag > 0);
+  // Such a value is the extension's whole byte string, and needs no length of its own.
+  static constexpr bool kIsBytes = std::same_as<T, ByteSpan> || std::same_as<T, std::string_view>;
+
+  T value{};
+
+  bool is_set() const {
+    if constexpr (std::same_as<T, ByteSpan>) {
+      return !value.empty();
+    } else {
+      return value != T{};
+    }
+  }
+  bool operator==(const Extension&) const = default;
+};
+
+// Bytes that are written as they are, without a length.
+struct Verbatim {
+  ByteSpan bytes;
+};
+
+// A vector of single bytes is a byte string instead.
+template <class T>
+concept ListItem = !std::same_as<T, uint8_t>;
+
+template <class... Fields>
+size_t encoded_bytes(const Fields&... fields);
 
 // Appends fields to Bytes, or to anything that has `append(ByteSpan)`. `out(a, b, c)` writes three.
 template <class Sink>
@@ -47,9 +77,25 @@ class BasicWriter {
   void put(Number<Tag, T> number) {
     put(number.value);
   }
-  template <class T>
-  void put(Number<TrailingTag, T> number) {
-    if (number.value != 0) put(number.value);
+  template <uint8_t kTag, class T>
+  void put(const Extension<kTag, T>& extension) {
+    if (!extension.is_set()) return;
+    put(kTag);
+    if constexpr (!Extension<kTag, T>::kIsBytes) {
+      put(static_cast<uint32_t>(encoded_bytes(extension.value)));
+    }
+    put(extension.value);
+  }
+  void put(Verbatim verbatim) { raw(verbatim.bytes); }
+  template <class First, class Second>
+  void put(const std::pair<First, Second>& pair) {
+    (*this)(pair.first, pair.second);
+  }
+  // A list follows its count, a u32.
+  template <ListItem T>
+  void put(const std::vector<T>& items) {
+    put(static_cast<uint32_t>(items.size()));
+    for (const T& item : items) put(item);
   }
   template <size_t N>
   void put(const std::array<uint8_t, N>& fixed) {
@@ -125,7 +171,13 @@ class Reader {
 
   ByteSpan rest() const { return rest_; }
   bool ok() const { return ok_; }
-  bool done() const { return ok_ && rest_.empty(); }
+  // Whether all of the input has been read, and understood.
+  bool done() const { return ok_ && rest_.empty() && !has_skipped_; }
+  // The same for a format in which extensions that the reader does not know are passed over.
+  bool done_but_for_extensions() {
+    while (ok_ && !rest_.empty()) skip_extension();
+    return ok_;
+  }
 
  private:
   template <std::integral T>
@@ -144,12 +196,33 @@ class Reader {
   void get(Number<Tag, T>& number) {
     get(number.value);
   }
-  template <class T>
-  void get(Number<TrailingTag, T>& number) {
-    number = {};
-    if (rest_.size() < sizeof(T)) return;
-    get(number.value);
-    ok_ = ok_ && number.value != 0;
+  template <uint8_t kTag, class T>
+  void get(Extension<kTag, T>& extension) {
+    extension = {};
+    while (!rest_.empty() && rest_[0] < kTag) skip_extension();
+    if (rest_.empty() || rest_[0] != kTag) return;
+    Reader in(take_extension());
+    if constexpr (std::same_as<T, ByteSpan>) {
+      extension.value = in.raw(in.rest().size());
+    } else if constexpr (std::same_as<T, std::string_view>) {
+      extension.value = as_text(in.raw(in.rest().size()));
+    } else {
+      in(extension.value);
+    }
+    // A default that is spelt out is malformed, so that each value has one encoding.
+    ok_ = ok_ && in.done() && extension.is_set();
+  }
+  template <class First, class Second>
+  void get(std::pair<First, Second>& pair) {
+    (*this)(pair.first, pair.second);
+  }
+  // The count is only a claim, so items are allocated as their bytes turn up.
+  template <ListItem T>
+  void get(std::vector<T>& items) {
+    uint32_t count;
+    get(count);
+    items.clear();
+    while (items.size() < count && ok_) get(items.emplace_back());
   }
   template <size_t N>
   void get(std::array<uint8_t, N>& fixed) {
@@ -174,9 +247,29 @@ class Reader {
     get(bytes);
     text = as_text(bytes);
   }
+  void get(std::string& text) {
+    std::string_view view;
+    get(view);
+    text = view;
+  }
+
+  ByteSpan take_extension() {
+    uint8_t tag;
+    ByteSpan value;
+    (*this)(tag, value);
+    ok_ = ok_ && tag > last_tag_;
+    last_tag_ = tag;
+    return value;
+  }
+  void skip_extension() {
+    take_extension();
+    has_skipped_ = true;
+  }
 
   ByteSpan rest_;
   bool ok_ = true;
+  bool has_skipped_ = false;
+  uint8_t last_tag_ = 0;
 };
 
 }  // namespace toruscast

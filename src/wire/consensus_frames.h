@@ -1,10 +1,8 @@
 // The frames with which a controller and its neighbours agree on its entries.
 #pragma once
 
-#include <tuple>
-
 #include "base/limits.h"
-#include "wire/codec.h"
+#include "wire/frame_set.h"
 #include "wire/hash.h"
 #include "wire/id_chain.h"
 
@@ -14,12 +12,14 @@ namespace toruscast {
 
 // I am about to ask for this incarnation. Promise no lower one from now on. It fences nobody off.
 struct Bid {
+  static constexpr uint8_t kType = 32;
   Incarnation incarnation;
   auto fields() { return std::tie(incarnation); }
 };
 
 // I have started again. Promise to stage nothing more for my earlier incarnations.
 struct Prepare {
+  static constexpr uint8_t kType = 33;
   Incarnation incarnation;
   uint64_t nonce = 0;  // tells a repeated Prepare from another run's that picked the same number
   auto fields() { return std::tie(incarnation, nonce); }
@@ -27,12 +27,14 @@ struct Prepare {
 
 // Does your Promise still stand? I have had this many promises so far, from all of you.
 struct Recheck {
+  static constexpr uint8_t kType = 34;
   uint64_t promises = 0;
   auto fields() { return std::tie(promises); }
 };
 
 // Send me the entries of mine that you hold, from `last` down to `first`.
 struct Fetch {
+  static constexpr uint8_t kType = 35;
   Index first;
   Index last;
   auto fields() { return std::tie(first, last); }
@@ -40,6 +42,7 @@ struct Fetch {
 
 // I have recovered as `incarnation`, and my chain ends at `head`.
 struct Lead {
+  static constexpr uint8_t kType = 36;
   Incarnation incarnation;
   Index head;
   Index acknowledged;  // no later entry has been acknowledged yet, by any incarnation
@@ -48,6 +51,7 @@ struct Lead {
 
 // Put this on your disk.
 struct Accept {
+  static constexpr uint8_t kType = 37;
   ByteSpan entry;
   auto fields() { return std::tie(entry); }
 };
@@ -58,6 +62,7 @@ using Proofs = std::array<ByteSpan, kMaxLinks>;
 
 // These acceptors have said Accepted of this entry. If they are a majority, it is committed.
 struct Certificate {
+  static constexpr uint8_t kType = 38;
   Index index;
   Digest digest{};
   Proofs proofs;
@@ -66,6 +71,7 @@ struct Certificate {
 
 // Another acceptor is locked on this entry. Say Disowned if you can.
 struct Query {
+  static constexpr uint8_t kType = 39;
   Index index;
   Digest digest{};
   auto fields() { return std::tie(index, digest); }
@@ -73,6 +79,7 @@ struct Query {
 
 // These acceptors have said Disowned. If they are enough, the entry will never be committed.
 struct Release {
+  static constexpr uint8_t kType = 40;
   Incarnation promised;
   Index index;
   Digest digest{};
@@ -92,6 +99,7 @@ constexpr bool has_forgotten(Standing standing) { return standing < kRestarted; 
 
 // The answer to Bid: the highest bid on my disk. If I must catch up first, one with 0 comes before.
 struct Noted {
+  static constexpr uint8_t kType = 41;
   Incarnation bid;
   Standing standing = kSound;  // for your status
   auto fields() { return std::tie(bid, standing); }
@@ -100,6 +108,7 @@ struct Noted {
 // The answer to Prepare, once it is on disk. One that says `forgot` is followed by one that does
 // not.
 struct Promise {
+  static constexpr uint8_t kType = 42;
   uint64_t nonce = 0;    // of the Prepare that this answers
   Incarnation promised;  // the highest that I have promised or noted
   bool granted = false;
@@ -110,18 +119,21 @@ struct Promise {
 
 // The answer to Recheck: I am still running, and no Promise is due to follow my last one.
 struct Rechecked {
+  static constexpr uint8_t kType = 43;
   uint64_t promises = 0;
   auto fields() { return std::tie(promises); }
 };
 
 // One answer to Fetch. They end early if I lack an entry.
 struct Fetched {
+  static constexpr uint8_t kType = 44;
   ByteSpan entry;
   auto fields() { return std::tie(entry); }
 };
 
 // I vouch for this entry, and it is on my disk; or I have decided it.
 struct Accepted {
+  static constexpr uint8_t kType = 45;
   Index index;
   Digest digest{};
   ByteSpan proof;
@@ -130,6 +142,7 @@ struct Accepted {
 
 // How far I have come with your stream. The first one answers Lead.
 struct Progress {
+  static constexpr uint8_t kType = 46;
   Index committed;  // I can vote for every entry up to this one, also after a power cut
   Digest digest{};  // of that entry
   Index decided;
@@ -143,6 +156,7 @@ struct Progress {
 
 // I cannot stage your chain, because I have vouched for this entry and your chain lacks it.
 struct Locked {
+  static constexpr uint8_t kType = 47;
   Index index;
   Digest digest{};
   auto fields() { return std::tie(index, digest); }
@@ -151,6 +165,7 @@ struct Locked {
 // The answer to Query: I have promised this incarnation, and neither vouch for the entry nor have
 // decided it.
 struct Disowned {
+  static constexpr uint8_t kType = 48;
   Incarnation promised;
   Index index;
   Digest digest{};
@@ -161,6 +176,7 @@ struct Disowned {
 // Between two acceptors of one source, by way of a common neighbour. That may be the controller,
 // except for a Certificate.
 struct Detour {
+  static constexpr uint8_t kType = 49;
   Source source;
   Port from;  // the controller's ports to the two
   Port to;
@@ -181,6 +197,7 @@ struct AcceptorReport {
 
 // From one acceptor to another, inside a Detour: this is my run, and this is what I hold.
 struct Poll {
+  static constexpr uint8_t kType = 50;
   Port from;  // the controller's ports to the two
   Port to;
   bool asks = false;    // answer with a Poll, by the way that this one came
@@ -203,6 +220,7 @@ struct Poll {
 
 // Send me this record of the IdChain and those before it, as soon as you hold it.
 struct IdsWanted {
+  static constexpr uint8_t kType = 51;
   Source source;
   uint64_t number = 0;
   ShortDigest digest{};
@@ -210,10 +228,16 @@ struct IdsWanted {
 };
 
 struct IdsSent {
+  static constexpr uint8_t kType = 52;
   Source source;
   uint64_t last = 0;
   ByteSpan records;  // from number `last` downwards
   auto fields() { return std::tie(source, last, records); }
 };
+
+using ConsensusFrames =
+    FrameSet<kConsensusRange, Bid, Prepare, Recheck, Fetch, Lead, Accept, Certificate, Query,
+             Release, Noted, Promise, Rechecked, Fetched, Accepted, Progress, Locked, Disowned,
+             Detour, Poll, IdsWanted, IdsSent>;
 
 }  // namespace toruscast

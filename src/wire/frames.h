@@ -12,30 +12,34 @@
 
 namespace toruscast {
 
-// A frame's first byte is its place in this list, counted from 1. Add only at the end.
-using Frame =
-    std::variant<Copy, Window, RangeAdvert, Prepare, Fetch, Lead, Accept, Promise, Fetched,
-                 Accepted, RollCall, RollAnswer, Bid, Noted, RowsWanted, RowsSent, ValueWanted,
-                 ValueSent, IdsWanted, IdsSent, BackfillRequest, BackfillReply, Certificate,
-                 Progress, Locked, Query, Disowned, Release, Detour, SealMacs, Ping, Pong, Retract,
-                 Pull, Pulled, Poll, Recheck, Rechecked, UnknownSources>;
+// A frame of a service that keeps its kinds to itself, as encode_as_frame() gives it. The links
+// carry it unread, so a new kind changes nothing that includes this header.
+struct ServiceFrame {
+  static constexpr FrameRange kRange{kStateRange.last + 1, UINT8_MAX};
+  ByteSpan bytes;  // the type and the fields
+  auto fields() { return std::tie(bytes); }
+};
 
-// Calls `function` with all that the frame is encoded from: its first byte, and then its fields.
+template <class... Kinds>
+std::variant<Kinds..., ServiceFrame> frame_of(std::tuple<Kinds...>);
+
+// Any frame that a link can send. A kind's place in the variant has no meaning on the wire.
+using Frame = decltype(frame_of(std::tuple_cat(BroadcastFrames::Tuple(), ConsensusFrames::Tuple(),
+                                               RollCallFrames::Tuple(), StateFrames::Tuple())));
+
+template <class Function>
+void with_fields(const ServiceFrame& frame, Function&& function) {
+  function(Verbatim{frame.bytes});
+}
+
+// Calls `function` with all that the frame is encoded from.
 template <class Function>
 void visit_fields(const Frame& frame, Function function) {
-  const uint8_t first_byte = frame.index() + 1;
-  const auto call = [&](const auto&... fields) { function(first_byte, fields...); };
-  // fields() is not const because decoding writes through it. Nothing is written here.
-  std::visit([&](auto& kind) { std::apply(call, kind.fields()); }, const_cast<Frame&>(frame));
+  std::visit([&](const auto& kind) { with_fields(kind, function); }, frame);
 }
 
 void encode_frame(const Frame& frame, Bytes& out);  // appends
+// A ServiceFrame is told by its first byte alone. decode_as() checks the rest.
 std::optional<Frame> decode_frame(ByteSpan bytes);
-
-// By its first byte alone: the rest may be malformed.
-template <class... Kinds>
-bool is_frame(ByteSpan bytes) {
-  return !bytes.empty() && ((bytes[0] == Frame(Kinds{}).index() + 1) || ...);
-}
 
 }  // namespace toruscast

@@ -1,9 +1,7 @@
 // The frames of the roll call.
 #pragma once
 
-#include <tuple>
-
-#include "wire/codec.h"
+#include "wire/frame_set.h"
 
 namespace toruscast {
 
@@ -15,17 +13,19 @@ constexpr Question kPositionQuestion{1};
 
 // Parent to child: report, and have all below you report.
 struct RollCall {
+  static constexpr uint8_t kType = 64;
   Source source;
   uint32_t round = 0;
   Question question = kHealthQuestion;
   uint8_t patience_ms = 0;  // for each level of the tree
   // A message that a publisher waits for. Back-pressure names none, and calls over full links.
-  TrailingNumber seq{};
+  Extension<1, Seq> seq{};
   auto fields() { return std::tie(source, round, question, patience_ms, seq); }
 };
 
 // Child to parent: the reports of my subtree, from its place `first` on.
 struct RollAnswer {
+  static constexpr uint8_t kType = 65;
   Source source;
   uint32_t round = 0;
   uint32_t first = 0;
@@ -33,5 +33,7 @@ struct RollAnswer {
   Question question = kHealthQuestion;
   auto fields() { return std::tie(source, round, question, first, reports); }
 };
+
+using RollCallFrames = FrameSet<kRollCallRange, RollCall, RollAnswer>;
 
 }  // namespace toruscast

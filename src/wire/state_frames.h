@@ -1,9 +1,7 @@
 // The frames with which a node fetches the state that it lacks.
 #pragma once
 
-#include <tuple>
-
-#include "wire/codec.h"
+#include "wire/frame_set.h"
 #include "wire/hash.h"
 
 namespace toruscast {
@@ -12,12 +10,14 @@ namespace toruscast {
 
 // Send me a page of your table, from the first slot past this one.
 struct RowsWanted {
+  static constexpr uint8_t kType = 80;
   Source source;
   Digest after{};
   auto fields() { return std::tie(source, after); }
 };
 
 struct RowsSent {
+  static constexpr uint8_t kType = 81;
   Source source;
   ByteSpan rows;
   // If some are not yet in my table: a bit for my port to the neighbour whose table has them.
@@ -26,15 +26,19 @@ struct RowsSent {
 };
 
 struct ValueWanted {
+  static constexpr uint8_t kType = 82;
   Source source;
   Digest slot{};
   auto fields() { return std::tie(source, slot); }
 };
 
 struct ValueSent {
+  static constexpr uint8_t kType = 83;
   Source source;
   ByteSpan value;  // empty if I lack it
   auto fields() { return std::tie(source, value); }
 };
+
+using StateFrames = FrameSet<kStateRange, RowsWanted, RowsSent, ValueWanted, ValueSent>;
 
 }  // namespace toruscast

@@ -1,5 +1,5 @@
 // A link's byte stream: how it is cut into reads changes no frame, and what decodes encodes to the
-// same bytes.
+// same bytes, less the extensions that are unknown.
 #include "net/frame_decoder.h"
 #include "net/hello.h"
 #include "tests/fuzz/choices.h"
@@ -23,15 +23,15 @@ static std::vector<Bytes> split(ByteSpan stream, size_t read_bytes) {
 }
 
 static void decode(ByteSpan bytes) {
-  if (const auto hello = decode_hello(bytes);
-      hello && hello->protocol_version == kProtocolVersion) {
+  if (const auto hello = decode_hello(bytes); hello && hello->is_compatible()) {
     INVARIANT(decode_hello(encode_hello(*hello)) == hello);
     INVARIANT(printable(hello->cluster, 64).find('\n') == std::string::npos);
   }
   if (const auto frame = decode_frame(bytes)) {
     Bytes again;
     encode_frame(*frame, again);
-    INVARIANT(same_bytes(again, bytes));
+    INVARIANT(again.size() < bytes.size() || same_bytes(again, bytes));
+    if (again.size() < bytes.size()) decode(again);
   }
 }
 

@@ -43,7 +43,7 @@ FUZZ(input) {
 
   Void outside;
   const Settings settings{.shape = *Shape::parse("3x3x3"), .fault_budget = choose.below(3)};
-  Courier courier(settings, *node.keeper, outside, outside);
+  Courier courier(settings, *node.keeper, outside);
   for (const Port port : {Port(0), Port(1)}) courier.link_up(port);
   while (!choose.used_up()) {
     const Port port(choose.below(2));

@@ -57,9 +57,26 @@ TEST(Hello, IsReadBackOnlyWhole) {
 
 TEST(Hello, OfALaterProtocolStillTellsItsVersion) {
   constexpr uint8_t kLater = kProtocolVersion + 1;
-  const std::optional<Hello> hello = decode_hello(Bytes{kLater, 0, 0, 0, 0xff});
+  const std::optional<Hello> hello = decode_hello(Bytes{kLater, 0, 0, 0, kLater, 0, 0, 0, 0xff});
   ASSERT_TRUE(hello);
   EXPECT_EQ(hello->protocol_version, kLater);
+  EXPECT_FALSE(hello->is_compatible());
+}
+
+TEST(Hello, OfAProtocolWithoutRangesStillTellsItsVersion) {
+  const std::optional<Hello> hello = decode_hello(Bytes{15, 0, 0, 0, 0xff});
+  ASSERT_TRUE(hello);
+  EXPECT_EQ(hello->protocol_version, 15u);
+  EXPECT_FALSE(hello->is_compatible());
+}
+
+TEST(Hello, OfALaterReleaseThatStillSpeaksOurVersionIsReadWithoutItsExtensions) {
+  Hello later = kHello;
+  ++later.protocol_version;
+  Bytes bytes = encode_hello(later);
+  Writer{bytes}(Extension<250, uint64_t>{1});
+  EXPECT_EQ(decode_hello(bytes), later);
+  EXPECT_TRUE(later.is_compatible());
 }
 
 TEST(Hello, NoDamageGoesUnnoticed) {

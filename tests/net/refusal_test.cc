@@ -57,7 +57,8 @@ TEST_F(Refusal, AnotherShape) {
 }
 
 TEST_F(Refusal, AnotherProtocolVersion) {
-  expect_named([](Hello& hello) { ++hello.protocol_version; }, "another protocol version");
+  expect_named([](Hello& hello) { hello.oldest_protocol_version = ++hello.protocol_version; },
+               "another protocol version");
 }
 
 // It cannot parse today's entries, and would take a healthy neighbour for a liar.

@@ -163,8 +163,7 @@ TEST(RollCall, AChildCannotSpeakOutsideItsSubtree) {
   hall.call_roll();
   const Bytes one(Report::kBytes, 1), two(2 * Report::kBytes, 1), torn(5, 1);
   const auto is_refused = [&](uint32_t first, const Bytes& reports) {
-    hall[5].clerk.receive(Port(0), encoded(RollAnswer{Source(0), 0, first, reports}));
-    return std::exchange(hall[5].bad_frames, 0) == 1;
+    return !hall[5].clerk.receive(Port(0), encoded(RollAnswer{Source(0), 0, first, reports}));
   };
   EXPECT_FALSE(is_refused(0, one));
   EXPECT_TRUE(is_refused(1, one));

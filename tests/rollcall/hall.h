@@ -13,7 +13,7 @@ namespace toruscast::rollcall {
 // Node 0 is the controller. Each node has delivered seq 10 until it is told otherwise.
 class Hall {
  public:
-  struct Seat final : Links, LinkListener, Reporter {
+  struct Seat final : Links, Reporter {
     Seat(Hall& in, NodeId id)
         : hall(in),
           settings{.shape = in.shape,
@@ -21,7 +21,7 @@ class Hall {
                    .fault_budget = in.shape.max_fault_budget(),
                    .controllers = {{Source(0), NodeId(0)}},
                    .nonce = UINT32_MAX - 1},  // so that the rounds wrap
-          clerk(settings, *this, *this, *this) {}
+          clerk(settings, *this, *this) {}
 
     void send(Port port, const Frame& frame) override {
       Bytes bytes, scratch;
@@ -36,9 +36,6 @@ class Hall {
     Duration least_round_trip() const override { return {}; }
     Report make_report(const Controller&, Seq, Time) override { return report; }
     bool has_room(Port) const override { return !is_full; }
-    void link_up(Port) override {}
-    void link_down(Port) override {}
-    void receive(Port, ByteSpan) override { ++bad_frames; }
 
     Hall& hall;
     Settings settings;
@@ -47,7 +44,6 @@ class Hall {
     bool lies = false;
     bool is_paused = false;
     bool is_full = false;
-    size_t bad_frames = 0;
     Time alarm_clock = Time::max();
   };
 

@@ -162,7 +162,7 @@ TEST(Cost, OfAValueThatNobodyAskedForIsNoHash) {
   ASSERT_TRUE(node.keeper->offer_rows(kKeeping, rows));
 
   Void outside;
-  Courier courier(kOnARing, *node.keeper, outside, outside);
+  Courier courier(kOnARing, *node.keeper, outside);
   courier.link_up(Port(0));
   courier.receive(Port(0), encoded(ValueSent{kKeeping, value}));
   EXPECT_TRUE(node.keeper->shelf().is_all_saved());  // even a true value was not looked at
@@ -184,7 +184,7 @@ TEST(Courier, NeverWaitsForTheDiskOnANeighboursBehalf) {
     ASSERT_EQ(node.keeper->shelf().saved().size(), size_t(from_its_file));
 
     Void outside;
-    Courier courier(kOnARing, *node.keeper, outside, outside);
+    Courier courier(kOnARing, *node.keeper, outside);
     courier.link_up(Port(0));
     node.disk.set_cold(true);
     courier.receive(Port(0), encoded(ValueWanted{kKeeping, slot_of("routes", "a")}));
@@ -241,8 +241,7 @@ TEST(Courier, QueuesOnlyOneQuestionOnAFullLink) {
   Holder node;
   ASSERT_TRUE(node.deliver(stamped(nullptr, 0)));
   FullLinks links;
-  Void protocol;
-  Courier courier(kOnARing, *node.keeper, links, protocol);
+  Courier courier(kOnARing, *node.keeper, links);
   courier.link_up(Port(0));
   Time now{1h};
   const auto sent_after_a_minute = [&] {
@@ -266,8 +265,7 @@ TEST(Courier, AsksAtOnceAfterAGap) {
       ASSERT_TRUE(node.deliver(first));
     }
     SlowNeighbours neighbours;
-    Void protocol;
-    Courier courier(kOnARing, *node.keeper, neighbours, protocol);
+    Courier courier(kOnARing, *node.keeper, neighbours);
     courier.link_up(Port(0));
     courier.receive(Port(0), encoded(ValueSent{kKeeping, {}}));  // so that it takes a first look
     courier.step(neighbours.now);
@@ -293,8 +291,7 @@ TEST(Courier, ANeighbourThatTricklesItsPagesDelaysNothing) {
     ASSERT_TRUE(reimaged.deliver(author.last));
     SlowNeighbours neighbours;
     neighbours.delays[liar] = 2900ms;
-    Void protocol;
-    Courier courier(kOnARing, *reimaged.keeper, neighbours, protocol);
+    Courier courier(kOnARing, *reimaged.keeper, neighbours);
     for (const Port port : {Port(0), Port(1)}) courier.link_up(port);
     for (int step = 0; step < 10; ++step) {
       courier.step(neighbours.now += 1ms);
@@ -308,8 +305,7 @@ TEST(Cost, OfAFalseStampIsAboutAThousandRowsASecondOnEachLink) {
   Holder node;
   ASSERT_TRUE(node.deliver(stamped(nullptr, 1500)));
   SlowNeighbours neighbours;
-  Void protocol;
-  Courier courier(kOnARing, *node.keeper, neighbours, protocol);
+  Courier courier(kOnARing, *node.keeper, neighbours);
   courier.link_up(Port(0));
   for (int step = 0; step < 2000; ++step) {
     courier.step(neighbours.now += 10ms);

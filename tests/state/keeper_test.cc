@@ -246,7 +246,7 @@ TEST(Courier, ANeighbourThatAsksWithoutEndIsHeldToItsAllowance) {
   const std::string data(kMaxDataBytes, 'x');
   ASSERT_TRUE(node.deliver(author.publish("routes", "a", data)));
   Void outside;
-  Courier courier(kOnARing, *node.keeper, outside, outside);
+  Courier courier(kOnARing, *node.keeper, outside);
   Bytes question;
   encode_frame(ValueWanted{kKeeping, slot_of("routes", "a")}, question);
   for (int i = 0; i < 4000; ++i) {

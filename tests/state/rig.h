@@ -135,7 +135,7 @@ inline Bytes encoded(const Frame& frame) {
 }
 
 // All that is around a courier.
-struct Void final : Links, LinkListener {
+struct Void final : Links {
   void send(Port, const Frame& frame) override {
     Bytes bytes;
     encode_frame(frame, bytes);
@@ -143,9 +143,6 @@ struct Void final : Links, LinkListener {
     sent_bytes += bytes.size();
   }
   bool has_room(Port) const override { return true; }
-  void link_up(Port) override {}
-  void link_down(Port) override {}
-  void receive(Port, ByteSpan) override {}
 
   size_t sent_bytes = 0;
 };

@@ -21,7 +21,7 @@ class Torus {
                    .self = self,
                    .fault_budget = torus.shape.max_fault_budget(),
                    .controllers = {kController}},
-          courier(settings, *holder.keeper, *this, protocol) {
+          courier(settings, *holder.keeper, *this) {
       for (Port port; port.value < torus.shape.links(); ++port) courier.link_up(port);
     }
 
@@ -39,7 +39,6 @@ class Torus {
     Torus& torus;
     const Settings settings;
     Holder holder;
-    Void protocol;
     Courier courier;
     std::function<uint8_t(Port)> hearsay_for;  // of a liar
   };
@@ -230,8 +229,7 @@ TEST(FalseRow, WhoseValueNeverComesHoldsUpNoOtherSource) {
     ASSERT_TRUE(node.keeper->offer_rows(source, rows));
   }
   Questions questions;
-  Void protocol;
-  Courier courier(kOnARing, *node.keeper, questions, protocol);
+  Courier courier(kOnARing, *node.keeper, questions);
   for (const Port port : {Port(0), Port(1)}) courier.link_up(port);
   courier.step(node.now);
   EXPECT_EQ(questions.sources.size(), 2u);

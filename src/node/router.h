@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "broadcast/service.h"
+#include "node/node.h"
+
+namespace toruscast {
+
+// The one way into a node. It hands each frame to the service that owns its type, or else to the
+// protocol, and it passes the links' events and the steps on to them all.
+class Router final : public LinkListener {
+ public:
+  // A service that steps before the protocol finds room on a link even behind a backlog of entries.
+  // One that steps after it sees what the protocol has decided in the same step.
+  enum class Order { kBeforeProtocol, kAfterProtocol };
+
+  explicit Router(Node& protocol) : protocol_(protocol) {}
+
+  // Call it before any link is up. No two services share a type of frame.
+  void add(Service& service, Order order);
+
+  void link_up(Port port) override;
+  void link_down(Port port) override;
+  void receive(Port port, ByteSpan frame) override;
+  // Returns the earliest time at which the protocol or a service needs another step.
+  Time step(Time now);
+
+ private:
+  Node& protocol_;
+  std::array<Service*, UINT8_MAX + 1> owners_{};  // by the type of frame
+  std::vector<Service*> before_;
+  std::vector<Service*> after_;
+};
+
+}  // namespace toruscast
