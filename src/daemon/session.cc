@@ -1,13 +1,10 @@
 #include "daemon/session.h"
 
-#include "daemon/status_json.h"
-
 namespace toruscast {
 namespace {
 
 // Long enough for a controller that has just started to hear from its neighbours.
 constexpr Duration kRecoveryPatience = 5s;
-constexpr size_t kMaxSubscribedTopics = 256;
 // No descriptor says when the disk has read an entry, or when a request that is not being read has
 // arrived whole. A session looks again after this long.
 constexpr Duration kLookAgainAfter = 2ms;
@@ -17,9 +14,6 @@ constexpr std::string_view kNotOurProtocol =
     "client library of this release";
 
 constexpr std::string_view kForked = "this controller has forked, and has stopped; see its status";
-
-constexpr std::string_view kNoIdsMissing =
-    "nothing to forget: the node is not a controller that waits only for its publish ids";
 
 }  // namespace
 
@@ -145,31 +139,22 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
 
   const auto request = decode_request(socket_.input().first(bytes).subspan(kLengthBytes));
   const Result<> allowed = request ? rights_.check(*request) : Result<>();
-  if (allowed && request && std::holds_alternative<request::Publish>(*request)) {
-    const Progress progress = publish(std::get<request::Publish>(*request).message, now);
-    if (progress != Progress::kTaken) return progress;
-  } else if (!can_answer()) {
-    return Progress::kWaiting;
+  const auto* publish = request ? std::get_if<request::Publish>(&*request) : nullptr;
+  if (!(publish && allowed) && !can_answer()) return Progress::kWaiting;
+  if (!request) {
+    say_goodbye(kNotOurProtocol, now);
   } else if (!allowed) {
     // The right may have been taken away since an earlier try.
-    const auto* publish = std::get_if<request::Publish>(&*request);
     socket_.queue(publish && core_.node().may_be_retry(publish->message)
                       ? Reply(reply::Unknown{allowed.error()})
                       : reply::Refused{allowed.error()});
-  } else if (!request) {
-    say_goodbye(kNotOurProtocol, now);
-  } else if (const auto* roll = std::get_if<request::CallRoll>(&*request)) {
-    if (!roll_.answer(*roll, core_, socket_)) return Progress::kWaiting;
-  } else if (const auto* find = std::get_if<request::FindEntry>(&*request)) {
-    waits_for_entry_ = !find_entry(*find);
-    if (waits_for_entry_) return Progress::kWaiting;
-  } else if (GetRequests::handles(*request)) {
-    constexpr size_t kMostBytes = kAllClientsBytes / 4 * 3;
-    const size_t room_bytes = kMostBytes - std::min(kMostBytes, held_bytes);
-    if (!get_.answer(*request, room_bytes, core_, socket_, core_.time_for_answer()))
-      return Progress::kWaiting;
   } else {
-    answer(*request, core_.time_for_answer());
+    constexpr size_t kMostBytes = kAllClientsBytes / 4 * 3;
+    const Turn turn{.now = publish ? now : core_.time_for_answer(),
+                    .room_bytes = kMostBytes - std::min(kMostBytes, held_bytes)};
+    const Progress progress =
+        std::visit([&](const auto& kind) { return handle(kind, turn); }, *request);
+    if (progress != Progress::kTaken) return progress;
   }
   socket_.consume(bytes);
   if (socket_.queued_bytes() > 0) socket_.flush(now);
@@ -197,7 +182,9 @@ Session::Progress Session::skip_input(Time now) {
   return starved_ ? Progress::kWaiting : Progress::kTaken;
 }
 
-Session::Progress Session::publish(const MessageView& message, Time now) {
+Session::Progress Session::handle(const request::Publish& request, Turn turn) {
+  const MessageView& message = request.message;
+  const Time now = turn.now;
   const auto seq = core_.node().publish(message);
   if (seq) {
     core_.trace({.event = TraceEvent::kAdmitted, .seq = *seq});
@@ -229,62 +216,14 @@ Session::Progress Session::publish(const MessageView& message, Time now) {
   return Progress::kTaken;
 }
 
-bool Session::find_entry(const request::FindEntry& request) {
-  const Cursor cursor{request.source, request.seq};
-  const NextEntry found = request.index > Index()
-                              ? core_.log().try_read_from(request.source, request.index)
-                              : core_.log().try_read_next({&cursor, 1});
-  if (found.waits_for_disk) return false;
-  if (!found.entry) {
-    socket_.queue(reply::Done{});
-    return true;
-  }
-  const Header& header = found.entry->header();
-  reply::FoundEntry reply{header.index, header.first_seq, found.entry->digest(), header.previous};
-  for (const auto& [topic, since] : state::decode_stamp(found.entry->stamp()).topics) {
-    reply.state_topics.push_back(topic);
-  }
+Session::Progress Session::answer(const Reply& reply) {
   socket_.queue(reply);
-  return true;
+  return Progress::kTaken;
 }
 
-void Session::force_recovery(std::optional<Source> source) {
-  const Result<> forced = core_.node().force_recovery(source);
-  socket_.queue(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
-}
-
-void Session::answer(const Request& request, Time now) {
-  if (const auto* subscription = std::get_if<request::Subscribe>(&request)) {
-    subscribe(*subscription, /*follows=*/false);
-  } else if (const auto* follow = std::get_if<request::Follow>(&request)) {
-    subscribe(follow->subscription, /*follows=*/true);
-  } else if (std::holds_alternative<request::Status>(request)) {
-    socket_.queue(reply::Status{status_json(core_, now)});
-  } else if (const auto* limit = std::get_if<request::LimitWait>(&request)) {
-    longest_wait_.emplace(limit->milliseconds);
-    socket_.queue(reply::Done{});
-  } else if (std::holds_alternative<request::ForgetIds>(request)) {
-    socket_.queue(core_.node().forget_ids() ? Reply(reply::Done{}) : reply::Refused{kNoIdsMissing});
-  } else if (std::holds_alternative<request::ForceRecovery>(request)) {
-    force_recovery(std::nullopt);
-  } else if (const auto* force = std::get_if<request::ForceRecoveryOf>(&request)) {
-    force_recovery(force->source);
-  } else if (core_.node().skip_gaps()) {
-    socket_.queue(reply::Done{});
-  } else {
-    socket_.queue(
-        reply::Refused{"nothing to skip: the node is not behind its neighbours' retention, and has "
-                       "not waited 10 s for old entries that most neighbours lack too"});
-  }
-}
-
-void Session::subscribe(const request::Subscribe& request, bool follows) {
-  if (request.topics.size() > kMaxSubscribedTopics) {
-    return socket_.queue(reply::Refused{
-        fmt::format("name at most {} topics, or none for all of them", kMaxSubscribedTopics)});
-  }
-  subscription_.emplace(request, /*announces_gaps=*/follows, core_);
-  socket_.queue(follows ? Reply(reply::Following{subscription_->after()}) : reply::Done{});
+Session::Progress Session::handle(const request::LimitWait& request, Turn) {
+  longest_wait_.emplace(request.milliseconds);
+  return answer(reply::Done{});
 }
 
 void Session::acknowledge(Time now) {

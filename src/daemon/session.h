@@ -81,12 +81,35 @@ class Session {
   Progress take_oversized(size_t bytes, Time now);
   Progress skip_input(Time now);
 
-  Progress publish(const MessageView& message, Time now);
-  void subscribe(const request::Subscribe& request, bool follows);
-  // False while the entry is on its way from the disk.
-  bool find_entry(const request::FindEntry& request);
-  void answer(const Request& request, Time now);
-  void force_recovery(std::optional<Source> source);
+  // What a handler knows besides its request.
+  struct Turn {
+    Time now;
+    size_t room_bytes;  // of the shared memory, for an answer that has to wait
+  };
+
+  // One handler for each kind of request, in any source file. It is called only if the client has
+  // the right, and, but for a publish, if there is room to answer. It either queues the answer and
+  // returns kTaken, or is offered the same request again in a later turn.
+  Progress handle(const request::Publish& request, Turn turn);
+  Progress handle(const request::Subscribe& request, Turn turn);
+  Progress handle(const request::Status& request, Turn turn);
+  Progress handle(const request::SkipGaps& request, Turn turn);
+  Progress handle(const request::CallRoll& request, Turn turn);
+  Progress handle(const request::Get& request, Turn turn);
+  Progress handle(const request::ListKeys& request, Turn turn);
+  Progress handle(const request::GetSlot& request, Turn turn);
+  Progress handle(const request::ForgetIds& request, Turn turn);
+  Progress handle(const request::ForceRecovery& request, Turn turn);
+  Progress handle(const request::LimitWait& request, Turn turn);
+  Progress handle(const request::Follow& request, Turn turn);
+  Progress handle(const request::FindEntry& request, Turn turn);
+  Progress handle(const request::ForceRecoveryOf& request, Turn turn);
+
+  // Queues the reply, and returns kTaken.
+  Progress answer(const Reply& reply);
+  Progress subscribe(const request::Subscribe& request, bool follows);
+  Progress ask_state(const Request& request, Turn turn);
+  Progress force_recovery(std::optional<Source> source);
   void say_goodbye(std::string_view reason, Time now);
 
   ClientRights rights_;

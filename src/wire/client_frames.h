@@ -2,9 +2,11 @@
 #pragma once
 
 #include <optional>
+#include <tuple>
 #include <variant>
 #include <vector>
 
+#include "wire/codec.h"
 #include "wire/entry.h"
 
 namespace toruscast {
@@ -12,8 +14,9 @@ namespace toruscast {
 // A client's first bytes. The last of them is the protocol's version.
 constexpr std::string_view kClientGreeting = "TCC1";
 
-// Each frame is a u32 length, then that many bytes: its type, which is its place in the variant
-// counted from 1, and its fields. Decoded frames point into the bytes that they came from.
+// Each frame is a u32 length, then that many bytes: its `kType` and its `fields()`, which may end
+// in extensions. Decoded frames point into the bytes that they came from. Programs in other
+// languages depend on the types and the fixed fields, so those never change.
 constexpr size_t kLengthBytes = 4;
 
 // A Delivery is at most this much longer than its message's topic, key, id and data.
@@ -21,62 +24,99 @@ constexpr size_t kDeliveryOverheadBytes = 64;
 
 constexpr size_t kKeysInReply = 512;
 
+inline auto message_fields(MessageView& message) {
+  return std::tie(message.topic, message.key, message.publish_id, message.expires_unix_ms,
+                  message.data);
+}
+
 namespace request {
 
 struct Publish {
+  static constexpr uint8_t kType = 1;
   MessageView message;
+  auto fields() { return message_fields(message); }
 };
 struct Subscribe {
+  static constexpr uint8_t kType = 2;
   bool from_start = false;
   bool with_data = true;
   std::vector<std::pair<Source, Seq>> after;
   std::vector<std::string_view> topics;
+  auto fields() { return std::tie(from_start, with_data, after, topics); }
 };
-struct Status {};
-struct SkipGaps {};
+struct Status {
+  static constexpr uint8_t kType = 3;
+  auto fields() { return std::tie(); }
+};
+struct SkipGaps {
+  static constexpr uint8_t kType = 4;
+  auto fields() { return std::tie(); }
+};
 // Which nodes hold `seq`? With 0: how is each node?
 struct CallRoll {
+  static constexpr uint8_t kType = 5;
   Seq seq;
+  auto fields() { return std::tie(seq); }
 };
 // Answered by a Delivery, or by Done if the key has not been published.
 struct Get {
+  static constexpr uint8_t kType = 6;
   std::string_view topic;
   std::string_view key;
   bool names_source = false;
   Source source;
+  auto fields() { return std::tie(topic, key, names_source, source); }
 };
 // The keys of a state topic whose newest message from `source` has a seq above `after`.
 struct ListKeys {
+  static constexpr uint8_t kType = 7;
   std::string_view topic;
   Source source;
   Seq after;
+  auto fields() { return std::tie(topic, source, after); }
 };
 // The same as Get, for a key as ListKeys names it.
 struct GetSlot {
+  static constexpr uint8_t kType = 8;
   std::string_view topic;
   Source source;
   Digest slot{};
+  auto fields() { return std::tie(topic, source, slot); }
 };
-struct ForgetIds {};
-struct ForceRecovery {};
+struct ForgetIds {
+  static constexpr uint8_t kType = 9;
+  auto fields() { return std::tie(); }
+};
+struct ForceRecovery {
+  static constexpr uint8_t kType = 10;
+  auto fields() { return std::tie(); }
+};
 // The same, on a node that waits for the neighbours of several controllers.
 struct ForceRecoveryOf {
+  static constexpr uint8_t kType = 14;
   Source source;
+  auto fields() { return std::tie(source); }
 };
 // From now on, a publish on this connection is refused if it is not admitted within this time.
 struct LimitWait {
+  static constexpr uint8_t kType = 11;
   uint32_t milliseconds = 0;
+  auto fields() { return std::tie(milliseconds); }
 };
 // Subscribe, for a client that is also to be told where each source begins, and of each Gap.
 struct Follow {
+  static constexpr uint8_t kType = 12;
   Subscribe subscription;
+  auto fields() { return subscription.fields(); }
 };
 // The first entry that the log holds from `index` on, or if that is 0, from the message `seq` on.
 // Answered by a FoundEntry, or by Done while the node has yet to fetch it.
 struct FindEntry {
+  static constexpr uint8_t kType = 13;
   Source source;
   Index index;
   Seq seq;
+  auto fields() { return std::tie(source, index, seq); }
 };
 
 }  // namespace request
@@ -90,57 +130,84 @@ using Request =
 namespace reply {
 
 struct Acknowledged {
+  static constexpr uint8_t kType = 1;
   Source source;
   Seq seq;
+  auto fields() { return std::tie(source, seq); }
 };
 // The request had no effect, and never will.
 struct Refused {
+  static constexpr uint8_t kType = 2;
   std::string_view reason;
+  auto fields() { return std::tie(reason); }
 };
 // The publish may still be delivered.
 struct Unknown {
+  static constexpr uint8_t kType = 3;
   std::string_view reason;
+  auto fields() { return std::tie(reason); }
 };
-struct Done {};
+struct Done {
+  static constexpr uint8_t kType = 4;
+  auto fields() { return std::tie(); }
+};
 struct Delivery {
+  static constexpr uint8_t kType = 5;
   Source source;
   Seq seq;
   uint64_t gap = 0;
   uint64_t durable_unix_ns = 0;
   MessageView message;
+  auto fields() {
+    return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message));
+  }
 };
 struct Status {
+  static constexpr uint8_t kType = 6;
   std::string_view json;
+  auto fields() { return std::tie(json); }
 };
 // The daemon hangs up after this.
 struct Goodbye {
+  static constexpr uint8_t kType = 7;
   std::string_view reason;
+  auto fields() { return std::tie(reason); }
 };
 // By node: a byte that says whether it holds the seq, or else its report.
 struct Roll {
+  static constexpr uint8_t kType = 8;
   ByteSpan answers;
+  auto fields() { return std::tie(answers); }
 };
 // Each key's newest seq and its slot, by rising seq. Fewer than kKeysInReply means that these are
 // all.
 struct Keys {
+  static constexpr uint8_t kType = 9;
   std::vector<std::pair<Seq, Digest>> keys;
+  auto fields() { return std::tie(keys); }
 };
 // The seq after which each source begins.
 struct Following {
+  static constexpr uint8_t kType = 10;
   std::vector<std::pair<Source, Seq>> after;
+  auto fields() { return std::tie(after); }
 };
 // These messages will never be sent. The source's next Delivery counts them too, if one comes.
 struct Gap {
+  static constexpr uint8_t kType = 11;
   Source source;
   Seq first;
   Seq last;
+  auto fields() { return std::tie(source, first, last); }
 };
 struct FoundEntry {
+  static constexpr uint8_t kType = 12;
   Index index;
   Seq first_seq;
   Digest digest{};
   Digest previous{};
   std::vector<std::string> state_topics;  // those that its stamp keeps
+  auto fields() { return std::tie(index, first_seq, digest, previous, state_topics); }
 };
 
 }  // namespace reply
@@ -156,7 +223,8 @@ void append_reply(Bytes& out, const Reply& reply);
 // The length of the frame that `stream` starts with, once that much has arrived.
 std::optional<size_t> peek_length(ByteSpan stream);
 
-// `frame` is what follows the length. Any bytes at all are safe.
+// `frame` is what follows the length. Any bytes at all are safe. An unknown extension is passed
+// over in a reply, but spoils a request, since the daemon must not do other than it was asked to.
 std::optional<Request> decode_request(ByteSpan frame);
 std::optional<Reply> decode_reply(ByteSpan frame);
 

@@ -1,4 +1,5 @@
-// The client protocol, both ways. What decodes encodes to the same bytes.
+// The client protocol, both ways. What decodes encodes to the same bytes, less the unknown
+// extensions of a reply.
 #include "tests/fuzz/choices.h"
 #include "wire/client_frames.h"
 
@@ -21,6 +22,8 @@ FUZZ(input) {
   if (const auto reply = decode_reply(input)) {
     Bytes again;
     append_reply(again, *reply);
-    expect_framed(again, input);
+    const ByteSpan known = ByteSpan(again).subspan(kLengthBytes);
+    INVARIANT(decode_reply(known).has_value());
+    if (known.size() >= input.size()) expect_framed(again, input);
   }
 }

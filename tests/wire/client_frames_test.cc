@@ -49,6 +49,34 @@ TEST(ClientFrames, AFrameWithAByteTooFewOrTooManyIsNone) {
   EXPECT_FALSE(decode_reply(body(frame)));
 }
 
+template <class... Kinds>
+std::vector<int> types_of() {
+  return {Kinds::kType...};
+}
+
+TEST(ClientFrames, KeepTheTypesThatProgramsKnow) {
+  using namespace request;
+  EXPECT_EQ(
+      (types_of<Publish, Subscribe, request::Status, SkipGaps, CallRoll, Get, ListKeys, GetSlot,
+                ForgetIds, ForceRecovery, LimitWait, Follow, FindEntry, ForceRecoveryOf>()),
+      (std::vector{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14}));
+  using namespace reply;
+  EXPECT_EQ((types_of<Acknowledged, Refused, Unknown, Done, Delivery, reply::Status, Goodbye, Roll,
+                      Keys, Following, Gap, FoundEntry>()),
+            (std::vector{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}));
+}
+
+TEST(ClientFrames, AnUnknownExtensionSpoilsARequestButNoReply) {
+  const Extension<250, uint8_t> unknown{1};
+  Bytes publish, delivery;
+  append_request(publish, request::Publish{kMessage});
+  append_reply(delivery, reply::Delivery{Source(1), Seq(2), 3, 4, kMessage});
+  Writer{publish}(unknown);
+  Writer{delivery}(unknown);
+  EXPECT_FALSE(decode_request(body(publish)));
+  EXPECT_EQ(std::get<reply::Delivery>(decode_reply(body(delivery)).value()).seq, Seq(2));
+}
+
 TEST(ClientFrames, ACountIsNotBelieved) {
   EXPECT_FALSE(decode_request(Bytes{2, 0, 0, 0xff, 0xff, 0xff, 0xff}));
 }

@@ -1,0 +1,41 @@
+// The handlers of the requests with which an operator inspects a cluster and repairs a node.
+#include "daemon/session.h"
+#include "daemon/status_json.h"
+
+namespace toruscast {
+
+Session::Progress Session::handle(const request::Status&, Turn turn) {
+  return answer(reply::Status{status_json(core_, turn.now)});
+}
+
+Session::Progress Session::handle(const request::CallRoll& request, Turn) {
+  return roll_.answer(request, core_, socket_) ? Progress::kTaken : Progress::kWaiting;
+}
+
+Session::Progress Session::handle(const request::SkipGaps&, Turn) {
+  if (core_.node().skip_gaps()) return answer(reply::Done{});
+  return answer(
+      reply::Refused{"nothing to skip: the node is not behind its neighbours' retention, and has "
+                     "not waited 10 s for old entries that most neighbours lack too"});
+}
+
+Session::Progress Session::handle(const request::ForgetIds&, Turn) {
+  if (core_.node().forget_ids()) return answer(reply::Done{});
+  return answer(reply::Refused{
+      "nothing to forget: the node is not a controller that waits only for its publish ids"});
+}
+
+Session::Progress Session::handle(const request::ForceRecovery&, Turn) {
+  return force_recovery(std::nullopt);
+}
+
+Session::Progress Session::handle(const request::ForceRecoveryOf& request, Turn) {
+  return force_recovery(request.source);
+}
+
+Session::Progress Session::force_recovery(std::optional<Source> source) {
+  const Result<> forced = core_.node().force_recovery(source);
+  return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
+}
+
+}  // namespace toruscast

@@ -1,0 +1,61 @@
+// The handlers of the requests that read the log and the current state.
+#include "daemon/session.h"
+
+namespace toruscast {
+namespace {
+
+constexpr size_t kMaxSubscribedTopics = 256;
+
+}  // namespace
+
+Session::Progress Session::handle(const request::Subscribe& request, Turn) {
+  return subscribe(request, /*follows=*/false);
+}
+
+Session::Progress Session::handle(const request::Follow& request, Turn) {
+  return subscribe(request.subscription, /*follows=*/true);
+}
+
+Session::Progress Session::subscribe(const request::Subscribe& request, bool follows) {
+  if (request.topics.size() > kMaxSubscribedTopics) {
+    return answer(reply::Refused{
+        fmt::format("name at most {} topics, or none for all of them", kMaxSubscribedTopics)});
+  }
+  subscription_.emplace(request, /*announces_gaps=*/follows, core_);
+  return answer(follows ? Reply(reply::Following{subscription_->after()}) : reply::Done{});
+}
+
+Session::Progress Session::handle(const request::FindEntry& request, Turn) {
+  const Cursor cursor{request.source, request.seq};
+  const NextEntry found = request.index > Index()
+                              ? core_.log().try_read_from(request.source, request.index)
+                              : core_.log().try_read_next({&cursor, 1});
+  waits_for_entry_ = found.waits_for_disk;
+  if (waits_for_entry_) return Progress::kWaiting;
+  if (!found.entry) return answer(reply::Done{});
+  const Header& header = found.entry->header();
+  reply::FoundEntry reply{header.index, header.first_seq, found.entry->digest(), header.previous};
+  for (const auto& [topic, since] : state::decode_stamp(found.entry->stamp()).topics) {
+    reply.state_topics.push_back(topic);
+  }
+  return answer(reply);
+}
+
+Session::Progress Session::handle(const request::Get& request, Turn turn) {
+  return ask_state(request, turn);
+}
+
+Session::Progress Session::handle(const request::GetSlot& request, Turn turn) {
+  return ask_state(request, turn);
+}
+
+Session::Progress Session::handle(const request::ListKeys& request, Turn turn) {
+  return ask_state(request, turn);
+}
+
+Session::Progress Session::ask_state(const Request& request, Turn turn) {
+  return get_.answer(request, turn.room_bytes, core_, socket_, turn.now) ? Progress::kTaken
+                                                                         : Progress::kWaiting;
+}
+
+}  // namespace toruscast
