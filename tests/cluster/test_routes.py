@@ -143,10 +143,10 @@ class ScriptTest(unittest.TestCase):
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
         self.machine = Machine(self, None)
 
-    def install(self, lines, key="table"):
+    def install(self, lines, key="table", end="\n", encoding="utf-8"):
         variables = {"TORUSCAST_KEY": key, "TORUSCAST_SOURCE": "0", "TORUSCAST_SEQ": "1"}
         return subprocess.run([*self.machine.enter, INSTALL_ROUTES], env=os.environ | variables,
-                              input="".join(f"{line}\n" for line in lines).encode(), capture_output=True,
+                              input="".join(line + end for line in lines).encode(encoding), capture_output=True,
                               start_new_session=True)
 
     def kernel_table(self, machine):
@@ -159,9 +159,28 @@ class ScriptTest(unittest.TestCase):
             for line in lines:
                 fresh.ip("route", "add", *line.partition("#")[0].split())
             for _ in range(2):
-                done = self.install(lines)
+                done = self.install(lines or ["none"])
                 self.assertEqual(done.returncode, 0, done.stderr)
                 self.assertEqual(self.kernel_table(self.machine), self.kernel_table(fresh))
+
+    def test_line_ends_a_byte_order_mark_and_the_encoding_of_comments_change_nothing(self):
+        lines = ["# Z\u00fcrich", "10.8.0.0/16 via 10.1.0.1", "10.9.0.0/16 via 10.1.0.1"]
+        for form in {"end": "\r"}, {"end": "\r\n"}, {"encoding": "utf-8-sig"}, {"encoding": "latin-1"}:
+            self.assertEqual(self.install(["default via 10.1.0.1"]).returncode, 0)
+            self.assertEqual(self.install(lines, **form).returncode, 0, form)
+            self.assertEqual(list(self.machine.routes()), ["10.8.0.0/16", "10.9.0.0/16"], form)
+
+    def test_a_table_that_would_be_misread_is_refused_with_the_cause(self):
+        self.assertEqual(self.install(["default via 10.1.0.1"]).returncode, 0)
+        for lines, encoding, cause in [([], "utf-8", b"is empty"), (["# generated"], "utf-8", b"is empty"),
+                                       (["10.010.0.0/16 via 10.1.0.1"], "utf-8", b"octal"),
+                                       (["10.8.0.0/16 via 10.1.0.1 metric 010"], "utf-8", b"octal"),
+                                       (["10.8.0.0/16\u00a0via 10.1.0.1"], "utf-8", b"/16??via"),
+                                       (["10.8.0.0/16 via 10.1.0.1"], "utf-16", b"UTF-8")]:
+            done = self.install(lines, encoding=encoding)
+            self.assertEqual(done.returncode, 1, lines)
+            self.assertIn(cause, done.stderr)
+            self.assertEqual(self.machine.routes(), {"default": "10.1.0.1"})
 
     def test_it_leaves_the_routes_of_others_and_those_before_a_rejected_table(self):
         self.machine.ip("route", "add", "default", "via", "10.1.0.9")
@@ -169,7 +188,7 @@ class ScriptTest(unittest.TestCase):
         self.assertEqual(self.install(["10.1.0.0/16 dev eth0", "default via 10.1.0.1"]).returncode, 0)
         self.assertNotEqual(self.install(["default via 10.1.0.2", "nonsense"]).returncode, 0)
         self.assertIn(b"via 10.1.0.1 ", self.machine.ip("route", "get", "192.0.2.1"))
-        self.assertEqual(self.install([]).returncode, 0)
+        self.assertEqual(self.install(["none"]).returncode, 0)
         self.assertEqual(self.kernel_table(self.machine), before)
 
     def test_what_a_killed_run_left_does_not_take_the_place_of_the_whole_table(self):
@@ -243,7 +262,7 @@ class ScriptTest(unittest.TestCase):
         for lines in (["10.8.0.0/16 via 10.1.0.1", "10.8.0.0/16 via 10.1.0.2"], ["10.8.0.0/16 dev eth0 table 5"],
                       ["10.8.0.0/16 dev eth0 proto static"], ["fd00::/8 dev eth0"]):
             self.assertNotEqual(self.install(lines).returncode, 0, lines)
-        self.assertNotEqual(self.install([], key="0").returncode, 0)
+        self.assertNotEqual(self.install(["none"], key="0").returncode, 0)
 
     def test_it_refuses_what_it_could_not_remove_or_would_misread(self):
         self.machine.ip("nexthop", "add", "id", "1", "via", "10.1.0.1", "dev", "eth0")
