@@ -2,6 +2,7 @@
 
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <mutex>
 
@@ -10,27 +11,31 @@
 namespace toruscast {
 namespace {
 
+constexpr Duration kPatienceAtExit = 2s;
+
 // A burst of lines, and then one a second.
 class RationedStderr final : public spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
-    if (!lines_.try_spend(std::chrono::steady_clock::now())) {
-      ++dropped_;
-      return;
-    }
-
+    if (!lines_.try_spend(std::chrono::steady_clock::now())) return standard_error().leave_out();
     spdlog::memory_buf_t line;
-    if (dropped_ > 0) fmt::format_to(fmt::appender(line), "({} lines left out)\n", dropped_);
-    dropped_ = 0;
     formatter_->format(message, line);
-    std::fwrite(line.data(), 1, line.size(), stderr);
+    standard_error().write({line.data(), line.size()});
   }
   void flush_() override {}
 
   RateLimit lines_{1s, 60};
-  uint64_t dropped_ = 0;
 };
 
 }  // namespace
+
+LineWriter& standard_error() {
+  // It is never destroyed, since a thread that hung may wake and log while the process exits.
+  static LineWriter* const writer = [] {
+    std::ignore = std::atexit([] { standard_error().flush(kPatienceAtExit); });
+    return new LineWriter(STDERR_FILENO);
+  }();
+  return *writer;
+}
 
 void start_logging() {
   spdlog::set_default_logger(

@@ -5,8 +5,13 @@
 #include <set>
 
 #include "assembly/assembly.h"
+#include "daemon/line_writer.h"
 
 namespace toruscast {
+
+// The only way to standard error for a daemon, whose log collector may hang. The process waits
+// briefly for it when it exits.
+LineWriter& standard_error();
 
 // Puts a limit on all of spdlog's lines together, so that no fault can fill a disk with them.
 void start_logging();

@@ -7,6 +7,9 @@
 
 namespace toruscast {
 
+// Soon enough that the watchdog survives a queue which is full most of the time.
+constexpr Duration kRetryAfter = 100ms;
+
 Supervisor::Supervisor() {
   const char* const address = std::getenv("NOTIFY_SOCKET");
   if (!address || (address[0] != '/' && address[0] != '@')) return;
@@ -24,17 +27,19 @@ Supervisor::Supervisor() {
 Time Supervisor::step(const Assembly& node, Time now) {
   if (!socket_) return Time::max();
   if (now < next_) return next_;
-  send("WATCHDOG=1\nSTATUS=" + node.status(now).headline());
-  return next_ = now + period_;
+  if (owes_ready_) announce_start();
+  const bool is_sent = !owes_ready_ && send("WATCHDOG=1\nSTATUS=" + node.status(now).headline());
+  return next_ = now + (is_sent ? period_ : std::min(period_, kRetryAfter));
 }
 
-// A supervisor that does not listen loses the news. It must never stop the node.
-void Supervisor::send(std::string_view news) const {
-  if (!socket_) return;
+// False if the supervisor's queue is full, or it is not there. It must never stop the node.
+bool Supervisor::send(std::string_view news) const {
+  if (!socket_) return false;
   sockaddr_un address{.sun_family = AF_UNIX};
   address_.copy(address.sun_path, address_.size());
-  ::sendto(socket_.get(), news.data(), news.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-           offsetof(sockaddr_un, sun_path) + address_.size());
+  return ::sendto(socket_.get(), news.data(), news.size(), 0,
+                  reinterpret_cast<const sockaddr*>(&address),
+                  offsetof(sockaddr_un, sun_path) + address_.size()) >= 0;
 }
 
 }  // namespace toruscast

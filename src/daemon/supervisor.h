@@ -11,18 +11,20 @@ class Supervisor {
   Supervisor();
 
   // Once clients can connect. Catching up depends on other nodes, and must not hold up a boot.
-  void announce_start() const { send("READY=1"); }
+  void announce_start() { owes_ready_ = !send("READY=1"); }
   void announce_stop() const { send("STOPPING=1"); }
-  // Feeds the watchdog, so only the event loop may call it. Returns when it is next due.
+  // Feeds the watchdog, so only the event loop may call it. It also repeats what the supervisor
+  // could not take. Returns when it is next due.
   Time step(const Assembly& node, Time now);
 
  private:
-  void send(std::string_view news) const;
+  bool send(std::string_view news) const;
 
   std::string address_;
   Fd socket_;
   Duration period_ = 5s;
   Time next_{};
+  bool owes_ready_ = false;
 };
 
 }  // namespace toruscast
