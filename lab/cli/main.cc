@@ -2,6 +2,7 @@
 #include <cstdlib>
 #include <vector>
 
+#include "base/parse_number.h"
 #include "lab/cli/commands.h"
 
 namespace toruscast::lab {
@@ -28,6 +29,18 @@ const std::vector<Command> kCommands = {
     {"rogue", "Run one node that lies, sprays or goes mute, as a plan says", define_rogue},
 };
 
+// CLI11 would read 021 as seventeen, and nodes are often numbered with leading zeros.
+void read_integers_as_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("INT") && !type.starts_with("UINT")) continue;
+    option->transform([](const std::string& text) {
+      uint64_t number = 0;
+      return parse_number(text, number) ? std::to_string(number) : text;
+    });
+  }
+}
+
 int dispatch(int argc, char** argv) {
   CLI::App app("Test clusters, faults and benchmarks for toruscast.", "toruscast-lab");
   app.require_subcommand(1);
@@ -35,6 +48,7 @@ int dispatch(int argc, char** argv) {
   for (const Command& command : kCommands) {
     CLI::App* options = app.add_subcommand(command.name, command.summary);
     options->callback([&chosen, action = command.define(*options)] { chosen = action; });
+    read_integers_as_decimal(*options);
   }
   CLI11_PARSE(app, argc, argv);
 

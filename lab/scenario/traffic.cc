@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
-#include <sstream>
 
 #include "base/limits.h"
-#include "base/parse_number.h"
 
 namespace toruscast::lab {
 namespace {
@@ -82,46 +80,6 @@ class Generator {
   std::vector<Planned> messages_;
 };
 
-// Commas between double quotes do not split.
-std::vector<std::string> split_row(std::string_view row) {
-  std::vector<std::string> fields(1);
-  bool quoted = false;
-  for (size_t i = 0; i < row.size(); ++i) {
-    if (row[i] == '"') {
-      quoted = !quoted;
-      if (quoted && i > 0 && row[i - 1] == '"') fields.back() += '"';
-    } else if (row[i] == ',' && !quoted) {
-      fields.emplace_back();
-    } else {
-      fields.back() += row[i];
-    }
-  }
-  return fields;
-}
-
-Result<Planned> parse_row(std::string_view row, std::span<const NodeId> controllers) {
-  const std::vector<std::string> fields = split_row(row);
-  Planned message;
-  double at_us = 0;
-  if (fields.size() != 5 || !parse_number(fields[0], at_us) || !(at_us >= 0 && at_us < 1e15) ||
-      !parse_number(fields[1], message.source.value) || !parse_number(fields[4], message.bytes)) {
-    return fail("expected at_us,source,topic,key,bytes");
-  }
-  message.due = RunTime(std::llround(at_us));
-  message.topic = fields[2];
-  message.key = fields[3];
-  if (std::ranges::count(controllers, NodeId(message.source.value)) == 0) {
-    return fail("source {} is not among the controllers", message.source);
-  }
-  if (std::ranges::count(kTopics, message.topic) == 0) {
-    return fail("the topic must be one of {}", fmt::join(kTopics, ", "));
-  }
-  if (message.bytes > kMaxDataBytes || message.key.size() > kMaxKeyBytes) {
-    return fail("a message has at most {} bytes, and a key {}", kMaxDataBytes, kMaxKeyBytes);
-  }
-  return message;
-}
-
 }  // namespace
 
 std::vector<Planned> generate_traffic(const TrafficModel& model,
@@ -152,27 +110,6 @@ std::vector<Planned> generate_traffic(const TrafficModel& model,
                           [&] { return quiet->source; });
   }
   return generator.finish();
-}
-
-Result<std::vector<Planned>> parse_trace(std::string_view csv,
-                                         std::span<const NodeId> controllers) {
-  std::istringstream lines{std::string(csv)};
-  std::vector<Planned> messages;
-  std::string line;
-  for (size_t number = 1; std::getline(lines, line); ++number) {
-    if (line.ends_with('\r')) line.pop_back();
-    if (number == 1 && line != "at_us,source,topic,key,bytes") {
-      return fail("line 1 must be the header at_us,source,topic,key,bytes");
-    }
-    if (number == 1 || line.empty()) continue;
-    Result<Planned> message = parse_row(line, controllers);
-    if (!message) return fail("line {}: {}", number, message.error());
-    if (!messages.empty() && message->due < messages.back().due) {
-      return fail("line {}: the trace must be sorted by time", number);
-    }
-    messages.push_back(std::move(*message));
-  }
-  return messages;
 }
 
 }  // namespace toruscast::lab

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/fd.h"
+#include "base/text_file.h"
 
 namespace toruscast {
 namespace {
@@ -40,8 +41,14 @@ Result<std::string> read_secret_key(const std::filesystem::path& file) {
   if (about.st_mode & (S_IRWXO | S_IWGRP)) {
     return fail("the secret key {0} is open to other users; run: chmod 600 {0}", file.string());
   }
-  Result<std::string> key = read_small_file(file);
-  if (key) key->erase(key->find_last_not_of(" \t\r\n") + 1);
+  const Result<std::string> bytes = read_small_file(file);
+  TRY(bytes);
+  const Result<std::string_view> text = utf8_text(*bytes);
+  if (!text) return fail("the secret key {}: {}", file.string(), text.error());
+  // No key has white space, so all of it comes from an editor, a template or a wrapped paste.
+  std::string key(*text);
+  std::erase_if(key, [](unsigned char c) { return std::isspace(c); });
+  if (key.empty()) return fail("the secret key {} is empty; copy it again", file.string());
   return key;
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <set>
 
+#include "base/text_file.h"
 #include "config/toml.h"
 
 namespace toruscast {
@@ -16,8 +17,11 @@ Result<> check_depth(std::string_view toml) {
   size_t dots = 0;
   for (const char c : toml) {
     if (c == '\n') ++line, dots = 0;
-    if (c == '.' && ++dots > Section::kMaxDotsInLine)
-      return fail("line {}: too long; split it", line);
+    if (c == '.' && ++dots > Section::kMaxDotsInLine) {
+      return fail(
+          R"(line {}: too long, with over {} dots; split it. A string in """ may span lines)", line,
+          Section::kMaxDotsInLine);
+    }
   }
   return {};
 }
@@ -46,6 +50,7 @@ Section::Section(std::shared_ptr<Document> document, Table& table)
     : document_(std::move(document)), table_(&table) {}
 
 Result<Section> Section::parse(std::string_view toml) {
+  TRY(utf8_text(toml));
   TRY(check_depth(toml));
   toml::parse_result parsed = toml::parse(toml);
   if (!parsed) {
