@@ -14,8 +14,10 @@ namespace {
 
 using Names = std::vector<std::string>;
 
-constexpr std::string_view kDigits = "0123456789";
+constexpr std::string_view kSpaces = " \t\r\n";
 constexpr size_t kMaxNameBytes = 253;
+
+enum class Order { kSlurm, kAscending };
 
 std::optional<uint32_t> to_number(std::string_view digits) {
   uint32_t number = 0;
@@ -26,14 +28,19 @@ bool is_name_character(unsigned char c) {
   return std::isalnum(c) || c == '-' || c == '.' || c == '_';
 }
 
-// At the commas that are not inside brackets.
-std::vector<std::string_view> split(std::string_view list) {
+std::string_view trim(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(kSpaces), text.size()));
+  return text.substr(0, text.find_last_not_of(kSpaces) + 1);
+}
+
+// At the separators that are not inside brackets. White space around one belongs to it.
+std::vector<std::string_view> split(std::string_view list, std::string_view separators) {
   std::vector<std::string_view> items;
   bool inside = false;
   size_t begin = 0;
   for (size_t i = 0; i <= list.size(); ++i) {
-    if (i == list.size() || (list[i] == ',' && !inside)) {
-      items.push_back(list.substr(begin, i - begin));
+    if (i == list.size() || (!inside && separators.find(list[i]) != separators.npos)) {
+      items.push_back(trim(list.substr(begin, i - begin)));
       begin = i + 1;
     } else if (list[i] == '[' || list[i] == ']') {
       inside = list[i] == '[';
@@ -45,7 +52,7 @@ std::vector<std::string_view> split(std::string_view list) {
 // "01-03,7". The first number of a range gives its width.
 Result<Names> expand_ranges(std::string_view ranges) {
   Names numbers;
-  for (const std::string_view range : split(ranges)) {
+  for (const std::string_view range : split(ranges, ",")) {
     const std::string_view head = range.substr(0, range.find('-'));
     const auto first = to_number(head);
     const auto last = head == range ? first : to_number(range.substr(head.size() + 1));
@@ -60,93 +67,103 @@ Result<Names> expand_ranges(std::string_view ranges) {
   return numbers;
 }
 
-Result<Names> expand_item(std::string_view item) {
-  if (item.empty()) return fail("a name is empty");
-  if (item.find_first_not_of("0123456789-") == item.npos) return expand_ranges(item);
-  Names names{""};
+// An item's texts and brackets, each as the strings that can stand in its place.
+struct Piece {
+  Names choices;
+  bool is_bracket = false;
+};
+
+Result<std::vector<Piece>> read_pieces(std::string_view item) {
+  std::vector<Piece> pieces;
+  size_t names = 1;
+  size_t longest = 0;
   for (std::string_view rest = item; !rest.empty();) {
-    Result<Names> endings = Names{std::string(rest.substr(0, rest.find('[')))};
-    size_t taken = endings->front().size();
+    size_t taken = std::min(rest.find('['), rest.size());
     if (taken == 0) {
       if (rest.find(']') == rest.npos) return fail("a bracket in \"{}\" is not closed", item);
       taken = rest.find(']') + 1;
-      endings = expand_ranges(rest.substr(1, taken - 2));
-      TRY(endings);
-    } else if (!std::ranges::all_of(endings->front(), is_name_character)) {
-      return fail("\"{}\" has a character that no host name has", item);
-    }
-    if (names.size() * endings->size() > kMaxNodes) return fail("it names too many hosts");
-    Names longer;
-    for (const std::string& name : names) {
-      for (const std::string& ending : *endings) {
-        if (name.size() + ending.size() > kMaxNameBytes) return fail("a name is too long");
-        longer.push_back(name + ending);
+      Result<Names> numbers = expand_ranges(rest.substr(1, taken - 2));
+      TRY(numbers);
+      pieces.push_back({std::move(*numbers), true});
+    } else {
+      const std::string_view text = rest.substr(0, taken);
+      if (const auto* odd = std::ranges::find_if_not(text, is_name_character); odd != text.end()) {
+        return fail("\"{}\" has {}, which no host name has", item,
+                    std::isprint(uint8_t(*odd)) ? fmt::format("the character '{}'", *odd)
+                                                : "a character outside printable ASCII");
       }
+      pieces.push_back({{std::string(text)}});
     }
-    names = std::move(longer);
+    names *= pieces.back().choices.size();
+    longest += std::ranges::max(pieces.back().choices, {}, &std::string::size).size();
+    if (names > kMaxNodes) return fail("it names too many hosts");
+    if (longest > kMaxNameBytes) return fail("a name is too long");
     rest.remove_prefix(taken);
   }
+  return pieces;
+}
+
+// The places of the brackets among the pieces, from the one that runs fastest to the slowest.
+std::vector<size_t> brackets_by_speed(const std::vector<Piece>& pieces, Order order) {
+  std::vector<size_t> places;
+  for (size_t place = pieces.size(); place-- > 0;) {
+    if (pieces[place].is_bracket) places.push_back(place);
+  }
+  if (order == Order::kSlurm && !places.empty()) std::reverse(places.begin() + 1, places.end());
+  return places;
+}
+
+Result<Names> expand_item(std::string_view item, Order order) {
+  if (item.find_first_not_of("0123456789-") == item.npos) return expand_ranges(item);
+  const Result<std::vector<Piece>> pieces = read_pieces(item);
+  TRY(pieces);
+  const std::vector<size_t> brackets = brackets_by_speed(*pieces, order);
+  std::vector<size_t> chosen(pieces->size());
+  // Turns `chosen` on like an odometer. False once it has gone round.
+  const auto advance = [&] {
+    for (const size_t place : brackets) {
+      if (++chosen[place] < (*pieces)[place].choices.size()) return true;
+      chosen[place] = 0;
+    }
+    return false;
+  };
+  Names names;
+  do {
+    std::string& name = names.emplace_back();
+    for (size_t place = 0; place < chosen.size(); ++place) {
+      name += (*pieces)[place].choices[chosen[place]];
+    }
+  } while (advance());
   return names;
 }
 
-// A name around its last number. `digits` is empty if it has none.
-struct Numbered {
-  explicit Numbered(std::string_view name) : before(name) {
-    const size_t last = name.find_last_of(kDigits);
-    if (last == name.npos) return;
-    const size_t first = name.find_last_not_of(kDigits, last) + 1;
-    if (last - first >= 9) return;
-    before = name.substr(0, first);
-    digits = name.substr(first, last + 1 - first);
-    after = name.substr(last + 1);
-  }
-  bool is_like(const Numbered& other) const {
-    return !digits.empty() && !other.digits.empty() && before == other.before &&
-           after == other.after;
-  }
-  std::string_view before, digits, after;
-};
-
-std::string fold_ranges(std::span<const Numbered> names) {
-  Names ranges;
-  for (size_t first = 0, last = 0; first < names.size(); first = ++last) {
-    const std::string_view head = names[first].digits;
-    while (last + 1 < names.size() &&
-           names[last + 1].digits ==
-               fmt::format("{:0{}}", *to_number(names[last].digits) + 1, head.size())) {
-      ++last;
+Result<Names> expand(std::string_view hostlist, Order order) {
+  if (trim(hostlist).empty()) return fail("it is empty");
+  Names names;
+  for (const std::string_view between_commas : split(hostlist, ",")) {
+    // Slurm passes over this, but it is also what a script makes of a variable that is not set.
+    if (between_commas.empty()) return fail("a comma has no name before or after it");
+    for (const std::string_view item : split(between_commas, kSpaces)) {
+      if (item.empty()) continue;
+      const Result<Names> more = expand_item(item, order);
+      TRY(more);
+      if (names.size() + more->size() > kMaxNodes) return fail("it names too many hosts");
+      names.insert(names.end(), more->begin(), more->end());
     }
-    ranges.push_back(first == last ? std::string(head)
-                                   : fmt::format("{}-{}", head, names[last].digits));
   }
-  return fmt::format("{}", fmt::join(ranges, ","));
+  return names;
 }
 
 }  // namespace
 
-Result<Names> expand_hostlist(std::string_view hostlist) {
-  Names names;
-  for (const std::string_view item : split(hostlist)) {
-    const Result<Names> more = expand_item(item);
-    TRY(more);
-    if (names.size() + more->size() > kMaxNodes) return fail("it names too many hosts");
-    names.insert(names.end(), more->begin(), more->end());
-  }
-  return names;
-}
+Result<Names> expand_hostlist(std::string_view hostlist) { return expand(hostlist, Order::kSlurm); }
 
-std::string fold_hostlist(const Names& names) {
-  const std::vector<Numbered> parts(names.begin(), names.end());
-  Names items;
-  for (size_t first = 0, end = 1; first < parts.size(); first = end++) {
-    const Numbered& name = parts[first];
-    while (end < parts.size() && parts[end].is_like(name)) ++end;
-    const bool plain = end == first + 1 && name.digits != names[first];
-    items.push_back(plain ? names[first]
-                          : fmt::format("{}[{}]{}", name.before, fold_ranges({&name, end - first}),
-                                        name.after));
-  }
-  return fmt::format("{}", fmt::join(items, ","));
+std::optional<BothOrders> both_orders(std::string_view hostlist) {
+  if (std::ranges::count(hostlist, '[') < 3) return {};
+  const Result<Names> slurm = expand(hostlist, Order::kSlurm);
+  const Result<Names> ascending = expand(hostlist, Order::kAscending);
+  if (!slurm || slurm == ascending) return {};
+  return BothOrders{fold_hostlist(*slurm), fold_hostlist(*ascending)};
 }
 
 Result<Hosts> Hosts::parse(std::string_view hostlist, uint32_t nodes) {
@@ -175,6 +192,11 @@ Result<std::vector<NodeId>> Hosts::resolve(std::string_view hostlist) const {
 
   std::set<NodeId> nodes;
   for (const std::string& name : *names) {
+    // "cn[01-04],07" is a slip for cn07, and the node with the id 7 may well be cn08.
+    if (!names_.empty() && name.size() > 1 && name.starts_with('0') && to_number(name)) {
+      return fail("{} is neither a host nor an id; write the whole name, as in {}", name,
+                  names_[0]);
+    }
     const std::optional<uint32_t> id = ids.contains(name) ? ids[name] : to_number(name);
     if (!id || *id >= nodes_) {
       return fail("{} is not in this cluster; use ids from 0 to {}, {}", name, nodes_ - 1,

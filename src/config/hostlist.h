@@ -1,6 +1,7 @@
 // Slurm's hostlists, such as "rack[1-2]n[01-16],login", and the same ranges over node ids.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,10 +10,20 @@
 
 namespace toruscast {
 
-// In the order written; of two brackets the right one runs fastest. At most kMaxNodes names.
+// In Slurm's order: the last bracket runs fastest, then the first, then the second, and so on.
+// Commas or white space separate the items. At most kMaxNodes names.
 Result<std::vector<std::string>> expand_hostlist(std::string_view hostlist);
-// Keeps the order, so expanding it gives `names` again.
+// Keeps the order, so expanding it gives `names` again. No item has more than two brackets.
 std::string fold_hostlist(const std::vector<std::string>& names);
+
+// With three brackets, Slurm's order is not the ascending one that a reader expects, and that
+// earlier releases used. Here is each of the two, as a hostlist that leaves no such doubt.
+struct BothOrders {
+  std::string slurm;
+  std::string ascending;
+};
+// Nothing if they are the same, or if the hostlist cannot be read.
+std::optional<BothOrders> both_orders(std::string_view hostlist);
 
 // What a cluster's nodes are called: their host names if it has any, and else their ids.
 class Hosts {

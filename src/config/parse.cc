@@ -5,6 +5,7 @@
 #include "config/files.h"
 #include "config/parts.h"
 #include "log/retention.h"
+#include "net/address.h"
 #include "torus/sentinels.h"
 
 namespace toruscast {
@@ -23,6 +24,8 @@ std::string read_address(Section& section, std::string_view key) {
   if (colon == 0 || colon == std::string::npos || !parse_number(address.substr(colon + 1), port) ||
       port == 0) {
     section.reject(key, "must be \"host:port\", such as \"10.0.0.7:7400\"");
+  } else if (const Result<> checked = check_address(address); !checked) {
+    section.reject(key, "is wrong: " + checked.error());
   }
   return address;
 }

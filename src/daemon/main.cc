@@ -1,11 +1,17 @@
 #include "base/fd.h"
+#include "config/hostlist.h"
 #include "daemon/daemon.h"
+#include "daemon/logging.h"
 
 namespace {
 
 constexpr std::string_view kUsage = "usage: toruscastd --config FILE";
 
-toruscast::Result<> run(const std::vector<std::string_view>& arguments) {
+toruscast::Result<> run(std::vector<std::string_view> arguments) {
+  constexpr std::string_view kJoined = "--config=";
+  if (arguments.size() == 1 && arguments[0].starts_with(kJoined)) {
+    arguments = {"--config", arguments[0].substr(kJoined.size())};
+  }
   if (arguments.size() == 1 && (arguments[0] == "--help" || arguments[0] == "-h")) {
     fmt::print("{}\nRuns one node until SIGTERM or SIGINT. SIGHUP reloads the config.\n", kUsage);
     return {};
@@ -17,6 +23,15 @@ toruscast::Result<> run(const std::vector<std::string_view>& arguments) {
   if (arguments.size() != 2 || arguments[0] != "--config") return toruscast::fail("{}", kUsage);
   const auto config = toruscast::load_config(arguments[1]);
   TRY(config);
+  // The parser lets this pass, because `init` has to read such a config in order to replace it.
+  if (const auto orders = toruscast::both_orders(config->hosts)) {
+    return toruscast::fail(
+        "{}: `hosts` has three or more brackets, whose order is open to doubt. To keep the order "
+        "of "
+        "earlier releases, write \"{}\". For Slurm's, write \"{}\". If `init` wrote this file, "
+        "change the inventory and run it again",
+        arguments[1], orders->ascending, orders->slurm);
+  }
   return toruscast::run_daemon(std::move(*config), arguments[1]);
 }
 
@@ -25,6 +40,6 @@ toruscast::Result<> run(const std::vector<std::string_view>& arguments) {
 int main(int argc, char** argv) {
   toruscast::occupy_standard_descriptors();
   const toruscast::Result<> outcome = run({argv + 1, argv + argc});
-  if (!outcome) std::fprintf(stderr, "toruscastd: %s\n", outcome.error().c_str());
+  if (!outcome) toruscast::standard_error().write(fmt::format("toruscastd: {}\n", outcome.error()));
   return outcome ? 0 : 1;
 }

@@ -7,14 +7,16 @@
 #include <cstring>
 #include <thread>
 
+#include "net/address.h"
+
 namespace toruscast {
 namespace {
 
 constexpr Duration kLookupInterval = 5s;
 
 Result<std::vector<SocketAddress>> resolve(const std::string& address, int flags = 0) {
+  TRY(check_address(address));
   const size_t colon = address.rfind(':');
-  if (colon == std::string::npos) return fail("the address \"{}\" is not host:port", address);
   std::string host = address.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
 

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "config/files.h"
-#include "config/hostlist.h"
 #include "config/options.h"
 #include "config/parts.h"
+#include "net/address.h"
 
 namespace toruscast {
 namespace {
@@ -23,6 +24,36 @@ std::vector<std::string> read_hostlist(Section& top, std::string_view key, const
   return names.value_or(std::vector<std::string>());
 }
 
+// Each node needs an address of its own, at which its neighbours can reach it.
+Result<> check_addresses(const std::vector<std::string>& addresses) {
+  std::set<std::string> seen;
+  for (std::string address : addresses) {
+    TRY(check_host(address));
+    if (address == "0.0.0.0") return fail("no neighbour can connect to {}", address);
+    for (char& c : address) c = char(std::tolower(uint8_t(c)));
+    if (!seen.insert(address).second) return fail("it has {} twice", address);
+  }
+  return {};
+}
+
+void read_addresses(Section& top, Inventory& inventory) {
+  const std::string_view key = top.has("addresses") ? "addresses" : "hosts";
+  inventory.addresses = read_hostlist(top, key, inventory.common.shape);
+  if (const Result<> checked = check_addresses(inventory.addresses); !checked) {
+    top.reject(key, "is wrong: " + checked.error());
+  }
+  // Beside hosts in Slurm's order, addresses in that order are what slurm.conf has. Beside other
+  // hosts, the ascending order is likelier to be meant.
+  if (const auto orders = both_orders(top.text(key)); orders && !inventory.orders_of_hosts) {
+    top.reject(key, fmt::format("has three or more brackets, whose order is open to doubt. For the "
+                                "ascending order, as in earlier releases, write \"{}\". For "
+                                "Slurm's, write \"{}\"",
+                                orders->ascending, orders->slurm));
+  }
+  const uint64_t port = top.has("port") ? top.number("port", 1, UINT16_MAX) : kDefaultPort;
+  for (std::string& address : inventory.addresses) address += fmt::format(":{}", port);
+}
+
 void read_hosts(Section& top, Inventory& inventory) {
   const Shape& shape = inventory.common.shape;
   inventory.hosts = read_hostlist(top, "hosts", shape);
@@ -31,10 +62,11 @@ void read_hosts(Section& top, Inventory& inventory) {
       top.reject("hosts", fmt::format("has {}, which is no host name", host));
     }
   }
-  inventory.addresses =
-      top.has("addresses") ? read_hostlist(top, "addresses", shape) : inventory.hosts;
-  const uint64_t port = top.has("port") ? top.number("port", 1, UINT16_MAX) : kDefaultPort;
-  for (std::string& address : inventory.addresses) address += fmt::format(":{}", port);
+  std::string& hostlist = inventory.common.hosts;
+  inventory.orders_of_hosts = both_orders(hostlist);
+  if (inventory.orders_of_hosts || hostlist.find_first_of(" \t\r\n") != hostlist.npos) {
+    hostlist = fold_hostlist(inventory.hosts);
+  }
 }
 
 void read_paths(Section& top, Config& config) {
@@ -133,6 +165,7 @@ Result<Inventory> load_inventory(const std::filesystem::path& file) {
   Inventory inventory;
   read_cluster(*top, inventory.common);
   read_hosts(*top, inventory);
+  read_addresses(*top, inventory);
   read_paths(*top, inventory.common);
   read_tuning(*top, inventory.common);
   read_controllers(*top, inventory);
@@ -155,12 +188,22 @@ Result<Algorithm> parse_algorithm(std::string_view name) {
   return fail("there is no algorithm {}; choose rsa or ed25519", name);
 }
 
-Result<> check_same_torus(const Config& before, const Config& after) {
+Result<> check_same_torus(const Config& before, const Inventory& inventory) {
+  const Config& after = inventory.common;
   if (before.cluster != after.cluster) {
     return fail("this folder holds the cluster {}; give another cluster its own", before.cluster);
   }
-  bool renumbered = before.shape.to_string() != after.shape.to_string() ||
-                    expand_hostlist(before.hosts) != expand_hostlist(after.hosts);
+  // Only an earlier release wrote a config with three brackets, and it meant the ascending order.
+  const std::optional<BothOrders> earlier = both_orders(before.hosts);
+  if (earlier && inventory.orders_of_hosts) {
+    return fail(
+        "`hosts` has three or more brackets, which now expand in Slurm's order, so this cluster's "
+        "hosts would move. To keep them where they are, write hosts = \"{}\"",
+        inventory.orders_of_hosts->ascending);
+  }
+  bool renumbered =
+      before.shape.to_string() != after.shape.to_string() ||
+      expand_hostlist(earlier ? earlier->ascending : before.hosts) != expand_hostlist(after.hosts);
   for (const ControllerConfig& old : before.controllers) {
     const auto now = std::ranges::find(after.controllers, old.source, &ControllerConfig::source);
     renumbered |= now != after.controllers.end() && now->node != old.node;

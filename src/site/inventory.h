@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/config.h"
+#include "config/hostlist.h"
 
 namespace toruscast {
 
@@ -17,6 +18,8 @@ struct Inventory {
   std::vector<std::string> hosts;      // by node
   std::vector<std::string> addresses;  // by node, each "host:port"
   std::vector<Rack> racks;
+  // Set if `hosts` has three brackets. `common.hosts` is then the same list with two.
+  std::optional<BothOrders> orders_of_hosts;
   Algorithm signing_algorithm = kDefaultAlgorithm;
 
   Result<NodeId> find(std::string_view host) const;
@@ -27,7 +30,7 @@ Result<Algorithm> parse_algorithm(std::string_view name);
 
 // Refuses a change that would split the cluster, or make messages in its logs invalid: a node that
 // catches up would stall at them.
-Result<> check_same_torus(const Config& before, const Config& after);
+Result<> check_same_torus(const Config& before, const Inventory& inventory);
 Result<> check_nothing_added(const Config& before, const Config& after);
 Result<> check_nothing_dropped(const Config& before, const Config& after);
 // State outlives the logs, so this holds even for what may be forgotten.

@@ -70,7 +70,7 @@ Result<> Site::check_change(bool forget) {
   if (!file) return {};
   const Result<Config> before = load_config(*file);
   TRY(before);
-  TRY(check_same_torus(*before, inventory_.common));
+  TRY(check_same_torus(*before, inventory_));
   TRY(check_no_state_orphaned(*before, inventory_.common));
   if (!forget) TRY(check_nothing_dropped(*before, inventory_.common));
   TRY(check_nothing_added(*before, inventory_.common));

@@ -2,9 +2,13 @@
 
 import base64
 import json
+import re
+import tempfile
+import tomllib
 import unittest
+from pathlib import Path
 
-from harness import ClusterTest, json_lines, message_line
+from harness import ClusterTest, json_lines, message_line, run
 
 
 class JsonLines(ClusterTest):
@@ -49,6 +53,83 @@ class JsonLines(ClusterTest):
         self.nodes[0].publish_lines([(line + "\r\n").encode("utf-8-sig")])
         got = json.loads(self.nodes[0].command("subscribe", "--from-start", "--count", 1, "--jsonl"))
         self.assertEqual(base64.b64decode(got["data"]), data)
+
+
+class KeysAndNumbers(ClusterTest):
+    SHAPE = "3x4"
+    CONTROLLERS = ("010",)
+
+    def test_the_lab_reads_a_number_with_a_leading_zero_as_decimal(self):
+        self.assertEqual(self.nodes[10].publish(b""), {"source": 10, "seq": 1})
+
+    def test_a_key_may_have_been_pasted_into_an_editor(self):
+        node = self.nodes[10]
+        node.stop()
+        for file in node.folder / "node.key", node.folder / "signing.key":
+            lines = re.findall(".{1,40}", file.read_text())
+            file.write_bytes("".join(f"  {line}\r\n" for line in lines).encode("utf-8-sig"))
+        node.start()
+        node.wait_ready()
+        self.nodes[0].wait_delivered(10, node.publish(b"")["seq"])
+
+    def test_a_config_or_an_option_with_an_address_that_would_be_misread_is_refused(self):
+        node = self.nodes[1]
+        node.config.write_text(re.sub(r'listen = "[^:]*', 'listen = "127.0.0.010', node.config.read_text()))
+        self.assert_fails(run("toruscastd", f"--config={node.config}"), "leading zeros")
+        self.assert_fails(node.try_command("metrics", "--listen", "127.0.0.1:99999"), "cannot listen")
+
+
+class Inventory(ClusterTest):
+    THREE_BRACKETS = "r[1-3]c[1-3]n[1-3]"
+    ASCENDING = "r1c[1-3]n[1-3],r2c[1-3]n[1-3],r3c[1-3]n[1-3]"
+
+    def setUp(self):
+        self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
+
+    def init(self, hosts, more="", controller="", end="\n", encoding="utf-8"):
+        text = (f'cluster = "trial"\nshape = "3x3x3"\nsigning_algorithm = "ed25519"\nhosts = """{hosts}"""\n{more}\n'
+                f'[[controller]]\nhost = "r1c1n1"\ntopics = ["launch"]\n{controller}\n')
+        (self.dir / "inventory.toml").write_bytes(text.replace("\n", end).encode(encoding))
+        return run("toruscast", "init", self.dir / "inventory.toml")
+
+    def config(self, host):
+        return tomllib.loads((self.dir / "hosts" / host / "config.toml").read_text())
+
+    def test_a_new_cluster_gets_the_order_that_slurm_gives_its_names_and_addresses(self):
+        for _ in range(2):
+            done = self.init(self.THREE_BRACKETS, 'addresses = "127.[1-3].[1-3].[1-3]"')
+            self.assertEqual(done.returncode, 0, done.stderr)
+            self.assertEqual([self.config("r2c1n1")[key] for key in ("node", "listen")], [3, "127.2.1.1:7400"])
+
+    def test_a_cluster_that_an_earlier_release_numbered_keeps_its_coordinates_or_is_refused(self):
+        self.assertEqual(self.init(self.ASCENDING).returncode, 0)
+        for file in self.dir.glob("hosts/*/config.toml"):  # as 0cfc4eb wrote them
+            file.write_text(file.read_text().replace(self.ASCENDING, self.THREE_BRACKETS))
+        self.assert_fails(run("toruscastd", "--config", self.dir / "hosts/r2c1n1/config.toml"),
+                          f'earlier releases, write "{self.ASCENDING}"')
+        for more in [], ["epoch = 2", "first_epoch = 2"]:
+            self.assert_fails(self.init(self.THREE_BRACKETS, *more), f'write hosts = "{self.ASCENDING}"')
+        self.assertEqual(self.init(self.ASCENDING).returncode, 0)
+        self.assertEqual([self.config("r2c1n1")[key] for key in ("node", "hosts")], [9, self.ASCENDING])
+
+    def test_addresses_that_cannot_work_or_are_open_to_doubt_are_refused(self):
+        for addresses, cause in [("127.9.9.[010-036]", '"127.9.9.010" is not an IPv4 address'),
+                                 ("127.9.9.[230-256]", '"127.9.9.256" is not an IPv4 address'),
+                                 ("127.9.[1-27]", '"127.9.1" is not an IPv4 address'),
+                                 ("127.9.9.[1-26],127.9.9.2", "127.9.9.2 twice"),
+                                 ("ib[1-26],IB2", "ib2 twice"),
+                                 ("0.0.0.0,127.9.9.[1-26]", "no neighbour can connect"),
+                                 ("127.9.9.[1-27]:7400", "the character ':'"),
+                                 ("127.[1-3].[1-3].[1-3]", 'write "127.1.[1-3].[1-3],127.2.[1-3].[1-3],127.3.')]:
+            self.assert_fails(self.init(self.ASCENDING, f'addresses = "{addresses}"'), cause)
+        self.assertFalse((self.dir / "hosts").exists())
+
+    def test_hosts_may_be_listed_one_to_a_line_and_saved_on_windows(self):
+        names = "".join(f"\n  r1c1n{n}" for n in range(1, 28))
+        self.assertEqual(self.init(names, end="\r\n", encoding="utf-8-sig").stdout, b"r1c1n[1-27]\n")
+        self.assertEqual(self.config("r1c1n3")["hosts"], "r1c1n[1-27]")
+        self.assert_fails(self.init(names, encoding="utf-16"), "save it as UTF-8")
+        self.assert_fails(self.init(names, end="\r"), "LF or CRLF")
 
 
 if __name__ == "__main__":
