@@ -40,7 +40,7 @@ std::optional<size_t> peek_length(ByteSpan stream) {
   return in.ok() ? std::optional<size_t>(length) : std::nullopt;
 }
 
-std::optional<Request> decode_request(ByteSpan frame) {
+[[gnu::flatten]] std::optional<Request> decode_request(ByteSpan frame) {
   Reader in(frame);
   std::optional<Request> request;
   read_frame(in, request);
@@ -48,7 +48,7 @@ std::optional<Request> decode_request(ByteSpan frame) {
   return request;
 }
 
-std::optional<Reply> decode_reply(ByteSpan frame) {
+[[gnu::flatten]] std::optional<Reply> decode_reply(ByteSpan frame) {
   Reader in(frame);
   std::optional<Reply> reply;
   read_frame(in, reply);
