@@ -39,6 +39,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   TRY(log);
   log_ = std::move(*log);
   give_up_retired_holes();
+  result_file_ = std::make_unique<results::ResultFile>(disk_, result_store_);
   return keeper_->open(*log_);
 }
 
@@ -54,6 +55,11 @@ void Assembly::start(Store& store, Links& links, Time now) {
   if (clerk_->back_pressure()) node_->set_admission_control(*clerk_->back_pressure());
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links());
   router_->add(*courier_, Router::Order::kAfterProtocol);
+  result_store_.start([this](Source source) { return log_->delivered(source); }, now);
+  logged_results_ = std::make_unique<results::LoggedResults>(result_store_, *log_);
+  result_service_ =
+      std::make_unique<results::ResultService>(settings_, node_->links(), *logged_results_);
+  router_->add(*result_service_, Router::Order::kBeforeProtocol);
 
   const auto own = std::ranges::find(settings_.controllers, settings_.self, &Controller::node);
   if (own == settings_.controllers.end()) return;
@@ -89,7 +95,10 @@ Time Assembly::step(Time now) {
   if (chore_ != Chore::kNone) {
     node_->note_disk_wait(std::max(chore_began_, disk_answered_ + kDiskHung));
   }
-  const Time wake = router_->step(now);
+  Time wake = router_->step(now);
+  if (chore_ == Chore::kNone && !log_->is_making_room()) {
+    wake = std::min(wake, std::max(result_file_->due_at(), now));
+  }
   return std::min(wake, keeper_->step(now, log_->waits_for_state()));
 }
 
@@ -134,6 +143,8 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
   std::unique_ptr<Commit> chore = log_->begin_chore(wall_time);
   if (chore) {
     chore_ = Chore::kLog;
+  } else if (!log_->is_making_room() && (chore = result_file_->begin_chore(now))) {
+    chore_ = Chore::kResults;
   } else if (!log_->is_making_room() && (chore = keeper_->shelf().begin_chore())) {
     chore_ = Chore::kState;
   } else if (now >= disk_answered_ + kDiskHung) {
@@ -147,6 +158,7 @@ void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   if (chore_ == Chore::kProbe) disk_answered_ = now;
   node_->note_disk_wait(std::nullopt);
   const Chore kind = std::exchange(chore_, Chore::kNone);
+  if (kind == Chore::kResults) result_file_->finish_chore(std::move(chore));
   if (kind == Chore::kState) free_after_state_ = keeper_->shelf().finish_chore(std::move(chore));
   if (kind != Chore::kLog) return;
   log_->finish_chore(std::move(chore));

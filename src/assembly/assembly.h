@@ -4,6 +4,9 @@
 
 #include "assembly/pacer.h"
 #include "node/router.h"
+#include "results/file.h"
+#include "results/logged_results.h"
+#include "results/service.h"
 #include "rollcall/clerk.h"
 #include "state/courier.h"
 #include "state/notary.h"
@@ -41,7 +44,8 @@ class Assembly {
   bool has_new_damage() const { return log_->damage_events() != damage_events_; }
 
   void finish_commit(std::unique_ptr<Commit> commit, Time now);
-  // The log's, the state's or a probe of an idle disk, one at a time: all change the directory.
+  // The log's, the results', the state's or a probe of an idle disk, one at a time: all change the
+  // directory.
   std::unique_ptr<Commit> begin_chore(Time now, WallTime wall_time);
   void finish_chore(std::unique_ptr<Commit> chore, Time now);
 
@@ -52,6 +56,10 @@ class Assembly {
   Node& node() const { return *node_; }
   rollcall::Clerk& clerk() const { return *clerk_; }
   state::Keeper& keeper() const { return *keeper_; }
+  results::ResultStore& result_store() { return result_store_; }
+  const results::ResultStore& result_store() const { return result_store_; }
+  const results::ResultFile& result_file() const { return *result_file_; }
+  results::Collector* result_collector() const { return result_service_->collector(); }
   Pacer& pacer() { return pacer_; }
 
  private:
@@ -70,8 +78,12 @@ class Assembly {
   std::unique_ptr<rollcall::Reporter> reporter_;
   std::unique_ptr<rollcall::Clerk> clerk_;
   std::unique_ptr<state::Courier> courier_;
+  results::ResultStore result_store_;
+  std::unique_ptr<results::ResultFile> result_file_;
+  std::unique_ptr<results::LoggedResults> logged_results_;
+  std::unique_ptr<results::ResultService> result_service_;
 
-  enum class Chore { kNone, kLog, kState, kProbe } chore_ = Chore::kNone;
+  enum class Chore { kNone, kLog, kResults, kState, kProbe } chore_ = Chore::kNone;
   Time chore_began_;
   std::optional<uint64_t> free_after_state_;  // until the log has been told
   Time disk_answered_;                        // when a commit or a probe last finished

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <future>
 
+#include "cli/applied.h"
 #include "cli/json.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
@@ -10,10 +11,13 @@
 
 namespace toruscast::cli {
 
+constexpr std::string_view kApplied = "applied";
+
 Result<Arrival> Arrival::plan(const PublishOptions& options) {
   Arrival arrival;
   arrival.options_ = options;
   arrival.deadline_ = after_seconds(options.timeout_s.value_or(30));
+  if (options.wait == kApplied) return arrival;
   const NodeStatus node(options.socket);
   arrival.hosts_ = node.hosts;
 
@@ -59,7 +63,22 @@ Result<> Arrival::call_roll(Seq seq, std::vector<NodeId>& missing) const try {
   return fail("{}", error.what());
 }
 
+Result<> Arrival::await_results(const client::Answer& acknowledged) const try {
+  const auto left =
+      std::chrono::ceil<std::chrono::milliseconds>(deadline_ - std::chrono::steady_clock::now());
+  return print_results(
+      client::applied(options_.socket, acknowledged.seq, client::Until::kFinished, left),
+      options_.json);
+} catch (const client::Error& error) {
+  if (options_.json) {
+    print_line(fmt::format(R"({{"source":{},"seq":{}}})", acknowledged.source, acknowledged.seq));
+  }
+  return fail("{}; the message is published, and `toruscast applied {}` asks for its results again",
+              error.what(), acknowledged.seq);
+}
+
 Result<> Arrival::await(const client::Answer& acknowledged) const {
+  if (options_.wait == kApplied) return await_results(acknowledged);
   std::vector<NodeId> missing = watched_;
   const Result<> outcome = call_roll(Seq(acknowledged.seq), missing);
   const size_t arrived = watched_.size() - missing.size();

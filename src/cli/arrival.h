@@ -23,6 +23,7 @@ class Arrival {
   Result<> await(const client::Answer& acknowledged) const;
 
  private:
+  Result<> await_results(const client::Answer& acknowledged) const;
   Result<> call_roll(Seq seq, std::vector<NodeId>& missing) const;
 
   PublishOptions options_;

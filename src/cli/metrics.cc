@@ -64,6 +64,11 @@ constexpr Field kOfLink[] = {
     {"link_bad_copies_total", "/bad_copies", "Copies that were outvoted."},
     {"link_bad_frames_total", "/bad_frames", "Frames that no healthy neighbour sends."},
 };
+constexpr Field kOfApplier[] = {
+    {"apply_running", "/running", "Messages whose command is running."},
+    {"apply_succeeded_total", "/succeeded", "Commands that have succeeded."},
+    {"apply_failed_total", "/failed", "Commands that have failed."},
+};
 constexpr Field kOfSource[] = {
     {"source_delivered_seq", "/delivered", "The source's last seq on disk."},
     {"source_lag_entries", "/lag_entries", "How far the source's trees are ahead."},
@@ -116,6 +121,26 @@ class Scrape {
     }
   }
 
+  // A program's name is its own choice and is no label, so a topic's programs are added up.
+  void add_appliers(const Json& appliers) {
+    std::map<std::string, std::vector<const Json*>> by_topic;
+    for (const Json& applier : appliers) by_topic[text(applier, "topic")].push_back(&applier);
+    for (const auto& [topic, all] : by_topic) {
+      for (const char* state : {"well", "starting", "failing", "stuck", "dead"}) {
+        const auto is_so = [&](const Json* applier) { return applier->at("state") == state; };
+        add("appliers", "The programs that apply this topic here, and are in this state.",
+            double(std::ranges::count_if(all, is_so)), {{"topic", topic}, {"state", state}});
+      }
+    }
+    for (const Field& field : kOfApplier) {
+      for (const auto& [topic, all] : by_topic) {
+        double sum = 0;
+        for (const Json* applier : all) sum += value_of(field, *applier);
+        add(field.name, field.help, sum, {{"topic", topic}});
+      }
+    }
+  }
+
   void add_status(const Json& status, bool per_source) {
     for (const char* state : {"ready", "catching-up", "recovering", "behind-retention", "forked"}) {
       add("state", "1 for the state that the node is in.", status.at("state") == state,
@@ -140,6 +165,7 @@ class Scrape {
     if (const Json pressure = status.value("back_pressure", Json()); !pressure.is_null()) {
       add_back_pressure(pressure);
     }
+    add_appliers(status.value("appliers", Json::array()));
     add_each(kOfLink, status.at("links"), "port");
     if (per_source) add_each(kOfSource, sources, "source");
   }

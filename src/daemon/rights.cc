@@ -15,7 +15,7 @@
 namespace toruscast {
 namespace {
 
-enum class Right { kRead, kPublish, kOperate };
+enum class Right { kRead, kPublish, kApply, kOperate };
 
 // A kind of request that has no line here does not compile.
 Right needed_for(const request::Publish&) { return Right::kPublish; }
@@ -32,6 +32,20 @@ Right needed_for(const request::Get&) { return Right::kRead; }
 Right needed_for(const request::ListKeys&) { return Right::kRead; }
 Right needed_for(const request::GetSlot&) { return Right::kRead; }
 Right needed_for(const request::FindEntry&) { return Right::kRead; }
+Right needed_for(const request::BeginApplying&) { return Right::kApply; }
+Right needed_for(const request::ReportResult&) { return Right::kApply; }
+Right needed_for(const request::KeepAlive&) { return Right::kRead; }
+Right needed_for(const request::ForgetApplier&) { return Right::kOperate; }
+Right needed_for(const request::AskResults&) { return Right::kRead; }
+
+std::vector<std::string_view> topics_to_apply(const Request& request) {
+  if (const auto* begin = std::get_if<request::BeginApplying>(&request)) return begin->topics;
+  return {std::get<request::ReportResult>(request).topic};
+}
+
+std::string list_of(std::string_view topic) {
+  return toml_list(std::vector{std::string(topic.substr(0, kMaxTopicBytes))});
+}
 
 Result<> refuse(std::optional<uid_t> user, std::string_view action, std::string_view setting) {
   if (!user) {
@@ -91,11 +105,16 @@ Result<> ClientRights::check(const Request& request) const {
   if (needed == Right::kOperate) {
     return operates ? Result<>() : refuse(user, "change this node", "operate = true");
   }
+  if (needed == Right::kApply) {
+    for (const std::string_view topic : topics_to_apply(request)) {
+      if (applies_any_topic || std::ranges::count(applied_topics, topic) > 0) continue;
+      return refuse(user, "report results on this topic", "apply = " + list_of(topic));
+    }
+    return {};
+  }
   const std::string_view topic = std::get<request::Publish>(request).message.topic;
-  if (publishes_any_topic || topics.contains(topic)) return {};
-  return refuse(
-      user, "publish this topic here",
-      "publish = " + toml_list(std::vector{std::string(topic.substr(0, kMaxTopicBytes))}));
+  if (publishes_any_topic || std::ranges::count(topics, topic) > 0) return {};
+  return refuse(user, "publish this topic here", "publish = " + list_of(topic));
 }
 
 AccessPolicy::AccessPolicy(const std::vector<Grant>& grants)
@@ -113,7 +132,11 @@ ClientRights AccessPolicy::rights_of_peer(int socket) const {
   if (peer.uid == unmapped_user_) return {.process = peer.pid};
   // These two can read the node's keys and rewrite its log, so a refusal would protect nothing.
   if (peer.uid == 0 || peer.uid == ::geteuid()) {
-    return {.user = peer.uid, .process = peer.pid, .publishes_any_topic = true, .operates = true};
+    return {.user = peer.uid,
+            .process = peer.pid,
+            .publishes_any_topic = true,
+            .applies_any_topic = true,
+            .operates = true};
   }
 
   std::vector<gid_t> peer_groups = supplementary_groups(socket);
@@ -123,7 +146,7 @@ ClientRights AccessPolicy::rights_of_peer(int socket) const {
   for (const ResolvedGrant& each : grants_) {
     const auto is_granted = [&](gid_t id) { return each.groups.contains(id); };
     if (!each.users.contains(peer.uid) && std::ranges::none_of(peer_groups, is_granted)) continue;
-    rights.topics.insert(each.grant.publish.begin(), each.grant.publish.end());
+    rights.topics.insert(rights.topics.end(), each.grant.publish.begin(), each.grant.publish.end());
     rights.operates |= each.grant.operate;
   }
   return rights;

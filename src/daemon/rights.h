@@ -15,8 +15,10 @@ struct ClientRights {
   std::optional<uid_t> user;  // unset if the kernel cannot say who the client is
   pid_t process = 0;          // that connected; 0 if it is outside this pid namespace
   bool publishes_any_topic = false;
-  std::set<std::string_view> topics;  // points into the config
+  bool applies_any_topic = false;
   bool operates = false;
+  std::vector<std::string_view> topics;          // points into the config
+  std::vector<std::string_view> applied_topics;  // those whose results it may report
 
   // The error says which grant would allow the request.
   Result<> check(const Request& request) const;

@@ -269,8 +269,9 @@ Time Session::end_turn(Time now) {
     if (is_hungry()) return subscription_->waits_for_disk() ? now + kLookAgainAfter : now;
   }
   if (lacks_memory_ || waits_for_entry_) return now + kLookAgainAfter;
-  return std::min(hold_until_ > now ? *hold_until_ : Time::max(),
-                  refuse_at_ > now ? refuse_at_ : Time::max());
+  return std::min({hold_until_ > now ? *hold_until_ : Time::max(),
+                   refuse_at_ > now ? refuse_at_ : Time::max(),
+                   results_ && can_answer() ? results_->wake_at() : Time::max()});
 }
 
 void Session::say_goodbye(std::string_view reason, Time now) {

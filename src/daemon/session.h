@@ -1,8 +1,10 @@
 #pragma once
 
+#include "daemon/applier_connection.h"
 #include "daemon/eviction.h"
 #include "daemon/fair_queue.h"
 #include "daemon/get_request.h"
+#include "daemon/results_request.h"
 #include "daemon/rights.h"
 #include "daemon/roll_request.h"
 #include "daemon/subscription.h"
@@ -104,12 +106,19 @@ class Session {
   Progress handle(const request::Follow& request, Turn turn);
   Progress handle(const request::FindEntry& request, Turn turn);
   Progress handle(const request::ForceRecoveryOf& request, Turn turn);
+  Progress handle(const request::BeginApplying& request, Turn turn);
+  Progress handle(const request::ReportResult& request, Turn turn);
+  Progress handle(const request::KeepAlive& request, Turn turn);
+  Progress handle(const request::ForgetApplier& request, Turn turn);
+  Progress handle(const request::AskResults& request, Turn turn);
 
   // Queues the reply, and returns kTaken.
   Progress answer(const Reply& reply);
   Progress subscribe(const request::Subscribe& request, bool follows);
   Progress ask_state(const Request& request, Turn turn);
   Progress force_recovery(std::optional<Source> source);
+  ApplierConnection& applier();
+  Progress answer_applier(const Result<>& taken);
   void say_goodbye(std::string_view reason, Time now);
 
   ClientRights rights_;
@@ -121,9 +130,9 @@ class Session {
   bool lacks_memory_ = false;
   bool waits_for_entry_ = false;  // that a FindEntry has asked the disk for
   bool leaving_ = false;
+  bool is_queued_ = false;
   size_t skipping_ = 0;  // the rest of a publish that was turned down unread
 
-  bool is_queued_ = false;
   FairQueue::FinishTime finish_time_ = 0;  // of the publish that is queued, or else of the last one
   std::vector<Seq> unanswered_;            // oldest first
   std::optional<Time> hold_until_;         // while the controller is not ready
@@ -132,6 +141,9 @@ class Session {
   std::optional<Subscription> subscription_;
   RollRequests roll_;
   GetRequests get_;
+  // Few clients need these.
+  std::unique_ptr<ResultsRequest> results_;
+  std::unique_ptr<ApplierConnection> applier_;
 };
 
 }  // namespace toruscast

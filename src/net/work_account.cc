@@ -31,6 +31,10 @@ Duration price_of_frame(ByteSpan frame) {
   }
   if (is_frame<Certificate, Release, Query, BackfillRequest>(frame)) return kPerCheck;
   if (is_frame<RollCall, RowsWanted, ValueWanted, IdsWanted>(frame)) return kPerLookup;
+  // Each answer about an order's result takes a look at a table. A query's signature is checked
+  // only once, however many neighbours bring it, and that has limits of its own.
+  if (!frame.empty() && kResultsRange.contains(frame[0]))
+    return kPerCheck + 4 * for_bytes(frame.size());
   if (const auto decoded = is_frame<Detour>(frame) ? decode_frame(frame) : std::nullopt) {
     // An honest neighbour forwards these unread, so no content may raise the price further.
     const bool is_checked = is_frame<Certificate, Poll>(std::get<Detour>(*decoded).frame);

@@ -8,6 +8,7 @@
 
 #include "wire/codec.h"
 #include "wire/entry.h"
+#include "wire/result_requests.h"
 
 namespace toruscast {
 
@@ -125,7 +126,9 @@ using Request =
     std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
                  request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
                  request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
-                 request::FindEntry, request::ForceRecoveryOf>;
+                 request::FindEntry, request::ForceRecoveryOf, request::BeginApplying,
+                 request::ReportResult, request::KeepAlive, request::ForgetApplier,
+                 request::AskResults>;
 
 namespace reply {
 
@@ -212,9 +215,10 @@ struct FoundEntry {
 
 }  // namespace reply
 
-using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
-                           reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
-                           reply::Following, reply::Gap, reply::FoundEntry>;
+using Reply =
+    std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done, reply::Delivery,
+                 reply::Status, reply::Goodbye, reply::Roll, reply::Keys, reply::Following,
+                 reply::Gap, reply::FoundEntry, reply::Saved, reply::Results>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

@@ -1,0 +1,93 @@
+// The results of orders: how a program says what became of one, and how a publisher learns that.
+// See docs/results.md.
+#pragma once
+
+#include <string_view>
+
+#include "toruscast/client.h"
+
+namespace toruscast::client {
+
+// Tells this machine's daemon what a program does with the messages that it takes. No call throws,
+// and only leave() and the destructor wait for an answer. What the daemon has not yet saved is sent
+// again after it has restarted.
+class Reporter {
+ public:
+  // `name` tells this program from others on the same topics, and must be the same at each start.
+  // A message that takes longer than `stuck_after` shows as stuck. With 0, none does.
+  Reporter(std::string socket, const std::string& name, const std::vector<std::string>& topics,
+           std::chrono::seconds stuck_after = std::chrono::seconds(60));
+  // Waits up to two seconds for the daemon to save what it has been told.
+  ~Reporter();
+
+  void began(const Delivery& delivery);
+  // 0 is success, and a negative code is the signal that ended the command. Of a failure's `error`
+  // the first 200 bytes are kept. One that the program `will_retry` makes the node unwell, until a
+  // message with that key succeeds.
+  void finished(const Delivery& delivery, int exit_code, std::string_view error = {},
+                bool will_retry = false);
+  // In place of the two above, for a message that is passed over because it has expired.
+  void expired(const Delivery& delivery);
+
+  // Call it at least once a second. It reconnects, and shows that the program is not stuck. Once
+  // for each refusal, it returns why the daemon takes no reports from this program.
+  std::optional<std::string> keep_alive();
+  // The program is stopping on purpose. Without this call, it shows as dead until it is back.
+  void leave();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// Nodes with the same result.
+struct ResultGroup {
+  enum Outcome {
+    kSucceeded,
+    kFailed,
+    kExpired,
+    kSuperseded,  // a newer value of its key was applied in its place
+    kForked,      // the node has logged another message under this seq
+    // The rest may still change.
+    kRunning,
+    kNotBegun,
+    kNotDelivered,
+    kNoApply,
+    kForgotten,  // the node no longer keeps results that are so old
+    kNoAnswer,
+  };
+  Outcome outcome = kNoAnswer;
+  int exit_code = 0;
+  std::string error;  // any bytes that the node chose, so escape them before they reach a terminal
+  std::string hostlist;
+  std::vector<uint32_t> nodes;
+};
+
+struct Results {
+  uint32_t source = 0;
+  uint64_t seq = 0;
+  std::vector<ResultGroup> groups;  // each of the order's targets is in one
+
+  bool all_succeeded() const {
+    return groups.size() == 1 && groups[0].outcome == ResultGroup::kSucceeded;
+  }
+};
+
+enum class Until {
+  kAnswered,      // every target has said where it stands
+  kFinished,      // no target's outcome may still change
+  kFirstFailure,  // the same, or one has finished without success
+};
+
+// Asks the controller behind `socket` about its message `seq`. When the time runs out, it returns
+// what is known. `hostlist` narrows the question to some of the targets.
+Results applied(const std::string& socket, uint64_t seq, Until until = Until::kFinished,
+                std::chrono::milliseconds timeout = std::chrono::seconds(30),
+                const std::string& hostlist = {});
+
+// Tells the daemon that the program of this name is gone for good, so that it no longer shows as
+// dead and no order waits for it. Its results are dropped. Throws unless it has stopped.
+void forget_applier(const std::string& socket, const std::string& name,
+                    std::chrono::milliseconds timeout = std::chrono::seconds(5));
+
+}  // namespace toruscast::client

@@ -1,0 +1,119 @@
+#include "cli/applied.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "cli/json.h"
+#include "cli/node_status.h"
+#include "cli/output.h"
+
+namespace toruscast::cli {
+namespace {
+
+using client::ResultGroup;
+
+struct Wording {
+  std::string_view name;  // in JSON
+  std::string_view phrase;
+};
+
+// By outcome.
+constexpr std::array<Wording, ResultGroup::kNoAnswer + 1> kWordings{{
+    {"succeeded", "succeeded"},
+    {"failed", "failed"},
+    {"expired", "not run, because the message had expired"},
+    {"superseded", "not run, because a newer value of its key had come"},
+    {"forked", "has logged another message under this seq"},
+    {"running", "still running"},
+    {"not-begun", "apply is running, but has not begun this message"},
+    {"not-delivered", "the message has not arrived"},
+    {"no-apply", "no apply is running on this topic, or none that may report"},
+    {"forgotten", "no longer keeps results that are so old"},
+    {"no-answer", "did not answer"},
+}};
+
+size_t count_nodes(const client::Results& results, bool only_succeeded) {
+  size_t count = 0;
+  for (const ResultGroup& group : results.groups) {
+    if (!only_succeeded || group.outcome == ResultGroup::kSucceeded) count += group.nodes.size();
+  }
+  return count;
+}
+
+std::string to_json(const client::Results& results) {
+  std::vector<std::string> groups;
+  for (const ResultGroup& group : results.groups) {
+    const bool has_run = group.outcome <= ResultGroup::kFailed;
+    groups.push_back(fmt::format(
+        R"({{"outcome":"{}","exit_code":{},"error":{},"hostlist":{},"nodes":[{}]}})",
+        kWordings[group.outcome].name, has_run ? std::to_string(group.exit_code) : "null",
+        json_string(group.error), json_string(group.hostlist), fmt::join(group.nodes, ",")));
+  }
+  return fmt::format(R"({{"source":{},"seq":{},"targets":{},"succeeded":{},"results":[{}]}})",
+                     results.source, results.seq, count_nodes(results, false),
+                     count_nodes(results, true), fmt::join(groups, ","));
+}
+
+// The error's lines are indented, so that none can pass for the result of other nodes.
+void print_group(const ResultGroup& group) {
+  std::string heading = fmt::format("{} ({}): {}", group.hostlist, group.nodes.size(),
+                                    kWordings[group.outcome].phrase);
+  if (group.outcome == ResultGroup::kFailed) {
+    heading += group.exit_code < 0 ? fmt::format(" with signal {}", -group.exit_code)
+                                   : fmt::format(" with exit code {}", group.exit_code);
+  }
+  print_line(heading);
+  for (const auto line : std::views::split(group.error, '\n')) {
+    if (!line.empty()) print_line("    " + printable({line.begin(), line.end()}));
+  }
+}
+
+Result<uint64_t> choose_seq(const AppliedOptions& options) {
+  if (options.seq) return *options.seq;
+  if (options.topic.empty()) return fail("give the message's seq, or --topic and --key");
+  const NodeStatus node(options.socket);
+  for (const Json& source : node.json.at("sources")) {
+    if (source.at("node") != node.self.value) continue;
+    const auto value = client::get(options.socket, options.topic, options.key,
+                                   source.at("source").get<uint32_t>());
+    if (value) return value->seq;
+    return fail("this controller has not published {} on {}", printable(options.key),
+                printable(options.topic));
+  }
+  return fail("node {} is not a controller; ask the one that published the message", node.self);
+}
+
+}  // namespace
+
+Result<> print_results(const client::Results& results, bool json) {
+  const size_t targets = count_nodes(results, false);
+  const size_t succeeded = count_nodes(results, true);
+  if (json) {
+    print_line(to_json(results));
+  } else {
+    print_line(fmt::format("source {} seq {} has succeeded on {} of {} nodes", results.source,
+                           results.seq, succeeded, targets));
+    if (!results.all_succeeded()) std::ranges::for_each(results.groups, print_group);
+  }
+  if (results.all_succeeded()) return {};
+  return fail("seq {} is published, but is not known to have succeeded on {} of its {} nodes",
+              results.seq, targets - succeeded, targets);
+}
+
+Result<> applied(const AppliedOptions& options) {
+  const Result<uint64_t> seq = choose_seq(options);
+  TRY(seq);
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+      options.timeout_s.value_or(options.wait ? 30 : 3) * 1.0s);
+  const client::Until until = options.wait ? client::Until::kFinished : client::Until::kAnswered;
+  return print_results(client::applied(options.socket, *seq, until, timeout, options.nodes),
+                       options.json);
+}
+
+Result<> forget_apply(const ForgetApplyOptions& options) {
+  client::forget_applier(options.socket, options.name);
+  return {};
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,181 @@
+#include <algorithm>
+#include <deque>
+#include <random>
+
+#include "client/connection.h"
+#include "toruscast/results.h"
+
+namespace toruscast::client {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr size_t kErrorBytes = 200;
+constexpr size_t kNameBytes = 256;
+// While the daemon is away, the oldest results are dropped beyond this many.
+constexpr size_t kMaxUnsaved = 4096;
+// A daemon that reads nothing is given up on beyond this, and told again when it is back.
+constexpr size_t kMaxUnwrittenBytes = 8 * MiB;
+constexpr Duration kConnectEvery = 250ms;
+constexpr Duration kConnectAfterRefusal = 1s;
+constexpr Duration kKeepAliveEvery = 500ms;
+constexpr Duration kFlushPatience = 2s;
+
+Bytes encode(const Request& request) {
+  Bytes frame;
+  append_request(frame, request);
+  return frame;
+}
+
+request::ReportResult report_on(const Delivery& delivery, ResultGroup::Outcome outcome) {
+  return {Source(delivery.source), Seq(delivery.seq), delivery.message.topic, delivery.message.key,
+          static_cast<uint8_t>(outcome)};
+}
+
+}  // namespace
+
+struct Reporter::Parts {
+  void send(ByteSpan frame) {
+    if (!connection) return;
+    Writer(unwritten).raw(frame);
+    ++unanswered;
+  }
+
+  void send_final(const request::ReportResult& report) {
+    running.erase({report.source, report.seq});
+    send(unsaved.emplace_back(encode(report)));
+    if (unsaved.size() > kMaxUnsaved) drop_oldest();
+    exchange();
+  }
+
+  void drop_oldest() {
+    unsaved.pop_front();
+    ++dropped;
+  }
+
+  // Writes and reads what it can. It waits until `deadline` for all requests to be answered.
+  void exchange(Time deadline = Time::min()) {
+    if (connection) talk(deadline);
+    if (connection || steady_clock::now() < connect_at) return;
+    connect_at = steady_clock::now() + kConnectEvery;
+    try {
+      connection.emplace(socket);
+    } catch (const Error&) {
+      return;
+    }
+    unwritten.clear();
+    unanswered = dropped = 0;
+    send(greeting);
+    for (const Bytes& frame : unsaved) send(frame);
+    for (const auto& [message, frame] : running) send(frame);
+    talk(Time::min());
+  }
+
+  void talk(Time deadline) try {
+    do {
+      const size_t left = connection->write_some(unwritten, 0ms).size();
+      unwritten.erase(unwritten.begin(), unwritten.end() - static_cast<std::ptrdiff_t>(left));
+      if (left > kMaxUnwrittenBytes) connection->give_up("the daemon reads nothing");
+      const Time until = std::min(deadline, steady_clock::now() + 10ms);
+      while (const auto reply = connection->read(unanswered > 0 ? until : Time::min()))
+        take(*reply);
+    } while (unanswered > 0 && steady_clock::now() < deadline);
+  } catch (const Error&) {
+    connection.reset();
+  }
+
+  void take(const Reply& reply) {
+    if (const auto* refused = std::get_if<reply::Refused>(&reply)) {
+      refusal = refused->reason;
+      connect_at = steady_clock::now() + kConnectAfterRefusal;
+      connection->give_up(refusal);
+    }
+    const uint64_t saved = expect<reply::Saved>(*connection, reply).reports;
+    while (dropped < saved && !unsaved.empty()) drop_oldest();
+    unanswered -= unanswered > 0;
+    refusal.clear();
+  }
+
+  void flush(bool leaves) {
+    connect_at = Time::min();
+    exchange();
+    send(encode(request::KeepAlive{.waits_until_saved = true, .leaves = leaves}));
+    if (connection) talk(steady_clock::now() + kFlushPatience);
+  }
+
+  std::string socket;
+  Bytes greeting;
+  std::optional<Connection> connection;
+  Time connect_at = Time::min();
+  Time keep_alive_at = Time::min();
+  Bytes unwritten;
+  size_t unanswered = 0;
+
+  std::map<std::pair<Source, Seq>, Bytes> running;
+  std::deque<Bytes> unsaved;  // final reports, oldest first
+  uint64_t dropped = 0;       // of those that this connection has carried, from `unsaved`
+  std::string refusal;        // empty while the daemon takes reports
+  std::string told_refusal;
+  bool has_left = false;
+};
+
+Reporter::Reporter(std::string socket, const std::string& name,
+                   const std::vector<std::string>& topics, std::chrono::seconds stuck_after)
+    : parts_(new Parts{.socket = std::move(socket)}) {
+  std::random_device random;
+  // The end of a path tells it from others better than the start.
+  const std::string_view end =
+      std::string_view(name).substr(name.size() - std::min(name.size(), kNameBytes));
+  parts_->greeting =
+      encode(request::BeginApplying{.name = end,
+                                    .run = uint64_t{random()} << 32 | random(),
+                                    .stuck_after_s = static_cast<uint32_t>(
+                                        std::clamp<int64_t>(stuck_after.count(), 0, UINT32_MAX)),
+                                    .topics = {topics.begin(), topics.end()}});
+  parts_->exchange();
+}
+
+Reporter::~Reporter() {
+  if (!parts_->has_left) parts_->flush(/*leaves=*/false);
+}
+
+void Reporter::began(const Delivery& delivery) {
+  if (parts_->has_left) return;
+  Bytes& frame = parts_->running[{Source(delivery.source), Seq(delivery.seq)}];
+  frame = encode(report_on(delivery, ResultGroup::kRunning));
+  parts_->send(frame);
+  parts_->exchange();
+}
+
+void Reporter::finished(const Delivery& delivery, int exit_code, std::string_view error,
+                        bool will_retry) {
+  if (parts_->has_left) return;
+  auto report =
+      report_on(delivery, exit_code == 0 ? ResultGroup::kSucceeded : ResultGroup::kFailed);
+  report.exit_code = static_cast<int16_t>(std::clamp(exit_code, INT16_MIN, INT16_MAX));
+  report.will_retry = will_retry;
+  if (exit_code != 0) report.error = error.substr(0, kErrorBytes);
+  parts_->send_final(report);
+}
+
+void Reporter::expired(const Delivery& delivery) {
+  if (!parts_->has_left) parts_->send_final(report_on(delivery, ResultGroup::kExpired));
+}
+
+std::optional<std::string> Reporter::keep_alive() {
+  Parts& parts = *parts_;
+  if (parts.has_left) return std::nullopt;
+  if (const Time now = steady_clock::now(); now >= parts.keep_alive_at) {
+    parts.keep_alive_at = now + kKeepAliveEvery;
+    parts.send(encode(request::KeepAlive{}));
+  }
+  parts.exchange();
+  const bool is_news = std::exchange(parts.told_refusal, parts.refusal) != parts.refusal;
+  return is_news && !parts.refusal.empty() ? std::optional(parts.refusal) : std::nullopt;
+}
+
+void Reporter::leave() {
+  if (!std::exchange(parts_->has_left, true)) parts_->flush(/*leaves=*/true);
+}
+
+}  // namespace toruscast::client

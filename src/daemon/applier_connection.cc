@@ -1,0 +1,74 @@
+#include "daemon/applier_connection.h"
+
+namespace toruscast {
+
+using results::Outcome;
+
+Result<> ApplierConnection::begin(const request::BeginApplying& request, Time now) {
+  if (!names_.empty()) return fail("this connection has begun to apply already");
+  results::ResultStore::Greeting greeting{request.run, request.stuck_after_s * 1s};
+  for (const Controller& controller : core_.settings().controllers) {
+    greeting.delivered.emplace_back(controller.source, core_.log().delivered(controller.source));
+  }
+  for (const std::string_view topic : std::set(request.topics.begin(), request.topics.end())) {
+    results::ApplierName name{std::string(topic), std::string(request.name)};
+    if (Result<> connected = store().connect(name, greeting, now); !connected) {
+      end(/*on_purpose=*/false);
+      return connected;
+    }
+    names_.push_back(std::move(name));
+  }
+  last_version_ = store().version();
+  return {};
+}
+
+Result<> ApplierConnection::report(const request::ReportResult& request, Time now) {
+  const auto name = std::ranges::find(names_, request.topic, &results::ApplierName::topic);
+  if (name == names_.end()) return fail("this connection has not begun to apply that topic");
+  const auto outcome = static_cast<Outcome>(request.outcome);
+  if (outcome > Outcome::kExpired && outcome != Outcome::kRunning) {
+    return fail("a program can report only that it is running, succeeded, failed or expired");
+  }
+  if ((outcome == Outcome::kFailed) != (request.exit_code != 0)) {
+    return fail("a failure has an exit code other than 0, and nothing else has");
+  }
+  reports_ += outcome != Outcome::kRunning;
+  // A message that the log lacks is from before the disk was lost, and its seq may be used again.
+  if (request.seq == Seq() || request.seq > core_.log().delivered(request.source)) return {};
+  const std::string error(request.error.substr(0, results::kMaxErrorBytes));
+  store().report(*name,
+                 {request.source,
+                  request.seq,
+                  results::hash_key(request.key),
+                  {outcome, request.exit_code, error},
+                  request.will_retry},
+                 now);
+  last_version_ = store().version();
+  return {};
+}
+
+bool ApplierConnection::keep_alive(const request::KeepAlive& request, Time now) {
+  for (const results::ApplierName& name : names_) store().keep_alive(name, now);
+  if (request.leaves && !names_.empty()) {
+    end(/*on_purpose=*/true);
+    last_version_ = store().version();
+  }
+  return !request.waits_until_saved || saved_version() >= last_version_;
+}
+
+uint64_t ApplierConnection::saved_reports() {
+  if (saved_version() >= last_version_) return saved_reports_ = reports_;
+  if (saved_version() >= awaited_.first) {
+    saved_reports_ = std::max(saved_reports_, awaited_.second);
+    awaited_ = {last_version_, reports_};
+  }
+  return saved_reports_;
+}
+
+void ApplierConnection::end(bool on_purpose) {
+  for (const results::ApplierName& name : std::exchange(names_, {})) {
+    store().disconnect(name, on_purpose, core_.time_for_answer());
+  }
+}
+
+}  // namespace toruscast

@@ -1,0 +1,153 @@
+#include "daemon/results_request.h"
+
+#include "config/hostlist.h"
+#include "wire/targets.h"
+
+namespace toruscast {
+namespace {
+
+constexpr Duration kLookAgainAfter = 5ms;
+// However short the timeout, the controller has this long to read the message and find room.
+constexpr Duration kTimeToBegin = 2s;
+
+struct FoundOrder {
+  results::Order order;
+  Bytes targets;
+};
+
+FoundOrder describe(Source source, Seq seq, const StoredMessage& message) {
+  return {{source, seq, std::string(message.topic), results::hash_key(message.key)},
+          {message.targets.begin(), message.targets.end()}};
+}
+
+// The newest value of a key outlasts the log's retention. Nothing while the disk is being read.
+Result<std::optional<FoundOrder>> find_in_state(Source source, Seq seq, state::Keeper& keeper) {
+  const state::Table& table = keeper.table(source);
+  for (const auto& [topic, since] : table.topics()) {
+    const auto next = table.changed_after(topic, seq - 1, 1);
+    if (next.empty() || next[0].first != seq) continue;
+    if (!keeper.is_at_hand(source, next[0].second)) return std::nullopt;
+    const std::optional<Bytes> value = keeper.read(source, next[0].second);
+    if (!value) break;
+    FoundOrder found = describe(source, seq, state::decode_value(*value)->message);
+    found.order.is_state = true;
+    return found;
+  }
+  return fail("this controller's log no longer has seq {}", seq);
+}
+
+Result<std::optional<FoundOrder>> find_order(Source source, Seq seq, Core& core) {
+  if (seq == Seq() || seq > core.log().delivered(source)) {
+    return fail("source {} has no seq {}; its last is {}", source, seq,
+                core.log().delivered(source));
+  }
+  const Cursor cursor{source, seq};
+  const NextEntry next = core.log().try_read_next({&cursor, 1});
+  if (next.waits_for_disk) return std::nullopt;
+  if (next.entry) {
+    Seq each = next.entry->header().first_seq;
+    for (const StoredMessage& message : next.entry->messages()) {
+      if (std::exchange(each, each + 1) != seq) continue;
+      FoundOrder found = describe(source, seq, message);
+      found.order.entry = next.entry->id();
+      found.order.is_state =
+          state::decode_stamp(next.entry->stamp()).topics.contains(message.topic);
+      return found;
+    }
+  }
+  return find_in_state(source, seq, core.keeper());
+}
+
+Result<std::vector<NodeId>> nodes_to_ask(ByteSpan encoded, std::string_view hostlist,
+                                         const Config& config) {
+  const std::optional<Targets> targets = Targets::decode(encoded);
+  if (targets && targets->epoch() != config.epoch) {
+    return fail("that message names its nodes by the ids of epoch {}", targets->epoch());
+  }
+  std::vector<NodeId> nodes;
+  if (hostlist.empty()) {
+    for (NodeId node; node.value < config.shape.nodes(); ++node) {
+      if (!targets || targets->contains(node)) nodes.push_back(node);
+    }
+    if (nodes.empty()) return fail("that message is for no node of this torus");
+    return nodes;
+  }
+  const Hosts hosts = *Hosts::parse(config.hosts, config.shape.nodes());
+  const Result<std::vector<NodeId>> named = hosts.resolve(hostlist);
+  TRY(named);
+  std::ranges::copy_if(*named, std::back_inserter(nodes),
+                       [&](NodeId node) { return targets && !targets->contains(node); });
+  if (!nodes.empty()) return fail("that message is not for {}", hosts.fold(nodes));
+  return named;
+}
+
+Bytes encode_groups(const results::Inquiry::Groups& groups, const Config& config) {
+  const Hosts hosts = *Hosts::parse(config.hosts, config.shape.nodes());
+  Bytes bytes;
+  for (const auto& [result, nodes] : groups) {
+    const std::string hostlist = hosts.fold(nodes);
+    Writer{bytes}(static_cast<uint8_t>(result.outcome), result.exit_code,
+                  std::string_view(result.error), std::string_view(hostlist), nodes);
+  }
+  return bytes;
+}
+
+bool is_satisfied(const results::Inquiry& inquiry, uint8_t until) {
+  if (until == request::AskResults::kAnswered) return inquiry.has_all_answers();
+  return inquiry.is_finished() ||
+         (until == request::AskResults::kFirstFailure && inquiry.has_failure());
+}
+
+}  // namespace
+
+Result<> ResultsRequest::begin(const request::AskResults& request, Core& core, Time now) {
+  const std::optional<Source> source = core.node().own_source();
+  if (!source) {
+    return fail("node {} is not a controller; ask the one that published the message",
+                core.config().node);
+  }
+  results::Collector* collector = core.assembly().result_collector();
+  if (!collector) return fail("results need a torus of at most {} nodes", kMaxNodesWithMacs);
+  const auto& controllers = core.settings().controllers;
+  if (!std::ranges::find(controllers, *source, &Controller::source)->keys.back().mac_key) {
+    return fail(
+        "the nodes share no keys with this controller, so they cannot vouch for results; its "
+        "public_key needs the exchange key after the comma");
+  }
+  if (request.until > request::AskResults::kFirstFailure) return fail("`until` is 0, 1 or 2");
+  if (collector->is_full()) return {};
+  Result<std::optional<FoundOrder>> found = find_order(*source, request.seq, core);
+  TRY(found);
+  if (!*found) return {};
+  const auto nodes = nodes_to_ask((*found)->targets, request.hostlist, core.config());
+  TRY(nodes);
+  const Incarnation incarnation = core.log().newest(*source)->header().incarnation;
+  inquiry_ = collector->ask(std::move((*found)->order), *nodes, incarnation, now);
+  return {};
+}
+
+bool ResultsRequest::answer(const request::AskResults& request, Core& core, ClientSocket& socket,
+                            Time now) {
+  const Duration timeout = request.timeout_ms * 1ms;
+  if (!deadline_) deadline_ = now + timeout;
+  if (!inquiry_) {
+    Result<> begun = begin(request, core, now);
+    if (begun && !inquiry_ && now >= std::max(*deadline_, *deadline_ - timeout + kTimeToBegin)) {
+      begun = fail("the controller is busy with other questions about results; ask again");
+    }
+    if (begun) {
+      wake_at_ = inquiry_ ? now : now + kLookAgainAfter;  // a new inquiry needs a step
+      return false;
+    }
+    socket.queue(reply::Refused{begun.error()});
+  } else if (now < *deadline_ && !is_satisfied(*inquiry_, request.until)) {
+    wake_at_ = *deadline_;
+    return false;
+  } else {
+    const Bytes groups = encode_groups(inquiry_->groups(now), core.config());
+    socket.queue(reply::Results{*core.node().own_source(), request.seq, as_text(groups)});
+  }
+  return true;
+}
+
+}  // namespace toruscast

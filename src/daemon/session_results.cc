@@ -1,0 +1,41 @@
+// The handlers of the requests that report an order's results, and ask for them.
+#include "daemon/session.h"
+
+namespace toruscast {
+
+ApplierConnection& Session::applier() {
+  if (!applier_) applier_ = std::make_unique<ApplierConnection>(core_);
+  return *applier_;
+}
+
+Session::Progress Session::answer_applier(const Result<>& taken) {
+  return answer(taken ? Reply(reply::Saved{applier().saved_reports()})
+                      : reply::Refused{taken.error()});
+}
+
+Session::Progress Session::handle(const request::BeginApplying& request, Turn turn) {
+  return answer_applier(applier().begin(request, turn.now));
+}
+
+Session::Progress Session::handle(const request::ReportResult& request, Turn turn) {
+  return answer_applier(applier().report(request, turn.now));
+}
+
+Session::Progress Session::handle(const request::KeepAlive& request, Turn turn) {
+  return applier().keep_alive(request, turn.now) ? answer_applier({}) : Progress::kWaiting;
+}
+
+Session::Progress Session::handle(const request::ForgetApplier& request, Turn) {
+  if (core_.assembly().result_store().forget(request.name)) return answer(reply::Done{});
+  return answer(reply::Refused{
+      "nothing to forget: no program of that name has stopped; `toruscast status` lists them"});
+}
+
+Session::Progress Session::handle(const request::AskResults& request, Turn turn) {
+  if (!results_) results_ = std::make_unique<ResultsRequest>();
+  if (!results_->answer(request, core_, socket_, turn.now)) return Progress::kWaiting;
+  results_.reset();
+  return Progress::kTaken;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,202 @@
+#include "results/collector.h"
+
+#include "results/responder.h"
+#include "torus/shortest_paths.h"
+
+namespace toruscast::results {
+namespace {
+
+// A final answer may be lost on its way, so a node that is not finished is asked this often.
+constexpr Duration kAskAgainAfter = 500ms;
+// A node that has stopped answering is reported as silent, whatever it last said.
+constexpr Duration kSilentAfter = 3s;
+// So many retries follow each other quickly. They take in three trees, which two liars cannot all
+// block. Then the wait doubles up to kAskAgainAfter, since those who are left are probably dead.
+constexpr size_t kQuickRetries = 8;
+constexpr size_t kStandingQueries = 16;
+constexpr Duration kDiskWait = 2ms;
+
+// All open inquiries together. Each target may hold an error of its own.
+size_t most_targets(size_t nodes) { return std::max<size_t>(4 * nodes, 4096); }
+
+bool is_open(const NodeResult* result) { return !result || !is_final(result->outcome); }
+
+}  // namespace
+
+Inquiry::Groups Inquiry::groups(Time now) const {
+  Groups groups;
+  for (const Target& target : targets_) {
+    const bool has_gone =
+        is_open(target.result) && now >= target.silent_since.value_or(now) + kSilentAfter;
+    groups[!target.result || has_gone ? NodeResult() : *target.result].push_back(target.node);
+  }
+  return groups;
+}
+
+Inquiry::Target* Inquiry::find(NodeId node) {
+  const auto found = std::ranges::lower_bound(targets_, node, {}, &Target::node);
+  return found != targets_.end() && found->node == node ? &*found : nullptr;
+}
+
+void Inquiry::note(Target& target, NodeResult result) {
+  if (!target.result) {
+    --unheard_;
+  } else if (const auto old = distinct_.find(*target.result); --old->second == 0) {
+    distinct_.erase(old);
+  }
+  if (is_final(result.outcome)) {
+    --unfinished_;
+    has_failure_ |= result.outcome != Outcome::kSucceeded;
+  }
+  auto& [kept, count] = *distinct_.try_emplace(std::move(result)).first;
+  ++count;
+  target.result = &kept;
+  target.silent_since.reset();
+}
+
+size_t Collector::most_bytes(size_t nodes) {
+  constexpr size_t kMapNodeBytes = 64;
+  return most_targets(nodes) *
+             (sizeof(Inquiry::Target) + sizeof(NodeResult) + kMapNodeBytes + kMaxErrorBytes) +
+         kMaxInquiries * (sizeof(Inquiry) + kStandingQueries * (sizeof(Query) + kMapNodeBytes)) +
+         nodes * sizeof(MacKey);
+}
+
+// The numbers begin at the time of the start, so they rise also before a recovery has logged the
+// new incarnation.
+Collector::Collector(const Settings& settings, Outbox& outbox, LocalResults& local)
+    : settings_(settings),
+      outbox_(outbox),
+      local_(local),
+      last_number_(settings.first_incarnation.value << 8) {}
+
+std::shared_ptr<const Inquiry> Collector::ask(Order order, const std::vector<NodeId>& targets,
+                                              Incarnation incarnation, Time now) {
+  forget_abandoned();
+  size_t all_targets = targets.size();
+  for (const auto& inquiry : inquiries_) all_targets += inquiry->targets_.size();
+  if (is_full() || all_targets > most_targets(settings_.shape.nodes())) {
+    return nullptr;
+  }
+  if (keys_.empty()) {
+    keys_.resize(settings_.shape.nodes());
+    auto key = settings_.mac_keys->begin();
+    for (const NodeId node : shortest_path_preorder(settings_.shape, settings_.self)) {
+      keys_[node.value] = *key++;
+    }
+  }
+  incarnation_ = std::max(incarnation_, incarnation);
+  Inquiry& inquiry = *inquiries_.emplace_back(std::make_shared<Inquiry>());
+  inquiry.order_ = std::move(order);
+  inquiry.ask_at_ = now;
+  inquiry.targets_.reserve(targets.size());
+  for (const NodeId node : targets) inquiry.targets_.push_back({node});
+  inquiry.unheard_ = inquiry.unfinished_ = targets.size();
+  return inquiries_.back();
+}
+
+void Collector::forget_abandoned() {
+  std::erase_if(inquiries_, [this](const std::shared_ptr<Inquiry>& inquiry) {
+    if (inquiry.use_count() > 1) return false;
+    for (const uint64_t number : inquiry->numbers_) standing_.erase(number);
+    return true;
+  });
+}
+
+bool Collector::receive(Port port, const ResultAnswers& frame) {
+  const auto query = standing_.find(frame.number);
+  if (query == standing_.end()) return true;
+  auto& [inquiry, digest, sent_at, checks_left] = query->second;
+  for (Reader in(frame.answers); !in.rest().empty() && checks_left[port.value] > 0;) {
+    const std::optional<Answer> answer = read_answer(in);
+    if (!answer) return false;
+    --checks_left[port.value];
+    Inquiry::Target* target = inquiry->find(answer->node);
+    if (!target || !is_open(target->result) || answer->node == settings_.self) continue;
+    if (!is_final(answer->outcome) && frame.number <= target->answered) continue;
+    // A node that the config does not list has a key of zeros, which everybody knows.
+    const MacKey& key = keys_[answer->node.value];
+    if (key == MacKey() || !answer->is_authentic(key, digest)) continue;
+    inquiry->note(*target, {answer->outcome, answer->exit_code, std::string(answer->error)});
+    target->answered = frame.number;
+    target->ask_at = std::max(target->ask_at, sent_at + kAskAgainAfter);
+  }
+  return true;
+}
+
+// Long enough for an interim answer from the farthest node of a torus that is not overloaded.
+Duration Collector::patience(const Inquiry& inquiry) const {
+  const Duration quick = Responder::kInterimAfter + 30ms + 2ms * settings_.shape.diameter();
+  const size_t doublings =
+      std::clamp(inquiry.retries_, kQuickRetries, kQuickRetries + 4) - kQuickRetries;
+  return std::min<Duration>(quick * (1 << doublings), std::max(quick, kAskAgainAfter));
+}
+
+void Collector::send_query(Inquiry& inquiry, Time now) {
+  const auto is_asked = [&](const Inquiry::Target& target) {
+    return is_open(target.result) && target.node != settings_.self;
+  };
+  Bytes wanted(bitmap_bytes(settings_.shape.nodes()));
+  size_t count = 0;
+  bool is_retry = false;
+  inquiry.ask_at_ = Time::max();
+  for (Inquiry::Target& target : inquiry.targets_ | std::views::filter(is_asked)) {
+    if (now >= target.ask_at) {
+      set_bit(wanted, target.node.value);
+      ++count;
+      is_retry |= target.silent_since.has_value();
+      target.silent_since = target.silent_since.value_or(now);
+      target.ask_at = now + patience(inquiry);
+    }
+    inquiry.ask_at_ = std::min(inquiry.ask_at_, target.ask_at);
+  }
+  if (count == 0) return;
+
+  ResultQuery query{.order = inquiry.order_,
+                    .incarnation = incarnation_,
+                    .number = ++last_number_,
+                    .nonce = settings_.nonce,
+                    .wanted = wanted};
+  inquiry.retries_ += is_retry;
+  query.route = Route::for_attempt(settings_.shape, is_retry ? inquiry.retries_ : 0,
+                                   settings_.nonce + query.number);
+  const Bytes statement = signed_statement(query, settings_.cluster);
+  const Bytes signature = settings_.signer->sign(statement);
+  query.signature = signature;
+  outbox_.send_query(query, settings_.self, settings_.self, std::nullopt);
+  cost_.spend(query_cost(wanted), now);
+
+  Query& standing = standing_[query.number] = {&inquiry, sha256(statement), now};
+  standing.checks_left.fill(2 * count);
+  inquiry.numbers_.push_back(query.number);
+  ++inquiry.queries_;
+  if (inquiry.numbers_.size() <= kStandingQueries) return;
+  standing_.erase(inquiry.numbers_.front());
+  inquiry.numbers_.erase(inquiry.numbers_.begin());
+}
+
+Time Collector::look_at_self(Inquiry& inquiry, Time now) {
+  Inquiry::Target* self = inquiry.find(settings_.self);
+  if (!self || !is_open(self->result)) return Time::max();
+  if (now < self->ask_at && inquiry.local_version_ == local_.version()) return self->ask_at;
+  const std::optional<NodeResult> result = local_.result_of(inquiry.order_);
+  if (result) inquiry.note(*self, *result);
+  inquiry.local_version_ = local_.version();
+  return self->ask_at = now + (result ? Responder::kInterimAfter : kDiskWait);
+}
+
+// The inquiry that has been due for longest goes first.
+Time Collector::step(Time now) {
+  forget_abandoned();
+  Time wake = Time::max();
+  for (const auto& inquiry : inquiries_) wake = std::min(wake, look_at_self(*inquiry, now));
+  while (!inquiries_.empty()) {
+    Inquiry& first = **std::ranges::min_element(inquiries_, {}, &Inquiry::ask_at_);
+    const Time due = std::max(first.ask_at_, cost_.available_at());
+    if (now < due) return std::min(wake, due);
+    send_query(first, now);
+  }
+  return wake;
+}
+
+}  // namespace toruscast::results

@@ -1,0 +1,103 @@
+#include "results/file.h"
+
+namespace toruscast::results {
+namespace {
+
+constexpr char kName[] = "results";
+constexpr char kDraftName[] = "draft-of-results";
+constexpr uint32_t kFormat = 1;
+
+struct alignas(kBlockBytes) Block {
+  std::array<uint8_t, kBlockBytes> bytes{};
+};
+
+size_t whole_blocks(size_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes; }
+
+size_t batch_bytes(ByteSpan records) {
+  return whole_blocks(encoded_bytes(kFormat, Digest(), records)) * kBlockBytes;
+}
+
+// A batch is the format's number, the hash of its records, the records, and zeros to the end of
+// the block.
+Result<> write_batch(File& file, uint64_t offset, ByteSpan records) {
+  std::vector<Block> blocks(batch_bytes(records) / kBlockBytes);
+  auto* aligned = reinterpret_cast<uint8_t*>(blocks.data());
+  const FixedBuffer<40> header(kFormat, sha256(records), static_cast<uint32_t>(records.size()));
+  copy_bytes(records, copy_bytes(header.bytes(), aligned));
+  TRY(file.write(offset, {aligned, blocks.size() * kBlockBytes}));
+  return file.sync();
+}
+
+}  // namespace
+
+struct ResultFile::Chore final : Commit {
+  explicit Chore(Disk& disk) : disk(disk) {}
+
+  Result<> run() override {
+    if (!(file ? write_batch(*file, offset, records) : replace_file())) file.reset();
+    return {};
+  }
+
+  Result<> replace_file() {
+    (void)disk.remove(kDraftName);  // a crash may have left one
+    TRY(disk.create(kDraftName).map([this](auto made) { file = std::move(made); }));
+    TRY(write_batch(*file, 0, records));
+    TRY(disk.rename(kDraftName, kName));
+    return disk.sync_directory();
+  }
+
+  Disk& disk;
+  std::shared_ptr<File> file;  // null before it runs for a snapshot, and afterwards for a failure
+  uint64_t offset = 0;
+  Bytes records;
+  uint64_t version = 0;
+};
+
+ResultFile::ResultFile(Disk& disk, ResultStore& store) : disk_(disk), store_(store) {
+  const auto file = disk.open(kName);
+  if (!file) return;
+  Bytes content(std::min((*file)->size().value_or(0), kMaxFileBytes));
+  content.resize((*file)->read(0, content).value_or(0));
+  for (size_t offset = 0; offset < content.size();) {
+    Reader in(ByteSpan(content).subspan(offset));
+    uint32_t format = 0;
+    Digest hash{};
+    ByteSpan records;
+    in(format, hash, records);
+    if (!in.ok() || format != kFormat || hash != sha256(records)) return;
+    store.replay(records);
+    offset += batch_bytes(records);
+  }
+}
+
+Time ResultFile::due_at() const {
+  return is_busy_ || store_.version() == saved_version_ ? Time::max() : syncs_.available_at();
+}
+
+std::unique_ptr<Commit> ResultFile::begin_chore(Time now) {
+  if (now < due_at()) return nullptr;
+  syncs_.spend(1, now);
+  is_busy_ = true;
+  auto chore = std::make_unique<Chore>(disk_);
+  chore->version = store_.version();
+  std::optional<Bytes> records = store_.take_records();
+  if (file_ && records && file_bytes_ + batch_bytes(*records) <= kMaxFileBytes) {
+    chore->file = file_;
+    chore->offset = file_bytes_;
+    chore->records = std::move(*records);
+  } else {
+    chore->records = store_.snapshot();
+  }
+  return chore;
+}
+
+void ResultFile::finish_chore(std::unique_ptr<Commit> chore) {
+  const auto& finished = static_cast<const Chore&>(*chore);
+  is_busy_ = false;
+  file_ = finished.file;
+  if (!file_) return;
+  file_bytes_ = finished.offset + batch_bytes(finished.records);
+  saved_version_ = finished.version;
+}
+
+}  // namespace toruscast::results

@@ -1,0 +1,71 @@
+// The frames that ask for an order's results and bring them back. See docs/results.md.
+#pragma once
+
+#include "base/rate_limit.h"
+#include "results/order.h"
+#include "results/route.h"
+#include "wire/frame_set.h"
+#include "wire/seal_mac.h"
+
+namespace toruscast::results {
+
+// From a controller to all nodes: those of you that are wanted, say what became of this order.
+struct ResultQuery {
+  static constexpr uint8_t kType = 112;
+  Order order;
+  // Together these rise with each query of a controller, so an old one cannot be replayed.
+  Incarnation incarnation;
+  uint64_t number = 0;
+  uint64_t nonce = 0;  // of the controller's run, so that no two queries are the same
+  Route route;
+  ByteSpan wanted;  // a bit for each node, lowest first
+  ByteSpan signature;
+  auto fields() {
+    return std::tie(order.source, incarnation, number, nonce, order.seq, order.topic, order.key,
+                    order.is_state, order.entry.index, order.entry.digest, route.tree,
+                    route.barred_256ths, route.seed, wanted, signature);
+  }
+};
+
+// Child to parent: answers to that query, of my own or from below me.
+struct ResultAnswers {
+  static constexpr uint8_t kType = 113;
+  Source source;
+  uint64_t number = 0;
+  ByteSpan answers;  // end to end
+  auto fields() { return std::tie(source, number, answers); }
+};
+
+using ResultFrames = FrameSet<kResultsRange, ResultQuery, ResultAnswers>;
+
+// What the controller signs. Its hash names the query in the MAC of each answer.
+Bytes signed_statement(ResultQuery query, const ClusterId& cluster);
+
+inline size_t bitmap_bytes(size_t nodes) { return (nodes + 7) / 8; }
+inline bool has_bit(ByteSpan bitmap, size_t bit) {
+  return bit / 8 < bitmap.size() && (bitmap[bit / 8] >> bit % 8 & 1) != 0;
+}
+inline void set_bit(Bytes& bitmap, size_t bit) { bitmap[bit / 8] |= 1 << bit % 8; }
+
+// A controller's queries are limited by what they cost the torus. This is the price of one.
+int64_t query_cost(ByteSpan wanted);
+constexpr int64_t kQueryCostPerS = 200;
+constexpr int64_t kQueryCostBurst = 64;
+
+// One node's answer, pointing into the frame that it was read from. Only that node and the
+// controller can make its MAC or check it.
+struct Answer {
+  NodeId node;
+  Outcome outcome = Outcome::kNoAnswer;
+  int16_t exit_code = 0;
+  std::string_view error;
+  ByteSpan bytes;  // all of it, with the MAC
+
+  bool is_authentic(const MacKey& key, const Digest& query) const;
+};
+
+Bytes make_answer(NodeId node, const NodeResult& result, const MacKey& key, const Digest& query);
+// Any bytes at all are safe. Nothing if they are malformed.
+std::optional<Answer> read_answer(Reader& in);
+
+}  // namespace toruscast::results

@@ -1,0 +1,64 @@
+// An order, and what one node says became of it. See docs/results.md.
+#pragma once
+
+#include <string>
+
+#include "base/limits.h"
+#include "wire/entry.h"
+
+namespace toruscast::results {
+
+// The numbers are those of the links, the results file and the client protocol.
+enum class Outcome : uint8_t {
+  kSucceeded = 0,
+  kFailed = 1,
+  kExpired = 2,
+  kSuperseded = 3,
+  kForked = 4,
+  kRunning = 5,
+  kNotBegun = 6,
+  kNotDelivered = 7,
+  kNoApply = 8,
+  kForgotten = 9,
+  kNoAnswer = 10,  // only the controller says this
+};
+
+// Whether there is any point in waiting for another outcome.
+constexpr bool is_final(Outcome outcome) { return outcome < Outcome::kRunning; }
+
+constexpr size_t kMaxErrorBytes = 200;
+
+struct NodeResult {
+  Outcome outcome = Outcome::kNoAnswer;
+  int16_t exit_code = 0;  // negative for a signal
+  std::string error;
+
+  auto operator<=>(const NodeResult&) const = default;
+};
+
+// Stands for a key, so that long keys take no memory.
+using KeyHash = Number<struct KeyHashTag, uint64_t>;
+KeyHash hash_key(std::string_view key);
+
+// All that a node needs in order to answer for a message, so that it need not find it in its log.
+struct Order {
+  Source source;
+  Seq seq;
+  std::string topic;
+  KeyHash key;
+  bool is_state = false;  // a later message with its key replaces it
+  EntryId entry;          // that holds it; the index is 0 if the controller has trimmed that
+};
+
+// What this node has to say about orders.
+class LocalResults {
+ public:
+  virtual ~LocalResults() = default;
+
+  // Nothing while the answer waits for the disk.
+  virtual std::optional<NodeResult> result_of(const Order& order) = 0;
+  // Goes up whenever some order may have got a final outcome.
+  virtual uint64_t version() const = 0;
+};
+
+}  // namespace toruscast::results

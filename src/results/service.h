@@ -1,0 +1,39 @@
+// How an order's results get back to its controller. It has no sockets, threads or clock, and until
+// a controller asks it holds nothing and sends nothing. See docs/results.md.
+#pragma once
+
+#include "broadcast/service.h"
+#include "results/collector.h"
+#include "results/responder.h"
+
+namespace toruscast::results {
+
+class ResultService final : public Service {
+ public:
+  static size_t most_bytes(const Settings& settings);
+
+  ResultService(const Settings& settings, Links& links, LocalResults& local);
+
+  FrameRange frames() const override { return kResultsRange; }
+  bool receive(Port port, ByteSpan frame) override;
+  void link_up(Port port) override { outbox_.link_up(port); }
+  void link_down(Port port) override { outbox_.link_down(port); }
+  Time step(Time now) override;
+
+  // Null unless this node is a controller that shares a key with each node.
+  Collector* collector() { return collector_ ? &*collector_ : nullptr; }
+  const Responder& responder() const { return responder_; }
+
+ private:
+  const Controller* controller_of(Source source) const;
+  bool handle(Port port, const ResultQuery& query);
+  bool handle(Port port, const ResultAnswers& answers);
+
+  const Settings& settings_;
+  Outbox outbox_;
+  Responder responder_;
+  std::optional<Collector> collector_;
+  Time last_step_;
+};
+
+}  // namespace toruscast::results

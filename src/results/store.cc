@@ -1,0 +1,370 @@
+#include "results/store.h"
+
+#include <utility>
+
+namespace toruscast::results {
+namespace {
+
+using State = ApplierStatus::State;
+
+// A record's first byte. A result belongs to the applier whose record came last before it.
+constexpr uint8_t kApplierRecord = 1;
+constexpr uint8_t kResultRecord = 2;
+
+constexpr size_t kMapNodeBytes = 112;
+// The sources that a cluster has had while one applier ran.
+constexpr size_t kMaxHistories = 1024;
+
+size_t bytes_of(const NodeResult& result) { return kMapNodeBytes + result.error.size(); }
+
+void write_result(Bytes& out, const Report& report) {
+  Writer{out}(kResultRecord, report.source, report.seq, report.key,
+              static_cast<uint8_t>(report.result.outcome), report.result.exit_code,
+              std::string_view(report.result.error), report.will_retry);
+}
+
+std::optional<Report> read_result(Reader& in) {
+  Report report;
+  uint8_t outcome = 0;
+  in(report.source, report.seq, report.key, outcome, report.result.exit_code, report.result.error,
+     report.will_retry);
+  report.result.outcome = static_cast<Outcome>(outcome);
+  const bool is_sound = in.ok() && report.result.outcome <= Outcome::kExpired &&
+                        report.result.error.size() <= kMaxErrorBytes;
+  return is_sound ? std::optional(std::move(report)) : std::nullopt;
+}
+
+// With several appliers, a failure shows at once, and any other verdict waits for them all.
+int severity(Outcome outcome) {
+  if (outcome == Outcome::kFailed) return UINT8_MAX;
+  return static_cast<int>(outcome);
+}
+
+}  // namespace
+
+std::string_view to_string(State state) {
+  constexpr std::array<std::string_view, 5> kNames{"well", "starting", "failing", "stuck", "dead"};
+  return kNames[static_cast<size_t>(state)];
+}
+
+// The results, and while they are written a snapshot of them and its aligned copy.
+size_t ResultStore::most_bytes(size_t sources) {
+  return 3 * kMaxResultBytes + kMaxUnsavedBytes + kMaxTracked * kMapNodeBytes +
+         kMaxAppliers * (sizeof(Applier) + 2 * kMaxNameBytes + sources * kMapNodeBytes);
+}
+
+void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
+  for (auto& [name, applier] : appliers_) {
+    applier.heard_at = now;
+    for (auto& [source, history] : applier.histories) {
+      const Seq last = delivered(source);
+      while (!history.results.empty() && history.results.rbegin()->first > last) {
+        erase(applier, history, std::prev(history.results.end()));
+        ++version_;
+      }
+      if (history.joined_after > last || history.forgotten > last) ++version_;
+      history.joined_after = std::min(history.joined_after, last);
+      history.forgotten = std::min(history.forgotten, last);
+    }
+  }
+}
+
+Result<> ResultStore::connect(const ApplierName& name, const Greeting& greeting, Time now) {
+  if (name.name.empty() || name.name.size() > kMaxNameBytes || name.topic.size() > kMaxTopicBytes) {
+    return fail("a name has 1 to {} bytes, and a topic at most {}", kMaxNameBytes, kMaxTopicBytes);
+  }
+  const bool is_known = appliers_.contains(name);
+  if (!is_known && !make_room_for_applier()) {
+    return fail(
+        "this node knows {} pairs of a topic and a program that applies it, which is the most; "
+        "drop dead ones with `toruscast forget-apply`",
+        kMaxAppliers);
+  }
+  Applier& applier = appliers_[name];
+  if (applier.is_connected) return fail("another program reports on that topic under this name");
+  if (!is_known) {
+    for (const auto& [source, seq] : greeting.delivered) {
+      applier.histories[source].joined_after = seq;
+    }
+  }
+  // A new process tries everything again, and some keys may be gone.
+  if (std::exchange(applier.run, greeting.run) != greeting.run) applier.failing.clear();
+  applier.has_left = false;
+  applier.is_connected = applier.was_connected = true;
+  applier.heard_at = now;
+  applier.stuck_after = greeting.stuck_after;
+  note_applier(name);
+  return {};
+}
+
+bool ResultStore::make_room_for_applier() {
+  if (appliers_.size() < kMaxAppliers) return true;
+  auto oldest = appliers_.end();
+  for (auto each = appliers_.begin(); each != appliers_.end(); ++each) {
+    if (!each->second.has_left) continue;
+    if (oldest == appliers_.end() || each->second.heard_at < oldest->second.heard_at) oldest = each;
+  }
+  if (oldest == appliers_.end()) return false;
+  appliers_.erase(oldest);
+  records_.reset();
+  return true;
+}
+
+bool ResultStore::may_track_more() const {
+  size_t tracked = 0;
+  for (const auto& [name, each] : appliers_) tracked += each.running.size() + each.failing.size();
+  return tracked < kMaxTracked;
+}
+
+void ResultStore::report(const ApplierName& name, Report report, Time now) {
+  Applier& applier = appliers_.at(name);
+  applier.heard_at = now;
+  const MessageId message{report.source, report.seq};
+  const Outcome outcome = report.result.outcome;
+  if (outcome == Outcome::kRunning) {
+    if (may_track_more()) applier.running[message] = {report.key, now};
+    return;
+  }
+  applier.running.erase(message);
+  applier.last_finished = message;
+  applier.succeeded += outcome == Outcome::kSucceeded;
+  applier.failed += outcome == Outcome::kFailed;
+  applier.failures_in_a_row = outcome == Outcome::kFailed ? applier.failures_in_a_row + 1 : 0;
+  if (outcome != Outcome::kFailed) report.result = {outcome};
+  if (report.result.error.size() > kMaxErrorBytes) report.result.error.resize(kMaxErrorBytes);
+
+  if (last_written_ != &applier) note_applier(name);
+  Bytes record;
+  write_result(record, report);
+  note_record(record);
+  put(applier, std::move(report));
+}
+
+void ResultStore::put(Applier& applier, Report report) {
+  if (applier.histories.size() >= kMaxHistories && !applier.histories.contains(report.source)) {
+    return;
+  }
+  applier.failing.erase(report.key);
+  if (report.result.outcome == Outcome::kFailed && report.will_retry && may_track_more()) {
+    applier.failing[report.key] = {report.source, report.seq};
+  }
+  History& history = applier.histories[report.source];
+  if (const auto old = history.results.find(report.seq); old != history.results.end()) {
+    erase(applier, history, old);
+  }
+  applier.result_bytes += bytes_of(report.result);
+  history.results[report.seq] = {report.key, std::move(report.result)};
+  make_room_for_results();
+}
+
+void ResultStore::erase(Applier& applier, History& history,
+                        std::map<Seq, Finished>::iterator result) {
+  applier.result_bytes -= bytes_of(result->second.result);
+  history.results.erase(result);
+}
+
+// The busiest applier gives up its busiest source's oldest, so that a flood of launches does not
+// push out the result of yesterday's routes.
+void ResultStore::make_room_for_results() {
+  while (true) {
+    size_t total = 0;
+    Applier* largest = nullptr;
+    for (auto& [name, applier] : appliers_) {
+      total += applier.result_bytes;
+      if (!largest || applier.result_bytes > largest->result_bytes) largest = &applier;
+    }
+    if (total <= kMaxResultBytes) return;
+    const auto count = [](const auto& each) { return each.second.results.size(); };
+    History& history = std::ranges::max_element(largest->histories, {}, count)->second;
+    history.forgotten = std::max(history.forgotten, history.results.begin()->first);
+    erase(*largest, history, history.results.begin());
+  }
+}
+
+void ResultStore::disconnect(const ApplierName& name, bool on_purpose, Time now) {
+  Applier& applier = appliers_.at(name);
+  applier.is_connected = false;
+  applier.heard_at = now;
+  applier.running.clear();
+  if (!on_purpose) return;
+  applier.has_left = true;
+  applier.failing.clear();
+  note_applier(name);
+}
+
+bool ResultStore::forget(std::string_view name) {
+  const auto is_meant = [&](const auto& each) {
+    return each.first.name == name && !each.second.is_connected;
+  };
+  if (std::erase_if(appliers_, is_meant) == 0) return false;
+  records_.reset();
+  ++version_;
+  return true;
+}
+
+const ResultStore::Finished* ResultStore::Applier::find(MessageId message) const {
+  const auto history = histories.find(message.first);
+  if (history == histories.end()) return nullptr;
+  const auto found = history->second.results.find(message.second);
+  return found == history->second.results.end() ? nullptr : &found->second;
+}
+
+// Nothing if this applier has no result for the order, and owes none.
+std::optional<NodeResult> ResultStore::Applier::result_of(const Order& order) const {
+  if (const Finished* finished = find({order.source, order.seq})) return finished->result;
+  if (running.contains({order.source, order.seq})) return NodeResult{Outcome::kRunning};
+  if (const auto found = histories.find(order.source); found != histories.end()) {
+    const History& history = found->second;
+    if (order.seq <= history.forgotten) return NodeResult{Outcome::kForgotten};
+    const auto has_its_key = [&](const auto& later) { return later.second.key == order.key; };
+    if (order.is_state &&
+        std::any_of(history.results.upper_bound(order.seq), history.results.end(), has_its_key)) {
+      return NodeResult{Outcome::kSuperseded};
+    }
+  }
+  if (has_left) return std::nullopt;
+  return NodeResult{is_connected ? Outcome::kNotBegun : Outcome::kNoApply};
+}
+
+NodeResult ResultStore::result_of(const Order& order) const {
+  std::optional<NodeResult> worst;
+  // An applier that came after the order counts only if none was there at the time.
+  std::optional<NodeResult> of_latecomers;
+  for (auto each = appliers_.lower_bound({order.topic});
+       each != appliers_.end() && each->first.topic == order.topic; ++each) {
+    const Applier& applier = each->second;
+    std::optional<NodeResult> result = applier.result_of(order);
+    if (!result) continue;
+    const bool has_had_it =
+        result->outcome <= Outcome::kExpired || result->outcome == Outcome::kRunning;
+    const auto history = applier.histories.find(order.source);
+    const bool is_late = !has_had_it && history != applier.histories.end() &&
+                         order.seq <= history->second.joined_after;
+    std::optional<NodeResult>& kept = is_late ? of_latecomers : worst;
+    if (!kept || severity(result->outcome) > severity(kept->outcome)) kept = std::move(result);
+  }
+  return worst.value_or(of_latecomers.value_or(NodeResult{Outcome::kNoApply}));
+}
+
+std::pair<State, std::string> ResultStore::Applier::health(Time now) const {
+  const auto describe = [this](MessageId message) {
+    std::string text = fmt::format("it failed on {}:{}", message.first, message.second);
+    const Finished* finished = find(message);
+    if (!finished) return text;
+    const auto& [outcome, code, error] = finished->result;
+    text +=
+        code < 0 ? fmt::format(" with signal {}", -code) : fmt::format(" with exit code {}", code);
+    return error.empty() ? text : text + ": " + error.substr(0, error.find_last_not_of('\n') + 1);
+  };
+  const auto quiet_s = (now - heard_at) / 1s;
+  if (!is_connected) {
+    if (!was_connected && now < heard_at + kReconnectWithin) return {State::kStarting, ""};
+    const std::string gone = fmt::format("it has been gone for {} s", quiet_s);
+    return {State::kDead,
+            failing.empty() ? gone : gone + ", and " + describe(failing.begin()->second)};
+  }
+  if (now >= heard_at + kSilentAfter) {
+    return {State::kStuck, fmt::format("it has said nothing for {} s", quiet_s)};
+  }
+  for (const auto& [message, run] : running) {
+    if (stuck_after == Duration() || now < run.since + stuck_after) continue;
+    return {State::kStuck, fmt::format("it has been running {}:{} for {} s", message.first,
+                                       message.second, (now - run.since) / 1s)};
+  }
+  if (!failing.empty()) return {State::kFailing, describe(failing.begin()->second)};
+  if (failures_in_a_row < kFailuresInARow) return {State::kWell, ""};
+  return {State::kFailing, fmt::format("after {} failures in a row, {}", failures_in_a_row - 1,
+                                       describe(last_finished))};
+}
+
+std::vector<ApplierStatus> ResultStore::status(Time now) const {
+  std::vector<ApplierStatus> all;
+  for (const auto& [name, applier] : appliers_) {
+    if (applier.has_left) continue;
+    auto [state, detail] = applier.health(now);
+    all.push_back({name, state, std::move(detail), applier.running.size(), applier.succeeded,
+                   applier.failed});
+  }
+  return all;
+}
+
+void ResultStore::write_applier(Bytes& out, const ApplierName& name, const Applier& applier) {
+  Writer write(out);
+  write(kApplierRecord, std::string_view(name.topic), std::string_view(name.name), applier.run,
+        applier.has_left, static_cast<uint32_t>(applier.histories.size()));
+  for (const auto& [source, history] : applier.histories) {
+    write(source, history.joined_after, history.forgotten);
+  }
+}
+
+// Null if the record is malformed.
+ResultStore::Applier* ResultStore::replay_applier(Reader& in) {
+  ApplierName name;
+  uint64_t run = 0;
+  bool has_left = false;
+  uint32_t histories = 0;
+  in(name.topic, name.name, run, has_left, histories);
+  if (!in.ok() || name.topic.size() > kMaxTopicBytes || name.name.size() > kMaxNameBytes ||
+      histories > kMaxHistories ||
+      (appliers_.size() >= kMaxAppliers && !appliers_.contains(name))) {
+    return nullptr;
+  }
+  Applier& applier = appliers_[name];
+  if (std::exchange(applier.run, run) != run || has_left) applier.failing.clear();
+  applier.has_left = has_left;
+  for (; histories > 0 && in.ok(); --histories) {
+    Source source;
+    in(source);
+    History& history = applier.histories[source];
+    in(history.joined_after, history.forgotten);
+  }
+  return in.ok() ? &applier : nullptr;
+}
+
+void ResultStore::note_applier(const ApplierName& name) {
+  Bytes record;
+  last_written_ = &appliers_.at(name);
+  write_applier(record, name, *last_written_);
+  note_record(record);
+}
+
+void ResultStore::note_record(const Bytes& record) {
+  ++version_;
+  if (records_ && records_->size() + record.size() > kMaxUnsavedBytes) records_.reset();
+  if (records_) Writer(*records_).raw(record);
+}
+
+std::optional<Bytes> ResultStore::take_records() {
+  last_written_ = nullptr;
+  return std::exchange(records_, Bytes());
+}
+
+Bytes ResultStore::snapshot() const {
+  Bytes out;
+  for (const auto& [name, applier] : appliers_) {
+    write_applier(out, name, applier);
+    for (const auto& [source, history] : applier.histories) {
+      for (const auto& [seq, finished] : history.results) {
+        const auto failing = applier.failing.find(finished.key);
+        const bool will_retry =
+            failing != applier.failing.end() && failing->second == MessageId(source, seq);
+        write_result(out, {source, seq, finished.key, finished.result, will_retry});
+      }
+    }
+  }
+  return out;
+}
+
+void ResultStore::replay(ByteSpan records) {
+  Applier* applier = nullptr;
+  for (Reader in(records); !in.rest().empty();) {
+    uint8_t kind = 0;
+    in(kind);
+    if (kind == kApplierRecord && (applier = replay_applier(in))) continue;
+    std::optional<Report> report = kind == kResultRecord ? read_result(in) : std::nullopt;
+    if (!report || !applier) return;
+    put(*applier, std::move(*report));
+  }
+}
+
+}  // namespace toruscast::results

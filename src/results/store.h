@@ -1,0 +1,146 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/time.h"
+#include "results/order.h"
+#include "wire/codec.h"
+
+namespace toruscast::results {
+
+// One program that takes one topic's messages on this node, such as `toruscast apply`.
+struct ApplierName {
+  std::string topic;
+  std::string name;
+  auto operator<=>(const ApplierName&) const = default;
+};
+
+// What an applier says about one message.
+struct Report {
+  Source source;
+  Seq seq;
+  KeyHash key;
+  NodeResult result;  // kRunning, kSucceeded, kFailed or kExpired
+  bool will_retry = false;
+};
+
+struct ApplierStatus {
+  enum class State { kWell, kStarting, kFailing, kStuck, kDead };
+
+  ApplierName name;
+  State state = State::kWell;
+  std::string detail;  // a phrase, which may hold any bytes of an error
+  size_t running = 0;
+  uint64_t succeeded = 0;  // since the daemon started
+  uint64_t failed = 0;
+};
+
+std::string_view to_string(ApplierStatus::State state);
+
+// This node's appliers, and their latest results. It writes each lasting change as a record, and
+// replaying the records rebuilds it. ResultFile keeps those on the disk.
+class ResultStore {
+ public:
+  static constexpr size_t kMaxAppliers = 64;
+  static constexpr size_t kMaxNameBytes = 256;
+  static constexpr size_t kMaxResultBytes = 512 * KiB;
+  static constexpr size_t kMaxUnsavedBytes = 64 * KiB;
+  // For all appliers together. Beyond these, a message only fails to show as running or failing.
+  static constexpr size_t kMaxTracked = 1024;
+  static constexpr Duration kSilentAfter = 10s;
+  // After the daemon's start, the appliers have this long to connect again.
+  static constexpr Duration kReconnectWithin = 5s;
+  static constexpr size_t kFailuresInARow = 5;
+
+  struct Greeting {
+    uint64_t run = 0;        // differs between two processes
+    Duration stuck_after{};  // zero: never
+    // A new applier owes no result for the messages up to these.
+    std::vector<std::pair<Source, Seq>> delivered;
+  };
+
+  static size_t most_bytes(size_t sources);
+
+  // Call it after the last replay(). Results of later messages than `delivered` are dropped: the
+  // log has gone back, and those seqs may come to mean other messages.
+  void start(const std::function<Seq(Source)>& delivered, Time now);
+
+  // Fails if that applier is connected already, or if there are too many.
+  Result<> connect(const ApplierName& name, const Greeting& greeting, Time now);
+  // These three are for an applier that is connected.
+  void report(const ApplierName& name, Report report, Time now);
+  void keep_alive(const ApplierName& name, Time now) { appliers_.at(name).heard_at = now; }
+  void disconnect(const ApplierName& name, bool on_purpose, Time now);
+  // Drops the appliers of this name that are not connected, with their results. False if none.
+  bool forget(std::string_view name);
+
+  // The worst of its topic's appliers' results, so an order succeeds only if it does in them all.
+  NodeResult result_of(const Order& order) const;
+  // All but those that have left on purpose.
+  std::vector<ApplierStatus> status(Time now) const;
+
+  // Goes up with each lasting change.
+  uint64_t version() const { return version_; }
+  // The records since the last call. Nothing if they were too many, and a snapshot is needed.
+  std::optional<Bytes> take_records();
+  Bytes snapshot() const;
+  // Any bytes at all are safe.
+  void replay(ByteSpan records);
+
+ private:
+  using MessageId = std::pair<Source, Seq>;
+
+  struct Finished {
+    KeyHash key;
+    NodeResult result;
+  };
+  struct Running {
+    KeyHash key;
+    Time since;
+  };
+  struct History {
+    Seq joined_after;
+    Seq forgotten;  // results up to this seq have been dropped for room
+    std::map<Seq, Finished> results;
+  };
+  struct Applier {
+    uint64_t run = 0;
+    bool has_left = false;
+    std::map<Source, History> histories;
+    std::map<KeyHash, MessageId> failing;  // and to be tried again
+    size_t result_bytes = 0;
+
+    // The rest does not outlast the daemon.
+    bool is_connected = false;
+    bool was_connected = false;
+    Time heard_at;
+    Duration stuck_after{};
+    std::map<MessageId, Running> running;
+    MessageId last_finished;
+    size_t failures_in_a_row = 0;
+    uint64_t succeeded = 0;
+    uint64_t failed = 0;
+
+    const Finished* find(MessageId message) const;
+    std::optional<NodeResult> result_of(const Order& order) const;
+    std::pair<ApplierStatus::State, std::string> health(Time now) const;
+  };
+
+  static void write_applier(Bytes& out, const ApplierName& name, const Applier& applier);
+  Applier* replay_applier(Reader& in);
+  void note_applier(const ApplierName& name);
+  void note_record(const Bytes& record);
+  void put(Applier& applier, Report report);
+  void erase(Applier& applier, History& history, std::map<Seq, Finished>::iterator result);
+  void make_room_for_results();
+  bool make_room_for_applier();
+  bool may_track_more() const;
+
+  std::map<ApplierName, Applier> appliers_;
+  uint64_t version_ = 0;
+  std::optional<Bytes> records_ = Bytes();
+  const Applier* last_written_ = nullptr;  // whose record is the last of its kind in `records_`
+};
+
+}  // namespace toruscast::results

@@ -1,0 +1,80 @@
+// The client protocol's requests and replies about the results of orders. See docs/results.md.
+#pragma once
+
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace toruscast {
+namespace request {
+
+// This connection speaks for the program of this name on these topics. It and the next two are
+// answered by Saved.
+struct BeginApplying {
+  static constexpr uint8_t kType = 20;
+  std::string_view name;
+  uint64_t run = 0;            // random, and the same for as long as the process lives
+  uint32_t stuck_after_s = 0;  // 0: never
+  std::vector<std::string_view> topics;
+  auto fields() { return std::tie(name, run, stuck_after_s, topics); }
+};
+// The outcome is one of succeeded, failed, expired and running.
+struct ReportResult {
+  static constexpr uint8_t kType = 21;
+  Source source;
+  Seq seq;
+  std::string_view topic;
+  std::string_view key;
+  uint8_t outcome = 0;
+  int16_t exit_code = 0;
+  bool will_retry = false;
+  std::string_view error;
+  auto fields() { return std::tie(source, seq, topic, key, outcome, exit_code, will_retry, error); }
+};
+struct KeepAlive {
+  static constexpr uint8_t kType = 22;
+  bool waits_until_saved = false;
+  bool leaves = false;  // the program is stopping on purpose
+  auto fields() { return std::tie(waits_until_saved, leaves); }
+};
+// Drops a program that is gone for good.
+struct ForgetApplier {
+  static constexpr uint8_t kType = 23;
+  std::string_view name;
+  auto fields() { return std::tie(name); }
+};
+// What became of this controller's message on its targets? Answered by Results.
+struct AskResults {
+  static constexpr uint8_t kType = 24;
+  enum Until : uint8_t { kAnswered, kFinished, kFirstFailure };
+  Seq seq;
+  uint8_t until = kFinished;
+  uint32_t timeout_ms = 0;
+  std::string_view hostlist;  // empty: all of its targets
+  auto fields() { return std::tie(seq, until, timeout_ms, hostlist); }
+};
+
+}  // namespace request
+
+namespace reply {
+
+// So many of this connection's final reports are on the disk.
+struct Saved {
+  static constexpr uint8_t kType = 20;
+  uint64_t reports = 0;
+  auto fields() { return std::tie(reports); }
+};
+// The groups lie end to end. Each is a u8 outcome, an i16 exit code, the error, a hostlist, and
+// the list of those nodes' ids.
+struct Results {
+  static constexpr uint8_t kType = 21;
+  Source source;
+  Seq seq;
+  std::string_view groups;
+  auto fields() { return std::tie(source, seq, groups); }
+};
+
+}  // namespace reply
+}  // namespace toruscast
