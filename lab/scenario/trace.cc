@@ -37,10 +37,40 @@ Result<Fields> split_row(std::string_view row) {
   return fields;
 }
 
-Result<Planned> parse_row(const Fields& fields, std::span<const NodeId> controllers) {
-  if (fields.size() != std::size(kColumns)) {
-    return fail("it has {} fields, and needs {}", fields.size(), fmt::join(kColumns, ","));
+// Where a trace has each of kColumns. They may be in any order, and beside others.
+class Header {
+ public:
+  static Result<Header> parse(Fields names) {
+    for (std::string& name : names) {
+      for (char& c : name) c = char(std::tolower(uint8_t(c)));
+    }
+    Header header;
+    header.width_ = names.size();
+    for (const std::string_view column : kColumns) {
+      if (std::ranges::count(names, column) != 1) {
+        return fail("it must be the header {}, with commas, and have {} once",
+                    fmt::join(kColumns, ","), column);
+      }
+      header.places_.push_back(std::ranges::find(names, column) - names.begin());
+    }
+    return header;
   }
+
+  // The row's fields in the order of kColumns.
+  Result<Fields> select(const Fields& row) const {
+    if (row.size() != width_)
+      return fail("it has {} fields, and the header has {}", row.size(), width_);
+    Fields fields;
+    for (const size_t place : places_) fields.push_back(row[place]);
+    return fields;
+  }
+
+ private:
+  size_t width_ = 0;
+  std::vector<size_t> places_;
+};
+
+Result<Planned> parse_row(const Fields& fields, std::span<const NodeId> controllers) {
   const auto not_a_number = [&](size_t column) {
     return fail("{} is \"{}\"; write a number of 0 or more, with no unit or separator",
                 kColumns[column], fields[column]);
@@ -75,25 +105,27 @@ Result<std::vector<Planned>> parse_trace(std::string_view csv,
   TRY(text);
   std::istringstream lines{std::string(*text)};
   std::vector<Planned> messages;
-  bool has_header = false;
+  std::optional<Header> header;
   std::string line;
   for (size_t number = 1; std::getline(lines, line); ++number) {
     const Result<Fields> fields = split_row(line);
     if (!fields) return fail("line {}: {}", number, fields.error());
     if (std::ranges::all_of(*fields, &std::string::empty)) continue;
-    if (!std::exchange(has_header, true)) {
-      if (std::ranges::equal(*fields, kColumns)) continue;
-      return fail("line {} must be the header {}, with commas, and is: {}", number,
-                  fmt::join(kColumns, ","), line.substr(0, 80));
+    if (!header) {
+      const Result<Header> parsed = Header::parse(*fields);
+      if (!parsed) return fail("line {}: {}", number, parsed.error());
+      header = *parsed;
+      continue;
     }
-    Result<Planned> message = parse_row(*fields, controllers);
+    Result<Planned> message = header->select(*fields).and_then(
+        [&](const Fields& selected) { return parse_row(selected, controllers); });
     if (!message) return fail("line {}: {}", number, message.error());
     if (!messages.empty() && message->due < messages.back().due) {
       return fail("line {}: the trace must be sorted by time", number);
     }
     messages.push_back(std::move(*message));
   }
-  if (!has_header) return fail("it is empty, and needs the header {}", fmt::join(kColumns, ","));
+  if (!header) return fail("it is empty, and needs the header {}", fmt::join(kColumns, ","));
   return messages;
 }
 

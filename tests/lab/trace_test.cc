@@ -15,7 +15,7 @@ TEST(Trace, IsReadAsSpreadsheetsAndPeopleWriteIt) {
                           R"("at_us","source","topic","key","bytes")"
                           "\n10,3,launch,\"job 7\",100",
                           "\nat_us, source, topic, key, bytes\n10, 3, launch, job 7 , 100 \n \n",
-                          "at_us,source,topic,key,bytes\n10,3,launch, job 7,100\n"}) {
+                          ",Bytes,at_us,source,topic,key,note\n0,100,10,3,launch, job 7,\n"}) {
     const Result<std::vector<Planned>> messages = parse_trace(csv, kControllers);
     ASSERT_TRUE(messages) << messages.error();
     ASSERT_EQ(messages->size(), 1);
