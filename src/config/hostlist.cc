@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cctype>
 #include <optional>
-#include <set>
-#include <unordered_map>
 
 #include "base/parse_number.h"
 #include "torus/shape.h"
@@ -175,10 +173,10 @@ Result<Hosts> Hosts::parse(std::string_view hostlist, uint32_t nodes) {
   if (names->size() != nodes) {
     return fail("it names {} hosts, and the shape has {} nodes", names->size(), nodes);
   }
-  std::set<std::string_view> seen;
+  hosts.ids_.reserve(nodes);
   for (const std::string& name : *names) {
     if (to_number(name)) return fail("the name {} would be taken for a node id", name);
-    if (!seen.insert(name).second) return fail("it names {} twice", name);
+    if (!hosts.ids_.emplace(name, hosts.ids_.size()).second) return fail("it names {} twice", name);
   }
   hosts.names_ = std::move(*names);
   return hosts;
@@ -187,24 +185,29 @@ Result<Hosts> Hosts::parse(std::string_view hostlist, uint32_t nodes) {
 Result<std::vector<NodeId>> Hosts::resolve(std::string_view hostlist) const {
   const Result<Names> names = expand_hostlist(hostlist);
   if (!names) return fail("cannot read the hostlist: {}", names.error());
-  std::unordered_map<std::string_view, uint32_t> ids;
-  for (uint32_t id = 0; id < names_.size(); ++id) ids[names_[id]] = id;
-
-  std::set<NodeId> nodes;
+  // Some options take a bare number for a count. One from `wc -l` must not become a node's id.
+  if (const std::string_view bare = trim(hostlist); bare != hostlist && to_number(bare)) {
+    return fail("the number {0} has white space around it; remove that, or write [{0}] for a node",
+                bare);
+  }
+  std::vector<NodeId> nodes;
   for (const std::string& name : *names) {
     // "cn[01-04],07" is a slip for cn07, and the node with the id 7 may well be cn08.
     if (!names_.empty() && name.size() > 1 && name.starts_with('0') && to_number(name)) {
       return fail("{} is neither a host nor an id; write the whole name, as in {}", name,
                   names_[0]);
     }
-    const std::optional<uint32_t> id = ids.contains(name) ? ids[name] : to_number(name);
+    const auto named = ids_.find(name);
+    const std::optional<uint32_t> id = named != ids_.end() ? named->second : to_number(name);
     if (!id || *id >= nodes_) {
       return fail("{} is not in this cluster; use ids from 0 to {}, {}", name, nodes_ - 1,
                   names_.empty() ? "or set `hosts` in the config" : "or names from its `hosts`");
     }
-    nodes.emplace(*id);
+    nodes.emplace_back(*id);
   }
-  return std::vector(nodes.begin(), nodes.end());
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  return nodes;
 }
 
 std::string Hosts::name(NodeId node) const {

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/ids.h"
@@ -40,6 +41,7 @@ class Hosts {
  private:
   uint32_t nodes_ = 0;
   std::vector<std::string> names_;
+  std::unordered_map<std::string, uint32_t> ids_;  // by name
 };
 
 }  // namespace toruscast

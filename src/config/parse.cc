@@ -91,7 +91,7 @@ void read_peers(Section& top, Config& config) {
 }
 
 void read_paths(Section& top, const fs::path& folder, Config& config) {
-  const auto path = [&](std::string_view key) { return folder / top.text(key); };
+  const auto path = [&](std::string_view key) { return folder / top.path(key); };
   config.node_key_file = path("node_key_file");
   if (top.has("node_key_revision")) config.node_key_revision = top.number("node_key_revision");
   if (top.has("replacing_node_key")) config.replacing_node_key = top.flag("replacing_node_key");

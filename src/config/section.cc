@@ -73,6 +73,16 @@ std::string Section::text(std::string_view key) {
   return text;
 }
 
+std::string Section::path(std::string_view key) {
+  std::string path = text(key);
+  if (path.starts_with('~') || path.starts_with('$')) {
+    reject(key, fmt::format("begins with {0}, which only a shell expands; write the full path, or "
+                            "./{1} if that is really its name",
+                            path.front(), path));
+  }
+  return path;
+}
+
 std::vector<std::string> Section::texts(std::string_view key) {
   const toml::node* node = table_->find(key);
   std::vector<std::string> texts;

@@ -22,6 +22,7 @@ class Section {
   bool has(std::string_view key);
   // Each of these complains if the key is missing, or its value is of another kind.
   std::string text(std::string_view key);
+  std::string path(std::string_view key);
   std::vector<std::string> texts(std::string_view key);
   uint64_t number(std::string_view key, uint64_t least = 0, uint64_t most = kLargest);
   bool flag(std::string_view key);

@@ -71,9 +71,9 @@ void read_hosts(Section& top, Inventory& inventory) {
 
 void read_paths(Section& top, Config& config) {
   config.node_key_file = "node.key";
-  config.data_dir = top.has("data_dir") ? top.text("data_dir") : "/var/lib/toruscast";
-  config.socket = top.has("socket") ? top.text("socket") : "/run/toruscast/client.sock";
-  if (top.has("pid_file")) config.pid_file = top.text("pid_file");
+  config.data_dir = top.has("data_dir") ? top.path("data_dir") : "/var/lib/toruscast";
+  config.socket = top.has("socket") ? top.path("socket") : "/run/toruscast/client.sock";
+  if (top.has("pid_file")) config.pid_file = top.path("pid_file");
 }
 
 void read_controllers(Section& top, Inventory& inventory) {
@@ -180,6 +180,28 @@ Result<Inventory> load_inventory(const std::filesystem::path& file) {
     return fail("{}: {}", file.string(), verdict.error());
   }
   return inventory;
+}
+
+std::vector<std::string> inventory_warnings(const Inventory& inventory) {
+  std::vector<std::string> warnings;
+  if (const std::optional<BothOrders>& orders = inventory.orders_of_hosts) {
+    warnings.push_back(fmt::format(
+        "warning: `hosts` has three or more brackets, so the hosts are numbered in Slurm's order, "
+        "as in \"{}\". If the cables follow the ascending order, start again in a new folder with "
+        "\"{}\"",
+        orders->slurm, orders->ascending));
+  }
+  for (const ControllerConfig& controller : inventory.common.controllers) {
+    for (const std::string& topic : controller.topics) {
+      if (topic.find(',') == topic.npos && !topic.starts_with(' ') && !topic.ends_with(' '))
+        continue;
+      warnings.push_back(fmt::format(
+          "warning: \"{}\" is one topic, with its commas and spaces. A list of several is "
+          "written [\"a\", \"b\"]",
+          topic));
+    }
+  }
+  return warnings;
 }
 
 Result<Algorithm> parse_algorithm(std::string_view name) {

@@ -26,6 +26,8 @@ struct Inventory {
 };
 
 Result<Inventory> load_inventory(const std::filesystem::path& file);
+// What is valid, but may not be what its author meant.
+std::vector<std::string> inventory_warnings(const Inventory& inventory);
 Result<Algorithm> parse_algorithm(std::string_view name);
 
 // Refuses a change that would split the cluster, or make messages in its logs invalid: a node that

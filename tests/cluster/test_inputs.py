@@ -124,6 +124,10 @@ class Inventory(ClusterTest):
             self.assert_fails(self.init(self.ASCENDING, f'addresses = "{addresses}"'), cause)
         self.assertFalse((self.dir / "hosts").exists())
 
+    def test_a_path_that_needs_a_shell_is_refused(self):
+        for path in "~/log", "$HOME/log":
+            self.assert_fails(self.init(self.ASCENDING, f'data_dir = "{path}"'), "only a shell expands")
+
     def test_hosts_may_be_listed_one_to_a_line_and_saved_on_windows(self):
         names = "".join(f"\n  r1c1n{n}" for n in range(1, 28))
         self.assertEqual(self.init(names, end="\r\n", encoding="utf-8-sig").stdout, b"r1c1n[1-27]\n")

@@ -81,6 +81,8 @@ TEST(Hosts, TakesNamesAndIdsAndPrintsNames) {
   EXPECT_EQ(hosts.fold(*hosts.resolve("7,cn[02-03],0-1")), "cn[01-03,08]");
   EXPECT_FALSE(hosts.resolve("8"));
   EXPECT_FALSE(hosts.resolve("cn09"));
+  EXPECT_FALSE(hosts.resolve("  3"));
+  EXPECT_EQ(hosts.resolve("cn03,2,cn01"), (std::vector{NodeId(0), NodeId(2)}));
   EXPECT_FALSE(hosts.resolve("cn[01-04],07"));
   EXPECT_EQ(Hosts::parse("", 8)->fold({NodeId(5)}), "[5]");
 }
