@@ -35,7 +35,11 @@ ClusterPlan plan_cluster(std::string name, const Layout& layout, const Addresses
           .controllers = layout.controllers,
           .topics = [](NodeId) { return std::vector<std::string>(kTopics.begin(), kTopics.end()); },
           .address = [&addresses](NodeId node) { return addresses.of(node); },
-          .adjust = std::move(adjust)};
+          .adjust =
+              [adjust = std::move(adjust)](Config& config) {
+                config.allow_volatile_log = true;  // a lab cluster runs wherever its folder is
+                if (adjust) adjust(config);
+              }};
 }
 
 Result<Fd> Folder::lock() const {

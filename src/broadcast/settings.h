@@ -22,6 +22,8 @@ struct ControllerKey {
   // this entry, the fence, and whatever the earlier keys signed past it is void.
   std::optional<EntryId> starts_after;
   std::optional<MacKey> mac_key;  // what this node shares with the key's holder
+  // With a fence: of the state from before it, nodes hand over only the values up to this seq.
+  Seq good_state_until;
 };
 
 // Takes no new message. The old ones stay valid, for a node that catches up on them.

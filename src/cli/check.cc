@@ -76,6 +76,9 @@ Judgement judge_node(const NodeStatus& node) {
   if (const std::string missing = node.missing_state(); !missing.empty()) {
     judgement.worsen(kWarning, missing);
   }
+  if (const std::string withheld = node.withheld_state(); !withheld.empty()) {
+    judgement.worsen(kWarning, withheld);
+  }
   if (status.at("log").at("limited_by_disk") == true) judgement.worsen(kWarning, kLimitedByDisk);
   return judgement;
 }
@@ -174,6 +177,7 @@ Judgement judge(const CheckOptions& options) {
   try {
     const NodeStatus node(options.socket);
     warn_of_short_retention(node);
+    if (node.json.at("log").at("volatile") == true) warn(kVolatileLog);
     if (only_this_node) return judge_node(node);
     if (options.torus) return judge_torus(node, survey(options.socket, node, options.timeout_s));
     const auto leaving = node.hosts.resolve(*options.without);

@@ -162,7 +162,8 @@ Result<> key(const KeyOptions& options);
 struct KeyFenceOptions {
   std::string inventory;
   std::string host;
-  std::string entry;  // "INDEX:DIGEST"
+  std::string entry;                         // "INDEX:DIGEST"
+  std::optional<uint64_t> good_state_until;  // a seq
   bool move = false;
   bool again = false;
 };

@@ -2,7 +2,7 @@
 #include <unistd.h>
 
 #include "cli/commands.h"
-#include "config/config.h"
+#include "config/log_storage.h"
 
 namespace toruscast::cli {
 
@@ -16,6 +16,7 @@ Result<> first_boot(const FirstBootOptions& options) {
   }
   const auto disk = open_directory(config->data_dir, Access::kReadWrite);
   TRY(disk);
+  TRY(check_log_storage(*config));
   return Log::found(**disk, cluster_id(config->cluster), config->node,
                     std::chrono::system_clock::now());
 }

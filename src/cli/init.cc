@@ -120,8 +120,10 @@ Result<> key_fence(const KeyFenceOptions& options) {
   if (listed != controllers.end() && !listed->former_node_keys.empty()) {
     return fail("remove `former_node_keys` from {} in the inventory", options.host);
   }
-  TRY(options.move ? keyring.move_fence(*entry)
-                   : keyring.fence(*entry, site->inventory().signing_algorithm));
+  const std::optional<Seq> good_state_until(options.good_state_until);
+  TRY(options.move ? keyring.move_fence(*entry, good_state_until)
+                   : keyring.fence(*entry, good_state_until.value_or(Seq()),
+                                   site->inventory().signing_algorithm));
   TRY(write_and_name_hosts(*site));
 
   const Inventory& inventory = site->inventory();
@@ -132,6 +134,13 @@ Result<> key_fence(const KeyFenceOptions& options) {
   std::ranges::sort(neighbours);
   warn(fmt::format("roll {} first, then the others. Start {} last, once no node is `forked`",
                    fold_hostlist(neighbours), options.host));
+  if (listed != controllers.end() && !listed->state_topics.empty() &&
+      keyring.keys(KeyUse::kSigning).back().good_state_until == Seq()) {
+    warn(fmt::format(
+        "a node that has this fence hands over none of the state of {}. To keep what was "
+        "published before the attack in force, run this again with --move and --good-state-until",
+        options.host));
+  }
   return {};
 }
 

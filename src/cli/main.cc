@@ -208,6 +208,9 @@ void define_key(CLI::App& app, Commands& commands) {
   command->add_option("entry", options.entry, "Its last entry that stands, from `last-entry`")
       ->type_name("INDEX:DIGEST")
       ->required();
+  add_number(command, "--good-state-until", options.good_state_until,
+             "Its last seq from before the attack. State up to there stays in force")
+      ->type_name("SEQ");
   auto* move = command->add_flag("--move", options.move,
                                  "Move the last fence, before the clean controller has been ready");
   command->add_flag("--again", options.again, "Revoke a controller that has been revoked before")

@@ -38,6 +38,15 @@ std::string NodeStatus::missing_state() const {
                      fmt::join(sources, ", "));
 }
 
+std::string NodeStatus::withheld_state() const {
+  std::vector<std::string> reasons;
+  for (const Json& kept : json.at("kept")) {
+    for (const Json& topic : kept.value("withheld", Json::object()))
+      reasons.push_back(text(topic, "reason"));
+  }
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
 std::string NodeStatus::time_left() const {
   const Json left = json.value("retention_left_ms", Json());
   if (left.is_null() || json.at("state") == "behind-retention") return {};

@@ -20,6 +20,8 @@ struct NodeStatus {
   std::string lost_messages() const;
   // The same for the current state that it has yet to fetch.
   std::string missing_state() const;
+  // The same for the state of revoked controllers that it does not hand over.
+  std::string withheld_state() const;
   // The same for the time that a node which is falling behind has left.
   std::string time_left() const;
 
@@ -35,6 +37,9 @@ constexpr const char* kOtherRelease =
 
 constexpr const char* kLimitedByDisk =
     "the disk has too little room for retain_bytes, so the log keeps less history";
+
+constexpr const char* kVolatileLog =
+    "the log is in memory, as `allow_volatile_log` permits, so a reboot loses it";
 
 // Of an element of the status's `kept`.
 bool lacks_state(const Json& kept);

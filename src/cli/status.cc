@@ -39,6 +39,9 @@ void print_summary(const NodeStatus& node) {
   if (log.at("limited_by_disk") == true) fmt::print("  but {}\n", kLimitedByDisk);
   if (const std::string missing = node.missing_state(); !missing.empty())
     fmt::print("  {}\n", missing);
+  if (const std::string withheld = node.withheld_state(); !withheld.empty())
+    fmt::print("  {}\n", withheld);
+  if (log.at("volatile") == true) fmt::print("  {}\n", kVolatileLog);
   fmt::print("  scrub: {} read, {} passes complete; {} damaged entries found, {} damaged files\n",
              mebibytes(log, "scrubbed_bytes"), text(log, "scrub_passes"),
              text(log, "damaged_entries"), text(log, "damaged_segments"));

@@ -23,6 +23,7 @@ struct ControllerConfig {
     std::optional<Seq> last_seq;              // set when the key is revoked
     std::optional<EntryId> starts_after;      // set on the key that replaces a compromised one
     std::optional<uint64_t> fenced_in_epoch;  // set on that key by the next renumbering
+    Seq good_state_until;                     // on that key: the last seq whose state is trusted
   };
   NodeId node;
   Source source;  // the node's id, unless the cluster has been renumbered
@@ -80,6 +81,9 @@ struct Config {
   std::filesystem::path signing_key_file;  // controllers only
 
   std::filesystem::path data_dir;
+  // Lets `data_dir` be in memory, as on tmpfs, for trials and tests. It is off because such a node
+  // confirms messages that its next reboot loses. See journal/volatile-logs.md.
+  bool allow_volatile_log = false;
   std::filesystem::path socket;
   uint32_t socket_mode = 0660;
   std::vector<Grant> grants;

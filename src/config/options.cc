@@ -64,10 +64,13 @@ Result<Controller> make_controller(const Config& node, const NodeKeyBytes& secre
   controller.retired_topics = config.retired_topics;
   controller.rate = config.rate;
   controller.weight = config.weight;
-  for (const auto& [public_key, last_seq, starts_after, fenced_in_epoch] : config.keys) {
+  for (const auto& [public_key, last_seq, starts_after, fenced_in_epoch, good_state_until] :
+       config.keys) {
     const auto verifier = parse_verifier(public_key);
     if (!verifier) return fail("a public_key of controller {}: {}", config.node, verifier.error());
-    controller.keys.push_back({.verifier = *verifier, .starts_after = starts_after});
+    controller.keys.push_back({.verifier = *verifier,
+                               .starts_after = starts_after,
+                               .good_state_until = good_state_until});
     if (last_seq) controller.keys.back().last_seq = *last_seq;
     if (const auto exchange_key = public_exchange_key(public_key)) {
       const Result<MacKey> mac_key = agree_mac_key(node, secret, *exchange_key);

@@ -61,6 +61,7 @@ void read_tuning(Section& top, Config& config) {
     config.max_state_keys = top.number("max_state_keys", 1, kMostStateKeys);
   }
   if (top.has("skip_gaps")) config.skip_gaps = top.flag("skip_gaps");
+  if (top.has("allow_volatile_log")) config.allow_volatile_log = top.flag("allow_volatile_log");
   if (top.has("log")) read_log(top.table("log"), config.log);
 
   // Written as 0o660. A decimal 660 would be other permissions than its author meant.
@@ -149,6 +150,9 @@ std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::stri
       key.reject("starts_after", "must be a `last_entry` from `toruscast status --json`");
     }
     if (key.has("fenced_in_epoch")) keys.back().fenced_in_epoch = key.number("fenced_in_epoch", 1);
+    keys.back().good_state_until = read_seq(key, "good_state_until").value_or(Seq());
+    if (keys.back().good_state_until > Seq() && !keys.back().starts_after)
+      key.reject("good_state_until", "belongs on the key that has `starts_after`");
   }
   return keys;
 }

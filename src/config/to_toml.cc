@@ -42,9 +42,11 @@ std::string inline_table(const RetiredTopic& retired) {
 
 std::string inline_table(const ControllerConfig::Key& key) {
   return fmt::format(
-      "{{ public_key = {}{}{}{} }}", quote(key.public_key), last_seq_field(key.last_seq),
+      "{{ public_key = {}{}{}{}{} }}", quote(key.public_key), last_seq_field(key.last_seq),
       key.starts_after ? ", starts_after = " + quote(to_string(*key.starts_after)) : "",
-      key.fenced_in_epoch ? fmt::format(", fenced_in_epoch = {}", *key.fenced_in_epoch) : "");
+      key.fenced_in_epoch ? fmt::format(", fenced_in_epoch = {}", *key.fenced_in_epoch) : "",
+      key.good_state_until > Seq() ? fmt::format(", good_state_until = {}", key.good_state_until)
+                                   : "");
 }
 
 std::string inline_tables(const auto& items) {
@@ -76,6 +78,7 @@ void write_node(std::string& out, const Config& config) {
   if (config.replacing_node_key) line(out, "replacing_node_key = true");
   path_line(out, "signing_key_file", config.signing_key_file);
   path_line(out, "data_dir", config.data_dir);
+  if (config.allow_volatile_log) line(out, "allow_volatile_log = true");
   path_line(out, "pid_file", config.pid_file);
   path_line(out, "trace_file", config.trace_file);
   path_line(out, "socket", config.socket);

@@ -45,6 +45,12 @@ Result<bool> AsyncWrite::collect() {
     INVARIANT(errno == EINTR);
   // The kernel does not restart an asynchronous write that a signal has interrupted.
   if (event.res == -EINTR) return false;
+  // The file system rejects the alignment of a direct write, before anything is written. The
+  // ordinary way then goes through the page cache.
+  if (event.res == -EINVAL) {
+    refused_ = true;
+    return false;
+  }
   if (event.res >= 0) return static_cast<uint64_t>(event.res) == event.data;
   return fail("cannot write the last segment: {}",
               std::generic_category().message(static_cast<int>(-event.res)));

@@ -23,7 +23,7 @@ class AsyncWrite {
 
   // The write has ended, and the loop knows. collect() will not wait.
   bool done() const { return done_; }
-  // Waits for the write. False if it was interrupted, or took only some of the bytes.
+  // Waits for the write. False if it was interrupted or refused, or took only some of the bytes.
   Result<bool> collect();
 
  private:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/log_storage.h"
 #include "config/options.h"
 #include "daemon/memory_bounds.h"
 #include "daemon/process.h"
@@ -76,6 +77,8 @@ Result<> Core::open_trace() {
 }
 
 Result<> Core::open_log() {
+  TRY(check_log_storage(config_).map(
+      [this](bool is_volatile) { has_volatile_log_ = is_volatile; }));
   LogOptions options = make_log_options(config_);
   options.on_append = [this](const Entry& entry) {
     if (trace_) trace_->add(TraceEvent::kDecided, entry);
@@ -87,6 +90,8 @@ Result<> Core::open_log() {
   const Result<> opened = assembly_.open_log(std::move(options), steady_wall_time());
   if (!opened) return fail("{}: {}", config_.data_dir.string(), opened.error());
   for (const std::string& finding : log().findings()) spdlog::warn("log: {}", finding);
+  if (const std::string& error = keeper().shelf().first_read_error(); !error.empty())
+    spdlog::warn("state: {}. The neighbours are asked for each value that cannot be read", error);
   for (const Controller& controller : settings_.controllers) {
     delivery_times_.note(controller.source, log().delivered(controller.source),
                          std::chrono::system_clock::now());

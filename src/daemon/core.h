@@ -40,6 +40,7 @@ class Core {
   // About what it takes to send one subscriber all that was logged until the last commit ended.
   uint64_t delivered_bytes() const { return delivered_bytes_; }
   size_t memory_bound_bytes() const { return memory_bound_bytes_; }
+  bool has_volatile_log() const { return has_volatile_log_; }
   // Goes up whenever the log may have more for a reader: by one for a commit, so that the log's
   // last_delivery() then tells all that has changed, and by more when the log is opened.
   uint64_t log_version() const { return log_version_; }
@@ -65,6 +66,7 @@ class Core {
   uint64_t delivered_bytes_ = 0;
   uint64_t log_version_ = 0;
   size_t memory_bound_bytes_ = 0;
+  bool has_volatile_log_ = false;
   Duration suspended_time_{};
 };
 

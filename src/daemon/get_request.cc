@@ -14,10 +14,10 @@ state::Question to_question(const Request& request) {
 }
 
 void list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket, Time now) {
-  const auto table = current_table(request.topic, request.source, core.node().status(now),
-                                   core.settings(), core.keeper());
-  if (!table) return socket.queue(reply::Refused{table.error()});
-  socket.queue(reply::Keys{(*table)->changed_after(request.topic, request.after, kKeysInReply)});
+  auto keys = state::list_keys({request.topic, request.source, request.after, kKeysInReply},
+                               core.node().status(now), core.settings(), core.keeper());
+  if (!keys) return socket.queue(reply::Refused{keys.error()});
+  socket.queue(reply::Keys{std::move(*keys)});
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "state/revocation.h"
+
 namespace toruscast {
 namespace {
 
@@ -105,7 +107,24 @@ Json describe_back_pressure(const Core& core) {
           {"rounds", status.rounds}};
 }
 
-Json describe(const state::Keeper& keeper) {
+// It names one key, since a row does not tell the operator which key to publish again.
+void add_withheld(Json& kept, state::Keeper& keeper, const Controller& controller) {
+  const state::Table& table = keeper.table(controller.source);
+  for (const auto& [topic, since] : table.topics()) {
+    const std::vector<state::Slot> slots = state::withheld_slots(controller, table, topic);
+    if (slots.empty()) continue;
+    std::string what = fmt::format("{} of its keys of {}", slots.size(), topic);
+    const std::optional<Bytes> bytes = keeper.is_at_hand(controller.source, slots.front())
+                                           ? keeper.read(controller.source, slots.front())
+                                           : std::nullopt;
+    if (const auto value = bytes ? state::decode_value(*bytes) : std::nullopt)
+      what += fmt::format(", such as `{}`", value->message.key);
+    kept["withheld"][topic] = {{"keys", slots.size()},
+                               {"reason", state::explain_withholding(controller, what)}};
+  }
+}
+
+Json describe(state::Keeper& keeper, const Settings& settings) {
   Json kept = Json::array();
   for (const auto& [source, table] : keeper.tables()) {
     Json topics = Json::array();
@@ -124,6 +143,8 @@ Json describe(const state::Keeper& keeper) {
       kept.back()["dropped"].push_back(
           {{"topic", topic}, {"last_seq", last == state::kRetired ? Json() : Json(last.value)}});
     }
+    const auto controller = std::ranges::find(settings.controllers, source, &Controller::source);
+    if (controller != settings.controllers.end()) add_withheld(kept.back(), keeper, *controller);
   }
   return kept;
 }
@@ -177,7 +198,7 @@ std::string status_json(const Core& core, Time now) {
                        {"sources", sources},
                        {"links", links},
                        {"back_pressure", describe_back_pressure(core)},
-                       {"kept", describe(core.keeper())},
+                       {"kept", describe(core.keeper(), core.settings())},
                        {"lacks_a_source", status.unknown_source.has_value()},
                        {"foreign_topics", status.foreign_topics},
                        {"tally_bytes", status.tally_bytes},
@@ -188,6 +209,7 @@ std::string status_json(const Core& core, Time now) {
                        {"log",
                         {{"disk_bytes", core.log().disk_bytes()},
                          {"limited_by_disk", core.log().is_limited_by_disk()},
+                         {"volatile", core.has_volatile_log()},
                          {"disk_wait_ms", status.disk_wait / 1ms},
                          {"disk_hangs", status.disk_hangs()},
                          {"committed_bytes", core.log().committed_bytes()},

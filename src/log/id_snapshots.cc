@@ -15,6 +15,16 @@ std::string name_of(Source source) { return fmt::format("publish-ids-{}", source
 
 size_t piece_bytes(ByteSpan content) { return round_up_to_block(encoded_bytes(Digest{}, content)); }
 
+Result<Bytes> read_file(Disk& disk, Source source) {
+  const auto file = disk.open(name_of(source));
+  TRY(file);
+  const Result<uint64_t> size = (*file)->size();
+  TRY(size);
+  Bytes bytes(std::min<uint64_t>(*size, kMaxFileBytes));
+  TRY((*file)->read(0, bytes));
+  return bytes;
+}
+
 // Returns false if the bytes are damaged.
 bool decode_into(IdHistory& history, ByteSpan bytes) {
   do {
@@ -77,12 +87,14 @@ void IdSnapshots::salvage(const Entry& entry) {
 
 std::vector<std::string> IdSnapshots::load(Disk& disk) {
   std::vector<std::string> findings;
+  const auto names = disk.list();
   for (auto& [source, tracked] : tracked_) {
-    const auto file = disk.open(name_of(source));
-    if (!file) continue;
-    Bytes bytes(std::min<uint64_t>((*file)->size().value_or(0), kMaxFileBytes));
-    if ((*file)->read(0, bytes) && decode_into(tracked.history, bytes)) continue;
-    findings.push_back(fmt::format("The file {} is damaged.", name_of(source)));
+    if (names && std::ranges::count(*names, name_of(source)) == 0) continue;
+    const Result<Bytes> bytes = read_file(disk, source);
+    if (bytes && decode_into(tracked.history, *bytes)) continue;
+    findings.push_back(
+        bytes ? fmt::format("The file {} is damaged.", name_of(source))
+              : fmt::format("The file {} is unreadable: {}.", name_of(source), bytes.error()));
     tracked.only_in_memory = true;
   }
   for (auto& [source, tracked] : tracked_)

@@ -13,8 +13,13 @@ std::string trim_mark_name(SegmentNumber number) {
 }
 
 Result<std::shared_ptr<File>> open_segment(Disk& disk, SegmentNumber number) {
-  if (auto file = disk.open(open_name(number))) return file;
-  return disk.open(closed_name(number));
+  const auto unclosed = disk.open(open_name(number));
+  if (unclosed) return unclosed;
+  const auto closed = disk.open(closed_name(number));
+  if (closed) return closed;
+  // At most one of the names exists, and the error of the other would only say that.
+  const auto names = disk.list();
+  return names && std::ranges::count(*names, open_name(number)) > 0 ? unclosed : closed;
 }
 
 BlocksRead read_blocks(File& file, uint32_t offset, std::span<uint8_t> into) {

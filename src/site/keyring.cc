@@ -131,7 +131,8 @@ Result<> Keyring::revoke_signing_keys(Seq last_seq) {
 
 // A run that was cut short can simply be repeated. Its mark names the last signing key from before,
 // and a later one has been given to no host.
-Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
+Result<> Keyring::fence(const EntryId& last_good, Seq good_state_until,
+                        Algorithm signing_algorithm) {
   auto& signing = keys_[size_t(KeyUse::kSigning)];
   if (signing.size() > 1 && read_small_file(unfinished_fence()) == signing.end()[-2].public_key)
     signing.pop_back();
@@ -149,6 +150,7 @@ Result<> Keyring::fence(const EntryId& last_good, Algorithm signing_algorithm) {
     keys_[size_t(use)].push_back({pair.public_key});
   }
   keys_[size_t(KeyUse::kSigning)].back().starts_after = last_good;
+  keys_[size_t(KeyUse::kSigning)].back().good_state_until = good_state_until;
   is_fencing_ = true;
   return save();
 }
@@ -164,7 +166,7 @@ Result<> Keyring::check_no_unfinished_fence() const {
   return fail("`key fence` was interrupted for {}, which is not yet revoked; run it again", host_);
 }
 
-Result<> Keyring::move_fence(const EntryId& last_good) {
+Result<> Keyring::move_fence(const EntryId& last_good, std::optional<Seq> good_state_until) {
   TRY(check_no_unfinished_fence());
   auto& keys = keys_[size_t(KeyUse::kSigning)];
   if (!keys.back().starts_after) {
@@ -172,6 +174,7 @@ Result<> Keyring::move_fence(const EntryId& last_good) {
   }
   TRY(check_order(last_fence_of(std::span(keys).first(keys.size() - 1)), last_good));
   keys.back().starts_after = last_good;
+  if (good_state_until) keys.back().good_state_until = *good_state_until;
   return save();
 }
 

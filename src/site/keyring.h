@@ -33,11 +33,12 @@ class Keyring {
 
   // For a compromised controller: replaces both secrets at once, and stops accepting the old node
   // keys. The new signing key begins the next generation, after `last_good`.
-  Result<> fence(const EntryId& last_good, Algorithm signing_algorithm);
+  Result<> fence(const EntryId& last_good, Seq good_state_until, Algorithm signing_algorithm);
   // Once all configs have the fence.
   Result<> finish_fence();
   Result<> check_no_unfinished_fence() const;
-  Result<> move_fence(const EntryId& last_good);
+  // Without `good_state_until`, the one that was named before stays.
+  Result<> move_fence(const EntryId& last_good, std::optional<Seq> good_state_until);
   // At a renumbering: notes the epoch that it ends on each fence that has none yet.
   Result<> date_fences(uint64_t epoch);
   std::optional<EntryId> last_fence() const;

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "state/revocation.h"
+
 namespace toruscast::state {
 namespace {
 
@@ -20,6 +22,25 @@ auto not_caught_up(const SourceStatus& stream) {
               to_string(stream.state), stream.source);
 }
 
+const Controller& controller_of(const Settings& settings, Source source) {
+  return *std::ranges::find(settings.controllers, source, &Controller::source);
+}
+
+// Whether the stream ends in an attacker's stamp that leaves nothing of the topic to hand over. It
+// is no use to wait for such a table, and it must not stop the keys of other controllers.
+bool is_left_unusable(const Controller& controller, const SourceStatus& stream, const Table& table,
+                      std::string_view topic) {
+  return controller.fence() > Index() && stream.last_entry.index == controller.fence() &&
+         (!table.topics().contains(topic) || !table.is_proven());
+}
+
+auto refuse_unusable(const Controller& revoked) {
+  return fail(
+      "source {} was revoked, and this node has no complete table of this topic from it, so it "
+      "hands over none of it. Publish the keys again on a clean controller",
+      revoked.source);
+}
+
 // The controllers whose word on a topic counts.
 struct Authorities {
   std::vector<Source> ready;
@@ -30,6 +51,8 @@ struct Authorities {
   // The config does not give it the topic, but it says that it publishes it without keeping it. A
   // compromised one could say that of any topic, so this stops no answer that gives a value.
   std::optional<Source> unlisted;
+  // It may have had any key of the topic, but it was revoked and has left no usable table.
+  const Controller* revoked = nullptr;
 };
 
 // A config may be older than the right to publish, so a node that has been away first catches up.
@@ -76,6 +99,10 @@ Result<Authorities> authorities(const Question& question, const Status& status,
       continue;
     }
     if (!is_ready && !(stream->at_standstill && is_linked)) return not_caught_up(*stream);
+    if (is_left_unusable(controller, *stream, table, question.topic)) {
+      found.revoked = &controller;
+      continue;
+    }
     if (!table.topics().contains(question.topic)) {
       if (stream->delivered > Seq() && !has_retired(table, question.topic)) {
         return fail(
@@ -90,7 +117,7 @@ Result<Authorities> authorities(const Question& question, const Status& status,
     }
     (is_ready ? found.ready : found.unheard).push_back(source);
   }
-  if (found.ready.empty() && found.unheard.empty()) {
+  if (found.ready.empty() && found.unheard.empty() && !found.revoked) {
     return fail("no such controller has this topic in its state_topics");
   }
   return found;
@@ -99,11 +126,16 @@ Result<Authorities> authorities(const Question& question, const Status& status,
 // Those that have published the key. Another source's message is the newest of that source whatever
 // an unheard one has sent, for there is no order between them. Any other answer could be wrong.
 Result<std::vector<Source>> publishers(const Question& question, const Authorities& sources,
-                                       const Keeper& keeper) {
-  const auto has_key = [&](Source source) {
+                                       const Settings& settings, const Keeper& keeper) {
+  const auto row_of = [&](Source source) -> const Row* {
     const Rows& rows = keeper.table(source).rows();
     const auto row = rows.find(question.slot);
-    return row != rows.end() && row->second.topic == question.topic;
+    return row != rows.end() && row->second.topic == question.topic ? &row->second : nullptr;
+  };
+  // A value that is withheld is no rival, so another controller can replace it at once.
+  const auto has_key = [&](Source source) {
+    const Row* row = row_of(source);
+    return row && !is_withheld(controller_of(settings, source), *row);
   };
   std::vector<Source> found;
   std::ranges::copy_if(sources.ready, std::back_inserter(found), has_key);
@@ -114,6 +146,12 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
         source);
   }
   if (!found.empty() || !question.wants_certain_absence) return found;
+  if (const auto holder = std::ranges::find_if(sources.ready, row_of);
+      holder != sources.ready.end()) {
+    const std::string what = fmt::format("its value for that key, seq {}", row_of(*holder)->seq);
+    return fail("{}", explain_withholding(controller_of(settings, *holder), what));
+  }
+  if (sources.revoked) return refuse_unusable(*sources.revoked);
   if (sources.unchecked) {
     return fail(
         "this node lacks part of source {}, so it cannot be sure that only other controllers have "
@@ -128,6 +166,12 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
   }
   for (const Source source : sources.ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
+    if (since <= controller_of(settings, source).fence()) {
+      return fail(
+          "this node has no such key, but source {} was revoked, and the attacker may have removed "
+          "it. Publish it again on a clean controller",
+          source);
+    }
     if (since <= Index(1)) continue;
     return fail(
         "that key has not been published since source {} began to keep the topic, at entry {}. An "
@@ -156,7 +200,7 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
                                      const Settings& settings, Keeper& keeper) {
   const auto all = authorities(question, status, settings, keeper);
   TRY(all);
-  const auto sources = publishers(question, *all, keeper);
+  const auto sources = publishers(question, *all, settings, keeper);
   TRY(sources);
   const Slot slot = question.slot;
   if (sources->empty()) return std::nullopt;
@@ -178,10 +222,26 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
   return Found{sources->front(), std::move(*value)};
 }
 
-Result<const Table*> current_table(std::string_view topic, Source source, const Status& status,
-                                   const Settings& settings, const Keeper& keeper) {
-  TRY(authorities({.topic = topic, .source = source}, status, settings, keeper));
-  return &keeper.table(source);
+// A refusal makes `apply` wait for the whole topic. So withheld keys cause one only where no
+// controller has anything else to hand over.
+Result<std::vector<std::pair<Seq, Slot>>> list_keys(const KeyRange& range, const Status& status,
+                                                    const Settings& settings,
+                                                    const Keeper& keeper) {
+  const bool is_shared = std::ranges::any_of(settings.controllers, [&](const Controller& other) {
+    return other.source != range.source && other.may_publish(range.topic);
+  });
+  const auto found =
+      authorities({.topic = range.topic, .source = range.source}, status, settings, keeper);
+  TRY(found);
+  if (found->revoked && !is_shared) return refuse_unusable(*found->revoked);
+  if (found->revoked) return {};
+  const Controller& controller = controller_of(settings, range.source);
+  const Table& table = keeper.table(range.source);
+  if (!is_shared && !table.changed_after(range.topic, Seq(), 1).empty() &&
+      changed_in_force(controller, table, range.topic, Seq(), 1).empty()) {
+    return fail("{}", explain_withholding(controller, "all its keys of this topic"));
+  }
+  return changed_in_force(controller, table, range.topic, range.after, range.count);
 }
 
 }  // namespace toruscast::state

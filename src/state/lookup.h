@@ -31,9 +31,18 @@ bool may_lack_foreign_rows(const Keeper& keeper, const Controller& controller,
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper);
 
-// The table of a source that keeps this topic, if the node is as sure of it as look_up() must be.
-// That of a source at a standstill serves only to tell which keys are known to be that source's.
-Result<const Table*> current_table(std::string_view topic, Source source, const Status& status,
-                                   const Settings& settings, const Keeper& keeper);
+// Asks for up to `count` keys of a source's topic whose newest seq is above `after`.
+struct KeyRange {
+  std::string_view topic;
+  Source source;
+  Seq after;
+  size_t count = 0;
+};
+
+// With the lowest seq first, if the node is as sure of them as look_up() must be. Those of a source
+// at a standstill serve only to tell which keys are known to be that source's. Keys that are
+// withheld after a revocation are left out.
+Result<std::vector<std::pair<Seq, Slot>>> list_keys(const KeyRange& range, const Status& status,
+                                                    const Settings& settings, const Keeper& keeper);
 
 }  // namespace toruscast::state

@@ -1,5 +1,7 @@
 #include "state/notary.h"
 
+#include "state/revocation.h"
+
 namespace toruscast::state {
 
 bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
@@ -11,8 +13,11 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   const bool is_successor =
       last && generation_of(last->header().incarnation) < controller_.generation();
   const Seq last_seq = last ? last->header().last_seq() : Seq();
-  const Stamp earlier =
-      is_successor ? as_successor(decode_stamp(last_stamp_), last_seq) : decode_stamp(last_stamp_);
+  const Stamp earlier = is_successor ? as_successor(decode_stamp(last_stamp_), last->header())
+                                     : decode_stamp(last_stamp_);
+  const bool begins_empty = is_successor && earlier.topics.empty();
+  // Until it has fetched the table it repeats this stamp, and not the attacker's own.
+  if (is_successor && !begins_empty) last_stamp_ = encode_stamp(earlier);
   Topics topics = earlier.topics;
   std::erase_if(topics, [this](const auto& each) {
     return (is_retired(each.first) || std::ranges::count(to_drop_, each.first) > 0) &&
@@ -20,7 +25,7 @@ bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& propose
   });
 
   const Table& table = keeper_.table(controller_.source);
-  if (is_successor || (topics.empty() && to_keep_.empty())) {
+  if (begins_empty || (topics.empty() && to_keep_.empty())) {
     draft_.emplace(keeper_.max_keys());
   } else if (!after_gap && table.is_proven()) {
     draft_ = table;
@@ -72,14 +77,22 @@ bool Notary::name_what_others_keep() {
   return unkept_.size() > before;
 }
 
-// It keeps none of its predecessor's state, but must still name it, or `apply` would take the old
-// values for orders. A false stamp can thus hide only messages from before the fence.
-Stamp Notary::as_successor(Stamp revoked, Seq last_seq) const {
-  for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last_seq;
+// It must name the state that it does not keep, or `apply` would take the old values for orders. A
+// false stamp can thus hide only messages from before the fence.
+Stamp Notary::as_successor(Stamp revoked, const Header& last) const {
+  const bool takes_over =
+      good_state_until(controller_) > Seq() && !revoked.topics.empty() &&
+      std::ranges::all_of(revoked.topics, [&](const auto& each) {
+        return std::ranges::count(to_keep_, each.first) > 0 && each.second <= last.index;
+      });
+  for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped, [this](const auto& each) {
     return !controller_.may_publish(each.first) && !is_retired(each.first);
   });
-  return {.dropped = std::move(revoked.dropped), .unkept = std::move(revoked.unkept)};
+  if (!takes_over)
+    return {.dropped = std::move(revoked.dropped), .unkept = std::move(revoked.unkept)};
+  revoked.dropped = dropped_after(revoked, revoked.topics, last.last_seq());
+  return revoked;
 }
 
 bool Notary::is_retired(std::string_view topic) const {
@@ -136,6 +149,11 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
         fmt::format("this controller already keeps {} other topics, which is the most; name one "
                     "of them in drop_state_topics",
                     kMaxStateTopics)};
+  }
+  if (!message.targets.empty()) {
+    return Refusal{Refusal::kInvalid,
+                   "every node keeps this topic as state, so its messages cannot have targets; "
+                   "leave them out, or use an ordered topic"};
   }
   if (draft_->rows().size() >= keeper_.max_keys() &&
       !draft_->rows().contains(slot_of(message.topic, message.key))) {

@@ -11,7 +11,9 @@ namespace toruscast::state {
 // its last stamp, which stays true because it admits nothing that would change the state.
 //
 // The successor of a revoked controller begins with an empty table. The stamps before the fence may
-// vouch for rows that were never sent, or for a table that nobody has.
+// vouch for rows that were never sent, or for a table that nobody has. Only if the operator has
+// named a last good seq, and the last stamp keeps no topic that the config does not, does it take
+// the table over. The attacker's rows are then in it, but every node withholds them: revocation.h.
 //
 // A config may be older than the stream, as after a restore from a backup. So a topic that has keys
 // stays, unless the config drops or retires it by name. Even so, a topic that has been kept only
@@ -38,7 +40,7 @@ class Notary final : public Stamper {
 
  private:
   bool name_what_others_keep();
-  Stamp as_successor(Stamp revoked, Seq last_seq) const;
+  Stamp as_successor(Stamp revoked, const Header& last) const;
   bool is_retired(std::string_view topic) const;
   DroppedTopics dropped_after(const Stamp& earlier, const Topics& kept, Seq last_seq) const;
 

@@ -77,13 +77,14 @@ Result<> write_file(Disk& disk, const std::string& name, ByteSpan value) {
   return disk.rename(kDraftName, name);
 }
 
-// Empty if it cannot be read.
-Bytes read_file(Disk& disk, const std::string& name) {
+// Empty if it is damaged.
+Result<Bytes> read_file(Disk& disk, const std::string& name) {
   Bytes content(kMaxEntryBytes);
   const auto size = disk.open(name).and_then([&](auto file) { return file->read(0, content); });
+  TRY(size);
   ByteSpan value;
-  Reader{ByteSpan(content).first(size.value_or(0))}(value);
-  return {value.begin(), value.end()};
+  Reader{ByteSpan(content).first(*size)}(value);
+  return Bytes(value.begin(), value.end());
 }
 
 }  // namespace
@@ -118,7 +119,9 @@ Result<> Shelf::open(const OnFile& on_file) {
   for (const std::string& name : *names) {
     const std::optional<Label> label = label_of(name);
     if (!label) continue;
-    const Bytes bytes = read_file(disk_, name);
+    Result<Bytes> content = read_file(disk_, name);
+    if (!content && first_read_error_.empty()) first_read_error_ = content.error();
+    const Bytes bytes = std::move(content).value_or(Bytes());
     const auto value = sha256(bytes) == label->second ? decode_value(bytes) : std::nullopt;
     if (value) saved_.insert(*label);
     on_file(*label, value ? &*value : nullptr);
@@ -134,7 +137,7 @@ size_t Shelf::recorded_limit() const {
 std::optional<Bytes> Shelf::read(const Label& label) {
   if (const auto waiting = unsaved_.find(label); waiting != unsaved_.end()) return *waiting->second;
   if (!saved_.contains(label)) return std::nullopt;
-  Bytes value = read_file(disk_, name_of(label));
+  Bytes value = read_file(disk_, name_of(label)).value_or(Bytes());
   if (sha256(value) == label.second) return value;
   saved_.erase(label);
   return std::nullopt;

@@ -19,6 +19,8 @@ class Shelf {
 
   explicit Shelf(Disk& disk) : disk_(disk) {}
   Result<> open(const OnFile& on_file);
+  // Why open() could not read a file, or empty. That may be the permissions, and no damage.
+  const std::string& first_read_error() const { return first_read_error_; }
 
   // The `max_state_keys` under which the folder was last used for state, or 0.
   size_t recorded_limit() const;
@@ -56,6 +58,7 @@ class Shelf {
   size_t unsaved_bytes_ = 0;
   std::vector<Label> unwanted_;
   std::optional<size_t> limit_to_record_;
+  std::string first_read_error_;
   bool busy_ = false;
 };
 

@@ -23,9 +23,10 @@ enum Mode : char {
   kStalling = 's',  // one write in 40 takes 2 to 50 ms, so the disk is often quick in between
   kHung = 'h',      // nothing is written until the mode changes
   kFailing = 'f',
-  kSteady = 'm',    // every write takes a millisecond
-  kCrawling = 'c',  // every write takes two seconds
-  kBlocking = 'b',  // asynchronous writes hang even before they are accepted
+  kSteady = 'm',     // every write takes a millisecond
+  kCrawling = 'c',   // every write takes two seconds
+  kBlocking = 'b',   // asynchronous writes hang even before they are accepted
+  kUnaligned = 'u',  // direct writes are refused; an asynchronous one sets the second byte
 };
 
 struct Control {
@@ -58,7 +59,12 @@ void hang_while(Mode mode) {
 }
 
 // Takes as long as the disk would. False if the write then fails.
-bool wait_for_disk() {
+bool wait_for_disk(int fd) {
+  if (control().mode == kUnaligned && (::fcntl(fd, F_GETFL) & O_DIRECT) != 0) {
+    if (this_thread == 'a') control().hung_on = 'a';
+    errno = EINVAL;
+    return false;
+  }
   thread_local std::minstd_rand random(::gettid());
   if (control().mode == kStalling && random() % 40 == 0) ::usleep(2'000 + random() % 48'000);
   if (control().mode == kSteady) ::usleep(1'000);
@@ -78,14 +84,14 @@ Function* next(const char* name) {
 
 void wait_for_file_system() { hang_while(kBlocking); }
 
-bool wait_for_device(int /*fd*/) {
+bool wait_for_device(int fd) {
   this_thread = 'a';
-  return wait_for_disk();
+  return wait_for_disk(fd);
 }
 
 extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   static const auto real = next<decltype(pwrite)>("pwrite");
-  return wait_for_disk() ? real(fd, bytes, size, offset) : -1;
+  return wait_for_disk(fd) ? real(fd, bytes, size, offset) : -1;
 }
 
 extern "C" int accept4(int fd, sockaddr* address, socklen_t* size, int flags) {

@@ -15,13 +15,13 @@
 // Takes as long as the file system would to accept a write.
 void wait_for_file_system();
 // Takes as long as the device would, on a thread that stands for the kernel. False if the write
-// then fails.
+// then fails, with errno set.
 bool wait_for_device(int fd);
 
 // glibc has no wrappers for these calls. The daemon submits one write at a time.
 extern "C" long syscall(long number, ...) noexcept {
   static const auto real = reinterpret_cast<long (*)(long, ...)>(::dlsym(RTLD_NEXT, "syscall"));
-  static std::atomic<bool> has_failed;
+  static std::atomic<int> error;
   std::array<long, 6> args;
   va_list list;
   va_start(list, number);
@@ -31,15 +31,15 @@ extern "C" long syscall(long number, ...) noexcept {
   if (number == SYS_io_submit) {
     wait_for_file_system();
     std::thread([context = args[0], request = **reinterpret_cast<iocb**>(args[2])]() mutable {
-      has_failed = !wait_for_device(static_cast<int>(request.aio_fildes));
-      if (has_failed) request.aio_nbytes = 0;
+      error = wait_for_device(static_cast<int>(request.aio_fildes)) ? 0 : errno;
+      if (error != 0) request.aio_nbytes = 0;
       iocb* requests = &request;
       real(SYS_io_submit, context, 1L, &requests);
     }).detach();
     return 1;
   }
   const long result = real(number, args[0], args[1], args[2], args[3], args[4], args[5]);
-  if (number == SYS_io_getevents && result == 1 && has_failed)
-    reinterpret_cast<io_event*>(args[3])->res = -EIO;
+  if (number == SYS_io_getevents && result == 1 && error != 0)
+    reinterpret_cast<io_event*>(args[3])->res = -error;
   return result;
 }

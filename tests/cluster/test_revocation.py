@@ -63,6 +63,7 @@ shape = "3x3x3"
 hosts = "cn[0-26]"
 addresses = "127.{}.{}.[1-27]"
 data_dir = "data"
+allow_volatile_log = true
 socket = "client.sock"
 pid_file = "pid"
 

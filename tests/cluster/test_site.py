@@ -28,6 +28,7 @@ shape = "3x3"
 hosts = "cn[0-8]"
 addresses = "127.{}.{}.[1-9]"
 data_dir = "data"
+allow_volatile_log = true
 socket = "client.sock"
 pid_file = "pid"
 
@@ -383,7 +384,8 @@ class Init(SiteTest):
         node.start()
         wait_status(node, lambda status: status["log"]["least_retention_ms"] // 1000 == 231, "it says so")
         self.assertIn(b"at least 3 min", succeed("toruscast", "status", "--socket", node.socket))
-        self.assertEqual(node.try_command("check").stderr, b"")
+        in_memory = b"toruscast: the log is in memory, as `allow_volatile_log` permits, so a reboot loses it\n"
+        self.assertEqual(node.try_command("check").stderr, in_memory if node.status()["log"]["volatile"] else b"")
 
     def test_init_and_check_say_what_the_default_rates_risk(self):
         self.assertIn(b"can miss messages for good", run("toruscast", "init", self.inventory).stderr)

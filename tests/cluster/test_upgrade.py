@@ -27,7 +27,8 @@ class FromLogFormat14(ClusterTest):
         inventory = self.site / "inventory.toml"
         own_addresses = f"127.{random.randrange(64, 250)}.{random.randrange(250)}."
         # Retention is lifted, so that all which a log held before must still be there afterwards.
-        inventory.write_text(inventory.read_text().replace("127.63.1.", own_addresses).replace("524288", "0"))
+        text = inventory.read_text().replace("127.63.1.", own_addresses).replace("524288", "0")
+        inventory.write_text("allow_volatile_log = true\n" + text)  # the temporary folder may be in memory
         succeed("toruscast", "init", inventory)
         start(self.nodes)
         for node in self.nodes:

@@ -12,6 +12,7 @@ shape = "{shape}"
 hosts = "cn[0-{last}]"
 addresses = "127.{net}.[1-{size}]"
 data_dir = "data"
+allow_volatile_log = true
 socket = "client.sock"
 memory_bytes = 67108864
 

@@ -541,6 +541,14 @@ TEST(Notary, OfASuccessorStillNamesWhatUsedToBeState) {
   EXPECT_EQ(stamp.dropped, (DroppedTopics{{"routes", Seq(1)}, {"policy", Seq(2)}}));
 }
 
+TEST(Notary, RefusesTargetsOnlyOnATopicThatItKeeps) {
+  Author author;
+  StoredMessage message{.topic = "routes", .targets = as_bytes("some nodes")};
+  EXPECT_EQ(author.notary->admit(message, Index(1), Seq(1)).value().kind, Refusal::kInvalid);
+  message.topic = "launch";
+  EXPECT_FALSE(author.notary->admit(message, Index(1), Seq(1)));
+}
+
 TEST(Notary, KeepsATopicThatAnOlderConfigDoesNotName) {
   for (const auto& older : std::vector<std::vector<std::string>>{{"routes"}, {}}) {
     Author author({"policy", "routes"});

@@ -1,0 +1,30 @@
+// Which rows of a revoked controller's table a node hands over. See docs/current-state.md.
+//
+// The rule reads nothing but a row's place and the fences in the node's own config. So no stamp,
+// whether the attacker's or the clean controller's, can bring a withheld value back into force.
+#pragma once
+
+#include "broadcast/settings.h"
+#include "state/table.h"
+
+namespace toruscast::state {
+
+// Whether the row is from before a fence, and after the last good seq that was named with it.
+bool is_withheld(const Controller& controller, const Row& row);
+
+// As Table::changed_after(), but without the rows that are withheld.
+std::vector<std::pair<Seq, Slot>> changed_in_force(const Controller& controller, const Table& table,
+                                                   std::string_view topic, Seq after, size_t count);
+
+// The topic's withheld rows, with the lowest seq first. Its cost does not depend on other rows,
+// unless they lie between two revocations.
+std::vector<Slot> withheld_slots(const Controller& controller, const Table& table,
+                                 std::string_view topic);
+
+// The last good seq of the latest revocation, or 0 if the operator has named none.
+Seq good_state_until(const Controller& controller);
+
+// Tells the operator why `what` is not handed over, and what to do about it.
+std::string explain_withholding(const Controller& controller, std::string_view what);
+
+}  // namespace toruscast::state

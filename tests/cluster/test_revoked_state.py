@@ -1,0 +1,106 @@
+"""What nodes hand over of a revoked controller's state, before and after its clean successor starts."""
+
+import signal
+import subprocess
+import unittest
+
+from faults import start, stop, wipe
+from harness import run, succeed, wait_until
+from test_site import INVENTORY, SiteTest
+
+
+class RevokedState(SiteTest):
+    INVENTORY = INVENTORY + 'state_topics = ["policy"]\n'
+
+    def setUp(self):
+        super().setUp()
+        self.controller, *self.rest = self.nodes
+        self.node = self.nodes[8]
+        for node in self.nodes:
+            self.push(node)
+            succeed("toruscast", "first-boot", "--config", node.config)
+        start(self.nodes)
+        self.controller.wait_ready()
+        for key, data in [("untouched", b"good"), ("replaced", b"good"), ("replaced", b"evil")]:
+            self.controller.publish(data, topic="policy", key=key)
+        for node in self.nodes:
+            node.wait_delivered(0, 3)
+        self.controller.stop()
+        wipe(self.controller)
+        self.fence = self.node.command("last-entry", "--source", 0).decode().strip()
+
+    def revoke(self, *options):
+        done = run("toruscast", "key", "fence", self.inventory, "cn0", self.fence, *options)
+        self.assertEqual(done.returncode, 0, done)
+        stop(self.rest, signal.SIGTERM)
+        for node in self.nodes:
+            self.push(node)
+        start(self.rest)
+        for node in self.rest:
+            node.wait_ready()
+        return done.stderr.decode()
+
+    def start_successor(self):
+        self.controller.start()
+        self.controller.wait_ready()
+        self.node.wait_delivered(0, self.controller.publish(b"clean", topic="policy", key="new")["seq"])
+
+    def assert_check_says(self, code, words):
+        def says_so():
+            done = self.node.try_command("check")
+            return done.returncode == code and words in done.stdout.decode()
+        wait_until(says_so, f"check says {words}")
+
+    def apply(self):
+        """Returns what the handler has got, and what `apply` has said."""
+        output, errors = self.dir / "applied", self.dir / "errors"
+        self.spawn("apply", "--socket", self.node.socket, "--topic", "policy", "--cursor", self.dir / "cursor",
+                   "--", "sh", "-c", "cat; echo", stdin=subprocess.DEVNULL,
+                   stdout=self.enterContext(output.open("w")), stderr=self.enterContext(errors.open("w")))
+        return output, errors
+
+    def test_none_of_it_is_handed_over_and_every_command_says_why(self):
+        self.assertIn("--good-state-until", self.revoke())
+        for key in ("untouched", "replaced", "absent"):
+            done = self.node.try_command("get", "policy", key, "--json")
+            self.assert_fails(done, "source 0 was revoked")
+            self.assertEqual(done.stdout, b"")
+        self.assert_check_says(1, "source 0 was revoked, so this node withholds 2 of its keys of policy")
+        self.assertIn(b"source 0 was revoked", self.node.command("status"))
+        output, errors = self.apply()
+        wait_until(lambda: "source 0 was revoked" in errors.read_text(), "apply says why it waits")
+
+        self.start_successor()
+        wait_until(lambda: "clean" in output.read_text(), "apply goes on")
+        self.assertEqual(output.read_text().split(), ["clean"])
+        self.assertNotIn("withheld", self.node.status()["kept"][0])
+
+    def test_a_good_table_stays_in_force_and_the_attackers_value_does_not_come_back(self):
+        self.revoke()
+        self.revoke("--move", "--good-state-until", 2)
+        self.assertNotIn("--good-state-until", self.revoke("--move"))
+        self.assertEqual(self.node.command("get", "policy", "untouched"), b"good")
+        self.assert_fails(self.node.try_command("get", "policy", "replaced"), "trusted only up to seq 2")
+
+        self.start_successor()
+        for node in (self.controller, self.node):
+            node.stop()
+            wipe(node)
+            node.start()
+            node.wait_ready()
+        for node in self.nodes:
+            node.wait_ready()
+            self.assertEqual(node.command("get", "policy", "untouched"), b"good")
+            self.assert_fails(node.try_command("get", "policy", "replaced"), "trusted only up to seq 2")
+        self.assert_check_says(1, "withholds 1 of its keys of policy, such as `replaced`")
+
+        output, _ = self.apply()
+        wait_until(lambda: len(output.read_text().split()) >= 2, "apply has the keys that are in force")
+        self.controller.publish(b"mended", topic="policy", key="replaced")
+        wait_until(lambda: "mended" in output.read_text(), "apply has the new value")
+        self.assertCountEqual(output.read_text().split(), ["good", "clean", "mended"])
+        self.assertNotIn("withheld", self.node.status()["kept"][0])
+
+
+if __name__ == "__main__":
+    unittest.main()
