@@ -442,6 +442,16 @@ class Layout(ClusterTest):
         self.assertEqual((done.returncode, done.stdout), (0, b""), "racks change no config")
         return [line for line in done.stderr.decode().splitlines() if "warning" in line]
 
+    def test_a_new_node_key_changes_only_the_configs_of_those_who_read_it(self):
+        self.init("")
+
+        def readers(host):
+            return expand(succeed("toruscast", "key", "add", self.inventory, host).decode())
+
+        neighbours, beside_controller_0, other_controller = [0, 2, 5, 13, 17, 49], [3, 4, 12, 16, 48], [21]
+        self.assertEqual(readers("cn1"), sorted(neighbours + beside_controller_0 + other_controller))
+        self.assertEqual(readers("cn10"), [n for n in range(64) if n != 10], "it is a sentinel")
+
     def test_init_warns_of_a_rack_that_holds_three_neighbours_of_a_controller(self):
         self.assertNotIn(b"warning", self.init("").stderr)
         self.assertEqual(self.warnings('rack_shape = "4x1x1"\n[[rack]]\nname = "a"\nhosts = "cn[20-22]"'), [])
@@ -525,8 +535,8 @@ class UnderTraffic(SiteTest):
             node.wait_ready()
             return tag
 
-        # Its own neighbours, and 3 and 6, which are the controller's other neighbours.
-        readers = [self.nodes[n] for n in (0, 2, 3, 4, 6, 7)]
+        # On so small a torus every node is a sentinel, whose key all the others read.
+        readers = [other for other in self.nodes if other != node]
         tags = [key_tag()]
         for step, affected in [("add", readers), ("switch", [node]), ("revoke", readers), ("finish", [node])]:
             self.assertEqual(self.key(step, "cn1"), affected)

@@ -60,7 +60,11 @@ class MacFaults(ControllerFaults):
 
     def wrong_peers(self):
         """A controller has another node's key for one node, and none for a second. A third lies meanwhile."""
-        stale, missing = self.rng.sample(self._far, 2)
+        # A config without a sentinel's key is refused. A plain relay lists the sentinels alone.
+        configs = {n: self.cluster.nodes[n].config_file.read_text() for n in self._far}
+        plain = [n for n in self.relays if any(f"[[peer]]\nnode = {n}\n" not in configs[m] for m in self._far if m != n)]
+        missing = self.rng.choice([n for n in plain if n in self._far] or plain)
+        stale = self.rng.choice([n for n in self._far if n != missing])
         text = self._controller.config_file.read_text()
         tables = [re.search(rf"\[\[peer\]\].*\nnode = {n}\n.*\n", text)[0] for n in (stale, missing)]
         edits = [(tables[0], tables[1].replace(f"node = {missing}\n", f"node = {stale}\n")),
