@@ -2,7 +2,8 @@
 JOBS ?= $(shell nproc)
 SOURCES = $(shell find include src lab tests bench examples -name '*.cc' -o -name '*.h' 2>/dev/null)
 
-.PHONY: all configure programs packages test-packages demo test package sanitize fuzz lint peers format format-check clean
+.PHONY: all configure programs packages test-packages demo check test package sanitize races fuzz lint peers \
+        sanitize-build races-build fuzz-build format format-check clean
 
 # The programs, and the tests too if GoogleTest is installed.
 all: configure
@@ -23,6 +24,13 @@ test-packages: packages
 demo: programs
 	build/bin/toruscast-lab demo
 
+# The unit tests, but for those that tests/slow.txt lists.
+check: test-packages
+	cmake -S . -B build -G Ninja
+	cmake --build build -j $(JOBS) --target unit_tests
+	GTEST_FILTER="-$$(grep -v '^#' tests/slow.txt | paste -sd :)" \
+	  ctest --test-dir build --output-on-failure --no-tests=error -j $(JOBS) -L unit
+
 test: test-packages
 	cmake -S . -B build -G Ninja
 	cmake --build build -j $(JOBS)
@@ -33,18 +41,32 @@ package: all
 	cd build && cpack
 
 # The tests that start no cluster, under AddressSanitizer and UndefinedBehaviorSanitizer.
-sanitize: test-packages
-	cmake -S . -B build-sanitize -G Ninja -DTORUSCAST_SANITIZE=ON
-	cmake --build build-sanitize -j $(JOBS)
+sanitize: sanitize-build
 	ctest --test-dir build-sanitize --output-on-failure --no-tests=error -j $(JOBS) -L unit
 
-# Every parser, for FUZZ_S seconds each, under the same sanitizers.
+sanitize-build: test-packages
+	cmake -S . -B build-sanitize -G Ninja -DTORUSCAST_SANITIZE=ON
+	cmake --build build-sanitize -j $(JOBS) --target unit_tests
+
+# The tests of the daemon's threads, under ThreadSanitizer.
+races: races-build
+	cmake -S . -B build -G Ninja
+	cmake --build build -j $(JOBS) --target toruscast-lab faulty_disk old_kernel
+	tests/races/run $(JOBS)
+
+races-build: test-packages
+	cmake -S . -B build-races -G Ninja -DTORUSCAST_RACES=ON
+	cmake --build build-races -j $(JOBS) --target toruscastd toruscast net_test daemon_test
+
+# Every parser, for FUZZ_S seconds each, under AddressSanitizer and UndefinedBehaviorSanitizer.
 FUZZ_S ?= 20
-fuzz: test-packages
+fuzz: fuzz-build
+	tests/fuzz/run $(FUZZ_S)
+
+fuzz-build: test-packages
 	@packaging/install-packages packaging/fuzz-packages.txt
 	cmake -S . -B build-fuzz -G Ninja -DTORUSCAST_FUZZ=ON -DCMAKE_CXX_COMPILER=clang++-16
 	cmake --build build-fuzz -j $(JOBS) --target fuzzers
-	tests/fuzz/run $(FUZZ_S)
 
 # The linters and the type checker, on FILES or on everything, and a search for two classes with one name.
 lint: test-packages

@@ -27,6 +27,15 @@ if(TORUSCAST_SANITIZE OR TORUSCAST_FUZZ)
   add_link_options(-fsanitize=address,undefined)
 endif()
 
+# This finds data races. It is off because it slows the programs severalfold, and cannot be combined
+# with the two above. `make races` turns it on: run that after a change to what threads share. See
+# journal/continuous-integration.md.
+option(TORUSCAST_RACES "Build with ThreadSanitizer" OFF)
+if(TORUSCAST_RACES)
+  add_compile_options(-O1 -fsanitize=thread)
+  add_link_options(-fsanitize=thread)
+endif()
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
