@@ -20,7 +20,8 @@ class Reporter {
   // Waits up to two seconds for the daemon to save what it has been told.
   ~Reporter();
 
-  void began(const Delivery& delivery);
+  // A message that holds up no others, such as a job, may take any time.
+  void began(const Delivery& delivery, bool holds_up_others = true);
   // 0 is success, and a negative code is the signal that ended the command. Of a failure's `error`
   // the first 200 bytes are kept. One that the program `will_retry` makes the node unwell, until a
   // message with that key succeeds.

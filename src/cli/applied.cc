@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <clocale>
+#include <cwchar>
 #include <ranges>
 
 #include "cli/json.h"
@@ -55,6 +57,22 @@ std::string to_json(const client::Results& results) {
                      count_nodes(results, true), fmt::join(groups, ","));
 }
 
+// A node's text, with the letters that the user's locale has. All else is escaped, and that
+// includes the characters that reorder a line.
+std::string readable(std::string_view text) {
+  std::setlocale(LC_CTYPE, "");
+  std::string safe;
+  while (!text.empty()) {
+    wchar_t letter = 0;
+    std::mbstate_t state{};
+    const size_t bytes = std::mbrtowc(&letter, text.data(), text.size(), &state);
+    const bool is_shown = bytes <= text.size() && ::wcwidth(letter) > 0;
+    safe += is_shown ? std::string(text.substr(0, bytes)) : printable(text.substr(0, 1));
+    text.remove_prefix(is_shown ? bytes : 1);
+  }
+  return safe;
+}
+
 // The error's lines are indented, so that none can pass for the result of other nodes.
 void print_group(const ResultGroup& group) {
   std::string heading = fmt::format("{} ({}): {}", group.hostlist, group.nodes.size(),
@@ -65,7 +83,7 @@ void print_group(const ResultGroup& group) {
   }
   print_line(heading);
   for (const auto line : std::views::split(group.error, '\n')) {
-    if (!line.empty()) print_line("    " + printable({line.begin(), line.end()}));
+    if (!line.empty()) print_line("    " + readable({line.begin(), line.end()}));
   }
 }
 

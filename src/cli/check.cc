@@ -40,6 +40,18 @@ void judge_sources(const NodeStatus& node, Judgement& judgement) {
   }
 }
 
+// A failure may be the order's own fault, and then every node has it, so it is only a warning.
+void judge_appliers(const NodeStatus& node, Judgement& judgement) {
+  for (const Json& applier : node.json.at("appliers")) {
+    const std::string state = text(applier, "state");
+    if (state == "well" || state == "starting") continue;
+    judgement.worsen(
+        state == "failing" ? kWarning : kCritical,
+        fmt::format("the apply of {} with the cursor {} is {}: {}", text(applier, "topic"),
+                    text(applier, "name"), state, text(applier, "detail")));
+  }
+}
+
 Judgement judge_node(const NodeStatus& node) {
   const Json& status = node.json;
   Judgement judgement{kOk, fmt::format("ready, with all {} links up", status.at("links").size())};
@@ -67,6 +79,7 @@ Judgement judge_node(const NodeStatus& node) {
     judgement.worsen(kCritical, "more faults than the budget; " + judgement.reason);
   }
   if (status.at("state") != "ready") judgement.worsen(kWarning, state);
+  judge_appliers(node, judgement);
   if (status.at("log").at("has_holes") == true) {
     judgement.worsen(kWarning, "the log is damaged, and not yet repaired");
   }

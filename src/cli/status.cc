@@ -145,6 +145,21 @@ void print_sources(const NodeStatus& node) {
   }
 }
 
+void print_appliers(const NodeStatus& node) {
+  constexpr std::string_view kRow = "{:<12} {:>9} {:>7} {:>8}  {:<8}  {}\n";
+  if (node.json.at("appliers").empty()) return;
+  fmt::print("\n");
+  fmt::print(kRow, "apply of", "succeeded", "failed", "running", "state", "cursor");
+  for (const Json& applier : node.json.at("appliers")) {
+    fmt::print(kRow, text(applier, "topic"), text(applier, "succeeded"), text(applier, "failed"),
+               text(applier, "running"), text(applier, "state"), text(applier, "name"));
+    if (applier.at("detail") != "") fmt::print("  {}\n", text(applier, "detail"));
+    if (applier.at("state") != "dead") continue;
+    fmt::print("  start it again; if it is gone for good, run `toruscast forget-apply {}`\n",
+               text(applier, "name"));
+  }
+}
+
 }  // namespace
 
 Result<> status(const StatusOptions& options) {
@@ -157,6 +172,7 @@ Result<> status(const StatusOptions& options) {
   print_back_pressure(node);
   print_links(node);
   print_sources(node);
+  print_appliers(node);
   return {};
 }
 

@@ -139,10 +139,12 @@ Reporter::~Reporter() {
   if (!parts_->has_left) parts_->flush(/*leaves=*/false);
 }
 
-void Reporter::began(const Delivery& delivery) {
+void Reporter::began(const Delivery& delivery, bool holds_up_others) {
   if (parts_->has_left) return;
   Bytes& frame = parts_->running[{Source(delivery.source), Seq(delivery.seq)}];
-  frame = encode(report_on(delivery, ResultGroup::kRunning));
+  auto report = report_on(delivery, ResultGroup::kRunning);
+  report.holds_up_others = holds_up_others;
+  frame = encode(report);
   parts_->send(frame);
   parts_->exchange();
 }

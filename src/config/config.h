@@ -56,6 +56,7 @@ struct Grant {
   std::vector<std::string> groups;
   std::vector<std::string> publish;  // topics
   bool operate = false;              // the requests that change the node
+  std::vector<std::string> apply;    // topics whose results they may report
 
   bool operator==(const Grant&) const = default;
 };

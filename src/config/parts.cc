@@ -157,6 +157,15 @@ std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::stri
   return keys;
 }
 
+static void check_granted_topics(Section& section, std::string_view name,
+                                 const std::vector<std::string>& topics, const Config& config) {
+  for (const std::string& topic : topics) {
+    const auto has_it = [&](const auto& each) { return std::ranges::count(each.topics, topic); };
+    if (std::ranges::any_of(config.controllers, has_it)) continue;
+    section.reject(name, fmt::format("has {}, which is in no controller's `topics`", topic));
+  }
+}
+
 void read_grants(Section& top, Config& config) {
   if (!top.has("grant")) return;
   for (Section& section : top.tables("grant")) {
@@ -164,18 +173,17 @@ void read_grants(Section& top, Config& config) {
     if (section.has("users")) grant.users = section.texts("users");
     if (section.has("groups")) grant.groups = section.texts("groups");
     if (section.has("publish")) grant.publish = section.texts("publish");
+    if (section.has("apply")) grant.apply = section.texts("apply");
     if (section.has("operate")) grant.operate = section.flag("operate");
     if (grant.users.empty() && grant.groups.empty()) {
       section.reject("users", "must say whom the grant is for, unless `groups` does");
     }
-    if (grant.publish.empty() && !grant.operate) {
-      section.reject("publish", "must list topics, unless the grant has `operate = true`");
+    if (grant.publish.empty() && grant.apply.empty() && !grant.operate) {
+      section.reject("publish",
+                     "must list topics, unless the grant has `apply` or `operate = true`");
     }
-    for (const std::string& topic : grant.publish) {
-      const auto has_it = [&](const auto& each) { return std::ranges::count(each.topics, topic); };
-      if (std::ranges::any_of(config.controllers, has_it)) continue;
-      section.reject("publish", fmt::format("has {}, which is in no controller's `topics`", topic));
-    }
+    check_granted_topics(section, "publish", grant.publish, config);
+    check_granted_topics(section, "apply", grant.apply, config);
   }
 }
 

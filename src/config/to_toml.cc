@@ -104,6 +104,7 @@ void write_grant(std::string& out, const Grant& grant) {
   if (!grant.users.empty()) line(out, "users = {}", toml_list(grant.users));
   if (!grant.groups.empty()) line(out, "groups = {}", toml_list(grant.groups));
   if (!grant.publish.empty()) line(out, "publish = {}", toml_list(grant.publish));
+  if (!grant.apply.empty()) line(out, "apply = {}", toml_list(grant.apply));
   if (grant.operate) line(out, "operate = true");
 }
 

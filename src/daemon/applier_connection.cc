@@ -41,7 +41,8 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
                   request.seq,
                   results::hash_key(request.key),
                   {outcome, request.exit_code, error},
-                  request.will_retry},
+                  request.will_retry,
+                  request.holds_up_others},
                  now);
   last_version_ = store().version();
   return {};

@@ -149,9 +149,23 @@ Json describe(state::Keeper& keeper, const Settings& settings) {
   return kept;
 }
 
+Json describe_appliers(const results::ResultStore& store, Time now) {
+  Json appliers = Json::array();
+  for (const results::ApplierStatus& each : store.status(now)) {
+    appliers.push_back({{"topic", each.name.topic},
+                        {"name", each.name.name},
+                        {"state", to_string(each.state)},
+                        {"detail", each.detail},
+                        {"running", each.running},
+                        {"succeeded", each.succeeded},
+                        {"failed", each.failed}});
+  }
+  return appliers;
+}
+
 }  // namespace
 
-std::string status_json(const Core& core, Time now) {
+std::string status_json(Core& core, Time now) {
   const Config& config = core.config();
   const Status status = core.status(now);
 
@@ -199,6 +213,7 @@ std::string status_json(const Core& core, Time now) {
                        {"links", links},
                        {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe(core.keeper(), core.settings())},
+                       {"appliers", describe_appliers(core.assembly().result_store(), now)},
                        {"lacks_a_source", status.unknown_source.has_value()},
                        {"foreign_topics", status.foreign_topics},
                        {"tally_bytes", status.tally_bytes},

@@ -122,7 +122,7 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   const MessageId message{report.source, report.seq};
   const Outcome outcome = report.result.outcome;
   if (outcome == Outcome::kRunning) {
-    if (may_track_more()) applier.running[message] = {report.key, now};
+    if (may_track_more()) applier.running[message] = {now, report.holds_up_others};
     return;
   }
   applier.running.erase(message);
@@ -267,7 +267,8 @@ std::pair<State, std::string> ResultStore::Applier::health(Time now) const {
     return {State::kStuck, fmt::format("it has said nothing for {} s", quiet_s)};
   }
   for (const auto& [message, run] : running) {
-    if (stuck_after == Duration() || now < run.since + stuck_after) continue;
+    if (!run.holds_up_others || stuck_after == Duration() || now < run.since + stuck_after)
+      continue;
     return {State::kStuck, fmt::format("it has been running {}:{} for {} s", message.first,
                                        message.second, (now - run.since) / 1s)};
   }

@@ -21,8 +21,9 @@ struct Report {
   Source source;
   Seq seq;
   KeyHash key;
-  NodeResult result;  // kRunning, kSucceeded, kFailed or kExpired
-  bool will_retry = false;
+  NodeResult result;            // kRunning, kSucceeded, kFailed or kExpired
+  bool will_retry = false;      // after a failure
+  bool holds_up_others = true;  // while it runs
 };
 
 struct ApplierStatus {
@@ -96,8 +97,8 @@ class ResultStore {
     NodeResult result;
   };
   struct Running {
-    KeyHash key;
     Time since;
+    bool holds_up_others = true;
   };
   struct History {
     Seq joined_after;

@@ -21,8 +21,9 @@ static void drop_grants_for_other_hosts(Config& config) {
       return !own || std::ranges::count(own->topics, topic) == 0;
     });
   }
-  std::erase_if(config.grants,
-                [](const Grant& grant) { return grant.publish.empty() && !grant.operate; });
+  std::erase_if(config.grants, [](const Grant& grant) {
+    return grant.publish.empty() && grant.apply.empty() && !grant.operate;
+  });
 }
 
 Result<Site> Site::open(const fs::path& inventory_file, bool forget) {

@@ -29,9 +29,13 @@ struct ReportResult {
   std::string_view key;
   uint8_t outcome = 0;
   int16_t exit_code = 0;
-  bool will_retry = false;
+  bool will_retry = false;       // after a failure
+  bool holds_up_others = false;  // while it runs
   std::string_view error;
-  auto fields() { return std::tie(source, seq, topic, key, outcome, exit_code, will_retry, error); }
+  auto fields() {
+    return std::tie(source, seq, topic, key, outcome, exit_code, will_retry, holds_up_others,
+                    error);
+  }
 };
 struct KeepAlive {
   static constexpr uint8_t kType = 22;
