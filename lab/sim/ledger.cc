@@ -163,6 +163,7 @@ StretchCounts SimLedger::stretches() const {
 }
 
 void SimLedger::mark_everywhere() {
+  quorum_audit_.forget_damage();
   for (auto& [source, stream] : streams_) {
     if (!stream.decided.empty()) stream.everywhere = stream.decided.rbegin()->first;
   }

@@ -33,6 +33,11 @@ rollcall::Clerk& Machine::clerk() {
 
 const state::Keeper& Machine::keeper() const { return process_->assembly->keeper(); }
 
+quorum::QuorumService& Machine::quorum() {
+  wake();
+  return process_->assembly->quorum();
+}
+
 bool Machine::may_have_voted_past_its_log(Source source) const {
   return process_->witness.may_have_voted_past_its_log(source);
 }
@@ -85,6 +90,7 @@ void Machine::start() {
   settings_.retain_age = options_.log.retain_age;
   process_ = std::make_unique<Process>(*this, std::move(assembly));
   ledger_.supply().started(id(), process_->log);
+  ledger_.quorum_audit().note_disk(settings_, process_->log);
   for (const Controller& controller : settings_.controllers) {
     process_->subscriber.push_back({controller.source});
   }
@@ -118,6 +124,15 @@ void Machine::check_readiness() {
     ledger_.violate("falsely ready: n{} lacks entry {} of source {}, which every node once had",
                     id(), next, source);
   }
+}
+
+// A node that its operator has told to do without a quorum promises nothing.
+void Machine::check_quorum() {
+  const quorum::QuorumService& quorum = process_->assembly->quorum();
+  if (quorum.was_ever_forced()) return;
+  const std::string broken = ledger_.quorum_audit().check(settings_, process_->log, quorum,
+                                                          ledger_.rogues(), clock_.now());
+  if (!broken.empty()) ledger_.violate("{}", broken);
 }
 
 void Machine::kill() {
@@ -173,6 +188,7 @@ void Machine::set_costs(CpuCosts costs) {
 
 SimDisk& Machine::damage_disk() {
   newly_damaged_ = ever_damaged_ = true;
+  ledger_.quorum_audit().note_damage(id());
   return disk_;
 }
 

@@ -36,6 +36,8 @@ class Machine final : public Host {
   const RoundTrips& round_trips() const;
   const Store& store() const;
   const state::Keeper& keeper() const;
+  // The node takes a step afterwards.
+  quorum::QuorumService& quorum();
   bool may_have_voted_past_its_log(Source source) const;
   // The node takes a step afterwards, so a round that is asked for begins.
   rollcall::Clerk& clerk();
@@ -119,6 +121,7 @@ class Machine final : public Host {
   void show_subscriber();
   void check_recovery(const Log& log);
   void check_readiness();
+  void check_quorum();
   void fail(const std::string& why);
 
   Settings settings_;

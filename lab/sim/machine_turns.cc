@@ -97,6 +97,7 @@ void Machine::step() {
     publisher_->collect_answers(process.log.delivered(*process.node().own_source()));
   }
   if (ever_damaged_) check_readiness();
+  check_quorum();
   // A repair in place leaves nothing for the next start to find, so this cannot wait until then.
   if (!ever_damaged_ && process.log.damage_events() > 0) {
     ledger_.violate("n{} met damage on a sound disk", id());
@@ -142,6 +143,7 @@ void Machine::run_commit() {
 
 void Machine::finish_commit() {
   process_->assembly->finish_commit(std::move(process_->commit), clock_.now());
+  ledger_.quorum_audit().note_disk(settings_, process_->log);
   show_subscriber();
   if (process_->urgency.disk) process_->has_urgent_work = true;
   wake();

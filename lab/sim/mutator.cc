@@ -154,6 +154,7 @@ Bytes mutate_frame(Frame frame, Random& random) {
 Header mutate_header(Header header, Random& random) {
   Mutator mutator(random);
   header_fields(mutator, header);
+  header.marks &= Header::kBacklogged | Header::kAwaited;  // or it could not be sealed
   return header;
 }
 

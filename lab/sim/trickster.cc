@@ -35,6 +35,7 @@ void Trickster::set_seed(uint64_t seed) {
   if (!random_.one_in(3)) tricks_ &= ~(1 << kWithhold | 1 << kShun | 1 << kGarble | 1 << kFlood);
   if (random_.one_in(3)) tricks_ &= 1 << kMutate | 1 << kTwinTips | 1 << kPartialProofs;
   if (seed == kRespelling) tricks_ = 1 << kTwinTips;
+  if (seed == kLyingSentinel) tricks_ = 1 << kFalseStatements;
   two_faced_ = seed == kTwoFaced;
   if (two_faced_) {
     tricks_ = 1 << kFalsePromise | 1 << kFalseStaged | 1 << kFalseFetched | 1 << kEarlyCopies |
@@ -42,6 +43,9 @@ void Trickster::set_seed(uint64_t seed) {
   }
   random_ = Random(seed + settings_.self.value);
   shunned_ports_ = random_.next();
+  sentinel_.emplace(
+      settings_, [this](Source source) { return ledger_.last_entry(source); },
+      seed + settings_.self.value);
 }
 
 void Trickster::received(Port port, ByteSpan bytes) {
@@ -138,6 +142,11 @@ void Trickster::gossip_falsely(Port port) {
                    Fetch{entry->index(), entry->index()}, Fetched{entry->bytes()}}),
                inner);
   put(port, Detour{source, attestor->self(), port, inner});
+}
+
+void Trickster::twist(Port port, ServiceFrame frame) {
+  if (!plays(kFalseStatements) || !kQuorumRange.contains(frame.bytes[0])) return put(port, frame);
+  for (const Bytes& lie : sentinel_->twist(frame.bytes)) put(port, ServiceFrame{lie});
 }
 
 void Trickster::twist(Port port, Accepted accepted) {

@@ -7,6 +7,7 @@
 #include "broadcast/settings.h"
 #include "broadcast/store.h"
 #include "consensus/attestor.h"
+#include "lab/rogue/lying_sentinel.h"
 #include "lab/sim/interceptor.h"
 #include "lab/sim/ledger.h"
 #include "lab/sim/network.h"
@@ -27,6 +28,8 @@ class Trickster final : public Links {
   static constexpr uint64_t kTwoFaced = 1;
   // The seed of one that does nothing but respell signatures.
   static constexpr uint64_t kRespelling = 2;
+  // The seed of one that lies only to the quorum.
+  static constexpr uint64_t kLyingSentinel = 3;
 
   // Tricksters with one seed play the same tricks. With 0 it is honest.
   void set_seed(uint64_t seed);
@@ -54,10 +57,11 @@ class Trickster final : public Links {
     kTwinTips,       // shows a tip whose signature is spelt in another way
     kPartialProofs,  // makes statements that convince only some of the acceptors
     kFalseProgress,
-    kFalseLocks,    // claims locks that it does not hold, and disowns whatever it is asked about
-    kFalseGossip,   // sends the other acceptors any entry, and its own word for it
-    kEveryFamily,   // repeats its votes in closed lanes, and in families that do not exist
-    kFalseOverdue,  // opens and closes spares at random, and calls any entry overdue
+    kFalseLocks,       // claims locks that it does not hold, and disowns whatever it is asked about
+    kFalseGossip,      // sends the other acceptors any entry, and its own word for it
+    kEveryFamily,      // repeats its votes in closed lanes, and in families that do not exist
+    kFalseOverdue,     // opens and closes spares at random, and calls any entry overdue
+    kFalseStatements,  // lies as a sentinel, and replays and withholds the others' statements
     kTricks,
   };
 
@@ -95,6 +99,7 @@ class Trickster final : public Links {
   void twist(Port port, Disowned disowned);
   void twist(Port port, Progress progress);
   void twist(Port port, Detour detour);
+  void twist(Port port, ServiceFrame frame);
   void twist(Port port, const auto& other) { put(port, other); }
 
   const Settings& settings_;
@@ -109,6 +114,7 @@ class Trickster final : public Links {
   Incarnation asked_to_promise_;
   Incarnation leader_;
   EntryPtr shown_tip_;
+  std::optional<LyingSentinel> sentinel_;
   std::map<Source, Nonces> nonces_;  // as its own Polls have named them
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "assembly/disk_probe.h"
+#include "assembly/lost_disk_mark.h"
 #include "rollcall/reporter.h"
 #include "state/lookup.h"
 
@@ -21,6 +22,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
     *callback = [this, observer = std::move(*callback)](const Entry& entry) {
       if (observer) observer(entry);
       keeper_->apply(entry);
+      if (quorum_) quorum_->note_logged(entry);
     };
   }
   options.keep_from = [this](Source source) {
@@ -35,6 +37,11 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
       options.fences[controller.source] = {controller.fence(), controller.generation()};
   }
   options.node_key_tag = settings_.node_key_tag;
+  if (std::ranges::count(settings_.sentinels, settings_.self, &Sentinel::node) > 0) {
+    const Result<bool> has_lost_disk = LostDiskMark::find_or_make(disk_);
+    TRY(has_lost_disk);
+    quorum_options_ = {static_cast<uint64_t>(now.time_since_epoch() / 1s), *has_lost_disk};
+  }
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);
@@ -47,6 +54,9 @@ void Assembly::start(Store& store, Links& links, Time now) {
   disk_answered_ = now;
   node_ = std::make_unique<Node>(settings_, store, links, now);
   router_ = std::make_unique<Router>(*node_);
+  quorum_ = std::make_unique<quorum::QuorumService>(settings_, store, node_->links(),
+                                                    quorum_options_, now);
+  router_->add(*quorum_, Router::Order::kBeforeProtocol);
   reporter_ = std::make_unique<rollcall::NodeReporter>(settings_.self, *node_, *log_,
                                                        [this] { return courier_->is_fetching(); });
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *reporter_);
@@ -130,6 +140,18 @@ Status Assembly::status(Time now) const {
   return status;
 }
 
+void Assembly::note_suspension(Duration length) {
+  node_->note_suspension(length);
+  quorum_->note_suspension(length);
+}
+
+// A config may be older than the stream, and a topic that has keys then stays.
+bool Assembly::is_own_state_topic(std::string_view topic) const {
+  const std::optional<Source> own = node_->own_source();
+  return own && (std::ranges::count(options_.state_topics, topic) > 0 ||
+                 keeper_->table(*own).topics().contains(topic));
+}
+
 void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {
   disk_answered_ = now;
   log_->finish_commit(std::move(commit));
@@ -147,6 +169,10 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
     chore_ = Chore::kResults;
   } else if (!log_->is_making_room() && (chore = keeper_->shelf().begin_chore())) {
     chore_ = Chore::kState;
+  } else if (quorum_options_.has_lost_disk && !quorum_->is_in_doubt()) {
+    quorum_options_.has_lost_disk = false;
+    chore = std::make_unique<LostDiskMark>(disk_);
+    chore_ = Chore::kMark;
   } else if (now >= disk_answered_ + kDiskHung) {
     chore = std::make_unique<DiskProbe>(disk_);
     chore_ = Chore::kProbe;

@@ -4,6 +4,7 @@
 
 #include "assembly/pacer.h"
 #include "node/router.h"
+#include "quorum/quorum_service.h"
 #include "results/file.h"
 #include "results/logged_results.h"
 #include "results/service.h"
@@ -43,6 +44,11 @@ class Assembly {
   // Whether the log has met damage since the last step began. Another step should then follow.
   bool has_new_damage() const { return log_->damage_events() != damage_events_; }
 
+  // So much time has passed that the clock has not counted, because the machine was suspended.
+  void note_suspension(Duration length);
+  // Whether this node's own controller keeps the topic as state, or is about to.
+  bool is_own_state_topic(std::string_view topic) const;
+
   void finish_commit(std::unique_ptr<Commit> commit, Time now);
   // The log's, the results', the state's or a probe of an idle disk, one at a time: all change the
   // directory.
@@ -54,6 +60,7 @@ class Assembly {
 
   Log& log() const { return *log_; }
   Node& node() const { return *node_; }
+  quorum::QuorumService& quorum() const { return *quorum_; }
   rollcall::Clerk& clerk() const { return *clerk_; }
   state::Keeper& keeper() const { return *keeper_; }
   results::ResultStore& result_store() { return result_store_; }
@@ -75,6 +82,8 @@ class Assembly {
   std::unique_ptr<state::Notary> notary_;  // on a controller
   std::unique_ptr<Node> node_;
   std::unique_ptr<Router> router_;
+  quorum::QuorumOptions quorum_options_;  // `has_lost_disk` holds until its mark is removed
+  std::unique_ptr<quorum::QuorumService> quorum_;
   std::unique_ptr<rollcall::Reporter> reporter_;
   std::unique_ptr<rollcall::Clerk> clerk_;
   std::unique_ptr<state::Courier> courier_;
@@ -83,7 +92,7 @@ class Assembly {
   std::unique_ptr<results::LoggedResults> logged_results_;
   std::unique_ptr<results::ResultService> result_service_;
 
-  enum class Chore { kNone, kLog, kResults, kState, kProbe } chore_ = Chore::kNone;
+  enum class Chore { kNone, kLog, kResults, kState, kMark, kProbe } chore_ = Chore::kNone;
   Time chore_began_;
   std::optional<uint64_t> free_after_state_;  // until the log has been told
   Time disk_answered_;                        // when a commit or a probe last finished

@@ -273,7 +273,7 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   if (source_port()) compare_with_staged(*entry);
   spares_.decided(*entry, by, context_.now);
   context_.round_trips.note_entry();
-  if (entry->header().backlogged) puller_.fall_behind();
+  if (entry->header().marks & Header::kBacklogged) puller_.fall_behind();
   context_.store.append(entry);
   undecided_since_.reset();
   follow_store();

@@ -46,7 +46,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   if (!earlier) return tl::unexpected(earlier.error());
   if (*earlier) return **earlier;
   if (admission_ && !admission_->may_admit()) {
-    batch_.header.backlogged = true;
+    batch_.header.marks |= Header::kBacklogged;
     return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
   }
   // Room is judged before compression, so that a message that has to wait is compressed only once.

@@ -27,6 +27,10 @@ class Proposer {
   Replicator* replicator() { return replicator_ ? &*replicator_ : nullptr; }
 
   tl::expected<Seq, Refusal> publish(const MessageView& message);
+  // A publisher waits for the message that has just been admitted to settle.
+  void mark_awaited() {
+    if (batch_.header.count > 0) batch_.header.marks |= Header::kAwaited;
+  }
   // For a message that may no longer be sent: the seq of an earlier try with its id, or nothing if
   // there was none. The error says why it cannot tell.
   tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);

@@ -103,7 +103,7 @@ Result<> Core::open_log() {
 void Core::notice_suspension() {
   const Duration before = std::exchange(suspended_time_, suspended_time());
   const Duration length = suspended_time_ - before;
-  if (length >= kShortestSuspension) node().note_suspension(length);
+  if (length >= kShortestSuspension) assembly_.note_suspension(length);
 }
 
 Time Core::time_for_answer() {

@@ -1,6 +1,7 @@
 #include "net/work_account.h"
 
 #include "wire/frames.h"
+#include "wire/quorum_frames.h"
 
 namespace toruscast {
 namespace {
@@ -14,6 +15,9 @@ constexpr Duration kPerKiB = 500ns;
 constexpr Duration kPerCheck = 5us;
 // A read of a whole entry, or a survey of every source.
 constexpr Duration kPerLookup = 25us;
+
+// One Ed25519 signature.
+constexpr Duration kPerSignature = 50us;
 
 Duration for_bytes(size_t bytes) { return kPerKiB * bytes / KiB; }
 
@@ -35,6 +39,10 @@ Duration price_of_frame(ByteSpan frame) {
   // only once, however many neighbours bring it, and that has limits of its own.
   if (!frame.empty() && kResultsRange.contains(frame[0]))
     return kPerCheck + 4 * for_bytes(frame.size());
+  if (is_frame<quorum::Heartbeat>(frame)) return kPerCheck;
+  if (is_frame<quorum::SignedStatement, quorum::Response>(frame)) {
+    return kPerSignature + for_bytes(frame.size());
+  }
   if (const auto decoded = is_frame<Detour>(frame) ? decode_frame(frame) : std::nullopt) {
     // An honest neighbour forwards these unread, so no content may raise the price further.
     const bool is_checked = is_frame<Certificate, Poll>(std::get<Detour>(*decoded).frame);

@@ -355,6 +355,8 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
                                             parts_->context.settings.self)});
 }
 
+void Node::mark_awaited() { parts_->proposer->mark_awaited(); }
+
 bool Node::is_recovering() const { return parts_->proposer && parts_->proposer->obstacle(); }
 
 bool Node::is_forked_controller() const {

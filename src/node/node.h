@@ -32,6 +32,8 @@ class Node final : public LinkListener {
   // The message's seq. Acknowledge it once store.delivered(*own_source()) has reached that. A
   // publish id that was seen before gives its first seq again.
   tl::expected<Seq, Refusal> publish(const MessageView& message);
+  // Has the sentinels speak at once for the message that publish() has just admitted.
+  void mark_awaited();
   // If so, it will acknowledge nothing more, and what it has admitted may or may not be delivered.
   bool is_forked_controller() const;
   // It is a controller, and cannot publish on any topic just now.

@@ -272,8 +272,9 @@ EntryPtr Entry::decode(Bytes bytes) {
   constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
   const Header& header = entry->header_;
   // planted: an-entry-expands-without-a-bound
-  if (!in.ok() || header.index.value - 1 >= kMaxCounter ||
-      header.first_seq.value - 1 >= kMaxCounter || entry->signature_.size() > kMaxSignatureBytes ||
+  if (!in.ok() || header.marks > (Header::kBacklogged | Header::kAwaited) ||
+      header.index.value - 1 >= kMaxCounter || header.first_seq.value - 1 >= kMaxCounter ||
+      entry->signature_.size() > kMaxSignatureBytes ||
       entry->countersignature_.size() > kMaxCountersignatureBytes ||
       !is_well_formed_stretch(entry->stretch_) ||
       !holds_messages(entry->body_, header.count, entry->stamp_, entry->uncompressed_size_,

@@ -88,9 +88,13 @@ struct Header {
   uint32_t count = 0;  // of messages; may be 0, as in the entry that closes a recovery
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
-  IdChain ids;  // the publish ids of the entries before this one
+  IdChain ids;        // the publish ids of the entries before this one
+  uint8_t marks = 0;  // any of these two
+
   // A publisher has had to wait for the cluster since the entry before. See docs/flow-control.md.
-  bool backlogged = false;
+  static constexpr uint8_t kBacklogged = 1;
+  // A publisher waits for this entry to settle. See docs/quorum.md.
+  static constexpr uint8_t kAwaited = 2;
 
   Seq next_seq() const { return first_seq + count; }
   Seq last_seq() const { return next_seq() - 1; }
@@ -100,7 +104,7 @@ struct Header {
 void header_fields(auto& io, auto& header) {
   io(header.source, header.index, header.incarnation, header.first_seq, header.count,
      header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after,
-     header.backlogged);
+     header.marks);
 }
 
 // Names one entry of a source and, through the hash chain, all before it.
@@ -166,6 +170,8 @@ class Entry {
   // Of the header and the seal, and through them of the body and the whole stream before.
   const Digest& digest() const { return digest_; }
   EntryId id() const { return {index(), digest_}; }
+  // Whether the sentinels should state it at once. An entry without messages ends a recovery.
+  bool is_awaited() const { return (header_.marks & Header::kAwaited) != 0 || header_.count == 0; }
   ByteSpan bytes() const { return bytes_; }
   // What bytes() would come to without compression: at most kMaxEntryBytes.
   size_t uncompressed_size() const { return uncompressed_size_; }

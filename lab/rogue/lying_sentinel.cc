@@ -1,0 +1,59 @@
+#include "lab/rogue/lying_sentinel.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr size_t kMaxRecorded = 256;
+
+}  // namespace
+
+std::vector<Bytes> LyingSentinel::twist(ByteSpan frame) {
+  std::vector<Bytes> frames;
+  const auto statement = decode_as<quorum::SignedStatement>(frame);
+  const bool is_own = statement && settings_.sentinels[statement->sentinel].node == settings_.self;
+  if (is_own) {
+    frames.push_back(forge(*statement));
+  } else if (random_() % 4 != 0) {
+    frames.emplace_back(frame.begin(), frame.end());
+  }
+  if (!recorded_.empty() && random_() % 4 == 0) {
+    frames.push_back(recorded_[random_() % recorded_.size()]);
+  }
+  if (recorded_.size() < kMaxRecorded) recorded_.emplace_back();
+  const size_t place = recorded_.back().empty() ? recorded_.size() - 1 : random_() % kMaxRecorded;
+  recorded_[place].assign(frame.begin(), frame.end());
+  return frames;
+}
+
+// The lie keeps the anchor, so the true heartbeats renew it. Its era is higher than the true one,
+// so that the node inside replaces it as soon as it has been mended.
+Bytes LyingSentinel::forge(const quorum::SignedStatement& own) {
+  quorum::Statement statement = quorum::decode_statement(own.statement).value();
+  ++statement.version.era;
+  statement.positions.clear();
+  for (const Controller& controller : settings_.controllers) {
+    const EntryPtr newest = newest_(controller.source);
+    quorum::Position position{controller.source, newest ? newest->id() : EntryId()};
+    switch (random_() % 5) {
+      case 0:  // it denies the whole stream, which helps a node that lacks entries to seem fresh
+        continue;
+      case 1:  // it names an entry that never comes
+        position.last.index = position.last.index + 1 + random_() % 1000;
+        break;
+      case 2:
+        position.last.digest[0] ^= 1;
+        break;
+      default:  // it claims what is not on its disk, which helps that to seem settled
+        break;
+    }
+    position.held = position.last.index;
+    statement.positions.push_back(position);
+  }
+  std::ranges::sort(statement.positions, {}, &quorum::Position::source);
+  const Bytes bytes = quorum::encode_statement(statement);
+  const Bytes signature =
+      settings_.node_signer->sign(quorum::signed_text(settings_, own.sentinel, bytes));
+  return encode_as_frame(quorum::SignedStatement{own.sentinel, bytes, signature});
+}
+
+}  // namespace toruscast::lab

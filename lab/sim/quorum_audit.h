@@ -1,0 +1,37 @@
+// Holds what nodes call settled and fresh against what the sentinels' disks have really had.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "broadcast/quorum.h"
+#include "broadcast/settings.h"
+#include "broadcast/store.h"
+
+namespace toruscast::lab {
+
+class QuorumAudit {
+ public:
+  // After a node's start, and after each of its commits.
+  void note_disk(const Settings& settings, const Store& store);
+  void note_damage(NodeId node) { damaged_.insert(node); }
+  // Every node has all that is decided, so earlier damage hides nothing any more.
+  void forget_damage() { damaged_.clear(); }
+
+  // After each step of a node. Returns the promise that it breaks, or nothing.
+  std::string check(const Settings& settings, const Store& store, const Quorum& quorum,
+                    const std::set<NodeId>& rogues, Time now);
+  // The highest entry that any node has found settled.
+  Index settled(Source source) const;
+
+ private:
+  struct Stream {
+    std::map<NodeId, Index> ever_durable;  // by sentinel
+    std::map<Index, Time> settled_at;      // when a node first found so much settled
+  };
+
+  std::map<Source, Stream> streams_;
+  std::set<NodeId> damaged_;
+};
+
+}  // namespace toruscast::lab

@@ -1,0 +1,196 @@
+#include "quorum/challenge_relay.h"
+
+#include "torus/shortest_paths.h"
+
+namespace toruscast::quorum {
+namespace {
+
+constexpr size_t kTokenBytes = sizeof(ShortDigest);
+constexpr size_t kMaxPathBytes = 64 * KiB;
+// A path may be this many steps longer than the shortest, and four times as many after each
+// timeout. Without the bound a liar could pad a path until the next node had no room for its step.
+constexpr size_t kDetourSteps = 8;
+
+size_t distance(const Shape& shape, NodeId a, NodeId b) {
+  const Coordinates from = shape.coordinates(a);
+  const Coordinates to = shape.coordinates(b);
+  size_t hops = 0;
+  for (size_t axis = 0; axis < shape.axes(); ++axis) {
+    const uint32_t apart = std::max(from[axis], to[axis]) - std::min(from[axis], to[axis]);
+    hops += std::min(apart, shape.side(axis) - apart);
+  }
+  return hops;
+}
+
+// Each step is the numbers of tokens that were hashed before and after this one, and then those.
+std::optional<ShortDigest> follow_path(ShortDigest token, ByteSpan path, size_t most_steps) {
+  Reader in(path);
+  for (size_t steps = 0; !in.done(); ++steps) {
+    uint8_t before = 0;
+    uint8_t after = 0;
+    in(before, after);
+    if (steps == most_steps || size_t{before} + after > kMaxLinks) return std::nullopt;
+    FixedBuffer<(kMaxLinks + 1) * kTokenBytes> members;
+    members.append(in.raw(before * kTokenBytes));
+    members.append(token);
+    members.append(in.raw(after * kTokenBytes));
+    if (!in.ok()) return std::nullopt;
+    token = short_hash(members.bytes());
+  }
+  return token;
+}
+
+}  // namespace
+
+ChallengeRelay::ChallengeRelay(const Settings& settings, SentinelId sentinel, Links& links,
+                               SignatureChecker& checker, SecretSequence& nonces)
+    : settings_(settings),
+      sentinel_(sentinel),
+      links_(links),
+      checker_(checker),
+      nonces_(nonces),
+      distance_(distance(settings.shape, settings.self, settings.sentinels[sentinel].node)),
+      route_(shortest_path_links(settings.shape, settings.sentinels[sentinel].node, settings.self)
+                 .parent) {}
+
+void ChallengeRelay::link_up(Port port) {
+  up_.set(port.value);
+  has_news_ |= port == route_;
+}
+
+void ChallengeRelay::link_down(Port port) {
+  up_.reset(port.value);
+  tokens_[port.value].reset();
+  for (Batch& batch : open_) batch.served.set(port.value);
+  has_news_ |= port == route_;
+}
+
+void ChallengeRelay::receive(Port port, const Challenge& challenge) {
+  has_news_ |= std::exchange(tokens_[port.value], challenge.token) != challenge.token;
+}
+
+void ChallengeRelay::challenge() {
+  tokens_[kOwn].emplace();
+  ++own_requests_;
+  has_news_ = true;
+}
+
+void ChallengeRelay::receive(Port port, const Response& response) {
+  const auto found = std::ranges::find(open_, response.token, &Batch::token);
+  if (found == open_.end() || !checker_.may_check(port, sentinel_)) return;
+  if (response.path.size() > kMaxPathBytes) return;
+  const std::optional<ShortDigest> root =
+      follow_path(response.token, response.path, distance_ + (kDetourSteps << 2 * doublings_));
+  if (!root ||
+      !checker_.check(port, sentinel_, signed_text(settings_, response, *root), response.signature))
+    return;
+
+  const Batch batch = *found;
+  open_.erase(open_.begin(), found + 1);
+  reading_ = {batch.made_at, response.run, response.number, response.time_us};
+  // Where challenges went round a loop, the same response comes again by a way that leads back
+  // here.
+  const std::pair run_and_time(response.run, response.time_us);
+  if (std::exchange(last_run_and_time_, run_and_time) != run_and_time) route_ = port;
+  waiting_since_.reset();
+  doublings_ = std::max(doublings_ - 1, 0);
+  if (batch.own_request == own_requests_) tokens_[kOwn].reset();
+  serve_members(batch, response);
+}
+
+// A response that finds no room on a link is dropped, and the neighbour's timeout makes up for it.
+void ChallengeRelay::serve_members(const Batch& batch, Response response) {
+  const ByteSpan rest = response.path;
+  const auto count = [&](size_t from, size_t to) {
+    return static_cast<uint8_t>(std::count_if(&batch.members[from], batch.members.data() + to,
+                                              [](const auto& each) { return each.has_value(); }));
+  };
+  for (Port port; port.value < kMaxLinks; ++port) {
+    const std::optional<ShortDigest>& token = batch.members[port.value];
+    if (!token || batch.served[port.value]) continue;
+    if (tokens_[port.value] == token) tokens_[port.value].reset();
+    for (Batch& later : open_) {
+      if (later.members[port.value] == token) later.served.set(port.value);
+    }
+    if (!links_.has_room(port)) continue;
+    Bytes path;
+    Writer out(path);
+    out(count(0, port.value), count(port.value + 1, batch.members.size()));
+    for (const auto& other : batch.members) {
+      if (other && &other != &token) out(*other);
+    }
+    out.raw(rest);
+    response.token = *token;
+    response.path = path;
+    links_.send(port, ServiceFrame{encode_as_frame(response)});
+  }
+}
+
+bool ChallengeRelay::is_anyone_waiting() const {
+  return std::ranges::any_of(tokens_, [](const auto& token) { return token.has_value(); });
+}
+
+// Every batch has a nonce of this node, so a node that only relays gets a reading too.
+ChallengeRelay::Batch ChallengeRelay::make_batch(Time now) {
+  has_news_ = false;
+  Batch batch{.members = tokens_, .made_at = now, .own_request = own_requests_};
+  batch.members[kOwn] = nonces_.next();
+  FixedBuffer<(kMaxLinks + 1) * kTokenBytes> members;
+  for (const auto& member : batch.members) {
+    if (member) members.append(*member);
+  }
+  batch.token = short_hash(members.bytes());
+  return batch;
+}
+
+Time ChallengeRelay::respond(uint64_t run, uint64_t number, uint64_t time_us, Time now) {
+  if (!has_news_ || !is_anyone_waiting()) return Time::max();
+  if (!allowance_.try_spend(now)) return allowance_.available_at();
+  const Batch batch = make_batch(now);
+  Response response{.sentinel = sentinel_, .run = run, .number = number, .time_us = time_us};
+  const Bytes signature =
+      settings_.node_signer->sign(signed_text(settings_, response, batch.token));
+  response.signature = signature;
+  serve_members(batch, response);
+  return Time::max();
+}
+
+// A neighbour that itself waits for this node would only send the challenge back.
+PortSet ChallengeRelay::choose_ports() const {
+  PortSet ports = up_;
+  for (size_t port = 0; port < kMaxLinks; ++port) {
+    if (tokens_[port]) ports.reset(port);
+  }
+  return route_ && ports[route_->value] ? PortSet().set(route_->value) : ports;
+}
+
+Time ChallengeRelay::forward(bool is_sentinel_heard, Time now) {
+  if (!is_sentinel_heard || !is_anyone_waiting()) {
+    if (!is_sentinel_heard) doublings_ = 0;
+    open_.clear();
+    waiting_since_.reset();
+    has_news_ = true;
+    return Time::max();
+  }
+  if (!waiting_since_) waiting_since_ = now;
+  PortSet ports;
+  if (now >= *waiting_since_ + timeout()) {
+    doublings_ = std::min(doublings_ + 1, kMaxTimeoutDoublings);
+    waiting_since_ = now;
+    if (open_.size() == kMaxOpenChallenges) open_.pop_front();
+    ports = up_;
+  } else if (has_news_ && open_.size() < kMaxOpenChallenges && choose_ports().any()) {
+    if (!allowance_.try_spend(now)) return allowance_.available_at();
+    ports = choose_ports();
+  }
+  if (ports.any()) {
+    const Bytes frame =
+        encode_as_frame(Challenge{sentinel_, open_.emplace_back(make_batch(now)).token});
+    for (Port port; port.value < kMaxLinks; ++port) {
+      if (ports[port.value] && links_.has_room(port)) links_.send(port, ServiceFrame{frame});
+    }
+  }
+  return *waiting_since_ + timeout();
+}
+
+}  // namespace toruscast::quorum

@@ -1,0 +1,161 @@
+#include "quorum/gossip.h"
+
+namespace toruscast::quorum {
+
+Gossip::Gossip(const Settings& settings, Links& links, SignatureChecker& checker)
+    : settings_(settings),
+      links_(links),
+      checker_(checker),
+      origins_(settings.sentinels.size()),
+      peers_(settings.shape.links()) {
+  for (Peer& peer : peers_) {
+    peer.allowances.fill(RateLimit::per_second(kForwardedPerS, kForwardedBurst));
+  }
+}
+
+void Gossip::link_up(Port port) {
+  peers_[port.value].up = true;
+  peers_[port.value].may_lack.set();
+}
+
+// The allowances stay, or a neighbour could renew them by hanging up.
+void Gossip::link_down(Port port) {
+  Peer& peer = peers_[port.value];
+  without_feeder_ |= peer.feeds;
+  peer = {.allowances = peer.allowances};
+}
+
+// Notes that the neighbour has come this far, and tells whether that is further than this node.
+bool Gossip::is_news(Port port, SentinelId sentinel, Progress progress) {
+  Peer& peer = peers_[port.value];
+  peer.has[sentinel] = std::max(peer.has[sentinel], progress);
+  if (progress > origins_[sentinel].progress()) return true;
+  peer.has_sent_duplicate = true;
+  return false;
+}
+
+// A bad signature is not held against the link, since the neighbour's config may have another key.
+bool Gossip::receive(Port port, const SignedStatement& frame) {
+  const SentinelId sentinel = frame.sentinel;
+  if (sentinel >= origins_.size()) return false;
+  if (!checker_.may_check(port, sentinel)) return true;
+  const Version version = version_of(frame.statement);
+  if (version > origins_[sentinel].statement.version &&
+      !checker_.check(port, sentinel, signed_text(settings_, sentinel, frame.statement),
+                      frame.signature)) {
+    return true;
+  }
+  if (!is_news(port, sentinel, {version, 0})) return true;
+  std::optional<Statement> statement = decode_statement(frame.statement);
+  if (!statement) return false;
+  adopt(sentinel, std::move(*statement), encode_as_frame(frame));
+  note_news(sentinel, port);
+  return true;
+}
+
+// A false preimage is not held against the link either. A lying sentinel may have given the
+// neighbour another statement of the same version.
+bool Gossip::receive(Port port, const Heartbeat& heartbeat) {
+  const SentinelId sentinel = heartbeat.sentinel;
+  if (sentinel >= origins_.size() || heartbeat.count > kHeartbeatsPerStatement ||
+      heartbeat.version.number == 0) {
+    return false;
+  }
+  Origin& origin = origins_[sentinel];
+  if (heartbeat.version > origin.statement.version) return true;
+  if (!is_news(port, sentinel, {heartbeat.version, heartbeat.count})) return true;
+  const unsigned steps = heartbeat.count - origin.heartbeat.count;
+  if (hash_repeatedly(heartbeat.preimage, steps) != origin.heartbeat.preimage) return true;
+  origin.heartbeat = heartbeat;
+  note_news(sentinel, port);
+  return true;
+}
+
+bool Gossip::receive(Port port, const Subscription& subscription) {
+  Peer& peer = peers_[port.value];
+  peer.wants = subscription.sentinels;
+  peer.may_lack |= peer.wants;
+  return true;
+}
+
+void Gossip::publish(SentinelId self, Statement statement) {
+  const Bytes bytes = encode_statement(statement);
+  const Bytes signature = settings_.node_signer->sign(signed_text(settings_, self, bytes));
+  adopt(self, std::move(statement), encode_as_frame(SignedStatement{self, bytes, signature}));
+  note_news(self, std::nullopt);
+}
+
+void Gossip::publish(const Heartbeat& heartbeat) {
+  origins_[heartbeat.sentinel].heartbeat = heartbeat;
+  note_news(heartbeat.sentinel, std::nullopt);
+}
+
+void Gossip::adopt(SentinelId sentinel, Statement statement, Bytes frame) {
+  Origin& origin = origins_[sentinel];
+  origin.heartbeat = {sentinel, statement.version, 0, statement.anchor};
+  origin.statement = std::move(statement);
+  origin.frame = std::move(frame);
+  news_.statements.set(sentinel);
+}
+
+void Gossip::note_news(SentinelId sentinel, std::optional<Port> from) {
+  news_.any.set(sentinel);
+  without_feeder_.reset(sentinel);
+  for (Port port; port.value < peers_.size(); ++port) {
+    peers_[port.value].may_lack.set(sentinel);
+    peers_[port.value].feeds[sentinel] = port == from;
+  }
+}
+
+uint64_t Gossip::time_us(SentinelId sentinel) const {
+  const Origin& origin = origins_[sentinel];
+  return origin.statement.time_us + origin.heartbeat.count * uint64_t{kHeartbeatInterval / 1us};
+}
+
+// A subscription grows at once, but shrinks only when it has brought a duplicate.
+Time Gossip::send(SentinelSet overdue, Time now) {
+  Time wake = Time::max();
+  for (Port port; port.value < peers_.size(); ++port) {
+    Peer& peer = peers_[port.value];
+    if (!peer.up) continue;
+    const SentinelSet wanted = peer.feeds | overdue | without_feeder_;
+    const bool may_shrink = std::exchange(peer.has_sent_duplicate, false);
+    if ((wanted & ~peer.asked).any() || (may_shrink && wanted != peer.asked)) {
+      if (!links_.has_room(port)) {
+        wake = now;
+        continue;
+      }
+      peer.asked = wanted;
+      const Subscription subscription{static_cast<uint32_t>(wanted.to_ulong())};
+      links_.send(port, ServiceFrame{encode_as_frame(subscription)});
+    }
+    for (SentinelId sentinel = 0; sentinel < origins_.size() && peer.may_lack.any(); ++sentinel) {
+      if (peer.may_lack[sentinel]) wake = std::min(wake, send_news(port, sentinel, now));
+    }
+  }
+  return wake;
+}
+
+// The first statement of a run goes to every neighbour, subscribed or not. So one of an earlier run
+// with a higher version finds its way back to the sentinel, which then jumps past it.
+Time Gossip::send_news(Port port, SentinelId sentinel, Time now) {
+  Peer& peer = peers_[port.value];
+  const Origin& origin = origins_[sentinel];
+  const Version& version = origin.statement.version;
+  Progress& has = peer.has[sentinel];
+  const bool is_new_run = has.first.era != version.era || has.first.run != version.run;
+  if (has < origin.progress() && (peer.wants[sentinel] || is_new_run)) {
+    if (!links_.has_room(port)) return now;
+    RateLimit& allowance = peer.allowances[sentinel];
+    if (!allowance.try_spend(now)) return allowance.available_at();
+    if (has.first < version) links_.send(port, ServiceFrame{origin.frame});
+    if (origin.heartbeat.count > 0) {
+      links_.send(port, ServiceFrame{encode_as_frame(origin.heartbeat)});
+    }
+    has = origin.progress();
+  }
+  peer.may_lack.reset(sentinel);
+  return Time::max();
+}
+
+}  // namespace toruscast::quorum

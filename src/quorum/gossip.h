@@ -1,0 +1,82 @@
+// Spreads each sentinel's newest statement and heartbeat to every node that has one honest path.
+#pragma once
+
+#include "broadcast/links.h"
+#include "quorum/signature_checker.h"
+
+namespace toruscast::quorum {
+
+// A node keeps one statement for each sentinel, and checks it before it replaces the last or is
+// passed on. So a liar can withhold news, but can neither displace it nor make up any.
+//
+// As in Plumtree, a node subscribes to each sentinel's news at the one neighbour that last brought
+// it first, so that it crosses each node once. While it is overdue, the node subscribes at all of
+// them, which makes it a flood.
+class Gossip {
+ public:
+  struct News {
+    SentinelSet statements;
+    SentinelSet any;  // a statement or a heartbeat
+  };
+
+  Gossip(const Settings& settings, Links& links, SignatureChecker& checker);
+
+  void link_up(Port port);
+  void link_down(Port port);
+  // Each returns false if no healthy neighbour would have sent the frame.
+  bool receive(Port port, const SignedStatement& frame);
+  bool receive(Port port, const Heartbeat& heartbeat);
+  bool receive(Port port, const Subscription& subscription);
+
+  // For this node's own, if it is a sentinel.
+  void publish(SentinelId self, Statement statement);
+  void publish(const Heartbeat& heartbeat);
+
+  // What has come since the last call.
+  News take_news() { return std::exchange(news_, {}); }
+  // Its version's number is 0 if there is none yet.
+  const Statement& statement(SentinelId sentinel) const { return origins_[sentinel].statement; }
+  // The sentinel's own time at the last heartbeat of that statement.
+  uint64_t time_us(SentinelId sentinel) const;
+
+  // Returns when to call it again, which is `now` if it waits for room on a link.
+  Time send(SentinelSet overdue, Time now);
+
+ private:
+  // A statement, and how many heartbeats have followed it.
+  using Progress = std::pair<Version, uint8_t>;
+
+  struct Origin {
+    Statement statement;
+    Bytes frame;
+    Heartbeat heartbeat;  // with count 0 and the anchor, until the first
+
+    Progress progress() const { return {statement.version, heartbeat.count}; }
+  };
+
+  struct Peer {
+    bool up = false;
+    SentinelSet wants = SentinelSet().set();  // from this node
+    SentinelSet asked = SentinelSet().set();  // of it, by this node
+    SentinelSet feeds;
+    bool has_sent_duplicate = false;
+    SentinelSet may_lack;
+    std::array<Progress, kMaxSentinels> has{};
+    std::array<RateLimit, kMaxSentinels> allowances;
+  };
+
+  void adopt(SentinelId sentinel, Statement statement, Bytes frame);
+  void note_news(SentinelId sentinel, std::optional<Port> from);
+  bool is_news(Port port, SentinelId sentinel, Progress progress);
+  Time send_news(Port port, SentinelId sentinel, Time now);
+
+  const Settings& settings_;
+  Links& links_;
+  SignatureChecker& checker_;
+  std::vector<Origin> origins_;  // by sentinel
+  std::vector<Peer> peers_;      // by port
+  SentinelSet without_feeder_;
+  News news_;
+};
+
+}  // namespace toruscast::quorum

@@ -1,0 +1,110 @@
+#include "quorum/issuer.h"
+
+namespace toruscast::quorum {
+
+Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
+               Gossip& gossip, uint64_t era, bool has_lost_disk, Time now)
+    : self_(self),
+      store_(store),
+      quorum_(quorum),
+      gossip_(gossip),
+      started_(now),
+      table_(table_hash(settings)),
+      secrets_(settings, "heartbeats"),
+      version_{.era = era} {
+  const ShortDigest random = secrets_.next();
+  Reader{random}(version_.run);
+  for (const Controller& controller : settings.controllers) {
+    const Source source = controller.source;
+    const bool has_lost_end = store.next(source) < store.high_water_mark(source);
+    positions_[source] = {.source = source, .in_doubt = has_lost_disk || has_lost_end};
+    // All of the log is durable at a start, and a later step may find newer entries that are not.
+    if (const EntryPtr newest = store.newest(source)) positions_[source].last = newest->id();
+  }
+}
+
+std::vector<Source> Issuer::doubted() const {
+  std::vector<Source> sources;
+  for (const auto& [source, position] : positions_) {
+    if (position.in_doubt) sources.push_back(source);
+  }
+  return sources;
+}
+
+void Issuer::end_doubt(Source source) {
+  positions_.at(source).in_doubt = false;
+  must_speak_ = true;
+}
+
+bool Issuer::refresh(Position& position) {
+  const Position before = position;
+  const Source source = position.source;
+  const Index durable = store_.durable_next(source) - 1;
+  EntryPtr last = store_.newest(source);
+  if ((last ? last->index() : Index()) < position.last.index) {
+    position = {.source = source, .in_doubt = true};  // damage has taken the end of the stream
+  }
+  if (last && last->index() > durable) {
+    last = store_.is_at_hand(source, durable) ? store_.read(source, durable) : nullptr;
+  }
+  if (last && last->index() > position.last.index) position.last = last->id();
+
+  // The last holders of an entry may trim it once it is settled, so a leap must not settle it.
+  position.held = position.last.index;
+  for (const Hole& hole : store_.holes(source)) {
+    if (hole.is_open() && hole.to - 1 > quorum_.settled(source)) {
+      position.held = std::min(position.held, hole.from - 1);
+    }
+  }
+  return position != before;
+}
+
+bool Issuer::has_awaited_entry() {
+  std::erase_if(awaited_, [this](const auto& each) {
+    return each.second <= positions_.at(each.first).last.index;
+  });
+  return std::ranges::any_of(awaited_, [this](const auto& each) {
+    Position& position = positions_.at(each.first);
+    return store_.durable_next(each.first) > position.last.index + 1 && refresh(position);
+  });
+}
+
+Time Issuer::step(Time now) {
+  // This is a statement of an earlier run, or of this one before a snapshot was restored.
+  if (const Version& shown = gossip_.statement(self_).version; shown > version_) {
+    if (shown.era == UINT64_MAX) return Time::max();  // only a thief of the key would use that
+    version_.era = shown.era + 1;
+    must_speak_ = true;
+  }
+  must_speak_ = must_speak_ || has_awaited_entry();
+  if (!must_speak_ && now < next_heartbeat_) return next_heartbeat_;
+  if (now < allowance_.available_at()) return allowance_.available_at();
+
+  for (auto& [source, position] : positions_) must_speak_ |= refresh(position);
+  const int64_t count = (now - issued_at_) / kHeartbeatInterval;
+  if (must_speak_ || count > kHeartbeatsPerStatement) {
+    issue(now);
+  } else {
+    gossip_.publish({self_, version_, static_cast<uint8_t>(count),
+                     hash_repeatedly(chain_seed_, kHeartbeatsPerStatement - count)});
+    next_heartbeat_ = issued_at_ + (count + 1) * kHeartbeatInterval;
+  }
+  return next_heartbeat_;
+}
+
+void Issuer::issue(Time now) {
+  allowance_.spend(1, now);
+  must_speak_ = false;
+  ++version_.number;
+  issued_at_ = now;
+  next_heartbeat_ = now + kHeartbeatInterval;
+  chain_seed_ = secrets_.next();
+  Statement statement{version_, time_us(now), table_,
+                      hash_repeatedly(chain_seed_, kHeartbeatsPerStatement)};
+  for (const auto& [source, position] : positions_) {
+    if (position != Position{.source = source}) statement.positions.push_back(position);
+  }
+  gossip_.publish(self_, std::move(statement));
+}
+
+}  // namespace toruscast::quorum

@@ -1,0 +1,57 @@
+// A sentinel's own part: it decides what to state, and when.
+#pragma once
+
+#include <map>
+
+#include "broadcast/store.h"
+#include "quorum/gossip.h"
+
+namespace toruscast::quorum {
+
+// Once in each heartbeat interval it signs a statement if its disk has more than the last one said,
+// and otherwise reveals the next link of that statement's hash chain.
+class Issuer {
+ public:
+  // `era` should differ from start to start, and rise.
+  Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
+         Gossip& gossip, uint64_t era, bool has_lost_disk, Time now);
+
+  // Somebody waits for this entry, so it is stated as soon as it is on disk.
+  void hurry(Source source, Index index) { awaited_[source] = index; }
+  // Whether it needs a step when the log's durable end moves.
+  bool is_hurried() const { return !awaited_.empty(); }
+  // The streams in which an earlier run may have stated more than the log now has.
+  std::vector<Source> doubted() const;
+  void end_doubt(Source source);
+
+  // Returns when to call it again.
+  Time step(Time now);
+
+  const Version& version() const { return version_; }
+  uint64_t time_us(Time now) const { return (now - started_) / 1us; }
+
+ private:
+  bool has_awaited_entry();
+  // Returns whether the position has changed.
+  bool refresh(Position& position);
+  void issue(Time now);
+
+  const SentinelId self_;
+  Store& store_;
+  const Quorum& quorum_;
+  Gossip& gossip_;
+  const Time started_;
+  const ShortDigest table_;
+  SecretSequence secrets_;
+
+  std::map<Source, Position> positions_;
+  std::map<Source, Index> awaited_;
+  bool must_speak_ = true;
+  RateLimit allowance_ = RateLimit::per_second(kStatementsPerS, kStatementBurst);
+  Version version_;
+  Time issued_at_;
+  ShortDigest chain_seed_{};  // the last heartbeat's preimage
+  Time next_heartbeat_;
+};
+
+}  // namespace toruscast::quorum

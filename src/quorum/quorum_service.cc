@@ -1,0 +1,281 @@
+#include "quorum/quorum_service.h"
+
+namespace toruscast::quorum {
+
+QuorumService::QuorumService(const Settings& settings, Store& store, Links& links,
+                             QuorumOptions options, Time now)
+    : settings_(settings),
+      store_(store),
+      table_(table_hash(settings)),
+      checker_(settings),
+      nonces_(settings, "nonces"),
+      gossip_(settings, links, checker_) {
+  INVARIANT(settings.sentinel_quorum > 0 && settings.sentinel_quorum <= settings.sentinels.size() &&
+            settings.sentinels.size() <= kMaxSentinels && settings.node_signer);
+  checker_.set_time(now);
+  remotes_.reserve(settings.sentinels.size());
+  for (size_t place = 0; place < settings.sentinels.size(); ++place) {
+    const auto sentinel = static_cast<SentinelId>(place);
+    remotes_.push_back({ChallengeRelay(settings, sentinel, links, checker_, nonces_)});
+    if (settings.sentinels[sentinel].node == settings.self) self_ = sentinel;
+  }
+  for (const Controller& controller : settings.controllers) {
+    streams_[controller.source] = {StreamTracker(controller.source, remotes_.size())};
+  }
+  if (self_) {
+    issuer_.emplace(settings, *self_, store, *this, gossip_, options.era, options.has_lost_disk,
+                    now);
+  }
+}
+
+bool QuorumService::receive(Port port, ByteSpan frame) {
+  has_work_ = true;
+  return Frames::dispatch(frame, [&](const auto& kind) {
+    if constexpr (requires { gossip_.receive(port, kind); }) {
+      return gossip_.receive(port, kind);
+    } else {
+      if (kind.sentinel >= remotes_.size()) return false;
+      remotes_[kind.sentinel].relay.receive(port, kind);
+      busy_relays_.set(kind.sentinel);
+      return true;
+    }
+  });
+}
+
+void QuorumService::link_up(Port port) {
+  has_work_ = true;
+  gossip_.link_up(port);
+  for (Remote& remote : remotes_) remote.relay.link_up(port);
+}
+
+void QuorumService::link_down(Port port) {
+  has_work_ = true;
+  gossip_.link_down(port);
+  for (Remote& remote : remotes_) remote.relay.link_down(port);
+}
+
+void QuorumService::note_logged(const Entry& entry) {
+  std::optional<Stream>* found = streams_.find(entry.source());
+  if (!found) return;
+  Stream& stream = **found;
+  if (stream.tracker.waits_for(entry.index())) {
+    to_update_.insert(entry.source());
+    has_work_ = true;
+  }
+  if (!entry.is_awaited() || entry.index() <= stream.awaited) return;
+  stream.awaited = entry.index();
+  waits_.try_emplace(entry.source(), Wait{entry.index()});
+  if (issuer_) issuer_->hurry(entry.source(), entry.index());
+  has_work_ = true;
+}
+
+void QuorumService::note_suspension(Duration length) {
+  suspended_ += length;
+  challenge();
+}
+
+void QuorumService::challenge() {
+  has_work_ = true;
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    if (sentinel == self_) continue;
+    remotes_[sentinel].relay.challenge();
+    busy_relays_.set(sentinel);
+  }
+}
+
+// Most steps of a busy node bring nothing for the quorum, and cost a few comparisons.
+Time QuorumService::step(Time now) {
+  now += suspended_;
+  checker_.set_time(now);
+  if (issuer_ && issuer_->is_hurried()) {
+    has_work_ |= std::exchange(durable_, store_.durable()) != store_.durable();
+  }
+  if (has_work_ || now >= wake_at_) wake_at_ = work(now);
+  if (self_ && gossip_.statement(*self_).version == issuer_->version()) newest_as_of_[*self_] = now;
+  return wake_at_ - suspended_;
+}
+
+Time QuorumService::work(Time now) {
+  has_work_ = false;
+  Time wake = issuer_ ? issuer_->step(now) : Time::max();
+  take_news(now);
+  wake = std::min(wake, update_streams(now));
+  if (issuer_) end_doubts();
+  if (has_work_) wake = now;
+  review(now);
+  // The statements go first, so that a response finds the one that it names already there.
+  wake = std::min(wake, spread(now));
+  return std::min({wake, step_relays(now), review_at_});
+}
+
+void QuorumService::take_news(Time now) {
+  const Gossip::News news = gossip_.take_news();
+  const SentinelSet to_date = news.any | busy_relays_;
+  for (size_t place = 0; place < remotes_.size(); ++place) {
+    if (!to_date[place]) continue;
+    const auto sentinel = static_cast<SentinelId>(place);
+    if (news.statements[sentinel]) take_statement(sentinel);
+    if (sentinel != self_) date(sentinel, news.any[sentinel], now);
+  }
+}
+
+void QuorumService::take_statement(SentinelId sentinel) {
+  const Statement& statement = gossip_.statement(sentinel);
+  const Time previous_as_of = std::exchange(newest_as_of_[sentinel], Time::min());
+  const auto note = [&](Agreement& agreement, bool holds) {
+    Time& earlier = agreement.earlier_as_of[sentinel];
+    if (agreement.newest[sentinel]) earlier = std::max(earlier, previous_as_of);
+    agreement.newest[sentinel] = holds;
+  };
+  note(same_table_, statement.table == table_);
+  note(known_sources_, std::ranges::all_of(statement.positions, [this](const Position& position) {
+         return streams_.find(position.source) || settings_.knows_of(position.source);
+       }));
+  doubters_[sentinel] = std::ranges::any_of(statement.positions, &Position::in_doubt);
+
+  auto next = statement.positions.begin();
+  for (auto& [source, stream] : streams_) {
+    while (next != statement.positions.end() && next->source < source) ++next;
+    const bool is_named = next != statement.positions.end() && next->source == source;
+    if (stream->tracker.hear(sentinel, is_named ? *next : Position{source}, previous_as_of)) {
+      to_update_.insert(source);
+    }
+  }
+}
+
+// One rule covers drift, a sentinel that was suspended and a first response that was slow: news
+// that seems old on arrival, or that seems to come from the future, calls for a new challenge.
+void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
+  Remote& remote = remotes_[sentinel];
+  const std::optional<Reading> reading = remote.relay.take_reading();
+  if (!reading && !has_news) return;
+  if (reading) remote.clock.adopt(*reading, now);
+  const Version& version = gossip_.statement(sentinel).version;
+  const Time earliest =
+      remote.clock.earliest(version.run, version.number, gossip_.time_us(sentinel));
+  if (earliest <= now) newest_as_of_[sentinel] = std::max(newest_as_of_[sentinel], earliest);
+  if (!has_news) return;
+
+  remote.heard_at = now;
+  busy_relays_.set(sentinel);  // it may have held challenges back while the sentinel was silent
+  if (earliest <= now && earliest >= now - kLooseDate) {
+    remote.redate_wait = kHeartbeatInterval;
+    remote.redate_at = std::min(remote.redate_at, now + remote.redate_wait);
+  } else if (!remote.relay.is_challenging() &&
+             (!remote.clock.knows_run(version.run) || now >= remote.redate_at)) {
+    remote.relay.challenge();
+    remote.redate_at = now + remote.redate_wait;
+    remote.redate_wait = std::min(2 * remote.redate_wait, kLongestRedateWait);
+  }
+}
+
+Time QuorumService::update_streams(Time now) {
+  std::erase_if(to_update_, [this](Source source) {
+    return (*streams_.find(source))->tracker.update(store_, quorum());
+  });
+  for (auto each = waits_.begin(); each != waits_.end();) {
+    const Stream& stream = **streams_.find(each->first);
+    Wait& wait = each->second;
+    if (wait.index <= stream.tracker.settled() || !wait.since) wait = {stream.awaited, now};
+    each = wait.index <= stream.tracker.settled() ? waits_.erase(each) : std::next(each);
+  }
+  return to_update_.empty() ? Time::max() : now + kReadWait;
+}
+
+// If it waited for a whole quorum of sound sentinels, six that were reimaged together would wait
+// for each other. So those in doubt may make up the number, beside enough sound ones to include an
+// honest member of every quorum.
+void QuorumService::end_doubts() {
+  if (!doubters_[*self_]) return;
+  const size_t count = remotes_.size();
+  const size_t sound =
+      std::min(count - settings_.sentinel_quorum + settings_.fault_budget + 1, count - 1);
+  for (const Source source : issuer_->doubted()) {
+    const StreamTracker& tracker = (*streams_.find(source))->tracker;
+    SentinelTimes all = tracker.covered_as_of(store_, newest_as_of_, /*trusting=*/true);
+    SentinelTimes others = tracker.covered_as_of(store_, newest_as_of_, /*trusting=*/false);
+    all[*self_] = Time::max();
+    others[*self_] = Time::min();
+    const bool has_enough = forced_quorum_ || sound == 0 || reached_by(sound, others) > Time::min();
+    if (!has_enough || reached_by(quorum(), all) == Time::min()) continue;
+    issuer_->end_doubt(source);
+    has_work_ = true;
+  }
+}
+
+Time QuorumService::spread(Time now) {
+  Time wake = Time::max();
+  const auto has_come = [&](Time due) {
+    if (due > now) wake = std::min(wake, due);
+    return due <= now;
+  };
+  SentinelSet overdue;
+  for (const auto& [source, wait] : waits_) {
+    if (has_come(*wait.since + kSettleTimeout)) overdue.set();
+  }
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    if (sentinel == self_) {
+      overdue.reset(sentinel);
+    } else if (has_come(newest_as_of_[sentinel] + kOverdueAfter)) {
+      overdue.set(sentinel);
+    }
+  }
+  // A step follows anyway when a full link drains.
+  const Time sending = gossip_.send(overdue, now);
+  has_work_ |= sending == now;
+  return sending == now ? wake : std::min(wake, sending);
+}
+
+Time QuorumService::step_relays(Time now) {
+  Time wake = Time::max();
+  for (size_t sentinel = 0; sentinel < remotes_.size() && busy_relays_.any(); ++sentinel) {
+    if (!busy_relays_[sentinel]) continue;
+    Remote& remote = remotes_[sentinel];
+    const Time next = sentinel == self_
+                          ? remote.relay.respond(issuer_->version().run, issuer_->version().number,
+                                                 issuer_->time_us(now), now)
+                          : remote.relay.forward(now < remote.heard_at + kSilentAfter, now);
+    busy_relays_[sentinel] = next != Time::max();
+    wake = std::min(wake, next);
+  }
+  return wake;
+}
+
+void QuorumService::review(Time now) {
+  if (forced_quorum_ && (heard(now) & ~doubters_).count() >= settings_.sentinel_quorum) {
+    forced_quorum_.reset();
+  }
+  if (now < review_at_) return;
+  review_at_ = now + kBehindAfter;
+  for (auto& [source, stream] : streams_) {
+    stream->settled_before = {stream->settled_before[1], stream->tracker.settled()};
+  }
+}
+
+SentinelSet QuorumService::heard(Time now) const {
+  SentinelSet sentinels;
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    sentinels[sentinel] = newest_as_of_[sentinel] >= now - kFreshFor;
+  }
+  return sentinels;
+}
+
+// The new quorum is a majority of those that are heard, and leaves out as many as may lie.
+Result<> QuorumService::force(Time now) {
+  const SentinelSet sentinels = heard(now + suspended_);
+  const size_t count = sentinels.count();
+  if ((sentinels & ~doubters_).count() >= settings_.sentinel_quorum) {
+    return fail("nothing to force: this node hears a quorum of the sentinels; see its status");
+  }
+  if (count == 0) {
+    return fail("nothing was done: this node hears no sentinel at all; connect it to one first");
+  }
+  was_ever_forced_ = true;
+  forced_quorum_ = std::min(settings_.sentinel_quorum,
+                            count - std::min(settings_.fault_budget, (count - 1) / 2));
+  for (const auto& [source, stream] : streams_) to_update_.insert(source);
+  has_work_ = true;
+  return {};
+}
+
+}  // namespace toruscast::quorum

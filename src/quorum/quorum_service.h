@@ -1,0 +1,147 @@
+// Joins the parts of the quorum at one node. It has no sockets, files, threads or clock.
+#pragma once
+
+#include <set>
+
+#include "base/source_map.h"
+#include "broadcast/service.h"
+#include "quorum/issuer.h"
+#include "quorum/remote_clock.h"
+#include "quorum/stream_tracker.h"
+
+namespace toruscast::quorum {
+
+struct SentinelStatus {
+  NodeId node;
+  std::optional<Duration> age;  // of its newest word that this node can date
+  bool has_lost_disk = false;   // and has not yet caught up in every stream
+  bool is_behind = false;       // it lacks entries that have been settled for some seconds
+  bool has_other_table = false;
+
+  bool is_heard() const { return age && *age <= kFreshFor; }
+  bool works() const { return is_heard() && !has_lost_disk && !is_behind; }
+};
+
+struct QuorumStatus {
+  std::vector<SentinelStatus> sentinels;
+  size_t quorum = 0;
+  std::optional<size_t> forced_quorum;
+  uint64_t signature_checks = 0;
+};
+
+struct QuorumOptions {
+  uint64_t era = 0;  // see Version
+  bool has_lost_disk = false;
+};
+
+class QuorumService final : public Service, public Quorum {
+ public:
+  // The settings name at least one sentinel. They, the store and the links must outlive it.
+  QuorumService(const Settings& settings, Store& store, Links& links, QuorumOptions options,
+                Time now);
+
+  FrameRange frames() const override { return Frames::kRange; }
+  bool receive(Port port, ByteSpan frame) override;
+  void link_up(Port port) override;
+  void link_down(Port port) override;
+  Time step(Time now) override;
+
+  // Show it each entry that is appended to the log, or restored.
+  void note_logged(const Entry& entry);
+  // So much time has passed that the clock has not counted.
+  void note_suspension(Duration length);
+  // The operator's consent that this node take the sentinels that it now hears for a quorum. It
+  // lasts until a true quorum is heard. It fails unless that would help.
+  Result<> force(Time now);
+
+  Index settled(Source source) const override;
+  Seq settled_seq(Source source) const override;
+  std::optional<Time> fresh_as_of(Source source) const override;
+  std::optional<Time> fresh_as_of(Source source,
+                                  const std::function<bool(const EntryId&)>& has) const override;
+  std::optional<Time> knows_all_sources_as_of() const override;
+  std::optional<Time> has_same_table_as_of() const override;
+  Index held_by_quorum(Source source) const override;
+  Index logged_elsewhere(Source source) const override;
+  size_t dissenters(Source source) const override;
+  void challenge() override;
+
+  // This node is a sentinel, and may have stated more in some stream than its log now has.
+  bool is_in_doubt() const { return issuer_ && !issuer_->doubted().empty(); }
+  // If so, what it has found settled or fresh may rest on less than a quorum.
+  bool was_ever_forced() const { return was_ever_forced_; }
+  QuorumStatus status(Time now) const;
+
+ private:
+  // What this node knows of one sentinel, besides its statement.
+  struct Remote {
+    ChallengeRelay relay;
+    RemoteClock clock;
+    Time heard_at = Time::min();
+    Time redate_at = Time::min();
+    Duration redate_wait = kHeartbeatInterval;
+  };
+  // Something that may hold for a sentinel's statement, and the last time at which it did.
+  struct Agreement {
+    SentinelSet newest;
+    SentinelTimes earlier_as_of = no_times();
+  };
+  struct Stream {
+    StreamTracker tracker;
+    Index awaited;  // the last entry that somebody waits for
+    std::array<Index, 2> settled_before{};
+  };
+  // An entry that somebody waits for, and when this node first saw it unsettled.
+  struct Wait {
+    Index index;
+    std::optional<Time> since;
+  };
+
+  size_t quorum() const { return forced_quorum_.value_or(settings_.sentinel_quorum); }
+  std::optional<Time> quorum_time(const SentinelTimes& times) const;
+  std::optional<Time> as_of(const Agreement& agreement) const;
+  SentinelSet heard(Time now) const;
+  Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
+
+  Time work(Time now);
+  void take_news(Time now);
+  void take_statement(SentinelId sentinel);
+  void date(SentinelId sentinel, bool has_news, Time now);
+  Time update_streams(Time now);
+  void end_doubts();
+  Time step_relays(Time now);
+  Time spread(Time now);
+  void review(Time now);
+
+  const Settings& settings_;
+  Store& store_;
+  const ShortDigest table_;
+  std::optional<SentinelId> self_;
+
+  // All times in here count the suspensions too, and so are this much ahead of the caller's.
+  Duration suspended_{};
+  bool has_work_ = true;
+  Time wake_at_;
+  Lsn durable_;  // as of the last work
+  // Until when each sentinel's newest statement is known to have been its newest.
+  SentinelTimes newest_as_of_ = no_times();
+
+  SignatureChecker checker_;
+  SecretSequence nonces_;
+  Gossip gossip_;
+  std::vector<Remote> remotes_;  // by sentinel
+  SentinelSet busy_relays_;
+  std::optional<Issuer> issuer_;
+
+  SourceMap<std::optional<Stream>> streams_;
+  std::set<Source> to_update_;
+  std::map<Source, Wait> waits_;
+  Agreement same_table_;
+  Agreement known_sources_;
+  SentinelSet doubters_;  // in any stream
+  std::optional<size_t> forced_quorum_;
+  bool was_ever_forced_ = false;
+  Time review_at_;
+};
+
+}  // namespace toruscast::quorum

@@ -1,0 +1,63 @@
+// What a sentinel signs, and how it is encoded. See docs/wire-format.md.
+#pragma once
+
+#include <bitset>
+
+#include "base/time.h"
+#include "broadcast/settings.h"
+#include "torus/sentinels.h"
+#include "wire/quorum_frames.h"
+
+namespace toruscast::quorum {
+
+using SentinelSet = std::bitset<kMaxSentinels>;
+
+// Where one stream stands on a sentinel's disk.
+struct Position {
+  Source source;
+  EntryId last;  // index 0 if it has none
+  // It holds the entries up to this one, but for those that are settled or given up. This is less
+  // than `last` while it fetches entries that it has leapt over.
+  Index held;
+  // It has lost its disk, or the end of this stream, and may once have stated more than `last`.
+  bool in_doubt = false;
+  bool operator==(const Position&) const = default;
+};
+
+struct Statement {
+  Version version;
+  uint64_t time_us = 0;  // since the sentinel's start
+  ShortDigest table{};   // see table_hash()
+  ShortDigest anchor{};  // of the heartbeats' hash chain
+  // By rising source. A stream that is left out has no entry, and is not in doubt.
+  std::vector<Position> positions;
+};
+
+Bytes encode_statement(const Statement& statement);
+// Any bytes at all are safe.
+std::optional<Statement> decode_statement(ByteSpan bytes);
+// Reads no more than that, so that a duplicate is cheap to recognise.
+Version version_of(ByteSpan statement);
+
+// These two are what the signatures are over. They name the cluster, the epoch and the sentinel.
+Bytes signed_text(const Settings& settings, SentinelId sentinel, ByteSpan statement);
+Bytes signed_text(const Settings& settings, const Response& response, const ShortDigest& root);
+
+ShortDigest short_hash(ByteSpan bytes);
+// Walks a heartbeat's chain this many steps towards its anchor.
+ShortDigest hash_repeatedly(ShortDigest preimage, unsigned times);
+// Of the controllers' sources, generations and topics.
+ShortDigest table_hash(const Settings& settings);
+
+// Values that nobody else can predict. Settings::nonce will not do alone, since neighbours see it.
+class SecretSequence {
+ public:
+  SecretSequence(const Settings& settings, std::string_view purpose);
+  ShortDigest next() { return short_hash(FixedBuffer<40>(seed_, ++count_).bytes()); }
+
+ private:
+  Digest seed_{};
+  uint64_t count_ = 0;
+};
+
+}  // namespace toruscast::quorum

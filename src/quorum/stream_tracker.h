@@ -1,0 +1,79 @@
+// Compares the sentinels' positions in one stream with this node's log.
+#pragma once
+
+#include "broadcast/store.h"
+#include "quorum/statement.h"
+
+namespace toruscast::quorum {
+
+// A time for each sentinel. Time::min() stands for none.
+using SentinelTimes = std::array<Time, kMaxSentinels>;
+constexpr SentinelTimes no_times() {
+  SentinelTimes times;
+  times.fill(Time::min());
+  return times;
+}
+
+// The highest value that `count` of the sentinels reach.
+template <class T>
+T reached_by(size_t count, std::array<T, kMaxSentinels> values) {
+  const auto place = values.begin() + static_cast<std::ptrdiff_t>(count - 1);
+  std::ranges::nth_element(values, place, std::greater());
+  return *place;
+}
+
+// A position is confirmed once the log has its last entry. Only confirmed positions count, so a
+// sentinel on another chain, or one that names an entry which never comes, is just one voice less.
+class StreamTracker {
+ public:
+  StreamTracker(Source source, size_t sentinels);
+
+  // The sentinel has made a new statement. Its previous one was still its newest at
+  // `previous_as_of`. Returns whether update() has work to do.
+  bool hear(SentinelId sentinel, const Position& position, Time previous_as_of);
+  // Whether update() has work to do, now that the log has another entry.
+  bool waits_for(Index logged) const { return logged >= first_unconfirmed_; }
+  // Returns false if an entry is on its way from the disk, so that it must be called again soon.
+  bool update(Store& store, size_t quorum);
+
+  Source source() const { return source_; }
+  Index settled() const { return settled_.index; }
+  Seq settled_seq() const { return settled_.seq; }
+  const Position& newest(SentinelId sentinel) const { return tracks_[sentinel].newest; }
+  SentinelSet dissenters() const { return dissenters_; }
+  // For each sentinel, a time at which it had stated nothing that the log lacks. `newest_as_of`
+  // says until when each newest statement stood. A position that is in doubt counts only if
+  // `trusting`.
+  SentinelTimes covered_as_of(const Store& store, const SentinelTimes& newest_as_of,
+                              bool trusting) const;
+
+ private:
+  struct Mark {
+    Index index;
+    Seq seq;  // the last up to that entry
+    auto operator<=>(const Mark&) const = default;
+  };
+  struct Track {
+    Position newest;
+    // On a node that lags, the newest position is always ahead of the log. So one earlier position
+    // is kept, with the time until which it stood, until the log has reached it.
+    std::optional<std::pair<Position, Time>> earlier;
+    Mark held;  // the highest that is confirmed
+  };
+  enum class Verdict { kConfirmed, kAhead, kDifferent, kNotHeld, kBeingRead };
+
+  Verdict compare(Store& store, Track& track, const Position& position);
+  bool compare_all(Store& store);
+
+  Source source_;
+  SentinelSet confirmed_;  // those whose newest position is
+  SentinelSet dissenters_;
+  SentinelSet doubters_;
+  Index highest_confirmed_;
+  Index first_unconfirmed_{UINT64_MAX};
+  Mark settled_;
+  SentinelTimes earlier_as_of_ = no_times();  // of confirmed positions that have been replaced
+  std::vector<Track> tracks_;                 // by sentinel
+};
+
+}  // namespace toruscast::quorum

@@ -1,0 +1,51 @@
+// The rates and waits of the quorum. journal/quorum.md has the measurements behind them.
+#pragma once
+
+#include "broadcast/quorum.h"
+
+namespace toruscast::quorum {
+
+// A statement carries the anchor of a hash chain with this many heartbeats. An idle sentinel
+// therefore costs every node one signature check a minute.
+constexpr uint8_t kHeartbeatsPerStatement = 60;
+
+// How often a sentinel speaks for entries that somebody waits for. Each statement costs every node
+// a signature check, and a publisher that waits for each answer gets this many a second.
+constexpr int kStatementsPerS = 50;
+constexpr int kStatementBurst = 8;
+// What a node passes on of one sentinel on one link. It is a little more than an honest sentinel
+// sends, so that only a lying one is held back.
+constexpr int kForwardedPerS = 60;
+constexpr int kForwardedBurst = 16;
+// Bad signatures that are checked for each link and sentinel. An honest neighbour sends them only
+// while its config has a key that this node's lacks.
+constexpr int kBadSignaturesPerS = 1;
+constexpr int kBadSignatureBurst = 4;
+
+// A node takes a sentinel's news from one neighbour, until the newest is this old. It then asks
+// them all, and keeps the first that answers.
+constexpr Duration kOverdueAfter = kHeartbeatInterval + 400ms;
+// It also asks them all while an entry that somebody waits for has been unsettled for this long.
+constexpr Duration kSettleTimeout = 60ms;
+// No challenge is sent towards a sentinel that has been silent for this long.
+constexpr Duration kSilentAfter = 3 * kHeartbeatInterval;
+
+// Two monotonic clocks are assumed to differ in rate by less than one part in this many.
+constexpr int kDriftDivisor = 2000;
+// A sentinel is challenged again when its news seems this old on arrival. The allowance for drift
+// brings that about every eight minutes. Where the network is just slow, the tries back off.
+constexpr Duration kLooseDate = 250ms;
+constexpr Duration kLongestRedateWait = 64s;
+
+// Challenges that a node sends towards one sentinel. Those that come faster are hashed together.
+constexpr int kChallengesPerS = 20;
+constexpr int kChallengeBurst = 8;
+constexpr size_t kMaxOpenChallenges = 8;
+// A challenge that stays unanswered for this long goes to all neighbours, and the wait doubles.
+constexpr Duration kChallengeTimeout = 200ms;
+constexpr int kMaxTimeoutDoublings = 5;
+
+// A sentinel counts as behind if it lacks what was settled between one and two of these ago.
+constexpr Duration kBehindAfter = 5s;
+
+}  // namespace toruscast::quorum
