@@ -22,12 +22,6 @@ void list_keys(const request::ListKeys& request, Core& core, ClientSocket& socke
 
 }  // namespace
 
-bool GetRequests::handles(const Request& request) {
-  return std::holds_alternative<request::Get>(request) ||
-         std::holds_alternative<request::GetSlot>(request) ||
-         std::holds_alternative<request::ListKeys>(request);
-}
-
 bool GetRequests::answer(const Request& request, size_t room_bytes, Core& core,
                          ClientSocket& socket, Time now) {
   if (const auto* list = std::get_if<request::ListKeys>(&request)) {

@@ -9,8 +9,6 @@ namespace toruscast {
 // One client's questions about the current state.
 class GetRequests {
  public:
-  // Whether this is a Get, a GetSlot or a ListKeys.
-  static bool handles(const Request& request);
   // False until the answer is delivered, that is, on disk: offer the request again in each turn.
   // Meanwhile it keeps the answer only if that takes no more than `room_bytes`.
   bool answer(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,
