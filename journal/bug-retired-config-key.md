@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_it_takes_over_the_configs_of_an_earlier_release` in `tests/cluster/test_site.py`.
+
+**Later.** The key and that test were removed. No release after a9480c5 wrote the key, and a cluster of that release cannot be upgraded in place.
+A config that still has it is refused, with the line to remove.

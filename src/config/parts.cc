@@ -51,8 +51,6 @@ void read_cluster(Section& top, Config& config) {
 
 void read_tuning(Section& top, Config& config) {
   if (top.has("memory_bytes")) config.memory_bytes = top.number("memory_bytes", kMinMemoryBytes);
-  // It no longer has an effect, but earlier releases wrote it into every config.
-  if (top.has("full_parity_bytes_per_s")) top.number("full_parity_bytes_per_s");
   if (top.has("prefer_pull")) config.prefer_pull = top.flag("prefer_pull");
   if (top.has("pace_us")) {
     config.pace = std::chrono::microseconds(top.number("pace_us", 0, 100'000));

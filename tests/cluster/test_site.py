@@ -325,10 +325,14 @@ class Init(SiteTest):
         succeed("toruscast", "init", inventory)
         self.assertEqual(succeed("toruscast", "init", inventory), b"")
 
-    def test_it_takes_over_the_configs_of_an_earlier_release(self):
-        for file in self.dir.glob("site/hosts/*/config.toml"):
-            file.write_text("full_parity_bytes_per_s = 20000000\n" + file.read_text())
-        self.assertEqual(self.change("init", self.inventory), self.nodes)
+    def test_it_names_a_setting_that_no_longer_exists_and_goes_on_once_that_is_removed(self):
+        configs = {file: file.read_text() for file in self.dir.glob("site/hosts/*/config.toml")}
+        for file, text in configs.items():
+            file.write_text("full_parity_bytes_per_s = 20000000\n" + text)
+        self.assert_fails(run("toruscast", "init", self.inventory), "unknown key `full_parity_bytes_per_s`; remove it")
+        for file, text in configs.items():
+            file.write_text(text)
+        self.assertEqual(self.change("init", self.inventory), [])
 
     def test_the_hosts_that_an_interrupted_run_changed_are_named_by_the_next(self):
         readers = self.key("add", "cn1")
