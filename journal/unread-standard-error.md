@@ -14,7 +14,9 @@ The options were weighed on paper, and only the last was built.
 
 Past the bound, lines are dropped, and "(N lines left out)" takes their place once the reader goes on. At exit the daemon waits
 2 s for the queue. The reason for a failed start takes the same way, since the signals are blocked by then.
-The cost is that a crash can lose a line which was logged a moment before it.
+So do a broken invariant's and an
+uncaught exception's words, which were overlooked at first: stdio's `stderr` is replaced by a stream that feeds the queue.
+The cost is that SIGKILL or a segmentation fault can lose a line which was logged a moment before it.
 
 READY=1 had the opposite fault. It was sent without waiting, once, and a supervisor whose queue was full never heard it. It is now
 repeated every 100 ms until the socket takes it, and so is the watchdog's message.

@@ -26,6 +26,20 @@ class RationedStderr final : public spdlog::sinks::base_sink<std::mutex> {
   RateLimit lines_{1s, 60};
 };
 
+// A broken invariant and an uncaught exception print through stdio, and then abort. Their words
+// must follow the queued lines, and must not keep a node that has crashed from ending.
+void send_stdio_through_queue() {
+  const auto write = [](void*, const char* text, size_t size) {
+    standard_error().write({text, size});
+    standard_error().flush(kPatienceAtExit);
+    return ssize_t(size);
+  };
+  if (FILE* const stream = ::fopencookie(nullptr, "w", {.write = write})) {
+    std::setbuf(stream, nullptr);
+    stderr = stream;
+  }
+}
+
 }  // namespace
 
 LineWriter& standard_error() {
@@ -38,6 +52,7 @@ LineWriter& standard_error() {
 }
 
 void start_logging() {
+  send_stdio_through_queue();
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("toruscastd", std::make_shared<RationedStderr>()));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
