@@ -72,6 +72,7 @@ Result<> init(const InitOptions& options) {
   }
   if (!unfinished.empty())
     warn(fmt::format("the new node key of {} still needs `key finish`", fold_hostlist(unfinished)));
+  for (const std::string& warning : inventory_warnings(site->inventory())) warn(warning);
   for (const std::string& warning : rack_warnings(site->inventory())) warn(warning);
   return {};
 }

@@ -100,6 +100,11 @@ class Inventory(ClusterTest):
             done = self.init(self.THREE_BRACKETS, 'addresses = "127.[1-3].[1-3].[1-3]"')
             self.assertEqual(done.returncode, 0, done.stderr)
             self.assertEqual([self.config("r2c1n1")[key] for key in ("node", "listen")], [3, "127.2.1.1:7400"])
+            self.assertIn(f'ascending order, start again in a new folder with "{self.ASCENDING}"', done.stderr.decode())
+
+    def test_two_topics_in_one_pair_of_quotes_get_a_warning(self):
+        done = self.init(self.ASCENDING, controller='[[controller]]\nhost = "r2c2n2"\ntopics = ["routes, policy"]')
+        self.assertIn(b'"routes, policy" is one topic', done.stderr)
 
     def test_a_cluster_that_an_earlier_release_numbered_keeps_its_coordinates_or_is_refused(self):
         self.assertEqual(self.init(self.ASCENDING).returncode, 0)
