@@ -21,3 +21,5 @@ costs one wait of 3 or 10 s, if a controller uses up its share in less time. The
 **Test.** `Overload.ASingleSlowNodeNeverFallsPastRetention`, and in `tests/rollcall/back_pressure_test.cc` the single slow node, the limit by age, the half whose reports are stuck, and the liars that creep.
 Three tests that a slow or lying minority holds nothing back now have more retention than that minority comes to lack. The backstop at first also
 [waited for nodes that it could not save](bug-backstop-waits-in-vain.md).
+
+Since [the declared rate](declared-rate.md), a few slow nodes or liars can deny only the surplus.

@@ -62,16 +62,25 @@ void LogCheck::compare_with_shown(const Heads& shown) {
   }
 }
 
+bool LogCheck::is_trimmed(size_t index) const {
+  const auto first = firsts_.find(ledger_.messages()[index].source);
+  return leeway_.trimmed && first != firsts_.end() && ledger_.seq_of(index) < first->second;
+}
+
+std::optional<RunTime> LogCheck::newest_trimmed() const {
+  for (size_t index = held_.size(); index-- > 0;) {
+    if (ledger_.is_acknowledged(index) && is_trimmed(index)) return ledger_.messages()[index].due;
+  }
+  return std::nullopt;
+}
+
 std::map<Source, uint64_t> LogCheck::missing() const {
   std::map<Source, uint64_t> counts;
   for (size_t index = 0; index < held_.size(); ++index) {
     if (held_[index] || !ledger_.is_acknowledged(index)) continue;
     const Source source = ledger_.messages()[index].source;
     if (ledger_.is_compromised(source)) continue;
-    const auto first = firsts_.find(source);
-    if (leeway_.trimmed && first != firsts_.end() && ledger_.seq_of(index) < first->second)
-      continue;
-    ++counts[source];
+    if (!is_trimmed(index)) ++counts[source];
   }
   for (const auto& [source, owed] : ledger_.acknowledged_heads()) {
     const Seq held = unbroken_.contains(source) ? unbroken_.at(source) : Seq();

@@ -29,6 +29,8 @@ class LogCheck {
 
   // The acknowledged messages of each source that it lacks.
   std::map<Source, uint64_t> missing() const;
+  // When the newest message that retention has taken was due.
+  std::optional<RunTime> newest_trimmed() const;
   const Heads& heads() const { return heads_; }
   // The last seq of each source before the first that it lacks, retention aside.
   const Heads& unbroken_heads() const { return unbroken_; }
@@ -42,6 +44,7 @@ class LogCheck {
 
  private:
   std::optional<Wrong> judge(Source source, Seq seq, const MessageView& message);
+  bool is_trimmed(size_t index) const;
   bool is_exact(size_t index, const MessageView& message);
 
   NodeId node_;

@@ -3,6 +3,7 @@
 
 #include "lab/cli/commands.h"
 #include "lab/rogue/rogue.h"
+#include "lab/rogue/slow_disk.h"
 
 namespace toruscast::lab {
 namespace {
@@ -26,10 +27,11 @@ Result<Plan> load_plan_now(const std::filesystem::path& file, bool is_controller
 class PlannedRogue final : public LinkLayer {
  public:
   PlannedRogue(const Settings& settings, Store& store, Mesh& mesh, std::filesystem::path file,
-               bool is_controller)
+               bool is_controller, SyncDelay& sync_delay)
       : rogue_(settings, store, mesh, [&mesh](Port port) { mesh.reset(port); }),
         file_(std::move(file)),
-        is_controller_(is_controller) {
+        is_controller_(is_controller),
+        sync_delay_(sync_delay) {
     plan_changed = true;
   }
 
@@ -40,6 +42,7 @@ class PlannedRogue final : public LinkLayer {
   Time step(Time now) override {
     if (plan_changed.exchange(false)) {
       if (auto plan = load_plan_now(file_, is_controller_)) {
+        sync_delay_.set_plan(*plan);
         rogue_.set_plan(std::move(*plan));
       } else {
         fmt::print(stderr, "keeping the old plan: {}\n", plan.error());
@@ -52,6 +55,7 @@ class PlannedRogue final : public LinkLayer {
   Rogue rogue_;
   const std::filesystem::path file_;
   const bool is_controller_;
+  SyncDelay& sync_delay_;
 };
 
 Result<> run_rogue(const std::string& config_file, const std::string& plan_file) {
@@ -60,9 +64,14 @@ Result<> run_rogue(const std::string& config_file, const std::string& plan_file)
   TRY(config);
   const bool is_controller = config->own_controller() != nullptr;
   TRY(load_plan_now(plan_file, is_controller));
-  return run_daemon(*config, config_file, [&](const Settings& settings, Store& store, Mesh& mesh) {
-    return std::make_unique<PlannedRogue>(settings, store, mesh, plan_file, is_controller);
-  });
+  SyncDelay sync_delay;
+  return run_daemon(
+      *config, config_file,
+      [&](const Settings& settings, Store& store, Mesh& mesh) {
+        return std::make_unique<PlannedRogue>(settings, store, mesh, plan_file, is_controller,
+                                              sync_delay);
+      },
+      [&](std::unique_ptr<Disk> disk) { return slow_down(std::move(disk), sync_delay); });
 }
 
 }  // namespace

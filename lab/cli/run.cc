@@ -1,4 +1,5 @@
 #include "lab/cli/scenario_command.h"
+#include "lab/cluster/small_disk.h"
 #include "lab/faults/shaper.h"
 
 namespace toruscast::lab {
@@ -16,7 +17,8 @@ Action define_run(CLI::App& command) {
         options.before_start = *before_start;
         return run_scenario(scenario, folder, options);
       },
-      [](const Scenario& scenario) {
+      [](const Scenario& scenario) -> Result<> {
+        if (scenario.disk_bytes != 0) TRY(enter_private_mounts());
         return scenario.has_caps() ? enter_private_network() : Result<>();
       });
 }

@@ -17,6 +17,8 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->check(seconds);
   command.add_option("--seed", overrides.seed, "Other arrival times and sizes");
   command.add_option("--pace-us", overrides.pace_us, "Another pace_us for the nodes");
+  command.add_option("--disk-mib", overrides.disk_mib, "Give each node a tmpfs of this size")
+      ->check(CLI::Range(kLeastDiskMib, kMostDiskMib));
   command.add_flag("--prefer-pull", overrides.prefer_pull,
                    "Pull entries even while the links have room");
   command.add_flag("--without-faults", overrides.without_faults, "Leave out every fault");

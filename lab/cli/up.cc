@@ -10,6 +10,8 @@ struct Options {
   std::string shape;
   std::set<uint32_t> controllers;
   std::string dir;
+  uint64_t retain_mib = LogLimits().retain_bytes / MiB;
+  uint64_t segment_mib = LogLimits().segment_bytes / MiB;
   bool json = false;
 };
 
@@ -58,8 +60,9 @@ Result<> up(const Options& options) {
 
   const uint32_t nodes = layout->shape.nodes();
   if (!present) {
-    const LogLimits log{.segment_bytes = nodes > 256 ? MiB : 4 * MiB, .retain_bytes = 0};
-    TRY(check_resources(needs_of_nodes(nodes, log), folder.root()));
+    const LogLimits log{.segment_bytes = options.segment_mib * MiB,
+                        .retain_bytes = options.retain_mib * MiB};
+    TRY(check_resources(needs_of_nodes(nodes), folder.root()));
     TRY(folder.clear());
     TRY(folder.provision(*layout, Addresses(layout->shape), [&](Config& config) {
       config.log = log;
@@ -88,6 +91,13 @@ Action define_up(CLI::App& command) {
       ->delimiter(',');
   command.add_option("--dir", options->dir, "A cluster that is already there starts again")
       ->required();
+  command
+      .add_option("--retain-mib", options->retain_mib, "What a new cluster's logs keep; 0 for all")
+      ->check(CLI::Range(0, 10'000'000))
+      ->capture_default_str();
+  command.add_option("--segment-mib", options->segment_mib, "The size of their segments")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
   command.add_flag("--json", options->json, "Print one JSON object");
   return [options] { return up(*options); };
 }

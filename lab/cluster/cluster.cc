@@ -26,11 +26,11 @@ std::string last_line(const Path& file) {
 
 }  // namespace
 
-Needs needs_of_nodes(size_t nodes, const LogLimits& log) {
+Needs needs_of_nodes(size_t nodes) {
   return {.descriptors = 256,
           .threads = 4 * nodes,
           .memory_bytes = 8 * MiB * nodes,
-          .disk_bytes = 2 * log.segment_bytes * nodes};
+          .disk_bytes = 2 * MiB * nodes};
 }
 
 Result<> stop_processes(const std::vector<pid_t>& pids) {

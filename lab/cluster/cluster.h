@@ -11,7 +11,7 @@
 namespace toruscast::lab {
 
 // What so many idle nodes with empty logs take.
-Needs needs_of_nodes(size_t nodes, const LogLimits& log);
+Needs needs_of_nodes(size_t nodes);
 
 // Asks these processes to end, wakes those that are paused, and kills those that linger.
 Result<> stop_processes(const std::vector<pid_t>& pids);

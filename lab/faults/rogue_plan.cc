@@ -53,6 +53,7 @@ std::string rogue_plan(const Scenario& scenario, NodeId node, const Folder& fold
          {"favoured", favoured_ports(scenario, node)},
          {"per_s", uint64_t(fault->per_s)},
          {"delay_us", fault->delay / 1us},
+         {"percent", fault->percent},
          {"ahead", fault->ahead},
          {"form", fault->form},
          {"into_spares", fault->into_spares},

@@ -1,11 +1,10 @@
 #include "lab/faults/shaper.h"
 
 #include <sched.h>
-#include <unistd.h>
 
 #include <cstring>
-#include <fstream>
 
+#include "lab/host/namespaces.h"
 #include "net/mesh.h"
 
 namespace toruscast::lab {
@@ -31,17 +30,6 @@ Result<> run_batch(std::string_view program, const std::string& commands) {
   std::fputs(commands.c_str(), input);
   if (::pclose(input) == 0) return {};
   return fail("`{}` failed; a cap needs iproute2, and a kernel with sch_htb and cls_u32", program);
-}
-
-// Makes this user the root of a new user namespace, who may then configure a network of its own.
-bool unshare_as_ordinary_user() {
-  const std::string user = fmt::format("0 {} 1", ::geteuid());
-  const std::string group = fmt::format("0 {} 1", ::getegid());
-  const auto write = [](const char* file, const std::string& text) {
-    return bool(std::ofstream(file) << text << std::flush);
-  };
-  return ::unshare(CLONE_NEWUSER | CLONE_NEWNET) == 0 && write("/proc/self/setgroups", "deny") &&
-         write("/proc/self/uid_map", user) && write("/proc/self/gid_map", group);
 }
 
 std::string cable_host(NodeId dialler, Port port) {
@@ -72,7 +60,7 @@ filter add dev lo parent 1: prio 1 protocol ip u32 match u32 0 0 hashkey mask 0x
 }  // namespace
 
 Result<> enter_private_network() {
-  if (::unshare(CLONE_NEWNET) != 0 && !unshare_as_ordinary_user()) {
+  if (!enter_namespaces(CLONE_NEWNET)) {
     return fail("a cap needs a network namespace, which this system does not allow: {}",
                 std::strerror(errno));
   }

@@ -94,7 +94,7 @@ void Watcher::collect(Post& post) {
 void Watcher::note(Post& post, const client::Delivery& delivery) {
   const Source source(delivery.source);
   const Seq seq(delivery.seq);
-  const uint64_t gap = scenario_.trims_logs() ? delivery.gap : 0;
+  const uint64_t gap = scenario_.may_trim_logs ? delivery.gap : 0;
   if (std::exchange(post.heads[source], seq) + gap + 1 != seq) {
     ledger_.accuse(Wrong::kOutOfOrder, post.node, source, seq);
   }

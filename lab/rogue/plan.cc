@@ -33,6 +33,8 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
                                                           {"jam", Act::kJam},
                                                           {"ask-spares", Act::kAskSpares},
                                                           {"late-shards", Act::kLateShards},
+                                                          {"claim-slow", Act::kClaimSlow},
+                                                          {"slow-disk", Act::kSlowDisk},
                                                           {"frame-flood", Act::kFrameFlood}};
   const auto kind = kKinds.find(text.at("kind"));
   if (kind == kKinds.end()) return fail("{} is no kind of act", text.at("kind").dump());
@@ -47,6 +49,7 @@ Result<Act> parse_act(const json& text, Time unix_epoch) {
   if (given("form")) act.form = text["form"];
   if (given("gang")) act.gang = text["gang"];
   if (given("per_s")) act.per_s = text["per_s"];
+  if (given("percent")) act.percent = text["percent"];
   if (given("ahead")) act.ahead = text["ahead"];
   if (given("delay_us")) act.delay = 1us * text["delay_us"].get<int64_t>();
   if (given("into_spares")) act.into_spares = text["into_spares"];

@@ -23,6 +23,8 @@ struct Act {
     kMute,        // keeps its links alive and says nothing on them
     kAskSpares,   // keeps every spare of every source open at all its neighbours
     kLateShards,  // votes at once, and sends each shard after a delay
+    kClaimSlow,   // tells the controllers that it takes only a part of their streams
+    kSlowDisk,    // is honest, but every sync of a file takes a delay
     // Only a controller can do these.
     kFrameFlood,  // sends one kind of frame in its dearest form, as fast as its links take it
     kEquivocate,  // shows its neighbours two values for each entry
@@ -37,7 +39,8 @@ struct Act {
   uint64_t per_s = 0;        // ids that it invents, or times that it closes and reopens the spares
   uint64_t ahead = 0;        // it calls overdue the entry that lies this far past its next one
   bool into_spares = false;  // it sprays into every family, whether the lanes are open or not
-  Duration delay{};          // of its shards
+  Duration delay{};          // of its shards, or of its syncs
+  double percent = 50;       // of its true progress that it admits to
   StolenKeys stolen_keys;
   uint64_t signs_one_in = 1;        // of the whole entries that a sprayer invents
   PortSet ports = PortSet().set();  // one port makes it a faulty cable, not a faulty node
@@ -51,8 +54,8 @@ struct Act {
 using Plan = std::vector<Act>;
 
 // Reads {"acts": [{"kind", "from_unix_ns", "until_unix_ns", "gang", "per_s", "ahead",
-// "into_spares", "delay_us", "stolen_keys", "favoured", "form"}]}. `now` and `wall_now` are the
-// same instant.
+// "into_spares", "delay_us", "percent", "stolen_keys", "favoured", "form"}]}. `now` and `wall_now`
+// are the same instant.
 Result<Plan> load_plan(const std::filesystem::path& file, Time now, WallTime wall_now);
 
 }  // namespace toruscast::lab

@@ -7,6 +7,7 @@
 #include "lab/rogue/forger.h"
 #include "lab/rogue/perjury.h"
 #include "lab/rogue/stale_state.h"
+#include "rollcall/report.h"
 
 namespace toruscast::lab {
 namespace {
@@ -69,6 +70,11 @@ void Rogue::send(Port port, const Frame& frame) {
     if (const Act* late = acting(Act::kLateShards, port))
       return hold_shard_back(*late, port, *copy);
   }
+  if (const auto* answer = std::get_if<RollAnswer>(&frame);
+      answer && answer->question == kPositionQuestion && answer->first == 0) {
+    if (const Act* slow = acting(Act::kClaimSlow, port))
+      return claim_to_be_slow(*slow, port, *answer);
+  }
   const Act* act = acting(Act::kLie, port);
   if (const Copy* copy = std::get_if<Copy>(&frame); act && copy) return lie(*act, port, *copy);
   if (const auto* macs = std::get_if<SealMacs>(&frame); act && macs) {
@@ -125,17 +131,32 @@ void Rogue::change_acts(Time now) {
   PortSet repaired;
   for (const Act& act : before) {
     const auto goes_on = [&](const Act& other) { return same_act(act, other); };
-    if (std::ranges::none_of(acting_, goes_on)) repaired |= act.ports;
+    if (act.kind != Act::kSlowDisk && std::ranges::none_of(acting_, goes_on)) repaired |= act.ports;
   }
   for (Port port; port.value < settings_.shape.links(); ++port) {
     if (!repaired[port.value]) continue;
     for (auto& [source, stream] : streams_) {
       for (Trees& trees : stream.families) trees.owed[port.value].clear();
       stream.forgeries.clear();
+      stream.slow_from.reset();
     }
     std::erase_if(late_shards_, [&](const auto& late) { return late.second.port == port; });
     reset_link_(port);
   }
+}
+
+// The first report of an answer is the node's own.
+void Rogue::claim_to_be_slow(const Act& act, Port port, RollAnswer answer) {
+  rollcall::PositionReport own = rollcall::read_position(answer.reports, 0);
+  std::optional<uint32_t>& from = streams_.at(answer.source).slow_from;
+  if (!from) from = own.next_seq;
+  own.next_seq = *from + uint32_t((own.next_seq - *from) * act.percent / 100);
+  scratch_.clear();
+  append_report(scratch_, own);
+  const ByteSpan others = answer.reports.subspan(scratch_.size());
+  scratch_.insert(scratch_.end(), others.begin(), others.end());
+  answer.reports = scratch_;
+  below_.send(port, answer);
 }
 
 void Rogue::hold_shard_back(const Act& act, Port port, Copy copy) {

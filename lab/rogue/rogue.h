@@ -41,6 +41,7 @@ class Rogue final : public LinkLayer {
     std::vector<Trees> families;
     std::map<Index, EntryPtr> forgeries;  // made once, and sent on every link and in every family
     Index spares_asked_at;                // this node's next entry when it last asked for them
+    std::optional<uint32_t> slow_from;    // its first position since it began to claim to be slow
   };
   struct LateShard {
     Port port;
@@ -53,6 +54,7 @@ class Rogue final : public LinkLayer {
   void lie(const Act& act, Port port, const Copy& copy);
   void pay_lies(const Act& act, Stream& stream, Port port);
   EntryPtr forgery(const Act& act, Stream& stream, Index index);
+  void claim_to_be_slow(const Act& act, Port port, RollAnswer answer);
   void hold_shard_back(const Act& act, Port port, Copy copy);
   Time send_late_shards(Time now);
   void spray(const Act& act, Duration elapsed);

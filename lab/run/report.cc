@@ -23,13 +23,21 @@ Json mean_and_max(const std::vector<double>& values) {
 }
 
 Json cpu(const Report& report, const Scenario& scenario) {
-  std::vector<double> all, controllers, others;
+  std::vector<double> all, controllers, others, relays;
   for (const auto& [node, cores] : report.cpu_cores) {
     all.push_back(cores);
-    (std::ranges::count(scenario.controllers, node) > 0 ? controllers : others).push_back(cores);
+    const bool is_controller = std::ranges::count(scenario.controllers, node) > 0;
+    (is_controller ? controllers : others).push_back(cores);
+    const auto is_beside = [&, node = node](NodeId controller) {
+      return scenario.shape.port_to(node, controller).has_value();
+    };
+    if (!is_controller && std::ranges::none_of(scenario.controllers, is_beside))
+      relays.push_back(cores);
   }
   Json json = mean_and_max(all);
-  json.update({{"controllers", mean_and_max(controllers)}, {"others", mean_and_max(others)}});
+  json.update({{"controllers", mean_and_max(controllers)},
+               {"others", mean_and_max(others)},
+               {"relays", mean_and_max(relays)}});
   return json;
 }
 
@@ -146,6 +154,7 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"catch_up_groups", catch_up_groups(report)},
                {"evidence", report.evidence},
                {"problems", report.problems}};
+  if (report.least_retention) json["retention_s"] = to_seconds(*report.least_retention);
   if (report.floor) json["floor"] = true;
   json.update(latency);
   if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);
@@ -287,6 +296,11 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
   line("a node",
        fmt::format("{} cores (at most {}), at most {} MiB", show(json["cpu_cores"]["mean"]),
                    show(json["cpu_cores"]["max"]), show(json["rss_mib"]["max"])));
+  if (const Json& relays = json["cpu_cores"]["relays"]; !relays["mean"].is_null()) {
+    line("a plain relay",
+         fmt::format("{} cores (at most {})", show(relays["mean"]), show(relays["max"])));
+  }
+  if (report.least_retention) line("retention", fmt::format("{} s", show(json["retention_s"])));
   if (report.payload_bytes > 0) line("wire ratio", show(json["wire_ratio"]));
   if (report.log_bytes > 0) line("log ratio", show(json["log_ratio"]));
   if (report.hosts.size() > 1) text += hosts_text(json);

@@ -23,6 +23,9 @@ struct Report {
   size_t distinct_logs = 0;         // among the nodes that are under no fault at the end
   std::map<Heads, size_t> endings;  // how many of their logs end there
 
+  // The shortest stretch of the load that a healthy log holds at the end, if any has been trimmed.
+  std::optional<RunTime> least_retention;
+
   std::vector<Waits::Wait> waits;
   // If nodes have a cap: the waits of those alone and of the rest, and the payload that each of
   // them delivered from the start of the measurement to the end of the load.

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "lab/cluster/small_disk.h"
 #include "lab/faults/cabling.h"
 #include "lab/faults/injector.h"
 #include "lab/faults/shaper.h"
@@ -72,11 +73,16 @@ class Run {
     TRY(venue_.provision([&](Config& config) {
       config.log = logs->at(config.node);
       config.pace = scenario_.pace;
+      config.site_bytes_per_s = scenario_.site_bytes_per_s;
       config.prefer_pull = scenario_.prefer_pull;
       if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
       set_rates(config);
       cabling_.reroute(config);
     }));
+    for (NodeId node : cluster_.nodes()) {
+      if (scenario_.disk_bytes != 0)
+        TRY(mount_small_disk(folder_.data(node), scenario_.disk_bytes));
+    }
     TRY(injector_.recruit_rogues());
     if (venue_.is_rejoining()) return cluster_.bring_up(Cluster::Until::kAnswering);
     TRY(cluster_.bring_up());

@@ -40,18 +40,21 @@ uint64_t log_bytes(const Scenario& scenario, uint64_t payload,
     const auto staged = counts.find(Source(scenario.shape.neighbour(node, port).value));
     if (staged != counts.end()) bytes += staged->second * kOverheadBytes;
   }
-  return scenario.log.retain_bytes == 0 ? bytes : std::min(bytes, scenario.log.retain_bytes);
+  for (const uint64_t limit : {scenario.log.retain_bytes, scenario.disk_bytes}) {
+    if (limit != 0) bytes = std::min(bytes, limit);
+  }
+  return bytes;
 }
 
-Needs needs_of(const Scenario& scenario, size_t nodes, const LogLimits& log, uint64_t log_bytes) {
+Needs needs_of(const Scenario& scenario, size_t nodes, uint64_t log_bytes) {
   const size_t proxies = Cabling::proxies_for(scenario);
   const size_t controllers = scenario.controllers.size();
-  Needs needs = needs_of_nodes(nodes, log);
+  Needs needs = needs_of_nodes(nodes);
   needs.descriptors += nodes + controllers + 5 * proxies;
   needs.threads += 2 * controllers + proxies;
   needs.memory_bytes += nodes * (4 * scenario.messages.size() +
                                  std::min<uint64_t>(scenario.payload_bytes(), 16 * MiB));
-  needs.disk_bytes += log_bytes;
+  (scenario.disk_bytes == 0 ? needs.disk_bytes : needs.memory_bytes) += log_bytes;
   return needs;
 }
 
@@ -69,14 +72,14 @@ Result<std::map<NodeId, LogLimits>> size_run(const Scenario& scenario,
   const bool is_size_known = !scenario.abandons_backlog;
   for (NodeId node : nodes) {
     const uint64_t bytes = log_bytes(scenario, payload, counts, node);
-    if (is_size_known) total += bytes;
     LogLimits& log = logs[node] = scenario.log;
     if (log.segment_bytes == 0)
       log.segment_bytes = std::clamp(std::bit_floor(bytes / 8), MiB, 64 * MiB);
+    total += 2 * log.segment_bytes + (is_size_known ? bytes : 0);
     if (is_size_known && !rejoining && !scenario.strikes(node, &Fault::kills))
       log.spare_bytes = bytes;
   }
-  Needs needs = needs_of(scenario, nodes.size(), logs.begin()->second, total);
+  Needs needs = needs_of(scenario, nodes.size(), total);
   if (rejoining) needs.disk_bytes = 0;  // it had the room, and its logs have taken some
   TRY(check_resources(needs, folder));
   return logs;

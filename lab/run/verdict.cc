@@ -117,7 +117,7 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
     const bool healthy = !health.under_fault(node);
     const bool recovered = healthy && !health.catching_up().contains(node);
     const LogCheck::Leeway leeway{
-        .trimmed = scenario.trims_logs(),
+        .trimmed = scenario.may_trim_logs,
         .damaged = !recovered && scenario.strikes(node, &Fault::damages_disk),
         .rivals = rivals_of_equivocators(scenario)};
     LogCheck check(node, leeway, ledger, payloads);
@@ -135,6 +135,10 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
       report.evidence["flood_bytes"] += check.own().bytes;
     }
     if (!healthy) return {};
+    if (const std::optional<RunTime> due = check.newest_trimmed()) {
+      const RunTime kept = scenario.duration - *due;
+      report.least_retention = std::min(kept, report.least_retention.value_or(kept));
+    }
     ++report.endings[check.unbroken_heads()];
     for (const auto& [source, count] : missing) {
       if (!health.under_fault(NodeId(source.value))) report.missing += count;

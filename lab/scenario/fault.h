@@ -25,6 +25,8 @@ struct Fault {
     kMute,
     kAskSpares,
     kLateShards,
+    kClaimSlow,
+    kSlowDisk,
     kFrameFlood,
     kEquivocate,
     kPartition,
@@ -38,9 +40,10 @@ struct Fault {
     kForge,
   };
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"pause", "kill",       "wipe",        "rollback",    "rot",        "lie",       "spray",
-       "mute",  "ask-spares", "late-shards", "frame-flood", "equivocate", "partition", "slow",
-       "flood", "cap",        "cut",         "drop",        "corrupt",    "delay",     "forge"});
+      {"pause",       "kill",       "wipe",       "rollback",    "rot",        "lie",
+       "spray",       "mute",       "ask-spares", "late-shards", "claim-slow", "slow-disk",
+       "frame-flood", "equivocate", "partition",  "slow",        "flood",      "cap",
+       "cut",         "drop",       "corrupt",    "delay",       "forge"});
 
   Kind kind = kPause;
   Interval during;
@@ -48,8 +51,8 @@ struct Fault {
   std::vector<Cable> cables;  // for a partition, those that leave `nodes`; if slow, all of theirs
   RunTime snapshot_at{};      // rollback
   double per_s = 0;           // spray, forge, ask-spares
-  double percent = 0;         // drop, corrupt
-  RunTime delay{};            // delay, slow, late-shards
+  double percent = 0;         // drop, corrupt, claim-slow
+  RunTime delay{};            // delay, slow, late-shards, slow-disk
   size_t message_bytes = 0;   // flood
   uint64_t ahead = 0;         // ask-spares
   bool into_spares = false;   // spray

@@ -221,7 +221,8 @@ Fault read_fault(Table table, const Scenario& scenario) {
   }
   if (fault.kind == Fault::kForge) fault.per_s = table.number("per_s", 0.1, 1e5, 10);
   if (fault.delays()) fault.delay = from_seconds(table.number("ms", 0, 60'000) / 1e3);
-  if (fault.kind == Fault::kLateShards)
+  if (fault.kind == Fault::kClaimSlow) fault.percent = table.number("percent", 0, 100, 50);
+  if (fault.kind == Fault::kLateShards || fault.kind == Fault::kSlowDisk)
     fault.delay = from_seconds(table.number("ms", 0.1, 60'000) / 1e3);
   if (fault.kind == Fault::kDrop || fault.kind == Fault::kCorrupt) {
     fault.percent = table.number("percent", 0, 100);
@@ -319,7 +320,7 @@ void read_payloads(Table& table, Scenario& scenario) {
 
 void read_log(Table table, LogLimits& log) {
   log.segment_bytes = MiB * table.number("segment_mib", 1, 1024, 0);
-  log.retain_bytes = MiB * table.number("retain_mib", 1, 1e7, 0);
+  log.retain_bytes = MiB * table.number("retain_mib", 0, 1e7, log.retain_bytes / MiB);
   log.retain_age = std::chrono::ceil<std::chrono::seconds>(table.seconds("retain_s", 0));
 }
 
@@ -335,13 +336,34 @@ void read_rate(Table table, Scenario& scenario) {
 }
 
 void read_rates(Table& table, Scenario& scenario) {
-  // The lab's logs keep everything, so a flood at the daemon's default rate would fill the disk.
+  // A flood at the daemon's default rate would fill the disk that the lab's logs share.
   constexpr SourceRate kHalfThePeak{.bytes_per_s = 15'000'000, .entries_per_s = 1500};
   for (NodeId node : scenario.controllers) {
     if (scenario.strikes(node, &Fault::floods)) scenario.rates[node] = kHalfThePeak;
   }
   if (!table.find("rate")) return;
   for (const toml::node& rate : table.list("rate")) read_rate(Table(rate, "[[rate]]"), scenario);
+}
+
+void read_disk(Table& table, const Overrides& overrides, Scenario& scenario) {
+  const double mib = table.number("disk_mib", kLeastDiskMib, kMostDiskMib, 0);
+  scenario.disk_bytes = MiB * overrides.disk_mib.value_or(mib);
+  for (const Fault& fault : scenario.faults) {
+    if (scenario.disk_bytes != 0 && (fault.kind == Fault::kWipe || fault.kind == Fault::kRollback))
+      table.reject("disk_mib", fmt::format("cannot stand beside a {} fault", fault.name()));
+  }
+}
+
+// It errs towards yes: each entry counts with its most padding, and a log with half of its limit.
+bool may_trim_logs(const Scenario& scenario) {
+  if (scenario.log.retain_age != 0s || scenario.disk_bytes != 0) return true;
+  double bytes = scenario.payload_bytes() + scenario.messages.size() * kMostEntryPaddingBytes;
+  for (const auto& [node, rate] : scenario.rates) {
+    if (!scenario.strikes(node, &Fault::floods)) continue;
+    bytes += (rate.bytes_per_s + double(kMostEntryPaddingBytes) * rate.full_entries_per_s()) *
+             to_seconds(scenario.last_event());
+  }
+  return scenario.log.retain_bytes != 0 && 2 * bytes > scenario.log.retain_bytes;
 }
 
 Scenario read_scenario(Table table, const Path& folder, const Overrides& overrides) {
@@ -381,7 +403,11 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
   }
   reject_nested_caps(scenario);
   read_rates(table, scenario);
+  scenario.site_bytes_per_s = table.number("site_bytes_per_s", SourceRate::kMinBytesPerS,
+                                           SourceRate::kUnlimited, scenario.site_bytes_per_s);
   if (overrides.without_faults) scenario.faults.clear();
+  read_disk(table, overrides, scenario);
+  scenario.may_trim_logs = may_trim_logs(scenario);
   if (scenario.last_event() > kLongestRun) throw Invalid{"a run may last an hour at most"};
   return scenario;
 }

@@ -15,6 +15,9 @@ namespace toruscast::lab {
 // Times within a run are kept in 32 bits of microseconds, and the drain needs some of them.
 constexpr RunTime kLongestRun = 1h;
 
+constexpr uint32_t kLeastDiskMib = 16;
+constexpr uint32_t kMostDiskMib = 1'000'000;
+
 // A stretch of the load in which no fault begins or ends.
 struct Phase {
   std::string what;  // "calm" before the first fault, then "lie + pause" or "after pause"
@@ -39,12 +42,15 @@ struct Scenario {
   bool safe_only = false;
   RunTime longest_drain = 60s;
   // A segment_bytes of 0 leaves the size to the lab.
-  LogLimits log{.segment_bytes = 0, .retain_bytes = 0};
+  LogLimits log{.segment_bytes = 0};
+  uint64_t disk_bytes = 0;  // of each node's own file system, or 0 if they share the lab's folder
+  // The run may write more than a log keeps. Otherwise every log must hold all of it at the end.
+  bool may_trim_logs = false;
+  uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
 
   std::optional<std::chrono::microseconds> pace;  // of the daemons, if not their default
   bool prefer_pull = false;  // the daemons pull entries even while their links have room
 
-  bool trims_logs() const { return log.retain_bytes != 0 || log.retain_age != 0s; }
   uint64_t payload_bytes() const;
   std::vector<const Fault*> faults_on(NodeId node) const;
   // Whether some fault of this sort ever strikes the node.
@@ -77,6 +83,7 @@ struct Overrides {
   std::optional<double> duration_s;
   std::optional<uint64_t> seed;
   std::optional<uint32_t> pace_us;
+  std::optional<uint32_t> disk_mib;
   bool without_faults = false;
   bool prefer_pull = false;
 };

@@ -20,6 +20,7 @@ World::World(WorldOptions options)
                     .tally_bytes = options_.tally_bytes,
                     .prefer_pull = options_.prefer_pull,
                     .skip_gaps = options_.skip_gaps};
+  settings.site_bytes_per_s = options_.site_bytes_per_s;
   for (NodeId node : options_.controllers) {
     const KeyPair key = make_key(options_.algorithm, node, Generation());
     signing_keys_[Source(node.value)] = key.signer;

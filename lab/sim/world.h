@@ -26,6 +26,7 @@ struct WorldOptions {
   bool prefer_pull = false;
   bool skip_gaps = false;
   uint64_t guaranteed_bytes_per_s = SourceRate().guaranteed_bytes_per_s;  // of each controller
+  uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   std::optional<Algorithm> algorithm;  // of the signatures; by default, a keyed checksum
   bool trace = false;                  // every event, to standard output
 };

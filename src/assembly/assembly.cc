@@ -23,6 +23,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
       if (observer) observer(entry);
       keeper_->apply(entry);
       if (quorum_) quorum_->note_logged(entry);
+      if (clerk_) clerk_->note_entry(entry);
     };
   }
   options.keep_from = [this](Source source) {

@@ -113,6 +113,9 @@ struct Sentinel {
   std::vector<std::shared_ptr<const Verifier>> keys;
 };
 
+// Twice the peak of 3,000 messages of 10 KB a second.
+constexpr uint64_t kDefaultSiteBytesPerS = 64'000'000;
+
 struct Settings {
   Shape shape;
   NodeId self;
@@ -143,6 +146,8 @@ struct Settings {
   bool skip_gaps = false;
 
   // For a controller.
+  // What every healthy node can take, of all streams together. See docs/back-pressure.md.
+  uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   std::shared_ptr<const Signer> signer;
   // The key that it shares with each node, in the order of shortest_path_preorder(); or null.
   std::shared_ptr<const std::vector<MacKey>> mac_keys;

@@ -80,6 +80,14 @@ Judgement judge_node(const NodeStatus& node) {
   }
   if (status.at("state") != "ready") judgement.worsen(kWarning, state);
   judge_appliers(node, judgement);
+  if (const std::string how = node.held_back(); !how.empty()) {
+    // A burst may wait for a moment although nothing is wrong.
+    if (status.at("back_pressure").at("held_back_by").empty()) {
+      judgement.reason += "; publishers are held back " + how;
+    } else {
+      judgement.worsen(kWarning, "publishers are held back " + how);
+    }
+  }
   if (status.at("log").at("has_holes") == true) {
     judgement.worsen(kWarning, "the log is damaged, and not yet repaired");
   }

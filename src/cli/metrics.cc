@@ -114,6 +114,9 @@ class Scrape {
       add(field.name, field.help, value_of(field, pressure));
     add("back_pressure_left_out_nodes", "Nodes that are away or catching up, and not waited for.",
         double(pressure.at("left_out").size()));
+    add("back_pressure_falling_behind_nodes",
+        "Nodes that cannot take the load, and are left behind.",
+        double(pressure.value("falling_behind", Json()).size()));
     const Json& slow = pressure.at("held_back_by");
     for (size_t rank = 0; rank < std::min(slow.size(), kNamedSlowNodes); ++rank) {
       add("held_back_by_node", "The id of the node that is this far from being the slowest.",

@@ -54,6 +54,20 @@ std::string NodeStatus::time_left() const {
                      roughly(left));
 }
 
+std::string NodeStatus::held_back() const {
+  const Json pressure = json.value("back_pressure", Json());
+  if (pressure.is_null() || pressure.at("held_back") == false) return {};
+  if (pressure.at("held_back_by").empty()) return "until the nodes next report, though none lags";
+  return "to the pace of " + names(pressure.at("held_back_by"));
+}
+
+std::string NodeStatus::names(const Json& ids) const {
+  std::vector<NodeId> nodes;
+  for (const Json& id : ids) nodes.emplace_back(id.get<uint32_t>());
+  std::ranges::sort(nodes);
+  return hosts.fold(nodes);
+}
+
 bool lacks_state(const Json& kept) {
   return kept.at("lacks_keys") == true || kept.at("lacking_values") > 0;
 }

@@ -54,20 +54,15 @@ void print_summary(const NodeStatus& node) {
 void print_back_pressure(const NodeStatus& node) {
   const Json pressure = node.json.value("back_pressure", Json());
   if (pressure.is_null()) return;
-  const auto nodes = [&](const char* field) {
-    std::vector<NodeId> ids;
-    for (const Json& id : pressure.at(field)) ids.emplace_back(id.get<uint32_t>());
-    std::ranges::sort(ids);
-    return node.hosts.fold(ids);
-  };
-  if (pressure.at("held_back") == false) return;
-  const std::string why = pressure.at("held_back_by").empty()
-                              ? "until the nodes next report, though none lags"
-                              : "to the pace of " + nodes("held_back_by");
-  fmt::print("publishers are HELD BACK, {}; for {} since the start\n", why,
-             roughly(pressure.at("held_back_ms")));
-  if (!pressure.at("left_out").empty()) {
-    fmt::print("  not waiting for {}, which are away or catching up\n", nodes("left_out"));
+  if (const std::string how = node.held_back(); !how.empty()) {
+    fmt::print("publishers are HELD BACK, {}; for {} since the start\n", how,
+               roughly(pressure.at("held_back_ms")));
+    if (const Json& away = pressure.at("left_out"); !away.empty())
+      fmt::print("  not waiting for {}, which are away or catching up\n", node.names(away));
+  }
+  if (const Json slow = pressure.value("falling_behind", Json()); !slow.empty()) {
+    fmt::print("not waiting for {}, which cannot take the load and may fall past retention\n",
+               node.names(slow));
   }
 }
 

@@ -97,6 +97,7 @@ struct Config {
   uint64_t memory_bytes = 64 * MiB;
   size_t max_state_keys = kDefaultStateKeys;  // of each controller
   bool prefer_pull = false;                   // explained in broadcast/settings.h
+  uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   LogLimits log;
   bool skip_gaps = false;  // explained in broadcast/settings.h
   // Under load, the time between two turns. By default a node finds its own.

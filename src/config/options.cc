@@ -232,6 +232,7 @@ Result<Settings> make_settings(const Config& config) {
       .retain_age = config.log.retain_age,
       .prefer_pull = config.prefer_pull,
       .skip_gaps = config.skip_gaps,
+      .site_bytes_per_s = config.site_bytes_per_s,
   };
   settings.first_incarnation =
       Incarnation(std::chrono::system_clock::now().time_since_epoch() / 1ms);

@@ -58,6 +58,10 @@ void read_tuning(Section& top, Config& config) {
   if (top.has("max_state_keys")) {
     config.max_state_keys = top.number("max_state_keys", 1, kMostStateKeys);
   }
+  if (top.has("site_bytes_per_s")) {
+    config.site_bytes_per_s =
+        top.number("site_bytes_per_s", SourceRate::kMinBytesPerS, SourceRate::kUnlimited);
+  }
   if (top.has("skip_gaps")) config.skip_gaps = top.flag("skip_gaps");
   if (top.has("allow_volatile_log")) config.allow_volatile_log = top.flag("allow_volatile_log");
   if (top.has("log")) read_log(top.table("log"), config.log);

@@ -85,6 +85,8 @@ void write_node(std::string& out, const Config& config) {
   line(out, "socket_mode = 0o{:o}", config.socket_mode);
   line(out, "memory_bytes = {}", config.memory_bytes);
   line(out, "max_state_keys = {}", config.max_state_keys);
+  if (config.site_bytes_per_s != kDefaultSiteBytesPerS)
+    line(out, "site_bytes_per_s = {}", config.site_bytes_per_s);
   if (config.prefer_pull) line(out, "prefer_pull = true");
   if (config.pace) line(out, "pace_us = {}", config.pace->count());
   line(out, "skip_gaps = {}", config.skip_gaps);

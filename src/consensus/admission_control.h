@@ -14,6 +14,8 @@ class AdmissionControl {
   // If not, ask again after the next step.
   virtual bool may_admit() = 0;
   virtual void note_admitted(Seq seq, size_t bytes, bool opens_entry) = 0;
+  // A message that might be admitted has to wait all the same, for the neighbours or the disk.
+  virtual void note_no_room() = 0;
 };
 
 }  // namespace toruscast

@@ -52,6 +52,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   // Room is judged before compression, so that a message that has to wait is compressed only once.
   const size_t size = std::max(encoded_size(uncompressed(message)), kLeastMessageBytes);
   if (context_.store.congested(source()) || !has_room_for(size)) {
+    if (admission_) admission_->note_no_room();
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
   }
 

@@ -239,7 +239,7 @@ class Daemon {
 }  // namespace
 
 Result<> run_daemon(Config config, const std::filesystem::path& config_file,
-                    const LinkLayerFactory& layer) {
+                    const LinkLayerFactory& layer, const DiskLayerFactory& disk_layer) {
   tame_allocator();
   ask_for_prompt_wake_ups();
   start_logging();
@@ -248,8 +248,9 @@ Result<> run_daemon(Config config, const std::filesystem::path& config_file,
   const Result<size_t> max_clients = descriptors_for_clients();
   TRY(max_clients);
   // The lock comes first, so that a second daemon touches nothing of the first one's.
-  const auto disk = lock_data_dir(config.data_dir);
+  auto disk = lock_data_dir(config.data_dir);
   TRY(disk);
+  if (disk_layer) *disk = disk_layer(std::move(*disk));
   OwnedFile pid_file;
   if (!config.pid_file.empty()) TRY(write_pid_file(config.pid_file, pid_file));
   if (const ControllerConfig* own = config.own_controller()) {

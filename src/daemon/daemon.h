@@ -21,10 +21,12 @@ class LinkLayer : public Links {
 
 using LinkLayerFactory =
     std::function<std::unique_ptr<LinkLayer>(const Settings&, Store&, Mesh& below)>;
+// The same between the log and its disk.
+using DiskLayerFactory = std::function<std::unique_ptr<Disk>(std::unique_ptr<Disk> below)>;
 
 // Runs a node until SIGTERM or SIGINT, or until its disk fails or its log vanishes. `config` is
 // what `config_file` holds, which SIGHUP has read again.
 Result<> run_daemon(Config config, const std::filesystem::path& config_file,
-                    const LinkLayerFactory& layer = {});
+                    const LinkLayerFactory& layer = {}, const DiskLayerFactory& disk_layer = {});
 
 }  // namespace toruscast

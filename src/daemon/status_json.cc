@@ -102,6 +102,8 @@ Json describe_back_pressure(const Core& core) {
           {"held_back_by", ids_of(status.held_back_by)},
           {"held_back_ms", status.held_back_for / 1ms},
           {"left_out", ids_of(status.left_out)},
+          {"falling_behind", ids_of(status.falling_behind)},
+          {"site_bytes_per_s", core.config().site_bytes_per_s},
           {"window_bytes", status.window_bytes},
           {"guaranteed_bytes_per_s", core.config().own_controller()->rate.guaranteed_bytes_per_s},
           {"rounds", status.rounds}};

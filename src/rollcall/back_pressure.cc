@@ -23,6 +23,9 @@ constexpr size_t kSilentMinority = 3;
 constexpr Duration kAwayAfter = 3s;
 // The backstop waits longer for a node that answers, or that was lagging when it last did.
 constexpr Duration kGoneAfter = 10s;
+// A node falls past its backstop while the capacity is measured. One that is past it by another
+// share and this much of the capacity is losing ground even at half of that, so it is a fault.
+constexpr Duration kMeasuringSlack = 2s;
 // A node that has not reported yet may lack its share already, from before the controller's start.
 // It is trusted with only this part of another, until it has been silent for this long.
 constexpr uint64_t kPartBeforeReport = 8;
@@ -62,55 +65,100 @@ void BackPressure::Follower::note_progress(float bytes, Duration time, float new
 
 BackPressure::BackPressure(const Options& options)
     : options_(options),
-      guarantee_bytes_(double(options.guaranteed_bytes_per_s)),
-      backstop_(backstop_of({})),
-      round_time_(options.usual_round) {}
+      guarantee_(double(options.guaranteed_bytes_per_s)),
+      site_rate_(double(options.site_bytes_per_s), options.own_part),
+      half_capacity_(0, options.own_part),
+      round_time_(options.usual_round) {
+  update_backstops();
+}
 
 size_t BackPressure::most_bytes(size_t nodes) {
   return nodes * sizeof(Follower) + kRoundsKept * sizeof(Round) + ByteOffsets::kMostBytes;
 }
 
+// It calls again when half of what the last reports allow is used, so that the answer is in time.
 bool BackPressure::may_admit() {
-  if (is_within_guarantee()) return true;
-  wants_round_ |= admitted_.end() >= call_at_bytes_;
-  has_refused_ |= admitted_.end() >= limit_;
-  return admitted_.end() < limit_;
+  if (guarantee_.has_tokens()) return true;
+  const uint64_t allowed = std::min({reported_limit_, backstops_.cluster, minority_limit()});
+  wants_round_ |=
+      rounds_.empty() || admitted_.end() >= std::midpoint(rounds_.back().admitted, allowed);
+  const bool has_room = admitted_.end() < limit();
+  has_refused_ |= !has_room;
+  return has_room;
 }
 
-// The debt is at most one message, so a quiet controller does not pay for an earlier storm.
+// This is the one rule for slow nodes: a minority of them can deny only the surplus.
+uint64_t BackPressure::minority_limit() const {
+  if (!site_rate_.has_tokens()) return backstops_.slowest;
+  if (now_ < meter_.expires_at() && !half_capacity_.has_tokens()) return backstops_.nearby;
+  return UINT64_MAX;
+}
+
 void BackPressure::note_admitted(Seq seq, size_t bytes, bool opens_entry) {
   admitted_.add(seq, bytes);
   if (admitted_messages_++ == 0) first_admitted_ = seq;
   const auto logged = float(bytes + (opens_entry ? kMostEntryPaddingBytes : 0));
   const float weight = std::min(1.0f, kPaddingSamples * logged / float(options_.most_window_bytes));
   payload_part_ += (float(bytes) / logged - payload_part_) * weight;
-  guarantee_bytes_ = std::max(guarantee_bytes_, 0.0) - double(bytes);
+  guarantee_.charge(bytes);
+  site_rate_.charge_own(bytes);
+  half_capacity_.charge_own(bytes);
+}
+
+void BackPressure::note_other_stream(size_t bytes) {
+  other_streams_bytes_ += bytes;
+  site_rate_.charge_other(bytes);
+  half_capacity_.charge_other(bytes);
 }
 
 Time BackPressure::step(Time now, Seq committed) {
-  const auto rate = double(options_.guaranteed_bytes_per_s);
-  guarantee_bytes_ = std::min(rate, guarantee_bytes_ + rate * seconds(now - now_));
-  if (is_blocked_) held_back_for_ += now - now_;
-  now_ = now;
+  const Duration passed = now - std::exchange(now_, now);
   const uint64_t committed_before = std::exchange(committed_, admitted_.after(committed));
-
+  if (is_blocked_) held_back_for_ += passed;
   is_blocked_ |= std::exchange(has_refused_, false);
   if (is_blocked_) held_back_at_ = now;
-  limit_ = limit_of(pace_setter_, now);
-  step_trial(now, committed_ > committed_before);
-  limit_ = std::min(limit_, backstop_);
-  is_blocked_ &= !is_within_guarantee() && admitted_.end() >= limit_;
-  wants_round_ |= is_blocked_;
+  step_meter(now);
 
-  if (is_within_guarantee() || admitted_.end() < limit_) return Time::max();
-  const auto time_for = [&](double bytes, double per_s) {
-    return now + std::chrono::ceil<Duration>((bytes + 1) / per_s * 1.0s);
-  };
-  Time wake = time_for(-guarantee_bytes_, rate);
-  if (admitted_.end() < std::min(backstop_, limit_of(pace_setter_, Time::max()))) {
-    wake = std::min(wake, time_for(double(admitted_.end() - limit_), pace_setter_.rate()));
+  guarantee_.refill(passed);
+  site_rate_.refill(passed);
+  half_capacity_.refill(passed);
+  cluster_limit_ = limit_of(pace_setter_, now);
+  step_trial(now, committed_ > committed_before);
+  cluster_limit_ = std::min(cluster_limit_, backstops_.cluster);
+
+  const bool has_room = guarantee_.has_tokens() || admitted_.end() < limit();
+  is_blocked_ &= !has_room;
+  wants_round_ |= is_blocked_;
+  return has_room ? Time::max() : next_room(now);
+}
+
+// It must come before the limits move on, while they still show why a message had to wait.
+void BackPressure::step_meter(Time now) {
+  if (is_blocked_ && admitted_.end() >= minority_limit()) {
+    meter_.note_backstop(now);
+    if (!site_rate_.has_tokens()) site_rate_bound_at_ = now;
+  } else if (is_blocked_ && admitted_.end() >= cluster_limit_) {
+    meter_.note_full(now);
   }
-  return wake;
+  meter_.step(now, double(other_streams_bytes_ + committed_) - pace_setter_.lag);
+  half_capacity_.set_rate(meter_.bytes_per_s() / 2);
+}
+
+// The earliest time at which a message may have room, if no report comes before.
+Time BackPressure::next_room(Time now) const {
+  const uint64_t end = admitted_.end();
+  const Duration for_guarantee = guarantee_.time_until_tokens();
+  Duration wait{};
+  if (end >= cluster_limit_) {
+    if (end >= std::min(backstops_.cluster, limit_of(pace_setter_, Time::max())))
+      return now + for_guarantee;
+    wait = std::chrono::ceil<Duration>(double(end - cluster_limit_ + 1) / pace_setter_.rate() * 1s);
+  }
+  if (end >= backstops_.slowest) wait = std::max(wait, site_rate_.time_until_tokens());
+  if (end >= backstops_.nearby && now < meter_.expires_at()) {
+    wait = std::max(wait, std::min(half_capacity_.time_until_tokens(), meter_.expires_at() - now));
+  }
+  return now + std::min(wait, for_guarantee);
 }
 
 // A burst cannot wait for the first reports, so for two rounds it goes as fast as the neighbours
@@ -119,37 +167,33 @@ Time BackPressure::step(Time now, Seq committed) {
 // applies.
 void BackPressure::step_trial(Time now, bool has_committed) {
   const bool has_rested = now >= held_back_at_ + kTrialPause;
-  if (admitted_.end() < limit_) {
+  if (admitted_.end() < cluster_limit_) {
     trial_began_.reset();
-  } else if (!trial_began_ && has_committed && !is_within_guarantee() && has_rested) {
+  } else if (!trial_began_ && has_committed && !guarantee_.has_tokens() && has_rested) {
     trial_began_ = now;
   }
   if (trial_began_ && now >= *trial_began_ + 2 * round_time_ + kTrialPause) trial_began_.reset();
   if (!has_rested || (trial_began_ && now >= *trial_began_ + 2 * round_time_)) return;
   wants_round_ |= trial_began_.has_value();
-  limit_ = pace_setter_.position + options_.most_window_bytes;
+  cluster_limit_ = pace_setter_.position + options_.most_window_bytes;
 }
 
-void BackPressure::set_share(uint64_t most_window_bytes, bool has_backstop) {
-  if (most_window_bytes == options_.most_window_bytes && has_backstop == options_.has_backstop)
-    return;
-  options_.most_window_bytes = most_window_bytes;
-  options_.has_backstop = has_backstop;
-  backstop_ = lowest_backstop();
-  call_at_bytes_ = std::min(call_at_bytes_, backstop_);
+void BackPressure::set_share(uint64_t most_window_bytes) {
+  if (std::exchange(options_.most_window_bytes, most_window_bytes) != most_window_bytes)
+    update_backstops();
 }
 
 void BackPressure::expect_round_time(Duration time) {
   round_time_ = std::min(std::max(round_time_, time), kLongestRound * options_.usual_round);
 }
 
-void BackPressure::begin_round(Time now) {
+void BackPressure::begin_round(Time now, Seq trimmed) {
   if (followers_.empty()) {
     followers_.resize(options_.nodes);
     last_round_ended_ = now;
   }
   if (rounds_.size() == kRoundsKept) rounds_.pop_front();
-  rounds_.push_back({now, admitted_.end(), committed_});
+  rounds_.push_back({now, admitted_.end(), committed_, trimmed});
   ++last_round_;
 }
 
@@ -196,7 +240,7 @@ float BackPressure::earlier_bytes_lacking(Seq decided) const {
 
 // Unlike a limit, it does not move on between reports.
 uint64_t BackPressure::backstop_of(const Follower& node) const {
-  if (node.is_gone || !options_.has_backstop) return UINT64_MAX;
+  if (node.is_gone) return UINT64_MAX;
   if (node.round == 0 && node.waited_s < seconds(kFirstReportWait)) {
     return options_.most_window_bytes / kPartBeforeReport;
   }
@@ -217,10 +261,17 @@ bool BackPressure::is_near_backstop(const Follower& node) const {
   return 2 * lag >= float(excess(backstop_of(node), position));
 }
 
-uint64_t BackPressure::lowest_backstop() const {
-  uint64_t lowest = followers_.empty() ? backstop_of({}) : UINT64_MAX;
-  for (const Follower& node : followers_) lowest = std::min(lowest, backstop_of(node));
-  return lowest;
+void BackPressure::update_backstops() {
+  std::vector<uint64_t> all;
+  for (const Follower& node : followers_) all.push_back(backstop_of(node));
+  if (all.empty()) all.push_back(backstop_of({}));
+  std::ranges::sort(all);
+  const auto slack = uint64_t(meter_.bytes_per_s() * seconds(kMeasuringSlack));
+  const auto nearby =
+      std::ranges::lower_bound(all, excess(admitted_.end(), options_.most_window_bytes + slack));
+  backstops_ = {.cluster = all[std::min(slow_minority(), all.size() - 1)],
+                .slowest = all.front(),
+                .nearby = nearby == all.end() ? UINT64_MAX : *nearby};
 }
 
 bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
@@ -259,6 +310,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
                          (lagging <= options_.fault_budget &&
                           (followers_.size() - silent.size()) * 4 > followers_.size());
   for (Follower* node : silent) node->is_away |= is_outage && keeps_up(*node);
+  update_backstops();
   choose_pace_setter(now);
   return late <= slow_minority() && is_outage;
 }
@@ -270,7 +322,6 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
   // What it lacks from before this controller's start it may go on lacking, but no more.
   if (node.round == 0) node.allowed_lag = earlier_bytes_lacking(decided);
-  node.has_moved |= node.round != 0 && decided > node.decided;
   const Round* earlier = find_round(std::exchange(node.round, round_number));
   const uint64_t before = admitted_.after(node.decided);
   const uint64_t position = admitted_.after(decided);
@@ -290,8 +341,10 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
   const float lag_with_slack = earlier_bytes_lacking(decided) + lag + payload_part_ * most / 2;
   node.allowed_lag = node.is_gone || has_lost_its_log ? lag_with_slack
                                                       : std::min(node.allowed_lag, lag_with_slack);
-  node.has_moved |= lag == 0;
-  if (has_advanced || lag == 0) {
+  if (decided < round->trimmed) {
+    // Retention has passed it, so a wait would save nothing.
+    node.is_away = node.is_gone = true;
+  } else if (has_advanced || lag == 0) {
     node.waited_s = 0;
     node.is_away = node.is_gone = false;
   }
@@ -299,12 +352,11 @@ bool BackPressure::take_report(Follower& node, Seq decided, uint32_t round_numbe
 }
 
 // A node decides nothing while its disk writes a full backlog, and that disk need be no quicker
-// than the guaranteed rate.
+// than the site's rate.
 float BackPressure::patience_s(const Follower& node) const {
   const Round* answered = find_round(node.round);
-  if (!node.has_moved || !answered || rounds_.back().begun - answered->begun >= kGoneAfter)
-    return seconds(kGoneAfter);
-  const auto rate = float(std::max<uint64_t>(options_.guaranteed_bytes_per_s, kMaxDataBytes));
+  if (!answered || rounds_.back().begun - answered->begun >= kGoneAfter) return seconds(kGoneAfter);
+  const auto rate = float(std::max<uint64_t>(options_.site_bytes_per_s, kMaxDataBytes));
   return std::max(seconds(kGoneAfter), float(kLogBacklogBytes) / rate);
 }
 
@@ -314,7 +366,6 @@ size_t BackPressure::slow_minority() const {
 
 void BackPressure::choose_pace_setter(Time now) {
   std::vector<std::pair<uint64_t, size_t>> limits;
-  backstop_ = lowest_backstop();
   for (size_t id = 0; id < followers_.size(); ++id) {
     if (is_followed(followers_[id])) limits.emplace_back(limit_of(followers_[id], now), id);
   }
@@ -322,9 +373,7 @@ void BackPressure::choose_pace_setter(Time now) {
   const auto chosen = limits.begin() + std::ptrdiff_t(std::min(slow_minority(), limits.size() - 1));
   std::ranges::nth_element(limits, chosen);
   pace_setter_ = followers_[chosen->second];
-  // It calls again when half of what this report can allow is used, so that the answer is in time.
-  call_at_bytes_ = std::midpoint(rounds_.back().admitted,
-                                 std::min(backstop_, limit_of(pace_setter_, Time::max())));
+  reported_limit_ = limit_of(pace_setter_, Time::max());
 }
 
 BackPressure::Status BackPressure::status() const {
@@ -332,18 +381,29 @@ BackPressure::Status BackPressure::status() const {
                 .held_back_for = held_back_for_,
                 .window_bytes = uint64_t(window_of(pace_setter_)),
                 .rounds = last_round_};
+  // The nodes whose backstops lie below this one are not waited for.
+  const uint64_t obeyed = now_ < site_rate_bound_at_ + kHeldBackLingers ? 0
+                          : now_ < meter_.expires_at()                  ? backstops_.nearby
+                                                                        : backstops_.cluster;
   const auto binding = [this](NodeId id) {
     const Follower& node = followers_[id.value];
     return std::min(backstop_of(node), is_followed(node) ? limit_of(node, now_) : UINT64_MAX);
   };
   const uint64_t limit = limit_of(pace_setter_, now_);
+  // If more than a minority are at their backstops, it waits for them all.
+  const bool waits_for_all = backstops_.cluster <= admitted_.end();
   std::vector<NodeId> lagging;
   for (NodeId id; id.value < followers_.size(); ++id) {
     const Follower& node = followers_[id.value];
     if (!is_followed(node)) status.left_out.push_back(id);
+    const uint64_t backstop = backstop_of(node);
+    const bool is_waited_for = status.is_held_back && (waits_for_all || backstop >= obeyed);
+    if (!is_waited_for && node.round != 0 && backstop < rounds_.back().committed)
+      status.falling_behind.push_back(id);
     // Between two reports even a node that is up to date has a limit. That is no fault of its own.
     if (!status.is_held_back || binding(id) > limit) continue;
-    if (backstop_of(node) <= limit && is_near_backstop(node)) status.held_back_by.push_back(id);
+    if (is_waited_for && backstop <= limit && is_near_backstop(node))
+      status.held_back_by.push_back(id);
     if (is_followed(node) && (node.is_silent || !keeps_up(node))) lagging.push_back(id);
   }
   // A node that merely lags is not named beside one that the backstop waits for.

@@ -9,24 +9,32 @@
 #include "base/time.h"
 #include "consensus/admission_control.h"
 #include "rollcall/byte_offsets.h"
+#include "rollcall/capacity_meter.h"
 #include "rollcall/report.h"
+#include "rollcall/shared_rate.h"
 
 namespace toruscast::rollcall {
 
 // A sliding window over the whole cluster. Each node's report gives a limit on the bytes that the
 // controller may admit: the node's position, plus what it has shown that it takes in a fraction of
 // a second. Until the next report, the limit moves on at that node's rate. The controller obeys the
-// lowest limit, leaving out a slow minority and the nodes that are away. Those may lag, but only by
-// a share of what the logs keep: that is the backstop. Whatever the limits are, the controller may
-// send at its guaranteed rate.
+// lowest limit, leaving out a slow minority and the nodes that are away. That node is the
+// pace-setter.
+//
+// Each node also has a backstop, which is its position plus a share of what the logs keep. The
+// backstops of a slow minority bind only above the site's declared rate, or above half of what an
+// overloaded cluster takes. So a few liars or broken nodes can deny only the surplus.
+//
+// Whatever the limits are, the controller may send at its guaranteed rate.
 class BackPressure final : public AdmissionControl {
  public:
   struct Options {
     size_t nodes = 1;
     size_t fault_budget = 0;
     uint64_t guaranteed_bytes_per_s = 0;
+    uint64_t site_bytes_per_s = 0;   // of all controllers together
+    double own_part = 1;             // of that rate, by this controller's weight
     uint64_t most_window_bytes = 0;  // this source's share of what the logs keep
-    bool has_backstop = true;        // false if the logs keep less than that share
     Duration retain_age{};           // or 0 if the logs have no such limit
     Duration usual_round{};          // the longest that a roll call takes while hops are quick
   };
@@ -39,6 +47,7 @@ class BackPressure final : public AdmissionControl {
     std::vector<NodeId>
         held_back_by;              // the slowest first; empty unless one that lags holds it back
     std::vector<NodeId> left_out;  // away, or catching up, as of the last round
+    std::vector<NodeId> falling_behind;  // they lack more than their share, and it goes on anyway
   };
 
   explicit BackPressure(const Options& options);
@@ -46,17 +55,21 @@ class BackPressure final : public AdmissionControl {
 
   bool may_admit() override;
   void note_admitted(Seq seq, size_t bytes, bool opens_entry) override;
+  void note_no_room() override { meter_.note_full(now_); }
+  // Call for each entry of another controller that this node decides.
+  void note_other_stream(size_t bytes);
 
   // Call in every step, with the last seq that the controller has committed. Returns when to call
   // it again.
   Time step(Time now, Seq committed);
 
-  // Changes these two options, as when the disk has less room than it had.
-  void set_share(uint64_t most_window_bytes, bool has_backstop);
+  // Changes that option, as when the disk has less room than it had.
+  void set_share(uint64_t most_window_bytes);
   // Says that a round may take this long, so that no round has to show it first.
   void expect_round_time(Duration time);
   bool wants_round() const { return wants_round_; }
-  void begin_round(Time now);
+  // The controller's log no longer has the messages up to `trimmed`.
+  void begin_round(Time now, Seq trimmed);
   // By node, the latest that is known of it. False if many reports were late, or many missing.
   bool end_round(std::span<const std::optional<Position>> positions, Time now);
 
@@ -67,6 +80,15 @@ class BackPressure final : public AdmissionControl {
     Time begun;
     uint64_t admitted = 0;
     uint64_t committed = 0;
+    Seq trimmed;
+  };
+
+  // Limits on admitted_.end(), as of the last round.
+  struct Backstops {
+    uint64_t cluster = 0;  // the lowest once a slow minority is passed over; it always binds
+    uint64_t slowest = 0;  // the lowest of all; it binds above the site's rate
+    // The lowest of the nodes that are not far past theirs; it binds above half of the capacity.
+    uint64_t nearby = 0;
   };
 
   // What the controller knows of one node. Sizes that only steer are floats, to save memory.
@@ -83,7 +105,6 @@ class BackPressure final : public AdmissionControl {
     // The lag at which the backstop holds, if it came back with nearly its share or more.
     float allowed_lag = 0;
     bool is_silent = false;  // the last round brought no news of it
-    bool has_moved = false;  // between two reports, or it has been up to date
     bool is_away = false;
     bool is_gone = false;  // not even the backstop waits for it
 
@@ -91,7 +112,10 @@ class BackPressure final : public AdmissionControl {
     float rate() const { return took_s > 0 ? taken / took_s : 0; }
   };
 
-  bool is_within_guarantee() const { return guarantee_bytes_ > 0; }
+  uint64_t minority_limit() const;
+  uint64_t limit() const { return std::min(cluster_limit_, minority_limit()); }
+  void step_meter(Time now);
+  Time next_room(Time now) const;
   void step_trial(Time now, bool has_committed);
   bool take_report(Follower& node, Seq decided, uint32_t round_number);
   float patience_s(const Follower& node) const;
@@ -105,7 +129,7 @@ class BackPressure final : public AdmissionControl {
   float earlier_bytes_lacking(Seq decided) const;
   uint64_t backstop_of(const Follower& node) const;
   bool is_near_backstop(const Follower& node) const;
-  uint64_t lowest_backstop() const;
+  void update_backstops();
   Duration report_lifetime() const;
 
   Options options_;
@@ -117,16 +141,19 @@ class BackPressure final : public AdmissionControl {
   uint64_t admitted_messages_ = 0;
   float earlier_message_bytes_ = 0;
   uint64_t committed_ = 0;
+  uint64_t other_streams_bytes_ = 0;
   Time now_;
 
-  // A message is admitted if either of these allows it.
-  double guarantee_bytes_;  // a token bucket
-  uint64_t limit_ = 0;      // on admitted_.end()
+  TokenBucket guarantee_;
+  SharedRate site_rate_;
+  SharedRate half_capacity_;  // it counts only until the meter's measurement expires
+  CapacityMeter meter_;
 
-  uint64_t backstop_;     // the lowest of any node, which `limit_` never exceeds
+  uint64_t cluster_limit_ = 0;  // the pace-setter's limit or a trial's, within backstops_.cluster
+  Backstops backstops_;
   Follower pace_setter_;  // the node whose limit it obeys
   std::optional<Time> trial_began_;
-  uint64_t call_at_bytes_ = 0;
+  uint64_t reported_limit_ = 0;  // the furthest that the pace-setter's last report can allow
   bool wants_round_ = false;
 
   std::vector<Follower> followers_;  // by node; empty until the first round
@@ -138,6 +165,7 @@ class BackPressure final : public AdmissionControl {
   bool has_refused_ = false;  // since the last step
   bool is_blocked_ = false;   // it has refused a message, and has had no room since
   Time held_back_at_ = Time::min();
+  Time site_rate_bound_at_ = Time::min();  // when a message last waited for the site's rate
   Duration held_back_for_{};
 };
 

@@ -14,10 +14,6 @@ constexpr uint64_t kMostWindowBytes = 1024 * MiB;
 // A smaller share would limit the rate even when all nodes keep up, since one share passes in each
 // round at most.
 constexpr uint64_t kLeastShareBytes = 1 * MiB;
-// With less history, a node that lacks a whole share has lost messages already. To wait for it
-// would save none, and would keep the stream trickling past it for as long as the clients have a
-// backlog.
-constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
 }  // namespace
 
@@ -39,10 +35,14 @@ Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
       places_[tree.value * nodes + all.nodes[place].value] = place;
     }
   }
+  double weights = 0;
+  for (const Controller& controller : settings.controllers) weights += controller.weight;
   back_pressure_.emplace(BackPressure::Options{
       .nodes = nodes,
       .fault_budget = settings.fault_budget,
       .guaranteed_bytes_per_s = own->rate.guaranteed_bytes_per_s,
+      .site_bytes_per_s = settings.site_bytes_per_s,
+      .own_part = own->weight / weights,
       .most_window_bytes = kMostWindowBytes,
       .retain_age = settings.retain_age,
       .usual_round = std::max(Branch::kLeastPatience * levels_, Branch::kLeastInterval + kSlack)});
@@ -53,8 +53,12 @@ Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
 void Clerk::set_history_bytes(uint64_t bytes) {
   if (!back_pressure_) return;
   const uint64_t share = bytes / 2 / settings_.controllers.size();
-  back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes),
-                            bytes >= kLeastHistoryBytes);
+  back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes));
+}
+
+void Clerk::note_entry(const Entry& entry) {
+  if (own_ && entry.source() != own_->source)
+    back_pressure_->note_other_stream(entry.counted_size());
 }
 
 void Clerk::link_up(Port port) { up_ |= 1 << port.value; }
@@ -127,7 +131,7 @@ Time Clerk::step(Time now) {
   back_pressure_->expect_round_time(level * levels_);
   const Time admission = back_pressure_->step(now, reporter_.decided(own_->source));
   if (back_pressure_->wants_round() && try_to_begin(positions_, kPositionQuestion, now)) {
-    back_pressure_->begin_round(now);
+    back_pressure_->begin_round(now, reporter_.trimmed(own_->source));
   }
   return std::max(std::min(wake_at_, admission), now);
 }

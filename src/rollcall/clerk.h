@@ -20,6 +20,8 @@ class Reporter {
   virtual Report make_report(const Controller& caller, Seq seq, Time now) = 0;
   // The last seq of the source that this node has decided, whether it is on disk yet or not.
   virtual Seq decided(Source source) const = 0;
+  // The last seq of the source that retention has taken from this node's log, or 0.
+  virtual Seq trimmed(Source source) const = 0;
   // To this node's neighbours, or zero if it is not known. Neither queues nor liars may raise it.
   virtual Duration least_round_trip() const = 0;
 };
@@ -39,6 +41,9 @@ class Clerk final : public Service {
   // How much history the logs are sure to have. Until this is called, they are taken to keep it
   // all.
   void set_history_bytes(uint64_t bytes);
+
+  // Call for each entry that this node decides.
+  void note_entry(const Entry& entry);
 
   // Null unless this node is a controller. The clerk calls the roll whenever this wants it.
   BackPressure* back_pressure() { return back_pressure_ ? &*back_pressure_ : nullptr; }

@@ -19,4 +19,11 @@ Seq NodeReporter::decided(Source source) const {
   return newest ? newest->header().next_seq() - 1 : Seq();
 }
 
+// While a hole is being filled, the last range does not show where the log begins.
+Seq NodeReporter::trimmed(Source source) const {
+  if (store_.floor(source) == Index(1) || !store_.holes(source).empty()) return {};
+  const SeqRange last = store_.held_around(source, store_.delivered(source));
+  return last.last - last.count;
+}
+
 }  // namespace toruscast::rollcall

@@ -13,6 +13,7 @@ class NodeReporter final : public Reporter {
 
   Report make_report(const Controller& caller, Seq seq, Time now) override;
   Seq decided(Source source) const override;
+  Seq trimmed(Source source) const override;
   Duration least_round_trip() const override { return node_.least_round_trip(); }
 
  private:

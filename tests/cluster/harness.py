@@ -14,6 +14,8 @@ from pathlib import Path
 BIN = Path(os.environ.get("TORUSCAST_BIN", Path(__file__).parents[2] / "build/bin")).resolve()
 # Only a hang should reach this. How fast things are is for the benchmarks.
 PATIENCE_S = int(os.environ.get("TORUSCAST_PATIENCE_S", 120))
+# With the daemon's default, `check` would warn wherever the tests' disk has less than 8 GiB free.
+RETAIN_MIB = 1024
 
 
 def run(program, *arguments, input=b""):
@@ -141,7 +143,7 @@ class ClusterTest(unittest.TestCase):
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
         controllers = ",".join(map(str, self.CONTROLLERS))
         succeed("toruscast-lab", "up", "--shape", self.SHAPE, "--controllers", controllers,
-                "--dir", self.dir)
+                "--dir", self.dir, "--retain-mib", RETAIN_MIB)
         self.addCleanup(succeed, "toruscast-lab", "down", "--dir", self.dir)
         count = len(list((self.dir / "nodes").iterdir()))
         self.nodes = [Node(self.dir / "nodes" / str(node)) for node in range(count)]

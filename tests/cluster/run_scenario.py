@@ -19,6 +19,9 @@ def main(lab, scenario):
     if 'kind = "cap"' in text and subprocess.run("unshare --map-root-user --net true".split()).returncode:
         print("skipped: a cap needs a network namespace, which this machine does not allow")
         return SKIPPED
+    if "disk_mib" in text and subprocess.run("unshare --map-root-user --mount true".split()).returncode:
+        print("skipped: a disk of its own needs a mount namespace, which this machine does not allow")
+        return SKIPPED
     with tempfile.TemporaryDirectory(prefix="toruscast-") as folder:
         run = subprocess.run([lab, "run", scenario, "--dir", folder, "--json"], stdout=subprocess.PIPE)
         print(run.stdout.decode())

@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 import faults
-from harness import ClusterTest, json_lines, message_line
+from harness import ClusterTest, json_lines, message_line, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
@@ -51,6 +51,44 @@ class BackPressure(ClusterTest):
         self.assertGreater(controller.status()["back_pressure"]["held_back_ms"], 0)
         self.assertIn(b"toruscast_held_back_seconds_total ", controller.command("metrics"))
         self.assertIsNone(self.nodes[1].status()["back_pressure"])
+
+
+class SlowNode(faults.FaultTest):
+    """One node claims to stand still, and lacks more than the controller's share of retention."""
+
+    CONTROLLERS = (0,)
+
+    def restart_controller(self, **settings):
+        controller, liar = self.at(0, 13)
+        faults.stop([controller, liar], signal.SIGTERM)
+        faults.configure(controller, log={"retain_bytes": 64 << 20}, **settings)
+        faults.start_rogue(liar, {"kind": "claim-slow", "percent": 1})
+        controller.start()
+        controller.wait_ready()
+        return controller
+
+    def test_below_the_declared_rate_it_is_left_behind_and_named(self):
+        controller = self.restart_controller()
+
+        def is_named():
+            self.publish(20, size=len(TABLE))
+            return controller.status()["back_pressure"]["falling_behind"] == [13]
+
+        wait_until(is_named, "the controller has gone on without it")
+        self.assertIn("not waiting for [13], which cannot take", controller.command("status").decode())
+        self.assertEqual(controller.status()["back_pressure"]["site_bytes_per_s"], 64_000_000)
+
+    def test_above_it_check_says_that_the_controller_is_held_back_and_by_whom(self):
+        controller = self.restart_controller(site_bytes_per_s=100_000)
+
+        def is_named():
+            lines = b"".join(message_line(TABLE) for _ in range(20))
+            controller.try_command("publish", "--jsonl", "--max-wait", "0", input=lines)
+            done = controller.try_command("check")
+            return (done.returncode, done.stdout) == (
+                1, b"TORUSCAST WARNING: publishers are held back to the pace of [13]\n")
+
+        wait_until(is_named, "check names the node")
 
 
 if __name__ == "__main__":

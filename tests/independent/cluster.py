@@ -22,7 +22,8 @@ from node import Node, heads_of, is_behind_retention
 
 def create(folder, shape, controllers, retain_bytes=0):
     """Has the lab make the configs and keys. The daemons are then ours to start, and to wait for."""
-    for command in (["up", "--shape", shape, "--controllers", ",".join(map(str, controllers))], ["down"]):
+    log = ["--retain-mib", "0", "--segment-mib", "4"]  # The check reads whole histories, and damages old segments.
+    for command in (["up", "--shape", shape, "--controllers", ",".join(map(str, controllers)), *log], ["down"]):
         subprocess.run(["toruscast-lab", *command, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
     topics = 'topics = ["launch", "routes", "policy"'
     for number in range(size_of(shape)):

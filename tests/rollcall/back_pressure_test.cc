@@ -1,10 +1,6 @@
-#include "rollcall/back_pressure.h"
-
 #include <gmock/gmock.h>
 
-#include <numeric>
-
-#include "base/limits.h"
+#include "pressure_rig.h"
 
 namespace toruscast::rollcall {
 namespace {
@@ -12,94 +8,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr size_t kNodes = 64;  // so six may be slow: two for the budget, and a sixteenth
-constexpr double kMessageBytes = 10'000;
-constexpr double kCapacity = 10e6;
-constexpr uint64_t kGuarantee = 50'000;
-constexpr Duration kTick = 1ms;
-
-// A controller with a publisher that never gives up, and nodes that each take its stream at some
-// rate. Node 0 is the controller, and commits at once.
-class Pressure : public testing::Test {
+// The site declares no more than the guaranteed rate, so that all these loads are surplus, and
+// every node's backstop binds. site_rate_test.cc has the loads below the declared rate.
+class Pressure : public PressureRig {
  protected:
-  struct Node {
-    double bytes_per_s = kCapacity;
-    bool is_silent = false;
-    double decided = 0;  // messages
-  };
-
-  Pressure() { nodes_[0].bytes_per_s = 1e12; }
-
-  // Returns the bytes admitted each second.
-  double run_for(Duration duration) {
-    const uint64_t before = admitted_;
-    worst_lag_s_.fill(0);
-    for (const Time end = now_ + duration; now_ < end; now_ += kTick) tick();
-    return double(admitted_ - before) * kMessageBytes / (duration / 1.0s);
-  }
-  void set(size_t first, size_t count, double bytes_per_s, bool is_silent = false) {
-    for (Node& node : std::span(nodes_).subspan(first, count)) {
-      node.bytes_per_s = bytes_per_s;
-      node.is_silent = is_silent;
-    }
-  }
-  double lag_bytes(size_t id) const {
-    return (double(admitted_) - nodes_[id].decided) * kMessageBytes;
-  }
-  void start_with_most_window(uint64_t bytes, Duration retain_age = {}) {
-    round_ends_ = Time::max();
-    pressure_.emplace(BackPressure::Options{.nodes = kNodes,
-                                            .fault_budget = 2,
-                                            .guaranteed_bytes_per_s = kGuarantee,
-                                            .most_window_bytes = bytes,
-                                            .retain_age = retain_age,
-                                            .usual_round = 80ms});
-  }
-  void SetUp() override { start_with_most_window(100 * MiB); }
-
-  std::array<Node, kNodes> nodes_;
-  std::array<double, kNodes> worst_lag_s_{};  // in the last run, at each node's own rate
-  double offered_bytes_per_s_ = 4 * kCapacity;
-  Duration round_time_ = 50ms;
-  std::optional<BackPressure> pressure_;
-  double waiting_ = 0;  // messages
-
- private:
-  void tick() {
-    waiting_ += offered_bytes_per_s_ * (kTick / 1.0s) / kMessageBytes;
-    pressure_->step(now_, Seq(admitted_));
-    for (; waiting_ >= 1 && pressure_->may_admit(); --waiting_) {
-      pressure_->note_admitted(Seq(++admitted_), size_t(kMessageBytes), /*opens_entry=*/false);
-    }
-    for (size_t id = 0; id < kNodes; ++id) {
-      Node& node = nodes_[id];
-      const double messages = node.bytes_per_s * (kTick / 1.0s) / kMessageBytes;
-      node.decided = std::min(double(admitted_), node.decided + messages);
-      worst_lag_s_[id] = std::max(worst_lag_s_[id], lag_bytes(id) / node.bytes_per_s);
-    }
-    if (now_ >= round_ends_) {
-      pressure_->end_round(positions_, now_);
-      round_ends_ = Time::max();
-    }
-    if (pressure_->wants_round() && round_ends_ == Time::max()) call();
-  }
-
-  void call() {
-    pressure_->begin_round(now_);
-    round_ends_ = now_ + round_time_;
-    for (size_t id = 0; id < kNodes; ++id) {
-      if (!nodes_[id].is_silent) {
-        positions_[id] = {0, Seq(uint64_t(nodes_[id].decided))};
-      } else if (positions_[id]) {
-        ++positions_[id]->rounds_ago;
-      }
-    }
-  }
-
-  Time now_ = Time() + 1h;
-  Time round_ends_ = Time::max();
-  uint64_t admitted_ = 0;
-  std::array<std::optional<Position>, kNodes> positions_;
+  Pressure() : PressureRig(kGuarantee) {}
 };
 
 TEST_F(Pressure, UnderOverloadTheNodesStayBusyAndLessThanASecondBehind) {

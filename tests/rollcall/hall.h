@@ -33,6 +33,7 @@ class Hall {
                 hall.shape.opposite(port), std::move(bytes));
     }
     Seq decided(Source) const override { return report.delivered; }
+    Seq trimmed(Source) const override { return {}; }
     Duration least_round_trip() const override { return {}; }
     Report make_report(const Controller&, Seq, Time) override { return report; }
     bool has_room(Port) const override { return !is_full; }

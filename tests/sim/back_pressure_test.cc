@@ -14,11 +14,13 @@ constexpr uint64_t kSlowBytesPerS = 1'000'000;
 
 class Overload : public testing::Test {
  protected:
-  explicit Overload(NetworkOptions network = {}, uint64_t retain_bytes = 6 * MiB)
+  explicit Overload(NetworkOptions network = {}, uint64_t retain_bytes = 6 * MiB,
+                    uint64_t site_bytes_per_s = kDefaultSiteBytesPerS)
       : world_({.shape = *Shape::parse("4x3x3"),
                 .controllers = {NodeId(0)},
                 .network = network,
-                .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = retain_bytes}}}) {}
+                .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = retain_bytes}},
+                .site_bytes_per_s = site_bytes_per_s}) {}
 
   // The nodes with x = 2 or 3. The controller has only one neighbour among them.
   std::vector<NodeId> far_half() {
@@ -68,6 +70,13 @@ class Overload : public testing::Test {
   World world_;
 };
 
+// The site declares a rate that even its slow nodes take, so the loads here are surplus.
+class Surplus : public Overload {
+ protected:
+  explicit Surplus(uint64_t retain_bytes = 6 * MiB)
+      : Overload({}, retain_bytes, kSlowBytesPerS / 10) {}
+};
+
 // A round then takes longer than the least window lasts, and than a trial among quick hops.
 class SlowHops : public Overload {
  protected:
@@ -75,9 +84,9 @@ class SlowHops : public Overload {
 };
 
 // No node comes to lack its share of what the logs keep.
-class AmpleRetention : public Overload {
+class AmpleRetention : public Surplus {
  protected:
-  AmpleRetention() : Overload({}, 32 * MiB) {}
+  AmpleRetention() : Surplus(32 * MiB) {}
 };
 
 // The logs keep less than the least share.
@@ -101,30 +110,131 @@ TEST_F(Overload, ASlowHalfIsFollowedAndNeverFallsPastRetention) {
   EXPECT_TRUE(world_.settle(10s)) << world_.violation();
 }
 
-TEST_F(Overload, ASingleSlowNodeNeverFallsPastRetention) {
+TEST_F(Surplus, ASingleSlowNodeNeverFallsPastRetention) {
   slow_down({NodeId(18)});
   offer(4 * kSlowBytesPerS, 4s);
   EXPECT_EQ(status().held_back_by, std::vector{NodeId(18)});
   EXPECT_TRUE(world_.settle(10s)) << world_.unfinished(world_.nodes(), {kSource});
 }
 
-TEST_F(Overload, OnlyTheSlowNodeIsEverNamed) {
+TEST_F(Surplus, OnlyTheSlowNodeIsEverNamed) {
   slow_down({NodeId(18)});
   EXPECT_THAT(named_while_offering(4 * kSlowBytesPerS, 5s),
               testing::ElementsAre(testing::Pair(18, testing::Gt(150))));
 }
 
-TEST_F(Overload, OnlyThePausedNodeIsEverNamed) {
+TEST_F(Surplus, OnlyThePausedNodeIsEverNamed) {
   offer(4 * kSlowBytesPerS, 500ms);
   world_.machine(NodeId(18)).set_paused(true);
   EXPECT_THAT(named_while_offering(4 * kSlowBytesPerS, 4s),
               testing::ElementsAre(testing::Pair(18, testing::Gt(100))));
 }
 
-// The disks have room for far less than `retain_bytes`.
-class SmallDisks : public Overload {
+// Every node is too slow for the load, which is far below the declared rate.
+TEST_F(Overload, ANodeThatIsSlowerThanTheOtherSlowNodesNeverFallsPastRetention) {
+  slow_down(world_.nodes());
+  world_.network().set_receive_rate(NodeId(18), kSlowBytesPerS * 2 / 3);
+  offer(4 * kSlowBytesPerS, 40s);
+  EXPECT_GT(bytes_at(NodeId(0)), 40 * kSlowBytesPerS / 3);
+  EXPECT_LT(bytes_at(NodeId(0)) - bytes_at(NodeId(18)), 3 * MiB);
+  EXPECT_TRUE(world_.settle(10s)) << world_.unfinished(world_.nodes(), {kSource});
+}
+
+// Two faulty nodes, at a load that passes through the logs several times. The site declares the
+// default rate.
+class TwoFaults : public Overload {
  protected:
-  SmallDisks() : Overload({}, 1024 * MiB) {}
+  static constexpr std::array kFaulty{NodeId(1), NodeId(18)};
+
+  void expect_that_they_cost_nothing(
+      const std::function<void(Machine&, NodeId, int)>& each_second) {
+    constexpr int kSeconds = 10;
+    for (int second = 0; second < kSeconds; ++second) {
+      for (const NodeId node : kFaulty) each_second(world_.machine(node), node, second);
+      offer(2 * kSlowBytesPerS, 1s);
+    }
+    world_.run_for(500ms);
+    for (const NodeId node : world_.nodes()) {
+      if (std::ranges::count(kFaulty, node) > 0) continue;
+      EXPECT_EQ(bytes_at(node), kSeconds * 2 * kSlowBytesPerS) << node.value;
+    }
+    EXPECT_EQ(status().held_back_for, 0s);
+    EXPECT_EQ(world_.violation(), "");
+  }
+};
+
+TEST_F(TwoFaults, ThatLieAboutTheirPositionsCostNothing) {
+  expect_that_they_cost_nothing([this](Machine&, NodeId node, int) { report_no_progress(node); });
+}
+
+TEST_F(TwoFaults, ThatHangCostNothing) {
+  expect_that_they_cost_nothing([](Machine& machine, NodeId, int) { machine.set_paused(true); });
+}
+
+TEST_F(TwoFaults, ThatCrawlCostNothingAndAreNamed) {
+  expect_that_they_cost_nothing([this](Machine&, NodeId node, int second) {
+    world_.network().set_receive_rate(node, kSlowBytesPerS);
+    if (second == 4 && node == kFaulty[1]) {
+      EXPECT_THAT(status().falling_behind, testing::Contains(node));
+    }
+  });
+}
+
+TEST_F(TwoFaults, ThatStutterCostNothing) {
+  expect_that_they_cost_nothing(
+      [this](Machine& machine, NodeId, int second) { machine.set_paused(second % 3 != 2); });
+}
+
+TEST_F(TwoFaults, ThatReturnFromALongRebootCostNothing) {
+  expect_that_they_cost_nothing([](Machine& machine, NodeId, int second) {
+    if (second == 1) machine.kill();
+    if (second == 6) machine.start();
+  });
+  EXPECT_EQ(world_.machine(kFaulty[1]).status().state, State::kBehindRetention);
+}
+
+// Their messages are gone, so not even the surplus waits for them.
+TEST_F(Surplus, NothingWaitsForANodeThatReturnsPastRetention) {
+  Machine& machine = world_.machine(NodeId(18));
+  machine.kill();
+  offer(4 * kSlowBytesPerS, 7s);
+  const Duration while_away = status().held_back_for;
+  machine.start();
+  offer(4 * kSlowBytesPerS, 3s);
+  EXPECT_EQ(machine.status().state, State::kBehindRetention);
+  EXPECT_EQ(status().held_back_for, while_away);
+}
+
+// A controller that counted only its own stream would let the two together send twice the rate.
+TEST(SiteRate, IsForAllControllersTogether) {
+  const std::array sources{Source(0), Source(13)};
+  World world({.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0), NodeId(13)},
+               .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 16 * MiB}},
+               .site_bytes_per_s = kSlowBytesPerS});
+  ASSERT_TRUE(world.settle(5s));
+  world.network().set_receive_rate(NodeId(26), kSlowBytesPerS / 2);
+  const auto bytes_sent_in = [&](Duration duration) {
+    const auto sent = [&] {
+      return world.ledger().last_seq(sources[0]).value + world.ledger().last_seq(sources[1]).value;
+    };
+    const uint64_t before = sent();
+    for (; duration > 0s; duration -= 10ms, world.run_for(10ms)) {
+      for (const Source source : sources) {
+        if (world.controller(source).publisher()->waiting() < 10)
+          world.publish(source, kMessageBytes, false, Content::kPooled);
+      }
+    }
+    return (sent() - before) * kMessageBytes;
+  };
+  bytes_sent_in(3s);
+  EXPECT_NEAR(bytes_sent_in(4s), 4 * kSlowBytesPerS, 4 * kSlowBytesPerS / 10);
+}
+
+// The disks have room for far less than `retain_bytes`.
+class SmallDisks : public Surplus {
+ protected:
+  SmallDisks() : Surplus(1024 * MiB) {}
 };
 
 TEST_F(SmallDisks, TheBackstopGoesByWhatTheyHold) {
@@ -151,7 +261,8 @@ TEST(SmallEntries, ASlowNodeNeverFallsPastTheRetentionOfTheControllersNeighbours
   World world({.shape = *Shape::parse("3x3x3"),
                .controllers = {NodeId(0)},
                .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 4 * MiB}},
-               .guaranteed_bytes_per_s = 1024});
+               .guaranteed_bytes_per_s = 1024,
+               .site_bytes_per_s = 1024});
   ASSERT_TRUE(world.settle(5s));
   const NodeId slow(4);
   world.machine(NodeId(13)).kill();
@@ -191,7 +302,7 @@ TEST(DeadPlane, HoldsNoControllerBack) {
 }
 
 // They claim to lack their share, which a slow node might.
-TEST_F(Overload, LiarsThatMakeAllBelowThemLookSlowAreTheOnlyOnesNamed) {
+TEST_F(Surplus, LiarsThatMakeAllBelowThemLookSlowAreTheOnlyOnesNamed) {
   for (const NodeId liar : {NodeId(1), NodeId(4)}) report_no_progress(liar);
   EXPECT_THAT(named_while_offering(2 * kSlowBytesPerS, 2s),
               testing::ElementsAre(testing::Key(1), testing::Key(4)));

@@ -1,0 +1,40 @@
+# A declared rate, so that two faults cannot slow the others
+
+## The problem
+
+[The backstop](bug-overload-loses-messages.md) obeyed the single slowest node. With the shipped retention, the liar of `bench/real-orders.toml` held the busiest controller to 64 KiB/s after about 10 s.
+So did a disk that hung, for 66 s, and a node that came back from a reboot longer than retention, for 68 s, although its messages were gone already. The benchmarks missed all three, because the lab turned retention off.
+
+With bounded logs, no rule both ignores one node's claim to be slow and loses nothing for a node of any slowness. Something has to say which nodes are faults.
+
+## The options
+
+| option | why not |
+|---|---|
+| Raise `guaranteed_bytes_per_s`. | It also overrides the pace-setter, so an overloaded cluster would lose messages. |
+| Pass over the two slowest nodes. | A burst would drop two honest nodes, and a third would hold everybody as before. |
+| Only a declared rate. | A cluster that takes less than it would leave its slightly slower nodes behind, with no fault at all. |
+| **A declared rate, and half of the measured capacity under overload.** | Chosen. |
+
+Only the last was built. [The manual](../docs/back-pressure.md#the-rule) has the rule.
+
+## What it took
+
+- **More than a minority is always waited for.** A slow half whose reports are stuck looks like an outage to the pace-setter, so only the backstop protects it. The backstops are therefore sorted like the limits.
+- **A backstop that does not bind must not cause roll calls.** The controller calls when half of its room is used. Beside a node past its backstop that would be always: 20 rounds a second from each of 40 controllers.
+- **The capacity can be measured only by letting go,** and the slow node loses ground meanwhile. A second at full rate in 17 gives a mean of about 55%, which is why the promise says 60% and not a half.
+- **Controllers must measure together.** One that measures takes all the room that the others leave, so forty that took turns would keep the cluster full. One that sees the total near the last measurement puts its own off.
+  That is capped at three lifetimes, or a liar that kept to 90% of an old, low measurement would make it last for ever.
+- **A hiccup is no measurement.** Two seconds in which all nodes stall would measure nearly nothing, and a node that was already behind could then hold everybody to half of that. The first 3 s of an overload do not count.
+- **A node that loses ground even at half is let go,** so only a liar that keeps exactly to its backstop gains anything from an overload.
+
+## What went, and what stayed
+
+Three rules went: the exception for logs under 1 MiB, the wait of 72 s at the default rate, and the note of whether a node had ever moved. One look at the controller's own floor replaces the first and the last.
+
+We had hoped to delete more. But the waits of 3 and 10 s, the allowance of a node that comes back, and the estimate after a controller's restart are all still needed for a slow half, whose tests lose messages without a backstop. They no longer touch the usual load beside a few faults.
+
+## Not solved
+
+A liar that keeps exactly to its backstop can prolong a true overload. It holds the controllers to a little over half of the capacity, and a load above that keeps their backlog alive, so each measurement finds the cluster full.
+A controller cannot tell that from an overload that goes on, beside an honest node of that speed. `check` names the node.
