@@ -12,9 +12,10 @@ and ids are str, and bytes in them that are not UTF-8 survive as lone surrogates
 
 import json
 import os
+import re
 import socket
 import struct
-from typing import NamedTuple
+from typing import NamedTuple, Optional
 
 __all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "status"]
 
@@ -22,6 +23,8 @@ _GREETING = b"TCC1"
 _PUBLISH, _ASK_STATUS, _LIMIT_WAIT, _FOLLOW = 1, 3, 11, 12
 _ACKNOWLEDGED, _REFUSED, _UNKNOWN, _DONE, _DELIVERY, _STATUS, _GOODBYE = range(1, 8)
 _FOLLOWING, _GAP = 10, 11
+_WITH_ATTRIBUTES, _ALL_TARGETS = 1, 2  # a subscription's options
+_IS_STATE, _NOT_FOR_THIS_NODE = 1, 2  # a delivery's flags
 _MAX_REPLY_BYTES = 16 << 20
 
 
@@ -37,7 +40,7 @@ class Unknown(Error):
     """The message may yet be delivered. Only a retry with the same id is safe."""
 
 
-class Delivery(NamedTuple):
+class _DeliveryFields(NamedTuple):
     source: int
     seq: int
     gap: int  # messages of this source, just before this one, that the node lacks
@@ -49,8 +52,17 @@ class Delivery(NamedTuple):
     data: bytes
 
 
+class Delivery(_DeliveryFields):
+    """The attributes below are not part of the tuple, so it always unpacks into nine values."""
+    kind: str = "ordered"  # or "state": a value, which the next one with its topic and key replaces
+    to: Optional[str] = None  # the ids of the nodes that it is for, as a hostlist; None: every node
+    to_epoch: int = 0  # the numbering that those ids belong to
+    is_for_this_node: bool = True  # False only with `all_targets`. Do not act on such a message.
+
+
 class Gap(NamedTuple):
-    """Messages that the node has trimmed, skipped or lost, whatever their topics were."""
+    """Messages that the node has trimmed, skipped or lost, whatever their topics were. Or an order
+    that names its nodes by the ids from before a renumbering, and so may have been for this one."""
     source: int
     first_seq: int
     last_seq: int
@@ -64,6 +76,16 @@ def _sized(value):
 
 def _listed(items):
     return struct.pack("<I", len(items)) + b"".join(items)
+
+
+def _extension(tag: int, value: bytes) -> bytes:
+    return bytes([tag]) + _sized(value)
+
+
+def _hostlist(first: int, bitmap: bytes) -> str:
+    bits = f"{int.from_bytes(bitmap, 'little'):b}"[::-1]
+    runs = ((first + run.start(), first + run.end() - 1) for run in re.finditer("1+", bits))
+    return "[" + ",".join(f"{low}-{high}" if high > low else str(low) for low, high in runs) + "]"
 
 
 class _Fields:
@@ -84,6 +106,26 @@ class _Fields:
 
     def text(self):
         return self.bytes().decode(errors="surrogateescape")
+
+    def extensions(self) -> dict:
+        found = {}
+        while self._at < len(self._frame):
+            (tag,) = self.numbers("B")
+            found[tag] = self.bytes()
+        return found
+
+
+def _read_delivery(fields: _Fields) -> Delivery:
+    delivery = Delivery(*fields.numbers("IQQQ"), fields.text(), fields.text(), fields.text(),
+                        *fields.numbers("Q"), fields.bytes())
+    extensions = fields.extensions()
+    if flags := extensions.get(1):
+        delivery.kind = "state" if flags[0] & _IS_STATE else "ordered"
+        delivery.is_for_this_node = not flags[0] & _NOT_FOR_THIS_NODE
+    if targets := extensions.get(2):
+        delivery.to_epoch, first = struct.unpack_from("<QI", targets)
+        delivery.to = _hostlist(first, targets[12:])
+    return delivery
 
 
 class _Connection:
@@ -164,10 +206,17 @@ class Publisher(_Connection):
         if max_wait is not None:
             self._ask(_LIMIT_WAIT, struct.pack("<I", round(max_wait * 1000)), _DONE, timeout=30)
 
-    def publish(self, topic, key, data, *, id="", expires_unix_ms=0, timeout=None):
-        """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown."""
+    def publish(self, topic, key, data, *, id="", expires_unix_ms=0, to=None, timeout=None):
+        """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown.
+
+        `to` names the nodes that are to act on it: a hostlist such as "cn[01-16]", or an iterable
+        of names or ids. None is every node. An empty one is refused, and so is any on a state topic.
+        """
         message = (_sized(topic) + _sized(key) + _sized(id) + struct.pack("<Q", expires_unix_ms)
                    + _sized(data))
+        if to is not None:
+            hostlist = to if isinstance(to, (str, bytes)) else ",".join(map(str, to))
+            message += _extension(1, b"\1" + _sized(hostlist))
         try:
             return self._ask(_PUBLISH, message, _ACKNOWLEDGED, timeout).numbers("IQ")
         except (Refused, Unknown):
@@ -182,17 +231,20 @@ class Subscriber(_Connection):
     `on_gap` is called inside next(), in order, with each Gap. Without it, a gap shows only on the
     source's next Delivery, and a quiet source may never have one.
 
+    An order that names only other nodes is left out, unless `all_targets` is set.
+
     The attribute `after` is where it stands in every source, even one that has sent nothing yet.
     To go on from there, give a new Subscriber `from_start=True, after=old.after`.
     """
 
     def __init__(self, path=None, *, from_start=False, after=None, topics=(), with_data=True,
-                 on_gap=None):
+                 on_gap=None, all_targets=False):
         self.after, self._on_gap = dict(after or {}), on_gap
         places = [struct.pack("<IQ", *place) for place in self.after.items()]
         topics = [topics] if isinstance(topics, str) else topics
         request = (struct.pack("<??", from_start, with_data) + _listed(places)
-                   + _listed([_sized(topic) for topic in topics]))
+                   + _listed([_sized(topic) for topic in topics])
+                   + _extension(1, bytes([_WITH_ATTRIBUTES | (_ALL_TARGETS if all_targets else 0)])))
         super().__init__(path)
         fields = self._ask(_FOLLOW, request, _FOLLOWING, timeout=30)
         self.after.update(fields.numbers("IQ") for _ in range(*fields.numbers("I")))
@@ -201,8 +253,7 @@ class Subscriber(_Connection):
         """The next Delivery, or None after `timeout` seconds of silence."""
         while fields := self._next_reply(timeout):
             if fields.kind == _DELIVERY:
-                delivery = Delivery(*fields.numbers("IQQQ"), fields.text(), fields.text(),
-                                    fields.text(), *fields.numbers("Q"), fields.bytes())
+                delivery = _read_delivery(fields)
                 self.after[delivery.source] = delivery.seq
                 return delivery
             if self._on_gap:

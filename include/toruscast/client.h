@@ -25,6 +25,10 @@ struct Message {
   std::string data;              // up to 65,536 bytes
   std::string id;                // optional: a retry with the same id is not sent twice
   uint64_t expires_unix_ms = 0;  // 0: never
+  // The nodes that are to act on it, as a hostlist of names or ids, such as "cn[01-16]". Every node
+  // logs it all the same. Without one it is for every node. An empty list is refused, and so is any
+  // on a state topic. In a Delivery the list has ids.
+  std::optional<std::string> to;
 };
 
 struct Answer {
@@ -70,6 +74,14 @@ struct Delivery {
   // When the node's log had it on disk, by the node's wall clock; 0 if that is too long ago.
   uint64_t durable_unix_ns = 0;
   Message message;
+  enum Kind {
+    kOrdered,  // an order, which counts whatever follows it
+    kState,    // a value, which the next one with its topic and key replaces
+  };
+  Kind kind = kOrdered;
+  // It is false only in a subscription with `all_targets`. Such a message must not be acted on.
+  bool is_for_this_node = true;
+  uint64_t to_epoch = 0;  // the numbering that the ids in `message.to` belong to
 };
 
 // Messages that the node has trimmed, skipped or lost, whatever their topics were.
@@ -77,6 +89,9 @@ struct Gap {
   uint32_t source = 0;
   uint64_t first_seq = 0;
   uint64_t last_seq = 0;
+  // The node does have this order, but it names its nodes by the ids from before a renumbering. So
+  // the node cannot tell whether it is one of them.
+  bool is_of_earlier_epoch = false;
 };
 
 struct Subscription {
@@ -87,6 +102,7 @@ struct Subscription {
   // Called inside next(), in order, for each gap. Without it, a gap shows only on the source's next
   // Delivery, and a quiet source may never have one.
   std::function<void(const Gap&)> on_gap;
+  bool all_targets = false;  // also the orders that name only other nodes
 };
 
 class Subscriber {

@@ -1,429 +1,268 @@
 #include <poll.h>
+#include <sys/signalfd.h>
 
-#include <thread>
+#include <cstring>
 
-#include "base/time.h"
-#include "cli/bookmark.h"
+#include "base/signals.h"
 #include "cli/commands.h"
-#include "cli/handler.h"
-#include "cli/log_backlog.h"
 #include "cli/node_status.h"
+#include "cli/order_reader.h"
 #include "cli/output.h"
-#include "cli/reconciler.h"
-#include "cli/stream_check.h"
 #include "client/state_keys.h"
+#include "toruscast/results.h"
 
 namespace toruscast::cli {
 namespace {
 
 using client::Delivery;
-using enum ApplyMode;
 using std::chrono::steady_clock;
+using Run = RunQueue::Run;
 
-// Other topics' messages move the cursor too. Losing that much of it repeats nothing.
-constexpr auto kSaveEvery = 1s;
-constexpr auto kReconnectEvery = 250ms;
-constexpr auto kFetchPatience = 30s;
-constexpr size_t kNoticesInBatch = 1024;
-// Each batch of notices costs a status, so those of other topics are gathered for this long.
-constexpr auto kGatherFor = 100ms;
+// This often it asks the node how its streams stand, and saves a cursor that has only passed other
+// messages. Losing that much of the cursor repeats nothing.
+constexpr Duration kRefreshEvery = 1s;
+// The same while it waits for the daemon, or for the node to catch up with a source.
+constexpr Duration kRetryEvery = 100ms;
 
-// It follows every topic, without the data. A cursor that moved only with its own topics would be
-// overtaken by retention while they are quiet, and could not tell that from a loss. On a
-// state topic a message is only a prompt for that topic's Reconciler to look at the state.
+// What a shell reports for a program that it cannot run.
+constexpr int kCannotRun = 127;
+
+// While one lives, a request to stop shows on a descriptor. It takes effect at the end.
+class StopRequests {
+ public:
+  StopRequests() : stops_(stop_signal_set()), fd_(::signalfd(-1, &stops_, SFD_CLOEXEC)) {
+    ::sigprocmask(SIG_BLOCK, &stops_, &before_);
+  }
+  ~StopRequests() { ::sigprocmask(SIG_SETMASK, &before_, nullptr); }
+  int fd() const { return fd_.get(); }
+
+ private:
+  sigset_t stops_;
+  sigset_t before_{};
+  Fd fd_;
+};
+
+// The event loop. The OrderReader fills the RunQueue with orders, and each state topic's Reconciler
+// gets a turn in it while a key is due.
 class Applier {
  public:
-  Applier(const ApplyOptions& options, Bookmark bookmark)
-      : options_(options), bookmark_(std::move(bookmark)), stream_check_(options.socket) {
-    for (const std::string& topic : options.topics) reconcilers_.try_emplace(topic, options, topic);
+  Applier(const ApplyOptions& options, CursorFile& cursor)
+      : options_(options),
+        cursor_(cursor),
+        plan_(options, cursor),
+        queue_(options.jobs),
+        reporter_(options.socket, cursor.path(), options.topics,
+                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)) {
+    for (const std::string& topic : options.topics)
+      reconcilers_.try_emplace(topic, options, plan_, topic);
   }
 
   Result<> run() {
     while (true) {
-      try {
-        do {
-          TRY(follow());
-        } while (!is_done());
-        return bookmark_.save();
-      } catch (const client::Error& error) {
-        if (std::exchange(connected_, false)) warn(fmt::format("{}; trying again", error.what()));
-      }
-      TRY(bookmark_.save());
-      std::this_thread::sleep_for(kReconnectEvery);
+      talk_to_node();
+      if (const auto refusal = reporter_.keep_alive()) warn(*refusal);
+      TRY(save_if_due());
+      if (is_over()) break;
+      wait();
     }
+    TRY(cursor_.save());
+    // Any other end must show in the node's health.
+    if (is_stopping_ || (obstacle_ && counted_ >= options_.count)) reporter_.leave();
+    TRY(obstacle_);
+    // The cursor stays before a gap, so a run that has done its count need not complain of one.
+    if (counted_ < options_.count || options_.count == 0) TRY(end_of_log_);
+    if (failed_ > 0 && !is_stopping_) return fail("{} of the orders failed", failed_);
+    return {};
   }
 
  private:
-  bool is_done() const { return handed_ >= options_.count; }
+  bool may_start() const {
+    return !is_stopping_ && obstacle_ && counted_ + queue_.running().size() < options_.count;
+  }
+  bool may_read() const { return reader_ && end_of_log_ && may_start() && !queue_.is_full(); }
+  bool is_over() const {
+    if (!queue_.running().empty()) return false;
+    return is_stopping_ || (!end_of_log_ && !queue_.has_waiting()) ||
+           (!may_start() && has_checked_);
+  }
 
-  // Returns when it is done, or needs a new subscription for a source that it has held back.
-  Result<> follow() {
-    ApplyPlan plan(options_, bookmark_);
-    forget_checks();
-    TRY(check_streams(plan));
-    subscribe();
-    forget_checks();  // the subscription may have reached a later daemon
-    for (Time tick_at = Time::min(); !is_done();) {
-      const std::vector<Delivery> notices = read_notices(std::min(tick_at, due_at()));
-      // The plan must be no older than the notices, for any entry can change what is state, and
-      // the cursor must not pass its anchor.
-      if (!notices.empty()) TRY(renew(plan));
-      TRY(take_all(notices, plan));
-      backlog_.note_taken(notices, handed_);
-      if (steady_clock::now() >= tick_at) {
-        TRY(renew(plan));
-        for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh(plan);
-        TRY(bookmark_.save());
-        tick_at = steady_clock::now() + kSaveEvery;
-      }
-      if (due_at() <= steady_clock::now()) TRY(hand_over_state(plan));
-      const auto may_go_on = [&](const auto& each) {
-        return is_known(each.first, plan) && plan.mode(each.first, each.second) != kUnknown;
-      };
-      if (std::ranges::any_of(held_back_, may_go_on)) break;
+  void talk_to_node() try {
+    if (is_stopping_) return;
+    if (end_of_log_ && steady_clock::now() >= refresh_at_) refresh();
+    if (may_read()) stop_reading_at(reader_->read());
+    if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
+    if (reader_) start_runs();
+  } catch (const client::Error& error) {
+    if (std::exchange(is_connected_, false)) warn(fmt::format("{}; trying again", error.what()));
+    reader_.reset();
+    queue_.drop_waiting();
+    end_of_log_ = {};  // it is found again, after the orders that were waiting before it
+    refresh_at_ = steady_clock::now() + kRetryEvery;
+  }
+
+  void refresh() {
+    if (!reader_ || reader_->is_outdated())
+      reader_.emplace(options_, cursor_, plan_, queue_, reconcilers_);
+    stop_reading_at(reader_->refresh());
+    is_connected_ = has_checked_ = true;
+    refresh_at_ = steady_clock::now() + (reader_->awaits_a_source() ? kRetryEvery : kRefreshEvery);
+  }
+
+  void stop_reading_at(Result<> outcome) {
+    end_of_log_ = std::move(outcome);
+    if (!end_of_log_ && !queue_.running().empty())
+      warn("stopping once the orders in hand have run: " + end_of_log_.error());
+  }
+
+  void start_runs() {
+    // A daemon that has come back may have another stream, or have revoked these orders.
+    reader_->expect_same_daemon();
+    for (const auto& [topic, reconciler] : reconcilers_) {
+      if (state_due_at(topic) <= steady_clock::now())
+        queue_.add({.message = {.topic = topic}, .kind = Delivery::kState}, /*is_serial=*/true);
     }
-    return {};
+    for (Run* run = nullptr; may_start() && (run = queue_.take_next()) != nullptr;) start(*run);
   }
 
-  Result<> renew(ApplyPlan& plan) {
-    plan = ApplyPlan(options_, bookmark_);
-    expect_same_daemon();
-    return check_streams(plan);
+  // When the topic should get a turn in the queue.
+  Time state_due_at(const std::string& topic) const {
+    const Time due = reconcilers_.at(topic).due_at();
+    return due == Time::max() || !end_of_log_ || queue_.has_state_turn(topic) ? Time::max() : due;
   }
 
-  // One key of each topic, and then it is the log's turn.
-  Result<> hand_over_state(ApplyPlan& plan) {
-    for (auto& [topic, reconciler] : reconcilers_) {
-      if (!is_done() && reconciler.due_at() <= steady_clock::now()) {
-        handed_ += reconciler.hand_over_next();
-      }
+  void start(Run& run) {
+    if (!run.is_order()) {
+      std::optional<Delivery> value = reconcilers_.at(run.delivery.message.topic).take_next();
+      if (!value) return queue_.remove(run);
+      run.delivery = std::move(*value);
+    } else if (pass_over_if_expired(run.delivery)) {
+      reporter_.expired(run.delivery);
+      pass(run.delivery);
+      return queue_.remove(run);
     }
-    const auto is_followed = [&](const auto& each) {
-      return has_orders(each.first, plan) && !held_back_.contains(each.first);
-    };
-    if (is_done() || std::ranges::none_of(plan.delivered(), is_followed)) return {};
-    TRY(renew(plan));
-    std::map<Source, Seq> ends = plan.delivered();
-    std::erase_if(ends, [&](const auto& each) {
-      return !is_followed(each) || each.second <= bookmark_.after(each.first);
-    });
-    backlog_ = LogBacklog(std::move(ends), handed_);
-    return {};
+    Result<Handler> handler = Handler::start(options_.command, run.delivery, cursor_.lock());
+    reporter_.began(run.delivery, /*holds_up_others=*/run.is_serial);
+    if (!handler) return finish(run, tl::unexpected(handler.error()));
+    run.handler = std::move(*handler);
+    run.delivery.message.data = std::string();  // a job may last for days
   }
 
-  void subscribe() {
-    for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over();
-    held_back_.clear();
-    notices_.clear();
-    const auto note_gap = [this](const client::Gap& gap) {
-      notices_.push_back(
-          {.source = gap.source, .seq = gap.last_seq, .gap = gap.last_seq + 1 - gap.first_seq});
-    };
-    subscriber_.emplace(options_.socket, client::Subscription{.from_start = true,
-                                                              .after = bookmark_.after(),
-                                                              .with_data = false,
-                                                              .on_gap = note_gap});
-    connected_ = true;
-  }
-
-  // While the subscription is open, all answers have come from its daemon, and so from its streams.
-  void expect_same_daemon() const {
-    pollfd hung_up{.fd = subscriber_->fd(), .events = POLLRDHUP};
-    if (::poll(&hung_up, 1, 0) != 0) {
-      throw client::Error(fmt::format("the connection to {} was lost", options_.socket));
+  // Until there is something to do. It finishes the runs that have ended.
+  void wait() {
+    std::vector<pollfd> events{{is_stopping_ ? -1 : stops_.fd(), POLLIN},
+                               {may_read() ? reader_->fd() : -1, POLLIN}};
+    std::vector<Run*> runs;
+    for (const auto& run : queue_.running()) {
+      runs.push_back(run.get());
+      events.push_back({run->handler->fd(), POLLIN});
     }
-  }
-
-  void forget_checks() {
-    checked_.clear();
-    stream_check_ = StreamCheck(options_.socket);
-  }
-
-  // A source that only the log knows gets no new messages, and so is not checked.
-  bool is_known(Source source, const ApplyPlan& plan) const {
-    return !plan.lacks_stream(source) &&
-           (checked_.contains(source) || !plan.delivered().contains(source));
-  }
-
-  bool has_orders(Source source, const ApplyPlan& plan) const {
-    return plan.has_orders_from(source, bookmark_.after(source) + 1);
-  }
-
-  bool follows_in_order(Source source, const ApplyPlan& plan) const {
-    return std::ranges::any_of(options_.topics, [&](const std::string& topic) {
-      return plan.follows_in_order(source, topic, bookmark_);
-    });
-  }
-
-  // Brings the cursor up to this plan, for each source whose stream is the one that it was kept
-  // for.
-  Result<> check_streams(const ApplyPlan& plan) {
-    plan.note_sources(bookmark_);
-    for (const auto& [source, delivered] : plan.delivered()) {
-      if (plan.lacks_stream(source)) continue;
-      if (!checked_.contains(source)) TRY(check_stream(source, plan));
-      if (!checked_.contains(source)) continue;
-      bookmark_.set_anchor(source, plan.last_entry(source));
-      if (!cannot_begin(source, plan)) plan.note_ordered_topics(source, bookmark_);
-      // Where nothing is handed over in order, there is no need to read the log's history.
-      if (!has_orders(source, plan) && !plan.has_mode(source, kUnknown))
-        bookmark_.advance(source.value, delivered.value);
+    const Time now = steady_clock::now();
+    Time wake = is_stopping_ || !end_of_log_ ? save_at_ : std::min(save_at_, refresh_at_);
+    if (reader_ && may_start()) {
+      for (const std::string& topic : options_.topics) wake = std::min(wake, state_due_at(topic));
     }
-    return {};
-  }
+    if (may_read() && reader_->has_more()) wake = now;
+    const auto patience = std::chrono::ceil<std::chrono::milliseconds>(std::max(wake, now) - now);
+    ::poll(events.data(), events.size(), static_cast<int>(patience.count()));
 
-  // The cursor has passed nothing of the source, and is about to stop at a gap. It has then never
-  // followed those topics in order, and must get their state if they become state.
-  bool cannot_begin(Source source, const ApplyPlan& plan) const {
-    if (options_.accept_gaps || bookmark_.after(source) > Seq() ||
-        plan.delivered().at(source) == Seq() || !follows_in_order(source, plan)) {
-      return false;
+    is_stopping_ |= events[0].revents != 0;
+    bool has_finished_an_order = false;
+    for (size_t i = 0; i < runs.size(); ++i) {
+      if (events[i + 2].revents == 0) continue;
+      has_finished_an_order |= runs[i]->is_order();
+      finish(*runs[i], runs[i]->handler->finish());
     }
-    const auto first = client::find_entry(options_.socket, {source, Index(), Seq(1)});
-    return first && first->first_seq > Seq(1);
+    // Before the next order starts, so that a crash repeats only those that were running.
+    if (has_finished_an_order && obstacle_) obstacle_ = cursor_.save();
   }
 
-  // The cursor of an earlier release begins with its own position as `no_orders_at`. That may lag
-  // behind its anchor for another topic's sake, and what lies between was no orders either.
-  void move_places_to_anchor(Source source, const ApplyPlan& plan) {
-    const std::optional<EntryId> anchor = bookmark_.anchor(source);
-    for (const std::string& topic : options_.topics) {
-      if (!anchor || bookmark_.may_have_orders(source, topic) ||
-          bookmark_.no_orders_at(source, topic) !=
-              std::pair(anchor->index, bookmark_.after(source))) {
-        continue;
-      }
-      if (*anchor == plan.last_entry(source)) {
-        bookmark_.set_no_orders_at(source, topic, anchor->index, plan.delivered().at(source));
-      } else if (const auto next = client::find_entry(options_.socket, {source, anchor->index + 1});
-                 next && next->index == anchor->index + 1) {
-        bookmark_.set_no_orders_at(source, topic, anchor->index, next->first_seq - 1);
-      }
+  void finish(const Run& run, const Result<Exit>& exit) {
+    const Delivery& delivery = run.delivery;
+    Reconciler& reconciler = reconcilers_.at(delivery.message.topic);
+    const bool has_failed = !exit || exit->code != 0;
+    const std::string& program = options_.command.front();
+    const std::string failure =
+        fmt::format("{} on {}:{}",
+                    exit ? program + " " + exit->describe()
+                         : fmt::format("cannot run {}: {}", program, exit.error()),
+                    delivery.source, delivery.seq);
+    // A program that cannot be run would fail every order, and one that fails during a stop may
+    // have got the signal too.
+    const bool comes_again =
+        has_failed && (!run.is_order() || !exit || is_stopping_ || options_.stop_on_failure);
+    reporter_.finished(delivery, exit ? exit->code : kCannotRun, exit ? exit->error : failure,
+                       comes_again);
+    counted_ += comes_again ? 0 : 1;
+    if (!run.is_order()) {
+      if (has_failed) reconciler.note_failure(delivery, failure);
+    } else if (comes_again) {
+      if (!obstacle_ || is_stopping_) warn(failure);
+      if (obstacle_) obstacle_ = fail("{}, which the next start hands over again", failure);
+    } else {
+      if (has_failed) warn(failure);
+      failed_ += has_failed ? 1 : 0;
+      reconciler.note_order(Source(delivery.source), delivery.message.key);
+      pass(delivery);
     }
+    queue_.remove(run);
   }
 
-  Result<> check_stream(Source source, const ApplyPlan& plan) {
-    const StreamCheck::Verdict verdict = stream_check_.check(source, bookmark_, plan);
-    if (verdict == StreamCheck::kNotYet) return {};
-    if (verdict != StreamCheck::kSame && plan.has_mode(source, kUnknown)) return {};
-    if (verdict == StreamCheck::kSame) move_places_to_anchor(source, plan);
-    checked_.insert(source);
-    if (verdict == StreamCheck::kSame) return {};
-    for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over(source);
-    // Another stream may have had orders at seqs that the cursor has passed.
-    const auto was_ordered = [&](auto& topic) { return bookmark_.was_ordered(source, topic); };
-    const bool may_skip_orders =
-        verdict == StreamCheck::kDiffers && std::ranges::any_of(options_.topics, was_ordered);
-    if (!follows_in_order(source, plan) && !may_skip_orders) {
-      // A log with a gap may still hold old orders that the cursor has passed.
-      if (verdict != StreamCheck::kDiffers) return {};
-      bookmark_.forget(source);
-      held_back_.try_emplace(source);  // the subscription begins at the old place
-    } else if (verdict == StreamCheck::kDiffers) {
-      return fail(
-          "source {}'s stream is not the one that {} was kept for, as when every log has been "
-          "emptied. Remove that file to hand over this stream from its start",
-          source, options_.cursor);
-    } else if (verdict == StreamCheck::kUnproven) {
-      const std::string doubt = fmt::format(
-          "nothing shows that source {}'s stream is the one that {} was kept for, since the file "
-          "is of an earlier release or older than the log",
-          source, options_.cursor);
-      if (!options_.accept_gaps) {
-        return fail(
-            "{}. If the logs have not all been emptied since, run this once with "
-            "--accept-gaps --count 0. Otherwise remove the file",
-            doubt);
-      }
-      warn(doubt);
-    }
-    return {};
+  void pass(const Delivery& order) {
+    Place& place = cursor_.places.at(Source(order.source));
+    place.unfinished.erase(Seq(order.seq));
+    place.last_finished = std::max(place.last_finished, Seq(order.seq));
   }
 
-  // Waits for one of its own topics until the deadline, and then takes those that have arrived. A
-  // gap is a notice of its own, with no topic, and with the last seq that is missing.
-  std::vector<Delivery> read_notices(Time deadline) {
-    while (notices_.size() < kNoticesInBatch) {
-      const Time now = steady_clock::now();
-      std::optional<Delivery> notice = subscriber_->next(
-          std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now));
-      if (!notice) break;
-      notice->gap = 0;
-      const bool is_urgent = reconcilers_.contains(notice->message.topic) ||
-                             due_at() <= steady_clock::now() + kGatherFor;
-      deadline = std::min(deadline, steady_clock::now() + (is_urgent ? 0ms : kGatherFor));
-      notices_.push_back(std::move(*notice));
-    }
-    return std::exchange(notices_, {});
+  Result<> save_if_due() {
+    if (steady_clock::now() < save_at_) return {};
+    save_at_ = steady_clock::now() + kRefreshEvery;
+    return cursor_.save();
   }
 
-  Time due_at() const {
-    Time first = Time::max();
-    for (const auto& [topic, reconciler] : reconcilers_)
-      first = std::min(first, reconciler.due_at());
-    return std::max(first, backlog_.holds_state_until());
-  }
-
-  Result<> take_all(const std::vector<Delivery>& notices, const ApplyPlan& plan) {
-    std::set<std::pair<std::string, Source>> changed;
-    for (const Delivery& notice : notices) {
-      const Source source(notice.source);
-      if (plan.mode(source, notice.message.topic) == kState) {
-        changed.emplace(notice.message.topic, source);
-      }
-      hold_back_if_unknown(notice, plan);
-      if (!is_done() && !held_back_.contains(source)) TRY(take(notice, plan));
-    }
-    for (const auto& [topic, source] : changed) reconcilers_.at(topic).refresh(plan, source);
-    return {};
-  }
-
-  // That another source's stream is lacking holds this one up only at a message which may be of
-  // that source's topic.
-  void hold_back_if_unknown(const Delivery& notice, const ApplyPlan& plan) {
-    const Source source(notice.source);
-    if (held_back_.contains(source)) return;
-    const auto unknown = std::ranges::find_if(options_.topics, [&](const std::string& topic) {
-      return (notice.gap > 0 || notice.message.topic == topic) &&
-             plan.mode(source, topic) == kUnknown;
-    });
-    if (!is_known(source, plan)) {
-      held_back_.try_emplace(source);
-      warn(fmt::format("waiting until this node has caught up with source {}", source));
-    } else if (unknown != options_.topics.end() && Seq(notice.seq) > bookmark_.after(source)) {
-      held_back_.emplace(source, *unknown);
-      warn(fmt::format("source {} waits until this node has caught up with all that may publish {}",
-                       source, *unknown));
-    }
-  }
-
-  bool pass_over_if_dropped(const Delivery& notice, const ApplyPlan& plan) {
-    const std::string& topic = notice.message.topic;
-    if (!plan.is_dropped_state(Source(notice.source), topic, Seq(notice.seq))) return false;
-    // The orders from before that state are due only to a cursor that was following them, or that
-    // is older than they are.
-    const auto place = bookmark_.no_orders_at(Source(notice.source), topic);
-    const bool is_due = bookmark_.was_ordered(Source(notice.source), topic) ||
-                        (place && Seq(notice.seq) > place->second);
-    if (is_due && !is_stamped_as_state(notice)) return false;
-    if (reported_dropped_.emplace(notice.source, topic).second) {
-      warn(fmt::format("passing over what source {} sent on {} before it dropped that state",
-                       notice.source, topic));
-    }
-    return true;
-  }
-
-  // While this cursor was not in use, the topic may have become state more than once. And the plan
-  // does not say what is state for a source that only the log knows.
-  bool was_sent_as_state(const Delivery& notice, const ApplyPlan& plan) const {
-    const Source source(notice.source);
-    if (plan.mode(source, notice.message.topic) == kOrdered && plan.delivered().contains(source))
-      return false;
-    return is_stamped_as_state(notice);
-  }
-
-  bool is_stamped_as_state(const Delivery& notice) const {
-    const Source source(notice.source);
-    const auto entry = client::find_entry(options_.socket, {source, Index(), Seq(notice.seq)});
-    if (!entry || entry->first_seq > Seq(notice.seq)) {
-      throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));
-    }
-    return std::ranges::count(entry->state_topics, notice.message.topic) > 0;
-  }
-
-  Result<> take(const Delivery& notice, const ApplyPlan& plan) {
-    const Source source(notice.source);
-    if (Seq(notice.seq) <= bookmark_.after(source)) return {};
-    if (notice.gap > 0 && has_orders(source, plan)) {
-      const std::string loss = fmt::format("this node lacks {} messages of source {} before seq {}",
-                                           notice.gap, notice.source, notice.seq + 1);
-      if (!options_.accept_gaps && follows_in_order(source, plan))
-        return fail("{}; --accept-gaps goes on without them", loss);
-      warn(loss);
-    }
-    if (plan.is_ordered(source, Seq(notice.seq), notice.message.topic) &&
-        !was_sent_as_state(notice, plan) && !pass_over_if_dropped(notice, plan) &&
-        !pass_over_if_expired(notice)) {
-      const std::optional<Delivery> message = fetch(source, Seq(notice.seq));
-      if (!message) throw client::Error(fmt::format("{}:{} has left the log", source, notice.seq));
-      expect_same_daemon();
-      reconcilers_.at(notice.message.topic).note_order(plan, source, message->message.key);
-      // The fetch may have waited for a paused node.
-      if (!pass_over_if_expired(*message)) return hand_over(*message);
-    }
-    bookmark_.advance(notice.source, notice.seq);
-    return {};
-  }
-
-  // Nothing if the log has lost it.
-  std::optional<Delivery> fetch(Source source, Seq seq) const {
-    bool is_lost = false;
-    const auto note_gap = [&](const client::Gap& gap) { is_lost |= gap.source == source.value; };
-    client::Subscriber subscriber(options_.socket,
-                                  {.after = {{source.value, seq.value - 1}}, .on_gap = note_gap});
-    for (const Time give_up = steady_clock::now() + kFetchPatience; !is_lost;) {
-      std::optional<Delivery> found = subscriber.next(1s);
-      if (found && found->source == source.value && found->seq == seq.value) return found;
-      if (steady_clock::now() > give_up) {
-        throw client::Error(fmt::format("the node has not sent {}:{}", source, seq));
-      }
-    }
-    return std::nullopt;
-  }
-
-  Result<> hand_over(const Delivery& delivery) {
-    const StopsHeld stops_held;
-    if (const Result<> done = run_handler(options_.command, delivery); !done) {
-      TRY(bookmark_.save());
-      return fail("{} on {}:{}, which the next start hands over again", done.error(),
-                  delivery.source, delivery.seq);
-    }
-    ++handed_;
-    bookmark_.advance(delivery.source, delivery.seq);
-    return bookmark_.save();
-  }
-
+  const StopRequests stops_;  // first, so that a stop takes effect last
   const ApplyOptions& options_;
-  Bookmark bookmark_;
-  std::map<std::string, Reconciler> reconcilers_;  // by topic; idle unless a source keeps it
-  std::optional<client::Subscriber> subscriber_;
-  // Sources whose notices this subscription drops, because they were not known when one came. With
-  // each is the topic whose mode it waits for, if any.
-  std::map<Source, std::string> held_back_;
-  std::vector<Delivery> notices_;  // the batch that is being read
-  LogBacklog backlog_;
-  StreamCheck stream_check_;
-  std::set<Source> checked_;                                     // by it, for this subscription
-  std::set<std::pair<uint32_t, std::string>> reported_dropped_;  // by source and topic
-  uint64_t handed_ = 0;
-  bool connected_ = true;
+  CursorFile& cursor_;
+  ApplyPlan plan_;
+  RunQueue queue_;
+  Reconcilers reconcilers_;  // each is idle unless a source keeps its topic
+  client::Reporter reporter_;
+  std::optional<OrderReader> reader_;
+  Time refresh_at_;
+  Time save_at_;
+  uint64_t counted_ = 0;  // towards --count
+  uint64_t failed_ = 0;   // orders that do not come again
+  // Why no more is read from the log. The orders before that point still run.
+  Result<> end_of_log_;
+  // Why no more runs are started.
+  Result<> obstacle_;
+  bool is_stopping_ = false;
+  bool is_connected_ = true;
+  bool has_checked_ = false;  // the node's streams, at least once
 };
 
 }  // namespace
 
 Result<> apply(const ApplyOptions& options) {
   const NodeStatus node(options.socket);
-  std::set<uint32_t> sources;
-  for (const Json& each : node.json.at("sources"))
-    sources.insert(each.at("source").get<uint32_t>());
-  Result<Bookmark> bookmark =
-      Bookmark::open(options.cursor, text(node.json, "cluster"),
-                     {options.topics.begin(), options.topics.end()}, sources);
-  TRY(bookmark);
-  if (options.from_now && bookmark->is_new()) {
-    if (node.json.at("state") != "ready") {
-      return fail("the node's log has not reached the present; use --from-now once it is ready");
-    }
-    // The log may know sources that the config has forgotten.
-    const client::Subscriber from_now(options.socket, {.with_data = false});
-    for (const auto& [source, seq] : from_now.resumption().after) bookmark->advance(source, seq);
-    const ApplyPlan plan(options, *bookmark);
-    for (const auto& [source, delivered] : plan.delivered()) {
-      bookmark->set_anchor(source, plan.last_entry(source));
-    }
+  const reply::Streams description = client::describe_topics(options.socket, options.topics);
+  TRY(check_topics(options.topics, description));
+  Result<CursorFile> cursor = CursorFile::open(options.cursor, text(node.json, "cluster"),
+                                               {options.topics.begin(), options.topics.end()});
+  TRY(cursor);
+  if (cursor->is_new() && options.from_now && options.count == 0 &&
+      node.json.at("state") != "ready") {
+    return fail("the node's log has not reached the present; use --from-now once it is ready");
   }
-  TRY(bookmark->save());
-  return Applier(options, std::move(*bookmark)).run();
+  const bool is_first_use =
+      client::register_cursor(options.socket, sha256(as_bytes(cursor->path().native())));
+  if (cursor->is_new()) {
+    const bool from_start = options.from_start || (is_first_use && !options.from_now);
+    for (const StreamDescription& stream : description.streams)
+      cursor->places[stream.source].begin =
+          from_start ? Place::Begin::kFromStart : Place::Begin::kFromNow;
+    TRY(cursor->save());
+  }
+  return Applier(options, *cursor).run();
 }
 
 }  // namespace toruscast::cli

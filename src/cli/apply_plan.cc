@@ -1,250 +1,216 @@
 #include "cli/apply_plan.h"
 
-#include "client/state_keys.h"
+#include <fmt/ranges.h>
+
+#include "cli/output.h"
+#include "wire/end_of_epoch.h"
 
 namespace toruscast::cli {
-namespace {
 
-using enum ApplyMode;
+using enum TopicRole::Kind;
+using enum Place::Begin;
 
-constexpr Seq kNoEnd{UINT64_MAX};
-
-bool names_topic(const Json& object, const std::string& topic) {
-  const Json& topics = object.at("topics");
-  return std::find(topics.begin(), topics.end(), topic) != topics.end();
+void ApplyPlan::renew(reply::Streams description, bool is_same_daemon) {
+  description_ = std::move(description);
+  if (!is_same_daemon) ends_.clear();
+  for (const StreamDescription& each : streams()) cursor_.places.try_emplace(each.source);
+  for (const std::string& topic : options_.topics) update_exclusive(topic);
 }
 
-// What the source's newest stamp says, as far as the node has the stream.
-Json kept_by(const Json& status, const Json& source) {
-  for (const Json& kept : status.at("kept")) {
-    if (kept.at("source") == source.at("source")) return kept;
+const StreamDescription& ApplyPlan::stream(Source source) const {
+  const auto found = std::ranges::find(streams(), source, &StreamDescription::source);
+  INVARIANT(found != streams().end());
+  return *found;
+}
+
+const TopicRole& ApplyPlan::role(const StreamDescription& stream, const std::string& topic) const {
+  static const TopicRole none;
+  if (is_excluded(stream.source) && cursor_.exclusive.contains(topic)) return none;
+  return stream.roles.at(std::ranges::find(options_.topics, topic) - options_.topics.begin());
+}
+
+bool ApplyPlan::has_any_role(const StreamDescription& stream) const {
+  return std::ranges::any_of(options_.topics,
+                             [&](const auto& topic) { return role(stream, topic).kind != kNone; });
+}
+
+const StreamDescription* ApplyPlan::chosen() const {
+  if (!options_.source) return nullptr;
+  const auto found =
+      std::ranges::find(streams(), Source(*options_.source), &StreamDescription::source);
+  return found == streams().end() ? nullptr : &*found;
+}
+
+bool ApplyPlan::chosen_keeps(const std::string& topic) const {
+  return chosen() != nullptr && role(*chosen(), topic).kind == kState;
+}
+
+bool ApplyPlan::is_state_anywhere(const std::string& topic) const {
+  return std::ranges::any_of(streams(),
+                             [&](const auto& each) { return role(each, topic).kind == kState; });
+}
+
+void ApplyPlan::begin(const StreamDescription& stream) {
+  Place& place = cursor_.places.at(stream.source);
+  if (place.begin == kBegun || !stream.is_ready) return;
+  if (place.begin == kFromNow) {
+    place.passed = std::max(stream.delivered, stream.newest_seq);
+    place.anchor = stream.newest;
   }
-  return {{"topics", Json::array()}};
-}
-
-// The last seq of the time in which the source kept this topic. It is null if the topic is retired.
-std::optional<Json> dropped_after(const Json& kept, const std::string& topic) {
-  for (const Json& dropped : kept.value("dropped", Json::array())) {
-    if (dropped.at("topic") == topic) return dropped.at("last_seq");
+  // Orders that state has replaced are not due to a new cursor: they could bring an old value back.
+  std::map<std::string, NoOrders> replaced;
+  for (const std::string& topic : options_.topics) {
+    const TopicRole& its = role(stream, topic);
+    const bool defers_to_others =
+        its.kind == kRetired || (its.kind == kOrdered && is_excluded(stream.source));
+    const auto may_keep_it = [&](const auto& other) {
+      return !is_excluded(other.source) && is_undecided(other, topic);
+    };
+    if (place.begin == kFromStart && defers_to_others &&
+        std::ranges::any_of(streams(), may_keep_it))
+      return;
+    const bool is_state = its.kind == kState ||
+                          (its.kind == kRetired ? is_state_anywhere(topic) : chosen_keeps(topic));
+    const Seq until = is_state ? stream.newest_seq : std::min(its.state_until, stream.newest_seq);
+    if (is_state || until > Seq()) replaced[topic] = {stream.newest.index, until};
   }
-  return std::nullopt;
+  place.no_orders = std::move(replaced);
+  place.begin = kBegun;
 }
 
-// A node learns from a stream which topics are state. One with an empty or old disk does not know
-// yet, and to hand over its history in order could install values that have long been replaced.
-ApplyMode unkept_mode(const Json& source, const Bookmark& cursor) {
-  const auto place = cursor.after().find(source.at("source"));
-  const bool has_reached_cursor =
-      place != cursor.after().end() && place->second > 0 && source.at("delivered") >= place->second;
-  return has_reached_cursor || source.at("state") == "ready" ? kOrdered : kUnknown;
+bool ApplyPlan::is_ending(const StreamDescription& stream, const std::string& topic) const {
+  const Place& place = cursor_.places.at(stream.source);
+  const NoOrders none = place.no_orders_on(topic);
+  const TopicRole& its = role(stream, topic);
+  if (place.begin != kBegun) return false;
+  if (its.kind == kState) return its.kept_from > std::max(none.index, Index(1));
+  if (its.kind == kRetired) return std::max(place.after(), none.seq) < its.last_seq;
+  return its.kind == kOrdered && is_excluded(stream.source) && chosen_keeps(topic);
 }
 
-}  // namespace
+bool ApplyPlan::has_ended(const StreamDescription& stream, const std::string& topic) const {
+  const Place& place = cursor_.places.at(stream.source);
+  const auto end = ends_.find({stream.source, topic});
+  if (end == ends_.end() || std::max(place.passed, place.no_orders_on(topic).seq) < end->second.seq)
+    return false;
+  return std::ranges::none_of(place.unfinished, [&](const auto& order) {
+    return order.second.empty() || order.second == topic;
+  });
+}
 
-ApplyPlan::ApplyPlan(const ApplyOptions& options, const Bookmark& cursor) {
-  const Json status = Json::parse(client::status(options.socket));
-  for (const Json& source : status.at("sources")) {
-    const Source id(source.at("source").get<uint32_t>());
-    delivered_[id] = Seq(source.at("delivered").get<uint64_t>());
-    last_entries_[id] = parse_entry_id(text(source, "last_entry")).value();
-    if (source.at("state") == "ready") ready_.insert(id);
-    const Json kept = kept_by(status, source);
-    const Json retired = source.value("retired_topics", Json::object());
-    for (const std::string& name : options.topics) {
-      Topic& topic = topics_[name];
-      const bool keeps = names_topic(kept, name);
-      const std::optional<Json> dropped = dropped_after(kept, name);
-      if (dropped && !dropped->is_null()) topic.state_until[id] = Seq(dropped->get<uint64_t>());
-      // As for `get`, a retirement without its last seq may be long over, and the topic back.
-      const bool may_publish = names_topic(source, name) ||
-                               (keeps && retired.contains(name) && retired.at(name).is_null());
-      if ((keeps && !may_publish) || (dropped && dropped->is_null())) {
-        topic.publishers[id] = kIgnored;
-        topic.retired_by.insert(id);
-      } else if (may_publish) {
-        const ApplyMode mode = topic.publishers[id] = keeps ? kState : unkept_mode(source, cursor);
-        if (mode == kState) {
-          topic.others = kIgnored;
-          topic.kept_from[id] = Index(kept.at("kept_from").at(name).get<uint64_t>());
-        }
-        if (mode == kUnknown) lacking_.insert(id);
-        if (mode == kUnknown && topic.others == kOrdered) topic.others = kUnknown;
-      } else if (retired.contains(name)) {
-        topic.retired_by.insert(id);
-      }
-      if (!topic.retired_by.contains(id)) continue;
-      const Json last = retired.value(name, Json());
-      const Seq last_seq = last.is_null() ? kNoEnd : Seq(last.get<uint64_t>());
-      if (cursor.may_have_orders(id, name)) {
-        if (retired.contains(name) || may_publish) topic.accepted_until[id] = last_seq;
-      } else if (const auto place = cursor.no_orders_at(id, name)) {
-        // Only the log can tell whether the topic has had orders again since.
-        if (std::max(cursor.after(id), place->second) < last_seq)
-          topic.accepted_until[id] = last_seq;
-      }
+void ApplyPlan::catch_up(const StreamDescription& stream) {
+  Place& place = cursor_.places.at(stream.source);
+  const NoOrders here{stream.newest.index, stream.newest_seq};
+  if (here.index > Index()) place.anchor = stream.newest;
+  bool may_have_orders = false;
+  for (const std::string& topic : options_.topics) {
+    const TopicRole& its = role(stream, topic);
+    const std::pair key(stream.source, topic);
+    if (!is_ending(stream, topic)) {
+      ends_.erase(key);
+    } else if (its.kind != kOrdered || stream.is_ready) {
+      NoOrders& end = ends_.try_emplace(key, here).first->second;
+      if (its.kept_from > end.index) end = here;
+      if (has_ended(stream, topic))
+        place.no_orders[topic] = {end.index, std::max(end.seq, place.no_orders_on(topic).seq)};
     }
+    if (its.kind == kState && its.kept_from <= Index(1)) place.no_orders.try_emplace(topic, here);
+    if (sends_orders(stream, topic) && place.no_orders_on(topic).seq <= place.after())
+      place.no_orders.erase(topic);
+    may_have_orders |= its.kind == kOrdered || is_ending(stream, topic);
   }
-  const Json foreign = status.value("foreign_topics", Json::array());
-  for (auto& [name, topic] : topics_) {
-    topic.has_unknown_publisher =
-        !options.source && (status.value("lacks_a_source", false) ||
-                            std::find(foreign.begin(), foreign.end(), name) != foreign.end());
-  }
-  find_last_orders(options.socket, cursor);
-  if (options.source) take_state_only_from(Source(*options.source), cursor);
+  if (!may_have_orders) place.passed = std::max(place.passed, here.seq);
+  for (const std::string& topic : options_.topics) update_exclusive(topic);
 }
 
-void ApplyPlan::find_last_orders(const std::string& socket, const Bookmark& cursor) {
-  for (auto& [name, topic] : topics_) {
-    for (const Source source : topic.retired_by) {
-      if (mode(source, name) != kIgnored) continue;
-      if (cursor.may_have_orders(source, name)) {
-        end_orders_at_present(source, name, cursor);
-      } else if (topic.accepted_until.contains(source)) {
-        const Seq end = cursor.orders_end(source, name).value_or(delivered_.at(source));
-        topic.publishers[source] = cursor.after(source) < end ? kLastOrders : kIgnored;
-        topic.orders_until[source] = end;
-      }
-    }
-    for (auto& [source, mode] : topic.publishers) {
-      const auto place = cursor.no_orders_at(source, name);
-      if (place && mode != kOrdered) topic.state_until[source] = place->second;
-      if (mode != kState) continue;
-      const bool is_kept_anew = place && topic.kept_from.at(source) > place->first;
-      if (!is_kept_anew && !cursor.may_have_orders(source, name)) continue;
-      // A controller that had yet to begin looked like one that keeps nothing.
-      if (topic.kept_from.at(source) == Index(1)) continue;
-      const auto first_kept = client::find_entry(socket, {source, topic.kept_from.at(source)});
-      if (!first_kept) {
-        mode = kUnknown;
-        lacking_.insert(source);
-      } else if (cursor.after(source) + 1 < first_kept->first_seq) {
-        mode = kLastOrders;
-        topic.orders_until[source] = first_kept->first_seq - 1;
-      }
-    }
+// The others' orders that were waiting when the chosen controller made the topic state are due.
+void ApplyPlan::update_exclusive(const std::string& topic) {
+  const auto is_over = [&](const StreamDescription& each) {
+    return !is_excluded(each.source) || !is_ending(each, topic) || has_ended(each, topic);
+  };
+  if (chosen_keeps(topic)) {
+    if (std::ranges::all_of(streams(), is_over)) cursor_.exclusive.insert(topic);
+  } else if (chosen() == nullptr || chosen()->is_ready) {
+    cursor_.exclusive.erase(topic);
   }
 }
 
-// Where the stream does not say which order is the last, they end where the node first is ready.
-void ApplyPlan::end_orders_at_present(Source source, const std::string& name,
-                                      const Bookmark& cursor) {
-  const Seq end =
-      cursor.orders_end(source, name).value_or(is_ready(source) ? delivered_.at(source) : kNoEnd);
-  topics_.at(name).publishers[source] = cursor.after(source) < end ? kLastOrders : kIgnored;
-  topics_.at(name).orders_until[source] = end;
+bool ApplyPlan::follows_orders(const StreamDescription& stream) const {
+  const Place& place = cursor_.places.at(stream.source);
+  return std::ranges::any_of(options_.topics, [&](const std::string& topic) {
+    const TopicRole& its = role(stream, topic);
+    return its.kind == kOrdered || (its.kind != kNone && !place.no_orders.contains(topic));
+  });
 }
 
-// The others' orders that the cursor has been following are still handed over, and before the
-// chosen one's state, which must have the last word.
-void ApplyPlan::take_state_only_from(Source chosen, const Bookmark& cursor) {
-  for (auto& [name, topic] : topics_) {
-    const ApplyMode own = topic.publishers.contains(chosen) ? topic.publishers[chosen] : kIgnored;
-    const bool is_state = topic.kept_from.contains(chosen) && own != kUnknown;
-    if (is_state)
-      std::erase_if(topic.accepted_until, [&](auto& each) { return each.first != chosen; });
-    for (auto& [source, mode] : topic.publishers) {
-      if (source == chosen) continue;
-      if (mode == kState || (is_state && !cursor.was_ordered(source, name))) mode = kIgnored;
-      if (own == kUnknown && mode == kOrdered) mode = kUnknown;
-      if (!is_state) continue;
-      if (mode == kOrdered) end_orders_at_present(source, name, cursor);
-      if (mode != kIgnored && own == kState) {
-        topic.publishers[chosen] = kLastOrders;
-        topic.orders_until[chosen] = Seq();
-      }
-    }
+bool ApplyPlan::is_due(Source source, Seq seq, const std::string& topic) const {
+  const Place& place = cursor_.places.at(source);
+  if (place.unfinished.contains(seq)) return true;
+  if (seq <= std::max(place.passed, place.no_orders_on(topic).seq)) return false;
+  if (!is_excluded(source)) return true;
+  const auto end = ends_.find({source, topic});
+  const bool is_late = chosen_keeps(topic) && end != ends_.end() && seq > end->second.seq;
+  return !is_late && !cursor_.exclusive.contains(topic);
+}
+
+ApplyPlan::Loss ApplyPlan::loss_in_gap(const StreamDescription& stream, Seq first, Seq last) const {
+  Loss loss = Loss::kNone;
+  for (const std::string& topic : options_.topics) {
+    const TopicRole& its = role(stream, topic);
+    if (last <= cursor_.places.at(stream.source).no_orders_on(topic).seq) continue;
+    if (sends_orders(stream, topic) && last > its.state_until) return Loss::kOrders;
+    if (its.kind == kRetired && first > its.last_seq) continue;
+    if (its.kind == kRetired && !is_state_anywhere(topic)) return Loss::kOrders;
+    if (its.kind == kOrdered || is_ending(stream, topic)) loss = Loss::kOldOrders;
   }
+  return loss;
 }
 
-bool ApplyPlan::is_dropped_state(Source source, const std::string& name, Seq seq) const {
-  const std::map<Source, Seq>& until = topics_.at(name).state_until;
-  return until.contains(source) && seq <= until.at(source);
+bool ApplyPlan::takes_state(const StreamDescription& stream, const std::string& topic) const {
+  return role(stream, topic).kind == kState && !is_excluded(stream.source);
 }
 
-ApplyMode ApplyPlan::mode(Source source, const std::string& name) const {
-  const auto topic = topics_.find(name);
-  if (topic == topics_.end()) return kIgnored;
-  const auto publisher = topic->second.publishers.find(source);
-  return publisher != topic->second.publishers.end() ? publisher->second : topic->second.others;
+// A node learns from a stream which topics are state. One with an empty or old disk does not know.
+bool ApplyPlan::is_undecided(const StreamDescription& stream, const std::string& topic) const {
+  const Seq after = cursor_.places.at(stream.source).after();
+  return role(stream, topic).kind == kOrdered && !stream.is_ready &&
+         (after == Seq() || stream.delivered < after);
 }
 
-bool ApplyPlan::has_mode(Source source, ApplyMode wanted) const {
-  return std::ranges::any_of(
-      topics_, [&](const auto& topic) { return mode(source, topic.first) == wanted; });
+bool ApplyPlan::has_unknown_publisher(const std::string& topic) const {
+  return !options_.source && std::ranges::count(description_.foreign_topics, topic) > 0;
 }
 
-bool ApplyPlan::is_ordered(Source source, Seq seq, const std::string& topic) const {
-  const ApplyMode its_mode = mode(source, topic);
-  if (its_mode == kOrdered) return true;
-  if (its_mode == kUnknown || !topics_.contains(topic)) return false;
-  const Topic& its = topics_.at(topic);
-  return (its_mode == kLastOrders && seq <= its.orders_until.at(source)) ||
-         (its.accepted_until.contains(source) && seq <= its.accepted_until.at(source));
+bool ApplyPlan::sends_orders(const StreamDescription& stream, const std::string& topic) const {
+  return role(stream, topic).kind == kOrdered && !is_ending(stream, topic);
 }
 
-bool ApplyPlan::has_orders_from(Source source, Seq seq) const {
-  return std::ranges::any_of(
-      topics_, [&](const auto& topic) { return is_ordered(source, seq, topic.first); });
+bool ApplyPlan::has_last_orders(const std::string& topic) const {
+  return std::ranges::any_of(streams(), [&](const StreamDescription& each) {
+    return is_ending(each, topic) && !has_ended(each, topic);
+  });
 }
 
-bool ApplyPlan::follows_in_order(Source source, const std::string& topic,
-                                 const Bookmark& cursor) const {
-  return is_ordered(source, cursor.after(source) + 1, topic) &&
-         (mode(source, topic) == kOrdered || cursor.was_ordered(source, topic));
-}
-
-void ApplyPlan::note_sources(Bookmark& cursor) const {
-  std::set<uint32_t> sources;
-  for (const auto& [source, delivered] : delivered_) sources.insert(source.value);
-  cursor.add_sources(sources);
-  for (const auto& [name, topic] : topics_) {
-    if (topic.others != kUnknown)
-      cursor.set_ordered_for_new_sources(name, topic.others == kOrdered);
+Result<> check_topics(const std::vector<std::string>& topics, const reply::Streams& description) {
+  std::vector<std::string> unknown;
+  for (size_t i = 0; i < topics.size(); ++i) {
+    const auto has_it = [i](const StreamDescription& each) {
+      return each.is_configured && each.roles.at(i).kind != kNone;
+    };
+    if (topics[i] != kEndOfEpochTopic && std::ranges::none_of(description.streams, has_it))
+      unknown.push_back(fmt::format("\"{}\"", printable(topics[i])));
   }
-}
-
-// A source that may not publish a topic yet counts too, since it can be given it at any time.
-void ApplyPlan::note_ordered_topics(Source source, Bookmark& cursor) const {
-  for (const auto& [name, topic] : topics_) {
-    const bool has_had_right =
-        topic.publishers.contains(source) || topic.retired_by.contains(source);
-    if (mode(source, name) == kUnknown) {
-      if (!has_had_right) cursor.set_barred(source, name, true);
-      continue;
-    }
-    const bool has_orders = is_ordered(source, cursor.after(source) + 1, name);
-    // A cursor that comes to a topic after its state was dropped follows it from that drop on.
-    const bool is_before_drop = is_dropped_state(source, name, cursor.after(source) + 1) &&
-                                !cursor.was_ordered(source, name);
-    const bool is_followed = follows_in_order(source, name, cursor) && !is_before_drop;
-    // To look for a retired topic's orders does not bar the source, or state would wait for
-    // `ready`.
-    const bool looks_back = topic.retired_by.contains(source) && mode(source, name) != kOrdered &&
-                            !cursor.may_have_orders(source, name);
-    // What the node has yet to catch up with may be older than a new cursor.
-    const bool may_take_place = is_ready(source) || cursor.may_have_orders(source, name);
-    cursor.set_ordered(source, name, is_followed);
-    cursor.set_barred(source, name, !is_followed && !looks_back && (has_orders || !has_had_right));
-    const auto place = cursor.no_orders_at(source, name);
-    const auto kept = topic.kept_from.find(source);
-    if (is_before_drop && mode(source, name) == kOrdered) {
-      // An earlier place stays, since orders may lie between it and the state that was dropped.
-      const Seq no_orders_until = place ? place->second : topic.state_until.at(source);
-      cursor.set_no_orders_at(source, name, last_entry(source).index, no_orders_until);
-    } else if (looks_back && has_orders && !place) {  // the cursor has just forgotten its place
-      cursor.set_no_orders_at(source, name, last_entry(source).index, Seq());
-    } else if (!has_orders && has_had_right &&
-               (place ? kept != topic.kept_from.end() && kept->second > place->first
-                      : may_take_place)) {
-      cursor.set_no_orders_at(source, name, last_entry(source).index, delivered_.at(source));
-    }
-    const bool has_end =
-        mode(source, name) == kLastOrders && topic.orders_until.at(source) < kNoEnd;
-    if (has_end) cursor.set_orders_end(source, name, topic.orders_until.at(source));
-    if (mode(source, name) == kOrdered || !has_orders)
-      cursor.set_orders_end(source, name, std::nullopt);
-  }
+  if (unknown.empty()) return {};
+  const std::string complaint = fmt::format(
+      "no controller in this node's config has the topic {}; give one --topic for each of those "
+      "that you want, out of: {}",
+      fmt::join(unknown, " or "),
+      printable(fmt::format("{}", fmt::join(description.configured_topics, ", "))));
+  // A node whose config is old will have the topic once that is mended.
+  if (unknown.size() == topics.size() && description.foreign_topics.empty())
+    return fail("{}", complaint);
+  warn(complaint);
+  return {};
 }
 
 }  // namespace toruscast::cli

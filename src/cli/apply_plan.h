@@ -1,78 +1,75 @@
-// What `toruscast apply` does with each source's messages on each topic, as of one status.
+// Which orders are due to a cursor, and when a topic's state may follow them.
 #pragma once
 
-#include "cli/bookmark.h"
 #include "cli/commands.h"
-#include "cli/node_status.h"
+#include "cli/cursor_file.h"
+#include "wire/apply_frames.h"
 
 namespace toruscast::cli {
 
-enum class ApplyMode {
-  kOrdered,  // every message is handed over, in order
-  // The topic has become state or is retired, and the cursor has yet to pass its last orders.
-  kLastOrders,
-  kState,    // the source keeps the topic as state, so only the newest messages count
-  kIgnored,  // the topic is state, and this source may not publish it or --source names another
-  kUnknown,  // the node has too little of this stream, or of another publisher's, to tell
-};
-
+// The rule is that every order after the cursor is due, whatever has become of its topic since, and
+// that state comes from the node's table, never from the log. This class holds the rest: where a
+// new cursor begins, what a gap may have taken, and when a source's last orders on a topic are
+// over. It does no I/O.
 class ApplyPlan {
  public:
-  // Asks the node, and throws if it does not answer.
-  ApplyPlan(const ApplyOptions& options, const Bookmark& cursor);
+  ApplyPlan(const ApplyOptions& options, CursorFile& cursor) : options_(options), cursor_(cursor) {}
 
-  // The last seq in the node's log, for each configured source.
-  const std::map<Source, Seq>& delivered() const { return delivered_; }
-  const EntryId& last_entry(Source source) const { return last_entries_.at(source); }
-  bool is_ready(Source source) const { return ready_.contains(source); }
-  ApplyMode mode(Source source, const std::string& topic) const;
+  // Takes the node's answer to DescribeTopics. `is_same_daemon` as gave the last one.
+  void renew(reply::Streams description, bool is_same_daemon);
+  const std::vector<StreamDescription>& streams() const { return description_.streams; }
+  const StreamDescription& stream(Source source) const;
+  // With --source, that of another controller is kNone once its last orders are over.
+  const TopicRole& role(const StreamDescription& stream, const std::string& topic) const;
+  bool has_any_role(const StreamDescription& stream) const;
+
+  // Gives the cursor a place in a source that it has not begun, if the node knows enough for that.
+  void begin(const StreamDescription& stream);
+  // For a stream that is known to be the cursor's: records which orders are over, and moves the
+  // cursor to the end if no order can lie before that.
+  void catch_up(const StreamDescription& stream);
+  // For a stream that may not be the cursor's: whether to pass over it could lose an order.
+  bool follows_orders(const StreamDescription& stream) const;
+
+  bool is_due(Source source, Seq seq, const std::string& topic) const;
+  enum class Loss {
+    kNone,
+    kOldOrders,  // perhaps orders of a topic that has since become state, which must not wait
+    kOrders,
+  };
+  Loss loss_in_gap(const StreamDescription& stream, Seq first, Seq last) const;
+
+  bool takes_state(const StreamDescription& stream, const std::string& topic) const;
+  // Whether the node has too little of the stream to tell if the source keeps the topic.
+  bool is_undecided(const StreamDescription& stream, const std::string& topic) const;
   // Whether a source may have keys of the topic, although the node's config does not say so.
-  bool has_unknown_publisher(const std::string& topic) const {
-    return topics_.at(topic).has_unknown_publisher;
-  }
-  // Whether the source has dropped the topic's state since it sent this message.
-  bool is_dropped_state(Source source, const std::string& topic, Seq seq) const;
-  // Whether a topic is kUnknown for want of this source's own stream.
-  bool lacks_stream(Source source) const {
-    return lacking_.contains(source) && has_mode(source, ApplyMode::kUnknown);
-  }
-  // Whether any of the topics has this mode for the source.
-  bool has_mode(Source source, ApplyMode mode) const;
-  // Whether this message of the source would be handed over in order, on the topic or on any.
-  bool is_ordered(Source source, Seq seq, const std::string& topic) const;
-  bool has_orders_from(Source source, Seq seq) const;
-  // Whether the cursor must miss none of the source's next messages for this topic's sake. That is
-  // not so if it only looks for orders that a source may have sent since it was barred.
-  bool follows_in_order(Source source, const std::string& topic, const Bookmark& cursor) const;
-  // Records in the cursor which sources there are, and how the topics of a new one are to begin.
-  void note_sources(Bookmark& cursor) const;
-  // Records in the cursor on which topics the source's messages are orders.
-  void note_ordered_topics(Source source, Bookmark& cursor) const;
+  bool has_unknown_publisher(const std::string& topic) const;
+  // Whether new orders on the topic are still to be expected of the source.
+  bool sends_orders(const StreamDescription& stream, const std::string& topic) const;
+  // Whether orders from before a topic became state, or was retired, have yet to finish. The
+  // topic's state waits for those, so that it has the last word.
+  bool has_last_orders(const std::string& topic) const;
 
  private:
-  struct Topic {
-    std::map<Source, ApplyMode> publishers;
-    std::map<Source, Seq> state_until;   // for those that no longer keep it
-    std::map<Source, Index> kept_from;   // for those that keep it
-    std::map<Source, Seq> orders_until;  // for those with kLastOrders
-    std::set<Source> retired_by;
-    bool has_unknown_publisher = false;
-    // The node may learn of a retirement before the controller does, and a topic may be given back
-    // and retired again unseen. So a cursor takes orders for as long as the node does. State does
-    // not wait for those.
-    std::map<Source, Seq> accepted_until;
-    ApplyMode others = ApplyMode::kOrdered;  // their streams may have messages of a retired topic
-  };
+  bool is_excluded(Source source) const {
+    return options_.source && *options_.source != source.value;
+  }
+  const StreamDescription* chosen() const;
+  bool chosen_keeps(const std::string& topic) const;
+  bool is_state_anywhere(const std::string& topic) const;
+  // The source sends no more orders on the topic that count, but the cursor may have some to come.
+  bool is_ending(const StreamDescription& stream, const std::string& topic) const;
+  bool has_ended(const StreamDescription& stream, const std::string& topic) const;
+  void update_exclusive(const std::string& topic);
 
-  void take_state_only_from(Source chosen, const Bookmark& cursor);
-  void find_last_orders(const std::string& socket, const Bookmark& cursor);
-  void end_orders_at_present(Source source, const std::string& name, const Bookmark& cursor);
-
-  std::map<Source, Seq> delivered_;
-  std::map<Source, EntryId> last_entries_;
-  std::set<Source> ready_;
-  std::set<Source> lacking_;
-  std::map<std::string, Topic> topics_;
+  const ApplyOptions& options_;
+  CursorFile& cursor_;
+  reply::Streams description_;
+  // Where the stream stood when a topic was first seen to be ending. Its last orders lie before.
+  std::map<std::pair<Source, std::string>, NoOrders> ends_;
 };
+
+// Says on standard error which of the topics no controller has. Fails if that is all of them.
+Result<> check_topics(const std::vector<std::string>& topics, const reply::Streams& description);
 
 }  // namespace toruscast::cli

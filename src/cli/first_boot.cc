@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "cli/commands.h"
+#include "config/cursor_registry.h"
 #include "config/log_storage.h"
 
 namespace toruscast::cli {
@@ -17,8 +18,9 @@ Result<> first_boot(const FirstBootOptions& options) {
   const auto disk = open_directory(config->data_dir, Access::kReadWrite);
   TRY(disk);
   TRY(check_log_storage(*config));
-  return Log::found(**disk, cluster_id(config->cluster), config->node,
-                    std::chrono::system_clock::now());
+  TRY(Log::found(**disk, cluster_id(config->cluster), config->node,
+                 std::chrono::system_clock::now()));
+  return CursorRegistry::create(config->data_dir, config->node, config->epoch);
 }
 
 }  // namespace toruscast::cli

@@ -1,21 +1,47 @@
 #include "cli/handler.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <climits>
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 
-#include "base/fd.h"
 #include "base/time.h"
 #include "cli/json.h"
 #include "cli/output.h"
 
 namespace toruscast::cli {
 namespace {
+
+// What a guard writes to `apply`, in one piece.
+struct Report {
+  int start_error = 0;  // an errno
+  int status = 0;       // as from waitpid()
+  size_t error_bytes = 0;
+  char error[256] = {};
+};
+
+struct Pipe {
+  Pipe() {
+    if (int ends[2]; ::pipe2(ends, O_CLOEXEC) == 0) {
+      reading = Fd(ends[0]);
+      writing = Fd(ends[1]);
+    }
+  }
+  Fd reading, writing;
+};
+
+[[noreturn]] void give_up_starting(int report) {
+  const Report failure{.start_error = errno};
+  ::_exit(::write(report, &failure, sizeof failure) > 0 ? 127 : 1);
+}
 
 void describe_in_environment(const client::Delivery& delivery) {
   const auto set = [](const char* name, const std::string& value) {
@@ -28,22 +54,25 @@ void describe_in_environment(const client::Delivery& delivery) {
   set("TORUSCAST_KEY", delivery.message.key);
   set("TORUSCAST_KEY_BASE64", to_base64(delivery.message.key));
   set("TORUSCAST_EXPIRES_UNIX_MS", std::to_string(delivery.message.expires_unix_ms));
+  set("TORUSCAST_KIND", delivery.kind == client::Delivery::kState ? "state" : "ordered");
+  set("TORUSCAST_TO", delivery.message.to.value_or(""));
 }
 
-[[noreturn]] void become(std::vector<std::string>& command, int input, pid_t parent) {
+[[noreturn]] void become(std::vector<std::string>& command, int input, int errors, int report,
+                         pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(1);
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
   ::dup2(input, STDIN_FILENO);
+  ::dup2(errors, STDERR_FILENO);
 
   std::vector<char*> arguments;
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   ::execvp(arguments[0], arguments.data());
-  warn(fmt::format("cannot run {}: {}", command[0], std::strerror(errno)));
-  ::_exit(127);
+  give_up_starting(report);
 }
 
 // Orphans become the caller's children, so this reaches every descendant. One that may not be
@@ -58,31 +87,103 @@ void end_descendants() {
   } while (::waitpid(-1, nullptr, WNOHANG) >= 0);
 }
 
-// Runs between `apply` and the program, and writes the program's wait status to `report`. If
-// `apply` is killed or the program fails, it ends all that the program has started, which could
-// otherwise install an old message after a newer one. It shares the cursor's lock, so the next
-// `apply` waits for that.
-[[noreturn]] void guard(std::vector<std::string>& command, int input, int report, pid_t apply) {
+// A guard runs no other program, so it would hold `apply`'s connections open for as long as a job
+// lasts. The descriptors that `apply` itself has inherited are for the program, and stay.
+void close_private_descriptors(std::initializer_list<int> but) {
+  std::vector<int> open;
+  std::error_code ignored;
+  for (const auto& each : std::filesystem::directory_iterator("/proc/self/fd", ignored))
+    open.push_back(std::stoi(each.path().filename()));
+  for (const int fd : open) {
+    if (::fcntl(fd, F_GETFD) == FD_CLOEXEC && std::ranges::count(but, fd) == 0) ::close(fd);
+  }
+}
+
+// Copies what the program writes to standard error to `apply`'s, and keeps the start of it.
+class ErrorRelay {
+ public:
+  explicit ErrorRelay(Fd from) : from_(std::move(from)) {
+    ::fcntl(from_.get(), F_SETFL, O_NONBLOCK);
+  }
+
+  bool is_open() const { return from_ || !unwritten_.empty(); }
+  // What step() waits for. A guard must not block on a reader that is slow, since it has to notice
+  // the death of `apply`.
+  pollfd wanted() const {
+    return unwritten_.empty() ? pollfd{from_.get(), POLLIN} : pollfd{STDERR_FILENO, POLLOUT};
+  }
+  void step() {
+    if (unwritten_.empty()) return read(PIPE_BUF);
+    const ssize_t written =
+        ::write(STDERR_FILENO, unwritten_.data(), std::min<size_t>(unwritten_.size(), PIPE_BUF));
+    unwritten_.erase(0, written < 0 ? unwritten_.size() : written);
+  }
+  // Takes what a program that has ended has left in the pipe, and passes on as much as can go now.
+  std::string_view finish() {
+    if (from_) read(::fcntl(from_.get(), F_GETPIPE_SZ));
+    for (pollfd out = wanted(); !unwritten_.empty() && ::poll(&out, 1, 0) > 0;) step();
+    return start_;
+  }
+
+ private:
+  void read(size_t bytes) {
+    std::string text(bytes, '\0');
+    const ssize_t got = ::read(from_.get(), text.data(), bytes);
+    if (got == 0) from_ = Fd();
+    text.resize(std::max<ssize_t>(got, 0));
+    start_ += text.substr(0, sizeof Report::error - start_.size());
+    unwritten_ += text;
+  }
+
+  Fd from_;
+  std::string start_;
+  std::string unwritten_;
+};
+
+// Runs between `apply` and the program, and writes a Report. If `apply` is killed or the program
+// fails, it ends all that the program has started, which could otherwise install an old message
+// after a newer one. It shares the cursor's lock, so the next `apply` waits for that.
+[[noreturn]] void guard(std::vector<std::string>& command, int input, int report, int lock,
+                        pid_t apply) {
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
+  std::signal(SIGCHLD, SIG_DFL);  // while it is ignored, there is no exit status
   ::prctl(PR_SET_NAME, "apply-guard");
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ::prctl(PR_SET_PDEATHSIG, SIGHUP);
+  close_private_descriptors({input, report, lock});
+  const Fd signals(::signalfd(-1, &all, SFD_CLOEXEC));
+  Pipe errors;
   const pid_t self = ::getpid();
-  const pid_t program = ::getppid() == apply ? ::fork() : -1;
-  if (program < 0) ::_exit(1);
-  if (program == 0) become(command, input, self);
+  const pid_t program = signals && errors.writing && ::getppid() == apply ? ::fork() : -1;
+  if (program < 0) give_up_starting(report);
+  if (program == 0) become(command, input, errors.writing.get(), report, self);
+  errors.writing = Fd();
   // So that it outlives a kill of the whole group. In another group of the same session, it would
   // make the program's exit look like the orphaning of that group, which the kernel hangs up on.
   ::setsid();
 
-  int status = 0;
-  while (::getppid() == apply && ::waitpid(program, &status, WNOHANG) == 0) {
-    ::sigwaitinfo(&all, nullptr);
+  ErrorRelay relay(std::move(errors.reading));
+  Report outcome;
+  while (::getppid() == apply && ::waitpid(program, &outcome.status, WNOHANG) == 0) {
+    pollfd events[] = {{signals.get(), POLLIN}, relay.wanted()};
+    ::poll(events, 2, -1);
+    if (events[0].revents != 0) ::sigwaitinfo(&all, nullptr);
+    if (events[1].revents != 0) relay.step();
   }
-  if (::getppid() != apply || status != 0) end_descendants();
-  ::_exit(::write(report, &status, sizeof status) == sizeof status ? 0 : 1);
+  if (::getppid() != apply || outcome.status != 0) end_descendants();
+  outcome.error_bytes = relay.finish().copy(outcome.error, sizeof outcome.error);
+  for (const int fd : {lock, input, STDIN_FILENO, STDOUT_FILENO}) ::close(fd);
+  const bool is_reported = ::write(report, &outcome, sizeof outcome) == sizeof outcome;
+
+  // What a successful program has left running would die of SIGPIPE if nobody read its errors.
+  std::signal(SIGCHLD, SIG_IGN);
+  for (; relay.is_open(); relay.step()) {
+    pollfd event = relay.wanted();
+    ::poll(&event, 1, -1);
+  }
+  ::_exit(is_reported ? 0 : 1);
 }
 
 }  // namespace
@@ -95,32 +196,37 @@ bool pass_over_if_expired(const client::Delivery& delivery) {
   return true;
 }
 
-Result<> run_handler(std::vector<std::string> command, const client::Delivery& delivery) {
+std::string Exit::describe() const {
+  return code < 0 ? fmt::format("died of signal {}", -code) : fmt::format("exited with {}", code);
+}
+
+Result<Handler> Handler::start(std::vector<std::string> command, const client::Delivery& delivery,
+                               int lock) {
   // A file and not a pipe, so that a crash here cannot pass half a message off as a whole one.
   const std::string& data = delivery.message.data;
   const Fd input(::memfd_create("message", MFD_CLOEXEC));
   if (!input || ::pwrite(input.get(), data.data(), data.size(), 0) != std::ssize(data)) {
-    return fail("cannot hold the message: {}", std::strerror(errno));
+    return fail("{}", std::strerror(errno));
   }
   describe_in_environment(delivery);
-  std::signal(SIGCHLD, SIG_DFL);  // if it came ignored, there would be no exit status
+  std::signal(SIGCHLD, SIG_IGN);  // a guard may outlast its report, and nobody waits for it
 
-  int ends[2] = {-1, -1};
-  const bool has_pipe = ::pipe2(ends, O_CLOEXEC | O_NONBLOCK) == 0;
-  const Fd reports(ends[0]), report(ends[1]);
+  Pipe report;
   const pid_t parent = ::getpid();
-  const pid_t child = has_pipe ? ::fork() : -1;
-  if (child == 0) guard(command, input.get(), report.get(), parent);
-  if (child < 0 || ::waitpid(child, nullptr, 0) != child) {
-    return fail("cannot run {}: {}", command[0], std::strerror(errno));
-  }
-  int status = 0;
-  if (::read(reports.get(), &status, sizeof status) != sizeof status) {
-    return fail("{} could not be started, or its guard was killed", command[0]);
-  }
-  if (WIFSIGNALED(status)) return fail("{} died of signal {}", command[0], WTERMSIG(status));
-  if (WEXITSTATUS(status) != 0) return fail("{} exited with {}", command[0], WEXITSTATUS(status));
-  return {};
+  const pid_t child = report.writing ? ::fork() : -1;
+  if (child < 0) return fail("{}", std::strerror(errno));
+  if (child == 0) guard(command, input.get(), report.writing.get(), lock, parent);
+  Handler handler;
+  handler.report_ = std::move(report.reading);
+  return handler;
+}
+
+Result<Exit> Handler::finish() const {
+  Report report;
+  if (::read(fd(), &report, sizeof report) != sizeof report) return fail("its guard was killed");
+  if (report.start_error != 0) return fail("{}", std::strerror(report.start_error));
+  return Exit{WIFSIGNALED(report.status) ? -WTERMSIG(report.status) : WEXITSTATUS(report.status),
+              {report.error, report.error_bytes}};
 }
 
 }  // namespace toruscast::cli

@@ -1,29 +1,39 @@
 // Runs the operator's program for one message.
 #pragma once
 
+#include "base/fd.h"
 #include "base/result.h"
-#include "base/signals.h"
 #include "toruscast/client.h"
 
 namespace toruscast::cli {
 
-// While one lives, a request to stop waits: a clean stop then repeats no message.
-class StopsHeld {
- public:
-  StopsHeld() {
-    const sigset_t stops = stop_signal_set();
-    ::sigprocmask(SIG_BLOCK, &stops, &before_);
-  }
-  ~StopsHeld() { ::sigprocmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_;
-};
-
 // True if the message has expired, which it then says on standard error.
 bool pass_over_if_expired(const client::Delivery& delivery);
 
-// The data is its standard input, and the rest is in its environment. Fails unless it exits 0.
-Result<> run_handler(std::vector<std::string> command, const client::Delivery& delivery);
+struct Exit {
+  int code = 0;       // or minus the signal that ended the program
+  std::string error;  // the start of what it wrote to standard error
+
+  // "exited with 3"
+  std::string describe() const;
+};
+
+// One run of the program. If the program fails or this process dies, all that the program has
+// started is killed.
+class Handler {
+ public:
+  // The data is its standard input, and the rest is in its environment. `lock` stays open until
+  // the run has ended, even if this process does not.
+  static Result<Handler> start(std::vector<std::string> command, const client::Delivery& delivery,
+                               int lock);
+
+  // It is readable once the run has ended.
+  int fd() const { return report_.get(); }
+  // Fails if the program could not be started, or if nothing is known of its end.
+  Result<Exit> finish() const;
+
+ private:
+  Fd report_;
+};
 
 }  // namespace toruscast::cli

@@ -32,8 +32,16 @@ std::string key_members(std::string_view key) {
 
 std::string to_json(const client::Delivery& delivery) {
   const client::Message& message = delivery.message;
+  std::string targets;
+  if (message.to) {
+    // `publish --jsonl` refuses a line with these members, since its ids may be of another epoch.
+    targets = fmt::format(R"("to":"{}",)", *message.to);
+    if (!delivery.is_for_this_node)
+      targets += fmt::format(R"("for_this_node":false,"to_epoch":{},)", delivery.to_epoch);
+  }
   return fmt::format(
-      R"({{"source":{},"seq":{},{}{}"topic":{},{},"data":"{}"}})", delivery.source, delivery.seq,
+      R"({{"source":{},"seq":{},"kind":"{}",{}{}{}"topic":{},{},"data":"{}"}})", delivery.source,
+      delivery.seq, delivery.kind == client::Delivery::kState ? "state" : "ordered", targets,
       delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
       message.expires_unix_ms > 0 ? fmt::format(R"("expires_unix_ms":{},)", message.expires_unix_ms)
                                   : "",

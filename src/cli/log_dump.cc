@@ -3,7 +3,9 @@
 #include "cli/commands.h"
 #include "cli/json.h"
 #include "cli/output.h"
+#include "config/hostlist.h"
 #include "log/log.h"
+#include "wire/targets.h"
 
 namespace toruscast::cli {
 namespace {
@@ -12,13 +14,18 @@ constexpr int kMostScans = 10;
 
 std::string describe(Source source, Seq seq, const MessageView& message, bool json) {
   const std::string hash = to_hex(sha256(message.data));
+  const std::optional<Targets> targets = Targets::decode(message.targets);
+  const std::string nodes = targets ? Hosts().fold(targets->nodes()) : "";
   if (json) {
-    return fmt::format(R"({{"source":{},"seq":{},"topic":{},{},"bytes":{},"sha256":"{}"}})", source,
-                       seq, json_string(message.topic), key_members(message.key),
+    const std::string to =
+        targets ? fmt::format(R"("to":"{}","to_epoch":{},)", nodes, targets->epoch()) : "";
+    return fmt::format(R"({{"source":{},"seq":{},{}"topic":{},{},"bytes":{},"sha256":"{}"}})",
+                       source, seq, to, json_string(message.topic), key_members(message.key),
                        message.data.size(), hash);
   }
-  return fmt::format("{}:{} {} {} ({} bytes) {}", source, seq, printable(message.topic),
-                     printable(message.key), message.data.size(), hash);
+  return fmt::format("{}:{} {} {} ({} bytes{}) {}", source, seq, printable(message.topic),
+                     printable(message.key), message.data.size(), targets ? ", to " + nodes : "",
+                     hash);
 }
 
 // A publish is acknowledged once it is staged, which may be before any node delivers it.

@@ -115,13 +115,18 @@ void define_publish(CLI::App& app, Commands& commands) {
   auto* expiry = add_seconds(command, "--expires-in", options.expires_in_s,
                              "After this, `apply` passes it over")
                      ->check(CLI::PositiveNumber.description(""));
+  auto* to = command
+                 ->add_option_function<std::string>(
+                     "--to", [&options](const std::string& hostlist) { options.to = hostlist; },
+                     "Only these nodes act on it, though all log it")
+                 ->type_name("HOSTLIST");
   command->add_option("file", options.file, "What to send; by default, standard input");
   command->add_flag("--json", options.json, "Answer in JSON");
   command
       ->add_flag("--jsonl", options.jsonl,
                  R"(Send each line, {"topic", "key", "data": base64, "id"?, )"
-                 R"("expires_unix_ms"?}, and answer each)")
-      ->excludes(wait, timeout, expiry, topic, key, id);
+                 R"("expires_unix_ms"?, "to"?}, and answer each)")
+      ->excludes(wait, timeout, expiry, topic, key, id, to);
 }
 
 void define_subscribe(CLI::App& app, Commands& commands) {
@@ -133,6 +138,7 @@ void define_subscribe(CLI::App& app, Commands& commands) {
       ->type_name("SOURCE:SEQ");
   command->add_option("--topic", options.topics, "Only this topic. May be repeated")
       ->allow_extra_args(false);
+  command->add_flag("--all-targets", options.all_targets, "Also the orders for other nodes");
   add_number(command, "--count", options.count, "Exit after this many messages");
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");
 }
@@ -146,7 +152,26 @@ void define_apply(CLI::App& app, Commands& commands) {
       ->required()
       ->allow_extra_args(false);
   command->add_option("--cursor", options.cursor, "The file that keeps its place")->required();
-  command->add_flag("--from-now", options.from_now, "A new cursor starts at the end of the log");
+  auto* from_now = command->add_flag("--from-now", options.from_now,
+                                     "A new cursor starts at the end of the log");
+  command
+      ->add_flag("--from-start", options.from_start,
+                 "A new cursor runs old orders, even if this node may have run them")
+      ->excludes(from_now);
+  auto* serial = command->add_flag("--serial", options.serial,
+                                   "Run one order at a time, even those with --to");
+  command
+      ->add_flag("--parallel", options.parallel,
+                 "Run orders side by side, even those for every node")
+      ->excludes(serial);
+  add_number(command, "--jobs", options.jobs, "How many may run side by side; by default 256")
+      ->check(CLI::Range(1, 900).description(""))
+      ->excludes(serial);
+  command->add_flag("--stop-on-failure", options.stop_on_failure,
+                    "Exit if an order fails, and run it again at the next start");
+  add_seconds(command, "--stuck-after", options.stuck_after_s,
+              "A run, other than a job, that takes longer makes the node unwell; 0: never")
+      ->capture_default_str();
   command->add_flag("--accept-gaps", options.accept_gaps, "Go on past messages that the log lacks");
   add_number(command, "--source", options.source, "On state topics, only this controller's keys");
   add_number(command, "--count", options.count, "Exit after this many messages");

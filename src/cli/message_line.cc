@@ -13,9 +13,9 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kMembers[] = {"topic", "key", "key_base64",
-                                         "data",  "id",  "expires_unix_ms"};
-constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq", "gap"};
+constexpr std::string_view kMembers[] = {"topic",           "key", "key_base64", "data", "id",
+                                         "expires_unix_ms", "to"};
+constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq", "gap", "kind"};
 
 // Sees each step of the parser, and stops it with an exception at the first that no message has.
 // The finished object would no longer show a member that was given twice.
@@ -134,6 +134,8 @@ Result<client::Message> parse_message(std::string_view line) {
   if (const Json& expiry = object["expires_unix_ms"]; !expiry.is_null()) {
     TRY(take_expiry(expiry, message.expires_unix_ms));
   }
+  // Not even null stands for every node, since it is what a script makes of a list that it lacks.
+  if (object.contains("to")) TRY(take_string(object, "to", message.to.emplace()));
   Result<std::string> data = from_base64(message.data, "data");
   TRY(data);
   message.data = std::move(*data);

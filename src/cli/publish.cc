@@ -200,8 +200,8 @@ Result<Preparation> prepare_by(Time deadline, const PublishOptions& options) {
 
 Result<> publish_one(const PublishOptions& options, Input& input) {
   if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
-  const client::Message message{options.topic, options.key, input.all(kMaxDataBytes), options.id,
-                                expiry(options)};
+  const client::Message message{options.topic, options.key,     input.all(kMaxDataBytes),
+                                options.id,    expiry(options), options.to};
   TRY(input.outcome());
   const Time deadline = own_deadline(options);
   const Result<Preparation> prepared = prepare_by(deadline, options);

@@ -27,46 +27,46 @@ void Reconciler::start_over(Source source) {
   knows_every_source_ = false;
 }
 
-void Reconciler::refresh(const ApplyPlan& plan, std::optional<Source> only) {
+void Reconciler::refresh(std::optional<Source> only) {
   for (const auto& [source, seq] : std::map(listed_)) {
-    const ApplyMode mode = plan.mode(source, topic_);
-    if (mode != ApplyMode::kState && mode != ApplyMode::kUnknown) forget(source);
-  }
-  for (auto& [source, slots] : overwritten_) {
-    const ApplyMode mode = plan.mode(source, topic_);
-    if (mode == ApplyMode::kOrdered || mode == ApplyMode::kUnknown) continue;
-    for (const Digest& slot : std::exchange(slots, {})) note_change(slot);
+    if (std::ranges::count(plan_.streams(), source, &StreamDescription::source) == 0)
+      forget(source);
   }
   unready_.clear();
   bool all_listed = true;
-  for (const auto& [source, delivered] : plan.delivered()) {
-    if (!plan.is_ready(source)) unready_.insert(source);
-    const ApplyMode mode = plan.mode(source, topic_);
-    if (mode == ApplyMode::kState) {
+  for (const StreamDescription& stream : plan_.streams()) {
+    const Source source = stream.source;
+    if (!stream.is_ready) unready_.insert(source);
+    if (plan_.takes_state(stream, topic_)) {
       if (only.value_or(source) == source) list_changes(source);
       all_listed &= listed_[source].has_value();
-    } else if (mode == ApplyMode::kUnknown || mode == ApplyMode::kLastOrders) {
-      all_listed = false;
-      if (mode == ApplyMode::kLastOrders) knows_every_source_ = false;
+      const std::string& withheld = plan_.role(stream, topic_).withheld;
+      if (std::exchange(withheld_[source], withheld) != withheld && !withheld.empty())
+        warn(withheld);
+    } else if (plan_.is_undecided(stream, topic_)) {
+      all_listed &= options_.source.value_or(source.value) != source.value;
+    } else if (listed_.contains(source)) {
+      forget(source);
     }
+    if (plan_.sends_orders(stream, topic_)) continue;
+    for (const Digest& slot : std::exchange(overwritten_[source], {})) note_change(slot);
   }
   knows_every_source_ |= all_listed;
-  if (!listed_.empty() && plan.has_unknown_publisher(topic_)) {
+  if (!listed_.empty() && plan_.has_unknown_publisher(topic_)) {
     knows_every_source_ = false;
     report_waiting("this node's config is old, and may hide a rival; see its status");
   }
 }
 
-void Reconciler::note_order(const ApplyPlan& plan, Source source, std::string_view key) {
-  const bool is_last = plan.mode(source, topic_) != ApplyMode::kOrdered;
-  if (is_last) knows_every_source_ = false;
+void Reconciler::note_order(Source source, std::string_view key) {
   if (keys_.empty()) return;
   const Digest slot = state::slot_of(topic_, key);
   if (!keys_.contains(slot)) return;
-  if (is_last) {
-    note_change(slot);
-  } else {
+  const auto stream = std::ranges::find(plan_.streams(), source, &StreamDescription::source);
+  if (stream != plan_.streams().end() && plan_.sends_orders(*stream, topic_)) {
     overwritten_[source].insert(slot);
+  } else {
+    note_change(slot);
   }
 }
 
@@ -106,10 +106,12 @@ void Reconciler::enqueue(const Digest& slot, Time at) {
 }
 
 Time Reconciler::due_at() const {
-  return knows_every_source_ && !queue_.empty() ? queue_.begin()->first : Time::max();
+  const bool waits = queue_.empty() || !knows_every_source_ || plan_.has_last_orders(topic_);
+  return waits ? Time::max() : queue_.begin()->first;
 }
 
-bool Reconciler::hand_over_next() {
+std::optional<Delivery> Reconciler::take_next() {
+  if (due_at() > steady_clock::now()) return std::nullopt;
   const Digest slot = queue_.extract(queue_.begin()).mapped();
   keys_.at(slot).queued.reset();
   std::vector<Delivery> values;
@@ -118,9 +120,9 @@ bool Reconciler::hand_over_next() {
   } catch (const client::Error& error) {
     report_waiting(error.what());
     enqueue(slot, steady_clock::now() + kFirstRetry);
-    return false;
+    return std::nullopt;
   }
-  if (values.empty()) return false;
+  if (values.empty()) return std::nullopt;
 
   const std::string name = fmt::format("{} {}", topic_, printable(values[0].message.key));
   if (values.size() > 1) {
@@ -129,21 +131,22 @@ bool Reconciler::hand_over_next() {
     back_off(slot, fmt::format("sources {} have each published {}, and there is no order between "
                                "them; withdraw all but one, or choose with --source",
                                fmt::join(sources, ", "), name));
-    return false;
+    return std::nullopt;
   }
   // A rival may have come since the last refresh, even before this value did.
   for (const auto& [source, seq] : listed_) {
     if (source.value != values[0].source && !unready_.contains(source)) list_changes(source);
   }
-  if (keys_.at(slot).queued || pass_over_if_expired(values[0])) return false;
+  if (keys_.at(slot).queued || pass_over_if_expired(values[0])) return std::nullopt;
+  return std::move(values[0]);
+}
 
-  const StopsHeld stops_held;
-  const Result<> done = run_handler(options_.command, values[0]);
-  if (!done) {
-    back_off(slot,
-             fmt::format("{} on {}:{}, {}", done.error(), values[0].source, values[0].seq, name));
-  }
-  return done.has_value();
+void Reconciler::note_failure(const Delivery& value, std::string_view reason) {
+  const Digest slot = state::slot_of(topic_, value.message.key);
+  const std::string failure =
+      fmt::format("{}, {} {}", reason, topic_, printable(value.message.key));
+  // If the key has changed while the program ran, the new value must not wait.
+  keys_.at(slot).queued ? warn(failure) : back_off(slot, failure);
 }
 
 // The value is fetched only now, so that the program never gets one that was replaced in the queue.

@@ -1,6 +1,7 @@
 // Hands the newest value of each key of one state topic to the operator's program.
 #pragma once
 
+#include "base/time.h"
 #include "cli/apply_plan.h"
 #include "toruscast/client.h"
 #include "wire/hash.h"
@@ -12,22 +13,24 @@ namespace toruscast::cli {
 // effects may not have survived since the last process, so each start hands over every key again.
 class Reconciler {
  public:
-  Reconciler(const ApplyOptions& options, std::string topic)
-      : options_(options), topic_(std::move(topic)) {}
+  Reconciler(const ApplyOptions& options, const ApplyPlan& plan, std::string topic)
+      : options_(options), plan_(plan), topic_(std::move(topic)) {}
 
   // After a new connection, since the daemon may have come back with another disk.
   void start_over();
   // The source's stream may be another one now, so all its keys are listed and handed over again.
   void start_over(Source source);
   // Asks the node which keys have changed: for the source `only`, or for all.
-  void refresh(const ApplyPlan& plan, std::optional<Source> only = std::nullopt);
+  void refresh(std::optional<Source> only = std::nullopt);
   // An order may undo this key's value, which is handed over again once the source's orders end.
-  void note_order(const ApplyPlan& plan, Source source, std::string_view key);
+  void note_order(Source source, std::string_view key);
 
   // When the next key is due, or Time::max().
   Time due_at() const;
-  // Deals with the key that has been due for longest. True if the program ran and succeeded.
-  bool hand_over_next();
+  // The value of the key that has been due for longest, if there is one to hand over now.
+  std::optional<client::Delivery> take_next();
+  // The program has failed on that value, so it comes again.
+  void note_failure(const client::Delivery& value, std::string_view reason);
 
  private:
   using Queue = std::multimap<Time, Digest>;
@@ -46,6 +49,7 @@ class Reconciler {
   std::vector<client::Delivery> fetch_unexpired(const Digest& slot);
 
   const ApplyOptions& options_;
+  const ApplyPlan& plan_;
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;
@@ -54,9 +58,9 @@ class Reconciler {
   // until the node has answered for that source on this connection.
   std::map<Source, std::optional<Seq>> listed_;
   // Nothing is handed over until every source has been listed once, because any of them may have
-  // published the same key. What is known of that outlasts a restart of the daemon. It starts
-  // anew while a source has last orders, since state must come after those.
+  // published the same key. What is known of that outlasts a restart of the daemon.
   bool knows_every_source_ = false;
+  std::map<Source, std::string> withheld_;   // as last reported
   std::set<Source> unready_;                 // at the last refresh
   std::map<std::string, Time> quiet_until_;  // for each reason to wait that has been reported
 };

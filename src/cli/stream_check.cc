@@ -9,32 +9,47 @@ constexpr auto kLongerThanAnyLag = 5s;  // of a node that says `ready`
 
 }  // namespace
 
-StreamCheck::Verdict StreamCheck::check(Source source, const Bookmark& cursor,
-                                        const ApplyPlan& plan) {
-  const std::optional<EntryId> anchor = cursor.anchor(source);
-  const bool is_short = plan.delivered().at(source) < cursor.after(source) ||
-                        (anchor && plan.last_entry(source).index < anchor->index);
-  if (is_short && plan.is_ready(source)) {
+StreamCheck::Verdict StreamCheck::check(const StreamDescription& stream, const Place& place) {
+  const Source source = stream.source;
+  const EntryId& anchor = place.anchor;
+  if (!place.passes_over_messages()) return kSame;
+  const bool is_short = std::max(stream.delivered, stream.newest_seq) < place.passed ||
+                        stream.newest.index < anchor.index;
+  if (is_short && stream.is_ready) {
     const Time now = std::chrono::steady_clock::now();
     const Time since = short_since_.emplace(source, now).first->second;
     return now - since > kLongerThanAnyLag ? kDiffers : kNotYet;
   }
   short_since_.erase(source);
   if (is_short) return kNotYet;
-  if (!anchor || *anchor == plan.last_entry(source)) return kSame;
-  if (anchor->index == Index()) return kUnproven;
+  if (anchor.index == Index() || anchor == stream.newest) return kSame;
 
-  auto found = client::find_entry(socket_, {source, anchor->index});
+  auto found = client::find_entry(socket_, {source, anchor.index});
   // Damage to the anchor alone must not hold up later messages, and the next entry names it too.
-  if (!found) found = client::find_entry(socket_, {source, anchor->index + 1});
+  if (!found) found = client::find_entry(socket_, {source, anchor.index + 1});
   if (!found) return kNotYet;
-  if (found->index <= anchor->index + 1) {
-    const Digest& digest = found->index == anchor->index ? found->digest : found->previous;
-    return digest == anchor->digest ? kSame : kDiffers;
+  if (found->index <= anchor.index + 1) {
+    const Digest& digest = found->index == anchor.index ? found->digest : found->previous;
+    return digest == anchor.digest ? kSame : kDiffers;
   }
   // In the cursor's stream, no entry after the anchor has a message that the cursor has passed.
-  if (found->first_seq <= cursor.after(source)) return kDiffers;
-  return found->first_seq == cursor.after(source) + 1 ? kUnproven : kGap;
+  if (found->first_seq <= place.after()) return kDiffers;
+  return found->first_seq == place.after() + 1 ? kUnproven : kGap;
+}
+
+bool were_never_used(const std::string& socket, Source source, Seq first, Seq last) {
+  Index before;
+  if (first > Seq(1)) {
+    const auto found = client::find_entry(socket, {source, Index(), first - 1});
+    if (!found || found->first_seq >= first) return false;
+    before = found->index;
+  }
+  // Only entries without messages lie between, one for each start of the controller.
+  for (;; ++before) {
+    const auto next = client::find_entry(socket, {source, before + 1});
+    if (!next || next->index != before + 1) return false;
+    if (next->first_seq > last) return true;
+  }
 }
 
 }  // namespace toruscast::cli

@@ -1,15 +1,19 @@
 
 #include "base/parse_number.h"
 #include "base/time.h"
+#include "cli/apply_plan.h"
 #include "cli/commands.h"
 #include "cli/json.h"
 #include "cli/output.h"
+#include "client/state_keys.h"
 
 namespace toruscast::cli {
 namespace {
 
 Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
-  client::Subscription subscription{.from_start = options.from_start, .topics = options.topics};
+  client::Subscription subscription{.from_start = options.from_start,
+                                    .topics = options.topics,
+                                    .all_targets = options.all_targets};
   for (const std::string_view place : options.after) {
     const size_t colon = place.find(':');
     uint32_t source = 0;
@@ -24,8 +28,9 @@ Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
 std::string to_text(const client::Delivery& delivery) {
   constexpr size_t kShownBytes = 60;
   const client::Message& message = delivery.message;
-  return fmt::format("{}:{} {} {} ({} bytes) {}{}", delivery.source, delivery.seq,
+  return fmt::format("{}:{} {} {} ({} bytes{}) {}{}", delivery.source, delivery.seq,
                      printable(message.topic), printable(message.key), message.data.size(),
+                     message.to ? ", to " + *message.to : "",
                      printable(message.data.substr(0, kShownBytes)),
                      message.data.size() > kShownBytes ? "..." : "");
 }
@@ -36,10 +41,17 @@ Result<> subscribe(const SubscribeOptions& options) {
   auto subscription = to_subscription(options);
   TRY(subscription);
   subscription->on_gap = [](const client::Gap& gap) {
+    if (gap.is_of_earlier_epoch) {
+      return warn(fmt::format(
+          "gap: {}:{} names its nodes by the ids from before a renumbering; --all-targets shows it",
+          gap.source, gap.first_seq));
+    }
     warn(fmt::format("gap: this node lacks {} messages of source {} before seq {}",
                      gap.last_seq + 1 - gap.first_seq, gap.source, gap.last_seq + 1));
   };
   client::Subscriber subscriber(options.socket, *subscription);
+  if (!options.topics.empty())
+    TRY(check_topics(options.topics, client::describe_topics(options.socket, options.topics)));
   for (uint64_t shown = 0; shown < options.count; ++shown) {
     std::optional<client::Delivery> delivery = subscriber.next(0ms);
     if (!delivery) {

@@ -47,11 +47,13 @@ Answer Publisher::publish(const Message& message) {
 void Publisher::send(const Message& message) {
   auto& [connection, frame, reading] = *parts_;
   frame.clear();
-  append_request(frame, request::Publish{{.topic = clipped(message.topic),
-                                          .key = clipped(message.key),
-                                          .publish_id = clipped(message.id),
-                                          .expires_unix_ms = message.expires_unix_ms,
-                                          .data = as_bytes(clipped(message.data))}});
+  request::Publish request{{.topic = clipped(message.topic),
+                            .key = clipped(message.key),
+                            .publish_id = clipped(message.id),
+                            .expires_unix_ms = message.expires_unix_ms,
+                            .data = as_bytes(clipped(message.data))}};
+  if (message.to) request.to.value = {true, clipped(*message.to)};
+  append_request(frame, request);
   ByteSpan rest = frame;
   while (!(rest = connection.write_some(rest, 10ms)).empty()) {
     // The daemon may be waiting for its answers to be taken, by a caller that sends first.

@@ -1,23 +1,24 @@
 #include "client/connection.h"
 #include "client/state_keys.h"
 #include "toruscast/client.h"
+#include "wire/targets.h"
 
 namespace toruscast::client {
 namespace {
 
 constexpr auto kSubscribeTimeout = 30s;
 constexpr auto kStateTimeout = 30s;
+constexpr auto kStatusTimeout = 5s;
 
-Delivery to_delivery(const reply::Delivery& frame) {
-  return {.source = frame.source.value,
-          .seq = frame.seq.value,
-          .gap = frame.gap,
-          .durable_unix_ns = frame.durable_unix_ns,
-          .message = {.topic = std::string(frame.message.topic),
-                      .key = std::string(frame.message.key),
-                      .data = std::string(as_text(frame.message.data)),
-                      .id = std::string(frame.message.publish_id),
-                      .expires_unix_ms = frame.message.expires_unix_ms}};
+// "[0-3,7]"
+std::string to_hostlist(const std::vector<NodeId>& nodes) {
+  std::string list;
+  for (size_t first = 0, last = 0; first < nodes.size(); first = ++last) {
+    while (last + 1 < nodes.size() && nodes[last + 1] == nodes[last] + 1) ++last;
+    list += (first == 0 ? "[" : ",") + std::to_string(nodes[first].value);
+    if (last > first) list += "-" + std::to_string(nodes[last].value);
+  }
+  return list + "]";
 }
 
 std::optional<Delivery> ask_for_value(const std::string& socket, const Request& request,
@@ -25,10 +26,33 @@ std::optional<Delivery> ask_for_value(const std::string& socket, const Request& 
   Connection connection(socket);
   const Reply reply = connection.ask(request, timeout);
   if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
-  return to_delivery(expect<reply::Delivery>(connection, reply));
+  Delivery value = to_delivery(expect<reply::Delivery>(connection, reply));
+  value.kind = Delivery::kState;
+  return value;
 }
 
 }  // namespace
+
+Delivery to_delivery(const reply::Delivery& frame) {
+  Delivery delivery{
+      .source = frame.source.value,
+      .seq = frame.seq.value,
+      .gap = frame.gap,
+      .durable_unix_ns = frame.durable_unix_ns,
+      .message = {.topic = std::string(frame.message.topic),
+                  .key = std::string(frame.message.key),
+                  .data = std::string(as_text(frame.message.data)),
+                  .id = std::string(frame.message.publish_id),
+                  .expires_unix_ms = frame.message.expires_unix_ms},
+      .kind = (frame.flags.value & reply::Delivery::kState) != 0 ? Delivery::kState
+                                                                 : Delivery::kOrdered,
+      .is_for_this_node = (frame.flags.value & reply::Delivery::kNotForThisNode) == 0};
+  if (const std::optional<Targets> targets = Targets::decode(frame.targets.value)) {
+    delivery.message.to = to_hostlist(targets->nodes());
+    delivery.to_epoch = targets->epoch();
+  }
+  return delivery;
+}
 
 struct Subscriber::Parts {
   Connection connection;
@@ -40,6 +64,8 @@ Subscriber::Subscriber(const std::string& socket, const Subscription& subscripti
     : parts_(new Parts{Connection(socket), subscription}) {
   request::Subscribe request{.from_start = subscription.from_start,
                              .with_data = subscription.with_data};
+  request.options.value = request::Subscribe::kAttributes |
+                          (subscription.all_targets ? request::Subscribe::kAllTargets : 0);
   for (const auto& [source, seq] : subscription.after) request.after.emplace_back(source, seq);
   request.topics.assign(subscription.topics.begin(), subscription.topics.end());
   auto& [connection, resumption] = *parts_;
@@ -59,7 +85,8 @@ std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
   while (const std::optional<Reply> reply = connection.read(deadline)) {
     if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
       if (resumption.on_gap)
-        resumption.on_gap({gap->source.value, gap->first.value, gap->last.value});
+        resumption.on_gap(
+            {gap->source.value, gap->first.value, gap->last.value, gap->is_of_earlier_epoch.value});
       continue;
     }
     Delivery delivery = to_delivery(expect<reply::Delivery>(connection, *reply));
@@ -91,6 +118,18 @@ std::optional<reply::FoundEntry> find_entry(const std::string& socket,
   const Reply reply = connection.ask(request, kStateTimeout);
   if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
   return expect<reply::FoundEntry>(connection, reply);
+}
+
+reply::Streams describe_topics(const std::string& socket, const std::vector<std::string>& topics) {
+  Connection connection(socket);
+  const request::DescribeTopics request{{topics.begin(), topics.end()}};
+  return expect<reply::Streams>(connection, connection.ask(request, kStatusTimeout));
+}
+
+bool register_cursor(const std::string& socket, const Digest& name) {
+  Connection connection(socket);
+  const Reply reply = connection.ask(request::RegisterCursor{name}, kStateTimeout);
+  return expect<reply::CursorRegistered>(connection, reply).is_first_use;
 }
 
 std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const std::string& topic,

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/parallel.h"
+#include "config/cursor_registry.h"
 #include "config/files.h"
 
 namespace toruscast {
@@ -99,6 +100,7 @@ Result<> write_node(const fs::path& folder, const Config& config, const ClusterK
     const auto disk = open_directory(folder / config.data_dir, Access::kReadWrite);
     TRY(disk);
     TRY(Log::found(**disk, cluster_id(config.cluster), node, std::chrono::system_clock::now()));
+    TRY(CursorRegistry::create(folder / config.data_dir, node, config.epoch));
   }
   return write_small_file(folder / "config.toml", to_toml(config), 0644);
 }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include "assembly/assembly.h"
+#include "config/cursor_registry.h"
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
+#include "daemon/target_resolver.h"
 #include "daemon/trace.h"
 
 namespace toruscast {
@@ -26,11 +28,14 @@ class Core {
   const Settings& settings() const { return settings_; }
   Mesh& mesh() const { return *mesh_; }
   Assembly& assembly() { return assembly_; }
+  const Assembly& assembly() const { return assembly_; }
   Status status(Time now) const { return assembly_.status(now); }
   Log& log() const { return assembly_.log(); }
   Node& node() const { return assembly_.node(); }
   rollcall::Clerk& clerk() const { return assembly_.clerk(); }
   state::Keeper& keeper() const { return assembly_.keeper(); }
+  TargetResolver& targets() { return targets_; }
+  CursorRegistry& cursors() { return cursors_; }
 
   void trace(const TraceRecord& record) const {
     if (trace_) trace_->add(record);
@@ -60,6 +65,8 @@ class Core {
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<LinkLayer> layer_;  // usually null
 
+  TargetResolver targets_{config_};
+  CursorRegistry cursors_{config_.data_dir, config_.node, config_.epoch};
   DeliveryTimes delivery_times_;
   uint64_t payload_bytes_ = 0;
   uint64_t appended_bytes_ = 0;

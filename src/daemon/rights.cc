@@ -21,6 +21,8 @@ enum class Right { kRead, kPublish, kApply, kOperate };
 Right needed_for(const request::Publish&) { return Right::kPublish; }
 Right needed_for(const request::Subscribe&) { return Right::kRead; }
 Right needed_for(const request::Follow&) { return Right::kRead; }
+Right needed_for(const request::DescribeTopics&) { return Right::kRead; }
+Right needed_for(const request::RegisterCursor&) { return Right::kRead; }
 Right needed_for(const request::Status&) { return Right::kRead; }
 Right needed_for(const request::SkipGaps&) { return Right::kOperate; }
 Right needed_for(const request::ForgetIds&) { return Right::kOperate; }

@@ -168,8 +168,9 @@ Session::Progress Session::take_oversized(size_t bytes, Time now) {
     return Progress::kTaken;
   }
   socket_.queue(reply::Refused{fmt::format(
-      "the message is too long; shorten it to at most {} bytes of data, {} of key and {} of topic",
-      kMaxDataBytes, kMaxKeyBytes, kMaxTopicBytes)});
+      "the message is too long; shorten it to at most {} bytes of data, {} of key and {} of topic, "
+      "and to {} with its hostlist",
+      kMaxDataBytes, kMaxKeyBytes, kMaxTopicBytes, kMaxRequestBytes - kDeliveryOverheadBytes)});
   socket_.flush(now);
   skipping_ = bytes;
   return Progress::kTaken;
@@ -183,7 +184,16 @@ Session::Progress Session::skip_input(Time now) {
 }
 
 Session::Progress Session::handle(const request::Publish& request, Turn turn) {
-  const MessageView& message = request.message;
+  MessageView message = request.message;
+  if (request.to.is_set()) {
+    const Result<ByteSpan> targets = core_.targets().resolve(request.to.value.second);
+    if (!targets && !can_answer()) return Progress::kWaiting;
+    // A host may have left the config since an earlier try.
+    if (!targets)
+      return answer(core_.node().may_be_retry(message) ? Reply(reply::Unknown{targets.error()})
+                                                       : reply::Refused{targets.error()});
+    message.targets = *targets;
+  }
   const Time now = turn.now;
   const auto seq = core_.node().publish(message);
   if (seq) {
@@ -262,6 +272,9 @@ bool Session::is_hungry() const {
 Time Session::end_turn(Time now) {
   const bool was_full = !socket_.has_room();
   socket_.flush(now);
+  const Time progress_at = subscription_ && !leaving_
+                               ? subscription_->report_progress(core_, socket_, now)
+                               : Time::max();
   socket_.wait_for(starved_ && !leaving_);
   if (roll_.has_just_asked()) return now;
   if (socket_.has_room() && !leaving_) {
@@ -269,7 +282,7 @@ Time Session::end_turn(Time now) {
     if (is_hungry()) return subscription_->waits_for_disk() ? now + kLookAgainAfter : now;
   }
   if (lacks_memory_ || waits_for_entry_) return now + kLookAgainAfter;
-  return std::min({hold_until_ > now ? *hold_until_ : Time::max(),
+  return std::min({progress_at, hold_until_ > now ? *hold_until_ : Time::max(),
                    refuse_at_ > now ? refuse_at_ : Time::max(),
                    results_ && can_answer() ? results_->wake_at() : Time::max()});
 }
@@ -290,7 +303,8 @@ void Session::evict(std::string_view reason, Time now) {
 bool Session::is_asleep() const {
   if (socket_.has_news()) return false;
   if (!socket_.has_room()) return !is_queued_ && skipping_ == 0;
-  return starved_ && unanswered_.empty() && !is_hungry();
+  return starved_ && unanswered_.empty() && !is_hungry() &&
+         !(subscription_ && subscription_->owes_progress());
 }
 
 // A client that has only closed its sending side still gets its answers.

@@ -105,6 +105,8 @@ class Session {
   Progress handle(const request::LimitWait& request, Turn turn);
   Progress handle(const request::Follow& request, Turn turn);
   Progress handle(const request::FindEntry& request, Turn turn);
+  Progress handle(const request::DescribeTopics& request, Turn turn);
+  Progress handle(const request::RegisterCursor& request, Turn turn);
   Progress handle(const request::ForceRecoveryOf& request, Turn turn);
   Progress handle(const request::BeginApplying& request, Turn turn);
   Progress handle(const request::ReportResult& request, Turn turn);

@@ -3,12 +3,20 @@
 #include <algorithm>
 #include <set>
 
+#include "state/stamp.h"
+#include "wire/targets.h"
+
 namespace toruscast {
 namespace {
+
+using enum request::Subscribe::Option;
 
 // A subscriber that has been behind for less than this still counts as following the live stream.
 // It must not lose its rank because it once had to wait for a core.
 constexpr Duration kLiveFor = 1s;
+
+// A subscriber for which nothing comes is woken this often, and not for each commit.
+constexpr Duration kProgressEvery = 200ms;
 
 // These steps take about as long as copying so many bytes.
 constexpr size_t kWorkPerWrite = 4 * KiB;
@@ -29,7 +37,8 @@ std::set<Source> all_sources(const Core& core) {
 Subscription::Subscription(const request::Subscribe& request, bool announces_gaps, const Core& core)
     : topics_(request.topics.begin(), request.topics.end()),
       with_data_(request.with_data),
-      announces_gaps_(announces_gaps) {
+      announces_gaps_(announces_gaps),
+      options_(request.options.value) {
   std::ranges::sort(topics_);
   for (const std::string& topic : topics_) topic_bytes_ += sizeof(std::string) + topic.size();
 
@@ -89,27 +98,39 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
   const Source source = entry.source();
   Position& position = *find(source);
   Seq seq = entry.header().first_seq;
-  if (seq > position.next) pass_gap(position, seq, socket);
+  if (seq > position.next) pass_gap(position, seq, core, socket);
 
   size_t work = 0;
-  Bytes scratch;
-  for (StoredMessage message : entry.messages()) {
+  std::optional<state::Topics> kept;  // decoded only for a subscriber that is told the kind
+  const auto is_state = [&](std::string_view topic) {
+    if (!kept) kept = state::decode_stamp(entry.stamp()).topics;
+    return kept->contains(topic);
+  };
+  for (const StoredMessage& message : entry.messages()) {
     work += kWorkPerMessage;
     if (seq >= position.next && wants(message.topic)) {
       if (!socket.has_room()) break;
-      if (!with_data_) message.data = {};
+      position.next = seq;
       const size_t before = socket.queued_bytes();
-      socket.queue(reply::Delivery{.source = source,
-                                   .seq = seq,
-                                   .gap = std::exchange(position.gap, 0),
-                                   .durable_unix_ns = core.delivery_times().unix_ns(source, seq),
-                                   .message = decompress(message, scratch)});
+      const Addressee whom =
+          addressee(message.targets, core.settings().epoch, core.settings().self);
+      if (whom == Addressee::kThisNode || has(kAllTargets)) {
+        const int flags =
+            (has(kAttributes) && is_state(message.topic) ? reply::Delivery::kState : 0) |
+            (whom != Addressee::kThisNode ? reply::Delivery::kNotForThisNode : 0);
+        queue_delivery(position, message, flags, core, socket);
+      } else if (whom == Addressee::kUnknown) {
+        // It may have been for this host, so it must not vanish in silence.
+        pass_gap(position, seq + 1, core, socket, /*is_of_earlier_epoch=*/true);
+      }
       work += socket.queued_bytes() - before;
       if (!socket.has_room()) socket.flush(now);
     }
     ++seq;
   }
 
+  position.has_moved = true;
+  owes_progress_ = has(kProgress);
   const auto cursor = std::ranges::find(behind_, source, &Cursor::source);
   position.next = cursor->next = std::max(position.next, seq);
   position.is_behind = position.next <= core.log().delivered(source);
@@ -117,8 +138,53 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
   return work;
 }
 
-void Subscription::pass_gap(Position& position, Seq end, ClientSocket& socket) const {
-  if (announces_gaps_) socket.queue(reply::Gap{position.source, position.next, end - 1});
+// The message is the one at the position.
+void Subscription::queue_delivery(Position& position, StoredMessage message, uint8_t flags,
+                                  const Core& core, ClientSocket& socket) {
+  if (!with_data_ || (has(kStateWithoutData) && (flags & reply::Delivery::kState) != 0))
+    message.data = {};
+  queue_progress(position, core, socket);
+  Bytes scratch;
+  reply::Delivery delivery{
+      .source = position.source,
+      .seq = position.next,
+      .gap = std::exchange(position.gap, 0),
+      .durable_unix_ns = core.delivery_times().unix_ns(position.source, position.next),
+      .message = decompress(message, scratch)};
+  if (has(kAttributes)) {
+    delivery.flags.value = flags;
+    delivery.targets.value = message.targets;
+  }
+  socket.queue(delivery);
+}
+
+void Subscription::queue_progress(const Position& position, const Core& core,
+                                  ClientSocket& socket) const {
+  if (!has(kProgress)) return;
+  const EntryPtr newest = core.log().newest(position.source);
+  socket.queue(
+      reply::Progress{position.source, position.next - 1, newest ? newest->id() : EntryId{}});
+}
+
+Time Subscription::report_progress(const Core& core, ClientSocket& socket, Time now) {
+  if (!owes_progress_ || !socket.has_room()) return Time::max();
+  if (now < next_progress_at_) return next_progress_at_;
+  for (Position& position : positions_) {
+    if (std::exchange(position.has_moved, false)) queue_progress(position, core, socket);
+  }
+  socket.flush(now);
+  owes_progress_ = false;
+  next_progress_at_ = now + kProgressEvery;
+  return Time::max();
+}
+
+void Subscription::pass_gap(Position& position, Seq end, const Core& core, ClientSocket& socket,
+                            bool is_of_earlier_epoch) const {
+  queue_progress(position, core, socket);
+  if (announces_gaps_) {
+    socket.queue(reply::Gap{
+        position.source, position.next, end - 1, {has(kAttributes) && is_of_earlier_epoch}});
+  }
   position.gap += end - position.next;
   position.next = end;
 }
@@ -131,7 +197,7 @@ void Subscription::pass_gaps_at_the_end(const Core& core, ClientSocket& socket) 
       continue;
     }
     Position& position = *find(cursor->source);
-    pass_gap(position, core.log().delivered(position.source) + 1, socket);
+    pass_gap(position, core.log().delivered(position.source) + 1, core, socket);
     position.is_behind = false;
     cursor = behind_.erase(cursor);
   }

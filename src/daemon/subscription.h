@@ -24,6 +24,10 @@ class Subscription {
   // Sends messages until none are left, the socket is full, or the work has come to `budget`.
   // Returns the work, which is counted in bytes copied, or in bytes that would take as long.
   size_t feed(size_t budget, const Core& core, ClientSocket& socket, Time now);
+  // For a subscriber that has asked for Progress: whether it has passed messages unannounced.
+  bool owes_progress() const { return owes_progress_; }
+  // Announces them, unless it has lately. Returns when to call it again.
+  Time report_progress(const Core& core, ClientSocket& socket, Time now);
 
   // When there is too much to send, the lowest rank goes first: the live subscribers, and among
   // them those that take no data. Ask only while may_have_more(), since it notes when that began.
@@ -37,13 +41,20 @@ class Subscription {
   struct Position {
     Source source;
     bool is_behind = false;
+    bool has_moved = false;  // since report_progress()
     Seq next;
     uint64_t gap = 0;  // for the next Delivery
   };
   static_assert(sizeof(Position) + sizeof(Cursor) <= kBytesPerSource);
 
   size_t queue_messages(const Entry& entry, const Core& core, ClientSocket& socket, Time now);
-  void pass_gap(Position& position, Seq end, ClientSocket& socket) const;
+  void queue_delivery(Position& position, StoredMessage message, uint8_t flags, const Core& core,
+                      ClientSocket& socket);
+  void queue_progress(const Position& position, const Core& core, ClientSocket& socket) const;
+  void pass_gap(Position& position, Seq end, const Core& core, ClientSocket& socket,
+                bool is_of_earlier_epoch = false) const;
+  // Whether the subscriber has asked for this one of the request's options.
+  bool has(uint8_t option) const { return (options_ & option) != 0; }
   void pass_gaps_at_the_end(const Core& core, ClientSocket& socket);
   void find_sources_with_news(const Core& core);
   Position* find(Source source);
@@ -57,7 +68,10 @@ class Subscription {
   size_t topic_bytes_ = 0;
   bool with_data_;
   bool announces_gaps_;
+  uint8_t options_;
+  bool owes_progress_ = false;
   bool waits_for_disk_ = false;
+  Time next_progress_at_;
   uint64_t ended_at_version_ = 0;
   std::optional<Time> behind_since_;
 };

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "wire/apply_frames.h"
 #include "wire/codec.h"
 #include "wire/entry.h"
 #include "wire/result_requests.h"
@@ -20,8 +21,8 @@ constexpr std::string_view kClientGreeting = "TCC1";
 // languages depend on the types and the fixed fields, so those never change.
 constexpr size_t kLengthBytes = 4;
 
-// A Delivery is at most this much longer than its message's topic, key, id and data.
-constexpr size_t kDeliveryOverheadBytes = 64;
+// A Delivery is at most this much longer than its message's topic, key, id, data and targets.
+constexpr size_t kDeliveryOverheadBytes = 72;
 
 constexpr size_t kKeysInReply = 512;
 
@@ -35,7 +36,10 @@ namespace request {
 struct Publish {
   static constexpr uint8_t kType = 1;
   MessageView message;
-  auto fields() { return message_fields(message); }
+  // True, and the hostlist of the nodes that are to act on it. The flag keeps an empty list, which
+  // is refused, from standing for every node.
+  Extension<1, std::pair<bool, std::string_view>> to;
+  auto fields() { return std::tuple_cat(message_fields(message), std::tie(to)); }
 };
 struct Subscribe {
   static constexpr uint8_t kType = 2;
@@ -43,7 +47,14 @@ struct Subscribe {
   bool with_data = true;
   std::vector<std::pair<Source, Seq>> after;
   std::vector<std::string_view> topics;
-  auto fields() { return std::tie(from_start, with_data, after, topics); }
+  enum Option : uint8_t {
+    kAttributes = 1,  // each Delivery and Gap has its extensions
+    kAllTargets = 2,  // also the orders that name only other nodes
+    kProgress = 4,    // a Progress before each Delivery and Gap, and soon after other messages
+    kStateWithoutData = 8,
+  };
+  Extension<1, uint8_t> options;
+  auto fields() { return std::tie(from_start, with_data, after, topics, options); }
 };
 struct Status {
   static constexpr uint8_t kType = 3;
@@ -126,9 +137,9 @@ using Request =
     std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
                  request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
                  request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
-                 request::FindEntry, request::ForceRecoveryOf, request::BeginApplying,
-                 request::ReportResult, request::KeepAlive, request::ForgetApplier,
-                 request::AskResults>;
+                 request::FindEntry, request::DescribeTopics, request::RegisterCursor,
+                 request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
+                 request::KeepAlive, request::ForgetApplier, request::AskResults>;
 
 namespace reply {
 
@@ -161,8 +172,12 @@ struct Delivery {
   uint64_t gap = 0;
   uint64_t durable_unix_ns = 0;
   MessageView message;
+  enum Flag : uint8_t { kState = 1, kNotForThisNode = 2 };
+  Extension<1, uint8_t> flags;
+  Extension<2, ByteSpan> targets;
   auto fields() {
-    return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message));
+    return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
+                          std::tie(flags, targets));
   }
 };
 struct Status {
@@ -201,7 +216,9 @@ struct Gap {
   Source source;
   Seq first;
   Seq last;
-  auto fields() { return std::tie(source, first, last); }
+  // It is one order that the node has, but whose targets are ids of an earlier epoch.
+  Extension<1, bool> is_of_earlier_epoch;
+  auto fields() { return std::tie(source, first, last, is_of_earlier_epoch); }
 };
 struct FoundEntry {
   static constexpr uint8_t kType = 12;
@@ -215,10 +232,10 @@ struct FoundEntry {
 
 }  // namespace reply
 
-using Reply =
-    std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done, reply::Delivery,
-                 reply::Status, reply::Goodbye, reply::Roll, reply::Keys, reply::Following,
-                 reply::Gap, reply::FoundEntry, reply::Saved, reply::Results>;
+using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
+                           reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
+                           reply::Following, reply::Gap, reply::Streams, reply::CursorRegistered,
+                           reply::Progress, reply::FoundEntry, reply::Saved, reply::Results>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

@@ -7,6 +7,7 @@
 #include <concepts>
 #include <cstring>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/bytes.h"
@@ -46,6 +47,12 @@ struct Verbatim {
 // A vector of single bytes is a byte string instead.
 template <class T>
 concept ListItem = !std::same_as<T, uint8_t>;
+
+// A struct whose `fields()` ties its members, as an item of a list.
+template <class T>
+concept Tied = requires(T& item) {
+  item.fields();
+};
 
 template <class... Fields>
 size_t encoded_bytes(const Fields&... fields);
@@ -90,6 +97,10 @@ class BasicWriter {
   template <class First, class Second>
   void put(const std::pair<First, Second>& pair) {
     (*this)(pair.first, pair.second);
+  }
+  template <Tied T>
+  void put(const T& item) {
+    std::apply(*this, const_cast<T&>(item).fields());  // nothing is written through it
   }
   // A list follows its count, a u32.
   template <ListItem T>
@@ -215,6 +226,10 @@ class Reader {
   template <class First, class Second>
   void get(std::pair<First, Second>& pair) {
     (*this)(pair.first, pair.second);
+  }
+  template <Tied T>
+  void get(T& item) {
+    std::apply(*this, item.fields());
   }
   // The count is only a claim, so items are allocated as their bytes turn up.
   template <ListItem T>

@@ -30,8 +30,16 @@ class Apply(ClusterTest):
     def apply(self, *options, **topic):
         return self.node.try_command("apply", *self.arguments(*options, **topic))
 
-    def start_apply(self):
-        return self.spawn("apply", "--socket", self.node.socket, *self.arguments())
+    def start_apply(self, *options):
+        return self.spawn("apply", "--socket", self.node.socket, *self.arguments(*options))
+
+    def rewrite_cursor_as_the_first_release_had_it(self, ordered=()):
+        """`ordered` has the sources and topics that it was following in order."""
+        fields = json.loads(self.cursor.read_text())
+        fields = {name: fields[name] for name in ("cluster", "topics", "after", "anchors", "no_orders_at")}
+        self.cursor.write_text(json.dumps(fields | {
+            "sources": self.CONTROLLERS, "barred": [], "ordered_for_new_sources": [],
+            "ordered": [{"source": source, "topic": topic} for source, topic in ordered]}))
 
     def handed(self):
         return self.notes.read_text().splitlines()
@@ -78,7 +86,7 @@ class Apply(ClusterTest):
         self.nodes[0].publish(f"timeout {2 * PATIENCE_S} setsid -w {worker}; true".encode())
         for kill_apply in (True, False):
             pids.unlink(missing_ok=True)
-            apply = self.start_apply()
+            apply = self.start_apply("--stop-on-failure")
             program, descendant = map(int, wait_until(lambda: pids.exists() and pids.read_text().split(), "it works"))
             os.kill(apply.pid if kill_apply else program, signal.SIGKILL)
             apply.wait(PATIENCE_S)
@@ -88,7 +96,7 @@ class Apply(ClusterTest):
     def test_nothing_that_the_program_started_outlives_its_failure(self):
         pid = self.dir / "pid"
         self.nodes[0].publish(f"setsid sleep {2 * PATIENCE_S} >/dev/null 2>&1 & echo $! >{pid}; exit 124".encode())
-        self.assert_fails(self.apply(), "exited with 124")
+        self.assert_fails(self.apply("--count", "1"), "exited with 124")
         self.assertFalse(is_running(int(pid.read_text())))
 
     def test_a_stopped_process_in_its_group_is_not_woken_or_hung_up_on(self):
@@ -143,10 +151,10 @@ class Apply(ClusterTest):
         self.wait_handed(2)
         self.assertCountEqual(self.handed(), ["0:3 kept", "4:1 order"])
 
-    def test_a_failure_stops_it_and_the_message_comes_again(self):
+    def test_if_it_is_told_to_a_failure_stops_it_and_the_message_comes_again(self):
         mended = self.dir / "mended"
         self.nodes[0].publish_lines(map(message_line, [b":", f"test -e {mended}".encode(), b":"]))
-        self.assert_fails(self.apply(), "exited with 1 on 0:2")
+        self.assert_fails(self.apply("--stop-on-failure"), "exited with 1 on 0:2")
         mended.touch()
         self.assertEqual(self.apply("--count", "2").returncode, 0)
         self.assertEqual(self.handed(), ["0:1 k", "0:2 k", "0:2 k", "0:3 k"])
@@ -185,7 +193,7 @@ class Apply(ClusterTest):
         last = json_lines(self.node.command("subscribe", "--after", "0:3", "--count", "1", "--jsonl"))
         self.assertAlmostEqual(last[0]["expires_unix_ms"] / 1000, time.time() + 3600, delta=PATIENCE_S)
 
-    def test_a_message_that_expires_while_its_node_is_paused_is_passed_over(self):
+    def test_a_message_that_expires_while_it_waits_its_turn_is_passed_over(self):
         go, expires = self.dir / "go", time.time() + 2
         self.nodes[0].publish_lines([message_line(f"until test -e {go}; do sleep 0.05; done".encode()),
                                      message_line(b":", key="stale", expires_unix_ms=int(expires * 1000)),
@@ -194,8 +202,8 @@ class Apply(ClusterTest):
         self.start_apply()
         self.wait_handed(1)
         self.node.send_signal(signal.SIGSTOP)
-        go.touch()
         time.sleep(max(0, expires - time.time()) + 0.1)
+        go.touch()
         self.node.send_signal(signal.SIGCONT)
         self.wait_handed(2)
         self.assertEqual(self.handed(), ["0:1 k", "0:3 fresh"])
@@ -255,14 +263,12 @@ class Apply(ClusterTest):
         go.touch()
         self.assertEqual((apply.wait(PATIENCE_S), self.handed()), (1, ["0:1 k"]))
 
-    def test_a_cursor_that_names_no_stream_needs_the_operators_word(self):
+    def test_a_cursor_that_names_no_stream_is_refused(self):
         self.publish_and_wait(*[message_line(b":")] * 3)
         self.cursor.write_text(json.dumps({"cluster": self.node.status()["cluster"], "topics": ["launch"],
                                            "after": [{"source": 0, "seq": 2}]}))
-        self.assert_fails(self.apply("--count", "1"), "--accept-gaps --count 0")
-        self.assertEqual(self.apply("--accept-gaps", "--count", "0").returncode, 0)
-        self.assertEqual(self.apply("--count", "1").returncode, 0)
-        self.assertEqual(self.handed(), ["0:3 k"])
+        self.assert_fails(self.apply("--count", "1"), "is not a cursor")
+        self.assertEqual(self.handed(), [])
 
     def test_a_state_topic_converges_on_a_stream_that_has_begun_anew(self):
         self.publish_and_wait(*[message_line(b":", "routes")] * 3)
@@ -413,7 +419,7 @@ class Apply(ClusterTest):
         self.wait_handed(1)
         self.assertEqual(self.handed(), ["0:2 fresh"])
 
-    def test_a_controller_that_is_not_heard_holds_up_another_only_at_a_message_of_its_topic(self):
+    def test_a_controller_that_is_not_heard_holds_up_no_other_and_its_state_has_the_last_word(self):
         first, second = read_config(self.node)["controller"]
         stop(self.nodes)
         for node in self.nodes:
@@ -421,7 +427,7 @@ class Apply(ClusterTest):
         start(self.nodes)
         self.nodes[0].wait_ready()
         self.publish_and_wait(message_line(b":", "jobs", "done"), message_line(b":", "jobs", "waiting"),
-                              message_line(b":", "launch", "stale"), message_line(b":", "jobs", "last"))
+                              message_line(b":", "launch", "order"), message_line(b":", "jobs", "last"))
         self.assertEqual(self.apply("--topic", "jobs", "--count", "1").returncode, 0)
 
         # `launch` moves to source 4 as state, and the node is cut off before it learns that.
@@ -432,14 +438,11 @@ class Apply(ClusterTest):
         stop(neighbours)
         configure(self.node, controller=[first | {"topics": ["jobs", "routes", "policy"]}, second])
         self.node.start()
-        said = self.dir / "said"
-        with open(said, "wb") as log:
-            self.spawn("apply", "--socket", self.node.socket, *self.arguments("--topic", "jobs"), stderr=log)
-        wait_until(lambda: "has caught up with" in said.read_text(), "it waits")
-        self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting"])
-        start(neighbours)
+        self.start_apply("--topic", "jobs")
         self.wait_handed(4)
-        self.assertCountEqual(self.handed()[2:], ["0:4 last", "4:1 state"])
+        start(neighbours)
+        self.wait_handed(5)
+        self.assertEqual(self.handed(), ["0:1 done", "0:2 waiting", "0:3 order", "0:4 last", "4:1 state"])
 
     def restart_controller(self, source, **changes):
         stop([self.nodes[source]])
@@ -587,18 +590,19 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed_with_a_source_once_the_topic_is_state_of(0, 4),
                          ["4:1 done", "4:2 waiting", "4:3 waiting", "0:1 chosen"])
 
-    def test_a_cursor_of_an_earlier_release_loses_no_order_to_a_topic_that_has_become_state(self):
+    def test_a_cursor_of_the_first_release_loses_no_order_to_a_topic_that_has_become_state(self):
         self.publish_and_wait(*[message_line(b":")] * 2)
-        self.cursor.write_text(json.dumps({"cluster": self.node.status()["cluster"], "topics": ["launch"],
-                                           "after": [{"source": 0, "seq": 1}]}))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.rewrite_cursor_as_the_first_release_had_it(ordered=[(0, "launch"), (4, "launch")])
         self.restart_controller(0, state_topics=["launch"])
         self.publish_and_wait(message_line(b":", key="state"))
-        self.assertEqual(self.apply("--accept-gaps", "--count", "1").returncode, 0)
-        self.assertEqual(self.handed(), ["0:2 k"])
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["0:1 k", "0:2 k"])
 
     def test_nor_of_a_source_that_it_does_not_list(self):
+        self.assertEqual(self.apply("--count", "0").returncode, 0)
+        self.rewrite_cursor_as_the_first_release_had_it(ordered=[(0, "launch"), (4, "launch")])
         self.publish_and_wait(message_line(b":"))
-        self.cursor.write_text(json.dumps({"cluster": self.node.status()["cluster"], "topics": ["launch"], "after": []}))
         self.restart_controller(0, state_topics=["launch"])
         self.publish_and_wait(message_line(b":", key="state"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
@@ -618,9 +622,10 @@ class Apply(ClusterTest):
         self.node.stop()
         configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
         self.node.start()
-        # This is what it saves for a controller that has yet to begin.
+        # This is what the first release saved for a controller that has yet to begin.
         self.cursor.write_text(json.dumps({"cluster": self.node.status()["cluster"], "topics": ["routes"], "after": [],
-                                           "anchors": [], "ordered": [{"source": 0, "topic": "routes"}]}))
+                                           "anchors": [], "no_orders_at": []}))
+        self.rewrite_cursor_as_the_first_release_had_it(ordered=[(0, "routes")])
         self.publish_and_wait(message_line(b":", "routes"))
         while json.loads(self.node.command("subscribe", "--from-start", "--count", "1", "--jsonl"))["seq"] == 1:
             self.publish_and_wait(message_line(os.urandom(60000), "policy"))
@@ -654,7 +659,7 @@ class Apply(ClusterTest):
 
         self.cursor.unlink()
         for count in ("0", "1"):
-            self.assertEqual(self.apply("--count", count).returncode, 0)
+            self.assertEqual(self.apply("--from-start", "--count", count).returncode, 0)
         self.assertEqual(self.handed()[3:], ["0:4 later"])
 
     def drop_launch_on_source_0(self):
@@ -678,14 +683,12 @@ class Apply(ClusterTest):
         self.drop_launch_on_source_0()
         self.assert_gets_only_the_order_between_two_spells_of_state()
 
-    def test_so_does_a_cursor_of_an_earlier_release(self):
+    def test_so_does_a_cursor_of_the_first_release(self):
         self.publish_and_wait(message_line(b":", key="replaced"))
         self.restart_controller(0, state_topics=["launch"])
         self.publish_and_wait(message_line(b":", key="replaced"))
         self.assertEqual(self.apply("--count", "1").returncode, 0)
-        fields = json.loads(self.cursor.read_text())
-        self.cursor.write_text(json.dumps({name: value for name, value in fields.items()
-                                           if name not in ("barred", "no_orders_at", "checksum")}))
+        self.rewrite_cursor_as_the_first_release_had_it(ordered=[(4, "launch")])
         self.drop_launch_on_source_0()
         self.assert_gets_only_the_order_between_two_spells_of_state()
 
@@ -699,8 +702,8 @@ class Apply(ClusterTest):
                                 drop_state_at_entry=int(stream(self.nodes[0].status())["last_entry"].split(":")[0]))
         self.publish_and_wait(message_line(b":", "policy", "second"))
         self.assertEqual(self.apply("--topic", "policy", "--count", "1").returncode, 0)
-        fields = {name: value for name, value in json.loads(self.cursor.read_text()).items()
-                  if name not in ("barred", "no_orders_at", "checksum")}
+        self.rewrite_cursor_as_the_first_release_had_it(ordered=[(0, "policy"), (4, "launch")])
+        fields = json.loads(self.cursor.read_text())
         for _ in range(2):  # its anchor is the last entry, and then it is not
             self.cursor.write_text(json.dumps(fields))
             self.assertEqual(self.apply("--topic", "policy", "--count", "1").returncode, 0)

@@ -1,0 +1,158 @@
+#include "cli/cursor_file.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "cli/output.h"
+#include "config/files.h"
+
+namespace toruscast::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+
+Result<> sync(const fs::path& path) {
+  const Fd fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (fd && ::fsync(fd.get()) == 0) return {};
+  return fail("cannot sync {}: {}", path.string(), std::strerror(errno));
+}
+
+std::string checksum_of(const Json& json) { return to_hex(sha256(as_bytes(json.dump()))); }
+
+bool lock_byte(const Fd& file, int operation, off_t byte) {
+  struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+  return ::fcntl(file.get(), operation, &range) == 0;
+}
+
+// As the file has them: by source and topic, an index and a seq.
+using NoOrdersList = std::map<std::pair<uint32_t, std::string>, std::pair<uint64_t, uint64_t>>;
+
+Source source_of(const Json& item) { return Source(item.at("source").get<uint32_t>()); }
+
+// The first release listed the sources that it knew of, and the topics that it followed in order.
+void convert_first_release(const Json& json, CursorFile& cursor) {
+  cursor.exclusive = json.at("topics").get<std::set<std::string>>();
+  std::set<Source> ordered;
+  for (const Json& each : json.at("ordered")) {
+    ordered.insert(source_of(each));
+    cursor.exclusive.erase(each.at("topic").get<std::string>());
+  }
+  for (const uint32_t source : json.at("sources")) {
+    Place& place = cursor.places[Source(source)];
+    if (place.passed == Seq() && place.no_orders.empty() && !ordered.contains(Source(source)))
+      place.begin = Place::Begin::kFromStart;
+  }
+}
+
+}  // namespace
+
+Result<CursorFile> CursorFile::open(const fs::path& file, const std::string& cluster,
+                                    const std::set<std::string>& topics) {
+  CursorFile cursor;
+  cursor.file_ = fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename();
+  cursor.cluster_ = cluster;
+  cursor.topics_ = topics;
+  const std::string lock = file.string() + ".lock";
+  cursor.lock_ = Fd(::open(lock.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!cursor.lock_) return fail("cannot create {}: {}", lock, std::strerror(errno));
+  // The first lock is this process's alone. The second is inherited by the guards of its programs.
+  if (!lock_byte(cursor.lock_, F_SETLK, 0)) {
+    return fail("another `toruscast apply` uses {}; give each its own cursor", file.string());
+  }
+  if (!lock_byte(cursor.lock_, F_OFD_SETLK, 1)) {
+    warn("waiting until the program of a killed `toruscast apply` has ended");
+    if (!lock_byte(cursor.lock_, F_OFD_SETLKW, 1)) {
+      return fail("cannot lock {}: {}", lock, std::strerror(errno));
+    }
+  }
+  cursor.is_new_ = !fs::exists(file);
+  if (!cursor.is_new_) TRY(cursor.load());
+  return cursor;
+}
+
+Result<> CursorFile::load() try {
+  const Result<std::string> text = read_small_file(file_);
+  TRY(text);
+  Json json = Json::parse(*text);
+  const std::string checksum = json.value("checksum", "");
+  if (json.erase("checksum") > 0 && checksum != checksum_of(json)) {
+    return fail(
+        "{} does not match its checksum. If its seqs are right, take the checksum out; or remove "
+        "the file to begin a new cursor",
+        file_.string());
+  }
+  if (json.at("cluster") != cluster_ || json.at("topics") != topics_) {
+    return fail("{} is the cursor for {} of cluster {}; use another file", file_.string(),
+                json.at("topics").dump(), json.at("cluster").dump());
+  }
+  for (const Json& each : json.at("after")) places[source_of(each)].passed.value = each.at("seq");
+  for (const Json& each : json.at("anchors")) {
+    places[source_of(each)].anchor =
+        parse_entry_id(each.at("entry").get<std::string>()).value_or(EntryId{});
+  }
+  for (const auto& [pair, at] : json.at("no_orders_at").get<NoOrdersList>())
+    places[Source(pair.first)].no_orders[pair.second] = {Index(at.first), Seq(at.second)};
+  if (json.contains("ordered")) {
+    convert_first_release(json, *this);
+    return {};
+  }
+  for (const Json& each : json.at("ahead")) {
+    Place& place = places[source_of(each)];
+    for (const uint64_t seq : each.at("unfinished")) {
+      if (Seq(seq) > place.passed) place.unfinished.try_emplace(Seq(seq));
+    }
+    place.last_finished.value = each.at("seq");
+    place.passed = std::max(place.passed, place.last_finished);
+  }
+  for (const Json& each : json.at("not_begun"))
+    places[source_of(each)].begin =
+        each.at("from_start") ? Place::Begin::kFromStart : Place::Begin::kFromNow;
+  json.at("exclusive").get_to(exclusive);
+  return {};
+} catch (const Json::exception&) {
+  return fail("{} is not a cursor; mend it, or remove it to begin a new one", file_.string());
+}
+
+Result<> CursorFile::save() {
+  Json json{{"cluster", cluster_}, {"topics", topics_}, {"exclusive", exclusive}};
+  json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = Json::array();
+  NoOrdersList no_orders;
+  for (const auto& [source, place] : places) {
+    const auto add = [&json, id = source.value](const char* list, Json item) {
+      item["source"] = id;
+      json[list].push_back(std::move(item));
+    };
+    if (place.begin != Place::Begin::kBegun)
+      add("not_begun", {{"from_start", place.begin == Place::Begin::kFromStart}});
+    if (place.after() > Seq()) add("after", {{"seq", place.after().value}});
+    if (place.passes_over_messages() && place.anchor.index > Index())
+      add("anchors", {{"entry", to_string(place.anchor)}});
+    // Orders have finished behind one that has not, and must not run again with it.
+    if (place.last_finished > place.after()) {
+      std::vector<uint64_t> unfinished;
+      for (const auto& [seq, topic] : place.unfinished) {
+        if (seq < place.last_finished) unfinished.push_back(seq.value);
+      }
+      add("ahead", {{"seq", place.last_finished.value}, {"unfinished", unfinished}});
+    }
+    for (const auto& [topic, at] : place.no_orders)
+      no_orders[{source.value, topic}] = {at.index.value, at.seq.value};
+  }
+  json["no_orders_at"] = no_orders;
+  json["checksum"] = checksum_of(json);
+  std::string text = json.dump() + "\n";
+  if (text == saved_) return {};
+
+  const fs::path draft = file_.string() + ".next";
+  TRY(write_small_file(draft, text, 0644));
+  TRY(sync(draft));
+  fs::rename(draft, file_);
+  TRY(sync(file_.parent_path()));
+  saved_ = std::move(text);
+  return {};
+}
+
+}  // namespace toruscast::cli

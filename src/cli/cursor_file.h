@@ -1,0 +1,80 @@
+// The cursor of `toruscast apply`: which messages of each source have been dealt with.
+#pragma once
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "wire/entry.h"
+
+namespace toruscast::cli {
+
+// No order on one topic is due up to `seq`, which the source had reached by entry `index`.
+struct NoOrders {
+  Index index;
+  Seq seq;
+};
+
+// Where the cursor stands in one source's stream.
+struct Place {
+  enum class Begin { kBegun, kFromStart, kFromNow };
+
+  // A new cursor begins a source only once the node has caught up with it.
+  Begin begin = Begin::kBegun;
+  // Every message up to here has been dealt with, but for the orders in `unfinished`.
+  Seq passed;
+  // With the topic of each, which is empty until the order has been read in this process.
+  std::map<Seq, std::string> unfinished;
+  Seq last_finished;  // the highest seq of an order that has run
+  // An entry that is no older than the message at `passed`. Its digest covers all before it, and so
+  // tells this stream from another with the same seqs. Its index is 0 if it is not known.
+  EntryId anchor;
+  std::map<std::string, NoOrders> no_orders;  // by topic
+
+  // Every message up to here has been dealt with.
+  Seq after() const { return unfinished.empty() ? passed : unfinished.begin()->first - 1; }
+  // If it does not, it fits any stream.
+  bool passes_over_messages() const {
+    return passed > Seq() ||
+           std::ranges::any_of(no_orders, [](auto& each) { return each.second.seq > Seq(); });
+  }
+  NoOrders no_orders_on(const std::string& topic) const {
+    return no_orders.contains(topic) ? no_orders.at(topic) : NoOrders{};
+  }
+};
+
+class CursorFile {
+ public:
+  // Refuses a file that is in use, damaged, or that was kept for another cluster or other topics.
+  static Result<CursorFile> open(const std::filesystem::path& file, const std::string& cluster,
+                                 const std::set<std::string>& topics);
+
+  // There was no such file.
+  bool is_new() const { return is_new_; }
+  const std::filesystem::path& path() const { return file_; }
+  // While any process holds this open, the next `apply` with this cursor waits.
+  int lock() const { return lock_.get(); }
+  // Power loss leaves the old file or the new. It writes nothing if nothing has changed.
+  Result<> save();
+
+  // A source without a place has been added since the cursor began, so all its orders are due.
+  std::map<Source, Place> places;
+  // The topics on which only the controller that --source names still counts.
+  std::set<std::string> exclusive;
+
+ private:
+  Result<> load();
+
+  std::filesystem::path file_;
+  Fd lock_;
+  std::string cluster_;
+  std::set<std::string> topics_;
+  bool is_new_ = true;
+  std::string saved_;  // the text of the last save
+};
+
+}  // namespace toruscast::cli

@@ -1,0 +1,250 @@
+#include "cli/order_reader.h"
+
+#include <poll.h>
+
+#include "cli/output.h"
+#include "client/state_keys.h"
+
+namespace toruscast::cli {
+namespace {
+
+constexpr size_t kRepliesInBatch = 1024;
+constexpr auto kSubscribeTimeout = 30s;
+constexpr Seq kNever{UINT64_MAX};
+
+// The node tells from the entry after a gap which topics were state in it.
+bool can_judge_gap(const StreamDescription& stream, Seq last) {
+  return stream.is_ready || stream.newest_seq >= last;
+}
+
+}  // namespace
+
+OrderReader::OrderReader(const ApplyOptions& options, CursorFile& cursor, ApplyPlan& plan,
+                         RunQueue& queue, Reconcilers& reconcilers)
+    : options_(options),
+      cursor_(cursor),
+      plan_(plan),
+      queue_(queue),
+      reconcilers_(reconcilers),
+      connection_(options.socket),
+      stream_check_(options.socket) {
+  queue_.drop_waiting();  // they come again, once their stream has been checked
+  for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over();
+}
+
+// While the connection is open, all answers have come from its daemon, and so from its streams.
+void OrderReader::expect_same_daemon() const {
+  pollfd hung_up{.fd = fd(), .events = POLLRDHUP};
+  if (::poll(&hung_up, 1, 0) != 0)
+    throw client::Error(fmt::format("the connection to {} was lost", options_.socket));
+}
+
+Result<> OrderReader::refresh() {
+  TRY(renew_plan());
+  if (!std::exchange(is_subscribed_, true)) subscribe();
+  for (auto& [topic, reconciler] : reconcilers_) reconciler.refresh();
+  return {};
+}
+
+Result<> OrderReader::renew_plan() {
+  reply::Streams description = client::describe_topics(options_.socket, options_.topics);
+  expect_same_daemon();
+  plan_.renew(std::move(description), std::exchange(has_plan_, true));
+  for (const StreamDescription& stream : plan_.streams()) {
+    if (!checked_.contains(stream.source)) TRY(check(stream));
+    if (checked_.contains(stream.source)) {
+      plan_.catch_up(stream);
+    } else if (plan_.has_any_role(stream) && reported_waiting_.insert(stream.source).second) {
+      warn(fmt::format("waiting until this node has caught up with source {}", stream.source));
+    }
+  }
+  return {};
+}
+
+void OrderReader::begin(const StreamDescription& stream) {
+  const Place& place = cursor_.places.at(stream.source);
+  const bool is_unasked = place.begin == Place::Begin::kFromNow && !options_.from_now;
+  plan_.begin(stream);
+  if (!is_unasked || place.passed == Seq() || !plan_.follows_orders(stream)) return;
+  warn(
+      fmt::format("source {}'s orders up to seq {} are not run: there was no cursor, and this node "
+                  "may have run them "
+                  "before. To run them all the same, remove {} and give --from-start",
+                  stream.source, place.passed, options_.cursor));
+}
+
+Result<> OrderReader::check(const StreamDescription& stream) {
+  const Source source = stream.source;
+  Place& place = cursor_.places.at(source);
+  begin(stream);
+  if (place.begin != Place::Begin::kBegun) return {};
+  const StreamCheck::Verdict verdict = stream_check_.check(stream, place);
+  expect_same_daemon();
+  if (verdict == StreamCheck::kNotYet) return {};
+  if (verdict != StreamCheck::kSame) {
+    // The node may not yet know that the topics are state.
+    if (!stream.is_ready && verdict != StreamCheck::kGap && plan_.follows_orders(stream)) return {};
+    for (auto& [topic, reconciler] : reconcilers_) reconciler.start_over(source);
+  }
+  if (verdict == StreamCheck::kDiffers) {
+    if (plan_.follows_orders(stream) || !place.unfinished.empty()) {
+      return fail(
+          "source {}'s stream is not the one that {} was kept for, as when every log has been "
+          "emptied. Remove that file, and give --from-start to hand over this stream from its "
+          "start",
+          source, options_.cursor);
+    }
+    place = {.begin = Place::Begin::kFromStart};
+    return check(stream);
+  }
+  if (verdict == StreamCheck::kUnproven && plan_.follows_orders(stream)) {
+    const std::string doubt = fmt::format(
+        "nothing shows that source {}'s stream is the one that {} was kept for, since the file is "
+        "older than the log",
+        source, options_.cursor);
+    if (!options_.accept_gaps) {
+      return fail(
+          "{}. If the logs have not all been emptied since, run this once with "
+          "--accept-gaps --count 0. Otherwise remove the file",
+          doubt);
+    }
+    warn(doubt);
+  }
+  checked_.insert(source);
+  return {};
+}
+
+bool OrderReader::may_follow(const StreamDescription& stream) const {
+  const auto gap = unjudged_gaps_.find(stream.source);
+  return checked_.contains(stream.source) &&
+         (gap == unjudged_gaps_.end() || can_judge_gap(stream, gap->second));
+}
+
+bool OrderReader::is_outdated() const {
+  return std::ranges::any_of(plan_.streams(), [this](const StreamDescription& stream) {
+    return !followed_.contains(stream.source) && may_follow(stream);
+  });
+}
+
+void OrderReader::subscribe() {
+  using enum request::Subscribe::Option;
+  request::Subscribe request{.topics = {options_.topics.begin(), options_.topics.end()},
+                             .options = {kAttributes | kProgress | kStateWithoutData}};
+  for (const StreamDescription& stream : plan_.streams()) {
+    const Source source = stream.source;
+    const Seq next =
+        first_to_run_again(source, Seq()).value_or(cursor_.places.at(source).passed + 1);
+    request.after.emplace_back(source, may_follow(stream) ? next - 1 : kNever);
+    if (may_follow(stream)) followed_.insert(source);
+  }
+  client::expect<reply::Following>(
+      connection_, connection_.ask(request::Follow{std::move(request)}, kSubscribeTimeout));
+}
+
+// Among the unfinished orders from that seq on.
+std::optional<Seq> OrderReader::first_to_run_again(Source source, Seq from) const {
+  const auto& unfinished = cursor_.places.at(source).unfinished;
+  for (auto each = unfinished.lower_bound(from); each != unfinished.end(); ++each) {
+    if (!queue_.is_running(source.value, each->first.value)) return each->first;
+  }
+  return std::nullopt;
+}
+
+Result<> OrderReader::read() {
+  std::set<std::pair<std::string, Source>> changed;
+  Result<> outcome;
+  has_more_ = true;
+  for (size_t count = 0; count < kRepliesInBatch && outcome && !queue_.is_full(); ++count) {
+    const std::optional<Reply> reply = connection_.read(Time::min());
+    has_more_ = reply.has_value();
+    if (!reply) break;
+    if (const auto* progress = std::get_if<reply::Progress>(&*reply)) {
+      if (!followed_.contains(progress->source)) continue;
+      Place& place = cursor_.places.at(progress->source);
+      place.passed = std::max(place.passed, progress->seq);
+      if (progress->newest.index > place.anchor.index) place.anchor = progress->newest;
+    } else if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
+      if (followed_.contains(gap->source)) outcome = take_gap(*gap);
+    } else {
+      const auto frame = client::expect<reply::Delivery>(connection_, *reply);
+      // State is only a prompt to look at the node's table.
+      if ((frame.flags.value & reply::Delivery::kState) != 0) {
+        changed.emplace(frame.message.topic, frame.source);
+      } else if (followed_.contains(frame.source)) {
+        take_order(client::to_delivery(frame));
+      }
+    }
+  }
+  report_earlier_epochs();
+  TRY(outcome);
+  for (const auto& [topic, source] : changed) {
+    if (options_.source.value_or(source.value) != source.value) continue;
+    // The source may have begun to keep the topic since the plan was made.
+    const StreamDescription& stream = plan_.stream(source);
+    if (!plan_.takes_state(stream, topic) || !stream.is_ready) return refresh();
+    reconcilers_.at(topic).refresh(source);
+  }
+  return {};
+}
+
+void OrderReader::take_order(client::Delivery order) {
+  const Source source(order.source);
+  const Seq seq(order.seq);
+  Place& place = cursor_.places.at(source);
+  const bool is_due = plan_.is_due(source, seq, order.message.topic);
+  place.passed = std::max(place.passed, seq);
+  if (!is_due || queue_.is_running(order.source, order.seq)) return;
+  place.unfinished[seq] = order.message.topic;
+  const bool is_job = options_.parallel || (order.message.to && !options_.serial);
+  queue_.add(std::move(order), /*is_serial=*/!is_job);
+}
+
+Result<> OrderReader::take_gap(const reply::Gap& gap) {
+  const Source source = gap.source;
+  Place& place = cursor_.places.at(source);
+  const bool takes_unfinished = first_to_run_again(source, gap.first).value_or(kNever) <= gap.last;
+  if (!takes_unfinished && gap.last <= place.passed) return {};
+  if (gap.is_of_earlier_epoch.value) {
+    of_earlier_epochs_[source].push_back(gap.last);
+  } else {
+    TRY(renew_plan());
+    const StreamDescription& stream = plan_.stream(source);
+    if (plan_.has_any_role(stream) && !can_judge_gap(stream, gap.last)) {
+      unjudged_gaps_[source] = gap.last;
+      followed_.erase(source);
+      warn(fmt::format("waiting until this node has caught up with source {}", source));
+      return {};
+    }
+    using enum ApplyPlan::Loss;
+    const auto loss = takes_unfinished ? kOrders : plan_.loss_in_gap(stream, gap.first, gap.last);
+    const std::string lack = fmt::format("this node lacks {} messages of source {} before seq {}",
+                                         gap.last + 1 - gap.first, source, gap.last + 1);
+    if (loss != kNone && were_never_used(options_.socket, source, gap.first, gap.last)) {
+      warn(
+          fmt::format("source {} was revoked after seq {}, and goes on at seq {}. What it sent in "
+                      "between is void",
+                      source, gap.first - 1, gap.last + 1));
+    } else if (loss == kOrders && !options_.accept_gaps) {
+      return fail("{}; --accept-gaps goes on without them", lack);
+    } else if (loss != kNone) {
+      warn(lack);
+    }
+  }
+  while (const auto lost = first_to_run_again(source, gap.first)) {
+    if (*lost > gap.last) break;
+    place.unfinished.erase(*lost);
+  }
+  place.passed = std::max(place.passed, gap.last);
+  return {};
+}
+
+void OrderReader::report_earlier_epochs() {
+  for (const auto& [source, seqs] : std::exchange(of_earlier_epochs_, {})) {
+    warn(fmt::format(
+        "{} of source {}'s orders from seq {} to {} are not run: they name their nodes by the ids "
+        "from before a renumbering. Publish them again if they are still wanted",
+        seqs.size(), source, seqs.front(), seqs.back()));
+  }
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,67 @@
+// Reads the orders that are due to a cursor from the node's log.
+#pragma once
+
+#include "cli/reconciler.h"
+#include "cli/run_queue.h"
+#include "cli/stream_check.h"
+#include "client/connection.h"
+
+namespace toruscast::cli {
+
+using Reconcilers = std::map<std::string, Reconciler>;  // by topic
+
+// It lasts for one subscription, and so for one daemon at most. It moves the cursor past all that
+// is not an order for this node, and puts the orders into the queue. The daemon leaves out what is
+// for other nodes or topics, and only says now and then how far it has come.
+//
+// Each call throws client::Error if the daemon has gone. A failure is one that `apply` must stop
+// at.
+class OrderReader {
+ public:
+  OrderReader(const ApplyOptions& options, CursorFile& cursor, ApplyPlan& plan, RunQueue& queue,
+              Reconcilers& reconcilers);
+
+  // Asks the node how its streams stand. The first call also subscribes.
+  Result<> refresh();
+  // Takes a batch of what has arrived, without waiting.
+  Result<> read();
+  // Throws if the daemon has gone, even if what it has sent is not all read.
+  void expect_same_daemon() const;
+
+  int fd() const { return connection_.fd(); }
+  // The last read() has left something that fd() may not show.
+  bool has_more() const { return has_more_; }
+  // The subscription leaves out a source, until the node has more of it.
+  bool awaits_a_source() const { return followed_.size() < plan_.streams().size(); }
+  // It has enough of one now, which takes a new OrderReader.
+  bool is_outdated() const;
+
+ private:
+  Result<> renew_plan();
+  void begin(const StreamDescription& stream);
+  Result<> check(const StreamDescription& stream);
+  bool may_follow(const StreamDescription& stream) const;
+  void subscribe();
+  std::optional<Seq> first_to_run_again(Source source, Seq from) const;
+  void take_order(client::Delivery order);
+  Result<> take_gap(const reply::Gap& gap);
+  void report_earlier_epochs();
+
+  const ApplyOptions& options_;
+  CursorFile& cursor_;
+  ApplyPlan& plan_;
+  RunQueue& queue_;
+  Reconcilers& reconcilers_;
+  client::Connection connection_;
+  StreamCheck stream_check_;
+  bool has_plan_ = false;
+  bool is_subscribed_ = false;
+  bool has_more_ = false;
+  std::set<Source> checked_;   // their streams are the cursor's
+  std::set<Source> followed_;  // by the subscription
+  std::set<Source> reported_waiting_;
+  std::map<Source, Seq> unjudged_gaps_;  // the last seq of a gap that the node knows too little of
+  std::map<Source, std::vector<Seq>> of_earlier_epochs_;  // orders that are yet to be reported
+};
+
+}  // namespace toruscast::cli

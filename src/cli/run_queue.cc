@@ -1,0 +1,71 @@
+#include "cli/run_queue.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace toruscast::cli {
+namespace {
+
+// Beyond this the orders wait in the log, and so do all that come after them.
+constexpr size_t kMostWaitingRuns = 4096;
+constexpr size_t kMostWaitingBytes = 8 * MiB;
+
+}  // namespace
+
+bool RunQueue::is_full() const {
+  return waiting_.size() >= kMostWaitingRuns || waiting_bytes_ >= kMostWaitingBytes;
+}
+
+void RunQueue::add(client::Delivery delivery, bool is_serial) {
+  waiting_bytes_ += delivery.message.data.size();
+  link(waiting_.emplace_back(std::make_shared<Run>(Run{std::move(delivery), is_serial})));
+}
+
+void RunQueue::link(const RunPtr& run) {
+  const client::Message& message = run->delivery.message;
+  if (run->is_serial) run->serial_before = std::exchange(last_serial_, run);
+  if (run->is_order() && !message.key.empty())
+    run->same_key_before = std::exchange(last_by_key_[{message.topic, message.key}], run);
+}
+
+RunQueue::Run* RunQueue::take_next() {
+  const size_t jobs = std::ranges::count(running_, false, &Run::is_serial);
+  const auto next = std::ranges::find_if(waiting_, [&](const RunPtr& run) {
+    return run->serial_before.expired() && run->same_key_before.expired() &&
+           (run->is_serial || jobs < job_slots_);
+  });
+  if (next == waiting_.end()) return nullptr;
+  waiting_bytes_ -= (*next)->delivery.message.data.size();
+  running_.splice(running_.end(), waiting_, next);
+  return running_.back().get();
+}
+
+void RunQueue::remove(const Run& run) {
+  const auto last = last_by_key_.find({run.delivery.message.topic, run.delivery.message.key});
+  if (last != last_by_key_.end() && last->second.lock().get() == &run) last_by_key_.erase(last);
+  running_.remove_if([&](const RunPtr& each) { return each.get() == &run; });
+}
+
+void RunQueue::drop_waiting() {
+  waiting_.clear();
+  waiting_bytes_ = 0;
+  last_serial_.reset();
+  last_by_key_.clear();
+  for (const RunPtr& run : running_) link(run);
+}
+
+bool RunQueue::has_state_turn(const std::string& topic) const {
+  const auto is_turn = [&](const RunPtr& run) {
+    return !run->is_order() && run->delivery.message.topic == topic;
+  };
+  return std::ranges::any_of(running_, is_turn) || std::ranges::any_of(waiting_, is_turn);
+}
+
+bool RunQueue::is_running(uint32_t source, uint64_t seq) const {
+  return std::ranges::any_of(running_, [&](const RunPtr& run) {
+    return run->delivery.source == source && run->delivery.seq == seq;
+  });
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,80 @@
+// The handlers of the requests that `toruscast apply` has to itself.
+#include "daemon/session.h"
+#include "state/revocation.h"
+
+namespace toruscast {
+namespace {
+
+// Each costs a role for every source.
+constexpr size_t kMaxDescribedTopics = 256;
+
+TopicRole role_of(std::string_view topic, const Controller& controller, const state::Table& table) {
+  TopicRole role;
+  const auto kept = table.topics().find(topic);
+  const auto dropped = table.dropped_topics().find(topic);
+  if (dropped != table.dropped_topics().end()) role.state_until = dropped->second;
+  // A retirement without its last seq may be long over, and the topic back.
+  if (kept != table.topics().end() && controller.could_publish(topic, Seq(UINT64_MAX))) {
+    role.kind = TopicRole::kState;
+    role.kept_from = kept->second;
+    if (const size_t keys = state::withheld_slots(controller, table, topic).size(); keys > 0)
+      role.withheld =
+          state::explain_withholding(controller, fmt::format("{} of its keys of {}", keys, topic));
+  } else if (controller.may_publish(topic) && role.state_until != state::kRetired) {
+    role.kind = TopicRole::kOrdered;
+  } else if (controller.could_publish(topic, Seq())) {
+    role.kind = TopicRole::kRetired;
+    role.last_seq = controller.retired_after(topic).value_or(Seq(UINT64_MAX));
+  }
+  return role;
+}
+
+StreamDescription describe_log(Source source, const Log& log) {
+  const EntryPtr newest = log.newest(source);
+  return {.source = source,
+          .delivered = log.delivered(source),
+          .newest = newest ? newest->id() : EntryId{},
+          .newest_seq = seq_after(newest.get()) - 1};
+}
+
+}  // namespace
+
+Session::Progress Session::handle(const request::DescribeTopics& request, Turn) {
+  if (request.topics.size() > kMaxDescribedTopics) {
+    return answer(reply::Refused{fmt::format("name at most {} topics", kMaxDescribedTopics)});
+  }
+  const Status status = core_.status(core_.time_for_answer());
+  const std::vector<Controller>& controllers = core_.settings().controllers;
+  reply::Streams reply;
+  std::set<std::string> configured;
+  for (const Controller& controller : controllers) {
+    const Source source = controller.source;
+    StreamDescription& stream = reply.streams.emplace_back(describe_log(source, core_.log()));
+    stream.is_configured = true;
+    stream.is_ready =
+        !status.paused &&
+        std::ranges::find(status.sources, source, &SourceStatus::source)->state == State::kReady;
+    for (const std::string_view topic : request.topics)
+      stream.roles.push_back(role_of(topic, controller, core_.keeper().table(source)));
+    configured.insert(controller.topics.begin(), controller.topics.end());
+  }
+  for (const Source source : core_.log().sources()) {
+    if (std::ranges::count(controllers, source, &Controller::source) > 0) continue;
+    StreamDescription& stream = reply.streams.emplace_back(describe_log(source, core_.log()));
+    stream.is_ready = true;
+    stream.roles.assign(request.topics.size(),
+                        {.kind = TopicRole::kRetired, .last_seq = stream.delivered});
+  }
+  reply.configured_topics.assign(configured.begin(), configured.end());
+  for (const std::string_view topic : request.topics) {
+    if (status.unknown_source || std::ranges::count(status.foreign_topics, topic) > 0)
+      reply.foreign_topics.emplace_back(topic);
+  }
+  return answer(reply);
+}
+
+Session::Progress Session::handle(const request::RegisterCursor& request, Turn) {
+  return answer(reply::CursorRegistered{core_.cursors().add(request.name)});
+}
+
+}  // namespace toruscast

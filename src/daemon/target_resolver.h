@@ -1,0 +1,24 @@
+#pragma once
+
+#include "config/config.h"
+#include "config/hostlist.h"
+
+namespace toruscast {
+
+// Turns the hostlist of a publish into the targets that are signed with the message.
+class TargetResolver {
+ public:
+  explicit TargetResolver(const Config& config) : config_(config) {}
+
+  // The encoded Targets, which last until the next call.
+  Result<ByteSpan> resolve(std::string_view hostlist);
+
+ private:
+  const Config& config_;
+  std::optional<Hosts> hosts_;  // parsed on first use, since most nodes never need their names
+  // A publish that finds the controller busy comes again in each turn.
+  std::string last_hostlist_;
+  Bytes last_targets_;
+};
+
+}  // namespace toruscast

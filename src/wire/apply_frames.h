@@ -1,0 +1,92 @@
+// The requests and replies that `toruscast apply` has to itself. See docs/client-protocol.md.
+#pragma once
+
+#include <tuple>
+#include <vector>
+
+#include "wire/entry.h"
+
+namespace toruscast {
+
+// What a source's new messages on one topic are, as of the newest entry that a node has.
+struct TopicRole {
+  enum Kind : uint8_t {
+    kNone,     // the source has never had the right to publish it
+    kOrdered,  // orders
+    kState,    // values of keys
+    kRetired,  // it has given the topic up, but its stream may hold older orders
+  };
+  uint8_t kind = kNone;
+  // For kState, the first entry that counts. Earlier entries may hold orders.
+  Index kept_from;
+  // For kRetired, the last seq that the node accepts on the topic.
+  Seq last_seq;
+  // If the source has dropped the topic's state, the last seq that may have been state.
+  Seq state_until;
+  // If the node withholds some of the source's keys after a revocation, the reason.
+  std::string withheld;
+
+  auto fields() { return std::tie(kind, kept_from, last_seq, state_until, withheld); }
+};
+
+struct StreamDescription {
+  Source source;
+  bool is_configured = false;  // otherwise only the log knows it, and it gets no new messages
+  bool is_ready = false;
+  Seq delivered;
+  EntryId newest;
+  Seq newest_seq;  // the last that `newest` has. It is below `delivered` right after a skip.
+  std::vector<TopicRole> roles;  // in the order of the request's topics
+
+  auto fields() {
+    return std::tie(source, is_configured, is_ready, delivered, newest.index, newest.digest,
+                    newest_seq, roles);
+  }
+};
+
+namespace request {
+
+// Answered by Streams.
+struct DescribeTopics {
+  static constexpr uint8_t kType = 15;
+  std::vector<std::string_view> topics;
+  auto fields() { return std::tie(topics); }
+};
+// Tells the node that a cursor with this name is in use. Answered by CursorRegistered.
+struct RegisterCursor {
+  static constexpr uint8_t kType = 16;
+  Digest name{};
+  auto fields() { return std::tie(name); }
+};
+
+}  // namespace request
+
+namespace reply {
+
+struct Streams {
+  static constexpr uint8_t kType = 15;
+  std::vector<StreamDescription> streams;
+  std::vector<std::string> configured_topics;  // of all controllers, to suggest in place of a typo
+  // Those of the request's topics of which a source may have keys, although the node's config does
+  // not give it the topic, or does not have the source.
+  std::vector<std::string> foreign_topics;
+  auto fields() { return std::tie(streams, configured_topics, foreign_topics); }
+};
+struct CursorRegistered {
+  static constexpr uint8_t kType = 16;
+  // The node is sure that no cursor of that name has ever been in use on it.
+  bool is_first_use = false;
+  auto fields() { return std::tie(is_first_use); }
+};
+// A subscription has sent all that it is going to send of `source` up to `seq`. The entry is the
+// node's newest, so its digest covers those messages and the one that may follow this reply.
+struct Progress {
+  static constexpr uint8_t kType = 17;
+  Source source;
+  Seq seq;
+  EntryId newest;
+  auto fields() { return std::tie(source, seq, newest.index, newest.digest); }
+};
+
+}  // namespace reply
+}  // namespace toruscast
