@@ -13,6 +13,9 @@ class Miswiring(FaultTest):
         super().setUp()
         self.node = self.nodes[13]
         self.config = read_config(self.node)
+        # Another id or shape asks for other sentinels' keys, so it lists every node, as a controller does.
+        listed = [peer for node in self.nodes for peer in read_config(node)["peer"]]
+        self.config["peer"] = list({peer["node"]: peer for peer in listed}.values())
         self.ports = {neighbour["port"]: neighbour for neighbour in self.config["neighbour"]}
 
     def swap(self, field, one, other):
@@ -73,6 +76,7 @@ class Miswiring(FaultTest):
 
     def test_another_shape(self):
         self.config["shape"] = "3x3x4"
+        self.config["peer"] += [self.config["peer"][0] | {"node": node} for node in range(27, 36)]
         self.expect("another shape", ["-x"], told=14)
 
     def test_another_cluster(self):
