@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <chrono>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -104,16 +105,22 @@ Result<> take_key(Json& object, std::string& key) {
   return {};
 }
 
-// A time of this century in another unit would be read as 1970, or as never.
+// Seconds would be read as a day in 1970, and the finer units as never. Since any large number is a
+// fair way to say never, those are recognised only within a year of the present.
+const char* other_unit_of(uint64_t time) {
+  using namespace std::chrono;
+  if (time >= 1'000'000'000 && time < 100'000'000'000) return "seconds";
+  const auto is_near = [now = floor<seconds>(system_clock::now().time_since_epoch())](uint64_t s) {
+    return abs(seconds(s) - now) < years(1);
+  };
+  if (is_near(time / 1'000'000)) return "microseconds";
+  return is_near(time / 1'000'000'000) ? "nanoseconds" : nullptr;
+}
+
 Result<> take_expiry(const Json& expiry, uint64_t& unix_ms) {
-  constexpr uint64_t kYear2001 = 1'000'000'000;
-  constexpr uint64_t kYear2100 = 4'102'444'800;
-  constexpr std::pair<uint64_t, const char*> kOtherUnits[] = {
-      {1, "seconds"}, {1'000'000, "microseconds"}, {1'000'000'000, "nanoseconds"}};
   if (!expiry.is_number_unsigned()) return fail("\"expires_unix_ms\" must be a whole number");
   unix_ms = expiry;
-  for (const auto& [per_second, unit] : kOtherUnits) {
-    if (unix_ms / per_second < kYear2001 || unix_ms / per_second > kYear2100) continue;
+  if (const char* const unit = other_unit_of(unix_ms)) {
     return fail("\"expires_unix_ms\" is {}, which is a time in {}; give it in milliseconds",
                 unix_ms, unit);
   }

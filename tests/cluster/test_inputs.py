@@ -4,6 +4,7 @@ import base64
 import json
 import re
 import tempfile
+import time
 import tomllib
 import unittest
 from pathlib import Path
@@ -32,8 +33,8 @@ class JsonLines(ClusterTest):
     def test_an_expiry_in_another_unit_is_refused(self):
         self.assert_refused([
             (message_line(b"", expires_unix_ms=1_800_000_000), "a time in seconds"),
-            (message_line(b"", expires_unix_ms=1_800_000_000 * 10**6), "a time in microseconds"),
-            (message_line(b"", expires_unix_ms=1_800_000_000 * 10**9), "a time in nanoseconds")])
+            (message_line(b"", expires_unix_ms=time.time_ns() // 1000), "a time in microseconds"),
+            (message_line(b"", expires_unix_ms=time.time_ns()), "a time in nanoseconds")])
 
     def test_a_line_that_cannot_be_read_says_why(self):
         line = message_line(b"")
