@@ -31,6 +31,9 @@ Result<Arrival> Arrival::plan(const PublishOptions& options) {
     arrival.needed_ = watched->size();
     return arrival;
   }
+  if (whom.size() > 1 && whom.starts_with('0')) {
+    return fail("--wait {} is no count, with its leading zero; for a host, write its name", whom);
+  }
   std::from_chars(whom.data(), whom.data() + whom.size(), arrival.needed_);
   if (arrival.needed_ == 0 || arrival.needed_ > watched->size()) {
     return fail("a count for --wait is from 1 to {}; for the node with that id, write [{}]",

@@ -63,6 +63,10 @@ class KeysAndNumbers(ClusterTest):
     def test_the_lab_reads_a_number_with_a_leading_zero_as_decimal(self):
         self.assertEqual(self.nodes[10].publish(b""), {"source": 10, "seq": 1})
 
+    def test_the_number_of_a_host_is_not_taken_for_a_count_nor_a_count_for_a_node(self):
+        for whom, cause in ("007", "leading zero"), ("  7", "white space"):
+            self.assert_fails(self.nodes[10].try_command("publish", "--topic", "launch", "--wait", whom), cause)
+
     def test_a_key_may_have_been_pasted_into_an_editor(self):
         node = self.nodes[10]
         node.stop()
