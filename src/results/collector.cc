@@ -10,10 +10,12 @@ namespace {
 constexpr Duration kAskAgainAfter = 500ms;
 // A node that has stopped answering is reported as silent, whatever it last said.
 constexpr Duration kSilentAfter = 3s;
-// So many retries follow each other quickly. They take in three trees, which two liars cannot all
-// block. Then the wait doubles up to kAskAgainAfter, since those who are left are probably dead.
-constexpr size_t kQuickRetries = 8;
-constexpr size_t kStandingQueries = 16;
+// So many retries follow each other quickly, which is nearly always enough to get past two liars
+// beside a dead rack. After that they come every kAskAgainAfter: the silent are probably dead.
+constexpr size_t kQuickRetries = 64;
+// Repeated queries leave this much of the burst to first ones.
+constexpr Duration kReserve = Duration(1s) * kQueryCostBurst / 2 / kQueryCostPerS;
+constexpr size_t kStandingQueries = 32;
 constexpr Duration kDiskWait = 2ms;
 
 // All open inquiries together. Each target may hold an error of its own.
@@ -127,9 +129,7 @@ bool Collector::receive(Port port, const ResultAnswers& frame) {
 // Long enough for an interim answer from the farthest node of a torus that is not overloaded.
 Duration Collector::patience(const Inquiry& inquiry) const {
   const Duration quick = Responder::kInterimAfter + 30ms + 2ms * settings_.shape.diameter();
-  const size_t doublings =
-      std::clamp(inquiry.retries_, kQuickRetries, kQuickRetries + 4) - kQuickRetries;
-  return std::min<Duration>(quick * (1 << doublings), std::max(quick, kAskAgainAfter));
+  return inquiry.retries_ < kQuickRetries ? quick : std::max(quick, kAskAgainAfter);
 }
 
 void Collector::send_query(Inquiry& inquiry, Time now) {
@@ -185,16 +185,18 @@ Time Collector::look_at_self(Inquiry& inquiry, Time now) {
   return self->ask_at = now + (result ? Responder::kInterimAfter : kDiskWait);
 }
 
-// The inquiry that has been due for longest goes first.
 Time Collector::step(Time now) {
   forget_abandoned();
   Time wake = Time::max();
   for (const auto& inquiry : inquiries_) wake = std::min(wake, look_at_self(*inquiry, now));
+  const auto due_at = [this](const std::shared_ptr<Inquiry>& inquiry) {
+    const Time affordable_at = cost_.available_at() + (inquiry->queries_ > 0 ? kReserve : 0s);
+    return std::pair(std::max(inquiry->ask_at_, affordable_at), inquiry->ask_at_);
+  };
   while (!inquiries_.empty()) {
-    Inquiry& first = **std::ranges::min_element(inquiries_, {}, &Inquiry::ask_at_);
-    const Time due = std::max(first.ask_at_, cost_.available_at());
-    if (now < due) return std::min(wake, due);
-    send_query(first, now);
+    const auto& first = *std::ranges::min_element(inquiries_, {}, due_at);
+    if (const Time due = due_at(first).first; now < due) return std::min(wake, due);
+    send_query(*first, now);
   }
   return wake;
 }

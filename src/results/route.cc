@@ -9,7 +9,7 @@ namespace {
 
 // Barring half of the nodes bars both of two liars once in four times, and leaves nearly all of a
 // torus of three dimensions connected. Thinner tori and narrow passages need the smaller shares.
-constexpr std::array<uint8_t, 6> kBarredShares{128, 64, 128, 0, 128, 16};
+constexpr std::array<uint8_t, 7> kBarredShares{128, 64, 128, 128, 96, 128, 16};
 
 bool is_barred(const Route& route, NodeId node) {
   return route.barred_256ths > 0 &&
@@ -20,9 +20,12 @@ bool is_barred(const Route& route, NodeId node) {
 
 Route Route::for_attempt(const Shape& shape, size_t attempt, uint64_t seed) {
   if (attempt == 0 || shape.links() == 0) return {};
-  const size_t turn = (attempt - 1) / 2;
-  if (attempt % 2 == 1) return {.tree = static_cast<uint8_t>(turn % shape.links())};
-  return {.barred_256ths = kBarredShares[turn % kBarredShares.size()], .seed = seed};
+  // Once each tree has had a turn, another helps only if the faults have changed.
+  const size_t trees_every = attempt <= 2 * shape.links() ? 2 : 8;
+  if (attempt % trees_every == 1) {
+    return {.tree = static_cast<uint8_t>(attempt / trees_every % shape.links())};
+  }
+  return {.barred_256ths = kBarredShares[attempt % kBarredShares.size()], .seed = seed};
 }
 
 bool Route::allows_parent(const Shape& shape, NodeId root, NodeId child, Port port) const {

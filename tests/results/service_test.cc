@@ -303,10 +303,20 @@ TEST(Results, QueriesAreLimitedInRateAndInMemory) {
   EXPECT_NE(torus.ask(), nullptr);
 }
 
+TEST(Results, ANewInquiryDoesNotWaitBehindRetriesForADeadNode) {
+  Torus torus("3x3");
+  torus[8].is_dead = true;
+  std::vector<std::shared_ptr<const Inquiry>> open;
+  for (int each = 0; each < 100; ++each) open.push_back(torus.ask());
+  torus.run(2s);
+  const auto inquiry = torus.ask({NodeId(1)});
+  EXPECT_TRUE(torus.run(2 * torus.latency, [&] { return inquiry->is_finished(); }));
+}
+
 // A change to any bound belongs in docs/results.md too.
 TEST(Results, TakeTheMemoryThatTheDocumentSays) {
   Settings settings{.shape = *Shape::parse("16x16x16"), .controllers = {{Source(0), NodeId(0)}}};
-  EXPECT_NEAR(double(ResultService::most_bytes(settings)) / MiB, 7.4, 0.05);
+  EXPECT_NEAR(double(ResultService::most_bytes(settings)) / MiB, 8.1, 0.05);
   settings.self = NodeId(1);
   EXPECT_NEAR(double(ResultService::most_bytes(settings)) / MiB, 1.1, 0.05);
 }
