@@ -121,3 +121,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "the publishers on {{ $labels.instance }} mostly wait for slow nodes"
+
+      # A restart or a retry may mend it, so it gets two minutes.
+      - alert: ToruscastApplyUnwell
+        expr: sum without (state) (toruscast_appliers{state=~"failing|stuck|dead"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "the apply of {{ $labels.topic }} on {{ $labels.instance }} is failing, stuck or dead"

@@ -132,19 +132,21 @@ Duration Collector::patience(const Inquiry& inquiry) const {
   return inquiry.retries_ < kQuickRetries ? quick : std::max(quick, kAskAgainAfter);
 }
 
+// All who are silent are asked together, so that each of them is tried on every route.
 void Collector::send_query(Inquiry& inquiry, Time now) {
-  const auto is_asked = [&](const Inquiry::Target& target) {
-    return is_open(target.result) && target.node != settings_.self;
-  };
+  auto open = inquiry.targets_ | std::views::filter([&](const Inquiry::Target& target) {
+                return is_open(target.result) && target.node != settings_.self;
+              });
+  const bool is_retry = std::ranges::any_of(open, [&](const Inquiry::Target& target) {
+    return target.silent_since && now >= target.ask_at;
+  });
   Bytes wanted(bitmap_bytes(settings_.shape.nodes()));
   size_t count = 0;
-  bool is_retry = false;
   inquiry.ask_at_ = Time::max();
-  for (Inquiry::Target& target : inquiry.targets_ | std::views::filter(is_asked)) {
-    if (now >= target.ask_at) {
+  for (Inquiry::Target& target : open) {
+    if (now >= target.ask_at || (is_retry && target.silent_since)) {
       set_bit(wanted, target.node.value);
       ++count;
-      is_retry |= target.silent_since.has_value();
       target.silent_since = target.silent_since.value_or(now);
       target.ask_at = now + patience(inquiry);
     }

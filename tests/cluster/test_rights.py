@@ -103,6 +103,25 @@ class Rights(ClusterTest):
         self.assertIn("nothing to force" if "nothing to skip" in error else "operate = true", forced)
         return "nothing to skip" in error
 
+    def test_only_a_grant_lets_a_user_report_results(self):
+        self.grant({"users": [str(SCHEDULER.uid)], "apply": ["launch"]},
+                   {"users": [str(READER.uid)], "apply": ["routes"]})
+        cursors = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        cursors.chmod(0o777)
+        self.controller.publish(b"", "--to", "0")
+
+        def apply_as(user):
+            return self.ask(user, "apply", "--topic", "launch", "--cursor", cursors / str(user.uid), "--from-start",
+                            "--count", 1, "--", "sleep", "1")
+
+        unheard = apply_as(READER)
+        self.assertEqual(unheard.returncode, 0)
+        self.assertIn(b'apply = ["launch"]', unheard.stderr)
+        self.assertIn(b"no apply is running", self.ask(READER, "applied", 1).stdout)
+        self.assertIn(b"operate = true", self.ask(SCHEDULER, "forget-apply", "any").stderr)
+        self.assertEqual(apply_as(SCHEDULER).stderr, b"")
+        self.assertEqual(self.ask(READER, "applied", 1).returncode, 0)
+
     def test_sighup_applies_the_grants_and_names_what_needs_a_restart(self):
         self.grant({"users": [str(SCHEDULER.uid)], "publish": ["launch"]})
         connected = self.enterContext(subprocess.Popen(

@@ -201,6 +201,25 @@ TEST(Results, TwoLiarsAndADeadPlaneHideNothing) {
                                      times[90] / 1ms, times.back() / 1ms));
 }
 
+// Otherwise the two would take turns at the routes, and one of them would never get a tree.
+TEST(Results, ANodeThatFallsSilentLaterIsAskedTogetherWithOneThatIsDead) {
+  Torus torus("3x3");
+  torus[4].is_dead = true;
+  torus[8].result = kRunning;
+  const auto inquiry = torus.ask();
+  torus.run(100ms);
+  torus[8].is_dead = true;
+  torus.run(600ms);
+  size_t queries = 0;
+  torus.on_frame = [&](NodeId, Port, ByteSpan frame) {
+    const ResultQuery query = decode_as<ResultQuery>(frame).value();
+    EXPECT_TRUE(has_bit(query.wanted, 4) && has_bit(query.wanted, 8));
+    ++queries;
+  };
+  torus.run(1s);
+  EXPECT_GT(queries, 0);
+}
+
 TEST(Results, AnOldSuccessCannotBeReplayed) {
   Torus torus("3x3");
   Bytes recorded;
@@ -238,8 +257,7 @@ TEST(Results, ARevokedKeyAsksNothing) {
   Torus torus("3x3");
   torus[1].settings.controllers[0].keys[0].last_seq = Seq(100);
   torus[2].settings.controllers[0].keys.push_back(
-      {.verifier = lab::make_key(std::nullopt, NodeId(0), Generation(1)).verifier,
-       .starts_after = EntryId()});
+      {.verifier = std::make_shared<NamedKey>(1), .starts_after = EntryId()});
   const auto inquiry = torus.ask();
   torus.run(2s);
   EXPECT_THAT(nodes_with(kSilence, *inquiry, torus.now), ElementsAre(1, 2));

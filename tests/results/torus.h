@@ -5,11 +5,23 @@
 #include <map>
 #include <memory>
 
-#include "lab/sim/keys.h"
 #include "results/service.h"
 #include "torus/shortest_paths.h"
 
 namespace toruscast::results {
+
+// Stands in for a real signature, which would take most of the time.
+struct NamedKey final : Signer, Verifier {
+  explicit NamedKey(uint8_t its_name) : name(its_name) {}
+  Bytes sign(ByteSpan statement) const override {
+    const Digest digest = sha256(statement);
+    return {name, digest[0], digest[1], digest[2], digest[3], digest[4], digest[5], digest[6]};
+  }
+  bool verify(ByteSpan statement, ByteSpan signature) const override {
+    return same_bytes(sign(statement), signature);
+  }
+  uint8_t name;
+};
 
 // Node 0 is the controller. Each node has succeeded until it is told otherwise.
 class Torus {
@@ -51,14 +63,14 @@ class Torus {
   };
 
   explicit Torus(std::string_view sides, uint64_t seed = 1) : shape(*Shape::parse(sides)) {
-    const lab::KeyPair pair = lab::make_key(std::nullopt, NodeId(0), Generation());
+    const auto signing_key = std::make_shared<NamedKey>(0);
     for (NodeId id; id.value < shape.nodes(); ++id) {
       Settings settings{.shape = shape, .self = id, .controllers = {{Source(0), NodeId(0)}}};
-      settings.controllers[0].keys = {{.verifier = pair.verifier, .mac_key = key_of(id)}};
+      settings.controllers[0].keys = {{.verifier = signing_key, .mac_key = key_of(id)}};
       if (id == NodeId(0)) {
         keys = std::make_shared<std::vector<MacKey>>();
         for (const NodeId each : shortest_path_preorder(shape, id)) keys->push_back(key_of(each));
-        settings.signer = pair.signer;
+        settings.signer = signing_key;
         settings.mac_keys = keys;
         settings.nonce = seed << 32;
       }
