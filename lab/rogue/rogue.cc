@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "lab/rogue/false_results.h"
 #include "lab/rogue/forger.h"
 #include "lab/rogue/perjury.h"
 #include "lab/rogue/stale_state.h"
@@ -83,6 +84,12 @@ void Rogue::send(Port port, const Frame& frame) {
   }
   if (const auto* answer = std::get_if<RollAnswer>(&frame); act && answer) {
     return below_.send(port, perjure(*answer, store_.delivered(answer->source), scratch_));
+  }
+  if (act && std::holds_alternative<ServiceFrame>(frame)) {
+    for (const Bytes& lie : falsify_results(std::get<ServiceFrame>(frame).bytes)) {
+      if (below_.has_room(port)) below_.send(port, ServiceFrame{lie});
+    }
+    return;
   }
   if (const auto* page = std::get_if<RowsSent>(&frame); act && page) {
     return below_.send(port, falsify(*page, act->gang, scratch_));

@@ -4,6 +4,7 @@
 
 #include "base/fd.h"
 #include "base/parse_number.h"
+#include "cli/applied.h"
 #include "cli/commands.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
@@ -105,8 +106,10 @@ void define_publish(CLI::App& app, Commands& commands) {
   auto* key = command->add_option("--key", options.key, "What the message is about");
   auto* id = command->add_option("--id", options.id, "A retry with the same id is not sent twice");
   auto* wait =
-      command->add_option("--wait", options.wait, "Until these nodes have it on disk")
-          ->type_name("all|COUNT|HOSTLIST")
+      command
+          ->add_option("--wait", options.wait,
+                       "Until these nodes have it on disk, or all its targets have applied it")
+          ->type_name("all|COUNT|HOSTLIST|applied")
           ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
   auto* timeout = add_seconds(command, "--timeout", options.timeout_s,
                               "Then give up. By default never, or 30 s with --wait");
@@ -185,6 +188,26 @@ void define_apply(CLI::App& app, Commands& commands) {
       ->add_option_function<std::vector<std::string>>(
           "command", must_follow_dashes, "After --. It reads the message on standard input")
       ->required();
+}
+
+void define_applied(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand("applied", "On a controller, show a message's results");
+  auto& options = commands.bind(command, applied);
+  add_socket(command, options.socket);
+  auto* seq = add_number(command, "seq,--seq", options.seq, "As `publish` has printed it");
+  auto* topic = command->add_option("--topic", options.topic, "Or a state topic's newest value")
+                    ->excludes(seq);
+  command->add_option("--key", options.key, "With this key")->needs(topic);
+  command->add_option("--nodes", options.nodes, "Ask only these of its targets")
+      ->type_name("HOSTLIST");
+  command->add_flag("--wait", options.wait, "Until every target has finished");
+  add_seconds(command, "--timeout", options.timeout_s, "By default 3 s, or 30 s with --wait");
+  command->add_flag("--json", options.json, "Answer in JSON");
+
+  command = app.add_subcommand("forget-apply", "Stop expecting an `apply` that is gone for good");
+  auto& gone = commands.bind(command, forget_apply);
+  add_socket(command, gone.socket);
+  command->add_option("name", gone.name, "Its cursor, as `status` shows it")->required();
 }
 
 void define_init(CLI::App& app, Commands& commands) {
@@ -365,7 +388,7 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
   for (auto* define :
-       {define_publish, define_subscribe, define_get, define_apply, define_status,
+       {define_publish, define_subscribe, define_get, define_apply, define_applied, define_status,
         define_monitoring, define_skip_gap, define_forget_ids, define_force_recovery,
         define_end_epoch, define_last_entry, define_init, define_key, define_log, define_trees}) {
     define(app, commands);

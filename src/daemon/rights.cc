@@ -149,6 +149,8 @@ ClientRights AccessPolicy::rights_of_peer(int socket) const {
     const auto is_granted = [&](gid_t id) { return each.groups.contains(id); };
     if (!each.users.contains(peer.uid) && std::ranges::none_of(peer_groups, is_granted)) continue;
     rights.topics.insert(rights.topics.end(), each.grant.publish.begin(), each.grant.publish.end());
+    rights.applied_topics.insert(rights.applied_topics.end(), each.grant.apply.begin(),
+                                 each.grant.apply.end());
     rights.operates |= each.grant.operate;
   }
   return rights;

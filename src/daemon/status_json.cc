@@ -167,7 +167,7 @@ Json describe_appliers(const results::ResultStore& store, Time now) {
 
 }  // namespace
 
-std::string status_json(Core& core, Time now) {
+std::string status_json(const Core& core, Time now) {
   const Config& config = core.config();
   const Status status = core.status(now);
 

@@ -5,6 +5,6 @@
 namespace toruscast {
 
 // One line. docs/client-protocol.md lists its fields.
-std::string status_json(Core& core, Time now);
+std::string status_json(const Core& core, Time now);
 
 }  // namespace toruscast
