@@ -15,6 +15,7 @@ import os
 import re
 import socket
 import struct
+import warnings
 from typing import NamedTuple, Optional
 
 __all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "status"]
@@ -218,11 +219,15 @@ class Publisher(_Connection):
             hostlist = to if isinstance(to, (str, bytes)) else ",".join(map(str, to))
             message += _extension(1, b"\1" + _sized(hostlist))
         try:
-            return self._ask(_PUBLISH, message, _ACKNOWLEDGED, timeout).numbers("IQ")
+            answer = self._ask(_PUBLISH, message, _ACKNOWLEDGED, timeout)
+            place, warning = answer.numbers("IQ"), answer.extensions().get(2)
         except (Refused, Unknown):
             raise
         except Error as error:
             raise Unknown(str(error)) from None
+        if warning:
+            warnings.warn(warning.decode(), RuntimeWarning, stacklevel=2)
+        return place
 
 
 class Subscriber(_Connection):

@@ -41,6 +41,9 @@ struct Answer {
   uint32_t source = 0;
   uint64_t seq = 0;
   std::string error;
+  // With kAcknowledged: the id was used for that seq, but by an earlier release, and the controller
+  // can no longer tell whether for this very message. Empty otherwise.
+  std::string warning;
 };
 
 class Publisher {

@@ -118,7 +118,9 @@ Answer refusal(std::string reason) {
 
 std::string to_json(const Answer& answer) {
   if (answer.outcome == Answer::kAcknowledged) {
-    return fmt::format(R"({{"source":{},"seq":{}}})", answer.source, answer.seq);
+    return fmt::format(
+        R"({{"source":{},"seq":{}{}}})", answer.source, answer.seq,
+        answer.warning.empty() ? "" : R"(,"warning":)" + json_string(answer.warning));
   }
   return fmt::format(R"({{"error":{},"outcome":"{}"}})", json_string(answer.error),
                      answer.outcome == Answer::kRefused ? "refused" : "unknown");
@@ -155,6 +157,7 @@ Result<> publish_lines(const PublishOptions& options, Input& input) {
     print_line(to_json(answer));
     std::fflush(stdout);
     ++lines;
+    if (!answer.warning.empty()) warn(fmt::format("line {}: {}", lines, printable(answer.warning)));
     if (answer.outcome != Answer::kAcknowledged && failed++ == 0) {
       first_failure = fmt::format("line {}: {}", lines, printable(answer.error));
     }
@@ -214,6 +217,7 @@ Result<> publish_one(const PublishOptions& options, Input& input) {
   } else if (publisher) {
     answer = publish_by(arrival ? arrival->deadline() : deadline, *publisher, message);
   }
+  if (!answer.warning.empty()) warn(printable(answer.warning));
   if (arrival && answer.outcome == Answer::kAcknowledged) return arrival->await(answer);
 
   if (options.json) print_line(to_json(answer));

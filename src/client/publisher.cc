@@ -19,7 +19,10 @@ Answer to_answer(Connection& connection, const Reply& reply) {
     return {.outcome = Answer::kUnknown, .error = std::string(unknown->reason)};
   }
   const auto done = expect<reply::Acknowledged>(connection, reply);
-  return {.outcome = Answer::kAcknowledged, .source = done.source.value, .seq = done.seq.value};
+  return {.outcome = Answer::kAcknowledged,
+          .source = done.source.value,
+          .seq = done.seq.value,
+          .warning = std::string(done.warning.value)};
 }
 
 }  // namespace

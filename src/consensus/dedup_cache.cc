@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "base/parse_number.h"
 #include "wire/codec.h"
+#include "wire/content_hash.h"
 
 namespace toruscast {
 namespace {
@@ -21,7 +22,10 @@ std::optional<Seq> lower_bound_of(std::string_view id) {
 
 }  // namespace
 
-const size_t DedupCache::kMaxBytes = kRememberedPublishIds * (sizeof(Known) + 2 * sizeof(Place));
+// A controller has at most a window of entries that are not in its log.
+const size_t DedupCache::kMaxBytes =
+    kRememberedPublishIds * 2 * sizeof(Place) +
+    kWindowEntries * (kMaxEntryBytes / kLeastMessageBytes) * sizeof(Known);
 
 std::optional<std::string> DedupCache::obstacle() const {
   if (loaded_ || !history_.missing()) return std::nullopt;
@@ -40,7 +44,8 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
   if (id.empty()) return std::nullopt;
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
   if (!std::exchange(loaded_, true)) load();
-  if (const auto seq = look_up(hash_publish_id(message.topic, id))) return seq;
+  if (const auto first = look_up(hash_publish_id(message.topic, id)))
+    return judge_retry(message, *first);
 
   const std::optional<Seq> bound = lower_bound_of(id);
   // This may be an old copy of the controller, whose replacement has sent the first try.
@@ -57,18 +62,56 @@ tl::expected<std::optional<Seq>, Refusal> DedupCache::find(const MessageView& me
   return std::nullopt;
 }
 
-void DedupCache::remember(const MessageView& message, Seq seq) {
-  if (!message.publish_id.empty()) insert(hash_publish_id(message.topic, message.publish_id), seq);
+tl::expected<std::optional<Seq>, Refusal> DedupCache::judge_retry(const MessageView& message,
+                                                                  const Known& first) const {
+  const auto refuse = [&](Refusal::Kind kind, std::string reason) {
+    return tl::unexpected(Refusal{kind, std::move(reason), first.seq});
+  };
+  if (first.content_hash == 0) {
+    return refuse(
+        Refusal::kUnchecked,
+        fmt::format("this id was used for seq {}, before ids were kept with their content, "
+                    "and that message is gone. Nothing was sent. Unless this is a retry "
+                    "of that very message, publish it with an id of its own",
+                    first.seq));
+  }
+  if (first.content_hash == hash_content(message)) return first.seq;
+  // Targets are node ids, so the same hosts are other bytes after a renumbering.
+  if (!message.targets.empty() && first.seq <= earlier_epoch_end_) {
+    return refuse(Refusal::kForgotten,
+                  fmt::format("this id was used for seq {}, before the renumbering, so its targets "
+                              "cannot be compared with these. Nothing was sent",
+                              first.seq));
+  }
+  return refuse(Refusal::kInvalid, describe_reused_id(first.seq));
+}
+
+void DedupCache::remember(const IdRecord& record) {
+  if (count_ >= kRememberedPublishIds)
+    complete_after_ = known(count_ + 1 - kRememberedPublishIds).seq;
+  const uint64_t unlogged = count_ - std::min(count_, history_.chain().count);
+  while (unlogged_.size() > unlogged) unlogged_.pop_front();
+  unlogged_.push_back({record.id, record.seq, record.content_hash});
+  link(++count_, record.id);
 }
 
 void DedupCache::load() {
   const uint64_t first = history_.first();
   complete_after_ = first > 1 ? history_.record(first).seq - 1 : history_.chain().begins_after;
-  for (uint64_t number = first; number <= history_.chain().count; ++number) {
-    const IdRecord record = history_.record(number);
+  count_ = history_.chain().count;
+  older_.resize(kRememberedPublishIds);
+  heads_.resize(kRememberedPublishIds);
+  for (uint64_t number = first; number <= count_; ++number) {
     // planted: restart-forgets-publish-ids
-    insert(record.id, record.seq);
+    link(number, history_.record(number).id);
   }
+}
+
+DedupCache::Known DedupCache::known(uint64_t number) const {
+  if (const uint64_t age = count_ - number; age < unlogged_.size())
+    return unlogged_[unlogged_.size() - 1 - age];
+  const IdRecord record = history_.record(number);
+  return {record.id, record.seq, record.content_hash};
 }
 
 // Multiply-shift hashing. Without the secret, a publisher could choose ids that all share a chain.
@@ -79,30 +122,18 @@ uint16_t DedupCache::hash_of(const ShortDigest& key) const {
 }
 
 // A head that is out of date leads into some other chain, where the key is not found.
-std::optional<Seq> DedupCache::look_up(const ShortDigest& key) const {
-  if (ring_.empty()) return std::nullopt;
-  const auto age = [this](Place place) { return static_cast<Place>(newest_ - place); };
-  for (Place place = heads_[hash_of(key)];; place = older_[place]) {
-    if (ring_[place].key == key) return ring_[place].seq;
-    if (age(older_[place]) <= age(place)) return std::nullopt;
+std::optional<DedupCache::Known> DedupCache::look_up(const ShortDigest& key) const {
+  const auto age = [this](Place place) { return static_cast<Place>(count_ - place); };
+  for (Place place = heads_[hash_of(key)]; age(place) < count_; place = older_[place]) {
+    if (const Known candidate = known(count_ - age(place)); candidate.key == key) return candidate;
+    if (age(older_[place]) <= age(place)) break;
   }
+  return std::nullopt;
 }
 
-void DedupCache::insert(const ShortDigest& key, Seq seq) {
-  if (look_up(key)) return;
-  if (ring_.empty()) {
-    ring_.reserve(kRememberedPublishIds);
-    older_.reserve(kRememberedPublishIds);
-    heads_.resize(kRememberedPublishIds);
-  }
-  if (++newest_ == ring_.size()) {
-    ring_.emplace_back();
-    older_.emplace_back();
-  } else {
-    complete_after_ = ring_[newest_].seq;
-  }
-  ring_[newest_] = {key, seq};
-  older_[newest_] = std::exchange(heads_[hash_of(key)], newest_);
+void DedupCache::link(uint64_t number, const ShortDigest& key) {
+  const auto place = static_cast<Place>(number);
+  older_[place] = std::exchange(heads_[hash_of(key)], place);
 }
 
 }  // namespace toruscast

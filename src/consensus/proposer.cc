@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "wire/content_hash.h"
 #include "wire/end_of_epoch.h"
 
 namespace toruscast {
@@ -16,7 +17,8 @@ Proposer::Proposer(Context& context, Stream& stream, Time now)
     : context_(context),
       stream_(stream),
       recovery_(std::in_place, context, stream, now),
-      ids_(context.store.id_history(stream.source()), context.settings.nonce) {}
+      ids_(context.store.id_history(stream.source()), context.settings.nonce,
+           stream.controller().earlier_epoch_end) {}
 
 void Proposer::link_down(Port port) {
   recovery_ ? recovery_->link_down(port) : replicator_->link_down(port);
@@ -49,8 +51,11 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     batch_.header.marks |= Header::kBacklogged;
     return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
   }
-  // Room is judged before compression, so that a message that has to wait is compressed only once.
-  const size_t size = std::max(encoded_size(uncompressed(message)), kLeastMessageBytes);
+  // Room is judged first, so that a message that has to wait is compressed and hashed only once.
+  const bool has_id = !message.publish_id.empty();
+  const size_t hash_bytes = has_id ? sizeof(StoredMessage::content_hash) : 0;
+  const size_t size =
+      std::max(encoded_size(uncompressed(message)) + hash_bytes, kLeastMessageBytes);
   if (context_.store.congested(source()) || !has_room_for(size)) {
     if (admission_) admission_->note_no_room();
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
@@ -61,7 +66,8 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
     close_batch();
   }
-  const StoredMessage stored = compress(message, scratch_);
+  StoredMessage stored = compress(message, scratch_);
+  if (has_id) stored.content_hash = hash_content(message);
   if (auto refusal = stamper_ ? stamper_->admit(stored, batch_.header.index, seq) : std::nullopt) {
     return tl::unexpected(std::move(*refusal));
   }
@@ -69,10 +75,10 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   batch_counted_size_ += size;
   batch_.body.reserve(kMaxEntryBytes);  // so that it is never moved
   append_stored(batch_.body, stored);
-  if (!message.publish_id.empty()) {
-    ids_after_batch_.extend(seq, hash_publish_id(message.topic, message.publish_id));
+  if (has_id) {
+    const ShortDigest id = hash_publish_id(message.topic, message.publish_id);
+    ids_.remember(ids_after_batch_.extend(seq, id, stored.content_hash));
   }
-  ids_.remember(message, seq);
   if (admission_) admission_->note_admitted(seq, size, batch_.header.count == 1);
   // No node enforces an end at such a seq. So this one only uses it up, and the client tries again.
   if (is_end && seq <= stream_.controller().cancelled_end) {

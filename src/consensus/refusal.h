@@ -2,6 +2,8 @@
 
 #include <string>
 
+#include "base/ids.h"
+
 namespace toruscast {
 
 // Why a controller did not admit a message.
@@ -11,9 +13,11 @@ struct Refusal {
     kNotReady,   // the controller is recovering
     kInvalid,    // it will never be admitted
     kForgotten,  // it may be a retry of a try that this controller does not remember
+    kUnchecked,  // its id was used for `first_seq`, whose content only that message itself can tell
   };
   Kind kind;
   std::string reason;
+  Seq first_seq;
 };
 
 }  // namespace toruscast

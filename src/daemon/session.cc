@@ -1,4 +1,6 @@
 #include "daemon/session.h"
+#include "daemon/first_try.h"
+#include "wire/content_hash.h"
 
 namespace toruscast {
 namespace {
@@ -195,7 +197,23 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     message.targets = *targets;
   }
   const Time now = turn.now;
-  const auto seq = core_.node().publish(message);
+  auto seq = core_.node().publish(message);
+  waits_for_entry_ = false;
+  if (!seq && seq.error().kind == Refusal::kUnchecked) {
+    const Seq first = seq.error().first_seq;
+    const FirstTry found = compare_with_first_try(message, first, core_);
+    waits_for_entry_ = found == FirstTry::kBeingRead;
+    if (found == FirstTry::kSame) {
+      seq = first;
+    } else if (waits_for_entry_ || !can_answer()) {
+      return Progress::kWaiting;
+    } else if (found == FirstTry::kDifferent) {
+      return answer(reply::Refused{describe_reused_id(first)});
+    } else {
+      return answer(reply::Acknowledged{
+          .source = *core_.node().own_source(), .seq = first, .warning = {seq.error().reason}});
+    }
+  }
   if (seq) {
     core_.trace({.event = TraceEvent::kAdmitted, .seq = *seq});
     unanswered_.push_back(*seq);
@@ -205,7 +223,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     refuse_at_ = Time::max();
     return Progress::kTaken;
   }
-  const auto& [kind, reason] = seq.error();
+  const auto& [kind, reason, first_seq] = seq.error();
   const bool may_wait = !is_out_of_patience(now);
   if (kind == Refusal::kBusy && (may_wait || !can_answer())) return Progress::kBusy;
   // One wait serves a whole pipeline, not one for each of its messages.

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxFileBytes = kRememberedPublishIds * sizeof(IdRecord) +
                                  kRememberedPublishIds / IdSnapshots::kPieceRecords * kBlockBytes;
 constexpr SegmentNumber kNoSegment{UINT32_MAX};
+// Set in a piece's first record number. Up to log format 14, records ended before the content hash.
+constexpr uint64_t kHasContentHashes = uint64_t{1} << 63;
 
 std::string name_of(Source source) { return fmt::format("publish-ids-{}", source); }
 
@@ -34,9 +36,12 @@ bool decode_into(IdHistory& history, ByteSpan bytes) {
     if (sha256(content) != checksum) return false;
     Reader in(content);
     uint64_t number;
-    for (in(number); !in.rest().empty(); ++number) {
+    in(number);
+    const bool has_content_hashes = (number & kHasContentHashes) != 0;
+    for (number &= ~kHasContentHashes; !in.rest().empty(); ++number) {
       IdRecord record;
-      id_record_fields(in, record);
+      in(record.seq, record.id, record.previous);
+      if (has_content_hashes) in(record.content_hash);
       // planted: retention-takes-publish-ids
       history.offer(number, record);
     }
@@ -133,7 +138,7 @@ IdSnapshots::Piece IdSnapshots::take_piece() {
   Piece piece{source, offset};
   piece.content.reserve(sizeof next + kPieceRecords * sizeof(IdRecord));
   Writer out(piece.content);
-  out(next);
+  out(next | kHasContentHashes);
   for (size_t count = 0; count < kPieceRecords && next <= last; ++count) {
     const IdRecord record = history.record(next++);
     id_record_fields(out, record);

@@ -147,7 +147,9 @@ struct Acknowledged {
   static constexpr uint8_t kType = 1;
   Source source;
   Seq seq;
-  auto fields() { return std::tie(source, seq); }
+  // The id was used for that seq, but nobody can tell any more whether for this very message.
+  Extension<2, std::string_view> warning;
+  auto fields() { return std::tie(source, seq, warning); }
 };
 // The request had no effect, and never will.
 struct Refused {

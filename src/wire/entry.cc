@@ -303,7 +303,8 @@ void Entry::chain_ids(std::vector<IdRecord>* records) const {
   Seq seq = header_.first_seq;
   for (const StoredMessage& message : messages()) {
     if (!message.publish_id.empty()) {
-      const IdRecord record = chain.extend(seq, hash_publish_id(message.topic, message.publish_id));
+      const IdRecord record = chain.extend(seq, hash_publish_id(message.topic, message.publish_id),
+                                           message.content_hash);
       if (records) records->push_back(record);
     }
     ++seq;

@@ -21,15 +21,17 @@ ShortDigest hash_publish_id(std::string_view topic, std::string_view id) {
   return short_digest(FixedBuffer<kMostBytes>(topic, id).bytes());
 }
 
+// Chains that were begun without content hashes are signed, and must keep their digests.
 ShortDigest IdRecord::digest() const {
   FixedBuffer<sizeof(IdRecord)> buffer;
   BasicWriter out(buffer);
-  id_record_fields(out, *this);
+  out(seq, id, previous);
+  if (content_hash != 0) out(content_hash);
   return short_digest(buffer.bytes());
 }
 
-IdRecord IdChain::extend(Seq seq, const ShortDigest& id) {
-  const IdRecord record{seq, id, last};
+IdRecord IdChain::extend(Seq seq, const ShortDigest& id, uint64_t content_hash) {
+  const IdRecord record{seq, id, last, content_hash};
   ++count;
   last = record.digest();
   return record;

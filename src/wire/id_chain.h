@@ -19,13 +19,16 @@ ShortDigest hash_publish_id(std::string_view topic, std::string_view id);
 struct IdRecord {
   Seq seq;
   ShortDigest id{};
-  ShortDigest previous{};  // the digest of the record before; zeros in the first
+  ShortDigest previous{};     // the digest of the record before; zeros in the first
+  uint64_t content_hash = 0;  // of the message, or 0 if that was stored without one
 
   ShortDigest digest() const;
 };
 
 // `io` is a Reader or a Writer.
-void id_record_fields(auto& io, auto& record) { io(record.seq, record.id, record.previous); }
+void id_record_fields(auto& io, auto& record) {
+  io(record.seq, record.id, record.previous, record.content_hash);
+}
 
 // The end of the chain. Records are numbered from 1, so the last one is number `count`.
 struct IdChain {
@@ -35,7 +38,7 @@ struct IdChain {
   Seq begins_after;
 
   // Moves the end past a new record, and returns that.
-  IdRecord extend(Seq seq, const ShortDigest& id);
+  IdRecord extend(Seq seq, const ShortDigest& id, uint64_t content_hash);
   bool operator==(const IdChain&) const = default;
 };
 

@@ -43,6 +43,8 @@ class Retries(FaultTest):
     def assert_retries_get_their_first_seqs(self):
         wait_until(lambda: "seq" in self.try_publish(self.lines[0]), "the controller answers")
         self.assertEqual(self.controller.publish_lines(self.lines), self.answers)
+        other = self.try_publish(message_line(b"another job", id="job-7"))
+        self.assertEqual((other.get("outcome"), "used for seq 8," in other.get("error", "")), ("refused", True), other)
         self.assertEqual(self.controller.publish(b"fresh", "--id", "fresh")["seq"], 21)
 
     def test_after_every_node_has_trimmed_them_and_restarted(self):

@@ -4,13 +4,17 @@ import base64
 import json
 import random
 import shutil
+import sys
 import tempfile
 import unittest
 from pathlib import Path
 
 from faults import start
-from harness import ClusterTest, json_lines, run, succeed
+from harness import ClusterTest, json_lines, message_line, run, succeed
 from make_sample import APPLIER, PRINT_SEQ, hosts_of, line_of, payload
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
+import toruscast  # noqa: E402
 
 
 class FromLogFormat14(ClusterTest):
@@ -65,6 +69,33 @@ class FromLogFormat14(ClusterTest):
         retries = self.nodes[0].publish_lines(map(line_of, sent))
         self.assertEqual([answer.get("seq", answer) for answer in retries], [message["seq"] for message in sent])
         self.assertEqual(self.nodes[0].publish(b"new")["seq"], len(sent) + 1)
+
+    def test_an_old_id_with_other_bytes_is_refused_or_if_its_message_is_gone_answered_with_a_warning(self):
+        self.upgrade()
+        controller, sent = self.nodes[0], self.record["sent"]
+        state = {message["key"]: message["seq"] for message in sent if message["topic"] == "routes"}
+        logged = {row["seq"] for row in controller.dump()}
+        gone = [message for message in sent if message["seq"] not in logged | set(state.values())]
+        self.assertTrue(gone and logged and set(state.values()) - logged, "the sample has each kind")
+
+        lines = [message_line(b"other", message["topic"], message["key"], id=message["id"]) for message in sent]
+        others = json_lines(controller.try_command("publish", "--jsonl", input=b"".join(lines)).stdout)
+        for message, retry, other in zip(sent, controller.publish_lines(map(line_of, sent)), others, strict=True):
+            names_seq = f"used for seq {message['seq']},"
+            if message in gone:
+                self.assertIn(names_seq, retry["warning"])
+                self.assertEqual(other, retry)
+            else:
+                self.assertEqual(retry, {"source": 0, "seq": message["seq"]})
+                self.assertEqual((other["outcome"], names_seq in other["error"]), ("refused", True))
+
+        topic, name = gone[0]["topic"], gone[0]["id"]
+        for wait in ([], ["--wait", "all", "--timeout", "2s"], ["--json"]):
+            done = controller.try_command("publish", "--topic", topic, "--id", name, *wait)
+            self.assertIn(b"that message is gone", done.stderr)
+        with toruscast.Publisher(controller.socket) as publisher, self.assertWarnsRegex(RuntimeWarning, "is gone"):
+            self.assertEqual(publisher.publish(topic, "", b"", id=name), (0, gone[0]["seq"]))
+        self.assertEqual(controller.publish(b"new")["seq"], len(sent) + 1)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 #include "base/limits.h"
 #include "consensus/dedup_cache.h"
 #include "tests/log/fixture.h"
+#include "wire/content_hash.h"
 
 namespace toruscast {
 namespace {
@@ -12,6 +13,10 @@ using testing::HasSubstr;
 constexpr uint64_t kSecret = 0x9e3779b97f4a7c15;
 
 MessageView with_id(std::string_view id) { return {.topic = "t", .publish_id = id}; }
+
+IdRecord record_of(std::string_view id, Seq seq) {
+  return {.seq = seq, .id = hash_publish_id("t", id), .content_hash = hash_content(with_id(id))};
+}
 
 // In the stream of kNear, the message with seq N has the id "N".
 class PublishIdsTest : public LogTest {
@@ -27,7 +32,10 @@ class PublishIdsTest : public LogTest {
     if (last) header.ids = last->ids_after();
     Bytes body;
     for (Seq seq = header.first_seq; seq < header.next_seq(); ++seq) {
-      append_message(body, {"t", "", std::to_string(seq.value)});
+      const std::string id = std::to_string(seq.value);
+      StoredMessage message = uncompressed(with_id(id));
+      if (has_content_hashes) message.content_hash = hash_content(with_id(id));
+      append_stored(body, message);
     }
     return last = Entry::seal(header, body, options.cluster, NoSigner());
   }
@@ -45,6 +53,7 @@ class PublishIdsTest : public LogTest {
   }
 
   EntryPtr last;
+  bool has_content_hashes = true;
 };
 
 TEST_F(PublishIdsTest, OutliveRetentionAndARestart) {
@@ -54,6 +63,83 @@ TEST_F(PublishIdsTest, OutliveRetentionAndARestart) {
   ASSERT_EQ(log->floor(kNear), Index(10));
   EXPECT_EQ(find("1").value(), Seq(1));
   EXPECT_EQ(find("11").value(), std::nullopt);
+}
+
+TEST_F(PublishIdsTest, OneThatWasUsedForOtherContentIsRefusedWithItsSeq) {
+  append(10);
+  turn_over();
+  reopen();
+  DedupCache cache(log->id_history(kNear), kSecret);
+  std::vector others(4, with_id("7"));
+  others[0].key = "other";
+  others[1].data = as_bytes("other");
+  others[2].targets = as_bytes("other");
+  others[3].expires_unix_ms = 1;
+  for (const MessageView& other : others) {
+    const Refusal refusal = cache.find(other, Seq(11)).error();
+    EXPECT_EQ(refusal.kind, Refusal::kInvalid);
+    EXPECT_NE(refusal.reason.find("used for seq 7,"), std::string::npos);
+  }
+}
+
+TEST_F(PublishIdsTest, TargetsFromBeforeARenumberingAreNotCalledOtherContent) {
+  append(2);
+  DedupCache cache(log->id_history(kNear), kSecret, /*earlier_epoch_end=*/Seq(1));
+  MessageView retry = with_id("1");
+  EXPECT_EQ(cache.find(retry, Seq(3)).value(), Seq(1));
+  retry.targets = as_bytes("renumbered");
+  EXPECT_EQ(cache.find(retry, Seq(3)).error().kind, Refusal::kForgotten);
+  retry.publish_id = "2";
+  EXPECT_EQ(cache.find(retry, Seq(3)).error().kind, Refusal::kInvalid);
+}
+
+TEST_F(PublishIdsTest, ThoseWithoutAContentHashShareAChainAndAFileWithLaterOnes) {
+  has_content_hashes = false;
+  append(5);
+  has_content_hashes = true;
+  append(5);
+  turn_over();
+  reopen();
+  EXPECT_EQ(find("5").error().kind, Refusal::kUnchecked);
+  EXPECT_EQ(find("5").error().first_seq, Seq(5));
+  EXPECT_EQ(find("6").value(), Seq(6));
+}
+
+TEST_F(PublishIdsTest, ANeighbourCannotAlterOrStripAContentHash) {
+  const IdRecord truth = next_entry()->id_records().front();
+  IdHistory history;
+  history.add(*next_entry());
+  for (const uint64_t content_hash : {uint64_t{0}, truth.content_hash + 1}) {
+    IdRecord forged = truth;
+    forged.content_hash = content_hash;
+    EXPECT_FALSE(history.fill(forged));
+  }
+  EXPECT_TRUE(history.fill(truth));
+}
+
+// The history takes each entry's ids five entries after the cache has.
+TEST_F(PublishIdsTest, ExactlyTheLatestAreFoundWhileTheLogTrailsTheCache) {
+  IdHistory history;
+  DedupCache cache(history, kSecret);
+  ASSERT_EQ(cache.find(with_id("1"), Seq(1)).value(), std::nullopt);
+  std::deque<EntryPtr> unlogged;
+  for (int entries = 0; entries < 140; ++entries) {
+    unlogged.push_back(next_entry(1000));
+    for (const IdRecord& record : last->id_records()) cache.remember(record);
+    if (unlogged.size() <= 5) continue;
+    history.add(*unlogged.front());
+    unlogged.pop_front();
+  }
+  const uint64_t ids = last->header().last_seq().value;
+  for (uint64_t n = 1; n <= ids; ++n) {
+    const auto expected = n + kRememberedPublishIds > ids ? std::optional(Seq(n)) : std::nullopt;
+    ASSERT_EQ(cache.find(with_id(std::to_string(n)), Seq(ids + 1)).value(), expected) << n;
+  }
+}
+
+TEST(ContentHash, IgnoresWhenAMessageExpiresAndKeepsFieldsApart) {
+  EXPECT_EQ(hash_content({.expires_unix_ms = 1}), hash_content({.expires_unix_ms = 2}));
+  EXPECT_NE(hash_content({.key = "ab"}), hash_content({.key = "a", .data = as_bytes("b")}));
 }
 
 TEST_F(PublishIdsTest, AreAllKnownAfterAStartThatReadsOnlyTheEndOfTheLog) {
@@ -183,13 +269,13 @@ TEST_F(PublishIdsTest, ARetryWithABoundIsNotFreshOnceLaterIdsHavePushedItOut) {
   DedupCache cache(log->id_history(kNear), kSecret);
   Seq seq{1};
   ASSERT_EQ(cache.find(with_id("after:0:job"), seq).value(), std::nullopt);
-  cache.remember(with_id("after:0:job"), seq);
+  cache.remember(record_of("after:0:job", seq));
   while (seq.value < kRememberedPublishIds) {
     ++seq;
-    cache.remember(with_id(std::to_string(seq.value)), seq);
+    cache.remember(record_of(std::to_string(seq.value), seq));
   }
   EXPECT_EQ(cache.find(with_id("after:0:job"), seq + 1).value(), Seq(1));
-  cache.remember(with_id("one more"), seq + 1);
+  cache.remember(record_of("one more", seq + 1));
   EXPECT_EQ(cache.find(with_id("after:0:job"), seq + 2).error().kind, Refusal::kForgotten);
 }
 
@@ -202,7 +288,7 @@ TEST_F(PublishIdsTest, IdsWhoseDigestsLookAlikeAreIndexedAsFastAsOthers) {
     for (Seq& seq = header.first_seq; records.size() < kRememberedPublishIds; ++seq) {
       ShortDigest id = hash_publish_id("t", std::to_string(seq.value));
       if (alike) id[0] = id[1] = id[6] = id[7] = 0;
-      records.push_back(header.ids.extend(seq, id));
+      records.push_back(header.ids.extend(seq, id, 1));
     }
     IdHistory history;
     history.add(*Entry::seal(header, {}, options.cluster, NoSigner()));
@@ -220,7 +306,7 @@ TEST_F(PublishIdsTest, ExactlyTheLatestAreFoundAfterManyTurnsOfTheRing) {
   constexpr uint64_t kIds = 3 * kRememberedPublishIds + 1000;
   DedupCache cache(log->id_history(kNear), kSecret);
   ASSERT_EQ(cache.find(with_id("1"), Seq(1)).value(), std::nullopt);
-  for (uint64_t n = 1; n <= kIds; ++n) cache.remember(with_id(std::to_string(n)), Seq(n));
+  for (uint64_t n = 1; n <= kIds; ++n) cache.remember(record_of(std::to_string(n), Seq(n)));
   for (uint64_t n = 1; n <= kIds; ++n) {
     const auto expected = n + kRememberedPublishIds > kIds ? std::optional(Seq(n)) : std::nullopt;
     ASSERT_EQ(cache.find(with_id(std::to_string(n)), Seq(kIds + 1)).value(), expected) << n;

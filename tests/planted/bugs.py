@@ -302,7 +302,7 @@ BUGS = {
         ("controller_.generation(), ", ""),
     ],
     "restart-forgets-publish-ids": [
-        ("insert(record.id, record.seq);", "(void)record;"),
+        ("link(number, history_.record(number).id);", "(void)number;"),
     ],
     "retention-takes-publish-ids": [
         ("history.offer(number, record);", "(void)history;"),

@@ -1,0 +1,33 @@
+# The state of a revoked controller
+
+## The problem
+
+A fence must not lie below any delivered entry, so the attacker's last routing table is always before it. With the fence in every
+config, `get` and `apply` went on handing that table over until the clean controller started, and `check` said OK. A node that rebooted in the
+middle of a revocation would install it. It was found by following the runbook on 27 nodes and asking one of them before step 6.
+
+## Options
+
+| | |
+|---|---|
+| Refuse while the table's newest entry is of a revoked generation | The first idea, and enough while the successor always begins empty. It fails once the successor may take a table over: a controller on an empty disk repeats the last stamp until it has fetched the rows, so the attacker's table would be in force again, under a clean signature. |
+| Let the successor's stamp name a range of void seqs, and have every node delete those rows | It leaves a clean table. But every later stamp must carry the range, since entries that fill holes put their rows again; a second revocation needs a second range; and the choice cannot be revised. Not built. |
+| Rebuild the table as of the last good entry | It would bring back a good value that the attacker has replaced. But nodes delete a replaced value after two seconds, and at the peak the log turns over in minutes, sooner than 4,096 nodes can be rolled. It would work in a trial and fail in an incident, and on some nodes and not on others. Not built. |
+| **Judge each row by its place and the node's own config** | Chosen. A row is withheld if it is from before some fence and after that fence's good seq. There is no new stored state and no format changes. |
+
+The rule does not read stamps, so what the successor inherits cannot matter to safety. That made it cheap to let it take the table over, without which the
+good keys would vanish at the moment that the clean controller starts.
+
+## What follows from it
+
+- A withheld row is no rival. Publishing a good table on a second controller is the quickest remedy, and "two controllers have published this key" would have blocked it.
+- A refused key listing makes `apply` wait for the whole topic. So the listing leaves withheld keys out, and is refused only if nothing at all could be handed over.
+- The attacker's stamp can call an ordered topic dropped up to a seq far ahead, and `apply` would pass over the coming orders. The stamp that a successor repeats is therefore cleaned first.
+- The attacker can remove keys by dropping a topic and adding it again, so absence from an inherited table is never certain.
+
+## What it costs
+
+A key that the attacker has replaced has no value until it is published again. Keys that the attacker invented stay in an inherited table, and `check` warns until each is published over or the topic is dropped.
+
+The good seq vouches for a value, and not for its being the last good one. A node that has skipped a gap gets its rows on the word of the attacker's stamp and of two
+witnesses, so if those witnesses have missed the same update, it can hand over an older value of the honest controller. Closing that would take a fingerprint of the good rows in the config.

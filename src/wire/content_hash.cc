@@ -1,0 +1,25 @@
+#include "wire/content_hash.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace toruscast {
+
+uint64_t hash_content(const MessageView& message) {
+  Bytes fields;
+  Writer{fields}(message.key, sha256(message.data), message.targets, message.expires_unix_ms != 0);
+  const Digest digest = sha256(fields);
+  uint64_t hash = 0;
+  Reader{digest}(hash);
+  return std::max<uint64_t>(hash, 1);
+}
+
+std::string describe_reused_id(Seq first_seq) {
+  return fmt::format(
+      "this id was used for seq {}, which differs in its key, its data, its targets or in whether "
+      "it expires. Nothing was sent; give this message an id of its own",
+      first_seq);
+}
+
+}  // namespace toruscast

@@ -1,0 +1,16 @@
+// Tells a retry from another message that has the same publish id. See docs/publish-ids.md.
+#pragma once
+
+#include "wire/entry.h"
+
+namespace toruscast {
+
+// Covers the key, the data, the targets and whether the message expires. It leaves out when it
+// expires, because a client that counts from its own clock names a later time at each try. It is
+// never 0, which stands for a message that was stored without one.
+uint64_t hash_content(const MessageView& message);
+
+// Tells a publisher that its message is no retry of the one at `first_seq`.
+std::string describe_reused_id(Seq first_seq);
+
+}  // namespace toruscast
