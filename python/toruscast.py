@@ -10,15 +10,18 @@
 and ids are str, and bytes in them that are not UTF-8 survive as lone surrogates.
 """
 
+import collections
 import json
 import os
 import re
 import socket
 import struct
+import threading
 import warnings
-from typing import NamedTuple, Optional
+from typing import Any, NamedTuple, Optional
 
-__all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "status"]
+__all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "status",
+           "ResultGroup", "Results", "applied", "Reporter", "forget_applier"]
 
 _GREETING = b"TCC1"
 _PUBLISH, _ASK_STATUS, _LIMIT_WAIT, _FOLLOW = 1, 3, 11, 12
@@ -26,6 +29,11 @@ _ACKNOWLEDGED, _REFUSED, _UNKNOWN, _DONE, _DELIVERY, _STATUS, _GOODBYE = range(1
 _FOLLOWING, _GAP = 10, 11
 _WITH_ATTRIBUTES, _ALL_TARGETS = 1, 2  # a subscription's options
 _IS_STATE, _NOT_FOR_THIS_NODE = 1, 2  # a delivery's flags
+_BEGIN_APPLYING, _REPORT_RESULT, _KEEP_ALIVE, _FORGET_APPLIER, _ASK_RESULTS = range(20, 25)
+_SAVED, _RESULTS = 20, 21
+_OUTCOMES = ("succeeded", "failed", "expired", "superseded", "forked", "running", "not-begun",
+             "not-delivered", "no-apply", "forgotten", "no-answer")
+_UNTIL = ("answered", "finished", "first-failure")
 _MAX_REPLY_BYTES = 16 << 20
 
 
@@ -202,7 +210,7 @@ class Publisher(_Connection):
     One with an id raises Unknown, since an earlier try may still be waiting.
     """
 
-    def __init__(self, path=None, *, max_wait=None):
+    def __init__(self, path: Optional[str] = None, *, max_wait: Optional[float] = None) -> None:
         super().__init__(path)
         if max_wait is not None:
             self._ask(_LIMIT_WAIT, struct.pack("<I", round(max_wait * 1000)), _DONE, timeout=30)
@@ -278,7 +286,159 @@ class Subscriber(_Connection):
         return iter(self.next, None)
 
 
-def status(path=None, timeout=5):
+def status(path: Optional[str] = None, timeout: float = 5) -> dict[str, Any]:
     """What `toruscast status --json` prints, as a dict."""
     with _Connection(path, timeout) as connection:
         return json.loads(connection._ask(_ASK_STATUS, b"", _STATUS, timeout).bytes())
+
+
+class ResultGroup(NamedTuple):
+    """Nodes with the same result. docs/results.md lists the outcomes."""
+    outcome: str
+    exit_code: int  # of a failure; negative for a signal
+    error: str  # any text that the node chose, so escape it before it reaches a terminal
+    hostlist: str
+    nodes: tuple[int, ...]
+
+
+class Results(NamedTuple):
+    source: int
+    seq: int
+    groups: list[ResultGroup]  # each of the message's targets is in one
+
+    @property
+    def all_succeeded(self) -> bool:
+        return [group.outcome for group in self.groups] == ["succeeded"]
+
+
+def applied(seq: int, path: Optional[str] = None, *, until: str = "finished", timeout: float = 30,
+            nodes: str = "") -> Results:
+    """Asks this controller what became of its message `seq`, on its targets or on the hostlist `nodes`.
+
+    It returns once all have "answered", once all have "finished", or also at the "first-failure".
+    When the time runs out, it returns what is known.
+    """
+    if until not in _UNTIL:
+        raise ValueError(f"until must be one of {_UNTIL}")
+    timeout_ms = round(min(max(timeout * 1000, 0), 2**32 - 1))
+    request = struct.pack("<QBI", seq, _UNTIL.index(until), timeout_ms) + _sized(nodes)
+    with _Connection(path) as connection:
+        fields = connection._ask(_ASK_RESULTS, request, _RESULTS, timeout_ms / 1000 + 5)
+    source, seq = fields.numbers("IQ")
+    results, groups = Results(source, seq, []), _Fields(fields.bytes())
+    while groups._at < len(groups._frame):
+        outcome, exit_code = groups.numbers("Bh")
+        results.groups.append(ResultGroup(_OUTCOMES[outcome], exit_code, groups.text(), groups.text(),
+                                          groups.numbers("%dI" % groups.numbers("I"))))
+    return results
+
+
+def forget_applier(name: str, path: Optional[str] = None, timeout: float = 5) -> None:
+    """Drops a program that is gone for good, so that it no longer shows as dead."""
+    with _Connection(path, timeout) as connection:
+        connection._ask(_FORGET_APPLIER, _sized(name), _DONE, timeout)
+
+
+class Reporter:
+    """Tells the daemon what this program does with the messages that it takes.
+
+    `name` tells it from other programs on these topics, and must be the same at each start. A message
+    that takes over `stuck_after` seconds shows as stuck, unless that is 0. Only the constructor raises
+    Error. After it a thread talks to the daemon, and tells a restarted one what it had not saved.
+    """
+
+    def __init__(self, name: str, topics: "str | list[str]", path: Optional[str] = None, *,
+                 stuck_after: int = 60) -> None:
+        self._path = path
+        self._topics = [topics] if isinstance(topics, str) else list(topics)
+        self._greeting = (_sized(name) + os.urandom(8) + struct.pack("<I", stuck_after)
+                          + _listed([_sized(topic) for topic in self._topics]))
+        self._changed = threading.Condition()
+        self._unsent: collections.deque[tuple[tuple[int, int], bytes, bool]] = collections.deque(maxlen=4096)
+        self._leaves: Optional[bool] = None  # set by close()
+        # Only the thread uses the rest.
+        self._running: dict[tuple[int, int], bytes] = {}
+        self._unsaved: collections.deque[bytes] = collections.deque()
+        self._dropped = 0  # from `_unsaved`, of the reports that this connection has carried
+        self._thread = threading.Thread(target=self._keep_reporting, args=[self._connect()], daemon=True)
+        self._thread.start()
+
+    def began(self, delivery: Delivery, *, holds_up_others: bool = True) -> None:
+        """A message that holds up no others, such as a job, may take any time."""
+        self._report(delivery, "running", holds_up_others=holds_up_others)
+
+    def finished(self, delivery: Delivery, exit_code: int = 0, error: str = "", *,
+                 will_retry: bool = False) -> None:
+        """A failure that the program `will_retry` makes the node unwell until that key succeeds."""
+        self._report(delivery, "failed" if exit_code else "succeeded", exit_code, error, will_retry)
+
+    def expired(self, delivery: Delivery) -> None:
+        self._report(delivery, "expired")
+
+    def close(self, *, on_purpose: bool = True) -> None:
+        """Waits up to two seconds for the daemon. Unless it is `on_purpose`, the program shows as dead."""
+        with self._changed:
+            self._leaves = on_purpose
+            self._changed.notify()
+        self._thread.join(2)
+
+    def __enter__(self) -> "Reporter":
+        return self
+
+    def __exit__(self, kind: Optional[type], *exception: object) -> None:
+        self.close(on_purpose=kind is None or not issubclass(kind, Exception))
+
+    def _report(self, delivery: Delivery, outcome: str, exit_code: int = 0, error: str = "",
+                will_retry: bool = False, holds_up_others: bool = False) -> None:
+        if delivery.topic not in self._topics:
+            raise ValueError(f"this Reporter is not for the topic {delivery.topic}")
+        frame = (struct.pack("<IQ", delivery.source, delivery.seq) + _sized(delivery.topic) + _sized(delivery.key)
+                 + struct.pack("<Bh??", _OUTCOMES.index(outcome), exit_code, will_retry, holds_up_others)
+                 + _sized(error[:200]))
+        with self._changed:
+            self._unsent.append(((delivery.source, delivery.seq), frame, outcome != "running"))
+            self._changed.notify()
+
+    def _connect(self) -> _Connection:
+        connection = _Connection(self._path)
+        try:
+            connection._ask(_BEGIN_APPLYING, self._greeting, _SAVED, 5)
+            for frame in [*self._unsaved, *self._running.values()]:
+                connection._ask(_REPORT_RESULT, frame, _SAVED, None)
+        except Error:
+            connection.close()
+            raise
+        self._dropped = 0
+        return connection
+
+    def _keep_reporting(self, connection: Optional[_Connection]) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: (connection and self._unsent) or self._leaves is not None, 0.5)
+                leaves = self._leaves
+            try:
+                connection = connection or self._connect()
+                self._send_news(connection, leaves)
+            except Error:
+                if connection:
+                    connection.close()
+                connection = None
+            if leaves is not None:
+                break
+        if connection:
+            connection.close()
+
+    def _send_news(self, connection: _Connection, leaves: Optional[bool]) -> None:
+        while self._unsent:
+            message, frame, is_final = self._unsent.popleft()
+            self._running[message] = frame
+            if is_final:
+                self._unsaved.append(self._running.pop(message))
+            self._ask(connection, _REPORT_RESULT, frame)
+        self._ask(connection, _KEEP_ALIVE, struct.pack("<??", leaves is not None, bool(leaves)))
+
+    def _ask(self, connection: _Connection, kind: int, fields: bytes) -> None:
+        (saved,) = connection._ask(kind, fields, _SAVED, None).numbers("Q")
+        while self._unsaved and (self._dropped < saved or len(self._unsaved) > 4096):
+            self._unsaved.popleft()
+            self._dropped += 1
