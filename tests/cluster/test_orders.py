@@ -110,8 +110,8 @@ class Targets(OrdersTest):
         self.send(message_line(b"", to="1-2"), message_line(b"", to="2,8"), message_line(b"", "routes"))
         subscribe = ["subscribe", "--from-start", "--jsonl", "--count"]
         rows = json_lines(self.node.command(*subscribe, 2))
-        self.assertEqual([(row["seq"], row["kind"], row.get("to"), row.get("gap")) for row in rows],
-                         [(2, "ordered", "[2,8]", None), (3, "state", None, None)])
+        self.assertEqual([(row["seq"], row.get("kind"), row.get("to"), row.get("gap")) for row in rows],
+                         [(2, None, "[2,8]", None), (3, "state", None, None)])
         rows = json_lines(self.node.command(*subscribe, 3, "--all-targets"))
         self.assertEqual([row.get("for_this_node") for row in rows], [False, None, None])
         with toruscast.Subscriber(self.node.socket, from_start=True) as subscriber:
