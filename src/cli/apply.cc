@@ -54,7 +54,7 @@ class Applier {
         reporter_(options.socket, cursor.path(), options.topics,
                   std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)) {
     for (const std::string& topic : options.topics)
-      reconcilers_.try_emplace(topic, options, plan_, topic);
+      reconcilers_.try_emplace(topic, options, plan_, reporter_, topic);
   }
 
   Result<> run() {
@@ -135,8 +135,7 @@ class Applier {
       std::optional<Delivery> value = reconcilers_.at(run.delivery.message.topic).take_next();
       if (!value) return queue_.remove(run);
       run.delivery = std::move(*value);
-    } else if (pass_over_if_expired(run.delivery)) {
-      reporter_.expired(run.delivery);
+    } else if (pass_over_if_expired(run.delivery, reporter_)) {
       pass(run.delivery);
       return queue_.remove(run);
     }
@@ -224,8 +223,8 @@ class Applier {
   CursorFile& cursor_;
   ApplyPlan plan_;
   RunQueue queue_;
-  Reconcilers reconcilers_;  // each is idle unless a source keeps its topic
   client::Reporter reporter_;
+  Reconcilers reconcilers_;  // each is idle unless a source keeps its topic
   std::optional<OrderReader> reader_;
   Time refresh_at_;
   Time save_at_;

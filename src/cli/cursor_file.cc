@@ -85,8 +85,10 @@ Result<> CursorFile::load() try {
         file_.string());
   }
   if (json.at("cluster") != cluster_ || json.at("topics") != topics_) {
-    return fail("{} is the cursor for {} of cluster {}; use another file", file_.string(),
-                json.at("topics").dump(), json.at("cluster").dump());
+    return fail(
+        "{} is the cursor for {} of cluster {}; use another file, with --from-now unless the old "
+        "orders are to run again",
+        file_.string(), json.at("topics").dump(), json.at("cluster").dump());
   }
   for (const Json& each : json.at("after")) places[source_of(each)].passed.value = each.at("seq");
   for (const Json& each : json.at("anchors")) {

@@ -3,12 +3,12 @@
 
 #include "base/fd.h"
 #include "base/result.h"
-#include "toruscast/client.h"
+#include "toruscast/results.h"
 
 namespace toruscast::cli {
 
-// True if the message has expired, which it then says on standard error.
-bool pass_over_if_expired(const client::Delivery& delivery);
+// True if the message has expired, which it then says on standard error and reports.
+bool pass_over_if_expired(const client::Delivery& delivery, client::Reporter& reporter);
 
 struct Exit {
   int code = 0;       // or minus the signal that ended the program

@@ -61,22 +61,29 @@ Result<> OrderReader::renew_plan() {
   return {};
 }
 
-void OrderReader::begin(const StreamDescription& stream) {
+Result<> OrderReader::begin(const StreamDescription& stream) {
   const Place& place = cursor_.places.at(stream.source);
-  const bool is_unasked = place.begin == Place::Begin::kFromNow && !options_.from_now;
+  const Place::Begin asked = place.begin;
   plan_.begin(stream);
-  if (!is_unasked || place.passed == Seq() || !plan_.follows_orders(stream)) return;
-  warn(
-      fmt::format("source {}'s orders up to seq {} are not run: there was no cursor, and this node "
-                  "may have run them "
-                  "before. To run them all the same, remove {} and give --from-start",
-                  stream.source, place.passed, options_.cursor));
+  if (place.begin == asked) return {};
+  // The present may have come long after the start, so it is named even if the user has chosen it.
+  if (asked == Place::Begin::kFromNow && place.passed > Seq() && plan_.follows_orders(stream)) {
+    warn(fmt::format(
+        "source {}'s orders up to seq {} are not run: {}", stream.source, place.passed,
+        options_.from_now
+            ? "the cursor begins there"
+            : fmt::format("there was no cursor, and this node may have run them before. To run "
+                          "them all the same, remove {} and give --from-start",
+                          options_.cursor)));
+  }
+  // At once, or the start after a crash would begin anew at a later present.
+  return cursor_.save();
 }
 
 Result<> OrderReader::check(const StreamDescription& stream) {
   const Source source = stream.source;
   Place& place = cursor_.places.at(source);
-  begin(stream);
+  TRY(begin(stream));
   if (place.begin != Place::Begin::kBegun) return {};
   const StreamCheck::Verdict verdict = stream_check_.check(stream, place);
   expect_same_daemon();

@@ -38,7 +38,7 @@ class OrderReader {
 
  private:
   Result<> renew_plan();
-  void begin(const StreamDescription& stream);
+  Result<> begin(const StreamDescription& stream);
   Result<> check(const StreamDescription& stream);
   bool may_follow(const StreamDescription& stream) const;
   void subscribe();

@@ -137,7 +137,7 @@ std::optional<Delivery> Reconciler::take_next() {
   for (const auto& [source, seq] : listed_) {
     if (source.value != values[0].source && !unready_.contains(source)) list_changes(source);
   }
-  if (keys_.at(slot).queued || pass_over_if_expired(values[0])) return std::nullopt;
+  if (keys_.at(slot).queued || pass_over_if_expired(values[0], reporter_)) return std::nullopt;
   return std::move(values[0]);
 }
 
@@ -167,7 +167,9 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot) {
     newest[source] = Seq(value->seq);
     values.push_back(std::move(*value));
   }
-  std::erase_if(values, pass_over_if_expired);  // only now, since any fetch may have waited
+  // Only now, since any fetch may have waited.
+  std::erase_if(values,
+                [this](const Delivery& each) { return pass_over_if_expired(each, reporter_); });
   return values;
 }
 

@@ -3,7 +3,7 @@
 
 #include "base/time.h"
 #include "cli/apply_plan.h"
-#include "toruscast/client.h"
+#include "toruscast/results.h"
 #include "wire/hash.h"
 
 namespace toruscast::cli {
@@ -13,8 +13,9 @@ namespace toruscast::cli {
 // effects may not have survived since the last process, so each start hands over every key again.
 class Reconciler {
  public:
-  Reconciler(const ApplyOptions& options, const ApplyPlan& plan, std::string topic)
-      : options_(options), plan_(plan), topic_(std::move(topic)) {}
+  Reconciler(const ApplyOptions& options, const ApplyPlan& plan, client::Reporter& reporter,
+             std::string topic)
+      : options_(options), plan_(plan), reporter_(reporter), topic_(std::move(topic)) {}
 
   // After a new connection, since the daemon may have come back with another disk.
   void start_over();
@@ -50,6 +51,7 @@ class Reconciler {
 
   const ApplyOptions& options_;
   const ApplyPlan& plan_;
+  client::Reporter& reporter_;
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;

@@ -8,7 +8,7 @@ import sys
 import unittest
 from pathlib import Path
 
-from faults import configure, copy_folder, read_config, wipe
+from faults import configure, copy_folder, read_config, send_signal, wipe
 from harness import BIN, PATIENCE_S, ClusterTest, is_running, json_lines, message_line, wait_until
 from raw_client import DELIVERY, RawClient, frame, string
 
@@ -173,6 +173,25 @@ class Jobs(OrdersTest):
         self.assertEqual(self.apply("--count", "1").returncode, 0)
         self.assertCountEqual(self.handed(), ["bad", "killed", "good", "later"])
 
+    def assert_result(self, seq, outcome):
+        done = self.nodes[0].try_command("applied", seq, "--nodes", 8, "--wait", "--timeout", PATIENCE_S // 2)
+        self.assertEqual(done.returncode, 1, done)
+        self.assertIn(outcome, done.stdout.decode())
+
+    def test_an_order_that_is_given_up_stays_a_failure(self):
+        self.send(order("bad", b"exit 3"), order("next"))
+        self.assert_fails(self.apply("--stop-on-failure"), "hands over again")
+        self.node.try_command("apply", "--topic", "launch", "--cursor", self.cursor, "--count", 1, "--", "false")
+        self.assertEqual(self.apply("--stop-on-failure", "--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["bad", "next"])
+        self.assert_result(1, "failed with exit code 1")
+
+    def test_what_has_expired_is_reported_as_that(self):
+        self.send(message_line(b":", expires_unix_ms=1), message_line(b":", "routes", expires_unix_ms=1))
+        self.start_apply("--topic", "routes")
+        for seq in (1, 2):
+            self.assert_result(seq, "expired")
+
     def test_a_program_that_cannot_be_run_uses_up_no_order(self):
         self.send(order("first"), job("second"))
         done = self.node.try_command("apply", "--topic", "launch", "--cursor", self.cursor, "--", self.dir / "typo")
@@ -271,13 +290,26 @@ class NewCursors(OrdersTest):
     def test_nor_does_one_that_is_cut_off_when_apply_starts(self):
         self.reimage()
         neighbours = [self.nodes[id] for id in (2, 5, 6, 7)]
-        for node in neighbours:
-            node.send_signal(signal.SIGSTOP)
+        send_signal(neighbours, signal.SIGSTOP)
         self.node.start()
         self.assertEqual(self.apply("--count", "0").returncode, 0)
-        for node in neighbours:
-            node.send_signal(signal.SIGCONT)
+        send_signal(neighbours, signal.SIGCONT)
         self.assert_begins_now_and_says_so()
+
+    def test_a_crash_in_its_first_order_does_not_move_the_beginning(self):
+        self.reimage()
+        neighbours = [self.nodes[id] for id in (2, 5, 6, 7)]
+        send_signal(neighbours, signal.SIGSTOP)
+        self.node.start()
+        apply = self.start_apply("--from-now")
+        wait_until(lambda: "waiting until" in self.said.read_text(), "it waits")
+        send_signal(neighbours, signal.SIGCONT)
+        wait_until(lambda: "orders up to seq 1 are not run" in self.said.read_text(), "it has begun")
+        self.nodes[0].publish(f"test -e {self.go} || kill -9 {apply.pid}".encode(), key="fatal")
+        apply.wait(PATIENCE_S)
+        self.go.touch()
+        self.assertEqual(self.apply("--from-now", "--count", "1").returncode, 0)
+        self.assertEqual(self.handed(), ["old", "fatal", "fatal"])
 
     def test_unless_the_user_asks_for_that(self):
         self.reimage()
