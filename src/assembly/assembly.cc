@@ -55,8 +55,10 @@ void Assembly::start(Store& store, Links& links, Time now) {
   disk_answered_ = now;
   node_ = std::make_unique<Node>(settings_, store, links, now);
   router_ = std::make_unique<Router>(*node_);
+  quorum_options_.logged_sources = log_->sources();
   quorum_ = std::make_unique<quorum::QuorumService>(settings_, store, node_->links(),
                                                     quorum_options_, now);
+  node_->set_quorum(*quorum_);
   router_->add(*quorum_, Router::Order::kBeforeProtocol);
   reporter_ = std::make_unique<rollcall::NodeReporter>(settings_.self, *node_, *log_,
                                                        [this] { return courier_->is_fetching(); });

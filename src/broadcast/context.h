@@ -14,6 +14,8 @@
 
 namespace toruscast {
 
+class Quorum;
+
 // What the parts of one node share.
 struct Context {
   Context(Settings node_settings, Store& node_store, Links& node_links, Time start)
@@ -52,6 +54,7 @@ struct Context {
   const Settings settings;
   Store& store;
   LinkScheduler links;
+  const Quorum* quorum = nullptr;  // set before the first step
   const ErasureCoder coder;
   RoundTrips round_trips{*this};
   // How long each neighbour has lately taken to answer a pull, for any source.

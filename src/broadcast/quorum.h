@@ -46,6 +46,17 @@ class Quorum {
   // settled under a later table, and a topic can only be in the streams that this config names.
   virtual std::optional<Time> has_same_table_as_of() const = 0;
 
+  // A source that this node's config lacks, and that more sentinels name than may lie. One that no
+  // `get` can depend on, and of which this log has all, does not count.
+  virtual std::optional<Source> unknown_source() const = 0;
+
+  // How many sentinels make a quorum.
+  virtual size_t size() const = 0;
+  // How many of those whose word can make a node fresh have spoken since this time.
+  virtual size_t heard_since(Time) const = 0;
+  // And how many of them had then stated nothing of the source that this node's log lacks.
+  virtual size_t covered_since(Source, Time) const = 0;
+
   // These three take the newest statements at their word, without a digest or a date, so they also
   // tell of entries that this node lacks.
   // A quorum say that they hold the stream up to here.

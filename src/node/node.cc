@@ -377,6 +377,8 @@ std::unique_ptr<SealJob> Node::begin_seal(Time now) {
 
 void Node::finish_seal(const SealJob& job) { parts_->proposer->finish_seal(job); }
 
+void Node::set_quorum(const Quorum& quorum) { parts_->context.quorum = &quorum; }
+
 void Node::set_stamper(Stamper& stamper) { parts_->proposer->set_stamper(stamper); }
 
 void Node::set_admission_control(AdmissionControl& control) {

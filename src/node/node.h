@@ -14,6 +14,7 @@
 namespace toruscast {
 
 class AdmissionControl;
+class Quorum;
 class Stamper;
 
 // Tell it what happened, then call step(). It sends frames and writes to the store as it goes.
@@ -45,6 +46,8 @@ class Node final : public LinkListener {
   // the next. Null if there is none to begin.
   std::unique_ptr<SealJob> begin_seal(Time now);
   void finish_seal(const SealJob& job);
+  // Before the first step(). It must outlive every later call.
+  void set_quorum(const Quorum& quorum);
   // Before the first step(), on a controller that keeps state.
   void set_stamper(Stamper& stamper);
   // Before the first publish(), on a controller.

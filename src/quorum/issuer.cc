@@ -23,6 +23,10 @@ Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Qu
   }
 }
 
+void Issuer::add_unlisted(Source source) {
+  if (const EntryPtr newest = store_.newest(source)) unlisted_.push_back({source, newest->id()});
+}
+
 std::vector<Source> Issuer::doubted() const {
   std::vector<Source> sources;
   for (const auto& [source, position] : positions_) {
@@ -104,6 +108,8 @@ void Issuer::issue(Time now) {
   for (const auto& [source, position] : positions_) {
     if (position != Position{.source = source}) statement.positions.push_back(position);
   }
+  statement.positions.insert(statement.positions.end(), unlisted_.begin(), unlisted_.end());
+  std::ranges::sort(statement.positions, {}, &Position::source);
   gossip_.publish(self_, std::move(statement));
 }
 

@@ -16,6 +16,9 @@ class Issuer {
   Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
          Gossip& gossip, uint64_t era, bool has_lost_disk, Time now);
 
+  // The log has a source that the config has lost without forgetting it. It is stated all the same,
+  // so that old configs show even where every sentinel has one.
+  void add_unlisted(Source source);
   // Somebody waits for this entry, so it is stated as soon as it is on disk.
   void hurry(Source source, Index index) { awaited_[source] = index; }
   // Whether it needs a step when the log's durable end moves.
@@ -45,6 +48,7 @@ class Issuer {
   SecretSequence secrets_;
 
   std::map<Source, Position> positions_;
+  std::vector<Position> unlisted_;
   std::map<Source, Index> awaited_;
   bool must_speak_ = true;
   RateLimit allowance_ = RateLimit::per_second(kStatementsPerS, kStatementBurst);

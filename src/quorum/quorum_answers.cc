@@ -52,6 +52,50 @@ std::optional<Time> QuorumService::knows_all_sources_as_of() const { return as_o
 
 std::optional<Time> QuorumService::has_same_table_as_of() const { return as_of(same_table_); }
 
+// An unknown source does no harm while this log has all of it, and no `get` can depend on it.
+bool QuorumService::shows_old_config(const Position& position) const {
+  if (streams_.find(position.source) || settings_.knows_of(position.source)) return false;
+  if (position.last.index >= store_.next(position.source)) return true;
+  const EntryPtr newest = store_.newest(position.source);
+  if (!newest || newest->header().last_seq() == Seq()) return false;
+  // Even if it keeps no state itself, it may publish a topic that another controller keeps.
+  return !newest->stamp().empty() ||
+         std::ranges::any_of(settings_.controllers, [this](const Controller& other) {
+           const EntryPtr last = store_.newest(other.source);
+           return last && !last->stamp().empty();
+         });
+}
+
+std::optional<Source> QuorumService::unknown_source() const {
+  std::optional<Source> found;
+  std::map<Source, size_t> named_by;
+  for (size_t sentinel = 0; sentinel < remotes_.size() && !found; ++sentinel) {
+    const Statement& statement = gossip_.statement(static_cast<SentinelId>(sentinel));
+    for (const Position& position : statement.positions) {
+      if (shows_old_config(position) && ++named_by[position.source] > settings_.fault_budget)
+        found = position.source;
+    }
+  }
+  return found;
+}
+
+size_t QuorumService::heard_since(Time time) const {
+  size_t count = 0;
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    count +=
+        newest_as_of_[sentinel] >= time + suspended_ && (forced_quorum_ || !doubters_[sentinel]);
+  }
+  return count;
+}
+
+size_t QuorumService::covered_since(Source source, Time time) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  if (!stream) return 0;
+  return std::ranges::count_if(
+      (*stream)->tracker.covered_as_of(store_, newest_as_of_, forced_quorum_.has_value()),
+      [&](Time covered) { return covered >= time + suspended_; });
+}
+
 Index QuorumService::claimed_by(size_t count, Source source,
                                 Index (*field)(const Position&)) const {
   const std::optional<Stream>* stream = streams_.find(source);

@@ -25,6 +25,9 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
   if (self_) {
     issuer_.emplace(settings, *self_, store, *this, gossip_, options.era, options.has_lost_disk,
                     now);
+    for (const Source source : options.logged_sources) {
+      if (!settings.knows_of(source)) issuer_->add_unlisted(source);
+    }
   }
 }
 
@@ -128,8 +131,8 @@ void QuorumService::take_statement(SentinelId sentinel) {
     agreement.newest[sentinel] = holds;
   };
   note(same_table_, statement.table == table_);
-  note(known_sources_, std::ranges::all_of(statement.positions, [this](const Position& position) {
-         return streams_.find(position.source) || settings_.knows_of(position.source);
+  note(known_sources_, std::ranges::none_of(statement.positions, [this](const Position& position) {
+         return shows_old_config(position);
        }));
   doubters_[sentinel] = std::ranges::any_of(statement.positions, &Position::in_doubt);
 

@@ -32,6 +32,7 @@ struct QuorumStatus {
 struct QuorumOptions {
   uint64_t era = 0;  // see Version
   bool has_lost_disk = false;
+  std::vector<Source> logged_sources{};  // also those that the config does not list
 };
 
 class QuorumService final : public Service, public Quorum {
@@ -61,6 +62,10 @@ class QuorumService final : public Service, public Quorum {
                                   const std::function<bool(const EntryId&)>& has) const override;
   std::optional<Time> knows_all_sources_as_of() const override;
   std::optional<Time> has_same_table_as_of() const override;
+  std::optional<Source> unknown_source() const override;
+  size_t size() const override { return quorum(); }
+  size_t heard_since(Time time) const override;
+  size_t covered_since(Source source, Time time) const override;
   Index held_by_quorum(Source source) const override;
   Index logged_elsewhere(Source source) const override;
   size_t dissenters(Source source) const override;
@@ -101,6 +106,7 @@ class QuorumService final : public Service, public Quorum {
   std::optional<Time> quorum_time(const SentinelTimes& times) const;
   std::optional<Time> as_of(const Agreement& agreement) const;
   SentinelSet heard(Time now) const;
+  bool shows_old_config(const Position& position) const;
   Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
 
   Time work(Time now);
