@@ -1,12 +1,11 @@
 #include "daemon/results_request.h"
 
-#include "config/hostlist.h"
 #include "wire/targets.h"
 
 namespace toruscast {
 namespace {
 
-constexpr Duration kLookAgainAfter = 5ms;
+constexpr Duration kLookAgainAfter = 20ms;
 // However short the timeout, the controller has this long to read the message and find room.
 constexpr Duration kTimeToBegin = 2s;
 
@@ -58,8 +57,8 @@ Result<std::optional<FoundOrder>> find_order(Source source, Seq seq, Core& core)
   return find_in_state(source, seq, core.keeper());
 }
 
-Result<std::vector<NodeId>> nodes_to_ask(ByteSpan encoded, std::string_view hostlist,
-                                         const Config& config) {
+Result<std::vector<NodeId>> nodes_to_ask(ByteSpan encoded, std::string_view hostlist, Core& core) {
+  const Config& config = core.config();
   const std::optional<Targets> targets = Targets::decode(encoded);
   if (targets && targets->epoch() != config.epoch) {
     return fail("that message names its nodes by the ids of epoch {}", targets->epoch());
@@ -72,7 +71,7 @@ Result<std::vector<NodeId>> nodes_to_ask(ByteSpan encoded, std::string_view host
     if (nodes.empty()) return fail("that message is for no node of this torus");
     return nodes;
   }
-  const Hosts hosts = *Hosts::parse(config.hosts, config.shape.nodes());
+  const Hosts& hosts = core.targets().hosts();
   const Result<std::vector<NodeId>> named = hosts.resolve(hostlist);
   TRY(named);
   std::ranges::copy_if(*named, std::back_inserter(nodes),
@@ -81,8 +80,7 @@ Result<std::vector<NodeId>> nodes_to_ask(ByteSpan encoded, std::string_view host
   return named;
 }
 
-Bytes encode_groups(const results::Inquiry::Groups& groups, const Config& config) {
-  const Hosts hosts = *Hosts::parse(config.hosts, config.shape.nodes());
+Bytes encode_groups(const results::Inquiry::Groups& groups, const Hosts& hosts) {
   Bytes bytes;
   for (const auto& [result, nodes] : groups) {
     const std::string hostlist = hosts.fold(nodes);
@@ -115,14 +113,13 @@ Result<> ResultsRequest::begin(const request::AskResults& request, Core& core, T
         "public_key needs the exchange key after the comma");
   }
   if (request.until > request::AskResults::kFirstFailure) return fail("`until` is 0, 1 or 2");
-  if (collector->is_full()) return {};
   Result<std::optional<FoundOrder>> found = find_order(*source, request.seq, core);
   TRY(found);
   if (!*found) return {};
-  const auto nodes = nodes_to_ask((*found)->targets, request.hostlist, core.config());
+  const auto nodes = nodes_to_ask((*found)->targets, request.hostlist, core);
   TRY(nodes);
   const Incarnation incarnation = core.log().newest(*source)->header().incarnation;
-  inquiry_ = collector->ask(std::move((*found)->order), *nodes, incarnation, now);
+  inquiry_ = collector->ask(std::move((*found)->order), *nodes, incarnation, priority_, now);
   return {};
 }
 
@@ -131,6 +128,7 @@ bool ResultsRequest::answer(const request::AskResults& request, Core& core, Clie
   const Duration timeout = request.timeout_ms * 1ms;
   if (!deadline_) deadline_ = now + timeout;
   if (!inquiry_) {
+    if (now < wake_at_) return false;
     Result<> begun = begin(request, core, now);
     if (begun && !inquiry_ && now >= std::max(*deadline_, *deadline_ - timeout + kTimeToBegin)) {
       begun = fail("the controller is busy with other questions about results; ask again");
@@ -144,7 +142,7 @@ bool ResultsRequest::answer(const request::AskResults& request, Core& core, Clie
     wake_at_ = *deadline_;
     return false;
   } else {
-    const Bytes groups = encode_groups(inquiry_->groups(now), core.config());
+    const Bytes groups = encode_groups(inquiry_->groups(now), core.targets().hosts());
     socket.queue(reply::Results{*core.node().own_source(), request.seq, as_text(groups)});
   }
   return true;

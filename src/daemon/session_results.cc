@@ -32,7 +32,9 @@ Session::Progress Session::handle(const request::ForgetApplier& request, Turn) {
 }
 
 Session::Progress Session::handle(const request::AskResults& request, Turn turn) {
-  if (!results_) results_ = std::make_unique<ResultsRequest>();
+  using enum results::Collector::Priority;
+  const bool may_publish = rights_.publishes_any_topic || !rights_.topics.empty();
+  if (!results_) results_ = std::make_unique<ResultsRequest>(may_publish ? kPublisher : kReader);
   if (!results_->answer(request, core_, socket_, turn.now)) return Progress::kWaiting;
   results_.reset();
   return Progress::kTaken;

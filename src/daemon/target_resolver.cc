@@ -4,13 +4,17 @@
 
 namespace toruscast {
 
+const Hosts& TargetResolver::hosts() {
+  if (!hosts_) hosts_ = Hosts::parse(config_.hosts, config_.shape.nodes()).value();
+  return *hosts_;
+}
+
 Result<ByteSpan> TargetResolver::resolve(std::string_view hostlist) {
   if (hostlist.empty()) {
     return fail("the list of nodes is empty; name some, or leave it out to address every node");
   }
   if (hostlist == last_hostlist_) return ByteSpan(last_targets_);
-  if (!hosts_) hosts_ = Hosts::parse(config_.hosts, config_.shape.nodes()).value();
-  const Result<std::vector<NodeId>> nodes = hosts_->resolve(hostlist);
+  const Result<std::vector<NodeId>> nodes = hosts().resolve(hostlist);
   TRY(nodes);
   last_hostlist_ = hostlist;
   last_targets_ = Targets::encode(config_.epoch, *nodes);

@@ -12,6 +12,7 @@ class TargetResolver {
 
   // The encoded Targets, which last until the next call.
   Result<ByteSpan> resolve(std::string_view hostlist);
+  const Hosts& hosts();
 
  private:
   const Config& config_;

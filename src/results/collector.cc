@@ -41,6 +41,8 @@ Inquiry::Target* Inquiry::find(NodeId node) {
 }
 
 void Inquiry::note(Target& target, NodeResult result) {
+  // Or a faulty node could split the group of those that have succeeded.
+  if (result.outcome != Outcome::kFailed) result = {result.outcome};
   if (!target.result) {
     --unheard_;
   } else if (const auto old = distinct_.find(*target.result); --old->second == 0) {
@@ -73,11 +75,14 @@ Collector::Collector(const Settings& settings, Outbox& outbox, LocalResults& loc
       last_number_(settings.first_incarnation.value << 8) {}
 
 std::shared_ptr<const Inquiry> Collector::ask(Order order, const std::vector<NodeId>& targets,
-                                              Incarnation incarnation, Time now) {
+                                              Incarnation incarnation, Priority priority,
+                                              Time now) {
   forget_abandoned();
   size_t all_targets = targets.size();
   for (const auto& inquiry : inquiries_) all_targets += inquiry->targets_.size();
-  if (is_full() || all_targets > most_targets(settings_.shape.nodes())) {
+  const size_t share = priority == Priority::kPublisher ? 1 : 2;
+  if (inquiries_.size() >= kMaxInquiries / share ||
+      all_targets > most_targets(settings_.shape.nodes()) / share) {
     return nullptr;
   }
   if (keys_.empty()) {

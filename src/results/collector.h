@@ -52,18 +52,19 @@ class Inquiry {
 // only answers with that target's MAC.
 class Collector {
  public:
+  // Those who may only read get half of the room, so they cannot keep a publisher from its results.
+  enum class Priority { kReader, kPublisher };
+
   static constexpr size_t kMaxInquiries = 256;
 
   static size_t most_bytes(size_t nodes);
 
   Collector(const Settings& settings, Outbox& outbox, LocalResults& local);
 
-  // Whether ask() is sure to give null.
-  bool is_full() const { return inquiries_.size() >= kMaxInquiries; }
   // It goes on for as long as the caller keeps the pointer. Null if too many are open just now.
   // `targets` are sorted, and `incarnation` is that of the controller's newest entry.
   std::shared_ptr<const Inquiry> ask(Order order, const std::vector<NodeId>& targets,
-                                     Incarnation incarnation, Time now);
+                                     Incarnation incarnation, Priority priority, Time now);
   // False if no healthy neighbour would have sent it.
   bool receive(Port port, const ResultAnswers& frame);
   Time step(Time now);

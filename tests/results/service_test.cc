@@ -331,6 +331,24 @@ TEST(Results, ANewInquiryDoesNotWaitBehindRetriesForADeadNode) {
   EXPECT_TRUE(torus.run(2 * torus.latency, [&] { return inquiry->is_finished(); }));
 }
 
+TEST(Results, ReadersLeaveRoomForPublishers) {
+  for (const char* shape : {"3x3", "8x8x8"}) {
+    Torus torus(shape);
+    std::vector<std::shared_ptr<const Inquiry>> open;
+    while (auto inquiry = torus.ask({}, Collector::Priority::kReader)) open.push_back(inquiry);
+    EXPECT_FALSE(open.empty());
+    EXPECT_NE(torus.ask(), nullptr);
+  }
+}
+
+TEST(Results, ASuccessIsASuccessWhateverElseItsNodeSays) {
+  Torus torus("3x3");
+  torus[4].result = {Outcome::kSucceeded, 9, "and yet"};
+  const auto inquiry = torus.ask();
+  torus.run(1s);
+  EXPECT_EQ(inquiry->groups(torus.now).size(), 1);
+}
+
 // A change to any bound belongs in docs/results.md too.
 TEST(Results, TakeTheMemoryThatTheDocumentSays) {
   Settings settings{.shape = *Shape::parse("16x16x16"), .controllers = {{Source(0), NodeId(0)}}};

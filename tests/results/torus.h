@@ -82,12 +82,14 @@ class Torus {
   Member& operator[](uint32_t id) { return *members_[id]; }
 
   // With no targets, it asks every node.
-  std::shared_ptr<const Inquiry> ask(std::vector<NodeId> targets = {}) {
+  std::shared_ptr<const Inquiry> ask(
+      std::vector<NodeId> targets = {},
+      Collector::Priority priority = Collector::Priority::kPublisher) {
     const bool is_for_all = targets.empty();
     for (NodeId id; is_for_all && id.value < shape.nodes(); ++id) targets.push_back(id);
     post(now, NodeId(0));
     return members_[0]->service.collector()->ask({Source(0), Seq(7), "launch"}, targets,
-                                                 Incarnation(1), now);
+                                                 Incarnation(1), priority, now);
   }
 
   // Returns whether the condition came true in that time.
