@@ -47,7 +47,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   TRY(log);
   log_ = std::move(*log);
   give_up_retired_holes();
-  result_file_ = std::make_unique<results::ResultFile>(disk_, result_store_);
+  result_file_ = std::make_unique<results::ResultFile>(disk_, result_store_, settings_);
   return keeper_->open(*log_);
 }
 

@@ -17,12 +17,16 @@ size_t batch_bytes(ByteSpan records) {
   return whole_blocks(encoded_bytes(kFormat, Digest(), records)) * kBlockBytes;
 }
 
-// A batch is the format's number, the hash of its records, the records, and zeros to the end of
-// the block.
-Result<> write_batch(File& file, uint64_t offset, ByteSpan records) {
+Digest checksum(const Digest& owner, ByteSpan records) {
+  return sha256(FixedBuffer<64>(owner, sha256(records)).bytes());
+}
+
+// A batch is the format's number, the checksum, the records, and zeros to the end of the block.
+Result<> write_batch(File& file, uint64_t offset, const Digest& owner, ByteSpan records) {
   std::vector<Block> blocks(batch_bytes(records) / kBlockBytes);
   auto* aligned = reinterpret_cast<uint8_t*>(blocks.data());
-  const FixedBuffer<40> header(kFormat, sha256(records), static_cast<uint32_t>(records.size()));
+  const FixedBuffer<40> header(kFormat, checksum(owner, records),
+                               static_cast<uint32_t>(records.size()));
   copy_bytes(records, copy_bytes(header.bytes(), aligned));
   TRY(file.write(offset, {aligned, blocks.size() * kBlockBytes}));
   return file.sync();
@@ -31,29 +35,33 @@ Result<> write_batch(File& file, uint64_t offset, ByteSpan records) {
 }  // namespace
 
 struct ResultFile::Chore final : Commit {
-  explicit Chore(Disk& disk) : disk(disk) {}
+  Chore(Disk& disk, const Digest& owner) : disk(disk), owner(owner) {}
 
   Result<> run() override {
-    if (!(file ? write_batch(*file, offset, records) : replace_file())) file.reset();
+    if (!(file ? write_batch(*file, offset, owner, records) : replace_file())) file.reset();
     return {};
   }
 
   Result<> replace_file() {
     (void)disk.remove(kDraftName);  // a crash may have left one
     TRY(disk.create(kDraftName).map([this](auto made) { file = std::move(made); }));
-    TRY(write_batch(*file, 0, records));
+    TRY(write_batch(*file, 0, owner, records));
     TRY(disk.rename(kDraftName, kName));
     return disk.sync_directory();
   }
 
   Disk& disk;
+  const Digest owner;
   std::shared_ptr<File> file;  // null before it runs for a snapshot, and afterwards for a failure
   uint64_t offset = 0;
   Bytes records;
   uint64_t version = 0;
 };
 
-ResultFile::ResultFile(Disk& disk, ResultStore& store) : disk_(disk), store_(store) {
+ResultFile::ResultFile(Disk& disk, ResultStore& store, const Settings& settings)
+    : disk_(disk),
+      store_(store),
+      owner_(sha256(FixedBuffer<44>(settings.cluster, settings.epoch, settings.self).bytes())) {
   const auto file = disk.open(kName);
   if (!file) return;
   Bytes content(std::min((*file)->size().value_or(0), kMaxFileBytes));
@@ -64,7 +72,7 @@ ResultFile::ResultFile(Disk& disk, ResultStore& store) : disk_(disk), store_(sto
     Digest hash{};
     ByteSpan records;
     in(format, hash, records);
-    if (!in.ok() || format != kFormat || hash != sha256(records)) return;
+    if (!in.ok() || format != kFormat || hash != checksum(owner_, records)) return;
     store.replay(records);
     offset += batch_bytes(records);
   }
@@ -78,7 +86,7 @@ std::unique_ptr<Commit> ResultFile::begin_chore(Time now) {
   if (now < due_at()) return nullptr;
   syncs_.spend(1, now);
   is_busy_ = true;
-  auto chore = std::make_unique<Chore>(disk_);
+  auto chore = std::make_unique<Chore>(disk_, owner_);
   chore->version = store_.version();
   std::optional<Bytes> records = store_.take_records();
   if (file_ && records && file_bytes_ + batch_bytes(*records) <= kMaxFileBytes) {

@@ -15,8 +15,9 @@ class ResultFile {
  public:
   static constexpr uint64_t kMaxFileBytes = 2 * MiB;
 
-  // Replays the file into the store.
-  ResultFile(Disk& disk, ResultStore& store);
+  // Replays the file into the store, unless it was written by another node or in another epoch. A
+  // data folder may have been copied from a neighbour, whose results are not this node's.
+  ResultFile(Disk& disk, ResultStore& store, const Settings& settings);
 
   // When begin_chore() will have something to write.
   Time due_at() const;
@@ -31,6 +32,7 @@ class ResultFile {
 
   Disk& disk_;
   ResultStore& store_;
+  const Digest owner_;
   std::shared_ptr<File> file_;  // null if the next write must be a snapshot
   uint64_t file_bytes_ = 0;
   uint64_t saved_version_ = 0;

@@ -7,8 +7,8 @@ import subprocess
 import unittest
 import unittest.mock
 
-from faults import links_up, send_signal, start, start_rogue, stop, wait_status, wipe
-from harness import PATIENCE_S, ClusterTest, wait_until
+from faults import configure, copy_folder, links_up, send_signal, start, start_rogue, stop, wait_status, wipe
+from harness import PATIENCE_S, ClusterTest, message_line, wait_until
 
 # The message is a shell script, which finds its node's id in $NODE.
 FAIL_ON_3_AND_4 = b'case $NODE in 3|4) echo "no such device" >&2; exit 7;; esac'
@@ -150,6 +150,49 @@ class Results(ResultsTest):
         wipe(self.nodes[3])
         start([self.nodes[3]])
         self.wait_for_results(1, {("no-apply", None, ""): [3]})
+
+    def test_a_folder_that_is_copied_from_another_node_hides_no_failure(self):
+        applies = self.start_applies([2, 3])
+        self.assertEqual(self.report_of(self.order(FAIL_ON_3_AND_4, "--to", "2-3", "--json")),
+                         {SUCCEEDED: [2], FAILED: [3]})
+        for process in applies.values():
+            process.terminate()
+            process.wait()
+        stop(self.nodes[2:4], signal.SIGTERM)
+        copy_folder(self.nodes[2].data, self.nodes[3].data)
+        start(self.nodes[2:4])
+        self.wait_for_results(1, {SUCCEEDED: [2], ("no-apply", None, ""): [3]})
+
+    def test_the_result_of_a_keys_newest_value_outlasts_the_logs(self):
+        stop(self.nodes)
+        for node in self.nodes:
+            configure(node, skip_gaps=True, log={"retain_bytes": 2 << 20})
+        start(self.nodes)
+        self.nodes[0].wait_ready()
+        self.start_applies([2, 3], topic="routes")
+        self.nodes[0].publish(b"", topic="launch")
+        self.nodes[0].publish(FAIL_ON_3_AND_4, topic="routes")
+        wanted = {SUCCEEDED: [2], FAILED: [3]}
+        self.assertEqual(self.applied(2, "--nodes", "2-3", "--wait"), wanted)
+
+        def is_trimmed():
+            self.nodes[0].publish_lines(message_line(os.urandom(60_000)) for _ in range(20))
+            return self.nodes[0].dump()[0]["seq"] > 2
+        wait_until(is_trimmed, "the controller has trimmed both")
+        self.assert_fails(self.nodes[0].try_command("applied", 1), "no longer has seq 1")
+        self.assertEqual(self.applied("--topic", "routes", "--key", "k", "--nodes", "2-3", "--wait"), wanted)
+
+    def test_many_publishers_at_once_each_get_their_own_result(self):
+        self.start_applies()
+        publishers = [self.spawn("publish", "--socket", self.nodes[0].socket, "--topic", "launch", "--key", str(code),
+                                 "--to", str(code % 9), "--wait", "applied", "--timeout", "100", "--json",
+                                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+                      for code in range(1, 101)]
+        for code, publisher in enumerate(publishers, 1):
+            publisher.stdin.write(f"sleep 0.{code % 10}; exit {code}".encode())
+            publisher.stdin.close()
+        for code, publisher in enumerate(publishers, 1):
+            self.assertEqual(folded(json.load(publisher.stdout)), {("failed", code, ""): [code % 9]})
 
     def test_an_order_must_succeed_in_each_apply_of_a_node(self):
         self.start_apply(3, cursor="first")

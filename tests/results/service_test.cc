@@ -48,6 +48,17 @@ void expect_the_truth(Torus& torus, const Inquiry& inquiry) {
   }
 }
 
+// A liar that is sent a query at once sends back made-up answers for all, to take their places.
+void answer_for_all_at_once(Torus& torus) {
+  torus.on_frame = [&torus](NodeId from, Port port, ByteSpan frame) {
+    if (!is_frame<ResultQuery>(frame) || !torus[torus.shape.neighbour(from, port).value].lie)
+      return;
+    for (Bytes& lie : lab::falsify_results(frame)) {
+      if (is_frame<ResultAnswers>(lie)) torus.post(torus.now, from, port, std::move(lie));
+    }
+  };
+}
+
 void kill_plane(Torus& torus, size_t axis, uint32_t at) {
   for (uint32_t id = 0; id < torus.shape.nodes(); ++id) {
     torus[id].is_dead |= torus.shape.coordinates(NodeId(id))[axis] == at;
@@ -161,6 +172,7 @@ TEST(Results, NoTwoLiarsDelayAHealthyNodePastTheThirdTree) {
         SCOPED_TRACE(fmt::format("liars {} and {}", first, second));
         Torus torus("4x3x3");
         torus[first].lie = torus[second].lie = lie;
+        answer_for_all_at_once(torus);
         const auto inquiry = torus.ask(spread_failures(torus));
         ASSERT_TRUE(torus.run(10s, [&] { return inquiry->is_finished(); }));
         expect_the_truth(torus, *inquiry);

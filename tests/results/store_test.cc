@@ -22,7 +22,7 @@ class Store : public testing::Test {
 
   void restart(uint64_t delivered = UINT32_MAX) {
     file.reset();
-    file.emplace(disk, store.emplace());
+    file.emplace(disk, store.emplace(), settings);
     store->start([&](Source) { return Seq(delivered); }, now);
   }
   void save() {
@@ -45,6 +45,7 @@ class Store : public testing::Test {
   }
   ApplierStatus status() const { return store->status(now).at(0); }
 
+  Settings settings;
   SimDisk disk{1};
   Time now = Time() + 1h;
   std::optional<ResultStore> store;
@@ -213,6 +214,16 @@ TEST_F(Store, ResultsBeyondALogThatHasGoneBackStayDropped) {
   restart();
   EXPECT_EQ(result(kFirst, 1).outcome, kSucceeded);
   EXPECT_EQ(result(kFirst, 2).outcome, kNoApply);
+}
+
+TEST_F(Store, AFolderThatIsCopiedFromAnotherNodeBringsNoResults) {
+  connect(kFirst);
+  report(kFirst, 1, {kSucceeded});
+  save();
+  settings.self = NodeId(1);
+  restart();
+  EXPECT_EQ(result(kFirst, 1).outcome, kNoApply);
+  EXPECT_TRUE(store->status(now).empty());
 }
 
 TEST_F(Store, ANodeWithoutAppliersWritesNothing) {
