@@ -124,8 +124,8 @@ groups:
 
       # A restart or a retry may mend it, so it gets two minutes.
       - alert: ToruscastApplyUnwell
-        expr: sum without (state) (toruscast_appliers{state=~"failing|stuck|dead"}) > 0
+        expr: toruscast_appliers_unwell > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "the apply of {{ $labels.topic }} on {{ $labels.instance }} is failing, stuck or dead"
+          summary: "an apply on {{ $labels.instance }} is failing, stuck or dead"

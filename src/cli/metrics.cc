@@ -126,6 +126,11 @@ class Scrape {
 
   // A program's name is its own choice and is no label, so a topic's programs are added up.
   void add_appliers(const Json& appliers) {
+    const auto is_unwell = [](const Json& applier) {
+      return applier.at("state") != "well" && applier.at("state") != "starting";
+    };
+    add("appliers_unwell", "The programs that apply a topic here, and are failing, stuck or dead.",
+        double(std::count_if(appliers.begin(), appliers.end(), is_unwell)));
     std::map<std::string, std::vector<const Json*>> by_topic;
     for (const Json& applier : appliers) by_topic[text(applier, "topic")].push_back(&applier);
     for (const auto& [topic, all] : by_topic) {

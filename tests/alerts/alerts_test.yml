@@ -211,17 +211,14 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: the publishers on a mostly wait for slow nodes}
 
-  # On a, it fails and dies in turn, as under a service manager. On b, a restart mends it.
   - interval: 1m
     input_series:
-      - {series: 'toruscast_appliers{instance="a",topic="routes",state="failing"}', values: '1 0 1 0'}
-      - {series: 'toruscast_appliers{instance="a",topic="routes",state="dead"}', values: '0 1 0 1'}
-      - {series: 'toruscast_appliers{instance="b",topic="routes",state="dead"}', values: '1 0 0 0'}
-      - {series: 'toruscast_appliers{instance="b",topic="routes",state="well"}', values: '0 1 1 1'}
+      - {series: 'toruscast_appliers_unwell{instance="a"}', values: '1 1 1 1'}
+      - {series: 'toruscast_appliers_unwell{instance="b"}', values: '1 0 0 0'}
     alert_rule_test:
       - {alertname: ToruscastApplyUnwell, eval_time: 1m}
       - alertname: ToruscastApplyUnwell
         eval_time: 3m
         exp_alerts:
-          - exp_labels: {instance: a, topic: routes, severity: critical}
-            exp_annotations: {summary: "the apply of routes on a is failing, stuck or dead"}
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "an apply on a is failing, stuck or dead"}

@@ -236,7 +236,9 @@ class Health(ResultsTest):
         self.wait_for_apply(3, node.folder / "routes-cursor", state)
         done = wait_until(lambda: (done := node.try_command("check")).returncode == code and done, "check agrees")
         self.assertIn(phrase, done.stdout.decode())
-        self.assertIn(f'toruscast_appliers{{topic="routes",state="{state}"}} 1\n', node.command("metrics").decode())
+        metrics = node.command("metrics").decode()
+        self.assertIn(f'toruscast_appliers{{topic="routes",state="{state}"}} 1\n', metrics)
+        self.assertIn(f"toruscast_appliers_unwell {int(code != 0)}\n", metrics)
         self.assertRegex(node.command("status").decode(), f"\nroutes .* {state} .*routes-cursor\n")
 
     def test_a_failing_stuck_or_dead_apply_shows_and_one_that_was_stopped_does_not(self):
