@@ -23,6 +23,7 @@ good keys would vanish at the moment that the clean controller starts.
 - A withheld row is no rival. Publishing a good table on a second controller is the quickest remedy, and "two controllers have published this key" would have blocked it.
 - A refused key listing makes `apply` wait for the whole topic. So the listing leaves withheld keys out, and is refused only if nothing at all could be handed over.
 - The attacker's stamp can call an ordered topic dropped up to a seq far ahead, and `apply` would pass over the coming orders. The stamp that a successor repeats is therefore cleaned first.
+- The first version missed that the attacker need not send its table as state at all. With the topic left out of its stamps, `apply --from-start` ran the table as an order after the revocation. So between the good seq and the fence, the node's own config also says what is state.
 - The attacker can remove keys by dropping a topic and adding it again, so absence from an inherited table is never certain.
 
 ## What it costs

@@ -13,6 +13,12 @@ namespace toruscast {
 
 namespace fs = std::filesystem;
 
+// A folder that is missing has no files. For one that cannot be listed it throws, since the checks
+// that rest on its files would otherwise pass unseen.
+static fs::directory_iterator files_in(const fs::path& folder) {
+  return fs::exists(folder) ? fs::directory_iterator(folder) : fs::directory_iterator();
+}
+
 // So that a change in who may publish a topic changes only the configs of that topic's controllers.
 static void drop_grants_for_other_hosts(Config& config) {
   const ControllerConfig* own = config.own_controller();
@@ -33,7 +39,7 @@ Result<Site> Site::open(const fs::path& inventory_file, bool forget) {
   }));
   site.folder_ = fs::absolute(inventory_file).parent_path();
   site.lock_ = Fd(::open(site.folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (::flock(site.lock_.get(), LOCK_EX) != 0) {
+  if (!site.lock_ || ::flock(site.lock_.get(), LOCK_EX) != 0) {
     return fail("cannot lock {}: {}", site.folder_.string(), std::strerror(errno));
   }
   for (const std::string& host : site.inventory_.hosts) {
@@ -51,8 +57,7 @@ std::optional<fs::path> Site::earlier_config() const {
   constexpr std::string_view kLine = "\nepoch = ";
   std::optional<fs::path> newest;
   uint64_t highest = 0;
-  std::error_code no_folder;
-  for (const auto& host : fs::directory_iterator(folder_ / "hosts", no_folder)) {
+  for (const auto& host : files_in(folder_ / "hosts")) {
     const fs::path file = host.path() / "config.toml";
     if (!fs::exists(file)) continue;
     const std::string text = read_small_file(file).value_or("");
@@ -116,9 +121,11 @@ Result<> Site::check_no_keys_inherited(const Config& before) const {
     for (const ControllerConfig::Key& key : old.keys)
       owners[key.public_key] = std::to_string(old.source.value);
   }
-  std::error_code no_folder;
-  for (const auto& record : fs::directory_iterator(folder_ / "forgotten-sources", no_folder))
-    owners[read_small_file(record.path()).value_or("")] = record.path().filename().string();
+  for (const auto& record : files_in(folder_ / "forgotten-sources")) {
+    const Result<std::string> key = read_small_file(record.path());
+    TRY(key);
+    owners[*key] = record.path().filename().string();
+  }
 
   for (const ControllerConfig& now : inventory_.common.controllers) {
     if (std::ranges::count(before.controllers, now.source, &ControllerConfig::source) > 0) continue;
@@ -151,8 +158,7 @@ Result<> Site::check_signing_keys_kept(const Config& before) const {
 
 std::vector<Source> Site::forgotten_sources() const {
   std::vector<Source> sources;
-  std::error_code no_folder;
-  for (const auto& record : fs::directory_iterator(folder_ / "forgotten-sources", no_folder)) {
+  for (const auto& record : files_in(folder_ / "forgotten-sources")) {
     Source source;
     if (parse_number(record.path().filename().string(), source.value) &&
         std::ranges::count(inventory_.common.controllers, source, &ControllerConfig::source) == 0) {

@@ -19,10 +19,9 @@ void visit_rows(const Table& table, std::string_view topic, Seq after, auto visi
 
 }  // namespace
 
-bool is_withheld(const Controller& controller, const Row& row) {
+bool is_distrusted(const Controller& controller, Index index, Seq seq) {
   return std::ranges::any_of(controller.keys, [&](const ControllerKey& key) {
-    return key.starts_after && row.index <= key.starts_after->index &&
-           row.seq > key.good_state_until;
+    return key.starts_after && index <= key.starts_after->index && seq > key.good_state_until;
   });
 }
 

@@ -9,8 +9,11 @@
 
 namespace toruscast::state {
 
-// Whether the row is from before a fence, and after the last good seq that was named with it.
-bool is_withheld(const Controller& controller, const Row& row);
+// Whether the message is from before a fence, and after the last good seq that was named with it.
+bool is_distrusted(const Controller& controller, Index index, Seq seq);
+inline bool is_withheld(const Controller& controller, const Row& row) {
+  return is_distrusted(controller, row.index, row.seq);
+}
 
 // As Table::changed_after(), but without the rows that are withheld.
 std::vector<std::pair<Seq, Slot>> changed_in_force(const Controller& controller, const Table& table,

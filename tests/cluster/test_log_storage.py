@@ -10,6 +10,7 @@ from pathlib import Path
 
 from faults import configure, read_config
 from harness import BIN, PATIENCE_S, ClusterTest, run, wait_until
+from test_site import SiteTest
 
 # Root would open the files whatever their modes say.
 AS_ANY_USER = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
@@ -104,6 +105,20 @@ class Forbidden(ClusterTest):
         log = node.folder / "by-hand.log"
         for name in names:
             wait_until(lambda: f"{name}: Permission denied" in log.read_text(), f"it says why it cannot read {name}")
+
+
+class ForbiddenSite(SiteTest):
+    def test_init_takes_nothing_that_it_may_not_read_for_missing(self):
+        site = self.inventory.parent
+        (site / "forgotten-sources").mkdir()
+        (site / "forgotten-sources/5").write_text("a key")
+        for path in (site, site / "hosts", site / "forgotten-sources", site / "forgotten-sources/5"):
+            path.chmod(0o300)
+            done = subprocess.run([*AS_ANY_USER, BIN / "toruscast", "init", self.inventory],
+                                  capture_output=True, timeout=PATIENCE_S)
+            path.chmod(0o700)
+            with self.subTest(path):
+                self.assert_fails(done, "Permission denied")
 
 
 class DirectWritesRefused(ClusterTest):

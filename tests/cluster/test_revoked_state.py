@@ -4,7 +4,7 @@ import signal
 import subprocess
 import unittest
 
-from faults import start, stop, wipe
+from faults import read_config, start, stop, wipe, write_config
 from harness import run, succeed, wait_until
 from test_site import INVENTORY, SiteTest
 
@@ -25,11 +25,16 @@ class RevokedState(SiteTest):
             self.controller.publish(data, topic="policy", key=key)
         for node in self.nodes:
             node.wait_delivered(0, 3)
+        self.fence = None
+
+    def switch_the_attacker_off(self):
         self.controller.stop()
         wipe(self.controller)
         self.fence = self.node.command("last-entry", "--source", 0).decode().strip()
 
     def revoke(self, *options):
+        if not self.fence:
+            self.switch_the_attacker_off()
         done = run("toruscast", "key", "fence", self.inventory, "cn0", self.fence, *options)
         self.assertEqual(done.returncode, 0, done)
         stop(self.rest, signal.SIGTERM)
@@ -51,11 +56,11 @@ class RevokedState(SiteTest):
             return done.returncode == code and words in done.stdout.decode()
         wait_until(says_so, f"check says {words}")
 
-    def apply(self):
+    def apply(self, *options):
         """Returns what the handler has got, and what `apply` has said."""
         output, errors = self.dir / "applied", self.dir / "errors"
         self.spawn("apply", "--socket", self.node.socket, "--topic", "policy", "--cursor", self.dir / "cursor",
-                   "--", "sh", "-c", "cat; echo", stdin=subprocess.DEVNULL,
+                   *options, "--", "sh", "-c", "cat; echo", stdin=subprocess.DEVNULL,
                    stdout=self.enterContext(output.open("w")), stderr=self.enterContext(errors.open("w")))
         return output, errors
 
@@ -74,6 +79,25 @@ class RevokedState(SiteTest):
         wait_until(lambda: "clean" in output.read_text(), "apply goes on")
         self.assertEqual(output.read_text().split(), ["clean"])
         self.assertNotIn("withheld", self.node.status()["kept"][0])
+
+    def test_a_value_that_the_attacker_has_passed_off_as_an_order_is_not_run(self):
+        self.controller.stop(signal.SIGTERM)
+        config = read_config(self.controller)
+        config["controller"][0]["drop_state_topics"] = config["controller"][0].pop("state_topics")
+        write_config(self.controller, config)
+        self.controller.start()
+        self.controller.wait_ready()
+        self.controller.publish(b"disguised", topic="policy")
+        last = self.controller.publish(b"order", topic="launch")["seq"]
+        for node in self.nodes:
+            node.wait_delivered(0, last)
+
+        self.revoke()
+        self.assert_fails(self.node.try_command("get", "policy", "k"), "source 0 was revoked")
+        output, _ = self.apply("--topic", "launch", "--from-start")
+        wait_until(lambda: "order" in output.read_text(), "apply has run the order that follows")
+        self.assertEqual(output.read_text().split(), ["order"])
+        self.assert_check_says(1, "source 0 was revoked, and its last stamp does not keep policy")
 
     def test_a_good_table_stays_in_force_and_the_attackers_value_does_not_come_back(self):
         self.revoke()
