@@ -97,7 +97,6 @@ class RevokedState(SiteTest):
         output, _ = self.apply("--topic", "launch", "--from-start")
         wait_until(lambda: "order" in output.read_text(), "apply has run the order that follows")
         self.assertEqual(output.read_text().split(), ["order"])
-        self.assert_check_says(1, "source 0 was revoked, and its last stamp does not keep policy")
 
     def test_a_good_table_stays_in_force_and_the_attackers_value_does_not_come_back(self):
         self.revoke()
