@@ -37,12 +37,11 @@ void Reconciler::refresh(std::optional<Source> only) {
   for (const StreamDescription& stream : plan_.streams()) {
     const Source source = stream.source;
     if (!stream.is_ready) unready_.insert(source);
+    const std::string& withheld = plan_.role(stream, topic_).withheld;
+    if (std::exchange(withheld_[source], withheld) != withheld && !withheld.empty()) warn(withheld);
     if (plan_.takes_state(stream, topic_)) {
       if (only.value_or(source) == source) list_changes(source);
       all_listed &= listed_[source].has_value();
-      const std::string& withheld = plan_.role(stream, topic_).withheld;
-      if (std::exchange(withheld_[source], withheld) != withheld && !withheld.empty())
-        warn(withheld);
     } else if (plan_.is_undecided(stream, topic_)) {
       all_listed &= options_.source.value_or(source.value) != source.value;
     } else if (listed_.contains(source)) {

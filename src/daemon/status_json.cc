@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "daemon/disguised_state.h"
 #include "state/revocation.h"
 
 namespace toruscast {
@@ -126,7 +127,9 @@ void add_withheld(Json& kept, state::Keeper& keeper, const Controller& controlle
   }
 }
 
-Json describe(state::Keeper& keeper, const Settings& settings) {
+Json describe_state(const Core& core) {
+  state::Keeper& keeper = core.keeper();
+  const Settings& settings = core.settings();
   Json kept = Json::array();
   for (const auto& [source, table] : keeper.tables()) {
     Json topics = Json::array();
@@ -146,7 +149,10 @@ Json describe(state::Keeper& keeper, const Settings& settings) {
           {{"topic", topic}, {"last_seq", last == state::kRetired ? Json() : Json(last.value)}});
     }
     const auto controller = std::ranges::find(settings.controllers, source, &Controller::source);
-    if (controller != settings.controllers.end()) add_withheld(kept.back(), keeper, *controller);
+    if (controller == settings.controllers.end()) continue;
+    add_withheld(kept.back(), keeper, *controller);
+    for (const auto& [topic, reason] : disguised_topics(*controller, core))
+      kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};
   }
   return kept;
 }
@@ -214,7 +220,7 @@ std::string status_json(const Core& core, Time now) {
                        {"sources", sources},
                        {"links", links},
                        {"back_pressure", describe_back_pressure(core)},
-                       {"kept", describe(core.keeper(), core.settings())},
+                       {"kept", describe_state(core)},
                        {"appliers", describe_appliers(core.assembly().result_store(), now)},
                        {"lacks_a_source", status.unknown_source.has_value()},
                        {"foreign_topics", status.foreign_topics},

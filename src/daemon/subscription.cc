@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "state/revocation.h"
+#include "daemon/disguised_state.h"
 #include "state/stamp.h"
 #include "wire/targets.h"
 
@@ -11,18 +11,6 @@ namespace toruscast {
 namespace {
 
 using enum request::Subscribe::Option;
-
-// An attacker can leave a state topic out of its stamps, and `apply` would then run its values as
-// orders. So for a revoked controller's messages, this node's own config has a say as well.
-bool is_disguised_state(const Entry& entry, Seq seq, std::string_view topic, const Core& core) {
-  const auto& controllers = core.settings().controllers;
-  const auto controller = std::ranges::find(controllers, entry.source(), &Controller::source);
-  if (controller == controllers.end() || !state::is_distrusted(*controller, entry.index(), seq))
-    return false;
-  const auto listed =
-      std::ranges::find(core.config().controllers, entry.source(), &ControllerConfig::source);
-  return std::ranges::count(listed->state_topics, topic) > 0;
-}
 
 // A subscriber that has been behind for less than this still counts as following the live stream.
 // It must not lose its rank because it once had to wait for a core.

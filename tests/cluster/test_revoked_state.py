@@ -94,9 +94,14 @@ class RevokedState(SiteTest):
 
         self.revoke()
         self.assert_fails(self.node.try_command("get", "policy", "k"), "source 0 was revoked")
-        output, _ = self.apply("--topic", "launch", "--from-start")
+        output, _ = self.apply("--topic", "launch", "--from-start", "--accept-gaps")
         wait_until(lambda: "order" in output.read_text(), "apply has run the order that follows")
         self.assertEqual(output.read_text().split(), ["order"])
+        self.assert_check_says(1, "source 0 was revoked, and its last stamp does not keep policy")
+
+        self.start_successor()
+        wait_until(lambda: "clean" in output.read_text(), "apply goes on")
+        self.assertEqual(output.read_text().split(), ["order", "clean"])
 
     def test_a_good_table_stays_in_force_and_the_attackers_value_does_not_come_back(self):
         self.revoke()

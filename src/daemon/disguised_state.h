@@ -1,0 +1,17 @@
+// An attacker can leave a state topic out of its stamps, and `apply` would then run its values as
+// orders. So for a revoked controller, the `state_topics` in this node's own config have a say too.
+#pragma once
+
+#include "daemon/core.h"
+
+namespace toruscast {
+
+// Whether the message at `seq` in this entry counts as withheld state, whatever the stamp says.
+bool is_disguised_state(const Entry& entry, Seq seq, std::string_view topic, const Core& core);
+
+// For each state topic that a revoked controller's last stamp leaves out, a sentence that says so.
+// It is empty once the clean controller has begun.
+std::map<std::string, std::string, std::less<>> disguised_topics(const Controller& controller,
+                                                                 const Core& core);
+
+}  // namespace toruscast
