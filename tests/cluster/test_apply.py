@@ -270,6 +270,32 @@ class Apply(ClusterTest):
         self.assert_fails(self.apply("--count", "1"), "is not a cursor")
         self.assertEqual(self.handed(), [])
 
+    def test_a_cursor_whose_entry_has_been_trimmed_needs_the_operators_word(self):
+        self.node.stop()
+        configure(self.node, log={"segment_bytes": 1 << 17, "retain_bytes": 1 << 20})
+        self.node.start()
+        self.publish_and_wait(message_line(b":"))
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+
+        def oldest():
+            return json.loads(self.node.command("subscribe", "--from-start", "--count", "1", "--jsonl"))["seq"]
+
+        while oldest() < 10:
+            self.publish_and_wait(message_line(os.urandom(60000), "policy"))
+        # With the default retention, the oldest message stays what it is.
+        self.publish_and_wait(message_line(b":", key="due"))
+        self.node.stop(signal.SIGTERM)
+        configure(self.node, log={})
+        self.node.start()
+        self.node.wait_ready()
+        fields = json.loads(self.cursor.read_text())
+        del fields["checksum"]
+        self.cursor.write_text(json.dumps(fields | {"after": [{"source": 0, "seq": oldest() - 1}]}))
+        self.assert_fails(self.apply("--count", "1"), "--accept-gaps --count 0")
+        self.assertEqual(self.apply("--accept-gaps", "--count", "0").returncode, 0)
+        self.assertEqual(self.apply("--count", "1").returncode, 0)
+        self.assertEqual([line.split()[1] for line in self.handed()], ["k", "due"])
+
     def test_a_state_topic_converges_on_a_stream_that_has_begun_anew(self):
         self.publish_and_wait(*[message_line(b":", "routes")] * 3)
         apply = self.spawn("apply", "--socket", self.node.socket, *self.arguments(topic="routes"))

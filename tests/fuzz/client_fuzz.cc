@@ -1,6 +1,7 @@
 // The client protocol, both ways. What decodes encodes to the same bytes, less the unknown
 // extensions of a reply.
 #include "tests/fuzz/choices.h"
+#include "tests/fuzz/extensions.h"
 #include "wire/client_frames.h"
 
 using namespace toruscast;
@@ -24,6 +25,7 @@ FUZZ(input) {
     append_reply(again, *reply);
     const ByteSpan known = ByteSpan(again).subspan(kLengthBytes);
     INVARIANT(decode_reply(known).has_value());
-    if (known.size() >= input.size()) expect_framed(again, input);
+    INVARIANT(peek_length(again) == known.size());
+    INVARIANT(fuzz::is_same_but_for_extensions(known, input));
   }
 }

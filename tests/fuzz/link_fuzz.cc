@@ -3,6 +3,7 @@
 #include "net/frame_decoder.h"
 #include "net/hello.h"
 #include "tests/fuzz/choices.h"
+#include "tests/fuzz/extensions.h"
 #include "wire/frames.h"
 
 using namespace toruscast;
@@ -30,7 +31,7 @@ static void decode(ByteSpan bytes) {
   if (const auto frame = decode_frame(bytes)) {
     Bytes again;
     encode_frame(*frame, again);
-    INVARIANT(again.size() < bytes.size() || same_bytes(again, bytes));
+    INVARIANT(fuzz::is_same_but_for_extensions(again, bytes));
     if (again.size() < bytes.size()) decode(again);
   }
 }
