@@ -18,8 +18,14 @@ constexpr Duration kReserve = Duration(1s) * kQueryCostBurst / 2 / kQueryCostPer
 constexpr size_t kStandingQueries = 32;
 constexpr Duration kDiskWait = 2ms;
 
-// All open inquiries together. Each target may hold an error of its own.
-size_t most_targets(size_t nodes) { return std::max<size_t>(4 * nodes, 4096); }
+constexpr size_t kMapNodeBytes = 64;
+constexpr size_t kTargetBytes = 48;
+constexpr size_t kResultBytes = kMapNodeBytes + sizeof(NodeResult) + kMaxErrorBytes;
+
+// For all open inquiries together: enough for four new ones about every node.
+size_t room_bytes(size_t nodes) {
+  return std::max<size_t>(4 * nodes, 4096) * (kTargetBytes + kResultBytes);
+}
 
 bool is_open(const NodeResult* result) { return !result || !is_final(result->outcome); }
 
@@ -58,10 +64,15 @@ void Inquiry::note(Target& target, NodeResult result) {
   target.silent_since.reset();
 }
 
+// Each target that has not finished may yet bring an error of its own.
+size_t Inquiry::most_bytes() const {
+  static_assert(sizeof(Target) <= kTargetBytes);
+  return targets_.size() * kTargetBytes +
+         std::min(targets_.size(), distinct_.size() + unfinished_) * kResultBytes;
+}
+
 size_t Collector::most_bytes(size_t nodes) {
-  constexpr size_t kMapNodeBytes = 64;
-  return most_targets(nodes) *
-             (sizeof(Inquiry::Target) + sizeof(NodeResult) + kMapNodeBytes + kMaxErrorBytes) +
+  return room_bytes(nodes) +
          kMaxInquiries * (sizeof(Inquiry) + kStandingQueries * (sizeof(Query) + kMapNodeBytes)) +
          nodes * sizeof(MacKey);
 }
@@ -78,11 +89,11 @@ std::shared_ptr<const Inquiry> Collector::ask(Order order, const std::vector<Nod
                                               Incarnation incarnation, Priority priority,
                                               Time now) {
   forget_abandoned();
-  size_t all_targets = targets.size();
-  for (const auto& inquiry : inquiries_) all_targets += inquiry->targets_.size();
+  size_t bytes = targets.size() * (kTargetBytes + kResultBytes);
+  for (const auto& inquiry : inquiries_) bytes += inquiry->most_bytes();
   const size_t share = priority == Priority::kPublisher ? 1 : 2;
   if (inquiries_.size() >= kMaxInquiries / share ||
-      all_targets > most_targets(settings_.shape.nodes()) / share) {
+      bytes > room_bytes(settings_.shape.nodes()) / share) {
     return nullptr;
   }
   if (keys_.empty()) {

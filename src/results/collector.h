@@ -19,6 +19,7 @@ class Inquiry {
   bool is_finished() const { return unfinished_ == 0; }
   // Whether a target has finished without success.
   bool has_failure() const { return has_failure_; }
+  size_t unfinished() const { return unfinished_; }
   size_t queries() const { return queries_; }
 
  private:
@@ -32,6 +33,7 @@ class Inquiry {
     std::optional<Time> silent_since;  // when the first query that it has not answered went out
   };
 
+  size_t most_bytes() const;
   Target* find(NodeId node);
   void note(Target& target, NodeResult result);
 

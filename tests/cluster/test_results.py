@@ -194,6 +194,18 @@ class Results(ResultsTest):
         for code, publisher in enumerate(publishers, 1):
             self.assertEqual(folded(json.load(publisher.stdout)), {("failed", code, ""): [code % 9]})
 
+    def test_results_come_through_a_storm_of_the_same_controller(self):
+        self.start_applies(range(8))
+        storm = self.dir / "storm"
+        storm.write_bytes(b"".join(message_line(os.urandom(30_000), to="8") for _ in range(2000)))
+        publisher = self.spawn("publish", "--socket", self.nodes[0].socket, "--jsonl", storm, stdout=subprocess.DEVNULL)
+        wait_until(lambda: self.nodes[0].delivered(0) > 0, "the storm has begun")
+        for _ in range(10):
+            done = self.order(FAIL_ON_3_AND_4, "--to", "0-7", "--json")
+            self.assertEqual(self.report_of(done), {SUCCEEDED: [0, 1, 2, 5, 6, 7], FAILED: [3, 4]})
+        self.assertEqual(publisher.wait(), 0)
+        self.assertEqual(sum(link["bad_frames"] for node in self.nodes for link in node.status()["links"]), 0)
+
     def test_an_order_must_succeed_in_each_apply_of_a_node(self):
         self.start_apply(3, cursor="first")
         second = self.start_apply(3, cursor="second")

@@ -343,6 +343,17 @@ TEST(Results, ANewInquiryDoesNotWaitBehindRetriesForADeadNode) {
   EXPECT_TRUE(torus.run(2 * torus.latency, [&] { return inquiry->is_finished(); }));
 }
 
+TEST(Results, AnInquiryThatWaitsOnlyForADeadNodeTakesLittleRoom) {
+  Torus torus("16x16x16");
+  torus[9].is_dead = true;
+  std::vector<std::shared_ptr<const Inquiry>> open;
+  while (open.size() < 20) {
+    const auto inquiry = open.emplace_back(torus.ask());
+    ASSERT_NE(inquiry, nullptr) << open.size();
+    ASSERT_TRUE(torus.run(1s, [&] { return inquiry->unfinished() == 1; }));
+  }
+}
+
 TEST(Results, ReadersLeaveRoomForPublishers) {
   for (const char* shape : {"3x3", "8x8x8"}) {
     Torus torus(shape);
