@@ -57,12 +57,14 @@ class Quorum {
   // And how many of them had then stated nothing of the source that this node's log lacks.
   virtual size_t covered_since(Source, Time) const = 0;
 
-  // These three take the newest statements at their word, without a digest or a date, so they also
+  // These four take the newest statements at their word, without a digest, so they also
   // tell of entries that this node lacks.
   // A quorum say that they hold the stream up to here.
   virtual Index held_by_quorum(Source) const = 0;
   // More sentinels than may lie have come this far, so an honest node has logged such an entry.
   virtual Index logged_elsewhere(Source) const = 0;
+  // The same of those whose newest word, as far as this node can date it, is from before this time.
+  virtual Index logged_elsewhere_before(Source, Time) const = 0;
   // How many sentinels name an entry at an index where this node's log has a different one. Those
   // that are behind settled() are not compared.
   virtual size_t dissenters(Source) const = 0;

@@ -116,6 +116,18 @@ Index QuorumService::logged_elsewhere(Source source) const {
                     [](const Position& position) { return position.last.index; });
 }
 
+Index QuorumService::logged_elsewhere_before(Source source, Time time) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  if (!stream) return {};
+  std::array<Index, kMaxSentinels> indexes{};
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    const Time as_of = newest_as_of_[sentinel];
+    if (as_of > Time::min() && as_of < time + suspended_)
+      indexes[sentinel] = (*stream)->tracker.newest(static_cast<SentinelId>(sentinel)).last.index;
+  }
+  return reached_by(settings_.fault_budget + 1, indexes);
+}
+
 size_t QuorumService::dissenters(Source source) const {
   const std::optional<Stream>* stream = streams_.find(source);
   return stream ? (*stream)->tracker.dissenters().count() : 0;

@@ -68,6 +68,7 @@ class QuorumService final : public Service, public Quorum {
   size_t covered_since(Source source, Time time) const override;
   Index held_by_quorum(Source source) const override;
   Index logged_elsewhere(Source source) const override;
+  Index logged_elsewhere_before(Source source, Time time) const override;
   size_t dissenters(Source source) const override;
   void challenge() override;
 
