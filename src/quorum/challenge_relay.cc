@@ -1,7 +1,5 @@
 #include "quorum/challenge_relay.h"
 
-#include "torus/shortest_paths.h"
-
 namespace toruscast::quorum {
 namespace {
 
@@ -49,20 +47,25 @@ ChallengeRelay::ChallengeRelay(const Settings& settings, SentinelId sentinel, Li
       links_(links),
       checker_(checker),
       nonces_(nonces),
-      distance_(distance(settings.shape, settings.self, settings.sentinels[sentinel].node)),
-      route_(shortest_path_links(settings.shape, settings.sentinels[sentinel].node, settings.self)
-                 .parent) {}
+      distance_(distance(settings.shape, settings.self, settings.sentinels[sentinel].node)) {
+  for (Port port; port.value < settings.shape.links(); ++port) {
+    const NodeId neighbour = settings.shape.neighbour(settings.self, port);
+    nearer_[port.value] =
+        distance(settings.shape, neighbour, settings.sentinels[sentinel].node) < distance_;
+  }
+}
 
 void ChallengeRelay::link_up(Port port) {
+  has_news_ |= !next_hop();
   up_.set(port.value);
-  has_news_ |= port == route_;
 }
 
 void ChallengeRelay::link_down(Port port) {
   up_.reset(port.value);
   tokens_[port.value].reset();
   for (Batch& batch : open_) batch.served.set(port.value);
-  has_news_ |= port == route_;
+  if (port == route_) route_.reset();
+  has_news_ = true;
 }
 
 void ChallengeRelay::receive(Port port, const Challenge& challenge) {
@@ -88,10 +91,13 @@ void ChallengeRelay::receive(Port port, const Response& response) {
   const Batch batch = *found;
   open_.erase(open_.begin(), found + 1);
   reading_ = {batch.made_at, response.run, response.number, response.time_us};
-  // Where challenges went round a loop, the same response comes again by a way that leads back
-  // here.
-  const std::pair run_and_time(response.run, response.time_us);
-  if (std::exchange(last_run_and_time_, run_and_time) != run_and_time) route_ = port;
+  // Only a newer response changes the route. So each route leads to a node that has seen at least
+  // as new a one, and the routes form no loop, as in DSDV.
+  if (response.run != newest_run_ || response.time_us > newest_time_us_) {
+    route_ = port;
+    newest_run_ = response.run;
+    newest_time_us_ = response.time_us;
+  }
   waiting_since_.reset();
   doublings_ = std::max(doublings_ - 1, 0);
   if (batch.own_request == own_requests_) tokens_[kOwn].reset();
@@ -133,6 +139,8 @@ bool ChallengeRelay::is_anyone_waiting() const {
 // Every batch has a nonce of this node, so a node that only relays gets a reading too.
 ChallengeRelay::Batch ChallengeRelay::make_batch(Time now) {
   has_news_ = false;
+  allowance_.spend(1, now);
+  spacing_.spend(1, now);
   Batch batch{.members = tokens_, .made_at = now, .own_request = own_requests_};
   batch.members[kOwn] = nonces_.next();
   FixedBuffer<(kMaxLinks + 1) * kTokenBytes> members;
@@ -145,7 +153,7 @@ ChallengeRelay::Batch ChallengeRelay::make_batch(Time now) {
 
 Time ChallengeRelay::respond(uint64_t run, uint64_t number, uint64_t time_us, Time now) {
   if (!has_news_ || !is_anyone_waiting()) return Time::max();
-  if (!allowance_.try_spend(now)) return allowance_.available_at();
+  if (now < next_batch_at()) return next_batch_at();
   const Batch batch = make_batch(now);
   Response response{.sentinel = sentinel_, .run = run, .number = number, .time_us = time_us};
   const Bytes signature =
@@ -155,13 +163,19 @@ Time ChallengeRelay::respond(uint64_t run, uint64_t number, uint64_t time_us, Ti
   return Time::max();
 }
 
-// A neighbour that itself waits for this node would only send the challenge back.
-PortSet ChallengeRelay::choose_ports() const {
-  PortSet ports = up_;
-  for (size_t port = 0; port < kMaxLinks; ++port) {
-    if (tokens_[port]) ports.reset(port);
+std::optional<Port> ChallengeRelay::next_hop() const {
+  if (route_) return route_;
+  for (Port port; port.value < kMaxLinks; ++port) {
+    if (up_[port.value] && nearer_[port.value]) return port;
   }
-  return route_ && ports[route_->value] ? PortSet().set(route_->value) : ports;
+  return std::nullopt;
+}
+
+// It allows for a wait at each hop. So of all the nodes behind a fault, the nearest goes round it,
+// and the others are answered before they have sent anything more.
+Duration ChallengeRelay::timeout() const {
+  const auto hops = static_cast<int>(next_hop() ? distance_ : 0);
+  return (kChallengeTimeout + hops * kChallengeTimeoutPerHop) * (1 << doublings_);
 }
 
 Time ChallengeRelay::forward(bool is_sentinel_heard, Time now) {
@@ -179,9 +193,9 @@ Time ChallengeRelay::forward(bool is_sentinel_heard, Time now) {
     waiting_since_ = now;
     if (open_.size() == kMaxOpenChallenges) open_.pop_front();
     ports = up_;
-  } else if (has_news_ && open_.size() < kMaxOpenChallenges && choose_ports().any()) {
-    if (!allowance_.try_spend(now)) return allowance_.available_at();
-    ports = choose_ports();
+  } else if (has_news_ && open_.size() < kMaxOpenChallenges && next_hop()) {
+    if (now < next_batch_at()) return next_batch_at();
+    ports.set(next_hop()->value);
   }
   if (ports.any()) {
     const Bytes frame =

@@ -22,8 +22,8 @@ struct Reading {
 // the way back each node adds what it hashed, as in a Merkle proof. So one signature serves any
 // number of nodes, no node needs another's key, and a liar's tokens take the place only of its own.
 //
-// A challenge goes to one neighbour. If that brings no response in time it goes to all, and the
-// first to respond is used from then on.
+// A challenge goes to one neighbour on a shortest path. If that brings no response in time it goes
+// to all, and the first to respond is used from then on.
 class ChallengeRelay {
  public:
   ChallengeRelay(const Settings& settings, SentinelId sentinel, Links& links,
@@ -59,9 +59,12 @@ class ChallengeRelay {
   };
 
   bool is_anyone_waiting() const;
+  Time next_batch_at() const {
+    return std::max(allowance_.available_at(), spacing_.available_at());
+  }
   Batch make_batch(Time now);
-  PortSet choose_ports() const;
-  Duration timeout() const { return kChallengeTimeout * (1 << doublings_); }
+  std::optional<Port> next_hop() const;
+  Duration timeout() const;
   void serve_members(const Batch& batch, Response response);
 
   const Settings& settings_;
@@ -70,6 +73,7 @@ class ChallengeRelay {
   SignatureChecker& checker_;
   SecretSequence& nonces_;
   const size_t distance_;  // in hops
+  PortSet nearer_;         // the ports on a shortest path
 
   PortSet up_;
   // Of those that wait. This node's own is only a mark: each batch gets a new nonce.
@@ -78,10 +82,12 @@ class ChallengeRelay {
   bool has_news_ = false;   // for the next batch
   std::deque<Batch> open_;  // oldest first
   RateLimit allowance_ = RateLimit::per_second(kChallengesPerS, kChallengeBurst);
+  RateLimit spacing_ = RateLimit::per_second(kChallengesPerSInBurst, 2);
   std::optional<Port> route_;
   std::optional<Time> waiting_since_;
   int doublings_ = 0;
-  std::pair<uint64_t, uint64_t> last_run_and_time_;  // of the response that set the route
+  uint64_t newest_run_ = 0;  // of the response that set the route
+  uint64_t newest_time_us_ = 0;
   std::optional<Reading> reading_;
 };
 

@@ -96,6 +96,10 @@ size_t QuorumService::covered_since(Source source, Time time) const {
       [&](Time covered) { return covered >= time + suspended_; });
 }
 
+Time QuorumService::last_heard() const {
+  return as_of({SentinelSet().set(), earlier_as_of_}).value_or(started_ - suspended_);
+}
+
 Index QuorumService::claimed_by(size_t count, Source source,
                                 Index (*field)(const Position&)) const {
   const std::optional<Stream>* stream = streams_.find(source);

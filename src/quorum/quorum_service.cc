@@ -7,6 +7,7 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
     : settings_(settings),
       store_(store),
       table_(table_hash(settings)),
+      started_(now),
       checker_(settings),
       nonces_(settings, "nonces"),
       gossip_(settings, links, checker_) {
@@ -125,6 +126,7 @@ void QuorumService::take_news(Time now) {
 void QuorumService::take_statement(SentinelId sentinel) {
   const Statement& statement = gossip_.statement(sentinel);
   const Time previous_as_of = std::exchange(newest_as_of_[sentinel], Time::min());
+  earlier_as_of_[sentinel] = std::max(earlier_as_of_[sentinel], previous_as_of);
   const auto note = [&](Agreement& agreement, bool holds) {
     Time& earlier = agreement.earlier_as_of[sentinel];
     if (agreement.newest[sentinel]) earlier = std::max(earlier, previous_as_of);
@@ -152,7 +154,10 @@ void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
   Remote& remote = remotes_[sentinel];
   const std::optional<Reading> reading = remote.relay.take_reading();
   if (!reading && !has_news) return;
-  if (reading) remote.clock.adopt(*reading, now);
+  if (reading) {
+    remote.clock.adopt(*reading, now);
+    remote.redate_at = std::max(remote.redate_at, now + kLateFor);
+  }
   const Version& version = gossip_.statement(sentinel).version;
   const Time earliest =
       remote.clock.earliest(version.run, version.number, gossip_.time_us(sentinel));
@@ -163,7 +168,7 @@ void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
   busy_relays_.set(sentinel);  // it may have held challenges back while the sentinel was silent
   if (earliest <= now && earliest >= now - kLooseDate) {
     remote.redate_wait = kHeartbeatInterval;
-    remote.redate_at = std::min(remote.redate_at, now + remote.redate_wait);
+    remote.redate_at = now + kLateFor;
   } else if (!remote.relay.is_challenging() &&
              (!remote.clock.knows_run(version.run) || now >= remote.redate_at)) {
     remote.relay.challenge();

@@ -74,6 +74,9 @@ class QuorumService final : public Service, public Quorum {
 
   // This node is a sentinel, and may have stated more in some stream than its log now has.
   bool is_in_doubt() const { return issuer_ && !issuer_->doubted().empty(); }
+  // When a quorum of the sentinels were last known to be running, whatever they held. It is the
+  // time of the start until they have been heard.
+  Time last_heard() const;
   // If so, what it has found settled or fresh may rest on less than a quorum.
   bool was_ever_forced() const { return was_ever_forced_; }
   QuorumStatus status(Time now) const;
@@ -123,6 +126,7 @@ class QuorumService final : public Service, public Quorum {
   const Settings& settings_;
   Store& store_;
   const ShortDigest table_;
+  const Time started_;
   std::optional<SentinelId> self_;
 
   // All times in here count the suspensions too, and so are this much ahead of the caller's.
@@ -132,6 +136,7 @@ class QuorumService final : public Service, public Quorum {
   Lsn durable_;  // as of the last work
   // Until when each sentinel's newest statement is known to have been its newest.
   SentinelTimes newest_as_of_ = no_times();
+  SentinelTimes earlier_as_of_ = no_times();  // the same for those before it
 
   SignatureChecker checker_;
   SecretSequence nonces_;

@@ -12,11 +12,11 @@ constexpr uint8_t kHeartbeatsPerStatement = 60;
 // How often a sentinel speaks for entries that somebody waits for. Each statement costs every node
 // a signature check, and a publisher that waits for each answer gets this many a second.
 constexpr int kStatementsPerS = 50;
-constexpr int kStatementBurst = 8;
+constexpr int kStatementBurst = 24;
 // What a node passes on of one sentinel on one link. It is a little more than an honest sentinel
 // sends, so that only a lying one is held back.
 constexpr int kForwardedPerS = 60;
-constexpr int kForwardedBurst = 16;
+constexpr int kForwardedBurst = 32;
 // Bad signatures that are checked for each link and sentinel. An honest neighbour sends them only
 // while its config has a key that this node's lacks.
 constexpr int kBadSignaturesPerS = 1;
@@ -35,14 +35,20 @@ constexpr int kDriftDivisor = 2000;
 // A sentinel is challenged again when its news seems this old on arrival. The allowance for drift
 // brings that about every eight minutes. Where the network is just slow, the tries back off.
 constexpr Duration kLooseDate = 250ms;
+// That must have been so for this long, since a queue that passes does not spoil a date.
+constexpr Duration kLateFor = 5 * kHeartbeatInterval / 2;
 constexpr Duration kLongestRedateWait = 64s;
 
 // Challenges that a node sends towards one sentinel. Those that come faster are hashed together.
+// When all nodes start together, a challenge waits at each hop, and that makes its date loose. So
+// the burst is long enough for such a start, and is spread out so that it lasts.
 constexpr int kChallengesPerS = 20;
-constexpr int kChallengeBurst = 8;
-constexpr size_t kMaxOpenChallenges = 8;
+constexpr int kChallengeBurst = 40;
+constexpr int kChallengesPerSInBurst = 125;
+constexpr size_t kMaxOpenChallenges = 12;
 // A challenge that stays unanswered for this long goes to all neighbours, and the wait doubles.
-constexpr Duration kChallengeTimeout = 200ms;
+constexpr Duration kChallengeTimeout = 100ms;
+constexpr Duration kChallengeTimeoutPerHop = Duration(1s) / kChallengesPerS + 10ms;
 constexpr int kMaxTimeoutDoublings = 5;
 
 // A sentinel counts as behind if it lacks what was settled between one and two of these ago.
