@@ -27,6 +27,7 @@ _GREETING = b"TCC1"
 _PUBLISH, _ASK_STATUS, _LIMIT_WAIT, _FOLLOW = 1, 3, 11, 12
 _ACKNOWLEDGED, _REFUSED, _UNKNOWN, _DONE, _DELIVERY, _STATUS, _GOODBYE = range(1, 8)
 _FOLLOWING, _GAP = 10, 11
+_AWAIT_SETTLED = 35
 _WITH_ATTRIBUTES, _ALL_TARGETS = 1, 2  # a subscription's options
 _IS_STATE, _NOT_FOR_THIS_NODE = 1, 2  # a delivery's flags
 _BEGIN_APPLYING, _REPORT_RESULT, _KEEP_ALIVE, _FORGET_APPLIER, _ASK_RESULTS = range(20, 25)
@@ -208,10 +209,18 @@ class Publisher(_Connection):
     """With `max_wait`, a publish that is not admitted within so many seconds raises Refused.
 
     One with an id raises Unknown, since an earlier try may still be waiting.
+
+    With `wait="settled"`, a publish returns only once a quorum of the sentinels have it, as one on
+    a state topic always does.
     """
 
-    def __init__(self, path: Optional[str] = None, *, max_wait: Optional[float] = None) -> None:
+    def __init__(self, path: Optional[str] = None, *, max_wait: Optional[float] = None,
+                 wait: Optional[str] = None) -> None:
+        if wait not in (None, "settled"):
+            raise ValueError(f'wait is "settled" or None, and not {wait!r}')
         super().__init__(path)
+        if wait:
+            self._ask(_AWAIT_SETTLED, b"", _DONE, timeout=30)
         if max_wait is not None:
             self._ask(_LIMIT_WAIT, struct.pack("<I", round(max_wait * 1000)), _DONE, timeout=30)
 

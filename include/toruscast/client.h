@@ -46,13 +46,20 @@ struct Answer {
   std::string warning;
 };
 
+// What an acknowledgement waits for.
+enum class Wait {
+  kUsual,    // the controller and a majority of its neighbours; on a state topic, as kSettled
+  kSettled,  // a quorum of the sentinels too, which are spread over the whole torus
+};
+
 class Publisher {
  public:
   // With `max_wait`, a message that the controller has not admitted within that time is kRefused,
   // instead of blocking for as long as the cluster pushes back. One with an id is kUnknown then,
   // since an earlier try may still be waiting.
   explicit Publisher(const std::string& socket,
-                     std::optional<std::chrono::milliseconds> max_wait = std::nullopt);
+                     std::optional<std::chrono::milliseconds> max_wait = std::nullopt,
+                     Wait wait = Wait::kUsual);
   ~Publisher();
 
   Answer publish(const Message& message);
@@ -145,6 +152,11 @@ void skip_gaps(const std::string& socket,
 // then sent again. Throws if it is not waiting for them.
 void forget_ids(const std::string& socket,
                 std::chrono::milliseconds timeout = std::chrono::seconds(5));
+
+// Tells a node that hears no quorum of the sentinels to go on with those that it does hear.
+// `toruscast force-quorum --help` states the risk. Throws if it has a quorum, or hears none at all.
+void force_quorum(const std::string& socket,
+                  std::chrono::milliseconds timeout = std::chrono::seconds(5));
 
 // Tells a restarting controller to go on with the answers of a bare majority of its neighbours.
 // `toruscast force-recovery --help` states the risk. Throws unless it lacks only the others.

@@ -24,18 +24,20 @@ Result<StolenKeys> load_keys(const json& files) {
 }
 
 Result<Act> parse_act(const json& text, Time unix_epoch) {
-  static const std::map<std::string, Act::Kind> kKinds = {{"lie", Act::kLie},
-                                                          {"spray", Act::kSpray},
-                                                          {"mute", Act::kMute},
-                                                          {"equivocate", Act::kEquivocate},
-                                                          {"poison", Act::kPoison},
-                                                          {"plant", Act::kPlant},
-                                                          {"jam", Act::kJam},
-                                                          {"ask-spares", Act::kAskSpares},
-                                                          {"late-shards", Act::kLateShards},
-                                                          {"claim-slow", Act::kClaimSlow},
-                                                          {"slow-disk", Act::kSlowDisk},
-                                                          {"frame-flood", Act::kFrameFlood}};
+  static const std::map<std::string, Act::Kind> kKinds = {
+      {"lie", Act::kLie},
+      {"spray", Act::kSpray},
+      {"mute", Act::kMute},
+      {"false-statements", Act::kFalseStatements},
+      {"equivocate", Act::kEquivocate},
+      {"poison", Act::kPoison},
+      {"plant", Act::kPlant},
+      {"jam", Act::kJam},
+      {"ask-spares", Act::kAskSpares},
+      {"late-shards", Act::kLateShards},
+      {"claim-slow", Act::kClaimSlow},
+      {"slow-disk", Act::kSlowDisk},
+      {"frame-flood", Act::kFrameFlood}};
   const auto kind = kKinds.find(text.at("kind"));
   if (kind == kKinds.end()) return fail("{} is no kind of act", text.at("kind").dump());
 

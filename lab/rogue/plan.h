@@ -18,13 +18,14 @@ using StolenKeys = std::map<Source, std::shared_ptr<const Signer>>;
 
 struct Act {
   enum Kind {
-    kLie,         // rewrites every copy, roll call report and shard of state that it passes on
-    kSpray,       // invents ids, inside and outside the window
-    kMute,        // keeps its links alive and says nothing on them
-    kAskSpares,   // keeps every spare of every source open at all its neighbours
-    kLateShards,  // votes at once, and sends each shard after a delay
-    kClaimSlow,   // tells the controllers that it takes only a part of their streams
-    kSlowDisk,    // is honest, but every sync of a file takes a delay
+    kLie,              // rewrites every copy, roll call report and shard of state that it passes on
+    kSpray,            // invents ids, inside and outside the window
+    kMute,             // keeps its links alive and says nothing on them
+    kAskSpares,        // keeps every spare of every source open at all its neighbours
+    kLateShards,       // votes at once, and sends each shard after a delay
+    kClaimSlow,        // tells the controllers that it takes only a part of their streams
+    kSlowDisk,         // is honest, but every sync of a file takes a delay
+    kFalseStatements,  // lies as a sentinel, and replays and withholds the others' statements
     // Only a controller can do these.
     kFrameFlood,  // sends one kind of frame in its dearest form, as fast as its links take it
     kEquivocate,  // shows its neighbours two values for each entry

@@ -34,6 +34,8 @@ Rogue::Rogue(const Settings& settings, Store& store, Links& below, ResetLink res
       below_(below),
       reset_link_(std::move(reset_link)),
       coder_(settings.coder()),
+      sentinel_(
+          settings_, [&store](Source source) { return store.newest(source); }, settings.self.value),
       random_(settings.self.value) {
   for (const Controller& controller : settings_.controllers) {
     Stream& stream = streams_[controller.source] = {&controller};
@@ -75,6 +77,11 @@ void Rogue::send(Port port, const Frame& frame) {
       answer && answer->question == kPositionQuestion && answer->first == 0) {
     if (const Act* slow = acting(Act::kClaimSlow, port))
       return claim_to_be_slow(*slow, port, *answer);
+  }
+  if (const auto* other = std::get_if<ServiceFrame>(&frame);
+      other && kQuorumRange.contains(other->bytes[0]) && acting(Act::kFalseStatements, port)) {
+    for (const Bytes& lie : sentinel_.twist(other->bytes)) below_.send(port, ServiceFrame{lie});
+    return;
   }
   const Act* act = acting(Act::kLie, port);
   if (const Copy* copy = std::get_if<Copy>(&frame); act && copy) return lie(*act, port, *copy);

@@ -7,6 +7,7 @@
 #include "broadcast/store.h"
 #include "daemon/daemon.h"
 #include "lab/rogue/frame_flood.h"
+#include "lab/rogue/lying_sentinel.h"
 #include "lab/rogue/plan.h"
 #include "lab/rogue/rogue_controller.h"
 #include "torus/trees.h"
@@ -68,6 +69,7 @@ class Rogue final : public LinkLayer {
   Links& below_;
   const ResetLink reset_link_;
   const ErasureCoder coder_;
+  LyingSentinel sentinel_;
   std::map<Source, Stream> streams_;
   std::optional<RogueController> own_;  // if this node is a controller
   Node* node_ = nullptr;

@@ -69,6 +69,20 @@ groups:
         annotations:
           summary: "one more fault beside {{ $labels.instance }} may stall it"
 
+      - alert: ToruscastFewSentinels
+        expr: toruscast_sentinels_working < toruscast_sentinels_needed + toruscast_fault_budget
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears few sentinels more than a quorum"
+
+      - alert: ToruscastNoQuorum
+        expr: toruscast_sentinels_working < toruscast_sentinels_needed
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} hears no quorum of the sentinels"
+
       - alert: ToruscastLinkDown
         expr: toruscast_link_up == 0
         for: 2m

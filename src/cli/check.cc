@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/quorum_status.h"
 #include "cli/survey.h"
 #include "toruscast/client.h"
 
@@ -62,6 +63,8 @@ Judgement judge_node(const NodeStatus& node) {
   if (const Json& log = status.at("log"); log.at("disk_hangs") == true) {
     judgement.worsen(kCritical, "the disk has hung for " + roughly(log.at("disk_wait_ms")));
   }
+  const QuorumStatus quorum(node);
+  if (quorum.is_forced()) judgement.worsen(kWarning, quorum.advice());
   if (const std::string left = node.time_left(); !left.empty()) {
     judgement.worsen(kWarning, left + "; " + state);
   }
@@ -79,6 +82,12 @@ Judgement judge_node(const NodeStatus& node) {
     judgement.worsen(kCritical, "more faults than the budget; " + judgement.reason);
   }
   if (status.at("state") != "ready") judgement.worsen(kWarning, state);
+  // A thin quorum is the whole torus's trouble, and no reason to take this node out of service.
+  if (quorum.is_lost()) {
+    judgement.worsen(kWarning, quorum.advice());
+  } else if (quorum.is_thin()) {
+    warn(quorum.summary());
+  }
   judge_appliers(node, judgement);
   if (const std::string how = node.held_back(); !how.empty()) {
     // A burst may wait for a moment although nothing is wrong.
@@ -105,10 +114,13 @@ Judgement judge_node(const NodeStatus& node) {
 }
 
 Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings) {
-  const std::vector<std::string> phrases = describe(findings, node.hosts);
+  std::vector<std::string> phrases = describe(findings, node.hosts);
+  const QuorumStatus quorum(node);
+  if (quorum.is_thin()) phrases.push_back(quorum.advice());
   if (phrases.empty()) return {kOk, fmt::format("all {} nodes are well", node.shape.nodes())};
   // A controller that is cut off hears of nobody who is stuck, so its own links count too.
-  const bool grave = !findings.alarms.empty() || findings.blame.beyond_budget ||
+  const bool grave = (quorum.is_lost() && !quorum.is_forced()) || !findings.alarms.empty() ||
+                     findings.blame.beyond_budget ||
                      !findings.nodes_that_are(Condition::kStuck).empty() ||
                      findings.outage.usable_links(node.shape, node.self) < node.shape.majority();
   return {grave ? kCritical : kWarning, fmt::format("{}", fmt::join(phrases, "; "))};

@@ -123,6 +123,19 @@ struct ForgetIdsOptions {
 };
 Result<> forget_ids(const ForgetIdsOptions& options);
 
+struct ForceQuorumOptions {
+  std::string socket;
+  bool accept_risk = false;
+  bool json = false;
+};
+constexpr const char* kForceQuorumRisk =
+    "This node takes the sentinels that it hears now for the whole torus, until a quorum\n"
+    "is back or it restarts. Run it on every node that is left. It is safe if the missing\n"
+    "nodes are off, and those that are left have kept their disks and have caught up.\n"
+    "If the others are only cut off, this node may give values that they have replaced.\n"
+    "What is settled meanwhile is on fewer disks, and is lost if those are.";
+Result<> force_quorum(const ForceQuorumOptions& options);
+
 struct ForceRecoveryOptions {
   std::string socket;
   std::optional<uint32_t> source;

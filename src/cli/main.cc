@@ -105,12 +105,12 @@ void define_publish(CLI::App& app, Commands& commands) {
   auto* topic = command->add_option("--topic", options.topic, "One of this controller's topics");
   auto* key = command->add_option("--key", options.key, "What the message is about");
   auto* id = command->add_option("--id", options.id, "A retry with the same id is not sent twice");
-  auto* wait =
-      command
-          ->add_option("--wait", options.wait,
-                       "Until these nodes have it on disk, or all its targets have applied it")
-          ->type_name("all|COUNT|HOSTLIST|applied")
-          ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
+  command
+      ->add_option(
+          "--wait", options.wait,
+          "Until these nodes have it on disk, it is settled, or all its targets have applied it")
+      ->type_name("all|COUNT|HOSTLIST|settled|applied")
+      ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
   auto* timeout = add_seconds(command, "--timeout", options.timeout_s,
                               "Then give up. By default never, or 30 s with --wait");
   add_seconds(command, "--max-wait", options.max_wait_s,
@@ -129,7 +129,7 @@ void define_publish(CLI::App& app, Commands& commands) {
       ->add_flag("--jsonl", options.jsonl,
                  R"(Send each line, {"topic", "key", "data": base64, "id"?, )"
                  R"("expires_unix_ms"?, "to"?}, and answer each)")
-      ->excludes(wait, timeout, expiry, topic, key, id, to);
+      ->excludes(timeout, expiry, topic, key, id, to);
 }
 
 void define_subscribe(CLI::App& app, Commands& commands) {
@@ -327,6 +327,16 @@ void define_forget_ids(CLI::App& app, Commands& commands) {
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 
+void define_force_quorum(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand(
+      "force-quorum", "Let this node go on while too few sentinels are left for a quorum");
+  command->footer(kForceQuorumRisk);
+  auto& options = commands.bind(command, force_quorum);
+  add_socket(command, options.socket);
+  command->add_flag("--accept-risk", options.accept_risk, "Without this it only states the risk");
+  command->add_flag("--json", options.json, "Answer in JSON");
+}
+
 void define_force_recovery(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
       "force-recovery",
@@ -387,10 +397,10 @@ int dispatch(int argc, char** argv) {
   app.set_version_flag("--version", "toruscast " TORUSCAST_VERSION);
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
-  for (auto* define :
-       {define_publish, define_subscribe, define_get, define_apply, define_applied, define_status,
-        define_monitoring, define_skip_gap, define_forget_ids, define_force_recovery,
-        define_end_epoch, define_last_entry, define_init, define_key, define_log, define_trees}) {
+  for (auto* define : {define_publish, define_subscribe, define_get, define_apply, define_applied,
+                       define_status, define_monitoring, define_skip_gap, define_forget_ids,
+                       define_force_quorum, define_force_recovery, define_end_epoch,
+                       define_last_entry, define_init, define_key, define_log, define_trees}) {
     define(app, commands);
   }
   try {

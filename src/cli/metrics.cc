@@ -32,6 +32,11 @@ constexpr Field kOfNode[] = {
     {"fault_budget", "/fault_budget", "Faults that the cluster is configured to survive."},
     {"budget_left", "/budget_left_after_lies",
      "The fault budget less the faults that this node can see."},
+    {"sentinels_needed", "/quorum/needed", "Sentinels that make a quorum."},
+    {"sentinels_heard", "/quorum/heard", "Sentinels that this node has lately heard from."},
+    {"sentinels_working", "/quorum/working", "Those of them that have caught up."},
+    {"quorum_forced", "/quorum/forced", "1 while force-quorum lets this node do without a quorum."},
+    {"quorum_signature_checks_total", "/quorum/signature_checks", "Sentinels' signatures checked."},
     {"tally_bytes", "/tally_bytes", "Memory in undecided copies."},
     {"round_trip_seconds", "/round_trip_us", "The round trip to the neighbours, or 0 if idle.",
      1e-6},
@@ -71,6 +76,7 @@ constexpr Field kOfApplier[] = {
 };
 constexpr Field kOfSource[] = {
     {"source_delivered_seq", "/delivered", "The source's last seq on disk."},
+    {"source_settled_seq", "/settled", "The source's last seq that is known to be settled."},
     {"source_lag_entries", "/lag_entries", "How far the source's trees are ahead."},
     {"source_signature_checks_total", "/signature_checks", "Signatures checked for want of a MAC."},
     {"source_stuck_seconds", "/stuck_ms", "How long the source has been stuck, or 0.", 0.001},

@@ -141,8 +141,18 @@ std::optional<std::chrono::milliseconds> max_wait(const PublishOptions& options)
   return std::chrono::ceil<std::chrono::milliseconds>(*options.max_wait_s * 1.0s);
 }
 
+client::Wait daemons_wait(const PublishOptions& options) {
+  return options.wait == "settled" ? client::Wait::kSettled : client::Wait::kUsual;
+}
+
+// The other kinds of --wait follow the acknowledgement.
+bool awaits_arrival(const PublishOptions& options) {
+  return !options.wait.empty() && daemons_wait(options) == client::Wait::kUsual;
+}
+
 Result<> publish_lines(const PublishOptions& options, Input& input) {
-  client::Publisher publisher(options.socket, max_wait(options));
+  if (awaits_arrival(options)) return fail("--jsonl goes only with `--wait settled`");
+  client::Publisher publisher(options.socket, max_wait(options), daemons_wait(options));
   LinesUnderWay under_way;
   std::thread sender([&] {
     while (const auto line = input.line(kMaxLineBytes)) under_way.push(send_line(*line, publisher));
@@ -169,7 +179,8 @@ Result<> publish_lines(const PublishOptions& options, Input& input) {
 }
 
 Time own_deadline(const PublishOptions& options) {
-  return options.timeout_s ? after_seconds(*options.timeout_s) : Time::max();
+  if (options.timeout_s) return after_seconds(*options.timeout_s);
+  return daemons_wait(options) == client::Wait::kSettled ? after_seconds(30) : Time::max();
 }
 
 uint64_t expiry(const PublishOptions& options) {
@@ -186,10 +197,11 @@ struct Preparation {
 
 Result<Preparation> prepare(const PublishOptions& options) {
   Preparation done;
-  if (!options.wait.empty()) {
+  if (awaits_arrival(options)) {
     TRY(Arrival::plan(options).map([&](Arrival planned) { done.arrival = std::move(planned); }));
   }
-  done.publisher = std::make_unique<client::Publisher>(options.socket, max_wait(options));
+  done.publisher =
+      std::make_unique<client::Publisher>(options.socket, max_wait(options), daemons_wait(options));
   return done;
 }
 

@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
+#include "cli/quorum_status.h"
 #include "toruscast/client.h"
 
 namespace toruscast::cli {
@@ -30,6 +31,7 @@ void print_summary(const NodeStatus& node) {
   fmt::print("{} trees, majority {}, fault budget {} with {} left here{}\n", text(status, "trees"),
              text(status, "majority"), text(status, "fault_budget"), text(status, "budget_left"),
              meaning_of_budget(status));
+  fmt::print("{}\n", QuorumStatus(node).advice());
   const Json& log = status.at("log");
   fmt::print("log {}{}, tallies {}\n", mebibytes(log, "disk_bytes"),
              log.at("has_holes") == true ? " and under repair" : "",
@@ -113,13 +115,14 @@ void print_undecided(const Json& undecided, const Json& links) {
 }
 
 void print_sources(const NodeStatus& node) {
-  constexpr std::string_view kRow = "{:<6} {:>10} {:>12} {:>10} {:>6}  {}\n";
+  constexpr std::string_view kRow = "{:<6} {:>10} {:>12} {:>12} {:>10} {:>6}  {}\n";
   constexpr int kWorthTellingMs = 500;  // under load, something is always undecided for a moment
   fmt::print("\n");
-  fmt::print(kRow, "source", "controller", "delivered", "undecided", "lag", "activity");
+  fmt::print(kRow, "source", "controller", "delivered", "settled", "undecided", "lag", "activity");
   for (const Json& source : node.json.at("sources")) {
     fmt::print(kRow, text(source, "source"), node.name(source, "node"), text(source, "delivered"),
-               text(source, "undecided"), text(source, "lag_entries"), activity(source));
+               text(source, "settled"), text(source, "undecided"), text(source, "lag_entries"),
+               activity(source));
     if (source.at("on_spares") == true) {
       fmt::print("  on spare trees: too many of its own paths to this node are cut or slow\n");
     }

@@ -20,6 +20,11 @@ void forget_ids(const std::string& socket, std::chrono::milliseconds timeout) {
   expect<reply::Done>(connection, connection.ask(request::ForgetIds{}, timeout));
 }
 
+void force_quorum(const std::string& socket, std::chrono::milliseconds timeout) {
+  Connection connection(socket);
+  expect<reply::Done>(connection, connection.ask(request::ForceQuorum{}, timeout));
+}
+
 void force_recovery(const std::string& socket, std::chrono::milliseconds timeout) {
   Connection connection(socket);
   expect<reply::Done>(connection, connection.ask(request::ForceRecovery{}, timeout));

@@ -33,8 +33,12 @@ struct Publisher::Parts {
   std::mutex reading;
 };
 
-Publisher::Publisher(const std::string& socket, std::optional<std::chrono::milliseconds> max_wait)
+Publisher::Publisher(const std::string& socket, std::optional<std::chrono::milliseconds> max_wait,
+                     Wait wait)
     : parts_(new Parts{Connection(socket)}) {
+  if (wait == Wait::kSettled) {
+    expect<reply::Done>(parts_->connection, parts_->connection.ask(request::AwaitSettled{}, 30s));
+  }
   if (!max_wait) return;
   const request::LimitWait limit{uint32_t(std::clamp<int64_t>(max_wait->count(), 0, UINT32_MAX))};
   expect<reply::Done>(parts_->connection, parts_->connection.ask(limit, 30s));

@@ -28,6 +28,8 @@ Right needed_for(const request::SkipGaps&) { return Right::kOperate; }
 Right needed_for(const request::ForgetIds&) { return Right::kOperate; }
 Right needed_for(const request::ForceRecovery&) { return Right::kOperate; }
 Right needed_for(const request::ForceRecoveryOf&) { return Right::kOperate; }
+Right needed_for(const request::ForceQuorum&) { return Right::kOperate; }
+Right needed_for(const request::AwaitSettled&) { return Right::kRead; }
 Right needed_for(const request::LimitWait&) { return Right::kRead; }
 Right needed_for(const request::CallRoll&) { return Right::kRead; }
 Right needed_for(const request::Get&) { return Right::kRead; }

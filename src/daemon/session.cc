@@ -15,8 +15,6 @@ constexpr std::string_view kNotOurProtocol =
     "that is not version 1 of the toruscast client protocol; use the toruscast command or the "
     "client library of this release";
 
-constexpr std::string_view kForked = "this controller has forked, and has stopped; see its status";
-
 }  // namespace
 
 void Session::apply(const AccessPolicy& policy) {
@@ -39,7 +37,7 @@ std::optional<FairQueue::FinishTime> Session::queue_publish(FairQueue& queue, Ti
 Session::Progress Session::take_publish(FairQueue& queue, size_t held_bytes, Time now) {
   const size_t bytes = *next_request_bytes(now);
   const bool needs_memory = unanswered_.size() == unanswered_.capacity() &&
-                            unanswered_.size() * sizeof(Seq) >= kAllowanceBytes;
+                            unanswered_.size() * sizeof(Unanswered) >= kAllowanceBytes;
   if (unanswered_.size() >= kMaxUnansweredPublishes ||
       (needs_memory && held_bytes > kAllClientsBytes / 4)) {
     return Progress::kWaiting;
@@ -210,13 +208,18 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     } else if (found == FirstTry::kDifferent) {
       return answer(reply::Refused{describe_reused_id(first)});
     } else {
-      return answer(reply::Acknowledged{
-          .source = *core_.node().own_source(), .seq = first, .warning = {seq.error().reason}});
+      std::optional<Reply> reply = answer_to({first.value, must_settle(message.topic)}, now);
+      if (!reply) return Progress::kWaiting;
+      if (auto* done = std::get_if<reply::Acknowledged>(&*reply))
+        done->warning = {seq.error().reason};
+      return answer(*reply);
     }
   }
   if (seq) {
     core_.trace({.event = TraceEvent::kAdmitted, .seq = *seq});
-    unanswered_.push_back(*seq);
+    const bool awaited = must_settle(message.topic);
+    if (awaited) core_.node().mark_awaited();
+    unanswered_.push_back({.seq = seq->value, .must_settle = awaited});
     has_published_ = true;
     socket_.make_urgent();
     hold_until_.reset();
@@ -252,35 +255,6 @@ Session::Progress Session::answer(const Reply& reply) {
 Session::Progress Session::handle(const request::LimitWait& request, Turn) {
   longest_wait_.emplace(request.milliseconds);
   return answer(reply::Done{});
-}
-
-void Session::acknowledge(Time now) {
-  if (unanswered_.empty()) return;
-  const Source own = *core_.node().own_source();
-  const Seq durable = core_.log().delivered(own);
-  auto next = unanswered_.begin();
-  const bool is_forked = core_.node().is_forked_controller();
-  for (; next != unanswered_.end() && (*next <= durable || is_forked) && socket_.has_room();
-       ++next) {
-    socket_.queue(*next <= durable ? Reply(reply::Acknowledged{own, *next})
-                                   : reply::Unknown{kForked});
-    if (!socket_.has_room()) socket_.flush(now);
-  }
-  if (next == unanswered_.begin()) return;
-  socket_.flush(now);
-  unanswered_.erase(unanswered_.begin(), next);
-  if (memory_bytes() > 0 && unanswered_.size() < unanswered_.capacity() / 4) {
-    unanswered_.shrink_to_fit();
-  }
-}
-
-void Session::settle_publishes(std::string_view reason) {
-  roll_ = {};  // nor do the rounds
-  for (const Seq seq : std::exchange(unanswered_, {})) {
-    const Source own = *core_.node().own_source();
-    const bool is_durable = seq <= core_.log().delivered(own);
-    socket_.queue(is_durable ? Reply(reply::Acknowledged{own, seq}) : reply::Unknown{reason});
-  }
 }
 
 bool Session::is_hungry() const {
@@ -333,8 +307,8 @@ bool Session::finished() const {
 }
 
 size_t Session::memory_bytes() const {
-  const size_t lists =
-      unanswered_.capacity() * sizeof(Seq) + (subscription_ ? subscription_->topic_bytes() : 0);
+  const size_t lists = unanswered_.capacity() * sizeof(Unanswered) +
+                       (subscription_ ? subscription_->topic_bytes() : 0);
   return socket_.buffer_bytes() + (lists > kAllowanceBytes ? lists : 0) + get_.memory_bytes();
 }
 

@@ -42,8 +42,9 @@ class Session {
   // Takes the next request if it is of any other kind.
   Progress take_other_request(size_t held_bytes, Time now);
 
-  // Acknowledges the publishes that the log now has on disk, as far as the socket has room.
-  // A controller that has forked answers the others "unknown".
+  // Acknowledges the publishes that the log now has on disk, and that are settled if they must be,
+  // as far as the socket has room. A controller that has forked or has lost the quorum answers the
+  // others "unknown".
   void acknowledge(Time now);
   // The others' seqs no longer mean anything: answers them "unknown".
   void settle_publishes(std::string_view reason);
@@ -70,6 +71,15 @@ class Session {
   ClientSocket& socket() { return socket_; }
 
  private:
+  // A publish that has been admitted.
+  struct Unanswered {
+    uint64_t seq : 63;
+    bool must_settle : 1;
+  };
+
+  bool must_settle(std::string_view topic) const;
+  bool is_done(Unanswered publish) const;
+  std::optional<Reply> answer_to(Unanswered publish, Time now) const;
   bool is_out_of_patience(Time now) const { return now >= refuse_at_; }
   // The answers to earlier publishes come first.
   bool can_answer() const { return unanswered_.empty() && socket_.has_room(); }
@@ -103,6 +113,8 @@ class Session {
   Progress handle(const request::ForgetIds& request, Turn turn);
   Progress handle(const request::ForceRecovery& request, Turn turn);
   Progress handle(const request::LimitWait& request, Turn turn);
+  Progress handle(const request::AwaitSettled& request, Turn turn);
+  Progress handle(const request::ForceQuorum& request, Turn turn);
   Progress handle(const request::Follow& request, Turn turn);
   Progress handle(const request::FindEntry& request, Turn turn);
   Progress handle(const request::DescribeTopics& request, Turn turn);
@@ -133,10 +145,11 @@ class Session {
   bool waits_for_entry_ = false;  // that a FindEntry has asked the disk for
   bool leaving_ = false;
   bool is_queued_ = false;
-  size_t skipping_ = 0;  // the rest of a publish that was turned down unread
+  bool awaits_settled_ = false;  // on every topic
+  size_t skipping_ = 0;          // the rest of a publish that was turned down unread
 
   FairQueue::FinishTime finish_time_ = 0;  // of the publish that is queued, or else of the last one
-  std::vector<Seq> unanswered_;            // oldest first
+  std::vector<Unanswered> unanswered_;     // oldest first
   std::optional<Time> hold_until_;         // while the controller is not ready
   std::optional<std::chrono::duration<uint32_t, std::milli>> longest_wait_;  // if it has set one
   Time refuse_at_ = Time::max();

@@ -33,6 +33,11 @@ Session::Progress Session::handle(const request::ForceRecoveryOf& request, Turn)
   return force_recovery(request.source);
 }
 
+Session::Progress Session::handle(const request::ForceQuorum&, Turn turn) {
+  const Result<> forced = core_.assembly().quorum().force(turn.now);
+  return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});
+}
+
 Session::Progress Session::force_recovery(std::optional<Source> source) {
   const Result<> forced = core_.node().force_recovery(source);
   return answer(forced ? Reply(reply::Done{}) : reply::Refused{forced.error()});

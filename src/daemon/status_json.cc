@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/disguised_state.h"
+#include "daemon/quorum_json.h"
 #include "state/revocation.h"
 
 namespace toruscast {
@@ -183,6 +184,7 @@ std::string status_json(const Core& core, Time now) {
     const auto own =
         std::ranges::find(config.controllers, source.source, &ControllerConfig::source);
     sources.back()["topics"] = own->topics;
+    sources.back()["settled"] = core.assembly().quorum().settled_seq(source.source).value;
     for (const auto& [topic, last] : own->retired_topics)
       sources.back()["retired_topics"][topic] = last ? Json(last->value) : Json();
   }
@@ -219,6 +221,7 @@ std::string status_json(const Core& core, Time now) {
                        {"budget_left_after_lies", budget - faults_in_sight(status)},
                        {"sources", sources},
                        {"links", links},
+                       {"quorum", describe_quorum(core.assembly().quorum().status(now))},
                        {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe_state(core)},
                        {"appliers", describe_appliers(core.assembly().result_store(), now)},

@@ -115,6 +115,16 @@ struct LimitWait {
   uint32_t milliseconds = 0;
   auto fields() { return std::tie(milliseconds); }
 };
+// From now on, a publish on this connection is acknowledged only once it is settled, as one on a
+// state topic always is.
+struct AwaitSettled {
+  static constexpr uint8_t kType = 35;
+  auto fields() { return std::tie(); }
+};
+struct ForceQuorum {
+  static constexpr uint8_t kType = 36;
+  auto fields() { return std::tie(); }
+};
 // Subscribe, for a client that is also to be told where each source begins, and of each Gap.
 struct Follow {
   static constexpr uint8_t kType = 12;
@@ -139,7 +149,8 @@ using Request =
                  request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
                  request::FindEntry, request::DescribeTopics, request::RegisterCursor,
                  request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
-                 request::KeepAlive, request::ForgetApplier, request::AskResults>;
+                 request::KeepAlive, request::ForgetApplier, request::AskResults,
+                 request::AwaitSettled, request::ForceQuorum>;
 
 namespace reply {
 

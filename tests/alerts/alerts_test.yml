@@ -222,3 +222,25 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations: {summary: "an apply on a is failing, stuck or dead"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'toruscast_sentinels_working{instance="a"}', values: '16 12x6 10x3'}
+      - {series: 'toruscast_sentinels_working{instance="b"}', values: '16 0 13x9'}
+      - {series: 'toruscast_sentinels_needed{instance="a"}', values: '11x11'}
+      - {series: 'toruscast_sentinels_needed{instance="b"}', values: '11x11'}
+      - {series: 'toruscast_fault_budget{instance="a"}', values: '2x11'}
+      - {series: 'toruscast_fault_budget{instance="b"}', values: '2x11'}
+    alert_rule_test:
+      - {alertname: ToruscastFewSentinels, eval_time: 4m}
+      - alertname: ToruscastFewSentinels
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a hears few sentinels more than a quorum}
+      - {alertname: ToruscastNoQuorum, eval_time: 7m}
+      - alertname: ToruscastNoQuorum
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: a hears no quorum of the sentinels}

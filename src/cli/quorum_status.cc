@@ -1,0 +1,44 @@
+#include "cli/quorum_status.h"
+
+namespace toruscast::cli {
+
+QuorumStatus::QuorumStatus(const NodeStatus& node) : node_(node) {
+  const Json& quorum = node.json.at("quorum");
+  needed_ = quorum.at("needed");
+  forced_ = quorum.at("forced");
+  for (const Json& sentinel : quorum.at("sentinels")) {
+    const NodeId id(sentinel.at("node").get<uint32_t>());
+    const std::string state = text(sentinel, "state");
+    ++count_;
+    if (state == "working") {
+      ++working_;
+    } else {
+      others_[state].push_back(id);
+    }
+  }
+}
+
+bool QuorumStatus::is_thin() const {
+  return working_ < std::min(count_, needed_ + node_.json.at("fault_budget").get<size_t>());
+}
+
+std::string QuorumStatus::summary() const {
+  std::string line =
+      fmt::format("{} of {} sentinels work, and a quorum is {}", working_, count_, needed_);
+  for (const auto& [state, nodes] : others_) {
+    line += fmt::format("; {}: {}", state, node_.hosts.fold(nodes));
+  }
+  return line;
+}
+
+std::string QuorumStatus::advice() const {
+  if (forced_) {
+    return summary() + ". This node does without one, by `force-quorum`, until the others are back";
+  }
+  if (!is_lost()) return summary();
+  return summary() +
+         ". Nothing settles, so no publish on a state topic is acknowledged. Bring them back, or "
+         "see `toruscast force-quorum`";
+}
+
+}  // namespace toruscast::cli

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "quorum/quorum_service.h"
+
+namespace toruscast {
+
+// The part of the status that is under "quorum". See docs/monitoring.md.
+inline nlohmann::ordered_json describe_quorum(const quorum::QuorumStatus& status) {
+  using Json = nlohmann::ordered_json;
+  Json sentinels = Json::array();
+  for (const quorum::SentinelStatus& each : status.sentinels) {
+    const char* state = !each.is_heard()     ? "unheard"
+                        : each.has_lost_disk ? "lost-disk"
+                        : each.is_behind     ? "behind"
+                                             : "working";
+    sentinels.push_back({{"node", each.node.value},
+                         {"state", state},
+                         {"age_ms", each.age ? Json(*each.age / 1ms) : Json()},
+                         {"other_table", each.has_other_table}});
+  }
+  return {{"needed", status.quorum},
+          {"heard", std::ranges::count_if(status.sentinels, &quorum::SentinelStatus::is_heard)},
+          {"working", std::ranges::count_if(status.sentinels, &quorum::SentinelStatus::works)},
+          {"forced", status.forced_quorum.has_value()},
+          {"signature_checks", status.signature_checks},
+          {"sentinels", sentinels}};
+}
+
+}  // namespace toruscast

@@ -1,0 +1,71 @@
+// When a publish that has been admitted is answered, and how.
+#include "daemon/session.h"
+
+namespace toruscast {
+namespace {
+
+// Answers come in order, so a publish that cannot settle must not hold up those behind it for ever.
+// This is long enough for the sentinels to come back from a restart.
+constexpr Duration kQuorumPatience = 10s;
+
+constexpr std::string_view kForked = "this controller has forked, and has stopped; see its status";
+constexpr std::string_view kNoQuorum =
+    "the message is sent, but is not settled, because this controller hears no quorum of the "
+    "sentinels; see its status";
+
+}  // namespace
+
+Session::Progress Session::handle(const request::AwaitSettled& /*request*/, Turn /*turn*/) {
+  awaits_settled_ = true;
+  return answer(reply::Done{});
+}
+
+bool Session::must_settle(std::string_view topic) const {
+  return awaits_settled_ || core_.assembly().is_own_state_topic(topic);
+}
+
+bool Session::is_done(Unanswered publish) const {
+  const Source own = *core_.node().own_source();
+  const Seq seq(publish.seq);
+  return seq <= core_.log().delivered(own) &&
+         (!publish.must_settle || seq <= core_.assembly().quorum().settled_seq(own));
+}
+
+// Nothing while it has to wait.
+std::optional<Reply> Session::answer_to(Unanswered publish, Time now) const {
+  const Source own = *core_.node().own_source();
+  if (is_done(publish)) return reply::Acknowledged{own, Seq(publish.seq)};
+  if (core_.node().is_forked_controller()) return reply::Unknown{kForked};
+  if (Seq(publish.seq) <= core_.log().delivered(own) &&
+      core_.assembly().quorum().last_heard() < now - kQuorumPatience) {
+    return reply::Unknown{kNoQuorum};
+  }
+  return std::nullopt;
+}
+
+void Session::acknowledge(Time now) {
+  auto next = unanswered_.begin();
+  for (; next != unanswered_.end() && socket_.has_room(); ++next) {
+    const std::optional<Reply> reply = answer_to(*next, now);
+    if (!reply) break;
+    socket_.queue(*reply);
+    if (!socket_.has_room()) socket_.flush(now);
+  }
+  if (next == unanswered_.begin()) return;
+  socket_.flush(now);
+  unanswered_.erase(unanswered_.begin(), next);
+  if (memory_bytes() > 0 && unanswered_.size() < unanswered_.capacity() / 4) {
+    unanswered_.shrink_to_fit();
+  }
+}
+
+void Session::settle_publishes(std::string_view reason) {
+  roll_ = {};  // nor do the rounds
+  for (const Unanswered publish : std::exchange(unanswered_, {})) {
+    const Source own = *core_.node().own_source();
+    socket_.queue(is_done(publish) ? Reply(reply::Acknowledged{own, Seq(publish.seq)})
+                                   : reply::Unknown{reason});
+  }
+}
+
+}  // namespace toruscast
