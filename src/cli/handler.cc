@@ -12,6 +12,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "base/time.h"
 #include "cli/json.h"
@@ -58,21 +59,28 @@ void describe_in_environment(const client::Delivery& delivery) {
   set("TORUSCAST_TO", delivery.message.to.value_or(""));
 }
 
-[[noreturn]] void become(std::vector<std::string>& command, int input, int errors, int report,
-                         pid_t parent) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (::getppid() != parent) ::_exit(1);
+// Returns the program's pid, or -1. posix_spawn() cannot tie the program's life to its guard's, and
+// fork() would copy the page tables only for exec to drop them.
+pid_t spawn(std::vector<std::string>& command, int input, int errors, int report) {
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
   sigset_t none;
   sigemptyset(&none);
+  const pid_t guard = ::getpid();
+  // The child makes only system calls, and no signal has a handler.
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  const pid_t child = ::vfork();
+  if (child != 0) return child;
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != guard) ::_exit(1);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
   ::dup2(input, STDIN_FILENO);
   ::dup2(errors, STDERR_FILENO);
-
-  std::vector<char*> arguments;
-  for (std::string& word : command) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
   ::execvp(arguments[0], arguments.data());
   give_up_starting(report);
+  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
 }
 
 // Orphans become the caller's children, so this reaches every descendant. One that may not be
@@ -87,16 +95,28 @@ void end_descendants() {
   } while (::waitpid(-1, nullptr, WNOHANG) >= 0);
 }
 
-// A guard runs no other program, so it would hold `apply`'s connections open for as long as a job
-// lasts. The descriptors that `apply` itself has inherited are for the program, and stay.
-void close_private_descriptors(std::initializer_list<int> but) {
-  std::vector<int> open;
-  std::error_code ignored;
-  for (const auto& each : std::filesystem::directory_iterator("/proc/self/fd", ignored))
-    open.push_back(std::stoi(each.path().filename()));
-  for (const int fd : open) {
-    if (::fcntl(fd, F_GETFD) == FD_CLOEXEC && std::ranges::count(but, fd) == 0) ::close(fd);
+// Those that `apply` was started with. They are for the program too.
+const std::set<int>& inherited_descriptors() {
+  static const std::set<int> inherited = [] {
+    std::set<int> found{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
+    std::error_code ignored;
+    for (const auto& each : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+      const int fd = std::stoi(each.path().filename());
+      if (::fcntl(fd, F_GETFD) == 0) found.insert(fd);
+    }
+    return found;
+  }();
+  return inherited;
+}
+
+// A guard does not exec, so it would hold `apply`'s connections open for as long as a job lasts.
+void close_all_but(const std::set<int>& kept) {
+  int first = 0;
+  for (const int fd : kept) {
+    if (first < fd) ::close_range(first, fd - 1, 0);
+    first = fd + 1;
   }
+  ::close_range(first, ~0U, 0);
 }
 
 // Copies what the program writes to standard error to `apply`'s, and keeps the start of it.
@@ -152,13 +172,11 @@ class ErrorRelay {
   ::prctl(PR_SET_NAME, "apply-guard");
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ::prctl(PR_SET_PDEATHSIG, SIGHUP);
-  close_private_descriptors({input, report, lock});
   const Fd signals(::signalfd(-1, &all, SFD_CLOEXEC));
   Pipe errors;
-  const pid_t self = ::getpid();
-  const pid_t program = signals && errors.writing && ::getppid() == apply ? ::fork() : -1;
+  const bool may_start = signals && errors.writing && ::getppid() == apply;
+  const pid_t program = may_start ? spawn(command, input, errors.writing.get(), report) : -1;
   if (program < 0) give_up_starting(report);
-  if (program == 0) become(command, input, errors.writing.get(), report, self);
   errors.writing = Fd();
   // So that it outlives a kill of the whole group. In another group of the same session, it would
   // make the program's exit look like the orphaning of that group, which the kernel hangs up on.
@@ -213,10 +231,15 @@ Result<Handler> Handler::start(std::vector<std::string> command, const client::D
   std::signal(SIGCHLD, SIG_IGN);  // a guard may outlast its report, and nobody waits for it
 
   Pipe report;
+  std::set<int> kept = inherited_descriptors();
+  kept.insert({input.get(), report.writing.get(), lock});
   const pid_t parent = ::getpid();
   const pid_t child = report.writing ? ::fork() : -1;
   if (child < 0) return fail("{}", std::strerror(errno));
-  if (child == 0) guard(command, input.get(), report.writing.get(), lock, parent);
+  if (child == 0) {
+    close_all_but(kept);
+    guard(command, input.get(), report.writing.get(), lock, parent);
+  }
   Handler handler;
   handler.report_ = std::move(report.reading);
   return handler;
