@@ -245,17 +245,23 @@ Result<> apply(const ApplyOptions& options) {
   const NodeStatus node(options.socket);
   const reply::Streams description = client::describe_topics(options.socket, options.topics);
   TRY(check_topics(options.topics, description));
-  Result<CursorFile> cursor = CursorFile::open(options.cursor, text(node.json, "cluster"),
-                                               {options.topics.begin(), options.topics.end()});
+  Result<CursorFile> cursor = CursorFile::open(
+      options.cursor, {text(node.json, "cluster"), node.json.at("epoch"), node.self.value},
+      {options.topics.begin(), options.topics.end()});
   TRY(cursor);
-  if (cursor->is_new() && options.from_now && options.count == 0 &&
-      node.json.at("state") != "ready") {
+  const bool is_new = cursor->origin() != CursorFile::Origin::kLoaded;
+  const bool is_foreign = cursor->origin() == CursorFile::Origin::kOfAnotherNode;
+  if (is_foreign)
+    warn(fmt::format("{} was kept for another node, so a new cursor takes its place",
+                     options.cursor));
+  if (is_new && options.from_now && options.count == 0 && node.json.at("state") != "ready") {
     return fail("the node's log has not reached the present; use --from-now once it is ready");
   }
   const bool is_first_use =
       client::register_cursor(options.socket, sha256(as_bytes(cursor->path().native())));
-  if (cursor->is_new()) {
-    const bool from_start = options.from_start || (is_first_use && !options.from_now);
+  if (is_new) {
+    const bool from_start =
+        options.from_start || (is_first_use && !is_foreign && !options.from_now);
     for (const StreamDescription& stream : description.streams)
       cursor->places[stream.source].begin =
           from_start ? Place::Begin::kFromStart : Place::Begin::kFromNow;

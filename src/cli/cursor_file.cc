@@ -49,11 +49,11 @@ void convert_first_release(const Json& json, CursorFile& cursor) {
 
 }  // namespace
 
-Result<CursorFile> CursorFile::open(const fs::path& file, const std::string& cluster,
+Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
                                     const std::set<std::string>& topics) {
   CursorFile cursor;
   cursor.file_ = fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename();
-  cursor.cluster_ = cluster;
+  cursor.owner_ = owner;
   cursor.topics_ = topics;
   const std::string lock = file.string() + ".lock";
   cursor.lock_ = Fd(::open(lock.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
@@ -68,8 +68,7 @@ Result<CursorFile> CursorFile::open(const fs::path& file, const std::string& clu
       return fail("cannot lock {}: {}", lock, std::strerror(errno));
     }
   }
-  cursor.is_new_ = !fs::exists(file);
-  if (!cursor.is_new_) TRY(cursor.load());
+  if (fs::exists(file)) TRY(cursor.load());
   return cursor;
 }
 
@@ -84,12 +83,17 @@ Result<> CursorFile::load() try {
         "the file to begin a new cursor",
         file_.string());
   }
-  if (json.at("cluster") != cluster_ || json.at("topics") != topics_) {
+  if (json.at("cluster") != owner_.cluster || json.at("topics") != topics_) {
     return fail(
         "{} is the cursor for {} of cluster {}; use another file, with --from-now unless the old "
         "orders are to run again",
         file_.string(), json.at("topics").dump(), json.at("cluster").dump());
   }
+  // A renumbering gives the same host another id.
+  const bool is_foreign =
+      json.value("epoch", uint64_t{0}) == owner_.epoch && json.at("node") != owner_.node;
+  origin_ = is_foreign ? Origin::kOfAnotherNode : Origin::kLoaded;
+  if (is_foreign) return {};
   for (const Json& each : json.at("after")) places[source_of(each)].passed.value = each.at("seq");
   for (const Json& each : json.at("anchors")) {
     places[source_of(each)].anchor =
@@ -119,7 +123,11 @@ Result<> CursorFile::load() try {
 }
 
 Result<> CursorFile::save() {
-  Json json{{"cluster", cluster_}, {"topics", topics_}, {"exclusive", exclusive}};
+  Json json{{"cluster", owner_.cluster},
+            {"epoch", owner_.epoch},
+            {"node", owner_.node},
+            {"topics", topics_},
+            {"exclusive", exclusive}};
   json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = Json::array();
   NoOrdersList no_orders;
   for (const auto& [source, place] : places) {

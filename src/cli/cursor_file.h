@@ -49,12 +49,20 @@ struct Place {
 
 class CursorFile {
  public:
+  // The node that a cursor is kept for.
+  struct Owner {
+    std::string cluster;
+    uint64_t epoch = 0;
+    uint32_t node = 0;
+  };
+  enum class Origin { kLoaded, kMissing, kOfAnotherNode };
+
   // Refuses a file that is in use, damaged, or that was kept for another cluster or other topics.
-  static Result<CursorFile> open(const std::filesystem::path& file, const std::string& cluster,
+  static Result<CursorFile> open(const std::filesystem::path& file, const Owner& owner,
                                  const std::set<std::string>& topics);
 
-  // There was no such file.
-  bool is_new() const { return is_new_; }
+  // Unless it is kLoaded, the cursor is empty. That of another node has passed this one's orders.
+  Origin origin() const { return origin_; }
   const std::filesystem::path& path() const { return file_; }
   // While any process holds this open, the next `apply` with this cursor waits.
   int lock() const { return lock_.get(); }
@@ -71,9 +79,9 @@ class CursorFile {
 
   std::filesystem::path file_;
   Fd lock_;
-  std::string cluster_;
+  Owner owner_;
   std::set<std::string> topics_;
-  bool is_new_ = true;
+  Origin origin_ = Origin::kMissing;
   std::string saved_;  // the text of the last save
 };
 

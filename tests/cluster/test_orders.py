@@ -287,6 +287,11 @@ class NewCursors(OrdersTest):
         self.node.start()
         self.assert_begins_now_and_says_so()
 
+    def test_nor_does_one_that_has_the_cursor_of_another(self):
+        self.node = self.nodes[7]
+        self.assert_begins_now_and_says_so()
+        self.assertIn("was kept for another node", self.said.read_text())
+
     def test_nor_does_one_that_is_cut_off_when_apply_starts(self):
         self.reimage()
         neighbours = [self.nodes[id] for id in (2, 5, 6, 7)]
