@@ -1,4 +1,5 @@
 // The handlers of the requests that `toruscast apply` has to itself.
+#include "daemon/disguised_state.h"
 #include "daemon/session.h"
 #include "state/revocation.h"
 
@@ -54,8 +55,12 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
     stream.is_ready =
         !status.paused &&
         std::ranges::find(status.sources, source, &SourceStatus::source)->state == State::kReady;
-    for (const std::string_view topic : request.topics)
+    const auto disguised = disguised_topics(controller, core_);
+    for (const std::string_view topic : request.topics) {
       stream.roles.push_back(role_of(topic, controller, core_.keeper().table(source)));
+      if (const auto found = disguised.find(topic); found != disguised.end())
+        stream.roles.back().withheld = found->second;
+    }
     configured.insert(controller.topics.begin(), controller.topics.end());
   }
   for (const Source source : core_.log().sources()) {

@@ -94,10 +94,11 @@ class RevokedState(SiteTest):
 
         self.revoke()
         self.assert_fails(self.node.try_command("get", "policy", "k"), "source 0 was revoked")
-        output, _ = self.apply("--topic", "launch", "--from-start", "--accept-gaps")
+        output, errors = self.apply("--topic", "launch", "--from-start", "--accept-gaps")
         wait_until(lambda: "order" in output.read_text(), "apply has run the order that follows")
         self.assertEqual(output.read_text().split(), ["order"])
         self.assert_check_says(1, "source 0 was revoked, and its last stamp does not keep policy")
+        wait_until(lambda: "does not keep policy" in errors.read_text(), "apply says why it has passed over one")
 
         self.start_successor()
         wait_until(lambda: "clean" in output.read_text(), "apply goes on")

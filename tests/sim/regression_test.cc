@@ -8,6 +8,7 @@
 #include "tests/sim/rot.h"
 #include "tests/sim/solo.h"
 #include "wire/codec.h"
+#include "wire/content_hash.h"
 
 namespace toruscast::lab {
 namespace {
@@ -81,7 +82,13 @@ TEST(Regression, AControllerNotesThePublishIdsThatFollowAFilledHole) {
   Solo controller(Solo::settings_of(kController));
   const EntryPtr first = controller.seal(nullptr, 8);
   const EntryPtr second = controller.seal(first, 8);
-  const EntryPtr third = controller.seal(second, 8, "once");
+  const MessageView once{.topic = "routes", .publish_id = "once"};
+  StoredMessage stored = uncompressed(once);
+  stored.content_hash = hash_content(once);
+  Bytes body;
+  append_stored(body, stored);
+  const EntryPtr third = Entry::seal(controller.seal(second, 0)->header(), body,
+                                     controller.settings.cluster, *controller.signer);
   start_with_a_hole(controller, first, second);
 
   const AcceptorState asked = controller.log->acceptor_state(kSource);
@@ -97,8 +104,7 @@ TEST(Regression, AControllerNotesThePublishIdsThatFollowAFilledHole) {
   for (Port port(1); port.value < 6; ++port) controller.hear(port, promise);
   controller.turn();
   controller.deliver_proposals();
-  EXPECT_EQ(controller.node->publish({.topic = "routes", .publish_id = "once"}).value_or(Seq()),
-            Seq(3));
+  EXPECT_EQ(controller.node->publish(once).value_or(Seq()), Seq(3));
 }
 
 TEST(Regression, WhatItLeaptOverReplacesTheLiesThatWerePassedOn) {
