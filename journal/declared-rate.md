@@ -30,7 +30,8 @@ Only the last was built. [The manual](../docs/back-pressure.md#the-rule) has the
 
 ## What went, and what stayed
 
-Three rules went: the exception for logs under 1 MiB, the wait of 72 s at the default rate, and the note of whether a node had ever moved. One look at the controller's own floor replaces the first and the last.
+Two rules went: the wait of 72 s at the default rate, and the note of whether a node had ever moved, which one look at the controller's own floor replaces.
+We also deleted the exception for logs under 1 MiB, and had to put it back: nodes that have never reported are waited for at an eighth of a share, which is more than such a log keeps.
 
 We had hoped to delete more. But the waits of 3 and 10 s, the allowance of a node that comes back, and the estimate after a controller's restart are all still needed for a slow half, whose tests lose messages without a backstop. They no longer touch the usual load beside a few faults.
 

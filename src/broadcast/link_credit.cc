@@ -14,6 +14,9 @@ constexpr size_t kLoadedBytes = 8 * KiB;
 // So many answers in a row that are far slower than the least, although the window is as small as
 // it can be, mean that the path has become longer.
 constexpr int kSlowAnswers = 32;
+// So do this many, over as many round trips, that differ by less than this part of their length.
+constexpr int kSteadyAnswers = 4;
+constexpr int kSteadyPart = 64;
 
 // One answer, such as that across a pause, counts for too little to make a link full.
 void smooth(Duration& mean, Duration sample) {
@@ -33,11 +36,22 @@ uint32_t LinkCredit::mark(Time now) {
   return ++last_number_;
 }
 
+// A queue grows and shrinks with every frame, and the delay of a path does not. But a sender that
+// keeps its window full makes a steady queue of its own.
+bool LinkCredit::is_steady(Duration round_trip, Time now) {
+  auto& [least, most, since, answers] = plateau_;
+  least = std::min(least, round_trip);
+  most = std::max(most, round_trip);
+  if (was_blocked_ || most - least > least / kSteadyPart) plateau_ = {round_trip, round_trip, now};
+  return ++answers >= kSteadyAnswers && now - since >= (kSteadyAnswers - 1) * least;
+}
+
 // Returns how much longer it was than the path takes when it is empty.
-Duration LinkCredit::note_round_trip(Duration round_trip) {
+Duration LinkCredit::note_round_trip(Duration round_trip, Time now) {
   const bool is_slow =
       round_trip > 2 * least_round_trip_.value_or(round_trip) + 4 * kTargetQueueing;
   slow_answers_ = is_slow && window_ == kLeastWindowBytes ? slow_answers_ + 1 : 0;
+  if (is_steady(round_trip, now) && is_slow) least_round_trip_ = plateau_.least;
   if (!least_round_trip_ || round_trip < *least_round_trip_ || slow_answers_ >= kSlowAnswers) {
     least_round_trip_ = round_trip;
   }
@@ -54,7 +68,7 @@ void LinkCredit::acknowledge(uint32_t number, Duration step_gaps, Time now) {
   const Duration round_trip = last_round_trip_ = std::max<Duration>(now - mark.at, 1us);
   // A link stands idle while a node waits for a core, so that part of the delay calls for a larger
   // window and not a smaller one. Over one round trip the window at most doubles or halves.
-  const Duration waiting = note_round_trip(round_trip);
+  const Duration waiting = note_round_trip(round_trip, now);
   const Duration queueing = waiting - step_gaps;
   last_queueing_ = queueing;
   const bool is_loaded = sent_ - acknowledged_ + freed >= kLoadedBytes;

@@ -71,7 +71,16 @@ class LinkCredit {
     Time at;
   };
 
-  Duration note_round_trip(Duration round_trip);
+  // Answers in a row that all took about equally long.
+  struct Plateau {
+    Duration least{};
+    Duration most{};
+    Time since;
+    int answers = 0;
+  };
+
+  Duration note_round_trip(Duration round_trip, Time now);
+  bool is_steady(Duration round_trip, Time now);
 
   std::vector<Mark> marks_;  // those that are outstanding, up to `last_number_`
   uint32_t last_number_ = 0;
@@ -84,6 +93,7 @@ class LinkCredit {
   Duration waiting_{};   // the same, with the wait for the two nodes
   std::optional<Duration> least_round_trip_;
   int slow_answers_ = 0;
+  Plateau plateau_;
   bool was_blocked_ = false;  // since the last acknowledgement
 };
 

@@ -93,6 +93,8 @@ void RoundTrips::step() {
       link.last_round_trip = now - *link.confirmed_at;
       if (!link.is_probe) smooth(link, link.last_round_trip);
     }
+    // On a slow link a probe is always under way, so it has to stand for the ping that is due.
+    link.is_probe &= !is_due;
     const bool wants_ping = update_delay(port) || (is_due && !link.pinged_at);
     if (!(link.to_answer || wants_ping) || !context_.can_send(port)) continue;
     if (link.to_answer) context_.links.pong(port, *std::exchange(link.to_answer, std::nullopt));

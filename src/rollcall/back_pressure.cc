@@ -178,9 +178,12 @@ void BackPressure::step_trial(Time now, bool has_committed) {
   cluster_limit_ = pace_setter_.position + options_.most_window_bytes;
 }
 
-void BackPressure::set_share(uint64_t most_window_bytes) {
-  if (std::exchange(options_.most_window_bytes, most_window_bytes) != most_window_bytes)
-    update_backstops();
+void BackPressure::set_share(uint64_t most_window_bytes, bool has_backstop) {
+  if (most_window_bytes == options_.most_window_bytes && has_backstop == options_.has_backstop)
+    return;
+  options_.most_window_bytes = most_window_bytes;
+  options_.has_backstop = has_backstop;
+  update_backstops();
 }
 
 void BackPressure::expect_round_time(Duration time) {
@@ -219,7 +222,7 @@ bool BackPressure::keeps_up(const Follower& node) const {
 }
 
 bool BackPressure::is_followed(const Follower& node) const {
-  return !node.is_away && (node.forgiven == 0 || !keeps_up(node));
+  return !node.is_away && !node.is_late && (node.forgiven == 0 || !keeps_up(node));
 }
 
 // What was not yet committed at the round does not count as lag, so a controller whose neighbours
@@ -240,7 +243,7 @@ float BackPressure::earlier_bytes_lacking(Seq decided) const {
 
 // Unlike a limit, it does not move on between reports.
 uint64_t BackPressure::backstop_of(const Follower& node) const {
-  if (node.is_gone) return UINT64_MAX;
+  if (node.is_gone || !options_.has_backstop) return UINT64_MAX;
   if (node.round == 0 && node.waited_s < seconds(kFirstReportWait)) {
     return options_.most_window_bytes / kPartBeforeReport;
   }
@@ -294,12 +297,13 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     const std::optional<Position>& position = positions[id];
     node.is_silent =
         !position || !take_report(node, position->decided, last_round_ - position->rounds_ago);
+    node.is_late = node.is_silent || position->rounds_ago > 0;
     if (node.is_silent) {
       silent.push_back(&node);
       node.is_gone |= node.waited_s >= seconds(kAwayAfter) && node.lag < window_of(node) / 2;
     } else {
       late += position->rounds_ago > 0;
-      lagging += is_followed(node) && !keeps_up(node);
+      lagging += !node.is_away && !keeps_up(node);
     }
     node.is_away |= node.waited_s >= seconds(kAwayAfter);
     node.is_gone |= node.waited_s >= patience_s(node);
@@ -310,9 +314,20 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
                          (lagging <= options_.fault_budget &&
                           (followers_.size() - silent.size()) * 4 > followers_.size());
   for (Follower* node : silent) node->is_away |= is_outage && keeps_up(*node);
+  leave_out_late_nodes();
   update_backstops();
   choose_pace_setter(now);
   return late <= slow_minority() && is_outage;
+}
+
+// A block that answers late, while the rest keep up, is a fault and no sign of overload. Only its
+// backstops are then obeyed.
+void BackPressure::leave_out_late_nodes() {
+  const size_t late = std::ranges::count(followers_, true, &Follower::is_late);
+  const size_t lagging = std::ranges::count_if(
+      followers_, [this](const Follower& node) { return is_followed(node) && !keeps_up(node); });
+  if (late * kSilentMinority <= followers_.size() && lagging <= slow_minority()) return;
+  for (Follower& node : followers_) node.is_late = false;
 }
 
 // False if it is no newer than the last. The lag is measured against what was committed when the

@@ -35,6 +35,7 @@ class BackPressure final : public AdmissionControl {
     uint64_t site_bytes_per_s = 0;   // of all controllers together
     double own_part = 1;             // of that rate, by this controller's weight
     uint64_t most_window_bytes = 0;  // this source's share of what the logs keep
+    bool has_backstop = true;        // false if the logs keep less than that share
     Duration retain_age{};           // or 0 if the logs have no such limit
     Duration usual_round{};          // the longest that a roll call takes while hops are quick
   };
@@ -63,8 +64,8 @@ class BackPressure final : public AdmissionControl {
   // it again.
   Time step(Time now, Seq committed);
 
-  // Changes that option, as when the disk has less room than it had.
-  void set_share(uint64_t most_window_bytes);
+  // Changes these two options, as when the disk has less room than it had.
+  void set_share(uint64_t most_window_bytes, bool has_backstop);
   // Says that a round may take this long, so that no round has to show it first.
   void expect_round_time(Duration time);
   bool wants_round() const { return wants_round_; }
@@ -105,6 +106,7 @@ class BackPressure final : public AdmissionControl {
     // The lag at which the backstop holds, if it came back with nearly its share or more.
     float allowed_lag = 0;
     bool is_silent = false;  // the last round brought no news of it
+    bool is_late = false;    // it has missed the last round, and is left out until it is in time
     bool is_away = false;
     bool is_gone = false;  // not even the backstop waits for it
 
@@ -120,6 +122,7 @@ class BackPressure final : public AdmissionControl {
   bool take_report(Follower& node, Seq decided, uint32_t round_number);
   float patience_s(const Follower& node) const;
   size_t slow_minority() const;
+  void leave_out_late_nodes();
   void choose_pace_setter(Time now);
   const Round* find_round(uint32_t number) const;
   float window_of(const Follower& node) const;

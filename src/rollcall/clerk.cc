@@ -14,6 +14,10 @@ constexpr uint64_t kMostWindowBytes = 1024 * MiB;
 // A smaller share would limit the rate even when all nodes keep up, since one share passes in each
 // round at most.
 constexpr uint64_t kLeastShareBytes = 1 * MiB;
+// With less history, a node that lacks a whole share has lost messages already. To wait for it
+// would save none, and would keep the stream trickling past it for as long as the clients have a
+// backlog.
+constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
 }  // namespace
 
@@ -53,7 +57,8 @@ Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
 void Clerk::set_history_bytes(uint64_t bytes) {
   if (!back_pressure_) return;
   const uint64_t share = bytes / 2 / settings_.controllers.size();
-  back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes));
+  back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes),
+                            bytes >= kLeastHistoryBytes);
 }
 
 void Clerk::note_entry(const Entry& entry) {

@@ -176,6 +176,19 @@ TEST_F(LinkCreditTest, FollowsAPathThatGrowsLonger) {
   EXPECT_GT(saturate(12'500'000, 50ms, 1s).share_of_rate, 0.9);
 }
 
+TEST_F(LinkCreditTest, ALinkThatSendsLittleTellsALongerPathFromAQueue) {
+  const auto ping = [this](Duration round_trip) {
+    const uint32_t mark = credit.mark(now);
+    answer(mark, now += round_trip);
+    return credit.has_long_queue();
+  };
+  ping(200us);
+  for (const int ms : {400, 380, 420, 390, 440, 400, 370, 410}) EXPECT_TRUE(ping(ms * 1ms));
+  for (const int ms : {401, 400, 403}) ping(ms * 1ms);
+  EXPECT_FALSE(ping(402ms));
+  EXPECT_EQ(credit.least_round_trip(), 400ms);
+}
+
 TEST_F(LinkCreditTest, TheQueueStaysShortThroughALongOverload) {
   saturate(12'500'000, 200us, 120s);
   EXPECT_LT(saturate(12'500'000, 200us, 1s).queueing, 3 * LinkCredit::kTargetQueueing);

@@ -20,7 +20,8 @@ class PressureRig : public testing::Test {
   struct Node {
     double bytes_per_s = kCapacity;
     bool is_silent = false;
-    double decided = 0;  // messages
+    bool is_late = false;  // its report comes with the next round
+    double decided = 0;    // messages
   };
 
   explicit PressureRig(uint64_t site_bytes_per_s) : site_bytes_per_s_(site_bytes_per_s) {
@@ -94,8 +95,10 @@ class PressureRig : public testing::Test {
     pressure_->begin_round(now_, Seq(uint64_t(trimmed)));
     round_ends_ = now_ + round_time_;
     for (size_t id = 0; id < kNodes; ++id) {
+      const Seq decided(uint64_t(nodes_[id].decided));
+      const Seq a_round_ago = std::exchange(last_answers_[id], decided);
       if (!nodes_[id].is_silent) {
-        positions_[id] = {0, Seq(uint64_t(nodes_[id].decided))};
+        positions_[id] = nodes_[id].is_late ? Position{1, a_round_ago} : Position{0, decided};
       } else if (positions_[id]) {
         ++positions_[id]->rounds_ago;
       }
@@ -105,6 +108,7 @@ class PressureRig : public testing::Test {
   Time now_ = Time() + 1h;
   Time round_ends_ = Time::max();
   std::array<std::optional<Position>, kNodes> positions_;
+  std::array<Seq, kNodes> last_answers_;
 };
 
 }  // namespace toruscast::rollcall

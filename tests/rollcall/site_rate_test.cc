@@ -168,6 +168,17 @@ TEST_F(OverloadedCluster, AMeasurementFromWorseTimesDoesNotLast) {
   EXPECT_GT(run_for(20s), 0.95 * kCapacity);
 }
 
+TEST_F(OverloadedCluster, ABlockThatAnswersLateIsWaitedForOnlyAtItsBackstop) {
+  offered_bytes_per_s_ = kCapacity / 10;
+  run_for(2s);
+  set(8, 16, kCapacity / 20);
+  for (Node& node : std::span(nodes_).subspan(8, 16)) node.is_late = true;
+  run_for(15s);
+  EXPECT_EQ(pressure_->status().held_back_for, 0s);
+  run_for(60s);
+  EXPECT_LT(lag_bytes(8), 1.05 * kShare);
+}
+
 // Its reports are stuck for seconds at a time, so the pace-setter is not among that half.
 TEST_F(OverloadedCluster, MoreThanAMinorityIsWaitedForAtAnyRate) {
   offered_bytes_per_s_ = kCapacity / 2;

@@ -336,6 +336,19 @@ TEST_F(Overload, NorDoHopsThatAreSlowerThanTheRollCallsUsualPatience) {
   EXPECT_LT(while_learning, 1s);
 }
 
+TEST_F(AmpleRetention, ANodeWhoseLinksAllGrowLongKeepsUpAndSaysHowLong) {
+  const NodeId far(18);
+  offer(kSlowBytesPerS / 2, 1s);
+  for (const Port port : world_.ports()) {
+    const Shape& shape = world_.shape();
+    world_.network().set_extra_delay(far, port, 200ms);
+    world_.network().set_extra_delay(shape.neighbour(far, port), shape.opposite(port), 200ms);
+  }
+  offer(kSlowBytesPerS / 2, 12s);
+  EXPECT_LT(bytes_at(NodeId(0)) - bytes_at(far), kSlowBytesPerS);
+  EXPECT_GT(world_.machine(far).status().round_trip, 100ms);
+}
+
 TEST_F(Overload, TheCallsStopWithTheTraffic) {
   offer(2 * kSlowBytesPerS, 500ms);
   world_.run_for(1s);
