@@ -1025,6 +1025,7 @@ class Apply(ClusterTest):
         self.assertEqual(self.handed_up_to_a_last_order("--source", "0", source=4)(), [])
 
     def test_a_cluster_from_up_takes_a_new_state_key_for_each_message(self):
+        self.restart_node(log={"retain_bytes": 0})
         answers = self.nodes[0].publish_lines(message_line(b"%d" % n, "routes", str(n)) for n in range(20000))
         self.assertEqual(answers[-1], {"source": 0, "seq": 20000})
         self.node.wait_delivered(0, 20000)
