@@ -61,7 +61,8 @@ class Applier {
     while (true) {
       talk_to_node();
       if (const auto refusal = reporter_.keep_alive()) warn(*refusal);
-      TRY(save_if_due());
+      save_if_due();
+      report_winding_down();
       if (is_over()) break;
       wait();
     }
@@ -140,7 +141,7 @@ class Applier {
       return queue_.remove(run);
     }
     Result<Handler> handler = Handler::start(options_.command, run.delivery, cursor_.lock());
-    reporter_.began(run.delivery, /*holds_up_others=*/run.is_serial);
+    reporter_.began(run.delivery, /*holds_up_others=*/run.is_serial || is_winding_down_);
     if (!handler) return finish(run, tl::unexpected(handler.error()));
     run.handler = std::move(*handler);
     run.delivery.message.data = std::string();  // a job may last for days
@@ -172,7 +173,7 @@ class Applier {
       finish(*runs[i], runs[i]->handler->finish());
     }
     // Before the next order starts, so that a crash repeats only those that were running.
-    if (has_finished_an_order && obstacle_) obstacle_ = cursor_.save();
+    if (has_finished_an_order) save();
   }
 
   void finish(const Run& run, const Result<Exit>& exit) {
@@ -212,10 +213,29 @@ class Applier {
     place.last_finished = std::max(place.last_finished, Seq(order.seq));
   }
 
-  Result<> save_if_due() {
-    if (steady_clock::now() < save_at_) return {};
+  void save_if_due() {
+    if (steady_clock::now() < save_at_) return;
     save_at_ = steady_clock::now() + kRefreshEvery;
-    return cursor_.save();
+    save();
+  }
+
+  // To exit at a failure would kill the jobs that are running.
+  void save() {
+    Result<> saved = cursor_.save();
+    if (saved || !obstacle_) return;
+    obstacle_ = std::move(saved);
+    if (!queue_.running().empty())
+      warn("stopping once the running orders have ended: " + obstacle_.error());
+  }
+
+  // A job may last for days. While `apply` only waits for it in order to exit, it holds up every
+  // later order, and the node must not look well.
+  void report_winding_down() {
+    const bool is_so = is_stopping_ || !obstacle_ || !end_of_log_;
+    if (std::exchange(is_winding_down_, is_so) == is_so) return;
+    for (const auto& run : queue_.running()) {
+      if (!run->is_serial) reporter_.began(run->delivery, /*holds_up_others=*/is_so);
+    }
   }
 
   const StopRequests stops_;  // first, so that a stop takes effect last
@@ -235,6 +255,7 @@ class Applier {
   // Why no more runs are started.
   Result<> obstacle_;
   bool is_stopping_ = false;
+  bool is_winding_down_ = false;  // as the node was last told
   bool is_connected_ = true;
   bool has_checked_ = false;  // the node's streams, at least once
 };
@@ -265,8 +286,9 @@ Result<> apply(const ApplyOptions& options) {
     for (const StreamDescription& stream : description.streams)
       cursor->places[stream.source].begin =
           from_start ? Place::Begin::kFromStart : Place::Begin::kFromNow;
-    TRY(cursor->save());
   }
+  // Before any order starts, since one that cannot be recorded would run again at every start.
+  TRY(cursor->save());
   return Applier(options, *cursor).run();
 }
 

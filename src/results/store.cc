@@ -131,6 +131,11 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   applier.failed += outcome == Outcome::kFailed;
   applier.failures_in_a_row = outcome == Outcome::kFailed ? applier.failures_in_a_row + 1 : 0;
   if (outcome != Outcome::kFailed) report.result = {outcome};
+  // A value is handed over at every start, and its expiry does not undo what an earlier run did.
+  if (const Finished* earlier = applier.find(message); earlier && outcome == Outcome::kExpired) {
+    report.result = earlier->result;
+    report.will_retry = false;
+  }
   if (report.result.error.size() > kMaxErrorBytes) report.result.error.resize(kMaxErrorBytes);
 
   if (last_written_ != &applier) note_applier(name);

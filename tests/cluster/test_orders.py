@@ -213,6 +213,22 @@ class Jobs(OrdersTest):
         self.assertEqual(self.apply("--serial", "--count", "3").returncode, 0)
         self.assertEqual(self.handed(), ["long", "long", "new"])
 
+    def test_a_cursor_that_cannot_be_saved_kills_no_job_and_lets_none_start(self):
+        ended = self.dir / "ended"
+        apply = self.start_apply()
+        self.send(job("long", until_there_is(self.go) + f"; touch {ended}".encode()))
+        self.wait_for("long")
+        wait_until(lambda: subprocess.run(["mkdir", f"{self.cursor}.next"]).returncode == 0, "no draft is there")
+        self.send(job("short"))
+        wait_until(lambda: "cannot write" in self.said.read_text(), "it says so")
+        self.go.touch()
+        self.assertEqual(apply.wait(PATIENCE_S), 1)
+        self.assertTrue(ended.exists())
+
+        before = self.handed()
+        self.assert_fails(self.apply(), "cannot write")
+        self.assertEqual(self.handed(), before)
+
     def test_a_job_outlasts_a_restart_of_the_daemon_and_still_holds_its_key(self):
         self.send(job("long", until_there_is(self.go)), job("long"))
         apply = self.start_apply("--count", "3")

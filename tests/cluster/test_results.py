@@ -220,6 +220,12 @@ class Results(ResultsTest):
         self.nodes[3].command("forget-apply", cursor)
         self.wait_for_results(2, {SUCCEEDED: [3]})
 
+    def test_a_job_is_stuck_once_its_apply_waits_for_it_in_order_to_exit(self):
+        self.start_apply(8, "--stop-on-failure", "--stuck-after", "1")
+        self.nodes[0].publish(f"sleep {2 * PATIENCE_S}".encode(), "--to", "8", key="long")
+        self.nodes[0].publish(b"exit 1", "--to", "8")
+        self.wait_for_apply(8, self.nodes[8].folder / "launch-cursor", "stuck")
+
     def test_a_value_is_retried_or_superseded(self):
         late = self.start_applies(topic="routes")[8]
         late.send_signal(signal.SIGSTOP)

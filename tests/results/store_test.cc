@@ -76,6 +76,19 @@ TEST_F(Store, AnOrderSucceedsOnlyInAllAppliersOfItsTopic) {
   EXPECT_EQ(result(kFirst, 2), kFailure);
 }
 
+TEST_F(Store, AValueKeepsItsResultWhenItExpiresLater) {
+  connect(kRoutes);
+  report(kRoutes, 1, {kSucceeded}, "good");
+  report(kRoutes, 2, kFailure, "bad");
+  report(kRoutes, 1, {kExpired}, "good");
+  report(kRoutes, 2, {kExpired}, "bad");
+  EXPECT_EQ(status().state, State::kWell);
+  save();
+  restart();
+  EXPECT_EQ(result(kRoutes, 1, "good").outcome, kSucceeded);
+  EXPECT_EQ(result(kRoutes, 2, "bad"), kFailure);
+}
+
 TEST_F(Store, AnOrderWaitsForADeadApplierUntilThatIsForgotten) {
   connect(kFirst);
   connect(kSecond);
