@@ -31,9 +31,10 @@ add_test(NAME sim_seeds COMMAND toruscast-lab sim --seeds 2000)
 add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
                                        --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
 set_tests_properties(sim_failed_seeds PROPERTIES LABELS sim PROCESSORS 2)
-# A known issue. It passes only as long as that seed stalls in this way.
+# Known issues. Each passes only as long as its seed stalls in this way.
 add_test(NAME sim_known_issue COMMAND toruscast-lab sim --seed 1000000402276)
-set_tests_properties(sim_known_issue PROPERTIES LABELS sim
+add_test(NAME sim_known_issue_402157 COMMAND toruscast-lab sim --seed 1000000402157)
+set_tests_properties(sim_known_issue sim_known_issue_402157 PROPERTIES LABELS sim
                      PASS_REGULAR_EXPRESSION "stalled: catching up took over 5000 ms with 1 nodes faulty")
 # So do these two. See journal/bug-promise-that-few-have.md.
 foreach(seed 2071 4663)

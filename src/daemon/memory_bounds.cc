@@ -10,6 +10,8 @@
 #include "log/retention.h"
 #include "log/segment_writer.h"
 #include "net/channel.h"
+#include "quorum/statement.h"
+#include "quorum/tuning.h"
 #include "rollcall/back_pressure.h"
 #include "rollcall/branch.h"
 
@@ -52,6 +54,20 @@ size_t roll_call_bytes(const Settings& settings) {
   return bytes;
 }
 
+// Each sentinel's statement is kept as it came and decoded, and two of its positions in each stream
+// are being compared with the log. Only a liar's statement is longer than this node's config.
+size_t quorum_bytes(const Settings& settings) {
+  constexpr size_t kBytesPerBatch = 256;
+  const size_t sources = settings.controllers.size();
+  const auto kept = [](size_t positions) {
+    return quorum::statement_bytes(positions) + positions * sizeof(quorum::Position);
+  };
+  return sentinels_of(settings.shape).size() *
+             (kept(sources) + 3 * sources * sizeof(quorum::Position) +
+              quorum::kMaxOpenChallenges * kBytesPerBatch) +
+         settings.shape.max_fault_budget() * kept(quorum::kMaxUnknownSources);
+}
+
 // A controller recovers or leads, and takes no publish until the tail that it adopted is settled.
 size_t proposer_bytes(size_t links) {
   const size_t recovering = kMaxTailBytes + links * kMaxEntryBytes;
@@ -92,6 +108,7 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
       {"clients", ClientServer::most_bytes(sources)},
       {"delivery times", kRememberedDeliveryTimes * DeliveryTimes::kBytesPerMark},
       {"the roll call", roll_call_bytes(settings)},
+      {"the quorum", quorum_bytes(settings)},
       // After it connects anew, a lying controller may propose rivals of all that is staged.
       {"proposals and staged entries",
        beside * (2 * kMaxProposedBytes + Termination::kMaxTrailDigests * sizeof(Digest) +

@@ -97,7 +97,8 @@ Time Issuer::step(Time now) {
 }
 
 void Issuer::issue(Time now) {
-  allowance_.spend(1, now);
+  allowance_.spend(std::exchange(awaited_entries_, 0) >= kPipelinedEntries ? kPipelinedCost : 1,
+                   now);
   must_speak_ = false;
   ++version_.number;
   issued_at_ = now;

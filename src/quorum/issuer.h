@@ -20,7 +20,10 @@ class Issuer {
   // so that old configs show even where every sentinel has one.
   void add_unlisted(Source source);
   // Somebody waits for this entry, so it is stated as soon as it is on disk.
-  void hurry(Source source, Index index) { awaited_[source] = index; }
+  void hurry(Source source, Index index) {
+    awaited_[source] = index;
+    ++awaited_entries_;
+  }
   // Whether it needs a step when the log's durable end moves.
   bool is_hurried() const { return !awaited_.empty(); }
   // The streams in which an earlier run may have stated more than the log now has.
@@ -50,6 +53,7 @@ class Issuer {
   std::map<Source, Position> positions_;
   std::vector<Position> unlisted_;
   std::map<Source, Index> awaited_;
+  size_t awaited_entries_ = 0;  // since the last statement
   bool must_speak_ = true;
   RateLimit allowance_ = RateLimit::per_second(kStatementsPerS, kStatementBurst);
   Version version_;

@@ -26,6 +26,12 @@ Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId 
 
 }  // namespace
 
+size_t statement_bytes(size_t positions) {
+  static const size_t kHeadBytes = encode_statement({}).size();
+  static const size_t kPositionBytes = encode_statement({.positions = {{}}}).size() - kHeadBytes;
+  return kHeadBytes + positions * kPositionBytes;
+}
+
 Bytes encode_statement(const Statement& statement) {
   Bytes bytes;
   Writer out(bytes);

@@ -33,6 +33,7 @@ struct Statement {
   std::vector<Position> positions;
 };
 
+size_t statement_bytes(size_t positions);
 Bytes encode_statement(const Statement& statement);
 // Any bytes at all are safe.
 std::optional<Statement> decode_statement(ByteSpan bytes);

@@ -13,6 +13,12 @@ constexpr uint8_t kHeartbeatsPerStatement = 60;
 // a signature check, and a publisher that waits for each answer gets this many a second.
 constexpr int kStatementsPerS = 50;
 constexpr int kStatementBurst = 24;
+// A statement that covers so many such entries counts as several. Their publishers do not wait for
+// each answer, so they lose no rate by that, and a steady load of them costs a third as much.
+constexpr size_t kPipelinedEntries = 2;
+constexpr int kPipelinedCost = 3;
+// A statement may name this many streams more than this node's config has. The bound is on memory.
+constexpr size_t kMaxUnknownSources = 256;
 // What a node passes on of one sentinel on one link. It is a little more than an honest sentinel
 // sends, so that only a lying one is held back.
 constexpr int kForwardedPerS = 60;

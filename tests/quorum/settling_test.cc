@@ -103,6 +103,20 @@ TEST_F(Settling, ANodeThatAlwaysLagsALittleStaysFresh) {
   EXPECT_GT(reader.service->settled(kSource), Index(90));
 }
 
+TEST_F(Settling, ASteadyLoadOfAwaitedEntriesTakesFewerStatements) {
+  EntryPtr last = first;
+  const auto offer = [&](int entries) {
+    for (; entries > 0; --entries, run_for(5ms)) log_everywhere(last = entry_after(last));
+  };
+  offer(200);
+  const uint64_t before = reader.service->status(now).signature_checks;
+  offer(200);
+  EXPECT_LE(reader.service->status(now).signature_checks - before,
+            16U * (kStatementsPerS / kPipelinedCost + 2));
+  run_for(70ms);
+  EXPECT_EQ(reader.service->settled(kSource), last->index());
+}
+
 TEST_F(Settling, ALeapSettlesNothingUntilItsHoleIsFilled) {
   const EntryPtr third = entry_after(second);
   log_on(some_sentinels(0, 10), second);
