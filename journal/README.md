@@ -34,6 +34,14 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 - [checks-that-failed-at-random.md](checks-that-failed-at-random.md): a missing alarm, and a check that measured the scheduler
 - [lab.md](lab.md): how the lab measures
 - [rack-outages-in-the-lab.md](rack-outages-in-the-lab.md): outages that bite, and the most expensive way to ask for spares
+- [quorum.md](quorum.md): sentinels' statements for one hash a second, and dating them without the nodes' keys
+- [placing-sentinels.md](placing-sentinels.md): a set and a quorum for every shape
+- [declared-rate.md](declared-rate.md): two faults could hold every controller to 64 KiB/s
+- [revoked-state.md](revoked-state.md): withholding an attacker's values, and what the clean controller inherits
+- [reused-publish-ids.md](reused-publish-ids.md): telling a retry from another message, without hashing it on every node
+- [volatile-logs.md](volatile-logs.md): refusing storage on which a sync saves nothing
+- [frame-numbers.md](frame-numbers.md): numbering frames, and room to extend them
+- [continuous-integration.md](continuous-integration.md): markers for the planted bugs, the quick tests and ThreadSanitizer
 
 **Being fast**
 
@@ -66,6 +74,7 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 - [capping-nodes.md](capping-nodes.md): a bottleneck for the lab, and how a9480c5 collapses behind it
 - [fleet-report.md](fleet-report.md): a report that names the machines behind the tail, from small summaries
 - [floor-for-many-machines.md](floor-for-many-machines.md): the least that any broadcast could do on the same machines, and whether it should rest
+- [long-links.md](long-links.md): a longer path was taken for a queue, so slow nodes fell behind and a slow block set the pace
 
 **Being used**
 
@@ -80,6 +89,11 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 - [full-disks-and-clocks.md](full-disks-and-clocks.md): retention on a full disk, and with a clock that jumps
 - [operating.md](operating.md): old messages under new configs
 - [revoking-a-controller.md](revoking-a-controller.md): the order of the steps, and what the clean controller must not inherit
+- [targeted-orders.md](targeted-orders.md): room for attributes in a message, and what names a node
+- [apply.md](apply.md): deliveries with a kind, jobs, and where a new cursor begins
+- [results.md](results.md): the way back for an order's results, past liars and dead racks
+- [hostlist-order.md](hostlist-order.md): Slurm's order for three brackets, without renumbering a site
+- [unread-standard-error.md](unread-standard-error.md): a log collector or supervisor that does not keep up
 
 ## Bugs
 
