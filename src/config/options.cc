@@ -112,8 +112,8 @@ Result<std::vector<Sentinel>> load_sentinels(const Config& config, const NodeKey
   if (unlisted.empty()) return sentinels;
   return fail(
       "the config lacks the sentinels' keys. Run `toruscast init` on the site's inventory, and "
-      "give every host its new config.toml. In a config that is written by hand, add a [[peer]] "
-      "with the public_keys of each of these nodes: {}",
+      "give every host its new config.toml. In a config that is written by hand, see that `shape` "
+      "and `node` are right, and add a [[peer]] with the public_keys of each of these nodes: {}",
       fmt::join(unlisted, ", "));
 }
 
