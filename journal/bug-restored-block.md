@@ -1,6 +1,6 @@
 # A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
 
-**Open in part.**
+**Since closed** by [asking the sentinels at every start](restarts-and-the-quorum.md). This page tells of the first fix, and of what that left.
 
 **How it showed.** The 27 nodes around a controller, in a torus of 64, were restored from one backup and started while the rest was off. They gave replaced values, and the controller acknowledged a seq that the rest had delivered with other bytes.
 With every node up again it went on, and each side answered `get` by its own history. Old configs from before a renumbering do the same, since the rest then refuses the block's links.
@@ -23,4 +23,4 @@ If the rest has trimmed the entries that follow the backup, [another rule](bug-r
 
 **Cost.** None within the budget, where no majority can carry such an entry.
 
-**Test.** `RestoredBlock` in `tests/cluster/test_consensus.py`. `test_it_acknowledges_no_seq_that_the_rest_has` shows what is left, and is expected to fail.
+**Test.** `RestoredBlock` in `tests/cluster/test_consensus.py`. `test_it_acknowledges_no_seq_that_the_rest_has` showed what was left, and now passes.

@@ -1,5 +1,7 @@
 # A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
 
+The controller's part of this fix has since given way to [asking the sentinels](restarts-and-the-quorum.md).
+
 **How it showed.** The 27 nodes around a controller, in a torus of 64, were restored from one backup. The other 37 ran all the time, and had trimmed the entries that follow the backup.
 The block's eight corners said `behind-retention`. Its other nodes were `ready` with replaced values, and the controller acknowledged seq 2 although the rest had 137. Nobody said `forked`.
 

@@ -46,11 +46,6 @@ class Stream final : public Flow {
   }
   // It may be in a block that has just started from a backup, and that the rest has yet to dial.
   bool awaits_dials() const { return context_.now < dialled_by_; }
-  // What the controller may take as delivered here. Its recovery so outlasts awaits_dials().
-  Index delivered_for_controller() const {
-    const Index next = context_.store.durable_next(source());
-    return (awaits_dials() ? std::min(next, next_at_start_) : next) - 1;
-  }
   // Some honest node has logged this entry, whatever the source's own trees say.
   Index logged_elsewhere() const { return heads_.logged_elsewhere(); }
   // Whether this node pulls all its entries, as every node does while the controller is held back.

@@ -147,8 +147,11 @@ constexpr const char* kForceRecoveryRisk =
     "rolled back its disk (none, on a torus with four links). Otherwise an acknowledged\n"
     "message may be lost, and its seq used twice. A later restart may also have to wait\n"
     "for one of the dead neighbours. If you suspect the controller, revoke it first.\n"
-    "If its status speaks of a receipt, the risk is another: it is safe only on the\n"
-    "condition that the status names. See renumbering.md.";
+    "If its status speaks of the sentinels, the risk is another: it is safe unless the\n"
+    "controller and its neighbours have come back from a backup. If they have, it gives\n"
+    "out seqs that the rest of the torus has used for other messages.\n"
+    "If its status speaks of a receipt, it is safe only on the condition that the\n"
+    "status names. See renumbering.md.";
 Result<> force_recovery(const ForceRecoveryOptions& options);
 
 struct EndEpochOptions {

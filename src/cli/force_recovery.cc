@@ -10,9 +10,8 @@ Result<> force_recovery(const ForceRecoveryOptions& options) {
   }
   options.source ? client::force_recovery_of(options.socket, *options.source)
                  : client::force_recovery(options.socket);
-  print_line(options.json
-                 ? R"({"forced":true})"
-                 : "recovering with the neighbours that have answered, for this start only");
+  print_line(options.json ? R"({"forced":true})"
+                          : "recovering with the nodes that have answered, for this start only");
   return {};
 }
 

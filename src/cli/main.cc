@@ -339,8 +339,7 @@ void define_force_quorum(CLI::App& app, Commands& commands) {
 
 void define_force_recovery(CLI::App& app, Commands& commands) {
   auto* command = app.add_subcommand(
-      "force-recovery",
-      "Let a restarted controller, or a neighbour of one, go on beside two dead neighbours");
+      "force-recovery", "End a restart that waits for two dead neighbours, or for the sentinels");
   command->footer(kForceRecoveryRisk);
   auto& options = commands.bind(command, force_recovery);
   add_socket(command, options.socket);

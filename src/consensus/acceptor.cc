@@ -277,11 +277,9 @@ void Acceptor::send_progress() {
       .committed = committed.index,
       .digest = committed.digest,
       .decided = stream_.next() - 1,
-      .delivered = stream_.delivered_for_controller(),
+      .delivered = store_.durable_next(source_) - 1,
       .diverged = stream_.is_contradicted() ||
                   (proposal && stream_.previous() && !proposal->follows(stream_.previous().get()))};
-  if (stream_.logged_elsewhere() >= stream_.next())
-    progress.logged_elsewhere = stream_.logged_elsewhere();
 
   if (std::optional<Progress>& told = leader_->told) {
     const bool urgent = progress.committed != told->committed ||

@@ -1,5 +1,7 @@
 #include "consensus/late_accept.h"
 
+#include "consensus/restart_check.h"
+
 namespace toruscast {
 namespace {
 
@@ -68,6 +70,9 @@ std::optional<Index> LateAccept::step() {
 // It may have promised a new run of the controller since it took the last entry.
 void LateAccept::stage() {
   if (chain_.empty() || !may_vouch_for(*chain_.back())) return give_up();
+  // On a disk from a backup, this may be an entry that has lost to a settled one.
+  // planted: late-accept-without-the-sentinels
+  if (!is_fresh_on(context_, stream_, chain_)) return;
   const Incarnation incarnation = chain_.back()->header().incarnation;
   if (incarnation > context_.store.acceptor_state(stream_.source()).promised) {
     log_.record_promise(incarnation, /*nonce=*/0);

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "wire/closing_entry.h"
 #include "wire/content_hash.h"
 #include "wire/end_of_epoch.h"
 
@@ -16,7 +17,8 @@ constexpr size_t kPulledBatchBytes = 16 * KiB;
 Proposer::Proposer(Context& context, Stream& stream, Time now)
     : context_(context),
       stream_(stream),
-      recovery_(std::in_place, context, stream, now),
+      check_(context, stream, now),
+      recovery_(std::in_place, context, stream, check_, now),
       ids_(context.store.id_history(stream.source()), context.settings.nonce,
            stream.controller().earlier_epoch_end) {}
 
@@ -127,7 +129,12 @@ void Proposer::forget_ids_from_next_entry() {
 // charged when their size is known.
 void Proposer::close_batch() {
   const size_t message_bytes = batch_.body.size();
-  if (stamper_) append_stamp(batch_.body, stamper_->stamp());
+  const Bytes stamp = stamper_ ? stamper_->stamp() : Bytes();
+  if (batch_.header.index == closing_) {
+    batch_.body = closing_body(stamp, context_.settings.nonce);
+  } else {
+    append_stamp(batch_.body, stamp);
+  }
   const size_t stamp_bytes = batch_.body.size() - message_bytes;
   stream_.charge_entry(std::exchange(batch_counted_size_, 0) + stamp_bytes);
   unsealed_bytes_ += batch_.body.size() + Entry::kMaxOverheadBytes;
@@ -180,9 +187,14 @@ Time Proposer::step(Time now) {
     lead(std::move(*outcome));
   }
   commit();
+  check_.follow(closing_, batch_.header.index - 1);
   if (resume_stamper()) close_batch();
   replicator_->step();
   return can_begin_seal() ? now : Time::max();
+}
+
+bool Proposer::force() {
+  return recovery_ ? recovery_->force() : stream_.next() > closing_ && check_.force();
 }
 
 std::optional<Seq> Proposer::end_of_epoch() const {
@@ -249,6 +261,7 @@ std::optional<std::string> Proposer::obstacle() const {
         context_.settings.epoch);
   }
   if (recovery_) return recovery_->obstacle();
+  if (check_.is_outvoted() && !replicator_->is_forked()) return check_.obstacle();
   if (is_forked()) {
     return "this controller's neighbours have another history of its stream than it has, so it has "
            "stopped. If it runs twice, stop this one. Otherwise too many disks were rolled back: "
@@ -279,6 +292,7 @@ std::optional<std::string> Proposer::obstacle() const {
                        "waits\" in renumbering.md"
                      : "");
   }
+  if (!check_.may_publish()) return check_.obstacle();
   if (context_.store.durable() < recovered_at_) return "this controller waits for its disk";
   return std::nullopt;
 }

@@ -5,6 +5,7 @@
 #include "consensus/dedup_cache.h"
 #include "consensus/recovery.h"
 #include "consensus/replicator.h"
+#include "consensus/restart_check.h"
 #include "consensus/seal_job.h"
 #include "consensus/stamper.h"
 
@@ -36,6 +37,9 @@ class Proposer {
   tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);
   // Begins a new chain of publish ids. Returns false unless missing ids are all that it waits for.
   bool forget_ids();
+  // The operator's consent to end the restart with fewer neighbours or sentinels than are safe.
+  // False unless that would help.
+  bool force();
   void set_stamper(Stamper& stamper) { stamper_ = &stamper; }
   void set_admission_control(AdmissionControl& control) { admission_ = &control; }
 
@@ -47,7 +51,10 @@ class Proposer {
   Time step(Time now);
 
   Source source() const { return stream_.source(); }
-  bool is_forked() const { return replicator_ && replicator_->is_forked(); }
+  bool is_restarting() const { return !check_.may_publish(); }
+  bool is_forked() const {
+    return replicator_ && (replicator_->is_forked() || check_.is_outvoted());
+  }
   // Why it takes no publishes, if it does not.
   std::optional<std::string> obstacle() const;
   // Why it takes no publishes with an id, if it does not.
@@ -77,6 +84,7 @@ class Proposer {
   Digest last_sealed_{};
   std::deque<EntryPtr> proposed_;  // not yet in the log
   Bytes scratch_;                  // for compress(): at most twice kMaxDataBytes
+  RestartCheck check_;
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;
   Index closing_;     // the entry with which this incarnation began

@@ -36,8 +36,12 @@ size_t quorum_size(const Settings& settings) {
 
 }  // namespace
 
-Recovery::Recovery(Context& context, const Stream& stream, Time now)
-    : context_(context), stream_(stream), nonce_(context.settings.nonce), progress_at_(now) {
+Recovery::Recovery(Context& context, const Stream& stream, RestartCheck& check, Time now)
+    : context_(context),
+      stream_(stream),
+      check_(check),
+      nonce_(context.settings.nonce),
+      progress_at_(now) {
   const Incarnation last = std::max(context.store.acceptor_state(stream.source()).promised,
                                     rank(context.store.newest(stream.source())).first);
   begin_round(std::max(first_incarnation_of(stream.controller().generation()), last) + bid_step(),
@@ -228,6 +232,7 @@ void Recovery::pass_turn(Time now) {
 std::optional<Recovery::Outcome> Recovery::step(Time now) {
   wake_at_ = Time::max();
   end_ = End::kNotFound;
+  awaits_sentinels_ = false;
   if (std::exchange(next_seen_, stream_.next()) != stream_.next()) progress_at_ = now;
   if (is_outbid(now)) begin_round(higher_bid(), now);
   for (Neighbour& neighbour : neighbours_) {
@@ -239,8 +244,7 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   for (Port port : context_.ports) ask(port, now);
 
   const auto counts = [&](const Neighbour& n) { return answer_counts(n); };
-  if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || lacks_logged_entry() ||
-      !is_quorum(counts))
+  if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
     return std::nullopt;
   if (!quorum_since_) quorum_since_ = now;
   if (!std::ranges::all_of(neighbours_, counts) &&
@@ -254,6 +258,8 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   const EntryPtr& tip = outcome.tail.empty() ? stream_.previous() : outcome.tail.back();
   if (tip) end_ = find_end(*tip, /*is_decided=*/outcome.tail.empty());
   if (end_ != End::kNotFound) return std::nullopt;
+  awaits_sentinels_ = !check_.may_adopt(outcome.tail);
+  if (awaits_sentinels_) return std::nullopt;
   const Incarnation last = rank(tip).first;
   if (last < incarnation_) return outcome;
   begin_round(last + 1, now);
@@ -365,11 +371,6 @@ bool Recovery::lacks_fence() const {
   return stream_.next() <= stream_.controller().fence() && !best();
 }
 
-// Within the budget, a quorum's best chain has every entry that any node has logged.
-bool Recovery::lacks_logged_entry() const {
-  return stream_.logged_elsewhere() > (best() ? best()->chain.back()->index() : stream_.next() - 1);
-}
-
 // After a gap there is no decided entry for a chain to follow, and it need only reach down to the
 // gap. To wait for the trees to decide one could be to wait for ever, since a neighbour that has
 // only staged that entry may be unable to vote for it without this controller.
@@ -468,6 +469,7 @@ bool Recovery::could_be_forced() const {
 
 bool Recovery::force() {
   if (end_ == End::kRevoked) return trusts_revoked_end_ = true;
+  if (awaits_sentinels_) return check_.force();
   if (!could_be_forced()) return false;
   return forced_ = true;
 }
@@ -553,13 +555,7 @@ std::string Recovery::obstacle() const {
           "revoked",
           stream_.controller().fence());
     }
-    if (lacks_logged_entry() && is_quorum([&](const Neighbour& n) { return answer_counts(n); })) {
-      return fmt::format(
-          "other nodes have this controller's stream as far as entry {}, and its neighbours do "
-          "not. If that lasts, they have come back from a backup: see \"Restoring many nodes\" in "
-          "runbook.md",
-          stream_.logged_elsewhere());
-    }
+    if (awaits_sentinels_) return check_.obstacle();
     return obstacle_to_adopting();
   }
   const size_t budget = context_.settings.fault_budget;

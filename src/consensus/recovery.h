@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "broadcast/stream.h"
+#include "consensus/restart_check.h"
 
 namespace toruscast {
 
@@ -17,7 +18,7 @@ class Recovery {
     std::deque<EntryPtr> tail;  // undecided, from the stream's next() on
   };
 
-  Recovery(Context& context, const Stream& stream, Time now);
+  Recovery(Context& context, const Stream& stream, RestartCheck& check, Time now);
 
   void link_down(Port port);
   void receive(Port port, const Noted& noted);
@@ -27,8 +28,9 @@ class Recovery {
 
   // An outcome once it is safe to go on.
   std::optional<Outcome> step(Time now);
-  // The operator's consent to go on with the answers of a bare majority, or from a receipt that is
-  // older than a revocation. False unless it waits for one of these.
+  // The operator's consent to go on with the answers of a bare majority, without a quorum of the
+  // sentinels, or from a receipt that is older than a revocation. False unless it waits for one of
+  // these.
   bool force();
   Time wake_at() const { return wake_at_; }
   std::string obstacle() const;
@@ -90,7 +92,6 @@ class Recovery {
   bool lacks_earlier_epoch() const;
   End find_end(const Entry& tip, bool is_decided) const;
   bool lacks_fence() const;
-  bool lacks_logged_entry() const;
   bool is_withholding(const Neighbour& neighbour) const;
   bool has_fallen_silent(const Neighbour& neighbour) const;
   bool is_overdue(const Neighbour& neighbour) const;
@@ -107,6 +108,7 @@ class Recovery {
 
   Context& context_;
   const Stream& stream_;
+  RestartCheck& check_;
   std::vector<Neighbour> neighbours_;  // by port
 
   // All chains together may hold kMaxTailBytes besides their tips, and an entry that several have
@@ -123,7 +125,8 @@ class Recovery {
   unsigned rounds_ = 0;
   uint64_t promises_ = 0;  // how many have come, in all rounds, plus one for each last Recheck
   bool forced_ = false;
-  End end_ = End::kNotFound;  // as the last step found it
+  bool awaits_sentinels_ = false;  // as the last step found it
+  End end_ = End::kNotFound;       // as the last step found it
   bool trusts_revoked_end_ = false;
   Time round_began_;
   std::optional<Time> quorum_since_;

@@ -89,8 +89,8 @@ void Replicator::receive(Port port, const Progress& progress) {
   Follower& follower = followers_[port.value];
   follower.progress = progress;
   const Proposal* proposal = find(progress.committed);
-  follower.progress->diverged |= std::max(progress.committed, progress.logged_elsewhere) > head() ||
-                                 (proposal && proposal->entry->digest() != progress.digest);
+  follower.progress->diverged |=
+      progress.committed > head() || (proposal && proposal->entry->digest() != progress.digest);
   if (follower.progress->diverged) return;
 
   // The digest vouches for nothing past `committed`.

@@ -401,12 +401,12 @@ bool Node::forget_ids() { return parts_->proposer && parts_->proposer->forget_id
 
 // The risk depends on each controller's own neighbours, so consent for one is none for another.
 Result<> Node::force_recovery(std::optional<Source> source) {
-  Recovery* recovery = parts_->proposer ? parts_->proposer->recovery() : nullptr;
+  Proposer* proposer = parts_->proposer.get();
   std::vector<Source> waiting;
   for (const Stream* stream : parts_->streams) {
     const std::optional<Port> port = stream->source_port();
     const bool waits = port ? parts_->acceptors[port->value]->obstacle().has_value()
-                            : recovery && stream->source() == own_source();
+                            : stream->source() == own_source() && proposer->is_restarting();
     if (waits && stream->source() == source.value_or(stream->source()))
       waiting.push_back(stream->source());
   }
@@ -418,7 +418,7 @@ Result<> Node::force_recovery(std::optional<Source> source) {
   }
   if (!waiting.empty()) {
     const std::optional<Port> port = parts_->find(waiting.front())->source_port();
-    if (port ? parts_->wake_acceptor(*port)->force_recovery() : recovery->force()) return {};
+    if (port ? parts_->wake_acceptor(*port)->force_recovery() : proposer->force()) return {};
     if (!port) {
       return fail(
           "nothing to force yet: this controller lacks the answers of a majority of its neighbours "

@@ -146,12 +146,9 @@ struct Progress {
   Index committed;  // I can vote for every entry up to this one, also after a power cut
   Digest digest{};  // of that entry
   Index decided;
-  Index delivered;           // decided, and on my disk
-  bool diverged = false;     // I cannot follow you: my history is another, or I have a later leader
-  Index logged_elsewhere{};  // if not 0, other nodes have logged this entry, and I have not
-  auto fields() {
-    return std::tie(committed, digest, decided, delivered, diverged, logged_elsewhere);
-  }
+  Index delivered;        // decided, and on my disk
+  bool diverged = false;  // I cannot follow you: my history is another, or I have a later leader
+  auto fields() { return std::tie(committed, digest, decided, delivered, diverged); }
 };
 
 // I cannot stage your chain, because I have vouched for this entry and your chain lacks it.

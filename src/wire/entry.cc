@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/parse_number.h"
+#include "wire/closing_entry.h"
 #include "wire/codec.h"
 #include "wire/targets.h"
 
@@ -78,6 +79,7 @@ bool is_well_formed_stretch(ByteSpan stretch) {
 
 // Adds what compression has saved to `size`, and what small messages lack to `padding`.
 bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size, size_t& padding) {
+  if (count == 0 && read_closing_body(body, stamp)) return true;
   Reader in(body);
   for (; count > 0; --count) {
     const StoredMessage message = read_stored(in);

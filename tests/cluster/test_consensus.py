@@ -144,10 +144,25 @@ class RestoredRack(Rack):
         start([self.controller])
         self.controller.wait_ready()
 
-    def test_if_it_adopts_the_old_chain_it_acknowledges_nothing_and_says_so(self):
+    def test_while_the_rest_is_away_it_adopts_nothing_and_then_it_catches_up(self):
         self.restore_after_three_more_messages()
         send_signal(self.others(self.rack), signal.SIGSTOP)
         start(self.rack)
+        wait_status(self.controller, lambda status: "have all of its stream" in status["reason"],
+                    "it has its neighbours' chain, and waits for the sentinels")
+        self.assert_refuses_to_publish(self.controller)
+        send_signal(self.others(self.rack), signal.SIGCONT)
+        self.controller.wait_ready()
+        self.publish(1)
+        self.assert_delivered()
+
+    def test_if_it_is_forced_to_adopt_the_old_chain_it_acknowledges_nothing_and_says_so(self):
+        self.restore_after_three_more_messages()
+        send_signal(self.others(self.rack), signal.SIGSTOP)
+        start(self.rack)
+        wait_status(self.controller, lambda status: "sentinels" in status["reason"]
+                    and "force-recovery" in status["reason"], "it names the way on")
+        self.controller.command("force-recovery", "--accept-risk")
         wait_status(self.controller, lambda status: "ends its recovery" in status["reason"],
                     "it has adopted the backup's chain")
         self.assert_refuses_to_publish(self.controller)
@@ -162,12 +177,8 @@ class RestoredRack(Rack):
         client = self.begin_to_publish(b"new")
         start(self.acceptors)
         answer, _ = client.communicate(timeout=PATIENCE_S)
-        if client.returncode == 0:
-            self.assertEqual(json.loads(answer), {"source": 0, "seq": 5})
-            self.sent[0].append(b"new")
-        elif wait_status(self.controller, lambda status: status["state"] in ("ready", "forked"),
-                         "its recovery has ended")["state"] == "forked":
-            self.expect_it_to_say_that_it_has_forked()
+        self.assertEqual(json.loads(answer), {"source": 0, "seq": 5})
+        self.sent[0].append(b"new")
         self.publish(1)
         self.assert_delivered()
 
@@ -196,13 +207,22 @@ class RestoredBlock(FaultTest):
         for node in self.block:
             copy_folder(node.folder / "backup", node.data)
         start(self.block)
-        self.controller.wait_ready()
+        status = wait_status(self.controller, lambda status: "sentinels" in status["reason"]
+                             and "force-recovery" in status["reason"], "it has waited, and names the way on")
+        self.assertEqual(status["state"], "recovering")
 
-    @known_issue("that seq is taken")
     def test_it_acknowledges_no_seq_that_the_rest_has(self):
-        self.assertGreater(self.controller.publish(b"rival")["seq"], 7, "that seq is taken")
+        self.assert_refuses_to_publish(self.controller)
+        start(self.others(self.block))
+        self.controller.wait_ready()
+        self.assertEqual(self.controller.publish(b"new")["seq"], 8)
+        self.sent[0].append(b"new")
+        self.assert_delivered()
 
-    def test_it_stops_once_the_rest_is_back(self):
+    def test_if_it_is_forced_it_stops_once_the_rest_is_back(self):
+        self.assert_fails(self.controller.try_command("force-recovery"), "come back from a backup")
+        self.controller.command("force-recovery", "--accept-risk")
+        self.assertEqual(self.controller.publish(b"rival")["seq"], 2, "that is the risk")
         start(self.others(self.block))
         wait_status(self.controller, lambda status: status["state"] == "forked", "it says so")
         self.assert_refuses_to_publish(self.controller)

@@ -1,5 +1,6 @@
 // Entries: any bytes, and one of a stretch spoilt. That never passes for the controller's.
 #include "tests/fuzz/choices.h"
+#include "wire/closing_entry.h"
 
 using namespace toruscast;
 using namespace toruscast::fuzz;
@@ -18,6 +19,11 @@ static bool is_authentic(Bytes bytes) {
   }
   INVARIANT(entry->stamp().size() <= kMaxStampBytes);
   append_stamp(body, entry->stamp());
+  if (uint64_t nonce = 0; entry->header().count == 0) {
+    Reader{entry->bytes().last(sizeof nonce)}(nonce);
+    Bytes closing = closing_body(entry->stamp(), nonce);
+    if (as_text(entry->bytes()).ends_with(as_text(closing))) body = std::move(closing);
+  }
   INVARIANT(data_bytes < entry->uncompressed_size() &&
             entry->uncompressed_size() <= kMaxEntryBytes);
   INVARIANT(as_text(entry->bytes()).ends_with(as_text(body)));

@@ -211,6 +211,15 @@ BUGS = {
         ("is_ready_for(accepted, context_.settings.shape.majority(), port)",
          "is_ready_for(accepted, (context_.ports.size() + 1) / 2, port)"),
     ],
+    "a-restart-adopts-without-the-sentinels": [
+        (WHOLE, "return true;"),
+    ],
+    "publishes-before-the-closing-entry-settles": [
+        (WHOLE, "has_passed_ = closing > Index();"),
+    ],
+    "late-accept-without-the-sentinels": [
+        (WHOLE, ""),
+    ],
     "reused-seq": [
         (WHOLE, ""),
     ],
@@ -373,6 +382,9 @@ SCRIPTED = {
     "certificates-outlast-a-revocation": ("sim_test", "CompromisedController.LeavesNoCertificate*"),
     "inherited-locks-wait-for-a-statement": ("sim_test", "ThreeHoldersAndAPromise.*IfTheyKeepRunning"),
     "recovery-stops-short-of-the-fence": ("sim_test", "CompromisedController.ItsSuccessorWaits*"),
+    "a-restart-adopts-without-the-sentinels": ("restart_test", "RestoredBlock.SealsNothing*"),
+    "publishes-before-the-closing-entry-settles": ("restart_test", "Block.AControllerThatIsCutOff*"),
+    "late-accept-without-the-sentinels": ("restart_test", "Block.NeighboursFromABackup*"),
     "old-incarnation-vouched-for": ("sim_test", "ManyRestarts.ThatDoNotFitAreEnded*"),
     "a-thiefs-tip-is-adopted": ("sim_test", "FalseTip.AMessageUnderAStolen*"),
     "a-tip-inside-a-gap-is-ignored": ("sim_test", "RecoveryAfterAGap.*"),

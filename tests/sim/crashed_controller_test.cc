@@ -705,22 +705,40 @@ TEST_F(RestartedController, FetchesWhatItHasTrimmedOnlyOnceHoweverOftenALiarAsks
 
 // This is past the budget. The acceptors' trees are slow, so they answer before they have caught
 // up.
-TEST_F(RestartedController, StopsIfItAndAllItsNeighboursComeBackFromABackup) {
-  world.ledger().allow_rival_votes();
-  std::vector<NodeId> rack = world.neighbours(kController);
-  rack.push_back(kController);
-  std::map<NodeId, SimDisk::Snapshot> backups;
-  for (NodeId node : rack) backups[node] = world.machine(node).disk().snapshot();
-  publish(3);
+// It and all its neighbours start from one backup, while the rest is paused.
+class RestoredRack : public RestartedController {
+ protected:
+  void SetUp() override {
+    RestartedController::SetUp();
+    std::vector<NodeId> rack = world.neighbours(kController);
+    rack.push_back(kController);
+    std::map<NodeId, SimDisk::Snapshot> backups;
+    for (NodeId node : rack) backups[node] = world.machine(node).disk().snapshot();
+    publish(3);
 
-  for (NodeId node : rack) world.machine(node).lose_power();
-  for (NodeId node : world.nodes()) {
-    const bool restored = backups.contains(node);
-    if (restored) world.machine(node).damage_disk().restore(backups[node]);
-    restored ? world.machine(node).start() : world.machine(node).set_paused(true);
+    for (NodeId node : rack) world.machine(node).lose_power();
+    for (NodeId node : world.nodes()) {
+      const bool restored = backups.contains(node);
+      if (restored) world.machine(node).damage_disk().restore(backups[node]);
+      restored ? world.machine(node).start() : world.machine(node).set_paused(true);
+    }
+    world.run_for(2 * kFreshFor);
+    publish(1);
   }
+};
+
+TEST_F(RestoredRack, WaitsForTheRestAndCatchesUp) {
   world.run_for(1s);
-  publish(1);
+  EXPECT_EQ(world.ledger().acknowledgements(), 4u);
+  world.repair();
+  EXPECT_TRUE(world.settle(kCatchUpBound));
+  EXPECT_THAT(nodes_not_at(Seq(5)), IsEmpty());
+}
+
+TEST_F(RestoredRack, StopsIfItIsForced) {
+  world.ledger().allow_rival_votes();
+  ASSERT_TRUE(controller().force_recovery());
+  world.run_for(1s);
   world.repair();
   world.run_for(1s);
   EXPECT_EQ(world.ledger().acknowledgements(), 4u);

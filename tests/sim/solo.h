@@ -10,6 +10,7 @@
 #include "lab/sim/keys.h"
 #include "log/log.h"
 #include "node/node.h"
+#include "tests/sim/fake_quorum.h"
 #include "torus/trees.h"
 #include "wire/erasure_coder.h"
 
@@ -55,6 +56,7 @@ class Solo final : private Store, private Links {
     log = std::move(*Log::open(disk, options, {}));
     node = std::make_unique<Node>(settings, static_cast<Store&>(*this), static_cast<Links&>(*this),
                                   now);
+    node->set_quorum(quorum);
     if (settings.port_to(NodeId(0))) catch_up();
   }
 
@@ -177,6 +179,7 @@ class Solo final : private Store, private Links {
   SimDisk disk{1};
   std::unique_ptr<Log> log;
   std::unique_ptr<Node> node;
+  FakeQuorum quorum{*this, now};
 
  private:
   // The neighbours read all that they are sent at once.

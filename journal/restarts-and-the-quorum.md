@@ -1,0 +1,36 @@
+# A controller asks the sentinels at every start
+
+**The problem.** A block that came back from one backup, and ran before it had met the rest, [acknowledged seqs that were taken](bug-restored-block.md). On 4x4x4 it gave out seq 2 while the rest had 7.
+Its 27 nodes can decide by themselves, and see just what they would after a power cut. A [wait of 0.7 s](bug-restored-past-retention.md) for the rest to dial helped only if the rest was up and quick.
+
+**The rule.** A controller seals nothing until a quorum have named nothing outside the chain that it would adopt, and takes no publishes until its closing entry has settled. [The manual](../docs/consensus.md#the-sentinels-word-restart_check) has the details.
+
+## What each part is for
+
+`tests/model/restart.pml` has 16 sentinels, of which five lie or are rolled back. The rule holds in all its 6,120 states. Each row takes one part away.
+
+| without | what happens |
+|---|---|
+| the first check | The block seals a rival of settled entries. It acknowledges nothing, but it has forked, and somebody must replace its folders. |
+| the dating of statements | The same, on replayed ones. |
+| the second check | A message of the earlier run settles after the count, and its seq is given out again. |
+| digests, so by index alone | The same: the earlier run's closing entry counts for the new one. |
+| the random number in the closing entry | The same, if both runs seal the same closing entry. |
+| one of the sound sentinels, so with six faulty | It fails, which is the assumption in the fault model. |
+
+## Choices
+
+- **The first check counts the adopted tail, and not only the log.** A sentinel may have decided an entry that the controller's neighbours have only staged, and that only the restart can finish. To wait for the log to have it would be to wait for ever.
+- **The random number is in the body.** The incarnation already differs by the clock, but only in 16 bits, and not at all on a machine whose clock is restored too. The stamp could have carried it with no change of format,
+  but other code takes a stamp that is not empty to mean that the controller keeps state. It costs 8 or 12 bytes for each start.
+- **Three sentinels that know better also stop it,** although a quorum may be content. That replaces the index that neighbours took from the spare trees and passed on in `Progress`. It is not needed for what has settled, but it
+  protects a small torus, where a restored block can be a whole quorum. After a revocation honest sentinels may name void entries, even while they are down, and three of those would have stopped the clean controller for good. So there it takes more.
+- **`force-recovery` waives both checks.** A smaller quorum of those that are heard would keep more of the protection, but it cannot help a rack that hears no sentinel, or one whose sentinels are all behind retention.
+  The command is refused for the first 2.5 s, so that an operator who is only quick waives nothing, and while the sentinels that are heard have more.
+- **A neighbour that finishes a dead controller's entry waits too.** Restored neighbours take over each other's locks, and would then vouch for an entry that had lost. One fresh quorum in a run is enough, since the disk cannot go back during it.
+
+## What it costs
+
+A controller that restarts without a quorum now takes a command, where it used to go on. One that is running is not affected. A start takes the round trip of a challenge and one flood of statements, and no longer waits 0.7 s for its neighbours.
+
+**Tests.** `tests/restart/restored_block_test.cc`, `RestoredRack` in `tests/sim/crashed_controller_test.cc`, and `RestoredBlock` and `RestoredRack` in `tests/cluster/test_consensus.py`.

@@ -1,0 +1,39 @@
+// For tests that run a Node without the sentinels.
+#pragma once
+
+#include "broadcast/quorum.h"
+#include "broadcast/store.h"
+
+namespace toruscast::lab {
+
+// A quorum that has just confirmed all that the log has, and knows of nothing more.
+class FakeQuorum final : public Quorum {
+ public:
+  // Both must outlive it.
+  FakeQuorum(const Store& store, const Time& now) : store_(store), now_(now) {}
+
+  Index settled(Source source) const override { return store_.next(source) - 1; }
+  Seq settled_seq(Source source) const override { return store_.delivered(source); }
+  std::optional<Time> fresh_as_of(Source) const override { return now_; }
+  std::optional<Time> fresh_as_of(Source,
+                                  const std::function<bool(const EntryId&)>&) const override {
+    return now_;
+  }
+  std::optional<Time> knows_all_sources_as_of() const override { return now_; }
+  std::optional<Time> has_same_table_as_of() const override { return now_; }
+  std::optional<Source> unknown_source() const override { return std::nullopt; }
+  size_t size() const override { return 1; }
+  size_t heard_since(Time) const override { return 1; }
+  size_t covered_since(Source, Time) const override { return 1; }
+  Index held_by_quorum(Source source) const override { return settled(source); }
+  Index logged_elsewhere(Source source) const override { return settled(source); }
+  Index logged_elsewhere_before(Source, Time) const override { return {}; }
+  size_t dissenters(Source) const override { return 0; }
+  void challenge() override {}
+
+ private:
+  const Store& store_;
+  const Time& now_;
+};
+
+}  // namespace toruscast::lab
