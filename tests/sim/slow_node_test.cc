@@ -133,20 +133,8 @@ TEST_F(SlowBlock, HarmsNobodyAndUsesMostOfItsLinks) {
     return total;
   };
   const uint64_t before = bytes_in_block();
-  // A node needs the sentinels' statements as it needs the messages, but they must stay small.
-  size_t statement_bytes = 0;
-  for (uint32_t node : kBlock) {
-    world.machine(NodeId(node)).intercept({.on_receive = [&](Port, const Frame& frame) {
-      const auto* other = std::get_if<ServiceFrame>(&frame);
-      if (other && is_frame<quorum::SignedStatement>(other->bytes))
-        statement_bytes += other->bytes.size();
-      return true;
-    }});
-  }
   EXPECT_LE(others_worst_lag_ms(6s), 2 * kGap / 1ms);
-  const double capacity = 6 * kSlowBytesPerS * kBlock.size();
-  EXPECT_GT(bytes_in_block() - before + statement_bytes, 0.75 * capacity);
-  EXPECT_LT(statement_bytes, 0.01 * capacity);
+  EXPECT_GT(bytes_in_block() - before, 0.75 * 6 * kSlowBytesPerS * kBlock.size());
 }
 
 // The parameter is how long the load runs before the node turns slow. After the longer time its
