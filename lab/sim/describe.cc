@@ -25,7 +25,7 @@ std::string field(const auto& value) {
     for (size_t port = 0; port < value.size(); ++port)
       authors += value[port].empty() ? "" : std::to_string(port);
     return authors;
-  } else if constexpr (requires { value.is_set(); }) {
+  } else if constexpr (std::is_same_v<Type, Varint> || requires { value.is_set(); }) {
     return field(value.value);
   } else {
     return fmt::format("{}", value);

@@ -37,7 +37,7 @@ class Mutator {
  public:
   explicit Mutator(Random& random) : random_(random) {}
 
-  void operator()(auto&... fields) {
+  void operator()(auto&&... fields) {
     size_t skipped = random_.below(sizeof...(fields));
     ((skipped-- == 0 ? change(fields) : void()), ...);
   }
@@ -51,6 +51,7 @@ class Mutator {
         old ^ uint64_t{1} << random_.below(8 * sizeof(T)), (uint64_t{1} << 62) - random_.below(2),
         UINT64_MAX - random_.below(2), random_.next()}));
   }
+  void change(Varint number) { change(number.value); }
   void change(bool& flag) { flag = !flag; }
   template <class Tag, class T>
   void change(Number<Tag, T>& number) {

@@ -60,7 +60,7 @@ size_t quorum_bytes(const Settings& settings) {
   constexpr size_t kBytesPerBatch = 256;
   const size_t sources = settings.controllers.size();
   const auto kept = [](size_t positions) {
-    return quorum::statement_bytes(positions) + positions * sizeof(quorum::Position);
+    return quorum::most_statement_bytes(positions) + positions * sizeof(quorum::Position);
   };
   return sentinels_of(settings.shape).size() *
              (kept(sources) + 3 * sources * sizeof(quorum::Position) +

@@ -39,7 +39,8 @@ bool Gossip::receive(Port port, const SignedStatement& frame) {
   const SentinelId sentinel = frame.sentinel;
   if (sentinel >= origins_.size()) return false;
   if (!checker_.may_check(port, sentinel)) return true;
-  if (frame.statement.size() > statement_bytes(settings_.controllers.size() + kMaxUnknownSources))
+  if (frame.statement.size() >
+      most_statement_bytes(settings_.controllers.size() + kMaxUnknownSources))
     return true;
   const Version version = version_of(frame.statement);
   if (version > origins_[sentinel].statement.version &&

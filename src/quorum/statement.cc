@@ -7,15 +7,18 @@ namespace toruscast::quorum {
 namespace {
 
 // `io` is a Reader or a Writer.
-void version_fields(auto& io, auto& version) { io(version.era, version.run, version.number); }
-
-void head_fields(auto& io, auto& statement) {
-  version_fields(io, statement.version);
-  io(statement.time_us, statement.table, statement.anchor);
+void version_fields(auto&& io, Version& version) {
+  io(Varint{version.era}, version.run, Varint{version.number});
 }
 
-void position_fields(auto& io, auto& position) {
-  io(position.source, position.last.index, position.last.digest, position.held, position.in_doubt);
+void head_fields(auto&& io, Statement& statement) {
+  version_fields(io, statement.version);
+  io(Varint{statement.time_us}, statement.table, statement.anchor);
+}
+
+void position_fields(auto&& io, Position& position) {
+  io(position.source, Varint{position.last.index.value}, position.last.digest,
+     Varint{position.held.value}, position.in_doubt);
 }
 
 Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId sentinel) {
@@ -26,17 +29,19 @@ Bytes begin_text(std::string_view purpose, const Settings& settings, SentinelId 
 
 }  // namespace
 
-size_t statement_bytes(size_t positions) {
-  static const size_t kHeadBytes = encode_statement({}).size();
-  static const size_t kPositionBytes = encode_statement({.positions = {{}}}).size() - kHeadBytes;
+size_t most_statement_bytes(size_t positions) {
+  constexpr Index kMost{UINT64_MAX};
+  constexpr Version kLast{UINT64_MAX, 0, UINT64_MAX};
+  static const size_t kHeadBytes = encode_statement({kLast, UINT64_MAX}).size();
+  static const size_t kPositionBytes =
+      encode_statement({kLast, UINT64_MAX, {}, {}, {{{}, {kMost}, kMost}}}).size() - kHeadBytes;
   return kHeadBytes + positions * kPositionBytes;
 }
 
-Bytes encode_statement(const Statement& statement) {
+Bytes encode_statement(Statement statement) {
   Bytes bytes;
-  Writer out(bytes);
-  head_fields(out, statement);
-  for (const Position& position : statement.positions) position_fields(out, position);
+  head_fields(Writer(bytes), statement);
+  for (Position& position : statement.positions) position_fields(Writer(bytes), position);
   return bytes;
 }
 

@@ -33,8 +33,8 @@ struct Statement {
   std::vector<Position> positions;
 };
 
-size_t statement_bytes(size_t positions);
-Bytes encode_statement(const Statement& statement);
+size_t most_statement_bytes(size_t positions);
+Bytes encode_statement(Statement statement);
 // Any bytes at all are safe.
 std::optional<Statement> decode_statement(ByteSpan bytes);
 // Reads no more than that, so that a duplicate is cheap to recognise.

@@ -94,10 +94,15 @@ struct RangeAdvert {
   Extension<1, uint8_t> firm_hearsay{};
   // Of the controller's key in my config, or 0 if I have delivered past its fence.
   Extension<2, uint16_t> generation{};
+  // On a slow link these frames are a percent of all bytes, so their six indexes are kept short.
   auto fields() {
     auto& [a, b, c] = spares;
-    return std::tie(source, floor, head, hearsay, hole_end, a.head, a.hearsay, b.head, b.hearsay,
-                    c.head, c.hearsay, delay, a.delay, b.delay, c.delay, firm_hearsay, generation);
+    const auto brief = [](Index& index) { return Varint{index.value}; };
+    using std::ref;
+    return std::make_tuple(ref(source), brief(floor), brief(head), ref(hearsay), brief(hole_end),
+                           brief(a.head), ref(a.hearsay), brief(b.head), ref(b.hearsay),
+                           brief(c.head), ref(c.hearsay), ref(delay), ref(a.delay), ref(b.delay),
+                           ref(c.delay), ref(firm_hearsay), ref(generation));
   }
 };
 

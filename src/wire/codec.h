@@ -39,6 +39,13 @@ struct Extension {
   bool operator==(const Extension&) const = default;
 };
 
+// Stands for a field that is written seven bits to a byte, lowest first, as in LEB128. Only the
+// shortest spelling is well formed.
+struct Varint {
+  uint64_t& value;
+  bool operator==(const Varint& other) const { return value == other.value; }
+};
+
 // Bytes that are written as they are, without a length.
 struct Verbatim {
   ByteSpan bytes;
@@ -92,6 +99,11 @@ class BasicWriter {
       put(static_cast<uint32_t>(encoded_bytes(extension.value)));
     }
     put(extension.value);
+  }
+  void put(Varint number) {
+    uint64_t rest = number.value;
+    for (; rest >= 0x80; rest >>= 7) put(static_cast<uint8_t>(rest | 0x80));
+    put(static_cast<uint8_t>(rest));
   }
   void put(Verbatim verbatim) { raw(verbatim.bytes); }
   template <class First, class Second>
@@ -166,7 +178,7 @@ class Reader {
   explicit Reader(ByteSpan in) : rest_(in) {}
 
   template <class... Fields>
-  void operator()(Fields&... fields) {
+  void operator()(Fields&&... fields) {
     (get(fields), ...);
   }
   ByteSpan raw(size_t size) {
@@ -196,6 +208,15 @@ class Reader {
     std::array<uint8_t, sizeof(T)> bytes;
     get(bytes);
     value = std::bit_cast<T>(bytes);
+  }
+  void get(Varint number) {
+    number.value = 0;
+    uint8_t byte = 0x80;
+    for (unsigned shift = 0; byte >= 0x80 && ok_; shift += 7) {
+      get(byte);
+      ok_ = ok_ && (byte != 0 || shift == 0) && (shift < 63 || byte == 1);
+      number.value |= uint64_t{byte & 0x7fU} << shift;
+    }
   }
   void get(bool& flag) {
     uint8_t byte;

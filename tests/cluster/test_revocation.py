@@ -218,7 +218,7 @@ topics = ["launch"]
 
 class LostNodeKey(SiteTest):
     NODES = Revocation.NODES
-    INVENTORY = Revocation.INVENTORY
+    INVENTORY = Revocation.INVENTORY.replace('\ntopics = [', '\ntopics = ["launch", ', 1)
 
     def test_what_it_acknowledged_is_recovered_with_the_public_key_alone(self):
         controller, acceptors = self.nodes[0], [self.nodes[n] for n in (1, 2, 3, 6, 9, 18)]
@@ -229,7 +229,8 @@ class LostNodeKey(SiteTest):
         for node in self.nodes:
             node.wait_ready()
         stop([node for node in self.nodes if node not in (controller, *acceptors[:4])])
-        self.assertEqual(controller.publish(b"acknowledged", topic="policy")["seq"], 1)
+        # Five nodes can acknowledge an order, but no state.
+        self.assertEqual(controller.publish(b"acknowledged", topic="launch")["seq"], 1)
         stop([controller, *acceptors[:4]])
 
         # The controller's machine is stolen, and a neighbour loses its disk. Three hold the entry.

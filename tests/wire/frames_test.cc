@@ -56,6 +56,25 @@ TEST(Frames, PingAndPongAreLaidOutAsDocumented) {
             "06000000");
 }
 
+TEST(Frames, AVarintHasOneSpelling) {
+  const auto read = [](const Bytes& bytes) {
+    uint64_t value = 0;
+    Reader in(bytes);
+    in(Varint{value});
+    return in.done() ? std::optional(value) : std::nullopt;
+  };
+  for (uint64_t value :
+       {uint64_t{0}, uint64_t{127}, uint64_t{128}, uint64_t{1} << 62, UINT64_MAX}) {
+    Bytes bytes;
+    Writer{bytes}(Varint{value});
+    EXPECT_EQ(read(bytes), value);
+  }
+  EXPECT_EQ(read({0xac, 0x02}), 300U);
+  EXPECT_EQ(read({0x80}), std::nullopt);
+  EXPECT_EQ(read({0x81, 0x00}), std::nullopt);
+  EXPECT_EQ(read({0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x02}), std::nullopt);
+}
+
 TEST(Frames, DecodeOnlyAtTheirExactLength) {
   const Bytes shard{1, 2, 3};
   Bytes bytes;
