@@ -69,6 +69,15 @@ TEST_F(Spread, ASuspensionAgesEverything) {
   EXPECT_LT(reader.age(), 100ms);
 }
 
+TEST_F(Spread, FreshnessTakesElevenSentinelsAndNotTen) {
+  for (Node* node : std::span(sentinels).first(5)) stop(*node);
+  run_for(3s);
+  EXPECT_LT(reader.age(), kFreshFor);
+  stop(*sentinels[5]);
+  run_for(3s);
+  EXPECT_GT(reader.age(), kFreshFor);
+}
+
 TEST_F(Spread, APlaneThatDiesLeavesTheRestFresh) {
   for (Node& node : nodes) {
     if (shape.coordinates(node.settings.self)[1] == 2) stop(node);
@@ -165,7 +174,7 @@ TEST_F(Spread, ForgeriesDisplaceNothingAndCostFewChecks) {
 TEST_F(Spread, AFalsePreimageRenewsNothing) {
   Heartbeat last;
   sentinels[0]->on_send = [&](Port, Bytes& frame) {
-    last = decode_as<Heartbeat>(frame).value_or(last);
+    if (const auto each = decode_as<Heartbeat>(frame); each && each->sentinel == 0) last = *each;
     return true;
   };
   run_for(1s);
