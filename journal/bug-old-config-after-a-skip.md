@@ -17,7 +17,7 @@ A node that has missed nothing knows that the stamp is false, and goes on.
 
 We did not make every answer wait for every stream at all times, since any one controller could then stop `get` for all topics.
 
-**Cost.** More refusals, each of which names the source. A node with an old config can still give one controller's newest value without seeing a rival, as [beside an unheard controller](../docs/current-state.md#a-controller-that-is-unheard),
+**Cost.** More refusals, each of which names the source. A node with an old config can still give one controller's newest value without seeing a rival, as [beside an unheard controller](../docs/readiness.md),
 while it falls behind on the rival's stream as it runs.
 
 A compromised controller can make the wait after a start last, by leaving its stream with an entry that cannot be finished. An independent tester saw 7 or 8 of 8 restarted nodes refuse another controller's topic for all of the 30 s that it watched.
@@ -27,3 +27,5 @@ With one lying neighbour, that controller can also make every node say `behind-r
 `KnownIssue.AStreamThatIsBehindRetentionStopsTheTopicsOfOthers` is expected to fail.
 
 **Test.** `test_an_old_config_denies_no_key_whose_entry_the_node_has_skipped` in `tests/cluster/test_state.py`, and `Lookup.TheConfigOfARetirementDeniesNoKeyThatCameAfterIt` and `Lookup.AnOldConfigOverlooksNoRivalWhoseTableTheNodeIsFetching` in `tests/state/keeper_test.cc`.
+
+**Since then,** [readiness rests on the quorum](readiness.md). That replaces the rule above, and closes what was left open here.

@@ -18,3 +18,5 @@ Two liars, of which one may be a root, still cannot cause a refusal. We did not 
 
 **Test.** `test_a_plane_with_an_old_config_does_not_deny_a_key_of_a_new_controller` and the two tests before it in `tests/cluster/test_state.py`, and `tests/sim/old_config_guard_test.cc`.
 `test_nodes_with_an_old_config_deny_no_key_while_all_that_know_better_are_off` shows what is left, and is expected to fail.
+
+**Since then,** [readiness rests on the quorum](readiness.md). That replaces the rule above, and closes what was left open here.

@@ -10,7 +10,7 @@ on each rolled node installed no new table of the other controllers.
 that wait again whenever the daemon restarted.
 
 **Fix.** A running `apply` keeps what it knows across a restart of the daemon, so a controller that is new, unheard or lying holds up only its own keys.
-`get`, and an `apply` that starts, [go on beside an unheard controller](../docs/current-state.md#a-controller-that-is-unheard) with the keys
+`get`, and an `apply` that starts, [go on beside an unheard controller](../docs/readiness.md) with the keys
 that are not known to be its own, if the neighbours have no more of its stream. `check --without` says so beforehand. The runbook adds a
 controller that shares a state topic in two rolls, in which nothing is refused.
 
@@ -23,3 +23,5 @@ has by publishing the rivals. Each refusal names the controller, and `--source` 
 
 **Test.** `RackTest` in `tests/cluster/test_state.py`, and in `tests/cluster/test_site.py`,
 `test_apply_goes_on_while_a_controller_that_shares_its_topic_is_added` and `test_get_goes_on_too_if_the_shared_topic_is_added_in_a_second_roll`.
+
+**Since then,** [readiness rests on the quorum](readiness.md). That replaces the rule above, and closes what was left open here.

@@ -22,3 +22,5 @@ It also showed that on five links, to demand all five trees leaves no node ready
 Delivery goes on. That state looks the same as the partition, if the two liars are neighbours. `check --without` warns of it. An extent has eight more bytes while its tree has lost the controller, in link protocol 15.
 
 **Test.** `StalenessBehindAPartition.TwoLiarsKeepNobodyReady` in `tests/sim/staleness_test.cc`. `KnownIssueOfFiveLinks` there shows the first case that is left, and is expected to fail.
+
+**Since then,** [readiness rests on the quorum](readiness.md). That replaces the rule above, and closes what was left open here.

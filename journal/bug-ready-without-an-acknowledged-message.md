@@ -8,7 +8,7 @@
 **Cause.** A neighbour without its controller told its tree that the stream ended at what it had decided, although it held a later entry. Four such trees made every node `ready`.
 
 **Fix.** An acknowledgement takes four neighbours that say that the entry is committed, so any four trees include two of them. A neighbour that may be one of those now has its tree count as
-silent until it has decided the entry ([the rule](../docs/protocol.md#knowing-that-one-has-caught-up-head_tracker-stream_report)). One that has kept running knows what it has said. One that has
+silent until it has decided the entry ([the rule](../docs/readiness.md)). One that has kept running knows what it has said. One that has
 restarted does not, and must assume it of all that it found on its disk or took over from the others. So that it does find the entry, a neighbour that vouches now says "committed" only after its sync.
 In the tester's case all 1,256 requests were then refused.
 
@@ -33,3 +33,5 @@ while its neighbours keep running costs nothing.
 **Test.** `tests/sim/acknowledged_test.cc`, and `HiddenMessage.*` in `tests/sim/crashed_controller_test.cc`. The simulator's storms had demanded that nodes be `ready` beside any compromised controller, and 19 of 800 seeds now failed that. They
 still demand delivery, and excuse readiness only where the witnesses, by their own records, leave fewer than a majority of trees that can rule out an acknowledgement. Two scripted tests
 had taken `ready` as the sign that a neighbour votes again while entries were unfinished. They now ask that directly.
+
+**Since then,** [readiness rests on the quorum](readiness.md). That replaces the rule above: nodes are `ready` without a message that is not settled, and the stream is named as stalled.

@@ -33,7 +33,7 @@ Where a test had lost something, its old form was run on the new code.
 - **The traffic meter, `ParityInLightTraffic` and `ParityBesideFalseWarnings`** went with the meter and the warning that they tested. `Shards` asks for no delay at all beside two faults, in any traffic, where the parity tests allowed one.
   Every other parity test has a successor there with the same faults and bounds.
 - **An idle link is pinged once a second,** so two tests of round trips count those pings, exactly. The parity timeout is gone, and the spares' timeout that is checked instead moves at a shorter round trip.
-- **`HostileTest`** no longer demands a refusal for a key that only another controller has published, [while one is unheard](../docs/current-state.md#a-controller-that-is-unheard).
+- **`HostileTest`** no longer demands a refusal for a key that only another controller has published, [while one is unheard](../docs/readiness.md).
 - **The independent check** waits for the scrub after rot that a start no longer reads, and revokes with `unused_seqs_after_fence = 0`. `PastTheFence` covers the default.
 - **A neighbour that asks for the whole log** is served 32 entries in three turns and not in one, because of the read budget's share.
 

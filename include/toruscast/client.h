@@ -92,6 +92,8 @@ struct Delivery {
   // It is false only in a subscription with `all_targets`. Such a message must not be acted on.
   bool is_for_this_node = true;
   uint64_t to_epoch = 0;  // the numbering that the ids in `message.to` belong to
+  // Only from get(): no newer value had been acknowledged this long before the node answered.
+  std::optional<std::chrono::milliseconds> age;
 };
 
 // Messages that the node has trimmed, skipped or lost, whatever their topics were.

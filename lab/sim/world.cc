@@ -199,7 +199,12 @@ std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<S
 }
 
 bool World::settle(Duration limit) {
-  return run_until([&] { return unfinished(nodes(), sources()).empty(); }, limit);
+  // Nodes are ready within a few round trips. What follows should not meet links that have yet to
+  // be measured, or the writes of the start.
+  constexpr double kWarmUpS = 0.3;
+  return run_until(
+      [&] { return clock_.seconds() >= kWarmUpS && unfinished(nodes(), sources()).empty(); },
+      limit);
 }
 
 }  // namespace toruscast::lab

@@ -65,8 +65,6 @@ void HeadTracker::set_link_delay(Family family, Tree tree, uint8_t delay) {
 }
 
 void HeadTracker::revise(Family family, Tree tree, Heard claim) {
-  // planted: slow-links-go-unnoticed
-  // planted: delays-do-not-add-up
   claim.delay = std::min<int>(claim.told_delay + claim.link_delay, kLateDelay);
   claim.hearsay = std::max<uint8_t>(claim.told_hearsay, claim.delay == kLateDelay ? kLate : 0);
   claim.firm_hearsay = std::max(claim.hearsay, claim.told_firm_hearsay);
@@ -123,7 +121,6 @@ RangeAdvert HeadTracker::pass_on(Tree tree, RangeAdvert own, Index child_next) c
 // that it had merely heard of could go round from family to family for ever.
 HeadClaim HeadTracker::pass_on(Family spare, Tree tree, Index own_head) const {
   const Heard& parent = heard_[spare.value][tree.value];
-  // planted: spare-heads-gain-no-hearsay
   const uint8_t patched = caught_up_ ? hearsay_ + 1 : kUnknown;
   const uint8_t hearsay = std::min(parent.hearsay, patched);
   const Index head = std::max(own_head, logged_[spare.value][tree.value]);
@@ -264,7 +261,6 @@ Time HeadTracker::judge(Index next, Time now) {
   if (!settled_at_) settled_at_ = now + kSettle;
   if (now < *settled_at_) return *settled_at_;
 
-  // planted: ready-before-catching-up
   const Index end = std::max(end_, logged_elsewhere_);
   if (next > end) {
     caught_up_ = true;

@@ -1,5 +1,6 @@
 #include "broadcast/status.h"
 
+#include <algorithm>
 #include <array>
 
 namespace toruscast {
@@ -9,8 +10,14 @@ std::string_view to_string(State state) {
   return kNames[static_cast<size_t>(state)];
 }
 
+State state_of(Verdict verdict) {
+  if (verdict == Verdict::kReady) return State::kReady;
+  if (verdict == Verdict::kPastFence) return State::kForked;
+  return verdict == Verdict::kBehindRetention ? State::kBehindRetention : State::kCatchingUp;
+}
+
 std::string SourceStatus::obstacle() const {
-  if (state == State::kForked) {
+  if (verdict == Verdict::kPastFence) {
     return fmt::format(
         "this node has delivered source {} up to entry {}, which is past the point at which that "
         "controller's key was revoked. Move the fence to that entry with `toruscast key fence "
@@ -18,31 +25,44 @@ std::string SourceStatus::obstacle() const {
         "folder",
         source, to_string(last_entry));
   }
-  if (state == State::kBehindRetention) {
+  if (verdict == Verdict::kBehindRetention) {
     return fmt::format(
         "too few neighbours still keep what follows seq {} of source {}; `toruscast skip-gap` goes "
         "on without whatever they cannot supply",
         delivered, source);
   }
-  if (has_ended_epoch) {
+  if (verdict == Verdict::kEpochEnded) {
     return fmt::format(
         "source {} has ended the epoch of this node's config, and may have gone on in the next. "
         "Finish the renumbering, or give this node its newest config",
         source);
   }
-  if (news_is_late) {
-    return fmt::format(
-        "news of source {} takes over a second to get here, through slow links; or its neighbours "
-        "hold an entry that they cannot finish, and need the controller or more of its neighbours",
-        source);
+  if (verdict == Verdict::kFewLinks) {
+    return "too few of this node's links work; the others are down, or are slow links that take "
+           "over a second";
+  }
+  if (verdict == Verdict::kLate) {
+    return fmt::format("source {}'s messages get here over a second late, through slow links",
+                       source);
   }
   if (lag_entries > 0) return fmt::format("{} entries behind source {}", lag_entries, source);
-  if (lacks_up_to) {
+  if (verdict == Verdict::kLacksEarlierEpoch) {
     return fmt::format(
         "this node has source {} up to seq {}, but its `receipt` or `resume_after` says {}", source,
-        delivered, *lacks_up_to);
+        delivered, resume_after);
   }
-  return fmt::format("too few trees of source {} have been heard from", source);
+  if (verdict == Verdict::kNoQuorum) {
+    return "too few have lately been heard for a quorum of the sentinels, so this node cannot tell "
+           "whether it is behind";
+  }
+  return fmt::format("too few sentinels have confirmed that this node has all of source {}",
+                     source);
+}
+
+const SourceStatus& Status::of(Source source) const {
+  const auto found = std::ranges::find(sources, source, &SourceStatus::source);
+  INVARIANT(found != sources.end());
+  return *found;
 }
 
 void Status::worsen(State to, std::string why) {
@@ -63,7 +83,7 @@ std::optional<Duration> Status::retention_left() const {
 
 std::string Status::describe_unknown_source() const {
   return fmt::format(
-      "this node's neighbours have a stream that its config lacks, such as source {}; give it the "
+      "this node hears of a stream that its config lacks, such as source {}; give it the "
       "site's config",
       *unknown_source);
 }

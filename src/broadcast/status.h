@@ -19,16 +19,39 @@ constexpr Duration kLately = 5min;
 // A disk that has not finished a write for this long is taken to hang, and not just to be busy.
 constexpr Duration kDiskHung = 5s;
 
+// A node is not ready once it has lacked an entry for this long, or its links or its disk take it.
+constexpr Duration kMaxLag = 1s;
+// Nor once a quorum has not confirmed for this long that it has all that is settled. That leaves a
+// second beside the wait for the next heartbeat.
+constexpr Duration kMaxReadyAge = 2s;
+// The age of what no quorum has confirmed since this node started.
+constexpr Duration kUnknownAge = Duration::max();
+
 // From best to worst.
 enum class State {
   kReady,
-  kCatchingUp,       // behind the trees, or has not heard from enough of them to know
+  kCatchingUp,       // behind the others, or has not heard from enough sentinels to know
   kRecovering,       // a controller that its neighbours have not yet cleared to publish
   kBehindRetention,  // needs entries that its neighbours no longer keep
   kForked,           // its history of a stream is not the cluster's, so it has stopped that stream
 };
 
 std::string_view to_string(State state);  // "ready", "catching-up", ...
+
+// What Readiness finds of one stream.
+enum class Verdict {
+  kReady,
+  kBehind,             // it lacks entries that other nodes have
+  kLate,               // entries reach it more than kMaxLag after other nodes
+  kNoQuorum,           // too few sentinels are heard to tell
+  kFewLinks,           // fewer than a majority of its links are up and quick
+  kLacksEarlierEpoch,  // it has not delivered as far as `resume_after`
+  kEpochEnded,         // the stream may have gone on in the next epoch, out of this node's sight
+  kBehindRetention,
+  kPastFence,
+};
+
+State state_of(Verdict verdict);
 
 // The entry that a stream is waiting for.
 struct Undecided {
@@ -55,6 +78,7 @@ struct SourceStatus {
   std::optional<Undecided> waiting_for;
   std::string alarm;  // evidence that the controller, or more than the budget, is compromised
 
+  std::optional<Port> port;  // that leads to the controller, if this node is its neighbour
   // This node is a neighbour of the controller, and has lost what it promised and staged for it.
   bool forgot = false;
   // It is such a neighbour, and has not caught up with the others since it started.
@@ -65,17 +89,18 @@ struct SourceStatus {
   Index last_mac;                 // the highest entry for which one has come
   bool on_spares = false;  // spare trees have lately decided its entries, or tell where it ends
 
-  std::optional<Seq> lacks_up_to;  // `resume_after`, if it has not delivered that far
-  bool has_ended_epoch = false;    // so the stream may have gone on, out of this node's sight
+  Seq resume_after;  // it must deliver this far, whatever the sentinels of this epoch say
   // The trees agree on an entry with a topic that this node's config does not give the source.
   bool has_unknown_topic = false;
 
-  bool has_caught_up = false;  // at some time since this node started or was behind retention
-  bool news_is_late = false;   // slow links keep it from knowing where the stream ends
-
-  // Too few trees speak to tell where the stream ends, as when the controller's rack is off. But a
-  // majority of the neighbours have just what this node has, and none has more.
-  bool at_standstill = false;
+  // `state` follows from this, unless the node is the source's controller and cannot publish.
+  Verdict verdict = Verdict::kReady;
+  // This long ago, nothing had been settled that this node lacks.
+  Duration age{};
+  // It hears no quorum, but lacks nothing that the sentinels within its reach have.
+  bool has_all_within_reach = false;
+  // Why the stream cannot go on, where that is no fault of this node's.
+  std::string stall;
 
   std::optional<Duration> idle_for;  // since the last entry, if this run has seen one
   Duration stuck_for{};              // on an entry that is known to exist; 0 unless that is long
@@ -107,11 +132,17 @@ struct Status {
   Duration queueing{};
   std::vector<NodeId> locked_neighbours;  // of a controller: they cannot yet stage its chain
 
-  // More neighbours than may lie have entries of sources that are not in its config.
+  bool has_quorum = true;  // it has heard one within kMaxReadyAge
+  // This long ago, a quorum had this node's table of controllers and topics.
+  Duration table_age{};
+  // This long ago, no source that its config lacks had settled anything.
+  Duration sources_age{};
+  // More sentinels than may lie have entries of sources that are not in its config.
   std::optional<Source> unknown_source;
   // Of which some source has state, or may have, although this node's config does not give it them.
   std::vector<std::string> foreign_topics;
 
+  const SourceStatus& of(Source source) const;  // which is among `sources`
   // Of equally bad states, the first reason stays.
   void worsen(State to, std::string why);
   bool disk_hangs() const { return disk_wait >= kDiskHung; }

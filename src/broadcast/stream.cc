@@ -126,7 +126,6 @@ void Stream::receive(Port port, const RangeAdvert& told) {
     heads_.hear(routes().in[port.value], extent);
   }
   for (const SpareFamily& spare : spares_.families()) {
-    // planted: spares-carry-no-heads
     if (!spare.listens_to(port)) continue;
     const TreeFamily& trees = spare.trees();
     heads_.hear(trees.id(), trees.routes().in[port.value], extent.spares[trees.id().value - 1]);

@@ -48,6 +48,12 @@ class Stream final : public Flow {
   bool awaits_dials() const { return context_.now < dialled_by_; }
   // Some honest node has logged this entry, whatever the source's own trees say.
   Index logged_elsewhere() const { return heads_.logged_elsewhere(); }
+  // More trees than may lie say that the source has sent this much.
+  Index head() const { return heads_.head(); }
+  bool has_moved_since(Time time) const { return stats_.has_moved_since(time); }
+  // It has yet to decide the entry at which a gap ends.
+  bool is_after_gap() const { return !previous_ && next() > Index{1}; }
+  bool is_behind_retention() const { return behind_retention_; }
   // Whether this node pulls all its entries, as every node does while the controller is held back.
   bool is_pulled() const { return puller_.is_behind(); }
   MacTree& macs() { return macs_; }
@@ -124,7 +130,8 @@ class Stream final : public Flow {
   bool is_past_fence() const;
   // Most of its trees carry a signed entry that does not follow this log, so the stream has forked.
   bool is_contradicted() const;
-  // While `disk_lags`, entries that are decided but not yet on disk count as lacking.
+  // All but the verdict, which is for Readiness to give. While `disk_lags`, entries that are
+  // decided but not yet on disk count as lacking.
   SourceStatus status(Time now, bool disk_lags) const;
   size_t tally_bytes() const { return own_.tally().bytes() + spare_bytes(); }
   size_t spare_bytes() const { return spares_.tally_bytes(); }
@@ -134,7 +141,6 @@ class Stream final : public Flow {
       "it has a topic that the controller may not publish";
 
   bool is_own() const { return controller_.node == context_.settings.self; }
-  bool is_after_gap() const { return !previous_ && next() > Index{1}; }
   Tree source_tree() const { return routes().in[source_port()->value]; }
   const Routes& routes() const { return own_.routes(); }
   void prefetch() const;
@@ -166,7 +172,6 @@ class Stream final : public Flow {
   // In stream_status.cc.
   bool is_owed() const;
   uint64_t lag_entries() const;
-  bool is_at_standstill() const;
   std::optional<Duration> retention_left(Time now) const;
   bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;

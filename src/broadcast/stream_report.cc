@@ -199,7 +199,6 @@ Index Stream::last_staged() const {
 bool Stream::may_lack_acknowledged() {
   if (is_disk_in_doubt_) return true;
   if (unsure_up_to_ >= next()) unsure_up_to_ = std::min(unsure_up_to_, last_staged());
-  // planted: staged-entries-denied-after-a-start
   if (unsure_up_to_ >= next()) return true;
   return std::min(long_committed_, committed_) >= next() &&
          !context_.port_status[source_port()->value].up;

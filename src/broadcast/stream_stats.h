@@ -8,7 +8,7 @@
 
 namespace toruscast {
 
-// When things last happened to one stream. It is for the operator, and steers nothing.
+// When things last happened to one stream. It is for its status, and steers no delivery.
 class StreamStats {
  public:
   void note_outvoted(Port port) { undated_.set(port.value); }
@@ -38,6 +38,8 @@ class StreamStats {
     if (!older_lag_) return 0;
     return (1.0 * entries - older_lag_->entries) / ((now - older_lag_->at) / 1.0s);
   }
+
+  bool has_moved_since(Time time) const { return moved_at_ >= time; }
 
   void fill_in(SourceStatus& status, Time now) const {
     if (moved_at_) status.idle_for = now - *moved_at_;

@@ -1,6 +1,7 @@
 // What a stream tells the operator. Nothing here steers the protocol.
 #include <algorithm>
 
+#include "broadcast/quorum.h"
 #include "broadcast/stream.h"
 
 namespace toruscast {
@@ -14,7 +15,6 @@ constexpr Duration kLongestForecast = 24h * 365;
 SourceStatus Stream::status(Time now, bool disk_lags) const {
   const uint64_t unwritten =
       disk_lags ? next() - std::min(next(), context_.store.durable_next(source())) : 0;
-  const bool caught_up = is_caught_up() && context_.store.durable() >= caught_up_at_;
   const EntryPtr newest = context_.store.newest(source());
   SourceStatus status{
       .source = source(),
@@ -24,34 +24,17 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
       .undecided = own_.tally().open_tallies(),
       .lag_entries = unwritten + lag_entries(),
       .retention_left = retention_left(now),
-      .state = is_past_fence()                      ? State::kForked
-               : behind_retention_                  ? State::kBehindRetention
-               : unwritten > 0 || is_contradicted() ? State::kCatchingUp
-               : caught_up || !window_open_         ? State::kReady
-                                                    : State::kCatchingUp,
       .waiting_for = undecided(now),
       .alarm = alarm_,
+      .port = source_port(),
       .forgot = source_port() && context_.store.acceptor_state(source()).forgot,
       .signature_checks = verified_.signature_checks,
       .late_macs = macs_.late(),
       .last_mac = macs_.last(),
       .on_spares = window_open_ && (spares_.have_decided_lately(now) || heads_.is_on_spares()),
+      .resume_after = window_open_ ? controller_.resume_after : Seq(),
       .has_unknown_topic = objection_ == kForeignTopic,
-      .has_caught_up = has_caught_up_,
-      .news_is_late = heads_.is_late(),
   };
-  // The trees may not know of an earlier epoch's messages: the source's neighbours may all be new.
-  if (window_open_ && status.state <= State::kCatchingUp &&
-      status.delivered < controller_.resume_after) {
-    status.state = State::kCatchingUp;
-    status.lacks_up_to = controller_.resume_after;
-  }
-  // Nor do they know of a later epoch's, however well they agree with each other.
-  status.has_ended_epoch = controller_.has_ended(context_.settings.epoch, newest.get());
-  if (status.has_ended_epoch) status.state = std::max(status.state, State::kCatchingUp);
-  status.at_standstill = !status.lacks_up_to && !status.has_ended_epoch &&
-                         status.state == State::kCatchingUp && status.lag_entries == 0 &&
-                         is_at_standstill();
   stats_.fill_in(status, now);
   return status;
 }
@@ -61,21 +44,8 @@ bool Stream::is_past_fence() const {
   return newest && controller_.is_void(*newest);
 }
 
-// Nodes that have none of the stream may all have lost their disks, so they prove nothing.
-bool Stream::is_at_standstill() const {
-  if (heads_.in_touch() || heads_.is_late() || !previous_) return false;
-  if (context_.now < started_ + context_.settings.dial_wait) return false;
-  size_t level = 0;
-  for (Port port : context_.ports) {
-    const ChildProgress& neighbour = own_.relay().child(port);
-    if (neighbour.next() > next()) return false;
-    level += neighbour.next() == next();
-  }
-  return level >= context_.settings.shape.majority();
-}
-
 uint64_t Stream::lag_entries() const {
-  const Index head = std::max(heads_.head(), heads_.logged_elsewhere());
+  const Index head = std::max(heads_.head(), context_.quorum->logged_elsewhere(source()));
   return window_open_ && head >= next() ? head - next() + 1 : 0;
 }
 
@@ -98,12 +68,13 @@ bool Stream::is_owed() const {
   return window_open_ && waiting_since_ && !yields_ && next_is_credible();
 }
 
-// More trees speak of the next entry than the fault budget, so it is no liar's invention.
+// More trees speak of the next entry than the fault budget, or this node knows it to be committed.
+// So it is no liar's invention.
 bool Stream::next_is_credible() const {
   const size_t spoken = std::ranges::count_if(context_.ports, [this](Port port) {
     return own_.tally().find(routes().in[port.value], next());
   });
-  return spoken > context_.settings.fault_budget || heads_.head() >= next();
+  return spoken > context_.settings.fault_budget || std::max(heads_.head(), committed_) >= next();
 }
 
 std::optional<Undecided> Stream::undecided(Time now) const {

@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "cli/quorum_status.h"
 #include "cli/survey.h"
+#include "torus/sentinels.h"
 #include "toruscast/client.h"
 
 namespace toruscast::cli {
@@ -28,7 +29,12 @@ void judge_sources(const NodeStatus& node, Judgement& judgement) {
   for (const Json& source : node.json.at("sources")) {
     const std::string name = "source " + text(source, "source");
     if (source.at("alarm") != "") judgement.worsen(kCritical, name + ": " + text(source, "alarm"));
-    if (source.at("stuck_ms") > 0 && !source.at("waiting_for").is_null()) {
+    if (source.at("stall") != "" && source.at("node") == node.json.at("node")) {
+      judgement.worsen(kCritical, text(source, "stall"));
+    }
+    // A stream that has stopped on every node makes none of them unfit.
+    if (source.at("stuck_ms") > 0 && !source.at("waiting_for").is_null() &&
+        source.at("state") != "ready") {
       judgement.worsen(kCritical, fmt::format("{} has been stuck for {}: {}", name,
                                               roughly(source.at("stuck_ms")),
                                               text(source.at("waiting_for"), "reason")));
@@ -53,9 +59,32 @@ void judge_appliers(const NodeStatus& node, Judgement& judgement) {
   }
 }
 
-Judgement judge_node(const NodeStatus& node) {
+std::string name_of_link(const NodeStatus& node, const Json& link) {
+  return fmt::format("link {} to {}", text(link, "port"), node.name(link, "neighbour"));
+}
+
+std::vector<std::string> links_down(const NodeStatus& node) {
+  std::vector<std::string> phrases;
+  for (const Json& link : node.json.at("links")) {
+    if (link.at("up") == false)
+      phrases.push_back(name_of_link(node, link) + " is down: " + text(link, "problem"));
+  }
+  return phrases;
+}
+
+// It tells of what is wrong nearby, which is no reason to take this node out of service.
+std::string describe_fit_node(const NodeStatus& node) {
+  std::vector<std::string> notes = links_down(node);
+  for (const Json& source : node.json.at("sources")) {
+    if (source.at("stall") != "") notes.push_back(text(source, "stall"));
+  }
+  if (!notes.empty()) return fmt::format("ready, though {}", fmt::join(notes, "; "));
+  return fmt::format("ready, with all {} links up", node.json.at("links").size());
+}
+
+Judgement judge_node(const NodeStatus& node, bool warns_of_links) {
   const Json& status = node.json;
-  Judgement judgement{kOk, fmt::format("ready, with all {} links up", status.at("links").size())};
+  Judgement judgement{kOk, describe_fit_node(node)};
   const std::string state = text(status, "state") + ": " + text(status, "reason");
   if (status.at("state") != "ready" && status.at("state") != "catching-up") {
     judgement.worsen(kCritical, state);
@@ -68,13 +97,13 @@ Judgement judge_node(const NodeStatus& node) {
   if (const std::string left = node.time_left(); !left.empty()) {
     judgement.worsen(kWarning, left + "; " + state);
   }
+  const std::vector<std::string> down = links_down(node);
+  if (!down.empty() && (warns_of_links || status.at("budget_left_after_lies") < 0))
+    judgement.worsen(kWarning, down.front());
   for (const Json& link : status.at("links")) {
-    const std::string name =
-        fmt::format("link {} to {}", text(link, "port"), node.name(link, "neighbour"));
-    if (link.at("up") == false) {
-      judgement.worsen(kWarning, name + " is down: " + text(link, "problem"));
-    } else if (link.at("bad_frames_lately") == true) {
-      judgement.worsen(kWarning, name + " brings frames that no healthy node sends");
+    if (link.at("up") == true && link.at("bad_frames_lately") == true) {
+      judgement.worsen(kWarning,
+                       name_of_link(node, link) + " brings frames that no healthy node sends");
     }
   }
   judge_sources(node, judgement);
@@ -126,24 +155,14 @@ Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings
   return {grave ? kCritical : kWarning, fmt::format("{}", fmt::join(phrases, "; "))};
 }
 
-// The controllers that would be gone, with too few neighbours left to say where their streams end.
-std::vector<NodeId> unheard_without(const NodeStatus& node, const rollcall::Findings& findings,
-                                    const std::vector<NodeId>& leaving) {
-  const auto is_gone = [&](NodeId one) {
-    return findings.conditions[one.value] == Condition::kDead ||
-           std::ranges::binary_search(leaving, one);
-  };
-  std::set<NodeId> unheard;
-  for (const Json& source : node.json.at("sources")) {
-    const NodeId root(source.at("node").get<uint32_t>());
-    size_t left = 0;
-    for (Port port; port.value < node.shape.links(); ++port) {
-      left += !is_gone(node.shape.neighbour(root, port));
-    }
-    if (is_gone(root) && left < node.shape.quorum_without_source(node.json.at("fault_budget")))
-      unheard.insert(root);
-  }
-  return {unheard.begin(), unheard.end()};
+// Whether too few sentinels would be left for any node to be ready.
+bool loses_quorum(const NodeStatus& node, const rollcall::Findings& findings,
+                  const std::vector<NodeId>& leaving) {
+  const size_t left = std::ranges::count_if(sentinels_of(node.shape), [&](NodeId sentinel) {
+    return findings.conditions[sentinel.value] < Condition::kDead &&
+           !std::ranges::binary_search(leaving, sentinel);
+  });
+  return left < sentinel_quorum(node.shape);
 }
 
 // On top of what is wrong already.
@@ -154,11 +173,10 @@ Judgement judge_without(const NodeStatus& node, const rollcall::Findings& findin
   const std::string without = "without " + node.hosts.fold(leaving);
   Judgement judgement{kOk, without + " no other node would stall"};
   const std::string all_clear = judgement.reason;
-  if (const auto unheard = unheard_without(node, findings, leaving); !unheard.empty()) {
-    judgement.worsen(kWarning, fmt::format("{}, but the controller {} would be unheard. No node "
-                                           "would be ready, and `get` and `apply` "
-                                           "would refuse every key that may be its own",
-                                           all_clear, node.hosts.fold(unheard)));
+  if (loses_quorum(node, findings, leaving)) {
+    judgement.worsen(kWarning, all_clear +
+                                   ", but too few sentinels would be left for a quorum. No node "
+                                   "would be ready, and the state topics would stop");
   }
 
   std::set<NodeId> stalled;
@@ -211,7 +229,7 @@ Judgement judge(const CheckOptions& options) {
     const NodeStatus node(options.socket);
     warn_of_short_retention(node);
     if (node.json.at("log").at("volatile") == true) warn(kVolatileLog);
-    if (only_this_node) return judge_node(node);
+    if (only_this_node) return judge_node(node, options.links);
     if (options.torus) return judge_torus(node, survey(options.socket, node, options.timeout_s));
     const auto leaving = node.hosts.resolve(*options.without);
     if (!leaving) return {kUnknown, leaving.error()};

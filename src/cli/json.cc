@@ -40,8 +40,9 @@ std::string to_json(const client::Delivery& delivery) {
       targets += fmt::format(R"("for_this_node":false,"to_epoch":{},)", delivery.to_epoch);
   }
   return fmt::format(
-      R"({{"source":{},"seq":{},{}{}{}{}"topic":{},{},"data":"{}"}})", delivery.source,
+      R"({{"source":{},"seq":{},{}{}{}{}{}"topic":{},{},"data":"{}"}})", delivery.source,
       delivery.seq, delivery.kind == client::Delivery::kState ? R"("kind":"state",)" : "", targets,
+      delivery.age ? fmt::format(R"("age_ms":{},)", delivery.age->count()) : "",
       delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
       message.expires_unix_ms > 0 ? fmt::format(R"("expires_unix_ms":{},)", message.expires_unix_ms)
                                   : "",

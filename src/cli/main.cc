@@ -294,6 +294,7 @@ void define_monitoring(CLI::App& app, Commands& commands) {
   auto& checks = commands.bind(command, check);
   add_socket(command, checks.socket);
   auto* whole = command->add_flag("--torus", checks.torus, "On a controller, judge every node");
+  command->add_flag("--links", checks.links, "Also warn if a link to a neighbour is down");
   command->add_option("--without", checks.without, "Would others stall if these were taken down?")
       ->type_name("HOSTLIST")
       ->excludes(whole);

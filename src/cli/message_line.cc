@@ -16,7 +16,7 @@ using Json = nlohmann::json;
 
 constexpr std::string_view kMembers[] = {"topic",           "key", "key_base64", "data", "id",
                                          "expires_unix_ms", "to"};
-constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq", "gap", "kind"};
+constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq", "gap", "kind", "age_ms"};
 
 // Sees each step of the parser, and stops it with an exception at the first that no message has.
 // The finished object would no longer show a member that was given twice.

@@ -95,7 +95,7 @@ std::string activity(const Json& source) {
   if (source.at("state") == "behind-retention") return "STUCK behind the neighbours' retention";
   if (source.at("state") == "forked") return "FORKED: it has delivered past a revocation";
   if (word == "stuck") return "STUCK for " + roughly(source.at("stuck_ms"));
-  if (word == "unheard") return "too few of its trees are heard from";
+  if (word == "unheard") return "too few sentinels confirm where it ends";
   if (word != "idle") return word;
   return source.at("idle_ms").is_null() ? "idle since this node started"
                                         : "idle for " + roughly(source.at("idle_ms"));
@@ -131,6 +131,7 @@ void print_sources(const NodeStatus& node) {
           "  forgot: this node lost its promises to that controller with its disk, and counts as a "
           "fault until it has caught up with the other neighbours\n");
     }
+    if (source.at("stall") != "") fmt::print("  STALLED: {}\n", text(source, "stall"));
     if (source.at("alarm") != "") fmt::print("  ALARM: {}\n", text(source, "alarm"));
     const Json& undecided = source.at("waiting_for");
     if (undecided.is_null() || undecided.at("age_ms") < kWorthTellingMs) continue;

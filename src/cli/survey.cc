@@ -30,6 +30,7 @@ std::vector<std::string> describe(const rollcall::Findings& findings, const Host
   list("alarm on", findings.alarms);
   if (findings.blame.beyond_budget) phrases.push_back("more liars than the fault budget");
   list("stuck", findings.nodes_that_are(Condition::kStuck));
+  list("stalled stream of", findings.stalled_streams);
   list("lying", findings.nodes_that_are(Condition::kLiar));
   for (const auto& [nodes, accuser, accused] : findings.open_suspicions()) {
     phrases.push_back(fmt::format("suspect: one of {}, seen on the cable from {} to {}",

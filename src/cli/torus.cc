@@ -97,6 +97,7 @@ Json to_json(const Findings& findings) {
           {"suspects", suspects},
           {"beyond_budget", findings.blame.beyond_budget},
           {"alarms", ids(findings.alarms)},
+          {"stalled_streams", ids(findings.stalled_streams)},
           {"lacking_state", ids(findings.lacking_state)},
           {"other_sources", ids(findings.other_sources)},
           {"cables_down", cables}};

@@ -26,8 +26,11 @@ std::optional<Delivery> ask_for_value(const std::string& socket, const Request& 
   Connection connection(socket);
   const Reply reply = connection.ask(request, timeout);
   if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
-  Delivery value = to_delivery(expect<reply::Delivery>(connection, reply));
+  const auto& frame = expect<reply::Delivery>(connection, reply);
+  Delivery value = to_delivery(frame);
   value.kind = Delivery::kState;
+  if (std::holds_alternative<request::Get>(request))
+    value.age = std::chrono::milliseconds(frame.age_ms.value);
   return value;
 }
 
@@ -104,7 +107,9 @@ std::optional<Delivery> get(const std::string& socket, const std::string& topic,
                             const std::string& key, std::optional<uint32_t> source,
                             std::chrono::milliseconds timeout) {
   return ask_for_value(
-      socket, request::Get{topic, key, source.has_value(), Source(source.value_or(0))}, timeout);
+      socket,
+      request::Get{topic, key, source.has_value(), Source(source.value_or(0)), /*wants_age=*/{1}},
+      timeout);
 }
 
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,

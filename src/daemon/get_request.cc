@@ -3,6 +3,12 @@
 namespace toruscast {
 namespace {
 
+// No value is given that may have been replaced longer ago than this. A healthy node's age stays
+// below it between two heartbeats, so a value seldom costs a challenge.
+constexpr Duration kMaxValueAge = kHeartbeatInterval + 250ms;
+// How long a request waits for the sentinels before it is refused.
+constexpr Duration kQuorumPatience = 3s;
+
 state::Question to_question(const Request& request) {
   if (const auto* get = std::get_if<request::GetSlot>(&request)) {
     return {get->topic, get->slot, get->source};
@@ -13,48 +19,104 @@ state::Question to_question(const Request& request) {
           /*wants_certain_absence=*/true};
 }
 
-void list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket, Time now) {
-  auto keys = state::list_keys({request.topic, request.source, request.after, kKeysInReply},
-                               core.node().status(now), core.settings(), core.keeper());
-  if (!keys) return socket.queue(reply::Refused{keys.error()});
-  socket.queue(reply::Keys{std::move(*keys)});
+// Whether a refusal may be due only to statements that are overdue, as on a busy cluster.
+bool has_just_grown_stale(const Status& status) {
+  return std::ranges::any_of(status.sources, [](const SourceStatus& source) {
+    return source.age > kMaxValueAge && source.age <= kMaxReadyAge + kQuorumPatience;
+  });
+}
+
+bool finish(ClientSocket& socket, const Reply& reply) {
+  socket.queue(reply);
+  return true;
 }
 
 }  // namespace
 
 bool GetRequests::answer(const Request& request, size_t room_bytes, Core& core,
                          ClientSocket& socket, Time now) {
-  if (const auto* list = std::get_if<request::ListKeys>(&request)) {
-    list_keys(*list, core, socket, now);
-    return true;
+  if (!wait_) wait_ = std::make_unique<Wait>(Wait{.asked_at = now});
+  wait_->needs_step = false;
+  const auto* list = std::get_if<request::ListKeys>(&request);
+  const bool is_answered =
+      list ? list_keys(*list, core, socket, now) : get(request, room_bytes, core, socket, now);
+  if (is_answered) wait_.reset();
+  return is_answered;
+}
+
+// For an answer that is too old. Returns true if it has refused the request instead.
+bool GetRequests::renew(Core& core, ClientSocket& socket, Time now) {
+  if (now >= wait_->asked_at + kQuorumPatience) {
+    return finish(socket, reply::Refused{"too few sentinels have confirmed in time that this node "
+                                         "has the newest messages; see its status"});
   }
-  const auto is_awaited = [&] { return core.log().delivered(source_) < seq_; };
-  if (core.node().disk_lags(now)) {
-    *this = {};  // the lookup then refuses, and says why
-  } else if (is_awaited()) {
-    return false;
+  wait_->needs_step = !std::exchange(wait_->has_challenged, true);
+  if (wait_->needs_step) core.assembly().quorum().challenge();
+  return false;
+}
+
+// Returns false if it tries a challenge first.
+bool GetRequests::refuse(std::string_view reason, const Status& status, Core& core,
+                         ClientSocket& socket, Time now) {
+  if (now < wait_->asked_at + kQuorumPatience && has_just_grown_stale(status))
+    return renew(core, socket, now);
+  return finish(socket, reply::Refused{reason});
+}
+
+bool GetRequests::list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket,
+                            Time now) {
+  const Status status = core.node().status(now);
+  auto keys = state::list_keys({request.topic, request.source, request.after, kKeysInReply}, status,
+                               core.settings(), core.keeper());
+  if (!keys) return refuse(keys.error(), status, core, socket, now);
+  if (status.of(request.source).age > kMaxValueAge) return renew(core, socket, now);
+  return finish(socket, reply::Keys{std::move(*keys)});
+}
+
+bool GetRequests::is_awaited(Core& core) const {
+  const Source source = wait_->source;
+  return wait_->index > Index() && (core.log().durable_next(source) <= wait_->index ||
+                                    core.assembly().quorum().settled(source) < wait_->index);
+}
+
+bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,
+                      Time now) {
+  Wait& wait = *wait_;
+  if (is_awaited(core)) {
+    if (!core.node().disk_lags(now) && now < wait.asked_at + kQuorumPatience) return false;
+    return finish(socket,
+                  reply::Refused{"that key's newest message is not yet on the disks of this "
+                                 "node and of a quorum of the sentinels; see its status"});
   }
-  if (value_.empty()) {
-    auto found =
-        look_up(to_question(request), core.node().status(now), core.settings(), core.keeper());
-    if (!found || !*found) {
-      socket.queue(found ? Reply(reply::Done{}) : reply::Refused{found.error()});
-      return true;
-    }
-    source_ = (*found)->source;
-    value_ = std::move((*found)->value);
+  if (wait.value.empty()) {
+    const state::Question question = to_question(request);
+    const Status status = core.node().status(now);
+    auto found = look_up(question, status, core.settings(), core.keeper());
+    if (!found) return refuse(found.error(), status, core, socket, now);
+    // A key is denied only on statements that were made after the question. So no denial follows
+    // an acknowledgement, however closely.
+    const bool is_denial = !*found && question.wants_certain_absence;
+    const Duration age = state::age_of_answer(question, is_denial, status, core.settings());
+    if (age > (is_denial ? now - wait.asked_at : kMaxValueAge)) return renew(core, socket, now);
+    if (!*found) return finish(socket, reply::Done{});
+    wait.source = (*found)->source;
+    wait.fresh_as_of = now - age;
+    wait.value = std::move((*found)->value);
   }
-  const state::Value value = *state::decode_value(value_);
-  seq_ = value.seq;
-  if (is_awaited()) {
-    if (memory_bytes() > room_bytes) value_ = Bytes();
+  const state::Value value = *state::decode_value(wait.value);
+  wait.index = value.index;
+  if (is_awaited(core)) {
+    if (memory_bytes() > room_bytes) wait.value = Bytes();
     return false;
   }
   Bytes scratch;
-  socket.queue(reply::Delivery{
-      .source = source_, .seq = value.seq, .message = decompress(value.message, scratch)});
-  *this = {};
-  return true;
+  reply::Delivery delivery{
+      .source = wait.source, .seq = value.seq, .message = decompress(value.message, scratch)};
+  if (const auto* get = std::get_if<request::Get>(&request); get && get->wants_age.value != 0) {
+    const auto age = std::chrono::ceil<std::chrono::milliseconds>(now - wait.fresh_as_of);
+    delivery.age_ms.value = static_cast<uint32_t>(std::min<int64_t>(age.count(), UINT32_MAX));
+  }
+  return finish(socket, delivery);
 }
 
 }  // namespace toruscast

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "daemon/client_socket.h"
 #include "daemon/core.h"
 #include "state/lookup.h"
@@ -9,18 +11,36 @@ namespace toruscast {
 // One client's questions about the current state.
 class GetRequests {
  public:
-  // False until the answer is delivered, that is, on disk: offer the request again in each turn.
-  // Meanwhile it keeps the answer only if that takes no more than `room_bytes`.
+  // False while the answer is not yet fresh enough, settled and on disk: offer the request again in
+  // each turn. Meanwhile it keeps the answer only if that takes no more than `room_bytes`.
   bool answer(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,
               Time now);
-  size_t memory_bytes() const { return value_.capacity(); }
+  // Whether the last call has made a challenge, which goes out only with the next step.
+  bool needs_step() const { return wait_ && wait_->needs_step; }
+  size_t memory_bytes() const { return wait_ ? sizeof(Wait) + wait_->value.capacity() : 0; }
 
  private:
-  // The answer that waits for the disk. Its value is kept if there is room, or a busy key might
-  // never have an answer.
-  Source source_;
-  Seq seq_;
-  Bytes value_;
+  struct Wait {
+    Time asked_at;
+    bool has_challenged = false;
+    bool needs_step = false;
+
+    // The answer that waits to be settled and on disk. Its value is kept if there is room, or a
+    // busy key might never have an answer.
+    Source source;
+    Index index;
+    Time fresh_as_of;
+    Bytes value;
+  };
+
+  bool list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket, Time now);
+  bool get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket, Time now);
+  bool renew(Core& core, ClientSocket& socket, Time now);
+  bool refuse(std::string_view reason, const Status& status, Core& core, ClientSocket& socket,
+              Time now);
+  bool is_awaited(Core& core) const;
+
+  std::unique_ptr<Wait> wait_;  // of the request in hand
 };
 
 }  // namespace toruscast

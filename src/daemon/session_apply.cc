@@ -52,9 +52,10 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
     const Source source = controller.source;
     StreamDescription& stream = reply.streams.emplace_back(describe_log(source, core_.log()));
     stream.is_configured = true;
+    // Orders need no quorum, and the requests for state are judged one by one.
+    const SourceStatus& judged = status.of(source);
     stream.is_ready =
-        !status.paused &&
-        std::ranges::find(status.sources, source, &SourceStatus::source)->state == State::kReady;
+        !status.paused && (judged.state == State::kReady || judged.has_all_within_reach);
     const auto disguised = disguised_topics(controller, core_);
     for (const std::string_view topic : request.topics) {
       stream.roles.push_back(role_of(topic, controller, core_.keeper().table(source)));

@@ -54,8 +54,9 @@ Session::Progress Session::handle(const request::ListKeys& request, Turn turn) {
 }
 
 Session::Progress Session::ask_state(const Request& request, Turn turn) {
-  return get_.answer(request, turn.room_bytes, core_, socket_, turn.now) ? Progress::kTaken
-                                                                         : Progress::kWaiting;
+  const bool is_answered = get_.answer(request, turn.room_bytes, core_, socket_, turn.now);
+  waits_for_entry_ = get_.needs_step();
+  return is_answered ? Progress::kTaken : Progress::kWaiting;
 }
 
 }  // namespace toruscast

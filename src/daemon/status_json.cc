@@ -31,7 +31,7 @@ Json milliseconds_or_null(std::optional<Duration> time) {
 std::string_view activity(const SourceStatus& source) {
   if (source.stuck_for > 0s || source.state >= State::kBehindRetention) return "stuck";
   if (source.state != State::kReady) {
-    return source.lag_entries > 0 || source.news_is_late ? "lagging" : "unheard";
+    return source.lag_entries > 0 || source.verdict == Verdict::kFewLinks ? "lagging" : "unheard";
   }
   return source.lag_entries > 0 || (source.idle_for && *source.idle_for < 2s) ? "flowing" : "idle";
 }
@@ -63,6 +63,8 @@ Json describe(const SourceStatus& source, const Shape& shape) {
           {"retention_left_ms", milliseconds_or_null(source.retention_left)},
           {"state", to_string(source.state)},
           {"activity", activity(source)},
+          {"age_ms", source.age == kUnknownAge ? Json() : Json(source.age / 1ms)},
+          {"stall", source.stall},
           {"forgot", source.forgot},
           {"on_spares", source.on_spares},
           {"signature_checks", source.signature_checks},

@@ -11,6 +11,7 @@
 #include "consensus/acceptor.h"
 #include "consensus/id_sync.h"
 #include "consensus/proposer.h"
+#include "node/readiness.h"
 
 namespace toruscast {
 namespace {
@@ -60,6 +61,7 @@ struct Node::Parts {
   std::unique_ptr<Proposer> proposer;                  // if this node is one
   std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
   OldConfigGuard old_config_guard{context};
+  std::optional<Readiness> readiness;
 
   WindowAllocator shares;  // in the order of `streams`
   size_t tally_room = 0;   // when the tallies were last added up
@@ -109,6 +111,7 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
     }
     id_syncs.emplace_back(context, controller);
   }
+  readiness.emplace(context, streams);
 }
 
 Stream* Node::Parts::find(Source source) {
@@ -296,21 +299,27 @@ Duration Node::Parts::disk_wait(Time now) const {
   return other >= kDiskHung ? std::max(commit, other) : commit;
 }
 
-// A controller that leads hears nothing of its own stream from the trees. It knows that it has the
-// newest message only once its recovery is over, and only while a majority of its neighbours have
-// lately followed it, since another process may have taken its place.
+// A controller can publish only once its recovery is over, and only while a majority of its
+// neighbours follow it.
 void Node::Parts::judge_own_source(Status& status) const {
   SourceStatus& own = *std::ranges::find(status.sources, proposer->source(), &SourceStatus::source);
-  if (own.state != State::kReady) return;
-  const size_t following = std::ranges::count_if(context.ports, [this](Port port) {
-    return proposer->replicator()->is_followed_by(port) &&
-           context.round_trips.delay(port) < HeadTracker::kMostLag;
+  const Replicator* replicator = proposer->replicator();
+  if (replicator) status.locked_neighbours = replicator->locked();
+  if (auto obstacle = proposer->obstacle()) {
+    const State state = proposer->is_forked() ? State::kForked : State::kRecovering;
+    if (own.state == State::kReady) own.state = state;
+    return status.worsen(state, std::move(*obstacle));
+  }
+  if (auto missing = proposer->obstacle_to_ids())
+    status.worsen(State::kRecovering, std::move(*missing));
+  const size_t following = std::ranges::count_if(context.ports, [&](Port port) {
+    return replicator && replicator->is_followed_by(port) &&
+           context.round_trips.delay(port) < kMaxLag;
   });
-  if (proposer->obstacle()) {
-    own.state = proposer->is_forked() ? State::kForked : State::kRecovering;
-  } else if (following < context.settings.shape.majority()) {
-    own.state = State::kCatchingUp;
-    status.worsen(own.state, "too few of this controller's neighbours have lately answered it");
+  if (following < context.settings.shape.majority()) {
+    own.state = std::max(own.state, State::kCatchingUp);
+    status.worsen(State::kCatchingUp,
+                  "too few of this controller's neighbours have lately answered it");
   }
 }
 
@@ -482,6 +491,7 @@ Time Node::step(Time now) {
   parts.old_config_guard.step();
   wake = std::min(wake, std::exchange(parts.context.retry_at, Time::max()));
   parts.date_writes(now);
+  parts.readiness->step(now);
   return parts.wake_at = std::max(wake, now);
 }
 
@@ -492,7 +502,7 @@ void Node::note_suspension(Duration length) {
 
 void Node::note_disk_wait(std::optional<Time> since) { parts_->other_disk_wait_since = since; }
 
-bool Node::disk_lags(Time now) const { return parts_->disk_wait(now) >= HeadTracker::kMostLag; }
+bool Node::disk_lags(Time now) const { return parts_->disk_wait(now) >= kMaxLag; }
 
 Status Node::status(Time now) const {
   const Parts& parts = *parts_;
@@ -500,48 +510,18 @@ Status Node::status(Time now) const {
   status.round_trip = parts.context.round_trips.round_trip();
   status.queueing = parts.context.round_trips.queueing();
   status.paused = parts.has_overslept(now);
-  if (status.paused) status.worsen(State::kCatchingUp, "this node has been paused");
   status.disk_wait = parts.disk_wait(now);
-  if (disk_lags(now)) {
-    status.worsen(State::kCatchingUp, fmt::format("a write has been waiting for the disk for {} s",
-                                                  status.disk_wait / 1s));
-  }
   for (const auto& stream : parts.streams) {
-    const SourceStatus& source = status.sources.emplace_back(stream->status(now, disk_lags(now)));
+    status.sources.push_back(stream->status(now, disk_lags(now)));
     status.tally_bytes += stream->tally_bytes();
-    if (source.state != State::kReady) status.worsen(source.state, source.obstacle());
-    // The source's own state stays as it is, since its newest messages are all here.
-    if (std::ranges::any_of(parts.context.store.holes(source.source), &Hole::is_open)) {
-      status.worsen(
-          State::kCatchingUp,
-          fmt::format(
-              "fetching old entries of source {} that the log lacks; if no node "
-              "that is up has them and no other will return with them, run `toruscast skip-gap`",
-              source.source));
-    }
   }
-  // This too leaves the source's own state alone: the node lacks a voice, and no message.
+  parts.readiness->judge(status, now);
   for (size_t place = 0; place < parts.streams.size(); ++place) {
     const std::optional<Port> port = parts.streams[place]->source_port();
-    auto obstacle = port ? parts.acceptors[port->value]->obstacle() : std::nullopt;
-    status.sources[place].abstains = obstacle.has_value();
-    // Its silence may be why the source is not ready, so its advice must not be hidden by that.
-    if (obstacle && status.reason == status.sources[place].obstacle()) {
-      status.reason += "; " + *obstacle;
-    }
-    if (obstacle) status.worsen(State::kCatchingUp, std::move(*obstacle));
+    if (auto advice = port ? parts.acceptors[port->value]->obstacle() : std::nullopt)
+      parts.readiness->judge_abstention(status, place, std::move(*advice), now);
   }
-  if (auto obstacle = parts.proposer ? parts.proposer->obstacle() : std::nullopt) {
-    status.worsen(parts.proposer->is_forked() ? State::kForked : State::kRecovering,
-                  std::move(*obstacle));
-  } else if (auto missing = parts.proposer ? parts.proposer->obstacle_to_ids() : std::nullopt) {
-    status.worsen(State::kRecovering, std::move(*missing));
-  }
-  if (const Replicator* replicator = parts.proposer ? parts.proposer->replicator() : nullptr) {
-    status.locked_neighbours = replicator->locked();
-    parts.judge_own_source(status);
-  }
-  status.unknown_source = parts.old_config_guard.unknown_source();
+  if (parts.proposer) parts.judge_own_source(status);
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);
     status.ports.back().bad_frames_lately = now < parts.bad_frames[port.value].lately_until;

@@ -22,6 +22,14 @@ Condition by_its_neighbours(const Shape& shape, NodeId node, std::span<const Rep
   return down > up ? Condition::kDead : Condition::kSilent;
 }
 
+bool is_stalled(const Shape& shape, NodeId node, std::span<const Report> survey) {
+  for (Port port; port.value < shape.links(); ++port) {
+    const Report& neighbour = survey[shape.neighbour(node, port).value];
+    if (has_port(neighbour.stalled, shape.opposite(port))) return true;
+  }
+  return static_cast<State>(survey[node.value].state) == State::kRecovering;
+}
+
 }  // namespace
 
 Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<const Report> survey)
@@ -31,6 +39,7 @@ Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<c
     conditions.push_back(report.answered ? by_its_own_word(report)
                                          : by_its_neighbours(shape, node, survey));
     if (report.alarm) alarms.push_back(node);
+    if (is_stalled(shape, node, survey)) stalled_streams.push_back(node);
     if (report.lacks_state) lacking_state.push_back(node);
     if (report.answered && report.sources != survey[caller.value].sources)
       other_sources.push_back(node);

@@ -52,6 +52,7 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
   for (const SourceStatus& source : status.sources) {
     report.sources += checksum_of(source);
     report.stuck_s = std::max(report.stuck_s, at_most_a_byte(source.stuck_for / 1s));
+    if (source.port && !source.stall.empty()) report.stalled |= 1 << source.port->value;
     report.alarm |= !source.alarm.empty();
     if (source.node == caller) {
       report.forged = source.outvoted_lately.to_ulong();
@@ -109,7 +110,7 @@ Report believe(std::span<const Report> versions, size_t enough) {
        {&Report::state, &Report::sources, &Report::stuck_s, &Report::alarm, &Report::lacks_state}) {
     believed.*number = believe_number(versions, number, enough);
   }
-  for (auto ports : {&Report::links_down, &Report::bad_frames, &Report::forged}) {
+  for (auto ports : {&Report::links_down, &Report::stalled, &Report::bad_frames, &Report::forged}) {
     believed.*ports = believe_ports(versions, ports, enough);
   }
   // These ports mean something only together with their root.

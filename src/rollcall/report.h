@@ -16,7 +16,7 @@ constexpr bool has_port(Ports ports, Port port) { return (ports >> port.value) &
 
 // Any bytes at all are a report. Zeros are that of a node that has not answered.
 struct Report {
-  static constexpr size_t kBytes = 31;
+  static constexpr size_t kBytes = 32;
 
   Round round = 0;
   uint8_t answered = 0;  // 0 or 1 on the wire; once believed, by how many trees
@@ -34,6 +34,7 @@ struct Report {
   uint8_t alarm = 0;
   uint8_t lacks_state = 0;  // it has yet to fetch part of the current state
   Ports links_down = 0;
+  Ports stalled = 0;  // the controllers on these ports have streams that cannot go on
 
   // Recent evidence. There is room for two sources' forgeries: the caller's and one other's.
   Ports bad_frames = 0;
@@ -43,7 +44,7 @@ struct Report {
 
   auto fields() {
     return std::tie(round, answered, delivered, held, state, sources, stuck_s, alarm, links_down,
-                    bad_frames, forged, other_forged, other_root, lacks_state, generation);
+                    bad_frames, forged, other_forged, other_root, lacks_state, generation, stalled);
   }
   bool holds(Seq seq) const { return seq <= delivered && delivered - seq < held; }
 };

@@ -44,8 +44,6 @@ auto refuse_unusable(const Controller& revoked) {
 // The controllers whose word on a topic counts.
 struct Authorities {
   std::vector<Source> ready;
-  // The node has all of their word that is within its reach, but there may be more.
-  std::vector<Source> unheard;
   // The config does not give it the topic, but the node cannot check that against its stream.
   std::optional<Source> unchecked;
   // The config does not give it the topic, but it says that it publishes it without keeping it. A
@@ -55,22 +53,19 @@ struct Authorities {
   const Controller* revoked = nullptr;
 };
 
-// A config may be older than the right to publish, so a node that has been away first catches up.
-// One that has caught up is not stopped by the trouble of a controller without that right.
-bool is_catching_up_after_absence(const SourceStatus& stream) {
-  return stream.state == State::kBehindRetention ||
-         (!stream.has_caught_up && !stream.at_standstill &&
-          (stream.delivered > Seq() || stream.lag_entries > 0));
+// Whether the answer rests on this controller's stream. A config may be older than the right to
+// publish, so all streams count unless a quorum has the same.
+bool is_concerned(const Controller& controller, const Question& question, bool trusts_config) {
+  if (question.source) return controller.source == *question.source;
+  return !trusts_config || may_go_on_with(controller, question.topic);
 }
+
+bool is_config_confirmed(const Status& status) { return status.table_age <= kMaxReadyAge; }
 
 Result<Authorities> authorities(const Question& question, const Status& status,
                                 const Settings& settings, const Keeper& keeper) {
-  if (status.paused) return fail("this node has been paused, and is catching up");
   if (status.unknown_source && !question.source)
     return fail("{}", status.describe_unknown_source());
-  // Until then a source may be unheard only because the links have just come up.
-  const bool is_linked =
-      std::ranges::count(status.sources, State::kReady, &SourceStatus::state) > 0;
   Authorities found;
   for (const Controller& controller : settings.controllers) {
     const Source source = controller.source;
@@ -89,16 +84,18 @@ Result<Authorities> authorities(const Question& question, const Status& status,
           "the node is asking its neighbours for that state; wait, or name a source",
           source);
     }
-    const bool is_ready = stream->state == State::kReady;
     if (!controller.may_publish(question.topic) &&
         !(may_go_on_with(controller, question.topic) && table.topics().contains(question.topic))) {
-      if (!is_ready && is_catching_up_after_absence(*stream)) return not_caught_up(*stream);
-      if (!is_ready || (table.topics().contains(question.topic) && !table.is_proven()))
+      // It may have all that is settled, and be unready for another reason.
+      const bool is_fresh = stream->age <= kMaxReadyAge;
+      if (!is_fresh && is_concerned(controller, question, is_config_confirmed(status)))
+        return not_caught_up(*stream);
+      if (!is_fresh || (table.topics().contains(question.topic) && !table.is_proven()))
         found.unchecked = source;
       if (table.unkept_topics().contains(question.topic)) found.unlisted = source;
       continue;
     }
-    if (!is_ready && !(stream->at_standstill && is_linked)) return not_caught_up(*stream);
+    if (stream->state != State::kReady) return not_caught_up(*stream);
     if (is_left_unusable(controller, *stream, table, question.topic)) {
       found.revoked = &controller;
       continue;
@@ -110,21 +107,21 @@ Result<Authorities> authorities(const Question& question, const Status& status,
             "state_topics, or name another source",
             source);
       }
-      if (is_ready) continue;
-    } else if (!table.is_proven()) {
+      continue;
+    }
+    if (!table.is_proven()) {
       return fail("this node lacks part of source {}'s state, and is asking its neighbours",
                   source);
     }
-    (is_ready ? found.ready : found.unheard).push_back(source);
+    found.ready.push_back(source);
   }
-  if (found.ready.empty() && found.unheard.empty() && !found.revoked) {
+  if (found.ready.empty() && !found.revoked) {
     return fail("no such controller has this topic in its state_topics");
   }
   return found;
 }
 
-// Those that have published the key. Another source's message is the newest of that source whatever
-// an unheard one has sent, for there is no order between them. Any other answer could be wrong.
+// Those that have published the key.
 Result<std::vector<Source>> publishers(const Question& question, const Authorities& sources,
                                        const Settings& settings, const Keeper& keeper) {
   const auto row_of = [&](Source source) -> const Row* {
@@ -139,12 +136,6 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
   };
   std::vector<Source> found;
   std::ranges::copy_if(sources.ready, std::back_inserter(found), has_key);
-  for (const Source source : sources.unheard) {
-    if (!found.empty() && !has_key(source)) continue;
-    return fail(
-        "this node is catching-up on source {}, so it may lack a newer message; see its status",
-        source);
-  }
   if (!found.empty() || !question.wants_certain_absence) return found;
   if (const auto holder = std::ranges::find_if(sources.ready, row_of);
       holder != sources.ready.end()) {
@@ -203,6 +194,12 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
   const auto sources = publishers(question, *all, settings, keeper);
   TRY(sources);
   const Slot slot = question.slot;
+  if (sources->empty() && question.wants_certain_absence && !question.source &&
+      !is_config_confirmed(status)) {
+    return fail(
+        "this node has no such key, but its config's controllers and topics are not those of a "
+        "quorum of the sentinels. Give all nodes the site's config, or name a source");
+  }
   if (sources->empty()) return std::nullopt;
   if (sources->size() > 1) {
     return fail(
@@ -220,6 +217,25 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
                 sources->front());
   }
   return Found{sources->front(), std::move(*value)};
+}
+
+Duration age_of_answer(const Question& question, bool is_denial, const Status& status,
+                       const Settings& settings) {
+  const auto oldest_stream = [&](bool trusts_config) {
+    Duration age{};
+    for (const Controller& controller : settings.controllers) {
+      if (is_concerned(controller, question, trusts_config))
+        age = std::max(age, status.of(controller.source).age);
+    }
+    return age;
+  };
+  const Duration of_all = oldest_stream(/*trusts_config=*/false);
+  if (question.source) return of_all;
+  const Duration by_config = std::max(status.table_age, oldest_stream(/*trusts_config=*/true));
+  // A value needs either proof that no other controller has the key. A denial takes both, since the
+  // sentinels' configs may have gone back together, and a stream need not show all its topics.
+  return std::max(status.sources_age,
+                  is_denial ? std::max(of_all, by_config) : std::min(of_all, by_config));
 }
 
 // A refusal makes `apply` wait for the whole topic. So withheld keys cause one only where no

@@ -31,6 +31,10 @@ bool may_lack_foreign_rows(const Keeper& keeper, const Controller& controller,
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper);
 
+// How long ago the answer that look_up() has given was certainly the newest.
+Duration age_of_answer(const Question& question, bool is_denial, const Status& status,
+                       const Settings& settings);
+
 // Asks for up to `count` keys of a source's topic whose newest seq is above `after`.
 struct KeyRange {
   std::string_view topic;
@@ -39,8 +43,7 @@ struct KeyRange {
   size_t count = 0;
 };
 
-// With the lowest seq first, if the node is as sure of them as look_up() must be. Those of a source
-// at a standstill serve only to tell which keys are known to be that source's. Keys that are
+// With the lowest seq first, if the node is as sure of them as look_up() must be. Keys that are
 // withheld after a revocation are left out.
 Result<std::vector<std::pair<Seq, Slot>>> list_keys(const KeyRange& range, const Status& status,
                                                     const Settings& settings, const Keeper& keeper);

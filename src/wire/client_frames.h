@@ -77,7 +77,8 @@ struct Get {
   std::string_view key;
   bool names_source = false;
   Source source;
-  auto fields() { return std::tie(topic, key, names_source, source); }
+  Extension<1, uint8_t> wants_age{};
+  auto fields() { return std::tie(topic, key, names_source, source, wants_age); }
 };
 // The keys of a state topic whose newest message from `source` has a seq above `after`.
 struct ListKeys {
@@ -188,9 +189,10 @@ struct Delivery {
   enum Flag : uint8_t { kState = 1, kNotForThisNode = 2 };
   Extension<1, uint8_t> flags;
   Extension<2, ByteSpan> targets;
+  Extension<7, uint32_t> age_ms{};  // only for a Get that wants it
   auto fields() {
     return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
-                          std::tie(flags, targets));
+                          std::tie(flags, targets, age_ms));
   }
 };
 struct Status {

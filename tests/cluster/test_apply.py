@@ -113,7 +113,8 @@ class Apply(ClusterTest):
         stop(self.nodes)
         for node in self.nodes:
             config = read_config(node)
-            configure(node, controller=[each for each in config["controller"] if each["node"] != 4])
+            configure(node, controller=[each for each in config["controller"] if each["node"] != 4],
+                      forgotten=[{"source": 4}])
         start([node for node in self.nodes if node != self.nodes[4]])
         self.node.wait_ready()
         self.assertEqual(self.apply("--from-now", "--count", "0").returncode, 0)

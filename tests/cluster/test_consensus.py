@@ -10,7 +10,7 @@ import unittest
 import raw_client as raw
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop, stream,
                     wait_status, wipe, write_config)
-from harness import PATIENCE_S, Node, known_issue, wait_until
+from harness import PATIENCE_S, Node, wait_until
 
 
 class Rack(FaultTest):
@@ -239,19 +239,6 @@ class RestoredBlock(FaultTest):
         self.assert_delivered()
 
 
-class RestartedRack(Rack):
-    def test_it_is_not_ready_before_the_rest_has_had_time_to_dial(self):
-        self.publish(1)
-        self.assert_delivered()
-        for _ in range(3):
-            stop(self.rack)
-            start(self.rack[:3])
-            began = time.monotonic()  # too few neighbours are up as yet
-            start(self.rack[3:])
-            self.controller.wait_ready()
-            self.assertGreaterEqual(time.monotonic() - began, 0.7)
-
-
 class PastRetention(FaultTest):
     """The block around the controller comes back while the rest is up, but has trimmed what follows the backup."""
 
@@ -292,7 +279,6 @@ class RestoredPastRetentionOnASmallTorus(PastRetention):
     SHAPE = "4x3"
     BLOCK = [node for node in range(12) if node % 4 != 2]
 
-    @known_issue("ready with the old values")
     def test_no_node_of_it_stays_ready(self):
         time.sleep(10)
         ready = [node.folder.name for node in self.block if node.status()["state"] == "ready"]

@@ -20,7 +20,7 @@ OK, WARNING, CRITICAL, UNKNOWN = range(4)
 RULES = Path(__file__).resolve().parents[2] / "packaging/prometheus/alerts.yml"
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
                  "beyond_budget": False, "alarms": [], "lacking_state": [], "other_sources": [],
-                 "cables_down": []}
+                 "stalled_streams": [], "cables_down": []}
 
 
 def wait_for_view(test, controller, faulty, meanwhile=lambda: None, **wanted):
@@ -71,7 +71,8 @@ class Seeing(FaultTest):
 
         stop(gone[:2])
         wait_for_check(gone[0], CRITICAL, "toruscastd is running")
-        wait_for_check(victim, WARNING, r"link \+x to 14 is down")
+        wait_for_check(victim, WARNING, r"link \+x to 14 is down", "--links")
+        wait_for_check(victim, OK, r"ready, though link \+x to 14 is down: .*; link -x to 12 is down")
         wait_for_check(controller, CRITICAL, r"\[13\] would stall; already dead: \[12,14\]$",
                        "--without", "16", "--timeout", "500ms")
         stop(gone[2:])

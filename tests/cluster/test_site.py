@@ -716,7 +716,7 @@ class UnderTraffic(SiteTest):
             self.inventory.read_text() + '[[controller]]\nhost = "cn4"\ntopics = ["routes"]\n')
         first, *rest = [node for node in self.change("init", self.inventory) if node is not new]
         self.roll([first])
-        wait_status(first, lambda status: "too few trees of source 4" in status["reason"], "it says so")
+        wait_status(first, lambda status: stream(status, 4)["state"] == "ready", "it knows that there is nothing yet")
         self.roll([*rest, new])
         for node in self.nodes:
             node.wait_ready()
@@ -748,7 +748,8 @@ class UnderTraffic(SiteTest):
         self.change("init", self.inventory)
         self.roll([self.nodes[8]])
         install(b"second")
-        self.assert_fails(self.nodes[8].try_command("get", "policy", "k"), "catching-up on source 4")
+        self.assertEqual(self.nodes[8].command("get", "policy", "k"), b"second")
+        self.assertEqual(self.nodes[8].try_command("get", "policy", "none", "--json").stdout, b"", "it denies nothing")
 
     def test_get_goes_on_too_if_the_shared_topic_is_added_in_a_second_roll(self):
         install, new, node = self.share_a_state_topic(), self.nodes[4], self.nodes[8]

@@ -12,7 +12,7 @@ import unittest
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
                     stream, wait_status, wipe, write_config)
-from harness import BIN, PATIENCE_S, known_issue, message_line, succeed, wait_until
+from harness import BIN, PATIENCE_S, message_line, succeed, wait_until
 from test_monitoring import wait_for_check
 
 RETAIN_BYTES = 512 * 1024
@@ -80,7 +80,9 @@ class StateCluster(FaultTest):
                     self.assertEqual(done.returncode == 0, b'"data"' in done.stdout, done)
                     return done.stdout and json.loads(done.stdout)
 
-                self.assertEqual(wait_until(answer, f"{node.folder} has {topic} {key}"),
+                found = wait_until(answer, f"{node.folder} has {topic} {key}")
+                self.assertGreaterEqual(found.pop("age_ms"), 0)
+                self.assertEqual(found,
                                  {"source": 0, "seq": seq, "topic": topic, "key": key,
                                   "data": base64.b64encode(data).decode()})
 
@@ -98,7 +100,6 @@ class StateTest(StateCluster):
         start(self.nodes)
         self.assert_has_state(self.at(0, 1, 13))
 
-        # Those answers can come while source 26 is still unheard. That a key is absent cannot.
         for node in self.nodes:
             node.wait_ready()
         node = self.nodes[13]
@@ -340,7 +341,6 @@ class RejoinTest(StateCluster):
         for node in self.nodes:
             node.wait_ready()
 
-    @known_issue("has not been published")
     def test_nodes_with_an_old_config_deny_no_key_while_all_that_know_better_are_off(self):
         self.put(["rack-1"])
         self.nodes[13].wait_delivered(26, self.nodes[26].publish(b"two", topic="routes", key="rack-2")["seq"])
@@ -446,9 +446,11 @@ class HostileTest(StateCluster):
             wipe(node)
         start(block)
         self.assert_has_state(block, options=["--source", 0])
-        # The other controller went with three of its neighbours, so nobody here knows its word.
-        for node in block:
-            self.assert_fails(node.try_command("get", "routes", "none"), "on source 26")
+        # The other controller went with three of its neighbours, and cannot recover. That stops only itself.
+        for node in block[:-1]:
+            wait_until(lambda: b"has not been published" in node.try_command("get", "routes", "none").stderr,
+                       "it is sure")
+        self.assert_fails(block[-1].try_command("get", "routes", "none"), "on source 26")
 
 
 class ControllerTest(StateCluster):
@@ -569,6 +571,14 @@ class BlockTest(StateCluster):
         for node in block:
             wipe(node)
         start(block)
+        for node in block:
+            wait_status(node, lambda status: [(kept["keys"], kept["lacks_keys"], kept["lacking_values"])
+                                              for kept in status["kept"]] == [(len(self.newest), False, 0)],
+                        "it has the state")
+        # Too few sentinels have kept their disks to confirm that it is the newest.
+        self.assertEqual(self.nodes[42].try_command("get", "routes", "rack-0").stdout, b"")
+        for node in block:
+            node.try_command("force-quorum", "--accept-risk")  # the last ones no longer need it
         self.assert_has_state([self.nodes[42], *block])  # the innermost first
 
 
@@ -593,7 +603,6 @@ class WithoutStateTest(FaultTest):
                                               for each in read_config(self.nodes[26])["controller"]])
         self.test_a_config_that_has_lost_a_right_to_a_topic_that_is_not_kept_denies_no_key()
 
-    @known_issue("that key has not been published")
     def test_nor_does_it_if_the_publisher_has_been_off_since_before_the_topic_was_state(self):
         self.begin_again_without_state_at(0, 26)
         keeper, node = self.at(0, 13)
@@ -609,6 +618,7 @@ class WithoutStateTest(FaultTest):
         node.wait_ready()
         answer = node.try_command("get", "routes", "rack-2", "--json")
         self.assertEqual(answer.stdout, b"", answer.stderr)
+        self.assertIn(b"not those of a quorum", answer.stderr)
 
     def restart_without(self, old_controllers):
         """Source 26 publishes a key of a topic that only source 0 keeps, and a node's config goes back."""
@@ -676,27 +686,30 @@ class RackTest(StateCluster):
         rack = self.at(*self.RACK)
         stop(rack)
         for node in self.others([self.node, *rack]):
-            wait_status(node, lambda status: status["sources"][1]["activity"] == "unheard", "it misses the rack")
+            wait_status(node, lambda status: not any(link["up"] and link["neighbour"] in self.RACK
+                                                     for link in status["links"]), "it misses the rack")
         start([self.node])
 
-    def test_only_the_keys_that_may_be_its_controllers_are_refused(self):
+    def test_every_key_is_answered_as_if_it_were_on(self):
         self.publish_in_the_rack(self.nodes, "shared", "own")
-        wait_for_check(self.nodes[0], 1, r"controller \[42\] would be unheard.*would refuse",
-                       "--without", ",".join(map(str, self.RACK)))
+        wait_for_check(self.nodes[0], 1, "controller 42 is among them", "--without", ",".join(map(str, self.RACK)))
         stop([self.node])
         self.switch_it_off_and_start_the_node()
         self.put(["live"])
         self.settle([self.node])
+        self.node.wait_ready()
         self.assert_has_state([self.node], {("routes", "live"): self.newest["routes", "live"]})
-        for key in ("shared", "own", "none"):
-            self.assert_fails(self.node.try_command("get", "routes", key), "catching-up on source 42")
+        self.assertEqual(self.node.command("get", "routes", "own"), b"other")
+        self.assert_fails(self.node.try_command("get", "routes", "shared"), "sources 0, 42 have each published")
+        self.assert_fails(self.node.try_command("get", "routes", "none"), "has not been published")
 
         self.spawn("apply", "--socket", self.node.socket, "--topic", "routes", "--cursor", self.dir / "cursor",
                    "--", "sh", "-c", f'echo "$TORUSCAST_KEY" >>{self.handed}', stderr=subprocess.DEVNULL)
         self.put(["last"])
         wait_until(lambda: "last" in self.handed.read_text(), "it has come to the last key")
         wait_until(lambda: "live" in self.handed.read_text(), "it has the first")
-        self.assertEqual(sorted(self.handed.read_text().split()), ["last", "live"])
+        wait_until(lambda: "own" in self.handed.read_text(), "it has the rack's")
+        self.assertEqual(sorted(self.handed.read_text().split()), ["last", "live", "own"])
 
     def test_a_node_that_has_missed_a_rival_chooses_no_winner(self):
         stop([self.node])
@@ -709,7 +722,7 @@ class RackTest(StateCluster):
             return self.node.delivered(42) == 1 and self.node.try_command("get", "routes", "live").returncode == 0
 
         wait_until(refuses_for_its_rival, "it has caught up as far as it can")
-        self.assert_fails(self.node.try_command("get", "routes", "shared"), "on source 42")
+        self.assert_fails(self.node.try_command("get", "routes", "shared"), "sources 0, 42 have each published")
 
 
 if __name__ == "__main__":

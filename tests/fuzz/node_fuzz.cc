@@ -8,6 +8,7 @@
 #include "log/log.h"
 #include "node/node.h"
 #include "tests/fuzz/choices.h"
+#include "tests/sim/fake_quorum.h"
 #include "torus/trees.h"
 #include "wire/codec.h"
 #include "wire/erasure_coder.h"
@@ -131,6 +132,7 @@ class Siege final : public Links {
     INVARIANT(opened);
     log_ = std::move(*opened);
     node_.emplace(settings_, *log_, *this, now_);
+    node_->set_quorum(quorum_.emplace(*log_, now_));
     for (Port port; port.value < links(); ++port) {
       up_[port.value] = true;
       node_->link_up(port);
@@ -511,6 +513,7 @@ class Siege final : public Links {
   SimDisk disk_{1};
   uint64_t salt_ = 0;
   std::unique_ptr<Log> log_;
+  std::optional<lab::FakeQuorum> quorum_;
   std::optional<Node> node_;
   std::unique_ptr<SealJob> sealing_;
   Time now_{1h};

@@ -51,12 +51,6 @@ BUGS = {
     "spares-never-close": [
         ("if (!for_itself_.is_held() && ", "if (false && "),
     ],
-    "spares-carry-no-heads": [
-        (WHOLE, "continue;"),
-    ],
-    "spare-heads-gain-no-hearsay": [
-        ("caught_up_ ? hearsay_ + 1 : kUnknown", "caught_up_ ? hearsay_ : kUnknown"),
-    ],
     "windows-reopened-without-a-limit": [
         (WHOLE, "if (false) {"),
     ],
@@ -144,19 +138,25 @@ BUGS = {
         (WHOLE, "return;"),
     ],
     "ready-before-catching-up": [
-        ("const Index end = std::max(end_, logged_elsewhere_);", "const Index end;"),
+        ("advance(track, now).keeps_up", "true"),
+    ],
+    "old-statements-keep-a-node-ready": [
+        ("<= kMaxReadyAge", "< kUnknownAge"),
+    ],
+    "a-stopped-stream-keeps-nodes-unready": [
+        ("now < track.logged_at + kMaxReadyAge", "true"),
+    ],
+    "late-statements-go-unnoticed": [
+        (">= index", "== Index(UINT64_MAX)"),
     ],
     "slow-links-go-unnoticed": [
-        ("claim.told_delay + claim.link_delay", "claim.told_delay"),
+        (" && context_.round_trips.delay(port) < kMaxLag", ""),
     ],
     "idle-links-are-not-pinged": [
         ("kIdleProbeEvery = 1s;", "kIdleProbeEvery = 1000h;"),
     ],
     "three-trees-confirm-an-arrival": [
         ("settings_.shape.majority()", "enough(node)"),
-    ],
-    "delays-do-not-add-up": [
-        ("claim.told_delay + claim.link_delay", "claim.link_delay"),
     ],
     "silent-trees-claim-nothing": [
         ("claim.hearsay < kLate ? claim.head : Index{UINT64_MAX}",
@@ -271,9 +271,6 @@ BUGS = {
     "committed-entries-are-no-head": [
         (WHOLE, ""),
     ],
-    "staged-entries-denied-after-a-start": [
-        (WHOLE, ""),
-    ],
     "controllers-range-believed": [
         (WHOLE, ""),
     ],
@@ -367,14 +364,13 @@ SCRIPTED = {
     "spares-open-without-a-wait": ("sim_test", "Spares.CostNothing*"),
     "spares-close-although-they-help": ("sim_test", "Spares.AnOutageCosts*"),
     "spares-never-close": ("sim_test", "Spares.CloseOnce*"),
-    "spares-carry-no-heads": ("sim_test", "Spares.ANodeThatLives*"),
     "slow-links-go-unnoticed": ("sim_test", "Staleness.*"),
-    "idle-links-are-not-pinged": ("sim_test", "*StalenessAfterALull.*"),
+    "idle-links-are-not-pinged": ("sim_test", "StalenessWhileIdle.*"),
+    "old-statements-keep-a-node-ready": ("sim_test", "*StalenessBehindAPartition.Liars*"),
+    "a-stopped-stream-keeps-nodes-unready": ("sim_test", "Acknowledged.AnEntryOnAFewSentinels*"),
+    "late-statements-go-unnoticed": ("sim_test", "*StalenessAfterALull.*"),
     "three-trees-confirm-an-arrival": ("rollcall_test", "RollCall.*ThreeLiars*"),
     "committed-entries-are-no-head": ("sim_test", "Acknowledged.ABurst*"),
-    "staged-entries-denied-after-a-start": ("sim_test", "Acknowledged.SoDoThoseWhoHaveOnly*"),
-    "delays-do-not-add-up": ("sim_test", "StalenessOnALongTorus.*:*StalenessAfterALull.*"),
-    "spare-heads-gain-no-hearsay": ("sim_test", "Spares.ABlockThat*"),
     "windows-reopened-without-a-limit": ("sim_test", "AttackOnARelay.ClosingAndOpening*"),
     "the-log-is-read-without-a-limit": ("sim_test", "AttackOnARelay.ReopenedWindows*"),
     "no-bound-on-the-spares": ("sim_test", "ScarceMemory.IsNotExceededWhen*"),

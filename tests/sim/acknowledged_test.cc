@@ -1,5 +1,6 @@
-// No node stays `ready` without a message that has been acknowledged, though the controller's
-// neighbours have not decided it. One that cannot have been acknowledged keeps no node from it.
+// A message that has been acknowledged, and that the controller's neighbours cannot finish, passes
+// for settled nowhere. It keeps no other node from being ready, some node tells of it, and it is
+// delivered once they can.
 #include "tests/sim/scripted_world.h"
 
 namespace toruscast::lab {
@@ -42,18 +43,39 @@ class Acknowledged : public ScriptedWorld {
     }
   }
 
-  // The nodes that at any time in the next 5 s would answer from the first message.
-  std::set<uint32_t> ever_stale() {
-    std::set<uint32_t> found;
-    for (int look = 0; look < 100; ++look) {
+  // The neighbours finish the second message after all. No node is ready without it once a quorum
+  // has it.
+  void expect_it_to_be_finished() {
+    const auto has_it = [](Machine& machine) { return machine.delivered(kSource) == Seq(2); };
+    const auto is_settled = [](Machine& machine) {
+      return machine.quorum().settled_seq(kSource) == Seq(2);
+    };
+    ASSERT_TRUE(world.run_until([&] { return !nodes_where(is_settled).empty(); }, 5s));
+    EXPECT_THAT(nodes_where([&](Machine& node) { return is_ready(node) && !has_it(node); }),
+                IsEmpty());
+  }
+
+  // For the next 6 s the second message is not settled. By their end the stream is named as
+  // stalled, and every node that is no neighbour of the controller is ready.
+  void expect_a_stall_that_stops_nothing_else() {
+    for (int look = 0; look < 120; ++look) {
       world.run_for(50ms);
-      for (uint32_t node : nodes_where([](Machine& machine) {
-             return is_ready(machine) && machine.delivered(kSource) < Seq(2);
-           })) {
-        found.insert(node);
+      for (NodeId node : world.nodes()) {
+        Machine& machine = world.machine(node);
+        if (machine.running()) {
+          ASSERT_LT(machine.quorum().settled_seq(kSource), Seq(2)) << "n" << node.value;
+        }
       }
     }
-    return found;
+    EXPECT_TRUE(std::ranges::any_of(world.nodes(), [&](NodeId node) {
+      Machine& machine = world.machine(node);
+      return machine.running() && !machine.status().sources[0].stall.empty();
+    }));
+    EXPECT_THAT(nodes_where([&](Machine& machine) {
+                  return !world.shape().port_to(kController, machine.id()) &&
+                         machine.status().state != State::kReady;
+                }),
+                IsEmpty());
   }
 
   static bool is_ready(Machine& machine) {
@@ -129,13 +151,13 @@ TEST_F(Acknowledged, AControllerThatHasLeaptOverThemStillHasThemDelivered) {
   for (uint8_t port : {2, 3}) acceptor(port).kill();
 }
 
-TEST_F(Acknowledged, TwoOfItsFourHoldersKeepAllUnreadyAfterAPowerCut) {
+TEST_F(Acknowledged, TwoOfItsFourHoldersLeaveItUnsettledAfterAPowerCut) {
   publish_to(4);
   cut_the_power(/*down=*/{1, 2});
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
 }
 
-TEST_F(Acknowledged, SoDoTwoBesideTwoThatComeBackOnOldDisks) {
+TEST_F(Acknowledged, ItIsFinishedByTwoBesideTwoThatComeBackOnOldDisks) {
   const std::array backups{acceptor(1).disk().snapshot(), acceptor(2).disk().snapshot()};
   publish_to(4);
   cut_the_power(/*down=*/{1, 2});
@@ -143,7 +165,7 @@ TEST_F(Acknowledged, SoDoTwoBesideTwoThatComeBackOnOldDisks) {
     acceptor(port).damage_disk().restore(backups[port - 1]);
     acceptor(port).start();
   }
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_it_to_be_finished();
 }
 
 // All six catch up, so no disk is in doubt. Four then hold the entry without knowing that it is
@@ -163,20 +185,20 @@ TEST_F(Acknowledged, SoDoThoseWhoHaveOnlyTakenItOver) {
     acceptor(port).damage_disk().restore(backups[port - 1]);
     acceptor(port).start();
   }
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   EXPECT_THAT(nodes_where([](Machine& node) { return node.status().sources[0].abstains; }),
               IsEmpty());
   EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
 }
 
 // Those that are up see just what they would if only two had ever had it.
-TEST_F(Acknowledged, SoDoTwoBesideOneThatIsDownAndOneOnAnOldDisk) {
+TEST_F(Acknowledged, ItIsFinishedByTwoBesideOneThatIsDownAndOneOnAnOldDisk) {
   const SimDisk::Snapshot backup = acceptor(1).disk().snapshot();
   publish_to(4);
   cut_the_power(/*down=*/{1, 2});
   acceptor(1).damage_disk().restore(backup);
   acceptor(1).start();
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_it_to_be_finished();
 }
 
 // No disk that is up has the entry. But none of those four can catch up, so none knows the end.
@@ -188,7 +210,7 @@ TEST_F(Acknowledged, SoDoTwoOnOldDisksBesideTwoThatAreDown) {
     acceptor(port).damage_disk().restore(backups[port - 1]);
     acceptor(port).start();
   }
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
 }
 
 TEST_F(Acknowledged, SoDoTwoOnOldDisksThatHaveALeaderAndCannotCatchUp) {
@@ -199,7 +221,7 @@ TEST_F(Acknowledged, SoDoTwoOnOldDisksThatHaveALeaderAndCannotCatchUp) {
   for (uint8_t port : {1, 2}) acceptor(port).damage_disk().restore(backups[port - 1]);
   for (uint8_t port : {1, 2, 4, 5}) acceptor(port).start();
   world.run_for(3s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   controller().intercept({});
   for (uint8_t port : {1, 2}) acceptor(port).kill();
 }
@@ -226,7 +248,7 @@ TEST_F(Acknowledged, SoDoTwoOnOldDisksThatHaveCaughtUpThroughALeader) {
   world.run_for(3s);
   for (uint8_t port : {0, 3}) acceptor(port).lose_power();
   world.run_for(3s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   controller().intercept({});
   for (uint8_t port : {1, 2}) acceptor(port).kill();
 }
@@ -248,12 +270,12 @@ TEST_F(Acknowledged, SoDoTwoOnEmptyDisksWhoseLeaderHasLostItsDiskToo) {
   }
   for (Machine* machine : {&controller(), &acceptor(1), &acceptor(2)}) machine->start();
   world.run_for(4s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   controller().intercept({});
   for (uint8_t port = 0; port < 6; ++port) acceptor(port).kill();
 }
 
-TEST_F(Acknowledged, SoDoThreeBesideOneThatDeniesIt) {
+TEST_F(Acknowledged, ItIsFinishedByThreeBesideOneThatDeniesIt) {
   publish_to(4);
   cut_the_power(/*down=*/{});
   for (uint8_t port : {0, 1, 2}) withhold<Detour>(acceptor(port));
@@ -262,15 +284,15 @@ TEST_F(Acknowledged, SoDoThreeBesideOneThatDeniesIt) {
     if (std::holds_alternative<RangeAdvert>(frame)) liar.inject(port, RangeAdvert{kSource});
     return !std::holds_alternative<RangeAdvert>(frame) && !std::holds_alternative<Detour>(frame);
   }});
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_it_to_be_finished();
 }
 
-// Two trees are too few to show a head, and the nodes that are ready stand in for the dead ones.
+// Two trees are too few to show a head, so only those two know of it.
 TEST_F(Acknowledged, SoDoTwoThatKeepRunningAndCannotTellTheOthers) {
   publish_to(4);
   for (Machine* machine : {&controller(), &acceptor(1), &acceptor(2)}) machine->lose_power();
   world.run_for(4s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   for (uint8_t port : {0, 3}) acceptor(port).kill();
 }
 
@@ -279,7 +301,7 @@ TEST_F(Acknowledged, SoDoTwoWhoseControllerIsUpAndReachesNoOthers) {
   for (uint8_t port : {4, 5}) world.network().set_cut(kController, Port(port), true);
   for (uint8_t port : {1, 2}) acceptor(port).lose_power();
   world.run_for(4s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   controller().intercept({});
   for (uint8_t port : {0, 3}) acceptor(port).kill();
 }
@@ -290,7 +312,7 @@ TEST_F(Acknowledged, SoDoTwoWhoseControllerHasRestartedAndCannotRecover) {
   controller().intercept({});
   controller().start();
   world.run_for(3s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   for (uint8_t port : {0, 3}) acceptor(port).kill();
 }
 
@@ -299,7 +321,7 @@ TEST_F(Acknowledged, SoDoTwoWhoseControllerIsPaused) {
   controller().set_paused(true);
   for (uint8_t port : {1, 2}) acceptor(port).lose_power();
   world.run_for(3s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   controller().intercept({});
   for (uint8_t port : {0, 3}) acceptor(port).kill();
 }
@@ -309,7 +331,7 @@ TEST_F(Acknowledged, SoDoTwoBesideTwoThatAnswerTheControllerAndStageNothing) {
   publish_to(4, /*others_hear_pings=*/true);
   for (uint8_t port : {1, 2}) acceptor(port).lose_power();
   world.run_for(3s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
   controller().intercept({});
   for (uint8_t port : {0, 3}) acceptor(port).kill();
 }
@@ -324,7 +346,40 @@ TEST_F(Acknowledged, SoDoTwoBesideTwoThatReachOnlyTheController) {
     }
   }
   world.run_for(3s);
-  EXPECT_THAT(ever_stale(), IsEmpty());
+  expect_a_stall_that_stops_nothing_else();
+  controller().intercept({});
+  for (uint8_t port : {0, 1, 2, 3}) acceptor(port).kill();
+}
+
+// They have decided it on the last copies of a block that has since been cut off.
+TEST_F(Acknowledged, AnEntryOnAFewSentinelsThatCannotPassItOnLeavesAllReady) {
+  publish_to(4);
+  const EntryPtr entry = acceptor(0).store().staged(kSource).front().entry;
+  std::vector<NodeId> holders;
+  for (const Sentinel& sentinel : controller().settings().sentinels) {
+    const NodeId node = sentinel.node;
+    if (holders.size() == 3 || node == kController || world.shape().port_to(kController, node))
+      continue;
+    holders.push_back(node);
+    withhold<Copy, Pulled>(world.machine(node));
+    for (NodeId parent : world.neighbours(node))
+      world.machine(parent).inject_copy(*world.shape().port_to(parent, node), *entry);
+  }
+  controller().lose_power();
+  world.run_for(5s);
+  for (NodeId node : holders) ASSERT_EQ(world.machine(node).delivered(kSource), Seq(2));
+  ASSERT_EQ(nodes_not_at(Seq(1)).size(), holders.size());
+  EXPECT_THAT(nodes_where(std::not_fn(is_ready)), IsEmpty());
+
+  for (NodeId node : holders) world.machine(node).kill();
+  world.machine(NodeId(42)).kill();
+  world.machine(NodeId(42)).start();
+  world.run_for(3s);
+  EXPECT_THAT(nodes_where([](Machine& node) {
+                const auto links = std::ranges::count(node.status().ports, true, &PortStatus::up);
+                return links >= 4 && !is_ready(node);
+              }),
+              IsEmpty());
   controller().intercept({});
   for (uint8_t port : {0, 1, 2, 3}) acceptor(port).kill();
 }
@@ -374,6 +429,8 @@ TEST_P(PowerCutWithoutTheController, EndsWithAllReadyIfItsNeighboursCanCatchUp) 
   cut_the_power(GetParam().second);
   world.run_for(5s);
   EXPECT_THAT(nodes_where(std::not_fn(is_ready)), IsEmpty());
+  EXPECT_THAT(nodes_where([](Machine& node) { return node.status().sources[0].abstains; }),
+              IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, PowerCutWithoutTheController,

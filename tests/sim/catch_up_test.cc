@@ -15,7 +15,10 @@ class CatchUpTest : public ScriptedWorld {
   explicit CatchUpTest(std::string_view shape = "3x3x3") : ScriptedWorld(shape) {}
 
   std::vector<uint32_t> unready() {
-    return nodes_where([](Machine& machine) { return machine.status().state != State::kReady; });
+    return nodes_where([](Machine& machine) {
+      const Status status = machine.status();
+      return status.state != State::kReady || status.sources[0].abstains;
+    });
   }
 
   bool abstains(uint8_t port) { return acceptor(port).status().sources[0].abstains; }

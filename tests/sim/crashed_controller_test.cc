@@ -86,6 +86,17 @@ class HiddenMessage : public ScriptedWorld {
     }
   }
 
+  bool is_settled_anywhere() {
+    return world.ledger().quorum_audit().settled(kSource) >= hidden_index;
+  }
+
+  void SetUp() override {
+    ScriptedWorld::SetUp();
+    hidden_index = controller().store().next(kSource);
+  }
+
+  Index hidden_index;
+
   std::vector<uint32_t> nodes_ready_at(Seq seq) {
     return nodes_where([&](Machine& machine) {
       return machine.status().state == State::kReady && machine.delivered(kSource) == seq;
@@ -93,20 +104,22 @@ class HiddenMessage : public ScriptedWorld {
   }
 };
 
-TEST_F(HiddenMessage, KeepsEveryNodeFromBeingReadyWhileItMayHaveBeenAcknowledged) {
+TEST_F(HiddenMessage, IsNotSettledWhileNodesAreReadyWithoutIt) {
   publish_and_cut_the_power(4);
   ASSERT_EQ(world.ledger().acknowledgements(), 2u);
   start_all_but({kController, acceptor(0).id(), acceptor(2).id()});
   for (int looks = 0; looks < 100; ++looks, world.run_for(50ms)) {
     if (looks == 50) controller().start();  // but it cannot recover
-    ASSERT_THAT(nodes_ready_at(Seq(1)), IsEmpty()) << looks;
+    ASSERT_FALSE(is_settled_anywhere()) << looks;
   }
+  EXPECT_GE(nodes_ready_at(Seq(1)).size(), world.shape().nodes() - 7);
+  EXPECT_NE(acceptor(1).status().sources[0].stall, "");
   world.repair();
   EXPECT_TRUE(world.settle(kCatchUpBound));
 }
 
 // The copies of the two acceptors that die never leave them.
-TEST_F(HiddenMessage, SoonEndsTheReadinessOfNodesThatNeverStopped) {
+TEST_F(HiddenMessage, IsSoonToldOfByItsHoldersAndLeavesAllReady) {
   for (uint8_t port : {4, 5}) world.network().set_extra_delay(kController, Port(port), 1h);
   for (uint8_t dying : {0, 2}) {
     acceptor(dying).intercept({.on_send = [](Port, const Frame& frame) {
@@ -121,17 +134,20 @@ TEST_F(HiddenMessage, SoonEndsTheReadinessOfNodesThatNeverStopped) {
   publish(1);
   ASSERT_EQ(world.ledger().acknowledgements(), 2u);
   for (Machine* dying : {&controller(), &acceptor(0), &acceptor(2)}) dying->lose_power();
-  world.run_for(2s);
-  EXPECT_THAT(nodes_ready_at(Seq(1)), IsEmpty());
+  world.run_for(3s);
+  EXPECT_FALSE(is_settled_anywhere());
+  EXPECT_EQ(nodes_ready_at(Seq(1)).size(), world.shape().nodes() - 3);
+  for (uint8_t holder : {1, 3}) EXPECT_NE(acceptor(holder).status().sources[0].stall, "");
 }
 
 // The acceptor that is down may have it too, and another may have come back on an old disk.
-TEST_F(HiddenMessage, DoesSoUntilTheControllerIsBackThoughOnlyTwoHaveIt) {
+TEST_F(HiddenMessage, WaitsForTheControllerIfOnlyTwoHaveIt) {
   prevent_termination();
   publish_and_cut_the_power(2);
   start_all_but({kController, acceptor(5).id()});
   world.run_for(kCatchUpBound);
-  EXPECT_THAT(nodes_ready_at(Seq(1)), IsEmpty());
+  EXPECT_FALSE(is_settled_anywhere());
+  EXPECT_EQ(nodes_ready_at(Seq(1)).size(), world.shape().nodes() - 2);
   for (Port port : world.ports()) world.network().set_cut(kController, port, false);
   controller().start();
   world.run_for(kCatchUpBound);
@@ -336,6 +352,10 @@ class PromiseThatFewHave : public ScriptedWorld {
   bool all_are_ready() {
     return nodes_where([](Machine& node) { return node.status().state != State::kReady; }).empty();
   }
+  bool all_are_ready_and_vote() {
+    return all_are_ready() &&
+           nodes_where([](Machine& node) { return node.status().sources[0].abstains; }).empty();
+  }
 };
 
 class PromiseThatFewOfSixHave : public PromiseThatFewHave {
@@ -345,17 +365,17 @@ class PromiseThatFewOfSixHave : public PromiseThatFewHave {
 
 TEST_F(PromiseThatFewOfSixHave, IsLeftOutIfOneHasIt) {
   cut_power_after_promises_of(1);
-  EXPECT_TRUE(all_are_ready());
+  EXPECT_TRUE(all_are_ready_and_vote());
 }
 
 TEST_F(PromiseThatFewOfSixHave, IsInheritedIfThreeHaveIt) {
   cut_power_after_promises_of(3);
-  EXPECT_TRUE(all_are_ready());
+  EXPECT_TRUE(all_are_ready_and_vote());
 }
 
 TEST_F(PromiseThatFewOfSixHave, IsInheritedFromTwoByThoseWhoNotedItsBid) {
   cut_power_after_promises_of(2);
-  EXPECT_TRUE(all_are_ready());
+  EXPECT_TRUE(all_are_ready_and_vote());
   expect_the_controller_to_go_on();
 }
 
@@ -363,7 +383,7 @@ TEST_F(PromiseThatFewOfSixHave, IsInheritedFromTwoByThoseWhoNotedItsBid) {
 TEST_F(PromiseThatFewOfSixHave, ThenReachesThoseWhoMissedTheBid) {
   for (uint8_t port : {4, 5}) acceptor(port).lose_power();
   cut_power_after_promises_of(2);
-  EXPECT_TRUE(all_are_ready());
+  EXPECT_TRUE(all_are_ready_and_vote());
   expect_the_controller_to_go_on();
 }
 
@@ -375,22 +395,23 @@ TEST_F(PromiseThatFewOfSixHave, DoesSoEvenIfThoseWhoNotedItKeepRunning) {
   controller().intercept({});
   for (uint8_t port : {4, 5}) acceptor(port).start();
   world.run_for(kCatchUpBound);
-  EXPECT_TRUE(all_are_ready());
+  EXPECT_TRUE(all_are_ready_and_vote());
   expect_the_controller_to_go_on();
 }
 
 using KnownIssueOfALonePromise = PromiseThatFewOfSixHave;
 
 // See journal/bug-promise-that-few-have.md.
-TEST_F(KnownIssueOfALonePromise, BesideADeadNeighbourNodesAreNotReadyUntilItIsBack) {
+TEST_F(KnownIssueOfALonePromise, BesideADeadNeighbourTheOthersAbstainUntilItIsBack) {
   cut_power_after_promises_of(1);
   for (Port port : world.ports()) acceptor(port.value).lose_power();
   for (uint8_t port = 0; port < 5; ++port) acceptor(port).start();
   world.run_for(2 * kCatchUpBound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready()), "all_are_ready");
+  EXPECT_TRUE(all_are_ready());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready_and_vote()), "all_are_ready_and_vote");
   acceptor(5).start();
   world.run_for(kCatchUpBound);
-  EXPECT_TRUE(all_are_ready());
+  EXPECT_TRUE(all_are_ready_and_vote());
 }
 
 // The controller and its first three neighbours have lost their disks. Those hear of each promise
@@ -455,7 +476,7 @@ class PromiseThatOneOfFiveHas : public PromiseThatFewHave {
 
 TEST_F(PromiseThatOneOfFiveHas, IsInheritedByThoseWhoNotedItsBid) {
   cut_power_after_promises_of(1);
-  EXPECT_TRUE(all_are_ready());
+  EXPECT_TRUE(all_are_ready_and_vote());
   expect_the_controller_to_go_on();
 }
 
@@ -468,7 +489,7 @@ class KnownIssueOfAPromiseWithoutABid
   KnownIssueOfAPromiseWithoutABid() : PromiseThatFewHave(GetParam().first) {}
 };
 
-TEST_P(KnownIssueOfAPromiseWithoutABid, NodesAreNotReadyUntilTheOthersAreForced) {
+TEST_P(KnownIssueOfAPromiseWithoutABid, TheOthersAbstainUntilTheyAreForced) {
   const uint8_t holders = GetParam().second;
   const Incarnation promised = acceptor(0).store().acceptor_state(kSource).promised;
   for (Port port; port.value < holders; ++port) world.network().reset(kController, port);
@@ -477,12 +498,13 @@ TEST_P(KnownIssueOfAPromiseWithoutABid, NodesAreNotReadyUntilTheOthersAreForced)
   for (Port port; port.value < holders; ++port) controller().inject(port, Lead{promised + 1});
   world.run_for(50ms);
   cut_power_and_start_all_but_the_controller();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready()), "all_are_ready");
+  EXPECT_TRUE(all_are_ready());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_are_ready_and_vote()), "all_are_ready_and_vote");
   EXPECT_THAT(nodes_not_at(Seq(1)), IsEmpty());
   for (uint8_t port = holders; port < world.shape().links(); ++port)
     EXPECT_TRUE(acceptor(port).force_recovery());
   world.run_for(kCatchUpBound);
-  EXPECT_TRUE(all_are_ready());
+  EXPECT_TRUE(all_are_ready_and_vote());
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, KnownIssueOfAPromiseWithoutABid,

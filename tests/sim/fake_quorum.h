@@ -6,15 +6,19 @@
 
 namespace toruscast::lab {
 
-// A quorum that has just confirmed all that the log has, and knows of nothing more.
+// A quorum that has just spoken. It has all that the log has, and no more unless it is told to.
 class FakeQuorum final : public Quorum {
  public:
   // Both must outlive it.
   FakeQuorum(const Store& store, const Time& now) : store_(store), now_(now) {}
 
+  void set_end(Index end) { end_ = end; }
+
   Index settled(Source source) const override { return store_.next(source) - 1; }
   Seq settled_seq(Source source) const override { return store_.delivered(source); }
-  std::optional<Time> fresh_as_of(Source) const override { return now_; }
+  std::optional<Time> fresh_as_of(Source source) const override {
+    return store_.next(source) > end_ ? std::optional(now_) : std::nullopt;
+  }
   std::optional<Time> fresh_as_of(Source,
                                   const std::function<bool(const EntryId&)>&) const override {
     return now_;
@@ -25,15 +29,18 @@ class FakeQuorum final : public Quorum {
   size_t size() const override { return 1; }
   size_t heard_since(Time) const override { return 1; }
   size_t covered_since(Source, Time) const override { return 1; }
-  Index held_by_quorum(Source source) const override { return settled(source); }
-  Index logged_elsewhere(Source source) const override { return settled(source); }
-  Index logged_elsewhere_before(Source, Time) const override { return {}; }
+  Index held_by_quorum(Source source) const override { return std::max(end_, settled(source)); }
+  Index logged_elsewhere(Source source) const override { return held_by_quorum(source); }
+  Index logged_elsewhere_before(Source source, Time time) const override {
+    return time > now_ ? logged_elsewhere(source) : Index();
+  }
   size_t dissenters(Source) const override { return 0; }
   void challenge() override {}
 
  private:
   const Store& store_;
   const Time& now_;
+  Index end_;
 };
 
 }  // namespace toruscast::lab

@@ -242,6 +242,7 @@ TEST(Gap, SkipsDoNotPutOffTheLeapThatBringsAMajority) {
 class Cornered : public testing::Test {
  protected:
   Cornered() {
+    node.quorum.set_end(Index(200));
     for (Port port; port.value < 5; ++port) node.reconnect(port);
   }
 
@@ -594,6 +595,7 @@ TEST_F(LeapOverStagedEntries, AChainOnEachSideOfAGapDoesNotStopTheNextLeap) {
 class Consent : public testing::Test {
  protected:
   Consent() {
+    node.quorum.set_end(Index(160));
     for (Port port; port.value < 6; ++port) node.reconnect(port);
     advertise(Index(100), Index(100));
     for (int i = 0; i < 10; ++i) node.turn(200ms);
@@ -628,7 +630,6 @@ TEST(Gap, ANodeIsNotReadyBeforeItHasDecidedAnEntryAfterIt) {
   }
   for (int i = 0; i < 10; ++i) node.turn(200ms);
   EXPECT_EQ(node.node->status(node.now).state, State::kCatchingUp);
-  EXPECT_FALSE(node.node->status(node.now).sources[0].has_caught_up);
 }
 
 // Parents that are catching up themselves name a head that is out of date at once, and trim as they
@@ -640,6 +641,7 @@ TEST_F(Consent, OutlastsAHeadThatWasOutOfDate) {
 }
 
 TEST_F(Consent, EndsOnceTheNodeHasCaughtUp) {
+  node.quorum.set_end(Index(100));
   node.turn(400ms);
   EXPECT_EQ(state(), State::kReady);
   advertise(Index(150), Index(160));

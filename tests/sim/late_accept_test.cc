@@ -230,8 +230,12 @@ TEST_F(KnownIssueOfADeadController, ItsLastMessagesWaitForItOrForTheFourthHolder
   cut_the_power_and_get_promises();
   restart_all_but_the_controller_and(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(nodes_not_at(Seq(4)), IsEmpty()), "nodes_not_at");
-  EXPECT_THAT(nodes_where([](Machine& node) { return node.status().state == State::kReady; }),
+  EXPECT_THAT(nodes_where([](Machine& node) {
+                return node.status().state != State::kReady ||
+                       node.quorum().settled_seq(kSource) > Seq(1);
+              }),
               IsEmpty());
+  EXPECT_NE(acceptor(1).status().sources[0].stall, "");
 }
 
 }  // namespace

@@ -168,13 +168,13 @@ TEST_F(ReimagedAcceptor, GetsItsLockBackIfTheRevocationCameBeforeItLostItsDisk) 
   EXPECT_TRUE(acceptor(0).store().staged(kSource).front().is_locked());
 }
 
-// This is a limit: three trees then carry the claim, which is more than the budget.
-TEST_F(ReimagedAcceptor, BelievesAFalseHeadIfThreeAreReimagedTogether) {
+// Three trees then carry the claim, which is more than the budget. But no sentinel bears it out.
+TEST_F(ReimagedAcceptor, PassesOnAFalseHeadThatStopsNobodyIfThreeAreReimagedTogether) {
   const auto unready = [](Machine& machine) { return machine.status().state != State::kReady; };
   silence(controller());
   reimage_together({acceptor(0).id(), acceptor(1).id(), acceptor(2).id()});
   leave_a_false_head();
-  EXPECT_EQ(nodes_where(unready).size(), world.nodes().size() - 1);
+  EXPECT_THAT(nodes_where(unready), IsEmpty());
 
   world.replace_controller(kSource);
   world.run_for(3s);
@@ -196,6 +196,19 @@ class ReimagedRack : public ReimagedAcceptor {
     ReimagedAcceptor::SetUp();
     publish(kMaxProposedEntries + 32);
   }
+
+  // Most of the sentinels have lost their disks, so no node can tell that it has all that was
+  // settled.
+  void expect_all_to_be_ready_only_once_forced() {
+    const Seq last = Seq(kMaxProposedEntries + 34);
+    EXPECT_TRUE(world.run_until([&] { return nodes_not_at(last).empty(); }, kCatchUpBound));
+    world.run_for(kMaxReadyAge);
+    EXPECT_THAT(nodes_where([](Machine& node) { return node.status().state == State::kReady; }),
+                IsEmpty());
+    for (NodeId node : world.nodes())
+      EXPECT_TRUE(world.machine(node).quorum().force(world.clock().now()));
+    EXPECT_TRUE(world.settle(kCatchUpBound));
+  }
 };
 
 // None of the controller's own trees can confirm another, so the history comes by the spare trees.
@@ -209,7 +222,7 @@ TEST_F(ReimagedRack, CatchesUpAroundItsRunningController) {
   std::erase(rack, kController);
   reimage_together(rack);
   publish(1);
-  EXPECT_TRUE(world.settle(kCatchUpBound));
+  expect_all_to_be_ready_only_once_forced();
 }
 
 // One node's word is not enough, so the operator has to vouch for the controller's disk.
@@ -227,7 +240,7 @@ TEST_F(ReimagedRack, WaitsToBeSeededIfOnlyTheControllerHasTheHistory) {
     acceptor(port).start();
   }
   publish(1);
-  EXPECT_TRUE(world.settle(kCatchUpBound));
+  expect_all_to_be_ready_only_once_forced();
 }
 
 class RepairedLiar : public MendedFault {

@@ -176,10 +176,10 @@ class Solo final : private Store, private Links {
   bool answers_pings = true;  // if so, pings do not reach the outbox
   mutable size_t looks_at_staged = 0;
 
+  FakeQuorum quorum{*this, now};
   SimDisk disk{1};
   std::unique_ptr<Log> log;
   std::unique_ptr<Node> node;
-  FakeQuorum quorum{*this, now};
 
  private:
   // The neighbours read all that they are sent at once.

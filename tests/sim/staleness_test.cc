@@ -1,7 +1,5 @@
 // A node that may be more than about a second behind does not say `ready`, and every other one
 // does.
-#include <gtest/gtest-spi.h>
-
 #include "tests/sim/scripted_world.h"
 #include "tests/sim/solo.h"
 
@@ -25,6 +23,7 @@ class StalenessWorld : public ScriptedWorld {
       world.publish(kSource, kMessageBytes);
       world.run_for(kPublishEvery);
       acknowledged_.try_emplace(controller().delivered(kSource), world.clock().now());
+      settled_.try_emplace(world.ledger().quorum_audit().settled(kSource), world.clock().now());
       for (NodeId node : world.nodes()) look_at(world.machine(node));
     }
   }
@@ -37,6 +36,11 @@ class StalenessWorld : public ScriptedWorld {
     most_behind_ms = std::max<int64_t>(most_behind_ms, behind / 1ms);
     if (machine.status().state == State::kReady) {
       most_behind_while_ready_ms = std::max<int64_t>(most_behind_while_ready_ms, behind / 1ms);
+      const auto missed = settled_.lower_bound(machine.store().durable_next(kSource));
+      if (missed != settled_.end()) {
+        most_behind_settled_while_ready_ms = std::max<int64_t>(
+            most_behind_settled_while_ready_ms, (world.clock().now() - missed->second) / 1ms);
+      }
     } else {
       ever_unready.insert(machine.id().value);
     }
@@ -74,7 +78,17 @@ class StalenessWorld : public ScriptedWorld {
     }});
   }
 
+  // What has not yet been settled shows only once the sentinels' late news of it has come. The
+  // nearest three of them are themselves a few slow hops from the controller.
+  void expect_it_to_be_noticed_for_good() {
+    most_behind_while_ready_ms = 0;
+    run(3s);
+    EXPECT_LT(most_behind_while_ready_ms, 2500);
+  }
+
   void TearDown() override {
+    RecordProperty("most_behind_settled_while_ready_ms",
+                   static_cast<int>(most_behind_settled_while_ready_ms));
     RecordProperty("most_behind_while_ready_ms", static_cast<int>(most_behind_while_ready_ms));
     world.repair();
     EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
@@ -83,10 +97,12 @@ class StalenessWorld : public ScriptedWorld {
 
   int64_t most_behind_ms = 0;
   int64_t most_behind_while_ready_ms = 0;
+  int64_t most_behind_settled_while_ready_ms = 0;
   std::set<uint32_t> ever_unready;
 
  private:
   std::map<Seq, Time> acknowledged_;
+  std::map<Index, Time> settled_;
 };
 
 class Staleness : public StalenessWorld {
@@ -202,8 +218,7 @@ TEST_F(Staleness, NodesThatWakeTogetherBehindSilentCablesDoNotReassureEachOther)
   EXPECT_LT(most_behind_while_ready_ms, 2000);
 }
 
-// The controller's side has just a majority of its neighbours, and goes on without the other two.
-// Those have lost their links to it, and the liars lie on further trees of some nodes.
+// The links between the two sides are silent, and the liars are on the far one.
 class PartitionedWorld : public StalenessWorld {
  protected:
   using StalenessWorld::StalenessWorld;
@@ -221,32 +236,39 @@ class PartitionedWorld : public StalenessWorld {
   }
 };
 
-struct StalenessBehindAPartition : PartitionedWorld {
-  StalenessBehindAPartition() : PartitionedWorld("4x4x4") {}
+// The parameter is the shape. One plane is cut off, with as many liars in it as the budget allows,
+// and two more.
+struct StalenessBehindAPartition : PartitionedWorld, testing::WithParamInterface<const char*> {
+  StalenessBehindAPartition() : PartitionedWorld(GetParam()) {}
+
+  bool is_in_plane(NodeId node, uint32_t x) const {
+    return node.value % world.shape().side(0) == x;
+  }
+  std::vector<uint32_t> liars() {
+    std::vector<uint32_t> found = nodes_where([&](Machine& m) { return is_in_plane(m.id(), 1); });
+    found.resize(world.shape().max_fault_budget() + 2);
+    return found;
+  }
 };
 
-TEST_F(StalenessBehindAPartition, TwoLiarsKeepNobodyReady) {
-  run_beside({17, 19}, [](NodeId node) { return node.value < 16; });
-  EXPECT_LT(most_behind_while_ready_ms, 3500);
+TEST_P(StalenessBehindAPartition, LiarsKeepNobodyReady) {
+  run_beside(liars(), [&](NodeId node) { return !is_in_plane(node, 1); });
+  EXPECT_GT(controller().quorum().settled_seq(kSource), Seq(100));
+  EXPECT_LE(most_behind_while_ready_ms, 2000);
 }
 
-struct StalenessOnFiveLinks : PartitionedWorld {
-  StalenessOnFiveLinks() : PartitionedWorld("3x3x2") {}
-  static bool is_near(NodeId node) { return node.value % 3 == 0; }
-};
-
-TEST_F(StalenessOnFiveLinks, OneLiarBehindAPartitionKeepsNobodyReady) {
-  run_beside({4}, is_near);
-  EXPECT_LT(most_behind_while_ready_ms, 3500);
+// The far side is a quorum, so it stays ready. The controller goes on with a majority of its
+// neighbours, but nothing that it sends passes for settled, and it says that it is not ready.
+TEST_P(StalenessBehindAPartition, NothingSettlesThatAReadyNodeLacks) {
+  run_beside(liars(), [&](NodeId node) { return is_in_plane(node, 0); });
+  EXPECT_EQ(most_behind_settled_while_ready_ms, 0);
+  EXPECT_LE(controller().quorum().settled_seq(kSource), Seq(1));
+  EXPECT_NE(controller().status().state, State::kReady);
 }
 
-// See journal/bug-ready-behind-a-partition.md.
-using KnownIssueOfFiveLinks = StalenessOnFiveLinks;
-
-TEST_F(KnownIssueOfFiveLinks, TwoLiarsBehindAPartitionKeepNodesReady) {
-  run_beside({4, 10}, is_near);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most_behind_while_ready_ms, 3500), "most_behind_while_ready");
-}
+INSTANTIATE_TEST_SUITE_P(Shapes, StalenessBehindAPartition,
+                         testing::Values("3x3x2", "4x4x4", "3x3x3x2", "3x3x3x3"),
+                         [](const auto& info) { return std::string(info.param); });
 
 // Node 13 of an idle cluster, whose first neighbours may fall silent.
 class StalenessWhileIdle : public testing::Test {
@@ -323,8 +345,9 @@ TEST_F(StalenessOnALongTorus, NodesWithQuickCablesBehindASlowCutAreNotReady) {
   cap_links_into(is_beyond_the_cut, 10'000);
   run(7s);
   EXPECT_GT(most_behind_ms, 3000);
-  EXPECT_LT(most_behind_while_ready_ms, 2000);
-  for (const uint32_t node : ever_unready) EXPECT_TRUE(is_beyond_the_cut(NodeId(node))) << node;
+  EXPECT_LT(most_behind_settled_while_ready_ms, 2000);
+  expect_it_to_be_noticed_for_good();
+  EXPECT_NE(controller().status().state, State::kReady);
 }
 
 // The links are idle, and the nodes at the cut know that they lag. Those behind them must learn it.
@@ -353,24 +376,26 @@ TEST_F(StalenessOnALongTorus, SmallDelaysThatBeganWhileIdleAddUpOnceTrafficHasAr
   world.run_for(2s);
   delay_the_long_axis(400ms);
   run(4s);
-  most_behind_while_ready_ms = 0;
+  most_behind_settled_while_ready_ms = 0;
   run(2s);
   EXPECT_GT(most_behind_ms, 2500);
-  EXPECT_LT(most_behind_while_ready_ms, 1000);
+  EXPECT_LT(most_behind_settled_while_ready_ms, 1000);
+  expect_it_to_be_noticed_for_good();
 }
 
 // The parameters are the delay of each link, and how long it lasts before the first message.
 class StalenessAfterALull : public StalenessOnALongTorus,
                             public testing::WithParamInterface<std::tuple<Duration, Duration>> {};
 
-TEST_P(StalenessAfterALull, IsNoticedBeforeTheFirstCopyArrives) {
+TEST_P(StalenessAfterALull, LeavesNoNodeReadyThatLacksWhatIsSettled) {
   const auto [delay, lull] = GetParam();
   world.run_for(2s);
   delay_the_long_axis(delay);
   world.run_for(lull);
   run(7s);
   EXPECT_GT(most_behind_ms, 6 * delay / 1ms);
-  EXPECT_LT(most_behind_while_ready_ms, lull >= 1s ? 1000 : 2000);
+  EXPECT_LT(most_behind_settled_while_ready_ms, lull >= 1s ? 1000 : 2000);
+  expect_it_to_be_noticed_for_good();
 }
 
 INSTANTIATE_TEST_SUITE_P(, StalenessAfterALull,

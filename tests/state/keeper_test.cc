@@ -407,40 +407,51 @@ TEST(Lookup, AFalseStampStopsNoTopicOfAnotherSourceAtANodeThatHasMissedNothing) 
   EXPECT_TRUE(get_beside_an_unproven_rival(false).value_or(std::nullopt));
 }
 
-// See journal/bug-old-config-after-a-skip.md. The node has restarted, and cannot catch up on a
-// stream that its compromised controller has left unfinished.
-TEST(KnownIssue, AStalledStreamStopsTheTopicsOfOthersAtANodeThatHasRestarted) {
+// Source 2 may not publish the topic, and its compromised controller keeps the node from being
+// ready on it.
+class LookupBesideAStalledStream : public testing::TestWithParam<State> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(node.deliver(author.publish("routes", "table", "value")));
+    status.sources[1].state = GetParam();
+    status.sources[1].delivered = Seq(1);
+    status.sources[1].age = kUnknownAge;
+  }
+  Result<std::optional<Found>> get(const char* key, std::optional<Source> source = std::nullopt) {
+    return look_up({"routes", slot_of("routes", key), source, /*wants_certain_absence=*/true},
+                   status, settings, *node.keeper);
+  }
+
   Author author;
   Holder node;
-  ASSERT_TRUE(node.deliver(author.publish("routes", "table", "value")));
   const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
   Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
-  status.sources[1].state = State::kCatchingUp;
-  status.sources[1].delivered = Seq(1);
-  status.sources[1].has_caught_up = false;
+};
 
-  Question question{"routes", slot_of("routes", "table")};
-  const auto get = [&] { return look_up(question, status, settings, *node.keeper); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get()) << get().error(), "catching-up on source 2");
-  question.source = kKeeping;
-  EXPECT_TRUE(get().value_or(std::nullopt));
+TEST_P(LookupBesideAStalledStream, GivesTheKeysOfOthersAndDeniesNone) {
+  EXPECT_TRUE(get("table").value_or(std::nullopt));
+  EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/false, status, settings), 0s);
+  EXPECT_FALSE(get("none"));
 }
 
-// A compromised controller and one liar can make a node that has run all along say so.
-TEST(KnownIssue, AStreamThatIsBehindRetentionStopsTheTopicsOfOthers) {
-  Author author;
-  Holder node;
-  ASSERT_TRUE(node.deliver(author.publish("routes", "table", "value")));
-  const Settings settings{.controllers = {kController, {Source(2), NodeId(2), {"launch"}}}};
-  Status status{.sources = {{.source = kKeeping}, {.source = Source(2)}}};
-  status.sources[1].state = State::kBehindRetention;
-
-  Question question{"routes", slot_of("routes", "table")};
-  const auto get = [&] { return look_up(question, status, settings, *node.keeper); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get()) << get().error(), "on source 2");
-  question.source = kKeeping;
-  EXPECT_TRUE(get().value_or(std::nullopt));
+TEST_P(LookupBesideAStalledStream, NeedsTheSourceNamedUnlessAQuorumHasTheSameConfig) {
+  status.table_age = kUnknownAge;
+  ASSERT_FALSE(get("table"));
+  EXPECT_NE(get("table").error().find("on source 2"), std::string::npos);
+  EXPECT_TRUE(get("table", kKeeping).value_or(std::nullopt));
 }
+
+TEST_P(LookupBesideAStalledStream, DeniesAKeyOnceTheNodeHasAllThatIsSettled) {
+  status.sources[1].age = 300ms;
+  ASSERT_TRUE(get("none"));
+  EXPECT_FALSE(*get("none"));
+  EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/true, status, settings), 300ms);
+  status.table_age = kUnknownAge;
+  EXPECT_FALSE(get("none"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, LookupBesideAStalledStream,
+                         testing::Values(State::kCatchingUp, State::kBehindRetention));
 
 TEST(Notary, AnOldConfigFromBeforeTheFirstMessageDropsNothing) {
   Author author;

@@ -1,0 +1,220 @@
+#include "node/readiness.h"
+
+#include <algorithm>
+
+namespace toruscast {
+namespace {
+
+// A review looks at every stream, so most steps make none. It comes sooner while it may find that
+// the node has caught up.
+constexpr Duration kReviewInterval = 200ms;
+constexpr Duration kReviewIntervalWhileBehind = 20ms;
+// A stream that has decided nothing for this long has stopped, and is no longer on its way.
+constexpr Duration kStoppedAfter = kMaxLag / 2;
+// If the other neighbours of a controller are up, one that has restarted catches up within this.
+constexpr Duration kCatchUpPatience = 3s;
+// A controller raises the alarm once an entry of its log has not settled for this long.
+constexpr Duration kSettlePatience = 5s;
+
+}  // namespace
+
+Readiness::Readiness(const Context& context, std::span<Stream* const> streams)
+    : context_(context), started_(context.now), lateness_(streams.size()) {
+  for (const Stream* stream : streams) {
+    tracks_.push_back({.stream = stream, .awaited_since = started_});
+    if (stream->controller().node == context.settings.self) own_stream_ = stream;
+  }
+}
+
+Duration Readiness::age(std::optional<Time> as_of, Time now) const {
+  return as_of ? std::max(now - *as_of, Duration()) : kUnknownAge;
+}
+
+Duration Readiness::age(const Stream& stream, Time now) const {
+  return age(context_.quorum->fresh_as_of(stream.source()), now);
+}
+
+// A stream that has stopped may leave entries that can never spread, with a dead controller's
+// neighbours or on a few sentinels. So the word of either counts only while it moves. But a node
+// that has just started obeys the sentinels that it hears all the same, since a quorum may have
+// come back from a backup with it.
+Index Readiness::known_end(Track& track, Time now) const {
+  const Stream& stream = *track.stream;
+  const auto logged_before = [&](Time time) {
+    return context_.quorum->logged_elsewhere_before(stream.source(), time);
+  };
+  const Index logged = logged_before(now + kMaxLag);
+  if (logged > std::exchange(track.logged, logged)) track.logged_at = now;
+  // planted: a-stopped-stream-keeps-nodes-unready
+  const bool counts = now < track.logged_at + kMaxReadyAge ||
+                      (!track.has_kept_up && logged > logged_before(now - kMaxReadyAge));
+  return std::max(counts ? logged : Index(),
+                  stream.has_moved_since(now - kStoppedAfter) ? stream.head() : Index());
+}
+
+Readiness::Track Readiness::advance(Track track, Time now) const {
+  const Index end = known_end(track, now);
+  const Index next = context_.store.durable_next(track.stream->source());
+  // planted: old-statements-keep-a-node-ready
+  const bool is_fresh = age(*track.stream, now) <= kMaxReadyAge;
+  // The entry may have been known since just after the review before.
+  const bool is_overdue = now - track.awaited_since >= kMaxLag - kReviewInterval;
+
+  track.awaited = std::min(track.awaited, end);
+  if (next > track.awaited) {
+    const bool was_in_time = next > end || track.keeps_up || (track.was_fresh && !is_overdue);
+    track.awaited = end;
+    track.awaited_since = now;
+    track.was_fresh = is_fresh;
+    track.keeps_up = is_fresh && was_in_time;
+  } else {
+    track.keeps_up = track.keeps_up && is_fresh && !is_overdue;
+  }
+  track.has_kept_up = track.has_kept_up || track.keeps_up;
+  return track;
+}
+
+// A node that is catching up is late anyway, and must not stay so once it has drawn level.
+void Readiness::note_lateness(size_t place, Time now) {
+  const Stream& stream = *tracks_[place].stream;
+  auto& [lacked, is_late_until] = lateness_[place];
+  if (!tracks_[place].keeps_up) {
+    lacked.fill({now, Index()});
+  } else if (now >= lacked[0].first + kMaxLag / 2) {
+    std::shift_right(lacked.begin(), lacked.end(), 1);
+    lacked[0] = {now, stream.next()};
+  }
+  for (const auto& [time, index] : lacked) {
+    if (index == Index() || index == stream.next()) continue;
+    // planted: late-statements-go-unnoticed
+    if (context_.quorum->logged_elsewhere_before(stream.source(), time - kMaxLag) >= index)
+      is_late_until = now + kMaxReadyAge;
+  }
+}
+
+void Readiness::step(Time now) {
+  if (now < review_at_) return;
+  bool is_catching_up = false;
+  for (size_t place = 0; place < tracks_.size(); ++place) {
+    const Track& track = tracks_[place] = advance(tracks_[place], now);
+    note_lateness(place, now);
+    is_catching_up |= track.was_fresh && !track.keeps_up;
+  }
+  if (own_stream_ != nullptr) note_own_progress(now);
+  review_at_ = now + (is_catching_up ? kReviewIntervalWhileBehind : kReviewInterval);
+}
+
+// With fewer it can deliver nothing in time, and it knows so sooner than its statements grow old.
+bool Readiness::has_quick_links() const {
+  const size_t quick = std::ranges::count_if(context_.ports, [this](Port port) {
+    // planted: slow-links-go-unnoticed
+    return context_.port_status[port.value].up && context_.round_trips.delay(port) < kMaxLag;
+  });
+  return quick >= context_.settings.shape.majority();
+}
+
+Verdict Readiness::verdict(size_t place, const Status& status, Time now) const {
+  const Track& track = tracks_[place];
+  const SourceStatus& source = status.sources[place];
+  const Stream& stream = *track.stream;
+  const EntryPtr newest = context_.store.newest(stream.source());
+  if (stream.is_past_fence()) return Verdict::kPastFence;
+  if (stream.is_behind_retention()) return Verdict::kBehindRetention;
+  // The sentinels of one epoch know nothing of what was sent in another.
+  if (stream.controller().has_ended(context_.settings.epoch, newest.get()))
+    return Verdict::kEpochEnded;
+  if (source.delivered < source.resume_after) return Verdict::kLacksEarlierEpoch;
+
+  if (stream.is_contradicted() || stream.is_after_gap()) return Verdict::kBehind;
+  if (status.disk_wait >= kMaxLag && source.lag_entries > 0) return Verdict::kBehind;
+  if (!has_quick_links()) return Verdict::kFewLinks;
+  // planted: ready-before-catching-up
+  if (advance(track, now).keeps_up)
+    return now < lateness_[place].is_late_until ? Verdict::kLate : Verdict::kReady;
+  return status.has_quorum ? Verdict::kBehind : Verdict::kNoQuorum;
+}
+
+// The wait keeps the first few sentinels that a starting node hears from passing for all of them.
+bool Readiness::has_all_within_reach(const Track& track, Time now) const {
+  const Source source = track.stream->source();
+  const size_t liars = context_.settings.fault_budget;
+  const size_t heard = context_.quorum->heard_since(now - kMaxReadyAge);
+  const size_t level = context_.quorum->covered_since(source, now - kMaxReadyAge);
+  return now >= started_ + kMaxReadyAge && level > liars && level + liars >= heard;
+}
+
+void Readiness::judge(Status& status, Time now) const {
+  const Quorum& quorum = *context_.quorum;
+  status.has_quorum = quorum.heard_since(now - kMaxReadyAge) >= quorum.size();
+  status.table_age = age(quorum.has_same_table_as_of(), now);
+  status.sources_age = age(quorum.knows_all_sources_as_of(), now);
+  status.unknown_source = quorum.unknown_source();
+  if (status.paused) status.worsen(State::kCatchingUp, "this node has been paused");
+  if (status.disk_wait >= kMaxLag) {
+    status.worsen(State::kCatchingUp, fmt::format("a write has been waiting for the disk for {} s",
+                                                  status.disk_wait / 1s));
+  }
+
+  for (size_t place = 0; place < tracks_.size(); ++place) {
+    const Track& track = tracks_[place];
+    SourceStatus& source = status.sources[place];
+    source.age = age(*track.stream, now);
+    source.verdict = verdict(place, status, now);
+    source.state = state_of(source.verdict);
+    source.has_all_within_reach =
+        source.verdict == Verdict::kNoQuorum && has_all_within_reach(track, now);
+    if (source.state != State::kReady) {
+      status.worsen(source.state, source.obstacle());
+    } else if (source.stuck_for > 0s) {
+      source.stall = fmt::format(
+          "source {} has stopped at an entry that no sentinel has delivered; bring up its "
+          "controller and that one's neighbours",
+          source.source);
+    }
+    // The source's own state stays as it is, since its newest messages are all here.
+    if (std::ranges::any_of(context_.store.holes(source.source), &Hole::is_open)) {
+      status.worsen(
+          State::kCatchingUp,
+          fmt::format("fetching old entries of source {} that the log lacks; if no node that is up "
+                      "has them and no other will return with them, run `toruscast skip-gap`",
+                      source.source));
+    }
+  }
+  if (own_stream_ != nullptr) judge_own_progress(status, now);
+}
+
+// The node lacks a voice, and no message. But an operator restarts the next neighbour of a running
+// controller once this one is ready, and that would stop the stream.
+void Readiness::judge_abstention(Status& status, size_t place, std::string advice, Time now) const {
+  SourceStatus& source = status.sources[place];
+  source.abstains = true;
+  const bool has_waited = now >= started_ + kCatchUpPatience;
+  if (has_waited) source.stall = advice;
+  // Its silence may be why the source is not ready, so its advice must not be hidden by that.
+  if (source.state != State::kReady && status.reason == source.obstacle())
+    status.reason += "; " + advice;
+  const Port controller = *tracks_[place].stream->source_port();
+  if (!has_waited || context_.port_status[controller.value].up)
+    status.worsen(State::kCatchingUp, std::move(advice));
+}
+
+void Readiness::note_own_progress(Time now) {
+  const Index settled = context_.quorum->settled(own_stream_->source());
+  if (settled < unsettled_) return;
+  unsettled_ = own_stream_->next() - 1;
+  unsettled_since_ = settled < unsettled_ ? std::optional(now) : std::nullopt;
+}
+
+// Other nodes are ready without what is not settled, so only the controller can tell of that.
+void Readiness::judge_own_progress(Status& status, Time now) const {
+  if (!status.has_quorum || !unsettled_since_ || now < *unsettled_since_ + kSettlePatience) return;
+  const Source own = own_stream_->source();
+  SourceStatus& source = *std::ranges::find(status.sources, own, &SourceStatus::source);
+  source.stall = fmt::format(
+      "what source {} has sent after seq {} has not reached a quorum of the sentinels in {} s; "
+      "see `toruscast torus`",
+      own, context_.quorum->settled_seq(own), (now - *unsettled_since_) / 1s);
+  status.worsen(State::kCatchingUp, source.stall);
+}
+
+}  // namespace toruscast

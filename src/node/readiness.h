@@ -1,0 +1,72 @@
+// Decides whether this node is ready, and how old its knowledge of each stream may be.
+#pragma once
+
+#include "broadcast/quorum.h"
+#include "broadcast/stream.h"
+
+namespace toruscast {
+
+// The rule: a node is ready on a stream while it has all that was settled kMaxReadyAge ago, and has
+// not lacked for kMaxLag an entry that is known to be on its way. No controller and no neighbour of
+// one has a say in that, so a stream that has stopped leaves every node ready that has what there
+// is. docs/readiness.md has the argument.
+class Readiness {
+ public:
+  // The streams must outlive it, and the statuses that it is shown list them in the same order.
+  Readiness(const Context& context, std::span<Stream* const> streams);
+
+  // At the end of each step. It needs none of its own, since judge() takes the time into account.
+  void step(Time now);
+
+  // Fills in the verdict on each source, and lowers the node's state to the worst of them.
+  void judge(Status& status, Time now) const;
+  // For a neighbour of the stream's controller that has yet to catch up with the other neighbours.
+  // `advice` says what it waits for.
+  void judge_abstention(Status& status, size_t place, std::string advice, Time now) const;
+
+ private:
+  struct Track {
+    const Stream* stream;
+    // The stream was known to reach this far at that time. The two move on once it is on disk.
+    Index awaited;
+    Time awaited_since;
+    bool was_fresh = false;  // at that time
+    // It has been fresh since it last reached an awaited entry within kMaxLag.
+    bool keeps_up = false;
+    bool has_kept_up = false;  // at some time in this run
+    // How far the sentinels have logged, and when that last rose.
+    Index logged;
+    Time logged_at;
+  };
+
+  // News from behind slow links comes no sooner than the entries, so only its date shows the lag.
+  struct Lateness {
+    // The log lacked each entry at its time, unless that entry is 0. The newest comes first.
+    std::array<std::pair<Time, Index>, 8> lacked{};
+    Time is_late_until;
+  };
+
+  Duration age(std::optional<Time> as_of, Time now) const;
+  Duration age(const Stream& stream, Time now) const;
+  Index known_end(Track& track, Time now) const;
+  Track advance(Track track, Time now) const;
+  bool has_quick_links() const;
+  void note_lateness(size_t place, Time now);
+  Verdict verdict(size_t place, const Status& status, Time now) const;
+  bool has_all_within_reach(const Track& track, Time now) const;
+  void note_own_progress(Time now);
+  void judge_own_progress(Status& status, Time now) const;
+
+  const Context& context_;
+  const Time started_;
+  std::vector<Track> tracks_;
+  std::vector<Lateness> lateness_;  // in the same order
+  Time review_at_;
+
+  // On a controller: an entry of its own that is not settled, and when the log had it.
+  const Stream* own_stream_ = nullptr;
+  Index unsettled_;
+  std::optional<Time> unsettled_since_;
+};
+
+}  // namespace toruscast
