@@ -12,6 +12,9 @@ constexpr std::string_view kForked = "this controller has forked, and has stoppe
 constexpr std::string_view kNoQuorum =
     "the message is sent, but is not settled, because this controller hears no quorum of the "
     "sentinels; see its status";
+constexpr std::string_view kStalled =
+    "the message is sent, but is not settled, because it does not reach a quorum of the sentinels; "
+    "see `toruscast torus`";
 
 }  // namespace
 
@@ -36,10 +39,12 @@ std::optional<Reply> Session::answer_to(Unanswered publish, Time now) const {
   const Source own = *core_.node().own_source();
   if (is_done(publish)) return reply::Acknowledged{own, Seq(publish.seq)};
   if (core_.node().is_forked_controller()) return reply::Unknown{kForked};
-  if (Seq(publish.seq) <= core_.log().delivered(own) &&
-      core_.assembly().quorum().last_heard() < now - kQuorumPatience) {
-    return reply::Unknown{kNoQuorum};
-  }
+  if (Seq(publish.seq) > core_.log().delivered(own)) return std::nullopt;
+  const quorum::QuorumService& quorum = core_.assembly().quorum();
+  if (quorum.last_heard() < now - kQuorumPatience) return reply::Unknown{kNoQuorum};
+  // If the sentinels have fallen silent, the rule above applies soon, and names the right cause.
+  if (quorum.has_stopped_settling(own) && quorum.last_heard() >= now - kFreshFor)
+    return reply::Unknown{kStalled};
   return std::nullopt;
 }
 

@@ -39,13 +39,17 @@ std::optional<Time> QuorumService::fresh_as_of(
   return quorum_time(times);
 }
 
-std::optional<Time> QuorumService::as_of(const Agreement& agreement) const {
+SentinelTimes QuorumService::times_of(const Agreement& agreement) const {
   SentinelTimes times = agreement.earlier_as_of;
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
     if (agreement.newest[sentinel])
       times[sentinel] = std::max(times[sentinel], newest_as_of_[sentinel]);
   }
-  return quorum_time(times);
+  return times;
+}
+
+std::optional<Time> QuorumService::as_of(const Agreement& agreement) const {
+  return quorum_time(times_of(agreement));
 }
 
 std::optional<Time> QuorumService::knows_all_sources_as_of() const { return as_of(known_sources_); }
@@ -100,6 +104,24 @@ Time QuorumService::last_heard() const {
   return as_of({SentinelSet().set(), earlier_as_of_}).value_or(started_ - suspended_);
 }
 
+bool QuorumService::has_stopped_settling(Source source) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  return stream && (*stream)->reviews_without_progress >= kReviewsUntilStopped &&
+         (*stream)->unsettled_after == (*stream)->tracker.settled();
+}
+
+// What is settled would not do as the measure, since it stands still once too many are behind. So
+// an entry also counts if no quorum is without it. Fewer holders may be a stalled stream's corner.
+Index QuorumService::common_end(const StreamTracker& tracker, SentinelSet among) const {
+  std::array<Index, kMaxSentinels> held{};
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    if (among[sentinel]) held[sentinel] = tracker.newest(static_cast<SentinelId>(sentinel)).held;
+  }
+  const size_t holders =
+      std::max(remotes_.size() - settings_.sentinel_quorum, settings_.fault_budget) + 1;
+  return std::max(tracker.settled(), reached_by(holders, held));
+}
+
 Index QuorumService::claimed_by(size_t count, Source source,
                                 Index (*field)(const Position&)) const {
   const std::optional<Stream>* stream = streams_.find(source);
@@ -151,7 +173,7 @@ QuorumStatus QuorumService::status(Time now) const {
     each.has_lost_disk = doubters_[sentinel];
     each.has_other_table = !same_table_.newest[sentinel];
     for (const auto& [source, stream] : streams_) {
-      each.is_behind |= stream->tracker.newest(sentinel).held < stream->settled_before[0];
+      each.is_behind |= stream->tracker.newest(sentinel).held < stream->common_before[0];
     }
   }
   return status;

@@ -137,6 +137,9 @@ void QuorumService::take_statement(SentinelId sentinel) {
          return shows_old_config(position);
        }));
   doubters_[sentinel] = std::ranges::any_of(statement.positions, &Position::in_doubt);
+  const bool may_have_forgotten =
+      doubters_[sentinel] && std::ranges::all_of(statement.positions, &Position::in_doubt);
+  note(known_by_sound_, known_sources_.newest[sentinel] && !may_have_forgotten);
 
   auto next = statement.positions.begin();
   for (auto& [source, stream] : streams_) {
@@ -192,16 +195,23 @@ Time QuorumService::update_streams(Time now) {
 
 // If it waited for a whole quorum of sound sentinels, six that were reimaged together would wait
 // for each other. So those in doubt may make up the number, beside enough sound ones to include an
-// honest member of every quorum.
+// honest member of every quorum. It may also have forgotten a stream that its config lacks, so only
+// those count that name no such stream.
 void QuorumService::end_doubts() {
   if (!doubters_[*self_]) return;
   const size_t count = remotes_.size();
   const size_t sound =
       std::min(count - settings_.sentinel_quorum + settings_.fault_budget + 1, count - 1);
+  const SentinelTimes known = times_of(known_sources_);
+  const SentinelTimes known_by_sound = times_of(known_by_sound_);
   for (const Source source : issuer_->doubted()) {
     const StreamTracker& tracker = (*streams_.find(source))->tracker;
     SentinelTimes all = tracker.covered_as_of(store_, newest_as_of_, /*trusting=*/true);
     SentinelTimes others = tracker.covered_as_of(store_, newest_as_of_, /*trusting=*/false);
+    for (size_t sentinel = 0; sentinel < count; ++sentinel) {
+      all[sentinel] = std::min(all[sentinel], known[sentinel]);
+      others[sentinel] = std::min(others[sentinel], known_by_sound[sentinel]);
+    }
     all[*self_] = Time::max();
     others[*self_] = Time::min();
     const bool has_enough = forced_quorum_ || sound == 0 || reached_by(sound, others) > Time::min();
@@ -255,8 +265,14 @@ void QuorumService::review(Time now) {
   }
   if (now < review_at_) return;
   review_at_ = now + kBehindAfter;
+  const SentinelSet running = heard(now);
   for (auto& [source, stream] : streams_) {
-    stream->settled_before = {stream->settled_before[1], stream->tracker.settled()};
+    stream->common_before = {stream->common_before[1], common_end(stream->tracker, running)};
+    const Index settled = stream->tracker.settled();
+    stream->reviews_without_progress =
+        stream->unsettled_after == settled ? stream->reviews_without_progress + 1 : 0;
+    stream->unsettled_after =
+        store_.next(source) > settled + 1 ? std::optional(settled) : std::nullopt;
   }
 }
 

@@ -15,7 +15,7 @@ struct SentinelStatus {
   NodeId node;
   std::optional<Duration> age;  // of its newest word that this node can date
   bool has_lost_disk = false;   // and has not yet caught up in every stream
-  bool is_behind = false;       // it lacks entries that have been settled for some seconds
+  bool is_behind = false;       // it lacks entries that many others have had for some seconds
   bool has_other_table = false;
 
   bool is_heard() const { return age && *age <= kFreshFor; }
@@ -77,6 +77,8 @@ class QuorumService final : public Service, public Quorum {
   // When a quorum of the sentinels were last known to be running, whatever they held. It is the
   // time of the start until they have been heard.
   Time last_heard() const;
+  // This log has more of the source than is settled, and nothing of it has settled for some time.
+  bool has_stopped_settling(Source source) const;
   // If so, what it has found settled or fresh may rest on less than a quorum.
   bool was_ever_forced() const { return was_ever_forced_; }
   QuorumStatus status(Time now) const;
@@ -97,8 +99,10 @@ class QuorumService final : public Service, public Quorum {
   };
   struct Stream {
     StreamTracker tracker;
-    Index awaited;  // the last entry that somebody waits for
-    std::array<Index, 2> settled_before{};
+    Index awaited;                         // the last entry that somebody waits for
+    std::array<Index, 2> common_before{};  // common_end() at the last two reviews
+    std::optional<Index> unsettled_after;  // at the last review, if the log had more
+    int reviews_without_progress = 0;
   };
   // An entry that somebody waits for, and when this node first saw it unsettled.
   struct Wait {
@@ -108,7 +112,9 @@ class QuorumService final : public Service, public Quorum {
 
   size_t quorum() const { return forced_quorum_.value_or(settings_.sentinel_quorum); }
   std::optional<Time> quorum_time(const SentinelTimes& times) const;
+  SentinelTimes times_of(const Agreement& agreement) const;
   std::optional<Time> as_of(const Agreement& agreement) const;
+  Index common_end(const StreamTracker& tracker, SentinelSet among) const;
   SentinelSet heard(Time now) const;
   bool shows_old_config(const Position& position) const;
   Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
@@ -150,7 +156,8 @@ class QuorumService final : public Service, public Quorum {
   std::map<Source, Wait> waits_;
   Agreement same_table_;
   Agreement known_sources_;
-  SentinelSet doubters_;  // in any stream
+  Agreement known_by_sound_;  // the same, unless the sentinel is in doubt about all that it names
+  SentinelSet doubters_;      // in any stream
   std::optional<size_t> forced_quorum_;
   bool was_ever_forced_ = false;
   Time review_at_;

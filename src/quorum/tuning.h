@@ -57,7 +57,9 @@ constexpr Duration kChallengeTimeout = 100ms;
 constexpr Duration kChallengeTimeoutPerHop = Duration(1s) / kChallengesPerS + 10ms;
 constexpr int kMaxTimeoutDoublings = 5;
 
-// A sentinel counts as behind if it lacks what was settled between one and two of these ago.
+// A sentinel counts as behind if it lacks what many others had between one and two of these ago.
 constexpr Duration kBehindAfter = 5s;
+// A stream has stopped settling once it has made no progress in so many of those.
+constexpr int kReviewsUntilStopped = 2;
 
 }  // namespace toruscast::quorum

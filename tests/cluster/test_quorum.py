@@ -1,14 +1,16 @@
 """Real daemons acknowledge state, and `--wait settled`, only with a quorum of the sentinels."""
 
 import json
+import os
 import signal
 import subprocess
 import sys
 import unittest
 from pathlib import Path
 
-from faults import FaultTest, send_signal, start, start_rogue, stop, stream, wait_status, wipe
-from harness import json_lines, message_line, wait_until
+from faults import (FaultTest, configure, read_config, send_signal, start, start_rogue, stop, stream, wait_status,
+                    wipe, write_config)
+from harness import PATIENCE_S, json_lines, message_line, wait_until
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
 import toruscast  # noqa: E402
@@ -107,6 +109,24 @@ class QuorumTest(FaultTest):
             wait_status(node, lambda status: not status["quorum"]["forced"], "the force has ended")
         self.wait_working(16)
 
+    def test_a_publish_is_answered_while_too_many_sentinels_are_behind_retention(self):
+        stop(self.nodes)
+        for node in self.nodes:
+            configure(node, log={"segment_bytes": 1 << 19, "retain_bytes": 6 << 20})
+        start(self.nodes)
+        self.controller.wait_ready()
+        # Two planes, which leave the controller its six neighbours.
+        away = [node for id, node in enumerate(self.nodes) if id // 16 == 2 or id // 4 % 4 == 2]
+        stop(away)
+        for _ in range(200):
+            self.controller.publish(os.urandom(60_000))
+        start(away)
+        wait_status(self.controller, lambda status: status["quorum"]["heard"] == 16 and
+                    list(states(status).values()).count("behind") >= 6, "it names those that are behind")
+        answer = json.loads(self.begin_publish("--topic", "routes").communicate(timeout=PATIENCE_S)[0])
+        self.assertEqual(answer["outcome"], "unknown")
+        self.assertIn("does not reach a quorum", answer["error"])
+
     def test_two_lying_sentinels_and_three_dead_ones_stop_nothing(self):
         stop(self.far[:5])
         for liar in self.far[:2]:
@@ -128,6 +148,28 @@ class QuorumTest(FaultTest):
         start([lost, *around])
         self.wait_working(16)
         wait_until(lambda: not (lost.data / "catching-up").exists(), "its mark has gone")
+
+
+class OldImageTest(FaultTest):
+    SHAPE = "3x3"
+    CONTROLLERS = (0, 4)
+
+    def test_sentinels_that_are_reimaged_with_an_old_config_deny_no_key(self):
+        self.nodes[0].publish(b"known", topic="routes", key="known")
+        self.nodes[4].publish(b"added", topic="routes", key="added")
+        relays = self.others(self.at(0, 4))
+        for node in relays:
+            stop([node])
+            wipe(node)
+            config = read_config(node)
+            write_config(node, config | {"controller": [each for each in config["controller"] if each["node"] == 0]})
+            node.start()
+            wait_status(node, lambda status: status["quorum"]["heard"] == 9, "it hears the others")
+        stop(self.nodes)
+        start(relays)
+        wait_status(relays[0], lambda status: status["quorum"]["heard"] == 7, "it hears the others")
+        self.assertEqual(relays[0].status()["quorum"]["working"], 0)
+        self.assert_fails(relays[0].try_command("get", "routes", "added"), "catching-up")
 
 
 if __name__ == "__main__":

@@ -182,6 +182,56 @@ TEST_F(Settling, NineNeedTheOperatorOnOneOfThem) {
   EXPECT_FALSE(sentinels[0]->service->status(now).forced_quorum);
 }
 
+// Otherwise old images could take a stream from all the sentinels, one after another.
+TEST_F(Settling, AReimagedSentinelStaysInDoubtWhileItsConfigLacksAStream) {
+  const Controller added{Source(5), NodeId(5), {"routes"}};
+  const EntryPtr entry = entry_after(nullptr, "", true, added.source);
+  for (Node* node : sentinels) {
+    stop(*node);
+    node->settings.controllers.push_back(added);
+    start(*node);
+  }
+  log_on(sentinels, entry);
+  run_for(2s);
+
+  Node& lost = *sentinels.front();
+  stop(lost);
+  lost.settings.controllers.pop_back();
+  reimage(some_sentinels(0, 1));
+  log_on(some_sentinels(0, 1), first);
+  run_for(4s);
+  EXPECT_TRUE(lost.service->is_in_doubt());
+
+  stop(lost);
+  lost.settings.controllers.push_back(added);
+  start(lost, {.has_lost_disk = true});
+  log_on(some_sentinels(0, 1), entry);
+  run_for(4s);
+  EXPECT_FALSE(lost.service->is_in_doubt());
+}
+
+TEST_F(Settling, SentinelsThatAreHeardButStopAStreamFromSettlingAreNamed) {
+  const auto count_behind = [this] {
+    return std::ranges::count_if(reader.service->status(now).sentinels, &SentinelStatus::is_behind);
+  };
+  log_on_reader(second);
+  log_on(some_sentinels(0, 5), second);
+  run_for(9s);
+  EXPECT_FALSE(reader.service->has_stopped_settling(kSource));
+  run_for(7s);
+  EXPECT_TRUE(reader.service->has_stopped_settling(kSource));
+  EXPECT_EQ(count_behind(), 0);
+
+  log_on(some_sentinels(5, 9), second);
+  run_for(11s);
+  EXPECT_EQ(count_behind(), 7);
+
+  log_on(some_sentinels(9, 16), second);
+  run_for(100ms);
+  EXPECT_FALSE(reader.service->has_stopped_settling(kSource));
+  EXPECT_EQ(count_behind(), 0);
+}
+
 TEST_F(Settling, ForceLetsHalfATorusGoOnUntilTheRestIsBack) {
   EXPECT_FALSE(reader.service->force(now));
   for (Node* node : some_sentinels(8, 16)) stop(*node);
