@@ -69,8 +69,8 @@ TEST_F(SiteRate, NorTwoLiarsThatStayRightAtTheirBackstops) {
   rounds = pressure_->status().rounds;
   run_for(60s);
   expect_never_held_back();
-  EXPECT_NEAR(lag_bytes(10), kShare, kShare / 20);
-  EXPECT_NEAR(pressure_->status().rounds - rounds, calm_rounds, calm_rounds / 10);
+  EXPECT_NEAR(lag_bytes(10), kShare, kShare / 20.0);
+  EXPECT_NEAR(pressure_->status().rounds - rounds, calm_rounds, calm_rounds / 10.0);
 }
 
 TEST_F(SiteRate, AboveItTheyDenyOnlyTheSurplusAndAreNamed) {
