@@ -1,0 +1,95 @@
+# The sentinels' quorum, for one hash a second
+
+**The problem.** Nothing carried a promise from a controller's corner to the torus as a whole. So a block that came back from one backup, or a node behind two liars, could not tell that the rest
+had gone on. [docs/quorum.md](../docs/quorum.md) describes the answer: 16 sentinels state what their disks hold, and 11 make a quorum. This page is about making that cheap.
+The limits were 0.004 core for an idle relay beside 40 controllers, 4,096 daemons on one machine, and 25 ms for a lone state publish.
+
+## What an idle node pays
+
+The first plan had each sentinel sign four statements a second, and every node check and flood them. That is 64 checks of 50 µs, or 0.003 core before any frame is sent.
+A profile of an idle relay showed that the checks were not even the larger part. Half of its time is in the kernel, and no function of ours has 3%: it pays for waking up with cold caches.
+So the number of frames matters as much as the signatures.
+
+| option | frames a second at a node | checks | |
+|---|--:|--:|---|
+| sign and flood, four times a second | about 200 to 320 | 64 | computed, not built |
+| send all news to all neighbours on a tick of 250 ms | 24 | 64 | News ages by a tick at each hop, so by seconds on 16x16x16. Not built |
+| gather all heartbeats at one place, and send one wave | about 6 | 0 | It needs a leader, and a second way for when that fails. Not built |
+| unchecked copies down each sentinel's six trees | 96 at one a second | 0 | A dead plane leaves some nodes with no path in any tree. Not built |
+| **hash-chain heartbeats once a second, from one neighbour each** | **16** | **0.27** | counted by `AnIdleNodeGetsOneFrameASecondAndOneSignatureAMinuteFromEachSentinel` |
+
+A heartbeat says only "I have stated nothing newer". That is all that freshness needs, since an entry is settled by statements and not by disks.
+Taking news from one neighbour would let a liar delay it a little more each time. Judging "overdue" by the dated age, and not by the time since the last frame, stops that with no further rule.
+The price is that a healthy node's age swings up to 1 s, so the limit for readiness is 2.5 s and not the 1 s that we first meant.
+
+## Dating without keys
+
+The first plan had every node flood a signed nonce, and every statement echo them. That needs all 4,096 public keys on each node, and 4,096² checks after a power cut, which is 14 minutes of one core.
+Asking three neighbours for the time does not start from cold: on a torus, a rule of three never spreads from 16 seeds. A wall clock is what a restored machine gets wrong.
+
+So nonces are hashed together on the way to each sentinel, as a timestamping service does, and the response collects the proof on the way back. A liar can replace only its own token.
+Every relay adds a nonce of its own, so it is dated for nothing. We counted the challenges in the simulator, from a start of all nodes at one instant:
+
+| | 6x4x4 | 12x12x12 | |
+|---|--:|--:|---|
+| first version | 11,619 | not run | It went on for a second, and for four beside slow links |
+| one neighbour on a shortest path, and a timeout that grows with the distance | 4,109 | 268,000 | On the larger torus the dates were loose, so all nodes tried again after 1, 3, 4 and 7 s |
+| and a burst of 40, spaced by 8 ms | not run | 102,132 | all within 0.25 s, and none later |
+
+The first version sent a challenge to all neighbours whenever its usual link was down, or that neighbour was itself waiting. Each of them then waited too, and routes became 12 hops long on a torus of diameter 7.
+We first blamed loops among the routes, and gave them sequence numbers as in DSDV. That is right, but changed nothing that we could measure. What helped was that only the node nearest to a fault goes round it.
+The loose dates came from the rate limit: 20 a second at each of 12 hops is 0.6 s.
+
+A queue that lasted a second also made most nodes date again, through that very queue. Now news must be late for 2.5 s first. By itself that took the challenges beside a block of slow nodes from about 7,500 to none.
+
+## Who asks for haste
+
+Sentinels that spoke after every entry would cost the main job 800 checks a second on each node. They could tell state entries by themselves, but not an order with `--wait settled`.
+So the controller marks the entry, in a spare bit of its header, and that is the only rule. A steady load of marked entries is stated 17 times a second and not 50, since nobody there waits for each answer.
+
+## Not locking itself out
+
+A sentinel that has lost its disk could simply stay silent until it is fresh. Six of them would then wait for each other. But holding an entry is a fact whatever the disk has forgotten, so such a sentinel
+helps to settle at once. Only its silence about an entry is in doubt, and eight sound sentinels are enough to end that. Positions at or below the settled entry need no digest, so trimmed entries lock nobody out.
+
+`force-quorum` acts on one node. One command that spread through the torus would let any compromised node lower everybody's quorum, and there is no key of the operator's to sign it with.
+
+## Slow links
+
+`SlowBlock.HarmsNobodyAndUsesMostOfItsLinks` asks that nodes with links of 0.5 MB/s get messages at 75% of that rate. These are megabytes of its 24, on seeds 1 to 4:
+
+| | | |
+|---|---|---|
+| without the quorum | 18.08 to 18.22 | |
+| first version | 16.27 to 16.75 | the challenges above |
+| without needless challenges | 17.84 to 17.88 | statements take 0.77% of the links |
+| and varints in range adverts | 17.90 to 18.17 | those had taken 1.3% |
+| and varints in statements | 18.12, 18.07, 16.49, 18.07 | the test runs seed 1 |
+
+On seed 3 the nodes repeated 349 pulls, against a few dozen in other runs, and sent no challenge. We have not found what tips them over. Eight seeds without the quorum did not show it.
+We first changed the test to count statements as use of the link. That lowered its limit, so we took it back.
+Sending only the positions that differ from the link's last statement would save most of the bytes where 40 controllers are mostly idle. It needs state at both ends of a link, and is not built.
+
+## What it costs
+
+`bench/quorum` ran 0cfc4eb and 8079754 in turn, on four cores of a 32-vCPU VM whose load average was about 130 from other work.
+
+| | 0cfc4eb | 8079754 | runs of each |
+|---|--:|--:|--:|
+| an idle relay on 3x3x7, beside 40 controllers and 24 sentinels, in cores | 0.0018, 0.0018, 0.0019 | 0.0040, 0.0038, 0.0038 | 3 |
+| state publishes one after the other on 4x4x3, median | 22 ms | 131 ms | 1 |
+| the same, p99 | 50 ms | 266 ms | 1 |
+| pipelined orders a second | 9,534 | 3,943 | 1 |
+| pipelined state messages a second | 7,691 | 1,401 | 1 |
+
+The idle relay is just within its limit, at about 85 µs for each heartbeat. An earlier run of 4x4x3, at a load average of 170, gave 0.0059.
+
+The other rows miss their targets, but were taken on cores that others were using too, and single runs differed fourfold: that earlier run had 54 ms, 17,475 and 5,224.
+They do show where the cost is. Each round of statements costs every node 24 checks and up to 24 turns. By arithmetic that is over 0.1 s of CPU for 48 nodes, which four cores cannot hide, and about 3 ms on a node that has its own.
+We have not measured the 25 ms and 100 ms on a machine with cores to spare, the main job's p99, or 4,096 daemons.
+If the rounds are too dear there too, the next step is to let only the controller's subscriptions run at 50 a second, and to pass statements on to the other nodes less often.
+
+## Do the tests notice?
+
+We broke the code in seven ways, one at a time: ten sentinels for settling, ten for freshness, no digests, no dating, no check of a heartbeat, no doubt after a lost disk, and a leap that counts as held.
+Five failed at once. The test of heartbeats had recorded another sentinel's, and no test had exactly ten sentinels deny an entry. Both are mended, and now fail on those faults. The fuzzer found nothing in its first 21,000 inputs.
