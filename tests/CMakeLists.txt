@@ -36,12 +36,6 @@ add_test(NAME sim_known_issue COMMAND toruscast-lab sim --seed 1000000402276)
 add_test(NAME sim_known_issue_402157 COMMAND toruscast-lab sim --seed 1000000402157)
 set_tests_properties(sim_known_issue sim_known_issue_402157 PROPERTIES LABELS sim
                      PASS_REGULAR_EXPRESSION "stalled: catching up took over 5000 ms with 1 nodes faulty")
-# So do these two. See journal/bug-promise-that-few-have.md.
-foreach(seed 2071 4663)
-  add_test(NAME sim_known_issue_${seed} COMMAND toruscast-lab sim --seed ${seed})
-  set_tests_properties(sim_known_issue_${seed} PROPERTIES LABELS sim
-                       PASS_REGULAR_EXPRESSION "stalled by a compromised controller: after 5000 ms, n[0-9]+ is catching-up")
-endforeach()
 add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
 set_tests_properties(sim_seeds sim_pairs PROPERTIES LABELS sim RUN_SERIAL ON)

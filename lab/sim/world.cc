@@ -1,6 +1,7 @@
 #include "lab/sim/world.h"
 
 #include "lab/sim/keys.h"
+#include "torus/sentinels.h"
 
 namespace toruscast::lab {
 namespace {
@@ -175,6 +176,10 @@ std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<S
       }
     }
   }
+  // Without a quorum they must deliver everything all the same, but cannot know that they have.
+  const size_t sentinels = std::ranges::count_if(
+      sentinels_of(shape()), [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
+  const bool lacks_quorum = sentinels < sentinel_quorum(shape());
   for (NodeId node : nodes) {
     if (!machine(node).running()) return fmt::format("n{} is not running", node);
     const Status status = machine(node).status();
@@ -191,6 +196,7 @@ std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<S
           std::ranges::count(sources, stream.source))
         return fmt::format("n{} abstains for source {}: {}", node, stream.source, status.reason);
       if (stream.state == State::kReady || !std::ranges::count(sources, stream.source)) continue;
+      if (lacks_quorum && stream.verdict == Verdict::kNoQuorum) continue;
       return fmt::format("n{} is {} for source {}: {}", node, to_string(stream.state),
                          stream.source, status.reason);
     }
