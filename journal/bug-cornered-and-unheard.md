@@ -7,7 +7,7 @@ This is not fixed.
 **Found by** the simulator.
 
 **Cause.** Some of the controller's neighbours decide entries and trim them before anybody else has them. With one more node dead, no majority of the trees can vote for those entries. A node in that position
-[asks to leap](../docs/protocol.md#gaps-stream_report), but only while it hears from a majority of its trees. The other neighbours have restarted with those entries staged, so their trees do not count as heard until they have decided them.
+[asks to leap](../docs/protocol.md#gaps-gap_policy), but only while it hears from a majority of its trees. The other neighbours have restarted with those entries staged, so their trees do not count as heard until they have decided them.
 
 **Fix.** None. Those trees must stay unheard, or a node could be `ready` without an acknowledged message. A node could ask to leap without them. But the nodes look just the same when a controller has died and left an entry that its
 neighbours cannot finish. One liar's false floor would then make every node leap to an entry that may never be decided. We judged the wait to be the smaller harm, and did not build that.

@@ -4,7 +4,7 @@
 
 **Found by** a review.
 
-**Cause.** A node counts as [cornered](../docs/protocol.md#gaps-stream_report) after 3.5 s without a majority. That wait began anew after each pause, since the votes might be waiting in its sockets.
+**Cause.** A node counts as [cornered](../docs/protocol.md#gaps-gap_policy) after 3.5 s without a majority. That wait began anew after each pause, since the votes might be waiting in its sockets.
 
 **Fix.** The times for which it has run now add up. After each pause at least 300 ms of the wait remain, in which it reads its sockets. What a leap needs, and what it may give up, is unchanged.
 

@@ -1,5 +1,7 @@
 # Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
 
+**Since closed** by [keeping what has not settled](unsettled-entries.md), which replaced both rules below.
+
 **How it showed.** Seed 1000000403190 failed the check of order: nodes had leapt over committed entries that none had decided, and one decided the next. That was right, and the check now follows the hashes back over such a leap.
 The run then went on, and showed that four acknowledged state values were gone from every node. Subscribers had been told of the gap.
 
@@ -18,4 +20,4 @@ every honest holder skipped them: with one liar at 4x4, and with two at 3x3x3. S
 **Cost.** Nodes leap or wait where they used to skip. In that second case, other nodes with consent still skip the entries, and tell their subscribers of the gap, although the holders keep them. By reading, so does a holder that has staged only a part of the gap.
 Taking the controller's floor for the end of a hole at every neighbour prevented that too, in the simulator. It was not adopted: by reading, a cluster in which only the controller has kept its log could then no longer skip, and would have to wait until it is cornered.
 
-**Test.** `Gap.NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt`, and that seed. `StagedByAMajority` shows the second case. `CheckOfOrder` tests the check. `KnownIssueOfEntriesStagedByAMajority` shows the skips that are left, and is expected to fail.
+**Test.** `Gap.NeighboursDoNotSkipWhatTheyHaveStagedBecauseTheControllerHasTrimmedIt`, and that seed. `StagedByAMajority` shows the second case. `CheckOfOrder` tests the check. `KnownIssueOfEntriesStagedByAMajority` showed the skips that were left, and is now `StagedByAMajority.NoNodeSkipsThem`.

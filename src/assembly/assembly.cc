@@ -30,6 +30,9 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
     keeper_->expect_trimming();  // even without limits, a start does not read all of the log
     return keeper_->keep_from(source);
   };
+  options.settled = [this](Source source) {
+    return quorum_ ? quorum_->settled_anywhere(source) : Index();
+  };
   options.unsaved_entries = [this](Source source) { return keeper_->unsaved_entries(source); };
   options.save_state = [this](const Entry& entry) { return keeper_->save_now(entry); };
   for (const Controller& controller : settings_.controllers) {
@@ -65,7 +68,6 @@ void Assembly::start(Store& store, Links& links, Time now) {
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *reporter_);
   router_->add(*clerk_, Router::Order::kBeforeProtocol);
   clerk_->set_history_bytes(log_->least_history_bytes());
-  if (clerk_->back_pressure()) node_->set_admission_control(*clerk_->back_pressure());
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links());
   router_->add(*courier_, Router::Order::kAfterProtocol);
   result_store_.start([this](Source source) { return log_->delivered(source); }, now);
@@ -80,6 +82,9 @@ void Assembly::start(Store& store, Links& links, Time now) {
                                             options_.drop_state_topics,
                                             options_.drop_state_at_entry, options_.kept_elsewhere);
   node_->set_stamper(*notary_);
+  settle_window_ = std::make_unique<SettleWindow>(own->source, *log_, *quorum_, *node_,
+                                                  *clerk_->back_pressure());
+  node_->set_admission_control(*settle_window_);
 }
 
 // No neighbour is asked for the stream of a controller that has been retired.
@@ -109,6 +114,7 @@ Time Assembly::step(Time now) {
     node_->note_disk_wait(std::max(chore_began_, disk_answered_ + kDiskHung));
   }
   Time wake = router_->step(now);
+  if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (chore_ == Chore::kNone && !log_->is_making_room()) {
     wake = std::min(wake, std::max(result_file_->due_at(), now));
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "assembly/pacer.h"
+#include "assembly/settle_window.h"
 #include "node/router.h"
 #include "quorum/quorum_service.h"
 #include "results/file.h"
@@ -86,6 +87,7 @@ class Assembly {
   std::unique_ptr<quorum::QuorumService> quorum_;
   std::unique_ptr<rollcall::Reporter> reporter_;
   std::unique_ptr<rollcall::Clerk> clerk_;
+  std::unique_ptr<SettleWindow> settle_window_;  // on a controller
   std::unique_ptr<state::Courier> courier_;
   results::ResultStore result_store_;
   std::unique_ptr<results::ResultFile> result_file_;

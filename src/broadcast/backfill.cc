@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "broadcast/quorum.h"
 #include "wire/codec.h"
 
 namespace toruscast {
@@ -157,10 +158,15 @@ Time Backfill::ask(Port port, Time now) {
 }
 
 // As for a skip, silence is no evidence: it takes more neighbours' word than the fault budget.
+// An entry that is not settled may be held only by a majority of the controller's neighbours, and
+// liars may spoil some of their trees. So for that it takes the word of one of the others.
 // Returns when to look again.
 Time Backfill::consider_giving_up(Time now) {
   const size_t may_have = std::ranges::count(neighbours_, false, &Neighbour::lacks_wanted);
-  if (may_have >= context_.settings.shape.majority()) {
+  const bool is_settled = wanted() <= context_.quorum->settled_anywhere(source_);
+  // planted: unsettled-holes-are-given-up
+  const size_t spoilt = is_settled ? 0 : context_.settings.fault_budget;
+  if (may_have + spoilt >= context_.settings.shape.majority()) {
     out_of_reach_since_.reset();
     return Time::max();
   }

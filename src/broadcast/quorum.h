@@ -2,6 +2,7 @@
 // src/quorum implements it, and docs/quorum.md explains it. It never decides a delivery.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 
@@ -57,10 +58,14 @@ class Quorum {
   // And how many of them had then stated nothing of the source that this node's log lacks.
   virtual size_t covered_since(Source, Time) const = 0;
 
-  // These four take the newest statements at their word, without a digest, so they also
+  // These take the newest statements at their word, without a digest, so they also
   // tell of entries that this node lacks.
   // A quorum say that they hold the stream up to here.
   virtual Index held_by_quorum(Source) const = 0;
+  // The entries up to here have been settled, whether or not this node's log can show it.
+  Index settled_anywhere(Source source) const {
+    return std::max(settled(source), held_by_quorum(source));
+  }
   // More sentinels than may lie have come this far, so an honest node has logged such an entry.
   virtual Index logged_elsewhere(Source) const = 0;
   // The same of those whose newest word, as far as this node can date it, is from before this time.

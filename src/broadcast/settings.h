@@ -154,8 +154,6 @@ struct Settings {
   // Differs from start to start, as the time does. Its low bits say how far the first bid lies
   // above the highest incarnation on this node's disk. A bid that is too low costs another round.
   Incarnation first_incarnation{1};
-  // After a start, the nodes that are up dial this one within this time.
-  Duration dial_wait{};
   uint64_t nonce = 0;                         // random, and new at every start
   std::function<void(const Entry&)> on_seal;  // if set, it is shown each entry that is proposed
 

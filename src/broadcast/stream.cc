@@ -18,6 +18,7 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
                         : SourceLimiter::at_neighbour(controller.rate)),
       started_(now),
       lag_balancer_(context, controller),
+      gaps_(context, controller, own_, heads_),
       heads_(context.settings),
       macs_(context, controller),
       puller_(context, source(), own_, spares_),
@@ -26,8 +27,6 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
   if (source_port()) unsure_up_to_ = last_staged();
-  next_at_start_ = next();
-  if (next() > Index{1} && context.settings.dial_wait > Duration()) dialled_by_ = Time::max();
 }
 
 void Stream::link_down(Port port) {
@@ -274,7 +273,7 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   context_.round_trips.note_entry();
   if (entry->header().marks & Header::kBacklogged) puller_.fall_behind();
   context_.store.append(entry);
-  undecided_since_.reset();
+  gaps_.note_decided();
   follow_store();
   lag_balancer_.note_decided(*entry, is_outpaced());
 }

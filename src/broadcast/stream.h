@@ -2,6 +2,7 @@
 #pragma once
 
 #include "broadcast/backfill.h"
+#include "broadcast/gap_policy.h"
 #include "broadcast/head_tracker.h"
 #include "broadcast/lag_balancer.h"
 #include "broadcast/mac_tree.h"
@@ -38,22 +39,12 @@ class Stream final : public Flow {
   Index next() const { return own_.tally().next(); }
   // The decided entry before next(). Null at the start of the stream, and after a gap.
   const EntryPtr& previous() const { return previous_; }
-  // Whether a majority of the trees say that the stream ends about where this node is. A gap ends
-  // at an entry that they have named, so it must have decided that one, whatever they say now.
-  bool is_caught_up() const {
-    return heads_.caught_up() && !is_after_gap() && !awaits_dials() &&
-           next() > std::min(logged_when_dialled_, logged_elsewhere());
-  }
-  // It may be in a block that has just started from a backup, and that the rest has yet to dial.
-  bool awaits_dials() const { return context_.now < dialled_by_; }
-  // Some honest node has logged this entry, whatever the source's own trees say.
-  Index logged_elsewhere() const { return heads_.logged_elsewhere(); }
   // More trees than may lie say that the source has sent this much.
   Index head() const { return heads_.head(); }
   bool has_moved_since(Time time) const { return stats_.has_moved_since(time); }
   // It has yet to decide the entry at which a gap ends.
   bool is_after_gap() const { return !previous_ && next() > Index{1}; }
-  bool is_behind_retention() const { return behind_retention_; }
+  bool is_behind_retention() const { return gaps_.is_behind_retention(); }
   // Whether this node pulls all its entries, as every node does while the controller is held back.
   bool is_pulled() const { return puller_.is_behind(); }
   MacTree& macs() { return macs_; }
@@ -158,10 +149,6 @@ class Stream final : public Flow {
   void weigh_source_range(Time now);
   void track_head(Time now);
   void mind_retention(Time now);
-  bool is_left_behind() const;
-  bool is_short_leap(Index to) const;
-  bool has_room_for_leap() const;
-  void resume_after_gap(Time now);
   void wake_by(Time time) { agenda_.wake_at = std::min(agenda_.wake_at, time); }
   bool has_room(Port port);
   void report_windows(Port port, bool tick);
@@ -200,9 +187,6 @@ class Stream final : public Flow {
   bool heard_of_lag_ = false;  // since the last report, a tree has named a head far past the log
 
   const Time started_;
-  Index next_at_start_;
-  Index logged_when_dialled_;      // it may not trail this, even for a moment
-  Time dialled_by_ = Time::min();  // Time::max() until enough nodes are up for it to begin to wait
   // At the controller's neighbour: what it knows to be committed now, at the last tick, and at the
   // one before. Its tree names the oldest, so that entries which are merely on their way make no
   // node take itself to lag.
@@ -213,18 +197,13 @@ class Stream final : public Flow {
   Index unsure_up_to_;
   bool is_disk_in_doubt_ = true;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
-  // Since when it has decided nothing while a tree lacked next(), however often it has skipped.
-  std::optional<Time> undecided_since_;
-  Time leap_wait_began_;  // at the last leap, or the first of several skips in a row
   Lsn caught_up_at_;
   bool is_source_silent_ = false;  // on this neighbour's link to it
-  bool has_caught_up_ = false;
-  bool behind_retention_ = false;
-  bool may_skip_ = false;
   bool yields_ = false;  // at the last try it decided nothing, in favour of a source further behind
   LagBalancer lag_balancer_;
   std::string objection_;  // to the majority's entry at next()
   StreamStats stats_;
+  GapPolicy gaps_;
   HeadTracker heads_;
   MacTree macs_;
   Puller puller_;

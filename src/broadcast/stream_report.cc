@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "broadcast/claims.h"
+#include "broadcast/quorum.h"
 #include "broadcast/stream.h"
 
 namespace toruscast {
@@ -11,14 +12,6 @@ namespace {
 
 // A neighbour of a source that is down speaks for its tree after this long, if it kept its disk.
 constexpr Duration kSourceGrace = 1s;
-// Trees that lack an entry may yet get it, so a stream waits this long before it does without them.
-constexpr Duration kPatience = 1s;
-// After this long without a majority, it takes the trees that do not vote for faults that last.
-// The wait may follow one of kPatience, and the node must still be ready within 5 s.
-constexpr Duration kLongPatience = 3500ms;
-// A pause does not count towards that wait, and leaves at least this much of it, since the votes
-// may be waiting in the sockets.
-constexpr Duration kReadingTime = 300ms;
 // A node that keeps up draws level with the heads that it hears of sooner than this.
 constexpr Duration kOutpacedLag = 150ms;
 // A node that is two ticks behind need not hear of each entry as its neighbours decide it.
@@ -162,6 +155,13 @@ RangeAdvert Stream::range_for(Port port) const {
   for (const Hole& hole : context_.store.holes(source())) {
     if (hole.from <= child_next && child_next < hole.to) extent.hole_end = hole.to;
   }
+  // It has leapt over unsettled entries that it would otherwise have skipped. Its parent's floor
+  // must still reach the child, or nodes that are behind together would wait a second at each hop.
+  if (!is_own() && extent.hole_end > child_next &&
+      child_next > context_.quorum->settled_anywhere(source())) {
+    const Index parents_floor = heads_.floor(routes().out[port.value]);
+    extent.floor = std::max(extent.floor, std::min(extent.hole_end, parents_floor));
+  }
   if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
   for (const SpareFamily& spare : spares_.families()) {
     const TreeFamily& trees = spare.trees();
@@ -221,13 +221,6 @@ void Stream::weigh_source_range(Time now) {
     range.floor = std::min(range.floor, range.head + 1);
     range.hole_end = std::min(range.hole_end, range.head + 1);
   }
-  // Its own tree still has what it has staged and knows to be committed, whatever the source has
-  // trimmed. A skip would throw away what may be the last copies of acknowledged messages. A leap
-  // keeps them, so the floor counts only as the end of a hole.
-  if (range.floor > next() && std::min(committed_, last_staged()) >= next()) {
-    range.hole_end = std::max(range.hole_end, range.floor);
-    range.floor = next();
-  }
   const Index known = std::min(long_committed_, committed_);
   // planted: committed-entries-are-no-head
   range.head = std::max(range.head, known);
@@ -248,117 +241,33 @@ void Stream::track_head(Time now) {
 
   const bool was_caught_up = heads_.caught_up();
   wake_by(heads_.update(next(), now));
-  if (dialled_by_ == Time::max() && (heads_.in_touch() || next() > next_at_start_))
-    dialled_by_ = now + context_.settings.dial_wait;
-  if (awaits_dials()) {
-    logged_when_dialled_ = logged_elsewhere();
-    wake_by(dialled_by_);
-  }
   if (heads_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
-  has_caught_up_ = (has_caught_up_ || is_caught_up()) && !behind_retention_;
-  if (heads_.caught_up() && next() > heads_.head()) may_skip_ = false;
+  if (heads_.caught_up() && next() > heads_.head()) gaps_.note_caught_up();
 }
 
-// There are two ways past entries that some trees no longer keep. A skip gives them up, so it takes
-// consent, and the word of so many trees that the others are no majority. A leap leaves a hole for
-// the backfill, and so gives up nothing by itself.
 void Stream::mind_retention(Time now) {
-  behind_retention_ = false;
-  const Index nearest = heads_.nearest_start_after(next());
-  if (!window_open_ || !waiting_since_ || nearest == next()) return;
-  if (is_past_fence()) return;  // a gap would join the void entries to the clean ones
-
-  if (!undecided_since_) undecided_since_ = now;
-  const auto has_waited = [&](Time since, Duration patience) {
-    if (now < since + patience) wake_by(since + patience);
-    return now >= since + patience;
-  };
-  const bool stuck = has_waited(*waiting_since_, kPatience) || is_left_behind();
-  // Within the budget, only an honest tree that lacks the entry keeps a majority from voting. The
-  // nearest start is then no further than that tree's.
-  const bool is_cornered = has_waited(*undecided_since_, kLongPatience) && heads_.in_touch() &&
-                           !own_.tally().majority_for(next());
-  const Index on_offer = heads_.first_on_offer();
-  const Index leap_target = std::max(nearest, on_offer);
-  const Index high_water_mark = context_.store.high_water_mark(source());
-  behind_retention_ =
-      (stuck && on_offer > high_water_mark) || (is_cornered && nearest > high_water_mark);
-  // Consent lasts until it has caught up, since the floors may move on. A controller needs none for
-  // its own stream, which nobody else could continue.
-  may_skip_ = may_skip_ || (behind_retention_ && (context_.settings.skip_gaps || is_own()));
-
-  if (const Index to = heads_.first_within_reach(); may_skip_ && to > high_water_mark) {
-    // Committed entries that it has staged may be the last copies, whatever the trees say. If its
-    // chain reaches the end of the gap, it can fill the hole of a leap by itself.
-    const bool has_it_staged = committed_ >= next() && context_.store.find_staged(source(), to - 1);
-    if (has_it_staged && !has_room_for_leap()) return;
-    if (!is_after_gap()) leap_wait_began_ = now;
-    has_it_staged ? context_.store.leap_to(source(), to) : context_.store.skip_to(source(), to);
-    return resume_after_gap(now);
+  // Past a fence, a gap would join the void entries to the clean ones.
+  if (!window_open_ || !waiting_since_ || heads_.nearest_start_after(next()) == next() ||
+      is_past_fence()) {
+    return gaps_.rest();
   }
-  // A node may leap over entries that it had delivered before damage took them. With consent it may
-  // also leap to where one more tree can take part, because a dead parent and two that have trimmed
-  // further would stop it for good. Only a first skip puts that off, or it might never leap.
-  const bool may_leap =
-      leap_target <= high_water_mark || (may_skip_ && (is_cornered || is_short_leap(leap_target)));
-  if (may_leap && (stuck || has_waited(std::max(*undecided_since_, leap_wait_began_), kPatience)) &&
-      has_room_for_leap()) {
-    context_.store.leap_to(source(), leap_target);
-    leap_wait_began_ = now;
-    resume_after_gap(now);
-  }
-}
-
-// The floor may be a liar's, and the neighbours go on trimming during a long backfill. Leaps in a
-// row count as one, or a liar could lead the node on step by step.
-bool Stream::is_short_leap(Index to) const {
-  const std::vector<Hole>& holes = context_.store.holes(source());
-  const Index from = !holes.empty() && holes.back().to == next() ? holes.back().from : next();
-  return to - from <= std::max<uint64_t>(kWindowEntries, (heads_.head() - from) / 4);
-}
-
-// The staged entries that a leap passes stay in memory until its hole is filled. Those of several
-// leaps may come to no more than one chain can. But a node that has decided nothing since a gap may
-// have staged a second chain after it, and may have no other way on.
-bool Stream::has_room_for_leap() const {
-  const auto& earlier = context_.store.leapt_over(source());
-  const auto& chain = context_.store.staged(source());
-  if (earlier.empty() || chain.empty()) return true;
-  size_t bytes = 0;
-  for (const auto& [index, entry] : earlier) bytes += entry->bytes().size();
-  for (const StagedEntry& staged : chain) bytes += staged.entry->bytes().size();
-  return bytes <= (is_after_gap() ? 2 : 1) * kMaxProposedBytes;
-}
-
-// So many neighbours have gone past the next entry, and no longer keep it, that the others are no
-// majority. Waiting cannot change that.
-bool Stream::is_left_behind() const {
-  const size_t gone = std::ranges::count_if(context_.ports, [this](Port port) {
-    return own_.relay().child(port).next() > next() &&
-           heads_.floor(routes().in[port.value]) > next();
-  });
-  return context_.ports.size() - gone < context_.settings.shape.majority();
-}
-
-// The heads that the parents have named may be a tick old, and the gap may end right at them. If
-// reaching them counted as catching up, the consent to skip would end while the floors still move.
-void Stream::resume_after_gap(Time now) {
+  const GapPolicy::Outcome outcome = gaps_.step(now, *waiting_since_, is_after_gap());
+  wake_by(outcome.wake_at);
+  if (!outcome.has_moved) return;
   follow_store();
+  // The heads that the parents have named may be a tick old, and the gap may end right at them. If
+  // reaching them counted as catching up, the consent to skip would end while the floors still
+  // move.
   heads_.doubt(now);
-  wake_by(now);
 }
 
 bool Stream::consent_to_skip() {
-  may_skip_ = may_skip_ || behind_retention_;
   stir();
-  return behind_retention_;
+  return gaps_.consent();
 }
 
 void Stream::doubt(Time now, Duration pause) {
-  if (undecided_since_) {
-    undecided_since_ =
-        std::clamp(*undecided_since_ + pause, now + kReadingTime - kLongPatience, now);
-  }
+  gaps_.note_pause(now, pause);
   heads_.doubt(now);
   stir();
 }

@@ -52,7 +52,7 @@ uint64_t Stream::lag_entries() const {
 // The time until the lag has grown to all that the trees keep. Until they begin to trim, they are
 // taken to have room for as much as this node's own log.
 std::optional<Duration> Stream::retention_left(Time now) const {
-  if (behind_retention_) return Duration();
+  if (is_behind_retention()) return Duration();
   const double growth_per_s = stats_.lag_growth_per_s(now, lag_entries());
   if (growth_per_s <= 0) return std::nullopt;
   const Index floor = std::clamp(heads_.first_within_reach(), Index{1}, next());

@@ -236,7 +236,6 @@ Result<Settings> make_settings(const Config& config) {
   };
   settings.first_incarnation =
       Incarnation(std::chrono::system_clock::now().time_since_epoch() / 1ms);
-  settings.dial_wait = 700ms;  // the mesh's longest pause between two dials, and a handshake
   settings.nonce = random_number();
   settings.forgotten = config.forgotten;
   const Result<NodeKeyBytes> secret =

@@ -56,6 +56,9 @@ struct LogOptions {
   std::function<void(const Entry&)> on_append;
   // Retention leaves this entry of the source and all after it, and the next start shows them.
   std::function<Index(Source)> keep_from;
+  // How far the source is known to be settled. Retention writes later entries again, up to a share
+  // of the log for each source in `rates`. Without it, all entries count as settled.
+  std::function<Index(Source)> settled;
   // If this node is a controller. The publish ids of this source and of `staging_for` are kept.
   std::optional<Source> own_source;
   // Told of each of the findings() that come after the start.

@@ -171,10 +171,12 @@ std::vector<EntryPtr> SegmentedLog::forget_oldest(size_t count) {
 }
 
 // How many of the oldest segments can go as they do at a start on a full disk, with a mark and no
-// opening. Only an opening has young entries rewritten, so none can if there may be such.
+// opening. Only an opening has young or unsettled entries rewritten, so none can if there may be
+// such.
 size_t SegmentedLog::trimmable_without_opening(WallTime now) const {
   if (!rewrites_.empty() || least_retention() > 0ms) return 0;
-  return std::min(segments_to_trim(now), segments_.size() - 1);
+  const size_t count = std::min(segments_to_trim(now), segments_.size() - 1);
+  return has_unsettled_in_oldest(count) ? 0 : count;
 }
 
 bool SegmentedLog::has_newest_in_oldest(const LoggedStream& stream, size_t count) const {

@@ -17,6 +17,10 @@ constexpr int kFewestSegmentsInLimit = 4;
 constexpr uint64_t kOverrunBytes = 4 * kLogBacklogBytes;
 // The limit on entries is sure to leave this many.
 constexpr uint64_t kKeptEntries = kMaxIndexedEntries - kMaxIndexedEntries / kSegmentsInLimit;
+// The shares for unsettled entries add up to this part of the log at most. While nothing settles,
+// they may all be written again in each pass through it.
+constexpr double kUnsettledPart = 5.0 / 16;
+constexpr uint64_t kMaxUnsettledShareBytes = 64 * MiB;
 
 static_assert(kMostEntryPaddingBytes == 3 * kBlockBytes);
 
@@ -147,15 +151,25 @@ uint64_t Retention::least_history_bytes() const {
 std::chrono::milliseconds Retention::least_time(SourceRate total) const {
   double seconds = kKeptEntries / std::max<double>(1, total.entries_per_s);
   if (limits_.retain_bytes) {
-    const double kept_bytes =
-        double(limits_.retain_bytes) - 4.0 * segment_bytes_ - kLogBacklogBytes;
     const double written_per_s =
         total.bytes_per_s + double(kMostEntryPaddingBytes) * total.entries_per_s;
-    seconds = std::min(seconds, kept_bytes / std::max(1.0, written_per_s));
+    seconds = std::min(seconds, sure_bytes() / std::max(1.0, written_per_s));
   }
   auto time = std::chrono::floor<std::chrono::milliseconds>(seconds * 1.0s - SourceLimiter::kBurst);
   if (limits_.retain_age > 0s) time = std::min<std::chrono::milliseconds>(time, limits_.retain_age);
   return std::max(time, 0ms);
+}
+
+// What the limit on bytes leaves beside the segments and the backlog that are on their way. It is
+// negative in a very small log.
+double Retention::sure_bytes() const {
+  return double(limits_.retain_bytes) - 4.0 * segment_bytes_ - kLogBacklogBytes;
+}
+
+uint64_t Retention::unsettled_share_bytes(size_t sources) const {
+  if (limits_.retain_bytes == 0) return kMaxUnsettledShareBytes;
+  const double share = std::max(0.0, sure_bytes()) * kUnsettledPart / std::max<double>(1, sources);
+  return std::min(kMaxUnsettledShareBytes, static_cast<uint64_t>(share));
 }
 
 Retention::Usage Retention::usage(const Segments& segments) const {

@@ -58,6 +58,9 @@ class Retention {
   uint64_t least_history_bytes() const;
   // How much history the log keeps even if its sources together always send at `total`.
   std::chrono::milliseconds least_time(SourceRate total) const;
+  // How much each of so many sources may keep past its turn because it is not settled.
+  uint64_t unsettled_share_bytes(size_t sources) const;
+  bool expired(const Segment& segment, WallTime now) const;
 
  private:
   struct Usage {
@@ -66,7 +69,7 @@ class Retention {
   };
   Usage usage(const Segments& segments) const;
   size_t surplus(const Segments& segments, Usage used, WallTime now) const;
-  bool expired(const Segment& segment, WallTime now) const;
+  double sure_bytes() const;
 
   LogLimits limits_;
   uint64_t configured_bytes_;

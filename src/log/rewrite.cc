@@ -1,7 +1,9 @@
 // Retention takes the segments in the order in which they were written. A node that catches up
 // writes a quiet source's newest entries before a busy source's old ones, so the oldest segment may
 // hold entries that are younger than the least retention time. Those are written again before it
-// goes. See "Retention" in docs/log-format.md.
+// goes, and so are entries that are not settled, since one stream that is stuck must neither lose
+// them to the others' traffic nor hold up the trimming of all. See "Retention" in
+// docs/log-format.md.
 #include "broadcast/source_limiter.h"
 #include "log/segmented_log.h"
 
@@ -28,29 +30,32 @@ std::chrono::milliseconds SegmentedLog::least_retention() const {
   return retention_.least_time(total);
 }
 
-// Plans to rewrite the young entries of the segments that the next roll should trim. Returns how
-// many of the `surplus` ones can go now: one that still has such entries stays until that roll.
+// Plans to rewrite the young and the unsettled entries of the segments that the next roll should
+// trim. Returns how many of the `surplus` ones can go now: one that still has such entries stays
+// until that roll.
 size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
   // Nothing is appended during a rewrite, so one that came round to its own copies might never end.
   if (rewrites_.empty()) rewriting_since_ = last_number_;
   rewrites_.clear();
   const std::chrono::milliseconds least_time = least_retention();
-  if (least_time == 0ms) return surplus;
 
   size_t going = surplus;
   const size_t next_surplus = dispensable(retention_.next_surplus(segments_, now));
   for (size_t i = surplus - std::min(surplus, kMostDeferredSegments); i < next_surplus; ++i) {
     const Segment& segment = segments_[i];
-    if (now - segment.written >= least_time || segment.number >= rewriting_since_) continue;
+    if (segment.number >= rewriting_since_ || retention_.expired(segment, now)) continue;
+    const bool may_have_young = least_time > 0ms && now - segment.written < least_time;
     for (const auto& [source, rate] : options_.rates) {
       const EntryIndex& held = stream(source).held();
       const std::vector<RunOutline> runs = held.runs_in(segment.number);
       if (runs.empty()) continue;
-      const Index young = first_young(source, rate, least_time, runs);
+      const Index young =
+          may_have_young ? first_young(source, rate, least_time, runs) : runs.back().end();
+      const Index kept = std::min(young, first_in_share(source, runs));
       for (const RunOutline& run : runs) {
-        const Index first = std::max(run.first, young);
+        const Index first = std::max(run.first, kept);
         if (first >= run.end()) continue;
-        rewrites_.push_back({source, segment.number, first, run.end()});
+        rewrites_.push_back({source, segment.number, first, run.end(), young});
         going = std::min(going, i);
       }
     }
@@ -72,17 +77,49 @@ Index SegmentedLog::first_young(Source source, SourceRate rate, std::chrono::mil
     old_before = std::max(old_before, held.highest() - most_entries);
   }
   if (runs.back().end() <= old_before) return old_before;
+  const Index lowest = std::max(old_before, runs.front().first);
+  const Index first = first_within(source, most_bytes, lowest);
+  if (first > lowest) old_before = first;
+  return first;
+}
 
-  double bytes = 0;
+// Past the end of the stream if this log keeps no entry for being unsettled.
+Index SegmentedLog::first_unsettled(Source source) const {
+  const bool keeps_any =
+      options_.settled && retention_.unsettled_share_bytes(options_.rates.size()) > 0;
+  return (keeps_any ? options_.settled(source) : stream(source).held().highest()) + 1;
+}
+
+// A source's share holds the newest of its unsettled entries. The answer is exact only among these
+// runs.
+Index SegmentedLog::first_in_share(Source source, std::span<const RunOutline> runs) {
+  Index& over_before = over_share_before_[source];
+  const Index lowest = std::max({over_before, first_unsettled(source), runs.front().first});
+  if (runs.back().end() <= lowest) return lowest;
+  const uint64_t share = retention_.unsettled_share_bytes(options_.rates.size());
+  const Index first = first_within(source, static_cast<double>(share), lowest);
+  if (first > lowest) over_before = first;
+  return first;
+}
+
+// The first entry, from `lowest` on, that no more than `bytes` of its source have followed.
+Index SegmentedLog::first_within(Source source, double bytes, Index lowest) {
+  EntryIndex& held = streams_[source].held();
   std::optional<Location> unreadable;
-  for (Index index = held.highest(); index > std::max(old_before, runs.front().first);
-       index = index - 1) {
+  for (Index index = held.highest(); index > lowest; index = index - 1) {
     const std::optional<Location> page = held.missing_page(index);
     if (page && page != unreadable && !reader_.load_page(segments_, *page, held)) unreadable = page;
-    bytes += held.find(index).value_or(Location()).max_bytes;
-    if (bytes > most_bytes) return old_before = index;
+    bytes -= held.find(index).value_or(Location()).max_bytes;
+    if (bytes < 0) return index;
   }
-  return old_before;
+  return lowest;
+}
+
+bool SegmentedLog::has_unsettled_in_oldest(size_t count) const {
+  return std::ranges::any_of(options_.rates, [&](const auto& each) {
+    const EntryIndex& held = stream(each.first).held();
+    return held.highest_in_segments_before(segments_[count].number) >= first_unsettled(each.first);
+  });
 }
 
 // Like an entry for a hole, a copy takes the original's place once it is durable.
@@ -93,7 +130,9 @@ void SegmentedLog::rewrite_piece() {
   const uint64_t most_bytes =
       std::min(kMostPieceBytes, retention_.segment_bytes() / kPiecesInSegment);
   for (uint64_t bytes = 0; !rewrites_.empty() && bytes < most_bytes;) {
-    auto& [source, segment, next, end] = rewrites_.front();
+    auto& [source, segment, next, end, young] = rewrites_.front();
+    // At a start nothing is known to be settled, but that changes within a few round trips.
+    next = std::clamp(std::min(young, first_unsettled(source)), next, end);
     const EntryIndex& held = stream(source).held();
     std::vector<EntryPtr> entries;
     while (next < end && bytes < most_bytes) {

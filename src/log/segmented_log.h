@@ -134,17 +134,23 @@ class SegmentedLog final : public Log {
   void move_entry(const Entry& entry, Location location);
   void wake_readers(Source source);
 
-  // Young entries of one run, from `next` up to `end`, in a segment that the next roll will trim.
+  // Young or unsettled entries of one run, from `next` up to `end`, in a segment that the next roll
+  // will trim.
   struct Rewrite {
     Source source;
     SegmentNumber segment;
     Index next;
     Index end;
+    Index young;  // those before this one need no copy once they are settled
   };
   // These are in rewrite.cc.
   size_t plan_rewrites(size_t surplus, WallTime now);
   Index first_young(Source source, SourceRate rate, std::chrono::milliseconds time,
                     std::span<const RunOutline> runs);
+  Index first_unsettled(Source source) const;
+  Index first_in_share(Source source, std::span<const RunOutline> runs);
+  Index first_within(Source source, double bytes, Index lowest);
+  bool has_unsettled_in_oldest(size_t count) const;
   void rewrite_piece();
 
   struct PlannedCommit;
@@ -254,6 +260,7 @@ class SegmentedLog final : public Log {
   SegmentNumber rewriting_since_;   // the segment in which that began
   bool has_deferred_trim_ = false;  // a surplus segment has stayed, and has the spare's room
   SourceMap<Index> old_before_;     // those entries are known to be past the least retention time
+  SourceMap<Index> over_share_before_;  // and those to be outside their source's share
 
   std::shared_ptr<SegmentWriter> writer_;   // shared with the commit, which may outlive the log
   std::optional<BlockBuffer> huge_buffer_;  // from a chore, on its way to the writer

@@ -19,7 +19,7 @@ constexpr int kSilenceTicks = 5;
 constexpr int kConnectTicks = 2;
 
 constexpr Duration kFirstRedial = 50ms;
-constexpr Duration kLastRedial = 500ms;  // Settings::dial_wait must outlast it
+constexpr Duration kLastRedial = 500ms;
 constexpr size_t kMaxStrangers = 4;
 constexpr size_t kMaxVerdictShown = 400;
 

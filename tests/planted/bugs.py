@@ -220,6 +220,15 @@ BUGS = {
     "late-accept-without-the-sentinels": [
         (WHOLE, ""),
     ],
+    "unsettled-entries-are-skipped": [
+        (WHOLE, "const Index settled_end = to;"),
+    ],
+    "unsettled-holes-are-given-up": [
+        ("is_settled ? 0 : context_.settings.fault_budget", "is_settled ? 0 : 0"),
+    ],
+    "a-controller-outruns-the-quorum": [
+        ("is_full && !has_let_go_", "false"),
+    ],
     "reused-seq": [
         (WHOLE, ""),
     ],
@@ -381,6 +390,9 @@ SCRIPTED = {
     "a-restart-adopts-without-the-sentinels": ("restart_test", "RestoredBlock.SealsNothing*"),
     "publishes-before-the-closing-entry-settles": ("restart_test", "Block.AControllerThatIsCutOff*"),
     "late-accept-without-the-sentinels": ("restart_test", "Block.NeighboursFromABackup*"),
+    "unsettled-entries-are-skipped": ("sim_test", "*StagedByAMajority.NoNodeSkips*"),
+    "unsettled-holes-are-given-up": ("sim_test", "BackfillTest.AnEntryThatHasNotSettled*"),
+    "a-controller-outruns-the-quorum": ("restart_test", "SlowSentinels.*"),
     "old-incarnation-vouched-for": ("sim_test", "ManyRestarts.ThatDoNotFitAreEnded*"),
     "a-thiefs-tip-is-adopted": ("sim_test", "FalseTip.AMessageUnderAStolen*"),
     "a-tip-inside-a-gap-is-ignored": ("sim_test", "RecoveryAfterAGap.*"),

@@ -263,6 +263,16 @@ TEST_F(BackfillTest, AfterThreeRefusalsTheOthersHaveTwoSeconds) {
   EXPECT_THAT(holes(), ElementsAre(Hole{Index(1), Index(2), true}));
 }
 
+TEST_F(BackfillTest, AnEntryThatHasNotSettledTakesFiveRefusals) {
+  node.quorum.set_settled(Index());
+  for (uint8_t port : {0, 1, 2, 3}) reply(port, {});
+  for (int i = 0; i < 100; ++i) node.turn(400ms);
+  EXPECT_THAT(holes(), ElementsAre(open));
+  reply(4, {});
+  node.turn(2100ms);
+  EXPECT_THAT(holes(), ElementsAre(Hole{Index(1), Index(2), true}));
+}
+
 TEST_F(BackfillTest, AChildThatWaitsForTheEntryGetsItOnceItIsBack) {
   node.hear(Port(3), Window{kSource, Index(1), kMaxLaneBytes});
   node.turn();

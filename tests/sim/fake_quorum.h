@@ -13,8 +13,12 @@ class FakeQuorum final : public Quorum {
   FakeQuorum(const Store& store, const Time& now) : store_(store), now_(now) {}
 
   void set_end(Index end) { end_ = end; }
+  // Just so much has settled, whatever the log has and the end is.
+  void set_settled(Index index) { settled_ = index; }
 
-  Index settled(Source source) const override { return store_.next(source) - 1; }
+  Index settled(Source source) const override {
+    return std::min(store_.next(source) - 1, settled_.value_or(Index(UINT64_MAX)));
+  }
   Seq settled_seq(Source source) const override { return store_.delivered(source); }
   std::optional<Time> fresh_as_of(Source source) const override {
     return store_.next(source) > end_ ? std::optional(now_) : std::nullopt;
@@ -29,8 +33,10 @@ class FakeQuorum final : public Quorum {
   size_t size() const override { return 1; }
   size_t heard_since(Time) const override { return 1; }
   size_t covered_since(Source, Time) const override { return 1; }
-  Index held_by_quorum(Source source) const override { return std::max(end_, settled(source)); }
-  Index logged_elsewhere(Source source) const override { return held_by_quorum(source); }
+  Index held_by_quorum(Source source) const override {
+    return settled_.value_or(logged_elsewhere(source));
+  }
+  Index logged_elsewhere(Source source) const override { return std::max(end_, settled(source)); }
   Index logged_elsewhere_before(Source source, Time time) const override {
     return time > now_ ? logged_elsewhere(source) : Index();
   }
@@ -41,6 +47,7 @@ class FakeQuorum final : public Quorum {
   const Store& store_;
   const Time& now_;
   Index end_;
+  std::optional<Index> settled_;
 };
 
 }  // namespace toruscast::lab

@@ -238,6 +238,20 @@ TEST(Gap, SkipsDoNotPutOffTheLeapThatBringsAMajority) {
   EXPECT_TRUE(has_majority);
 }
 
+TEST(Gap, ANodeSkipsWhatHasSettledAndLeapsOverTheRest) {
+  Settings settings = Solo::settings_of(kVictim);
+  settings.skip_gaps = true;
+  Solo node(settings);
+  node.quorum.set_settled(Index(59));
+  for (Port port; port.value < 6; ++port) {
+    node.reconnect(port);
+    node.hear(port, RangeAdvert{kSource, Index(100), Index(200)});
+  }
+  for (int i = 0; i < 5; ++i) node.turn(300ms);
+  EXPECT_EQ(node.log->floor(kSource), Index(60));
+  EXPECT_EQ(node.log->holes(kSource), (std::vector<Hole>{{Index(60), Index(100)}}));
+}
+
 // Five parents are heard, one of which has trimmed, and none votes.
 class Cornered : public testing::Test {
  protected:
@@ -414,18 +428,14 @@ TEST_P(StagedByAMajority, EntriesOutlastLiarsAndNeighboursThatNeverHadThem) {
   EXPECT_EQ(world.violation(), "");
 }
 
-// See journal/bug-staged-entries-skipped.md.
-using KnownIssueOfEntriesStagedByAMajority = StagedByAMajority;
-
-TEST_P(KnownIssueOfEntriesStagedByAMajority, OtherNodesSkipThem) {
-  const auto skipped = std::ranges::count_if(world.nodes(), [this](NodeId node) {
-    return node != NodeId(0) && world.machine(node).store().floor(kSource) > Index(1);
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped, 0), "skipped");
+TEST_P(StagedByAMajority, NoNodeSkipsThem) {
+  for (NodeId node : world.nodes()) {
+    if (node == NodeId(0)) continue;
+    EXPECT_EQ(world.machine(node).store().floor(kSource), Index(1)) << "n" << node.value;
+    EXPECT_TRUE(world.machine(node).store().holes(kSource).empty()) << "n" << node.value;
+  }
+  EXPECT_EQ(world.violation(), "");
 }
-
-INSTANTIATE_TEST_SUITE_P(, KnownIssueOfEntriesStagedByAMajority,
-                         testing::Values(std::tuple("3x3x3", 2)));
 
 INSTANTIATE_TEST_SUITE_P(, StagedByAMajority,
                          testing::Values(std::tuple("4x4", 1), std::tuple("3x3x3", 1),

@@ -44,6 +44,8 @@ class Solo final : private Store, private Links {
     settings.controllers = {{kSource, NodeId(0), {"routes"}, {{key}}}};
     add_authenticators(settings);
     if (settings.self == NodeId(0)) settings.signer = signer;
+    // Whatever its parents tell another node of, the rest of the torus has.
+    if (settings.self != NodeId(0)) quorum.set_settled(Index(UINT32_MAX));
     INVARIANT(Log::found(disk, settings.cluster, settings.self, {}));
     start();
   }
