@@ -35,6 +35,9 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 - [lab.md](lab.md): how the lab measures
 - [rack-outages-in-the-lab.md](rack-outages-in-the-lab.md): outages that bite, and the most expensive way to ask for spares
 - [quorum.md](quorum.md): sentinels' statements for one hash a second, and dating them without the nodes' keys
+- [readiness.md](readiness.md): readiness rests on the quorum
+- [restarts-and-the-quorum.md](restarts-and-the-quorum.md): a controller asks the sentinels at every start
+- [unsettled-entries.md](unsettled-entries.md): what has not settled is neither skipped nor trimmed
 - [placing-sentinels.md](placing-sentinels.md): a set and a quorum for every shape
 - [declared-rate.md](declared-rate.md): two faults could hold every controller to 64 KiB/s
 - [revoked-state.md](revoked-state.md): withholding an attacker's values, and what the clean controller inherits
