@@ -169,8 +169,8 @@ class SharedMemory(CrowdTest):
         client.expect(raw.DONE)
         return client
 
-    def fill_the_controller(self):
-        self.connect().send(raw.publish_frame(b"", id=b"admitted"))
+    def fill_the_controller(self, first=b""):
+        self.connect().send(raw.publish_frame(first, id=b"admitted"))
         self.pass_turns(0, 2)
         filler = self.connect()
         filler.socket.setblocking(False)
@@ -303,13 +303,14 @@ class SharedMemory(CrowdTest):
         self.nodes[0].start(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
         self.nodes[0].wait_ready()
         self.hold_up_the_controller()
-        self.fill_the_controller()
+        first = os.urandom(LARGEST)
+        self.fill_the_controller(first)
         retries = []
         for _ in range(40):
             self.connect().send(raw.publish_frame(os.urandom(LARGEST)))  # this one is ahead of it
             self.pass_turns(0, 2)
             retries.append(self.connect())
-            retries[-1].send(raw.publish_frame(os.urandom(LARGEST), id=b"admitted"))
+            retries[-1].send(raw.publish_frame(first, id=b"admitted"))
             self.pass_turns(0, 2)
         self.let_the_controller_go_on()
         answers = {retry.reply()[0] for retry in retries}
