@@ -94,8 +94,9 @@ class Waiting(ClusterTest):
     def test_a_later_gap_does_not_hide_what_a_node_has(self):
         self.assertEqual(publish(self.nodes[0], "all", id="earlier")[0].returncode, 0)
         self.skip_from_the_order_on()
+        (self.dir / "data").write_bytes(b"go")
         waiters = {id: self.spawn("publish", "--socket", self.nodes[0].socket, "--topic", "launch", "--id", id,
-                                  "--wait", "[8]", "--timeout", str(PATIENCE_S // 2),
+                                  "--wait", "[8]", "--timeout", str(PATIENCE_S // 2), self.dir / "data",
                                   stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
                    for id in ("order", "earlier", "later")}
         self.assertEqual((waiters["earlier"].wait(), waiters["later"].wait()), (0, 0))
