@@ -33,6 +33,9 @@ three sentinels in the plane had stated entries that never left it. Now their wo
 With 200 ms on each link of the long axis it was 3.8 s. What shows the lag is the statement's date, so a node now compares that with when it logged the entry. That works only once the first late statement has come.
 To know sooner takes the delays along the trees, and then a paused rack makes nodes unready unless others stand in for it, which is the old design. We gave that up: until a message is settled, only its controller is sure to tell that it is held up.
 
+**We guessed that a statement which still stands after a node's start covers all that the torus had by then.** It can be a second old. One simulated run in 2,000 restarted a node on an old disk 50 ms after an entry had reached every node, and it was ready without that entry.
+Waiting for the next heartbeat would add a second to every start. So a sentinel that is challenged first states what its disk has gained, which costs nothing while it is idle.
+
 **A challenge for every `get`** would make each answer exact. But a node sends at most 20 challenges a second, and `apply` fetches thousands of keys. So a value may be 1.25 s old, which is a heartbeat and the looseness of its date, and a healthy node never challenges for it.
 A denial is what a client acts on worst, so it always takes a challenge.
 

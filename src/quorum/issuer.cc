@@ -80,6 +80,9 @@ Time Issuer::step(Time now) {
     version_.era = shown.era + 1;
     must_speak_ = true;
   }
+  if (std::exchange(must_look_, false)) {
+    for (auto& [source, position] : positions_) must_speak_ |= refresh(position);
+  }
   must_speak_ = must_speak_ || has_awaited_entry();
   if (!must_speak_ && now < next_heartbeat_) return next_heartbeat_;
   if (now < allowance_.available_at()) return allowance_.available_at();

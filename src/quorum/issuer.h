@@ -24,6 +24,10 @@ class Issuer {
     awaited_[source] = index;
     ++awaited_entries_;
   }
+  // The next step states what the disk has gained, if anything, without waiting for the heartbeat.
+  void look_again() { must_look_ = true; }
+  // After a step: it has something to state, and waits for its allowance.
+  bool is_about_to_speak() const { return must_speak_; }
   // Whether it needs a step when the log's durable end moves.
   bool is_hurried() const { return !awaited_.empty(); }
   // The streams in which an earlier run may have stated more than the log now has.
@@ -55,6 +59,7 @@ class Issuer {
   std::map<Source, Index> awaited_;
   size_t awaited_entries_ = 0;  // since the last statement
   bool must_speak_ = true;
+  bool must_look_ = false;
   RateLimit allowance_ = RateLimit::per_second(kStatementsPerS, kStatementBurst);
   Version version_;
   Time issued_at_;

@@ -41,6 +41,8 @@ bool QuorumService::receive(Port port, ByteSpan frame) {
       if (kind.sentinel >= remotes_.size()) return false;
       remotes_[kind.sentinel].relay.receive(port, kind);
       busy_relays_.set(kind.sentinel);
+      // A node that has just started must learn of all that this disk had by then.
+      if (kind.sentinel == self_) issuer_->look_again();
       return true;
     }
   });
@@ -247,7 +249,7 @@ Time QuorumService::spread(Time now) {
 Time QuorumService::step_relays(Time now) {
   Time wake = Time::max();
   for (size_t sentinel = 0; sentinel < remotes_.size() && busy_relays_.any(); ++sentinel) {
-    if (!busy_relays_[sentinel]) continue;
+    if (!busy_relays_[sentinel] || (sentinel == self_ && issuer_->is_about_to_speak())) continue;
     Remote& remote = remotes_[sentinel];
     const Time next = sentinel == self_
                           ? remote.relay.respond(issuer_->version().run, issuer_->version().number,

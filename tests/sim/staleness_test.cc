@@ -192,6 +192,25 @@ TEST_F(Staleness, NorIsItReadyWhenItsDiskHasFinishedOnlyTheFirstOfItsWrites) {
   EXPECT_LT(most_behind_while_ready_ms, 1300);
 }
 
+// The sentinels' last statements are older than the message.
+TEST_F(Staleness, ANodeOnAnOldDiskIsNotReadyWithoutWhatAllHadJustBeforeItsStart) {
+  Machine& node = world.machine(kFar);
+  const SimDisk::Snapshot backup = node.disk().snapshot();
+  publish(1);
+  ASSERT_TRUE(world.run_until([&] { return nodes_not_at(Seq(2)).empty(); }, kDeliveryBound));
+  node.kill();
+  node.damage_disk().restore(backup);
+  node.intercept({.on_receive = [](Port, const Frame& frame) {
+    return !std::holds_alternative<Copy>(frame) && !std::holds_alternative<RangeAdvert>(frame);
+  }});
+  node.start();
+  for (int look = 0; look < 100; ++look) {
+    world.run_for(10ms);
+    ASSERT_TRUE(node.delivered(kSource) == Seq(2) || node.status().state != State::kReady) << look;
+  }
+  node.kill();  // the swallowed copies are gone
+}
+
 TEST_F(Staleness, ANodeThatWakesBehindSilentCablesIsNeverReady) {
   world.machine(kFar).set_paused(true);
   for_links_into([](NodeId node) { return node == kFar; },
