@@ -105,13 +105,9 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
-- [bug-restored-past-retention.md](bug-restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
-- [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
-- [bug-staged-entries-skipped.md](bug-staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
 - [bug-value-like-an-option.md](bug-value-like-an-option.md): The command line cut short a value that looked like an option
 - [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [bug-apply-orders-beside-state.md](bug-apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
-- [bug-ready-behind-a-partition.md](bug-ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
 - [bug-lock-beside-a-reimaged-neighbour.md](bug-lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [bug-promise-outlasts-a-stolen-key.md](bug-promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
 - [bug-very-slow-links-wasted.md](bug-very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
@@ -127,12 +123,16 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 - [bug-cornered-and-unheard.md](bug-cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
 - [bug-too-many-closing-entries.md](bug-too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
 - [bug-slow-links-half-used.md](bug-slow-links-half-used.md): One controller uses only half of a slow link, and that link's queue is twice its least window
-- [bug-old-config-after-a-skip.md](bug-old-config-after-a-skip.md): A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
-- [bug-old-configs-in-a-block.md](bug-old-configs-in-a-block.md): A plane that came back with old configs was ready, and denied a new controller's keys
 - [bug-default-rates.md](bug-default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 
 **Fixed**
 
+- [bug-restored-past-retention.md](bug-restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
+- [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
+- [bug-staged-entries-skipped.md](bug-staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
+- [bug-ready-behind-a-partition.md](bug-ready-behind-a-partition.md): Behind a partition, two liars kept honest nodes `ready`, and `get` gave replaced values
+- [bug-old-config-after-a-skip.md](bug-old-config-after-a-skip.md): A node with an old config denied a key, and hid a rival, if it had missed the entries that held them
+- [bug-old-configs-in-a-block.md](bug-old-configs-in-a-block.md): A plane that came back with old configs was ready, and denied a new controller's keys
 - [bug-acknowledged-messages-wait-for-a-dead-controller.md](bug-acknowledged-messages-wait-for-a-dead-controller.md): Acknowledged messages reached no node while their controller stayed down
 - [bug-alarm-outlasts-a-revocation.md](bug-alarm-outlasts-a-revocation.md): After a revocation, a neighbour raised an alarm about the revoked key
 - [bug-answer-of-a-dead-peer.md](bug-answer-of-a-dead-peer.md): A controller stayed `recovering` beside one dead neighbour, with every disk intact
