@@ -105,3 +105,18 @@ Other readers took the later changes, up to ee9b1e7.
 - **The tests of `apply`** that were expected to fail now ask for exact lists, and pass. The test of a lost right has one more wait, and the same assertions.
 - **`sim_known_issue` has another seed.** The old one, 1000000402157, came to pass by a change of timing, and is now required to. Its cause is not fixed, and no seed in CI shows it any more. The new one misses the same bound, for [another cause](bug-cornered-and-unheard.md).
 - **The simulator's check of order** now follows the hashes over a node's own leap. [The old check had hidden a loss](bug-staged-entries-skipped.md) by failing first.
+
+## With the quorum, after 0cfc4eb
+
+Two models that had written none of the changes read the changed tests, up to 443551e.
+
+- **Looser, and not restored.**
+  - Three tests of staleness on a long torus measure from settlement. From the acknowledgement they allow 2,500 ms in the steady state, where it was 1,000 or 2,000, and they set no bound in the first seconds.
+  - Seed 1000000402276 of `sim_known_issue` now ends as "excused by retention". It is not fixed, and we do not know why the excuse applies.
+  - Seed 1000000402157 passed by its timing alone, and is an expected failure again.
+  - Seeds 2071 and 4663 pass only because `ready` no longer shows a neighbour's abstention. The scripted tests of that issue still do.
+  - Four planted bugs of the old rule for readiness were dropped, and three were added for the new one.
+- **Looser, and restored.** Two fuzzers took any shorter encoding of a frame. `--accept-gaps --count 0` had lost its only test. For one commit `SlowBlock` counted the sentinels' statements as use of its links.
+- **Different by design.** Tests that expected no node to be `ready` beside a dead or stuck controller expect that all others are, and that the stall is named. Tests of one slow node declare a low site rate.
+  Tests that retried an id with other bytes use the first bytes. Tests of `apply` that rely on a stop give `--stop-on-failure`. The simulator asks for no readiness while it has no quorum.
+- **Stricter.** The expected failures of a restored block, of staged entries that were skipped, of old configs and of liars behind a partition must now pass.

@@ -93,3 +93,10 @@ If the rounds are too dear there too, the next step is to let only the controlle
 
 We broke the code in seven ways, one at a time: ten sentinels for settling, ten for freshness, no digests, no dating, no check of a heartbeat, no doubt after a lost disk, and a leap that counts as held.
 Five failed at once. The test of heartbeats had recorded another sentinel's, and no test had exactly ten sentinels deny an entry. Both are mended, and now fail on those faults. The fuzzer found nothing in its first 21,000 inputs.
+
+## Two bugs that an outside reader found on real daemons
+
+- **A wrong answer.** Sentinels that were reimaged one by one, from an image whose config lacked a controller, ended their doubt. Once a quorum were such and the others were off, `get` denied an acknowledged key.
+  A reimaged sentinel now stays in doubt while its config is old. The first try at that failed: it took "sound" and "names no unknown stream" from different statements of one sentinel.
+- **A hang.** With seven of 16 sentinels behind retention nothing settled, `status` said that all 16 worked, and a state publish was never answered. "Behind" had been measured from the settled entry, which was itself stuck.
+  Such a publish is now answered *unknown*.
