@@ -166,11 +166,14 @@ Time Backfill::consider_giving_up(Time now) {
   const bool is_settled = wanted() <= context_.quorum->settled_anywhere(source_);
   // planted: unsettled-holes-are-given-up
   const size_t spoilt = is_settled ? 0 : context_.settings.fault_budget;
-  if (may_have + spoilt >= context_.settings.shape.majority()) {
+  if (may_have >= context_.settings.shape.majority()) {
     out_of_reach_since_.reset();
     return Time::max();
   }
+  // The wait for the silent ones runs meanwhile, or it would begin anew at each layer of the nodes
+  // that share the hole.
   if (!out_of_reach_since_) out_of_reach_since_ = now;
+  if (may_have + spoilt >= context_.settings.shape.majority()) return Time::max();
   if (may_have > 0 && now < *out_of_reach_since_ + kPatience) {
     return *out_of_reach_since_ + kPatience;
   }
