@@ -6,7 +6,8 @@ namespace {
 // Sources whose lags differ by less than this share the links as usual. So a node that is only
 // briefly behind on one source delays no other.
 constexpr Duration kLagTolerance = 300ms;
-// A source that has decided nothing for this long is not waited for.
+// A source that has decided nothing for this long is not waited for. A round trip comes on top,
+// since its next entry waits in the queues of the full links.
 constexpr Duration kStalledAfter = 500ms;
 
 // The whole guarantees of many sources could take all that a slow node has.
@@ -49,7 +50,8 @@ void LagBalancer::note_decided(const Entry& entry, bool is_outpaced) {
     allowance_.spend(entry.bytes().size(), context_.now);
   }
   if (is_outpaced && (is_vacant || furthest.source == controller_.source || lag() > furthest.lag)) {
-    furthest = {controller_.source, controller_.weight, lag(), context_.now + kStalledAfter};
+    const Time stalled_at = context_.now + kStalledAfter + context_.round_trips.round_trip();
+    furthest = {controller_.source, controller_.weight, lag(), stalled_at};
   }
 }
 
