@@ -72,6 +72,26 @@ Sending only the positions that differ from the link's last statement would save
 
 ## What it costs
 
+0cfc4eb and 2618cc6 ran in turn, three times each, on a 32-vCPU VM that ran nothing else, with 4x4x3 nodes on tmpfs. These are medians, with the worst run in brackets. [The results](../bench/RESULTS.md#what-the-quorum-costs) have the commands.
+
+| | 0cfc4eb | 2618cc6 | verdict |
+|---|--:|--:|---|
+| a lone state publish, median | 3.6 ms (3.7) | 8.8 ms (9.2) | within 25 ms; the slowest of 600 took 12.6 |
+| state publishes one after the other, median | 4.1 ms (4.2) | 18.0 ms (18.1) | within 25 ms; the slowest took 22.9 |
+| an idle relay beside 40 controllers, in cores | 0.0016 (0.0017) | 0.0039 (0.0042) | at the limit, and over it in one run |
+| pipelined orders a second | 77,356 (75,425) | 65,370 (64,684) | **missed**, by 15% |
+| pipelined state messages a second | 54,432 (53,158) | 38,810 (37,970) | **missed**, by 29% |
+| p99 of `real-orders` for 15 s | 12.7 ms (19.3) | 14.2 ms (14.6) | not shown: the ranges overlap |
+
+The host kept the vCPUs waiting for at most 1 s in each run, but for 3 and 5 s in the two slower runs of `real-orders` at 2618cc6. The third had 12.8 ms.
+The commits differ in more than the quorum, and we have not profiled the pipelined runs. Orders do not wait for the quorum, so their loss may have another cause.
+
+`bench/main-job` had a p99 of 14.2, 15.2 and 14.7 ms on 0.408 core a node (0.411), while the vCPUs waited for 7, 25 and 23 s.
+At ee6a84e, on another VM of that kind, it had a p50 of 9.2 ms, a p99 of 13.0 (13.2) and a maximum of 25 (31) on 0.384 core (0.386), with waits of 6 to 11 s.
+Those runs did not alternate, but they too point to a rise of about a millisecond. We have not measured 4,096 daemons, or publishes under load.
+
+### Earlier, on a crowded machine
+
 `bench/quorum` ran 0cfc4eb and 8079754 in turn, on four cores of a 32-vCPU VM whose load average was about 130 from other work.
 
 | | 0cfc4eb | 8079754 | runs of each |
@@ -86,8 +106,7 @@ The idle relay is just within its limit, at about 85 µs for each heartbeat. An 
 
 The other rows miss their targets, but were taken on cores that others were using too, and single runs differed fourfold: that earlier run had 54 ms, 17,475 and 5,224.
 They do show where the cost is. Each round of statements costs every node 24 checks and up to 24 turns. By arithmetic that is over 0.1 s of CPU for 48 nodes, which four cores cannot hide, and about 3 ms on a node that has its own.
-We have not measured the 25 ms and 100 ms on a machine with cores to spare, the main job's p99, or 4,096 daemons.
-If the rounds are too dear there too, the next step is to let only the controller's subscriptions run at 50 a second, and to pass statements on to the other nodes less often.
+If the rounds prove too dear, the next step is to let only the controller's subscriptions run at 50 a second, and to pass statements on to the other nodes less often.
 
 ## Do the tests notice?
 
