@@ -106,8 +106,11 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, Verifi
 }
 
 bool Controller::has_countersigned(const Entry& entry, const ClusterId& cluster) const {
-  return std::ranges::any_of(
-      node_keys, [&](const auto& key) { return entry.countersigned_by(cluster, *key); });
+  return std::ranges::any_of(keys, [&](const ControllerKey& key) {
+    return std::ranges::any_of(node_keys, [&](const auto& node_key) {
+      return entry.countersigned_by(cluster, *key.verifier, *node_key);
+    });
+  });
 }
 
 // Parity goes to the trees of the longest axis, one of which may take the long way round it.

@@ -104,29 +104,12 @@ void Recovery::receive(Port port, const Promise& promise) {
       // planted: a-tip-inside-a-gap-is-ignored
       neighbour.tip_rank = rank(tip);
       neighbour.chain = {std::move(tip)};
-      expose_rival_seals(neighbour);
     }
   }
   neighbour.granted = promise.granted;
   neighbour.forgot = promise.forgot;
   neighbour.promised = promise.promised;
   neighbour.stands_since = ++promises_;
-}
-
-// The countersignature does not cover the signature, so a thief can replace that, which gives the
-// entries other digests. Of two such tips, the true one is signed as this controller signs.
-void Recovery::expose_rival_seals(Neighbour& neighbour) {
-  const auto is_own = [this](const Neighbour& n) {
-    return !n.is_unproven &&
-           n.chain.back()->is_signed_as_by(context_.settings.cluster, *context_.settings.signer);
-  };
-  for (Neighbour& other : neighbours_) {
-    if (neighbour.is_unproven || other.is_unproven || other.chain.empty() ||
-        !other.chain.back()->has_rival_seal(*neighbour.chain.back()))
-      continue;
-    other.is_unproven = is_own(neighbour);
-    neighbour.is_unproven = is_own(other);
-  }
 }
 
 void Recovery::receive(Port port, const Rechecked& rechecked) {

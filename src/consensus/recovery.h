@@ -80,7 +80,6 @@ class Recovery {
   Incarnation higher_bid() const;
   bool bid_is_known() const;
   void ask(Port port, Time now);
-  void expose_rival_seals(Neighbour& neighbour);
   bool extend(Neighbour& neighbour, EntryPtr entry);
   bool borrow_entry(Neighbour& neighbour);
   bool make_room(Neighbour& neighbour, size_t bytes);

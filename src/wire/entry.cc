@@ -56,7 +56,8 @@ Digest entry_digest(const Digest& content, const Digest& previous, const Digest&
 
 // What a controller signs. The cluster is in it, so that a signature is worthless in another.
 // The signature covers the countersignature, which most nodes do not check, so that nobody can
-// replace that. The countersignature is of the same statement with none in it.
+// replace that. The countersignature is of the same statement with the signature's commitment in
+// its own place.
 Bytes statement(const ClusterId& cluster, ByteSpan signed_digests, ByteSpan countersignature = {}) {
   constexpr std::string_view kLabel = "toruscast stretch 2";
   Bytes bytes;
@@ -233,8 +234,12 @@ std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const C
     headers.emplace_back(draft.header).body = sha256(draft.body);
     Writer{digests}(content_hash(headers.back()));
   }
-  const Bytes countersignature = signer.countersign(statement(cluster, digests));
-  const Bytes signature = signer.sign(statement(cluster, digests, countersignature));
+  Bytes countersignature;
+  const Bytes signature =
+      signer.sign_committed(statement(cluster, digests), [&](ByteSpan commitment) {
+        countersignature = signer.countersign(statement(cluster, digests, commitment));
+        return statement(cluster, digests, countersignature);
+      });
   const ByteSpan stretch = drafts.size() > 1 ? ByteSpan(digests) : ByteSpan();
 
   std::vector<EntryPtr> entries;
@@ -348,19 +353,14 @@ bool Entry::signed_by(const ClusterId& cluster, const Verifier& verifier) const 
          verifier.verify(statement(cluster, signed_digests(), countersignature_), signature_);
 }
 
-bool Entry::countersigned_by(const ClusterId& cluster, const Verifier& node_key) const {
-  return is_named_by_seal() &&
-         node_key.verify(statement(cluster, signed_digests()), countersignature_);
-}
-
-bool Entry::has_rival_seal(const Entry& other) const {
-  return seal_digest_ != other.seal_digest_ &&
-         std::ranges::equal(signed_digests(), other.signed_digests());
-}
-
-bool Entry::is_signed_as_by(const ClusterId& cluster, const Signer& signer) const {
-  return std::ranges::equal(signer.sign(statement(cluster, signed_digests(), countersignature_)),
-                            signature_);
+// Entries that were sealed for log format 14 are countersigned without a commitment.
+bool Entry::countersigned_by(const ClusterId& cluster, const Verifier& signing_key,
+                             const Verifier& node_key) const {
+  const auto covers = [&](ByteSpan commitment) {
+    return node_key.verify(statement(cluster, signed_digests(), commitment), countersignature_);
+  };
+  return signed_by(cluster, signing_key) &&
+         (covers(signing_key.commitment_of(signature_)) || covers({}));
 }
 
 bool follows(const Header& header, const Entry* previous) {

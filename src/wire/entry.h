@@ -198,11 +198,9 @@ class Entry {
   bool is_named_by_seal() const;
   // Whether it is named by its seal, and the seal's signature is good.
   bool signed_by(const ClusterId&, const Verifier&) const;
-  bool countersigned_by(const ClusterId&, const Verifier& node_key) const;
-  // Whether the two seals are of the same stretch, and differ in a signature.
-  bool has_rival_seal(const Entry& other) const;
-  // Whether this signer makes the very signature that the seal has. Signing is deterministic.
-  bool is_signed_as_by(const ClusterId&, const Signer&) const;
+  // Whether it is signed by the first key, and the second has countersigned that very signature.
+  bool countersigned_by(const ClusterId&, const Verifier& signing_key,
+                        const Verifier& node_key) const;
   bool follows(const Entry* previous) const { return toruscast::follows(header_, previous); }
 
  private:

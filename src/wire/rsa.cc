@@ -43,9 +43,23 @@ Operation prepare(ByteSpan der, decltype(d2i_PublicKey) parse, decltype(EVP_PKEY
   return operation;
 }
 
+Bytes to_der(const EVP_PKEY* key, decltype(i2d_PublicKey) write) {
+  Bytes der(write(key, nullptr));
+  uint8_t* end = der.data();
+  write(key, &end);
+  return der;
+}
+
+// A key has one signature for each statement, so a commitment need only name the key.
+Bytes commitment(const Operation& operation) {
+  const Digest digest = sha256(to_der(EVP_PKEY_CTX_get0_pkey(operation.get()), i2d_PublicKey));
+  return {digest.begin(), digest.end()};
+}
+
 class RsaSigner final : public Signer {
  public:
-  explicit RsaSigner(Operation operation) : operation_(std::move(operation)) {}
+  explicit RsaSigner(Operation operation)
+      : operation_(std::move(operation)), commitment_(commitment(operation_)) {}
 
   Bytes sign(ByteSpan statement) const override {
     const Digest digest = sha256(statement);
@@ -59,9 +73,13 @@ class RsaSigner final : public Signer {
     signature.resize(size);
     return signature;
   }
+  Bytes sign_committed(ByteSpan, const MakeStatement& make) const override {
+    return sign(make(commitment_));
+  }
 
  private:
   Operation operation_;
+  const Bytes commitment_;
   mutable std::mutex mutex_;
 };
 
@@ -82,19 +100,13 @@ class RsaVerifier final : public Verifier {
     if (!valid) ERR_clear_error();  // or TLS would take the error for its own
     return valid;
   }
+  Bytes commitment_of(ByteSpan) const override { return commitment(operation_); }
 
  private:
   Operation operation_;
   size_t signature_bytes_;
   mutable std::mutex mutex_;
 };
-
-Bytes to_der(const EVP_PKEY* key, decltype(i2d_PublicKey) write) {
-  Bytes der(write(key, nullptr));
-  uint8_t* end = der.data();
-  write(key, &end);
-  return der;
-}
 
 KeyBytes generate() {
   const Operation operation(EVP_PKEY_CTX_new_id(EVP_PKEY_RSA, nullptr), EVP_PKEY_CTX_free);

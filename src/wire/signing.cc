@@ -24,14 +24,23 @@ Result<std::shared_ptr<const Key>> parse(std::string_view text, std::string_view
 class Countersigner final : public Signer {
  public:
   Countersigner(std::shared_ptr<const Signer> signing_key, std::shared_ptr<const Signer> node_key)
-      : signing_key_(std::move(signing_key)), node_key_(std::move(node_key)) {}
+      : signing_key_(std::move(signing_key)),
+        node_key_(std::move(node_key)),
+        node_key_tag_(node_key_->sign(as_bytes("toruscast node key tag"))) {}
 
   Bytes sign(ByteSpan statement) const override { return signing_key_->sign(statement); }
+  // The statement holds a countersignature, so its seed must tell the node key too.
+  Bytes sign_committed(ByteSpan seed, const MakeStatement& make) const override {
+    Bytes tagged;
+    Writer{tagged}(ByteSpan(node_key_tag_), seed);
+    return signing_key_->sign_committed(tagged, make);
+  }
   Bytes countersign(ByteSpan statement) const override { return node_key_->sign(statement); }
 
  private:
   const std::shared_ptr<const Signer> signing_key_;
   const std::shared_ptr<const Signer> node_key_;
+  const Bytes node_key_tag_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A controller's signature: the second lock. It never stands in for a majority.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,10 +12,20 @@
 
 namespace toruscast {
 
+// A signature's commitment is known before the statement is, and together with the statement it
+// leaves only one signature that any key could make. The countersignature cannot cover the
+// signature, which covers it, so it covers the commitment. See journal/bug-entry-signed-again.md.
 class Signer {
  public:
+  using MakeStatement = std::function<Bytes(ByteSpan commitment)>;
+
   virtual ~Signer() = default;
   virtual Bytes sign(ByteSpan statement) const = 0;
+  // Signs a statement that depends on the signature's own commitment. The seed must determine that
+  // statement: two different ones under one seed would reveal an Ed25519 key.
+  virtual Bytes sign_committed(ByteSpan /*seed*/, const MakeStatement& make) const {
+    return sign(make({}));
+  }
   // A second signature, by the controller's node key. It is empty if this signer lacks that key.
   virtual Bytes countersign(ByteSpan /*statement*/) const { return {}; }
 };
@@ -30,6 +41,8 @@ class Verifier {
  public:
   virtual ~Verifier() = default;
   virtual bool verify(ByteSpan statement, ByteSpan signature) const = 0;
+  // What sign_committed() gave out, if this key made that signature.
+  virtual Bytes commitment_of(ByteSpan /*signature*/) const { return {}; }
 };
 
 // Keys are one line of text, "algorithm:base64". A public key may go on with a comma and the public

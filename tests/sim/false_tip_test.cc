@@ -1,9 +1,8 @@
 // A controller restarts, and its neighbours name last entries or incarnations that it cannot use.
-#include <gtest/gtest-spi.h>
-
 #include "consensus/attestor.h"
 #include "lab/sim/keys.h"
 #include "tests/sim/scripted_world.h"
+#include "tests/wire/sign_again.h"
 
 namespace toruscast::lab {
 namespace {
@@ -135,13 +134,8 @@ class SignedAgain : public FalseTip {
     controller().lose_power();
     controller().intercept({});
 
-    // Countersigning is deterministic, so this copies the countersignature.
     const EntryPtr last = acceptor(0).store().staged(kSource).at(0).entry;
-    Bytes body;
-    append_stored(body, *last->messages().begin());
-    append_stamp(body, last->stamp());
-    twin = Entry::seal(last->header(), body, controller().settings().cluster,
-                       *controller_signer(stolen.signer, kController, Generation()));
+    twin = sign_again(*last, controller().settings().cluster, *stolen.signer);
     ASSERT_EQ(twin->header().body, last->header().body);
   }
 
@@ -195,16 +189,19 @@ TEST_F(SignedAgain, NorByARestartedNeighbourThatHearsOfItsTrueHolders) {
 }
 
 // Only one honest acceptor holds the true entry, so it is one word against another.
-class KnownIssueOfAnEntrySignedAgain : public SignedAgain {
+class SignedAgainBesideOneHolder : public SignedAgain {
  protected:
-  KnownIssueOfAnEntrySignedAgain() : SignedAgain(/*holders=*/2) {}
+  SignedAgainBesideOneHolder() : SignedAgain(/*holders=*/2) {}
 };
 
-// See journal/bug-entry-signed-again.md.
-TEST_F(KnownIssueOfAnEntrySignedAgain, ARestartedNeighbourTakesItOver) {
+TEST_F(SignedAgainBesideOneHolder, ARestartedNeighbourDoesNotTakeItOver) {
   restart_beside_the_liar();
-  const bool has_the_twin = acceptor(4).store().staged(kSource).at(0).entry->id() == twin->id();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_the_twin), "has_the_twin");
+  for (const StagedEntry& staged : acceptor(4).store().staged(kSource))
+    EXPECT_NE(staged.entry->id(), twin->id());
+
+  world.repair();
+  world.run_for(kCatchUpBound);
+  EXPECT_THAT(nodes_not_at(Seq(2)), IsEmpty());
 }
 
 // The liar refuses twice, and then promises and falls silent. The other refuses just that third

@@ -3,6 +3,7 @@
 
 #include "base/limits.h"
 #include "tests/wire/sample_entries.h"
+#include "tests/wire/sign_again.h"
 #include "wire/codec.h"
 
 namespace toruscast {
@@ -112,17 +113,74 @@ TEST_F(Stretch, ACountersignatureHoldsForItsOwnStretchAndCannotBeReplaced) {
   const EntryPtr own = Entry::seal(header_after(Source(7), nullptr, Incarnation(1)), {},
                                    stream.cluster, *controller);
   EXPECT_TRUE(is_authentic(own));
-  EXPECT_TRUE(own->countersigned_by(stream.cluster, *verifier));
-  EXPECT_FALSE(stolen->countersigned_by(stream.cluster, *verifier));
+  EXPECT_TRUE(own->countersigned_by(stream.cluster, *stream.verifier, *verifier));
+  EXPECT_FALSE(stolen->countersigned_by(stream.cluster, *stream.verifier, *verifier));
 
   Parts borrowed(*stolen);
   borrowed.countersignature = Parts(*own).countersignature;
-  EXPECT_FALSE(borrowed.join()->countersigned_by(stream.cluster, *verifier));
+  EXPECT_FALSE(borrowed.join()->countersigned_by(stream.cluster, *stream.verifier, *verifier));
 
   Parts stripped(*own);
   stripped.countersignature = {};
   EXPECT_NE(stripped.join()->seal_digest(), own->seal_digest());
   EXPECT_FALSE(is_authentic(stripped.join()));
+}
+
+struct Key {
+  explicit Key(const SigningKeyPair& pair)
+      : signer(parse_signer(pair.secret_key).value()),
+        verifier(parse_verifier(pair.public_key).value()) {}
+  explicit Key(Algorithm algorithm) : Key(generate_signing_key(algorithm)) {}
+
+  std::shared_ptr<const Signer> signer;
+  std::shared_ptr<const Verifier> verifier;
+};
+
+class Countersignature : public testing::TestWithParam<Algorithm> {
+ protected:
+  EntryPtr seal(const Key& countersigner, Incarnation incarnation = Incarnation(1)) const {
+    return Entry::seal(header_after(Source(7), nullptr, incarnation), {}, cluster,
+                       *with_node_key(key.signer, countersigner.signer));
+  }
+
+  const ClusterId cluster = cluster_id("test");
+  const Key key{GetParam()};
+  const Key node_key{Algorithm::kEd25519};
+};
+INSTANTIATE_TEST_SUITE_P(, Countersignature, testing::Values(Algorithm::kRsa, Algorithm::kEd25519));
+
+TEST_P(Countersignature, HoldsForNoOtherSignatureOfTheSameEntry) {
+  const EntryPtr entry = seal(node_key);
+  EXPECT_TRUE(entry->countersigned_by(cluster, *key.verifier, *node_key.verifier));
+  for (const Key& stolen : {key, Key(Algorithm::kRsa), Key(Algorithm::kEd25519)}) {
+    const EntryPtr twin = sign_again(*entry, cluster, *stolen.signer);
+    ASSERT_TRUE(twin->signed_by(cluster, *stolen.verifier));
+    const bool is_same = stolen.signer == key.signer && GetParam() == Algorithm::kRsa;
+    EXPECT_EQ(twin->digest() == entry->digest(), is_same);
+    EXPECT_EQ(twin->countersigned_by(cluster, *stolen.verifier, *node_key.verifier), is_same);
+  }
+}
+
+// Two Ed25519 signatures with the same first half would reveal the key.
+TEST_P(Countersignature, NeverMakesTwoStatementsShareANonce) {
+  const auto nonce = [](const EntryPtr& entry) {
+    return to_hex(Parts(*entry).signature.first(32));
+  };
+  EXPECT_EQ(seal(node_key)->digest(), seal(node_key)->digest());
+  EXPECT_NE(nonce(seal(node_key)), nonce(seal(node_key, Incarnation(2))));
+  EXPECT_NE(nonce(seal(node_key)), nonce(seal(Key(Algorithm::kEd25519))));
+}
+
+TEST_P(Countersignature, OfLogFormat14IsStillGood) {
+  struct WithoutCommitment final : Signer {
+    Bytes sign(ByteSpan statement) const override { return keys->sign(statement); }
+    Bytes countersign(ByteSpan statement) const override { return keys->countersign(statement); }
+    std::shared_ptr<const Signer> keys;
+  } old;
+  old.keys = with_node_key(key.signer, node_key.signer);
+  const EntryPtr entry =
+      Entry::seal(header_after(Source(7), nullptr, Incarnation(1)), {}, cluster, old);
+  EXPECT_TRUE(entry->countersigned_by(cluster, *key.verifier, *node_key.verifier));
 }
 
 TEST_F(Stretch, CannotBeShortened) {
