@@ -113,6 +113,14 @@ bool Proposer::has_room_for(size_t bytes) const {
                                    unsealed_bytes_ + batch_.body.size() + bytes);
 }
 
+// There are few of these entries, so they do not wait for the rate, which messages may be using up.
+bool Proposer::offer_blobs(const BlobOffers& offers) {
+  if (obstacle() || !has_room_for(0)) return false;
+  if (batch_.header.count > 0) close_batch();
+  close_batch(&offers);
+  return true;
+}
+
 bool Proposer::forget_ids() {
   if (obstacle() || !obstacle_to_ids() || !has_room_for(0)) return false;
   forget_ids_from_next_entry();
@@ -127,11 +135,13 @@ void Proposer::forget_ids_from_next_entry() {
 
 // The rate is charged here, so that it holds back admission at once. The header and the seal are
 // charged when their size is known.
-void Proposer::close_batch() {
+void Proposer::close_batch(const BlobOffers* offers) {
   const size_t message_bytes = batch_.body.size();
   const Bytes stamp = stamper_ ? stamper_->stamp() : Bytes();
   if (batch_.header.index == closing_) {
     batch_.body = closing_body(stamp, context_.settings.nonce);
+  } else if (offers) {
+    batch_.body = offers_body(stamp, *offers);
   } else {
     append_stamp(batch_.body, stamp);
   }

@@ -35,6 +35,8 @@ class Proposer {
   // For a message that may no longer be sent: the seq of an earlier try with its id, or nothing if
   // there was none. The error says why it cannot tell.
   tl::expected<std::optional<Seq>, Refusal> first_try(const MessageView& message);
+  // Adds an entry that replaces the offers of blobs. False if it cannot just now.
+  bool offer_blobs(const BlobOffers& offers);
   // Begins a new chain of publish ids. Returns false unless missing ids are all that it waits for.
   bool forget_ids();
   // The operator's consent to end the restart with fewer neighbours or sentinels than are safe.
@@ -69,7 +71,8 @@ class Proposer {
   bool can_close_batch();
   bool can_begin_seal();
   void forget_ids_from_next_entry();
-  void close_batch();
+  // With `offers`, the batch has no messages.
+  void close_batch(const BlobOffers* offers = nullptr);
   void propose(EntryPtr entry);
   void commit();
 

@@ -8,7 +8,9 @@ namespace toruscast {
 
 uint64_t hash_content(const MessageView& message) {
   Bytes fields;
-  Writer{fields}(message.key, sha256(message.data), message.targets, message.expires_unix_ms != 0);
+  const std::optional<BlobRef> blob = BlobRef::decode(message.blob);
+  Writer{fields}(message.key, blob ? blob->sha256 : sha256(message.data), message.targets,
+                 message.expires_unix_ms != 0);
   const Digest digest = sha256(fields);
   uint64_t hash = 0;
   Reader{digest}(hash);

@@ -24,10 +24,11 @@ constexpr size_t kTargetsRoomBytes = 12 + 4096 / 8;
 // The attributes of a stored message, in the order in which they follow its data. A tag is a bit of
 // the word that holds the data's size, so a message without attributes has the bytes that it had
 // in log format 14. A reader that does not know a tag sees an impossible size, and refuses the
-// entry rather than misread it. So a new tag needs a new log format. Bits 17 to 29 are free.
+// entry rather than misread it. So a new tag needs a new log format. Bits 17 to 28 are free.
 void for_each_attribute(auto& message, const auto& visit) {
   visit(uint32_t{1} << 31, message.targets);
   visit(uint32_t{1} << 30, message.content_hash);
+  visit(uint32_t{1} << 29, message.blob);
 }
 
 bool is_present(ByteSpan attribute) { return !attribute.empty(); }
@@ -79,14 +80,16 @@ bool is_well_formed_stretch(ByteSpan stretch) {
 }
 
 // Adds what compression has saved to `size`, and what small messages lack to `padding`.
-bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size, size_t& padding) {
-  if (count == 0 && read_closing_body(body, stamp)) return true;
+bool holds_messages(ByteSpan body, uint32_t count, ByteSpan& stamp, size_t& size, size_t& padding,
+                    bool& names_blobs) {
+  if (count == 0 && (read_closing_body(body, stamp) || read_offers_body(body, stamp))) return true;
   Reader in(body);
   for (; count > 0; --count) {
     const StoredMessage message = read_stored(in);
     if (!in.ok() || !is_within_limits(message)) return false;
     const size_t saved = message.data.size - message.data.stored.size();
     size += saved;
+    names_blobs |= !message.blob.empty();
     padding += kLeastMessageBytes - std::min(kLeastMessageBytes, encoded_size(message) + saved);
   }
   if (in.done()) return true;
@@ -104,7 +107,9 @@ StoredMessage uncompressed(const MessageView& message) {
           message.publish_id,
           message.expires_unix_ms,
           StoredData::uncompressed(message.data),
-          message.targets};
+          message.targets,
+          /*content_hash=*/0,
+          message.blob};
 }
 
 StoredMessage compress(const MessageView& message, Bytes& scratch) {
@@ -113,7 +118,9 @@ StoredMessage compress(const MessageView& message, Bytes& scratch) {
           message.publish_id,
           message.expires_unix_ms,
           compress(message.data, scratch),
-          message.targets};
+          message.targets,
+          /*content_hash=*/0,
+          message.blob};
 }
 
 MessageView decompress(const StoredMessage& message, Bytes& scratch) {
@@ -122,7 +129,8 @@ MessageView decompress(const StoredMessage& message, Bytes& scratch) {
           message.publish_id,
           message.expires_unix_ms,
           decompress(message.data, scratch),
-          message.targets};
+          message.targets,
+          message.blob};
 }
 
 Result<> check_limits(const MessageView& message) {
@@ -147,7 +155,8 @@ Result<> check_limits(const MessageView& message) {
 bool is_within_limits(const StoredMessage& message) {
   return check_limits({message.topic, message.key, message.publish_id, 0, {}, message.targets}) &&
          message.data.stored.size() <= message.data.size && message.data.size <= kMaxDataBytes &&
-         message.data.size + message.targets.size() <= kMaxDataBytes + kTargetsRoomBytes;
+         message.data.size + message.targets.size() <= kMaxDataBytes + kTargetsRoomBytes &&
+         (message.blob.empty() || (message.data.size == 0 && BlobRef::decode(message.blob)));
 }
 
 size_t encoded_size(const StoredMessage& message) {
@@ -285,7 +294,7 @@ EntryPtr Entry::decode(Bytes bytes) {
       entry->countersignature_.size() > kMaxCountersignatureBytes ||
       !is_well_formed_stretch(entry->stretch_) ||
       !holds_messages(entry->body_, header.count, entry->stamp_, entry->uncompressed_size_,
-                      entry->padding_) ||
+                      entry->padding_, entry->names_blobs_) ||
       entry->uncompressed_size_ > kMaxEntryBytes) {
     return nullptr;
   }
@@ -328,6 +337,11 @@ std::vector<IdRecord> Entry::id_records() const {
 const IdChain& Entry::ids_after() const {
   if (!ids_after_) chain_ids(nullptr);
   return *ids_after_;
+}
+
+std::optional<BlobOffers> Entry::offers() const {
+  ByteSpan stamp;
+  return header_.count == 0 ? read_offers_body(body_, stamp) : std::nullopt;
 }
 
 bool Entry::body_matches() const { return sha256(body_) == header_.body; }

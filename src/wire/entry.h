@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "wire/blob_ref.h"
 #include "wire/compression.h"
 #include "wire/hash.h"
 #include "wire/id_chain.h"
@@ -28,6 +29,7 @@ struct MessageView {
   uint64_t expires_unix_ms = 0;  // 0: never
   ByteSpan data;
   ByteSpan targets;  // encoded Targets, or empty if the message is for every node
+  ByteSpan blob{};   // an encoded BlobRef in place of the data, if that is large; or empty
 };
 
 // A message as entries and the state's values hold it.
@@ -40,9 +42,9 @@ struct StoredMessage {
   // The attributes. One that is empty or zero takes no bytes.
   ByteSpan targets;
   uint64_t content_hash = 0;  // tells a retry from another message with the same publish id
+  ByteSpan blob{};
 };
 
-class Reader;
 // The result points into the reader's input, and is well formed only if is_within_limits().
 StoredMessage read_stored(Reader& in);
 
@@ -170,8 +172,11 @@ class Entry {
   // Of the header and the seal, and through them of the body and the whole stream before.
   const Digest& digest() const { return digest_; }
   EntryId id() const { return {index(), digest_}; }
-  // Whether the sentinels should state it at once. An entry without messages ends a recovery.
-  bool is_awaited() const { return (header_.marks & Header::kAwaited) != 0 || header_.count == 0; }
+  // Whether the sentinels should state it at once. An entry with neither messages nor offers ends a
+  // recovery.
+  bool is_awaited() const {
+    return (header_.marks & Header::kAwaited) != 0 || (header_.count == 0 && !offers());
+  }
   ByteSpan bytes() const { return bytes_; }
   // What bytes() would come to without compression: at most kMaxEntryBytes.
   size_t uncompressed_size() const { return uncompressed_size_; }
@@ -182,6 +187,9 @@ class Entry {
     return std::ranges::subrange(MessageIterator(body_, header_.count), std::default_sentinel);
   }
   ByteSpan stamp() const { return stamp_; }
+  // Nothing unless the entry replaces its controller's offers.
+  std::optional<BlobOffers> offers() const;
+  bool names_blobs() const { return names_blobs_; }
   // What its messages add to header().ids, and where that chain then ends.
   // The records can be larger than the entry, so they are hashed anew at each call.
   std::vector<IdRecord> id_records() const;
@@ -222,6 +230,7 @@ class Entry {
   ByteSpan signature_;
   ByteSpan body_;
   ByteSpan stamp_;
+  bool names_blobs_ = false;
   mutable std::optional<IdChain>
       ids_after_;  // hashed on first use, so that decoding a forgery is cheap
 };
