@@ -28,7 +28,10 @@ toruscast_folder(client    Threads::Threads)
 toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall toruscast_state
                            nlohmann_json::nlohmann_json ${PROMETHEUS_CORE})
 
-# The client library takes these files from wire/, so that its users need link nothing else.
+# The client library takes rollout/ and these files from wire/, so that its users need link nothing
+# else.
+file(GLOB rollout_sources CONFIGURE_DEPENDS src/rollout/*.cc)
+target_sources(toruscast_client PRIVATE ${rollout_sources})
 target_sources(toruscast_client PRIVATE src/wire/client_frames.cc src/wire/targets.cc)
 
 if(IPSEC_MB AND IPSEC_MB_HAS_VAES)

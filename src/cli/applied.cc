@@ -44,17 +44,9 @@ size_t count_nodes(const client::Results& results, bool only_succeeded) {
 }
 
 std::string to_json(const client::Results& results) {
-  std::vector<std::string> groups;
-  for (const ResultGroup& group : results.groups) {
-    const bool has_run = group.outcome <= ResultGroup::kFailed;
-    groups.push_back(fmt::format(
-        R"({{"outcome":"{}","exit_code":{},"error":{},"hostlist":{},"nodes":[{}]}})",
-        kWordings[group.outcome].name, has_run ? std::to_string(group.exit_code) : "null",
-        json_string(group.error), json_string(group.hostlist), fmt::join(group.nodes, ",")));
-  }
-  return fmt::format(R"({{"source":{},"seq":{},"targets":{},"succeeded":{},"results":[{}]}})",
+  return fmt::format(R"({{"source":{},"seq":{},"targets":{},"succeeded":{},"results":{}}})",
                      results.source, results.seq, count_nodes(results, false),
-                     count_nodes(results, true), fmt::join(groups, ","));
+                     count_nodes(results, true), groups_to_json(results.groups));
 }
 
 // A node's text, with the letters that the user's locale has. All else is escaped, and that
@@ -73,20 +65,6 @@ std::string readable(std::string_view text) {
   return safe;
 }
 
-// The error's lines are indented, so that none can pass for the result of other nodes.
-void print_group(const ResultGroup& group) {
-  std::string heading = fmt::format("{} ({}): {}", group.hostlist, group.nodes.size(),
-                                    kWordings[group.outcome].phrase);
-  if (group.outcome == ResultGroup::kFailed) {
-    heading += group.exit_code < 0 ? fmt::format(" with signal {}", -group.exit_code)
-                                   : fmt::format(" with exit code {}", group.exit_code);
-  }
-  print_line(heading);
-  for (const auto line : std::views::split(group.error, '\n')) {
-    if (!line.empty()) print_line("    " + readable({line.begin(), line.end()}));
-  }
-}
-
 Result<uint64_t> choose_seq(const AppliedOptions& options) {
   if (options.seq) return *options.seq;
   if (options.topic.empty()) return fail("give the message's seq, or --topic and --key");
@@ -103,6 +81,32 @@ Result<uint64_t> choose_seq(const AppliedOptions& options) {
 }
 
 }  // namespace
+
+// The error's lines are indented, so that none can pass for the result of other nodes.
+void print_group(const ResultGroup& group) {
+  std::string heading = fmt::format("{} ({}): {}", group.hostlist, group.nodes.size(),
+                                    kWordings[group.outcome].phrase);
+  if (group.outcome == ResultGroup::kFailed) {
+    heading += group.exit_code < 0 ? fmt::format(" with signal {}", -group.exit_code)
+                                   : fmt::format(" with exit code {}", group.exit_code);
+  }
+  print_line(heading);
+  for (const auto line : std::views::split(group.error, '\n')) {
+    if (!line.empty()) print_line("    " + readable({line.begin(), line.end()}));
+  }
+}
+
+std::string groups_to_json(const std::vector<ResultGroup>& groups) {
+  std::vector<std::string> items;
+  for (const ResultGroup& group : groups) {
+    const bool has_run = group.outcome <= ResultGroup::kFailed;
+    items.push_back(fmt::format(
+        R"({{"outcome":"{}","exit_code":{},"error":{},"hostlist":{},"nodes":[{}]}})",
+        kWordings[group.outcome].name, has_run ? std::to_string(group.exit_code) : "null",
+        json_string(group.error), json_string(group.hostlist), fmt::join(group.nodes, ",")));
+  }
+  return fmt::format("[{}]", fmt::join(items, ","));
+}
 
 Result<> print_results(const client::Results& results, bool json) {
   const size_t targets = count_nodes(results, false);

@@ -27,6 +27,11 @@ struct ForgetApplyOptions {
 };
 Result<> forget_apply(const ForgetApplyOptions& options);
 
+// A line for the nodes, and their error below it.
+void print_group(const client::ResultGroup& group);
+// A JSON array.
+std::string groups_to_json(const std::vector<client::ResultGroup>& groups);
+
 // Prints the results. Fails unless all are successes.
 Result<> print_results(const client::Results& results, bool json);
 

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -39,12 +40,23 @@ struct Pipe {
   Fd reading, writing;
 };
 
+// A guard reports on it, and `apply` shuts its own end down to have the run killed.
+struct SocketPair {
+  SocketPair() {
+    if (int ends[2]; ::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) == 0) {
+      reading = Fd(ends[0]);
+      writing = Fd(ends[1]);
+    }
+  }
+  Fd reading, writing;
+};
+
 [[noreturn]] void give_up_starting(int report) {
   const Report failure{.start_error = errno};
   ::_exit(::write(report, &failure, sizeof failure) > 0 ? 127 : 1);
 }
 
-void describe_in_environment(const client::Delivery& delivery) {
+void describe_in_environment(const client::Delivery& delivery, bool is_on_trial) {
   const auto set = [](const char* name, const std::string& value) {
     // Cut short at its NUL, a key could pass for another.
     value.find('\0') == value.npos ? ::setenv(name, value.c_str(), true) : ::unsetenv(name);
@@ -57,6 +69,7 @@ void describe_in_environment(const client::Delivery& delivery) {
   set("TORUSCAST_EXPIRES_UNIX_MS", std::to_string(delivery.message.expires_unix_ms));
   set("TORUSCAST_KIND", delivery.kind == client::Delivery::kState ? "state" : "ordered");
   set("TORUSCAST_TO", delivery.message.to.value_or(""));
+  set("TORUSCAST_TRIAL", is_on_trial ? "1" : "");
 }
 
 // Returns the program's pid, or -1. posix_spawn() cannot tie the program's life to its guard's, and
@@ -184,9 +197,11 @@ class ErrorRelay {
 
   ErrorRelay relay(std::move(errors.reading));
   Report outcome;
+  bool is_killed = false;
   while (::getppid() == apply && ::waitpid(program, &outcome.status, WNOHANG) == 0) {
-    pollfd events[] = {{signals.get(), POLLIN}, relay.wanted()};
-    ::poll(events, 2, -1);
+    pollfd events[] = {{signals.get(), POLLIN}, relay.wanted(), {is_killed ? -1 : report, POLLIN}};
+    ::poll(events, 3, -1);
+    if (events[2].revents != 0 && !std::exchange(is_killed, true)) ::kill(program, SIGKILL);
     if (events[0].revents != 0) ::sigwaitinfo(&all, nullptr);
     if (events[1].revents != 0) relay.step();
   }
@@ -220,17 +235,17 @@ std::string Exit::describe() const {
 }
 
 Result<Handler> Handler::start(std::vector<std::string> command, const client::Delivery& delivery,
-                               int lock) {
+                               int lock, bool is_on_trial) {
   // A file and not a pipe, so that a crash here cannot pass half a message off as a whole one.
   const std::string& data = delivery.message.data;
   const Fd input(::memfd_create("message", MFD_CLOEXEC));
   if (!input || ::pwrite(input.get(), data.data(), data.size(), 0) != std::ssize(data)) {
     return fail("{}", std::strerror(errno));
   }
-  describe_in_environment(delivery);
+  describe_in_environment(delivery, is_on_trial);
   std::signal(SIGCHLD, SIG_IGN);  // a guard may outlast its report, and nobody waits for it
 
-  Pipe report;
+  SocketPair report;
   std::set<int> kept = inherited_descriptors();
   kept.insert({input.get(), report.writing.get(), lock});
   const pid_t parent = ::getpid();
@@ -244,6 +259,8 @@ Result<Handler> Handler::start(std::vector<std::string> command, const client::D
   handler.report_ = std::move(report.reading);
   return handler;
 }
+
+void Handler::kill() const { ::shutdown(fd(), SHUT_WR); }
 
 Result<Exit> Handler::finish() const {
   Report report;

@@ -25,10 +25,12 @@ class Handler {
   // The data is its standard input, and the rest is in its environment. `lock` stays open until
   // the run has ended, even if this process does not.
   static Result<Handler> start(std::vector<std::string> command, const client::Delivery& delivery,
-                               int lock);
+                               int lock, bool is_on_trial = false);
 
   // It is readable once the run has ended.
   int fd() const { return report_.get(); }
+  // Kills the program, with all that it has started. The run then ends as usual.
+  void kill() const;
   // Fails if the program could not be started, or if nothing is known of its end.
   Result<Exit> finish() const;
 

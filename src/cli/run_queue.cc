@@ -33,12 +33,16 @@ RunQueue::Run* RunQueue::take_next() {
   const size_t jobs = std::ranges::count(running_, false, &Run::is_serial);
   const auto next = std::ranges::find_if(waiting_, [&](const RunPtr& run) {
     return run->serial_before.expired() && run->same_key_before.expired() &&
-           (run->is_serial || jobs < job_slots_);
+           (run->is_serial ? jobs == running_.size() : jobs < job_slots_);
   });
   if (next == waiting_.end()) return nullptr;
   waiting_bytes_ -= (*next)->delivery.message.data.size();
   running_.splice(running_.end(), waiting_, next);
   return running_.back().get();
+}
+
+RunQueue::Run& RunQueue::add_running(client::Delivery value) {
+  return *running_.emplace_back(std::make_shared<Run>(Run{std::move(value), /*is_serial=*/true}));
 }
 
 void RunQueue::remove(const Run& run) {

@@ -30,6 +30,8 @@ class RunQueue {
   void add(client::Delivery delivery, bool is_serial);
   // Moves the first run that need not wait to running(), and returns it. Null if there is none.
   Run* take_next();
+  // Puts a value straight into running(). No serial run starts until it has ended.
+  Run& add_running(client::Delivery value);
   // The run has ended, or will not be started after all.
   void remove(const Run& run);
   void drop_waiting();

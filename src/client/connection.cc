@@ -17,6 +17,17 @@ constexpr size_t kReadBytes = 32 * KiB;
 // connect() waits only when a stopped daemon's backlog is full.
 constexpr timeval kConnectTimeout{.tv_sec = 5};
 
+// A request gets this long even past its WaitLimit.
+constexpr std::chrono::milliseconds kShortestWait = 1s;
+thread_local Time wait_limit = kNever;
+
+std::chrono::milliseconds within_wait_limit(std::chrono::milliseconds timeout) {
+  if (wait_limit == kNever) return timeout;
+  const auto left =
+      std::chrono::ceil<std::chrono::milliseconds>(wait_limit - std::chrono::steady_clock::now());
+  return std::min(timeout, std::max(left, kShortestWait));
+}
+
 std::string_view advice(int error) {
   if (error == EACCES) return "join the socket's group, or change socket_mode in the node's config";
   return "check that toruscastd is running, and that this is the socket in its config";
@@ -27,6 +38,10 @@ std::string_view advice(int error) {
 Time deadline_after(std::chrono::milliseconds timeout) {
   return timeout > 24h * 365 ? kNever : std::chrono::steady_clock::now() + timeout;
 }
+
+WaitLimit::WaitLimit(Time end) : before_(wait_limit) { wait_limit = std::min(wait_limit, end); }
+
+WaitLimit::~WaitLimit() { wait_limit = before_; }
 
 Connection::Connection(const std::string& socket)
     : socket_(socket), fd_(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
@@ -71,6 +86,7 @@ void Connection::read_ahead() {
 }
 
 Reply Connection::ask(const Request& request, std::chrono::milliseconds timeout) {
+  timeout = within_wait_limit(timeout);
   Bytes frame;
   append_request(frame, request);
   std::optional<Reply> reply;

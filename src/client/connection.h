@@ -12,6 +12,18 @@ constexpr Time kNever = Time::max();
 
 Time deadline_after(std::chrono::milliseconds timeout);
 
+// While one lives, no request of this thread waits for its answer much beyond that time. It is for
+// a caller with a deadline of its own, which a paused daemon must not make it miss.
+class WaitLimit {
+ public:
+  explicit WaitLimit(Time end);
+  WaitLimit(const WaitLimit&) = delete;
+  ~WaitLimit();
+
+ private:
+  Time before_;
+};
+
 // Frames to and from the daemon. One thread may write while another reads.
 class Connection {
  public:

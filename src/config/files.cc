@@ -66,6 +66,20 @@ Result<> write_small_file(const std::filesystem::path& file, std::string_view te
   return {};
 }
 
+Result<> replace_durably(const std::filesystem::path& file, std::string_view text, unsigned mode) {
+  const std::string draft = file.string() + ".next";
+  TRY(write_small_file(draft, text, mode));
+  TRY(sync_path(draft));
+  if (::rename(draft.c_str(), file.c_str()) != 0) return failed_to("write", file);
+  return sync_path(file.parent_path());
+}
+
+Result<> sync_path(const std::filesystem::path& path) {
+  const Fd fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!fd || ::fsync(fd.get()) != 0) return failed_to("sync", path);
+  return {};
+}
+
 Result<> sync_file_system(const std::filesystem::path& folder) {
   const Fd fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!fd || ::syncfs(fd.get()) != 0) return failed_to("sync", folder);

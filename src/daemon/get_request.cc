@@ -1,5 +1,7 @@
 #include "daemon/get_request.h"
 
+#include "wire/reserved_keys.h"
+
 namespace toruscast {
 namespace {
 
@@ -16,7 +18,13 @@ state::Question to_question(const Request& request) {
   const auto& get = std::get<request::Get>(request);
   return {get.topic, state::slot_of(get.topic, get.key),
           get.names_source ? std::optional(get.source) : std::nullopt,
-          /*wants_certain_absence=*/true};
+          /*wants_certain_absence=*/!get.wants_row.value};
+}
+
+// A client that goes by slots cannot know which of them are reserved.
+bool is_hidden(std::string_view key, const Request& request) {
+  const auto* get = std::get_if<request::GetSlot>(&request);
+  return get && is_reserved_key(key) && !(get->wants_records.value && is_record_key(key));
 }
 
 // Whether a refusal may be due only to statements that are overdue, as on a busy cluster.
@@ -104,6 +112,7 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
     wait.value = std::move((*found)->value);
   }
   const state::Value value = *state::decode_value(wait.value);
+  if (is_hidden(value.message.key, request)) return finish(socket, reply::Done{});
   wait.index = value.index;
   if (is_awaited(core)) {
     if (memory_bytes() > room_bytes) wait.value = Bytes();

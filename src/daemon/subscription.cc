@@ -5,6 +5,7 @@
 
 #include "daemon/disguised_state.h"
 #include "state/stamp.h"
+#include "wire/reserved_keys.h"
 #include "wire/targets.h"
 
 namespace toruscast {
@@ -107,9 +108,13 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
     if (!kept) kept = state::decode_stamp(entry.stamp()).topics;
     return kept->contains(topic) || is_disguised_state(entry, seq, topic, core);
   };
+  const auto is_hidden = [&](const StoredMessage& message) {
+    return is_reserved_key(message.key) && !(has(kRolloutRecords) && is_record_key(message.key)) &&
+           is_state(message.topic);
+  };
   for (const StoredMessage& message : entry.messages()) {
     work += kWorkPerMessage;
-    if (seq >= position.next && wants(message.topic)) {
+    if (seq >= position.next && wants(message.topic) && !is_hidden(message)) {
       if (!socket.has_room()) break;
       position.next = seq;
       const size_t before = socket.queued_bytes();

@@ -52,6 +52,7 @@ struct Subscribe {
     kAllTargets = 2,  // also the orders that name only other nodes
     kProgress = 4,    // a Progress before each Delivery and Gap, and soon after other messages
     kStateWithoutData = 8,
+    kRolloutRecords = 128,  // also the state messages that hold a rollout's record
   };
   Extension<1, uint8_t> options;
   auto fields() { return std::tie(from_start, with_data, after, topics, options); }
@@ -78,7 +79,9 @@ struct Get {
   bool names_source = false;
   Source source;
   Extension<1, uint8_t> wants_age{};
-  auto fields() { return std::tie(topic, key, names_source, source, wants_age); }
+  // The key may be a reserved one, and Done says only that the table has no row for it.
+  Extension<9, bool> wants_row{};
+  auto fields() { return std::tie(topic, key, names_source, source, wants_age, wants_row); }
 };
 // The keys of a state topic whose newest message from `source` has a seq above `after`.
 struct ListKeys {
@@ -94,7 +97,9 @@ struct GetSlot {
   std::string_view topic;
   Source source;
   Digest slot{};
-  auto fields() { return std::tie(topic, source, slot); }
+  // Of the reserved keys, a rollout's record is given too. Any other is answered by Done.
+  Extension<9, bool> wants_records{};
+  auto fields() { return std::tie(topic, source, slot, wants_records); }
 };
 struct ForgetIds {
   static constexpr uint8_t kType = 9;

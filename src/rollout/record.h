@@ -1,0 +1,78 @@
+// What the controller tells every node about one key: its trial, and its history. The record is the
+// value of a reserved key, so it reaches the nodes and outlives the log as all state does.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "toruscast/rollout.h"
+
+namespace toruscast::rollout {
+
+// A saved value. It is there only while the key of that number still has this seq.
+struct Copy {
+  uint8_t number = 0;
+  Seq seq;  // 0 if there is none
+
+  explicit operator bool() const { return seq > Seq(); }
+  auto fields() { return std::tie(number, seq); }
+};
+
+struct Trial {
+  enum Phase : uint8_t { kWithdrawn, kOpen, kKept };
+
+  uint64_t id = 0;  // random
+  uint8_t phase = kWithdrawn;
+  Seq base;  // of the key's value when the trial began. Any newer value ends the trial.
+  Copy value;
+  // An earlier record that had settled before this one was sent. The lease runs from that moment,
+  // so a record that is held up on its way gains no time.
+  Seq anchor;
+  uint64_t lease_ms = 0;
+  std::string targets;  // encoded Targets, or empty before the first stage
+
+  bool is_open() const { return phase == kOpen; }
+  // The publish id of the message that makes the value the key's own.
+  std::string keep_id() const { return "rollout-" + std::to_string(id); }
+  auto fields() { return std::tie(id, phase, base, value, anchor, lease_ms, targets); }
+};
+
+struct Revision {
+  Seq seq;  // of the key's message, or of the copy if it was never the key's value
+  uint8_t status = client::Version::kPublished;
+  uint64_t unix_ms = 0;
+  uint64_t bytes = 0;
+  Copy copy;
+  std::string note;
+
+  auto fields() { return std::tie(seq, status, unix_ms, bytes, copy, note); }
+};
+
+struct Record {
+  static constexpr size_t kMaxRevisions = 20;
+  static constexpr size_t kMaxNoteBytes = 160;
+  // Every node holds the copies. The newest two stay whatever their size, for `rollback`.
+  static constexpr size_t kMaxCopies = 5;
+  static constexpr uint64_t kMaxCopiedBytes = 256 * MiB;
+
+  Trial trial;                      // the latest
+  Revision candidate;               // its value
+  std::vector<Revision> revisions;  // oldest first
+
+  std::string encode() const;
+  // Any bytes at all are safe.
+  static std::optional<Record> decode(std::string_view bytes);
+
+  const Revision* find(Seq seq) const;
+  uint8_t free_copy_number() const;
+  // For a value that the key has had. It keeps what is already known of that seq.
+  void note_copy(Revision revision);
+  // Ends the trial, as kept if `kept_as` is a seq. Returns the copies that are no longer needed.
+  std::vector<Copy> close(Seq kept_as, std::string_view reason);
+};
+
+}  // namespace toruscast::rollout
