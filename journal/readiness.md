@@ -47,6 +47,13 @@ So it is unready while the controller is up, and for 3 s otherwise.
 
 **`check` and a neighbour that is down.** It warned, so one dead node failed six others. A new flag for health checks would have left the default wrong. Now the default judges the node alone, and `--links` gives the old warning.
 
+## What it deleted
+
+Extents used to carry a count of patches, a second count for a lost controller, the delay along the path, and a head for each spare family. A service of its own spread word of old configs. All that is gone, with about 700 lines of `src/`.
+One bit stays: a head that a controller's neighbour takes from other trees is second-hand, and confirms nothing. Without it a false head could outlast its origin.
+
+Leaps stay as they are. The quorum says what may be skipped, but a node with one dead parent and two that have trimmed still has no majority, and must leap to go on.
+
 ## What it costs
 
 - No node is ready without a quorum, where half a torus around a controller used to be. Ordered topics go on.

@@ -3,7 +3,6 @@
 #include <cstring>
 #include <map>
 
-#include "broadcast/old_config_guard.h"
 #include "lab/rogue/flood_forms.h"
 #include "rollcall/report.h"
 #include "state/stamp.h"
@@ -192,8 +191,7 @@ FrameFlood::FrameMaker FrameFlood::broadcast_frame() {
         }},
        {"range-advert",
         [=, this](Port) {
-          return RangeAdvert{any_source(), Index(1 + lap() % 2), next() + lap() % 7,
-                             static_cast<uint8_t>(lap() % 5)};
+          return RangeAdvert{any_source(), Index(1 + lap() % 2), next() + lap() % 7, lap() % 5 > 0};
         }},
        {"seal-macs",
         [=, this](Port) {
@@ -215,7 +213,6 @@ FrameFlood::FrameMaker FrameFlood::broadcast_frame() {
         [=, this](Port) {
           return RollAnswer{any_source(), number(), 0, zeros(rollcall::Report::kBytes)};
         }},
-       {"unknown-sources", [this](Port) { return unknown_sources(); }},
        {"ping",
         [=](Port) {
           return Ping{number(), UINT32_MAX, UINT32_MAX};
@@ -316,16 +313,6 @@ FrameFlood::FrameMaker FrameFlood::state_frame() {
                               return ValueSent{own_, value};
                             }}},
                           form_);
-}
-
-// As many as fit, on all hosts, and other ones each time.
-Frame FrameFlood::unknown_sources() {
-  scratch_.clear();
-  for (uint32_t item = 0; item < OldConfigGuard::kMostItems; ++item) {
-    Writer{scratch_}(Source(uint32_t(UINT32_MAX - count_ / 64 % 2 - item)),
-                     NodeId(item % settings_.shape.nodes()));
-  }
-  return UnknownSources{scratch_};
 }
 
 // As an acceptor of a neighbouring controller, it asks the others for old entries and sends them

@@ -39,7 +39,6 @@ class FrameFlood final : private Stamper {
   FrameMaker broadcast_frame();
   FrameMaker consensus_frame();
   FrameMaker state_frame();
-  Frame unknown_sources();
   Frame detour(Port port);
   Frame poll(Port port);
   Source any_source() const;

@@ -84,7 +84,6 @@ void ByzantineController::claim_false_range() {
       decided_tip()->index() + random_.spread(1, random_.one_in(2) ? 4 : uint64_t{1} << 60);
   RangeAdvert range{source_, random_.one_in(2) ? Index(1) : head, head, 0,
                     random_.one_in(4) ? head : Index()};
-  if (!random_.one_in(4)) range.spares.fill({random_.one_in(4) ? Index() : head, 0});
   then([=, this] {
     tell(some(), range);
     if (!accomplice_) return;

@@ -291,12 +291,7 @@ void Trickster::twist(Port port, RangeAdvert extent) {
   if (plays(kFalseExtent)) {
     extent.floor = false_index(extent.floor);
     extent.head = false_index(extent.head);
-    extent.hearsay = random_.pick(std::array<uint8_t, 4>{0, 0, extent.hearsay, 255});
-    extent.delay = extent.head.value % 2 ? 0 : extent.head.value % 37;
-    for (HeadClaim& claim : extent.spares) {
-      claim = {false_index(claim.head),
-               random_.pick(std::array<uint8_t, 4>{0, 1, claim.hearsay, 255})};
-    }
+    extent.is_second_hand = random_.pick(std::array{false, false, extent.is_second_hand, true});
     if (random_.one_in(4)) put(port, Retract{extent.source, extent.head, any_family()});
   }
   put(port, extent);

@@ -15,6 +15,9 @@ constexpr Duration kLongPatience = 3500ms;
 // A pause does not count towards that wait, and leaves at least this much of it, since the votes
 // may be waiting in the sockets.
 constexpr Duration kReadingTime = 300ms;
+// The heads that the parents have named may be this old, and a gap may end right at them. If
+// reaching them ended the consent, it would end while the floors still move.
+constexpr Duration kHeadsRenewal = 300ms;
 
 }  // namespace
 
@@ -29,7 +32,7 @@ GapPolicy::Outcome GapPolicy::step(Time now, Time waiting_since, bool is_after_g
   const bool stuck = has_waited(waiting_since, kPatience) || is_left_behind();
   // Within the budget, only an honest tree that lacks the entry keeps a majority from voting. The
   // nearest start is then no further than that tree's.
-  const bool is_cornered = has_waited(*undecided_since_, kLongPatience) && heads_.in_touch() &&
+  const bool is_cornered = has_waited(*undecided_since_, kLongPatience) && is_in_touch() &&
                            !trees_.tally().majority_for(next());
   const Index on_offer = heads_.first_on_offer();
   const Index leap_target = std::max(nearest, on_offer);
@@ -50,6 +53,7 @@ GapPolicy::Outcome GapPolicy::step(Time now, Time waiting_since, bool is_after_g
     if (!is_after_gap) leap_wait_began_ = now;
     if (settled_end > high_water_mark) context_.store.skip_to(controller_.source, settled_end);
     if (settled_end < to) context_.store.leap_to(controller_.source, to);
+    keeps_consent_until_ = now + kHeadsRenewal;
     return {true, now};
   }
   // A node may leap over entries that it had delivered before damage took them. With consent it may
@@ -61,6 +65,7 @@ GapPolicy::Outcome GapPolicy::step(Time now, Time waiting_since, bool is_after_g
       has_room_for_leap(is_after_gap)) {
     context_.store.leap_to(controller_.source, leap_target);
     leap_wait_began_ = now;
+    keeps_consent_until_ = now + kHeadsRenewal;
     return {true, now};
   }
   return {false, wake_at};
@@ -97,12 +102,28 @@ bool GapPolicy::is_left_behind() const {
   return context_.ports.size() - gone < context_.settings.shape.majority();
 }
 
+// Whether a majority of the trees are heard from, over links that are not slow.
+bool GapPolicy::is_in_touch() const {
+  const size_t heard = std::ranges::count_if(context_.ports, [this](Port port) {
+    return heads_.is_heard(trees_.routes().in[port.value]) &&
+           (port == trees_.root_port() || context_.round_trips.delay(port) < kMaxLag);
+  });
+  return heard >= context_.settings.shape.majority();
+}
+
+Time GapPolicy::note_level(Time now) {
+  if (!may_skip_ || !is_in_touch()) return Time::max();
+  may_skip_ = now < keeps_consent_until_;
+  return may_skip_ ? keeps_consent_until_ : Time::max();
+}
+
 bool GapPolicy::consent() {
   may_skip_ = may_skip_ || is_behind_retention_;
   return is_behind_retention_;
 }
 
 void GapPolicy::note_pause(Time now, Duration pause) {
+  keeps_consent_until_ = now + kHeadsRenewal;
   if (undecided_since_) {
     undecided_since_ =
         std::clamp(*undecided_since_ + pause, now + kReadingTime - kLongPatience, now);

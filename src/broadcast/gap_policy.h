@@ -29,8 +29,9 @@ class GapPolicy {
   bool is_behind_retention() const { return is_behind_retention_; }
   // False if it is not behind retention.
   bool consent();
-  // The consent lasts until then, since the floors may move on.
-  void note_caught_up() { may_skip_ = false; }
+  // The log has reached the head. The consent lasts until then, since the floors may move on.
+  // Returns when to call it again.
+  Time note_level(Time now);
   void note_decided() { undecided_since_.reset(); }
   void note_pause(Time now, Duration pause);
 
@@ -39,6 +40,7 @@ class GapPolicy {
   bool is_short_leap(Index to) const;
   bool has_room_for_leap(bool is_after_gap) const;
   bool is_left_behind() const;
+  bool is_in_touch() const;
 
   Context& context_;
   const Controller& controller_;
@@ -46,7 +48,8 @@ class GapPolicy {
   const HeadTracker& heads_;
   // Since when it has decided nothing while a tree lacked next(), however often it has skipped.
   std::optional<Time> undecided_since_;
-  Time leap_wait_began_;  // at the last leap, or the first of several skips in a row
+  Time leap_wait_began_;      // at the last leap, or the first of several skips in a row
+  Time keeps_consent_until_;  // whatever the heads say
   bool is_behind_retention_ = false;
   bool may_skip_ = false;
 };

@@ -5,7 +5,6 @@
 
 #include "broadcast/claims.h"
 #include "broadcast/context.h"
-#include "broadcast/head_tracker.h"
 
 namespace toruscast {
 namespace {
@@ -21,6 +20,8 @@ constexpr Duration kLongestRoundTrip = 1s;
 // A node that decides little must learn of a slow link too, since that may be the reason. So it
 // pings a link this often while copies come in on it, and until it is quick again.
 constexpr Duration kProbeEvery = 250ms;
+// A link with less delay than this is quick.
+constexpr Duration kSlowDelay = 32ms;
 // Every other link is pinged this often, so that the next entry does not meet unknown delays.
 // planted: idle-links-are-not-pinged
 constexpr Duration kIdleProbeEvery = 1s;
@@ -105,7 +106,7 @@ void RoundTrips::step() {
 // The answer to a later ping also answers an earlier one, which goes on being timed.
 void RoundTrips::ping(Port port, bool is_probe) {
   Link& link = links_[port.value];
-  link.probe_at = context_.now + (link.pinged_at ? HeadTracker::kMostLag : kProbeEvery);
+  link.probe_at = context_.now + (link.pinged_at ? kMaxLag : kProbeEvery);
   link.copies_at_ping = context_.port_status[port.value].copies;
   wake_at_ = std::min(wake_at_, link.probe_at);
   const uint32_t number = context_.links.ping(port, figures(), context_.now);
@@ -135,16 +136,16 @@ bool RoundTrips::update_delay(Port port) {
                                                   : std::max(link.last_round_trip, waited);
 
   // The wait for a ping says nothing of the time before it was sent, as during a pause.
-  link.delay = std::max(link.delay, link.confirmed_at ? now - *link.confirmed_at - kLongestProbeGap
-                                                      : HeadTracker::kMostLag);
+  link.delay = std::max(link.delay,
+                        link.confirmed_at ? now - *link.confirmed_at - kLongestProbeGap : kMaxLag);
 
   if (link.pinged_at) {
-    if (link.delay < HeadTracker::kMostLag) wake_at_ = std::min(wake_at_, now + kProbeEvery);
+    if (link.delay < kMaxLag) wake_at_ = std::min(wake_at_, now + kProbeEvery);
     // A neighbour that has swallowed one ping must not count as slow for good.
     return waited >= kLongestSilence && now >= link.probe_at;
   }
-  const bool is_in_doubt = link.delay >= HeadTracker::kDelayUnit ||
-                           link.copies_at_ping != context_.port_status[port.value].copies;
+  const bool is_in_doubt =
+      link.delay >= kSlowDelay || link.copies_at_ping != context_.port_status[port.value].copies;
   const Time due = is_in_doubt ? link.probe_at : idle_probe_at;
   if (now < due) wake_at_ = std::min(wake_at_, due);
   return now >= due;

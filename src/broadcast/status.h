@@ -87,7 +87,7 @@ struct SourceStatus {
   uint64_t signature_checks = 0;  // at a decision, for want of a MAC
   uint64_t late_macs = 0;         // that came after their entries were decided
   Index last_mac;                 // the highest entry for which one has come
-  bool on_spares = false;  // spare trees have lately decided its entries, or tell where it ends
+  bool on_spares = false;         // spare trees have lately decided its entries
 
   Seq resume_after;  // it must deliver this far, whatever the sentinels of this epoch say
   // The trees agree on an entry with a topic that this node's config does not give the source.

@@ -6,7 +6,7 @@
 
 namespace toruscast {
 
-Stream::Stream(Context& context, const Controller& controller, StreamAgenda& agenda, Time now)
+Stream::Stream(Context& context, const Controller& controller, StreamAgenda& agenda)
     : Flow(controller.weight),
       context_(context),
       agenda_(agenda),
@@ -16,7 +16,6 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
       spares_(context, controller, own_),
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
-      started_(now),
       lag_balancer_(context, controller),
       gaps_(context, controller, own_, heads_),
       heads_(context.settings),
@@ -26,7 +25,6 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
-  if (source_port()) unsure_up_to_ = last_staged();
 }
 
 void Stream::link_down(Port port) {
@@ -38,32 +36,13 @@ void Stream::link_down(Port port) {
   // A dead source's last word stays true.
   if (port != source_port()) heads_.forget(routes().in[port.value]);
   spares_.link_down(port);
-  for (const SpareFamily& spare : spares_.families()) {
-    heads_.hear(spare.trees().id(), spare.trees().routes().in[port.value], {});
-  }
   stir();
-}
-
-// The source's own links add no delay. It acknowledges nothing that its neighbours lack, and a
-// controller that is paused or withholds its answers must not make every node unready.
-void Stream::set_link_delay(Port port, uint8_t delay) {
-  if (port == source_port()) {
-    const bool is_late = delay == HeadTracker::to_delay(HeadTracker::kMostLag);
-    agenda_.counted |= std::exchange(is_source_silent_, is_late) != is_late;
-    return;
-  }
-  heads_.set_link_delay(kOwnFamily, routes().in[port.value], delay);
-  for (const SpareFamily& spare : spares_.families()) {
-    heads_.set_link_delay(spare.trees().id(), spare.trees().routes().in[port.value], delay);
-  }
-  agenda_.counted = true;
 }
 
 // At the first frame that will make for a step.
 void Stream::prefetch() const {
   if (agenda_.counted) return;
-  toruscast::prefetch(this, &heads_);
-  heads_.prefetch();
+  toruscast::prefetch(this, &macs_);
   own_.tally().prefetch();
   toruscast::prefetch(controller_);
   if (previous_) toruscast::prefetch(*previous_);
@@ -113,31 +92,20 @@ void Stream::receive(Port port, const Window& window) {
 
 void Stream::receive(Port port, const RangeAdvert& told) {
   prefetch();
-  const RangeAdvert extent = speaks_of_void_entries(told)
-                                 ? RangeAdvert{.source = source(), .hearsay = HeadTracker::kUnknown}
-                                 : told;
-  const Index start = heads_.start(routes().in[port.value]);
+  const Tree tree = routes().in[port.value];
+  const Index start = heads_.start(tree);
+  const bool is_void = speaks_of_void_entries(told);
   if (port == source_port()) {
-    source_range_ = extent;
-    // Or it could have all six trees count as silent.
-    source_range_->hearsay = source_range_->delay = 0;
+    source_range_ = is_void ? RangeAdvert{source()} : told;
   } else {
-    heads_.hear(routes().in[port.value], extent);
-  }
-  for (const SpareFamily& spare : spares_.families()) {
-    if (!spare.listens_to(port)) continue;
-    const TreeFamily& trees = spare.trees();
-    heads_.hear(trees.id(), trees.routes().in[port.value], extent.spares[trees.id().value - 1]);
+    is_void ? heads_.forget(tree) : heads_.hear(tree, told);
   }
   // A healthy node trails a parent by far less than it has decided since the last tick. Once it
   // has lagged for long, its children know that.
-  Index highest = extent.head;
-  for (const HeadClaim& spare : extent.spares) highest = std::max(highest, spare.head);
-  heard_of_lag_ |= highest >= next() && highest - next() >= next() - next_at_tick_ &&
-                   lag_balancer_.lag() < HeadTracker::kMostLag;
+  heard_of_lag_ |= !is_void && told.head >= next() &&
+                   told.head - next() >= next() - next_at_tick_ && lag_balancer_.lag() < kMaxLag;
   agenda_.counted = true;
-  agenda_.stirred |=
-      heard_of_lag_ || port == source_port() || start != heads_.start(routes().in[port.value]);
+  agenda_.stirred |= heard_of_lag_ || port == source_port() || start != heads_.start(tree);
 }
 
 void Stream::receive(Port port, const BackfillRequest& request) {

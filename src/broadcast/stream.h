@@ -30,7 +30,7 @@ struct StreamAgenda {
 
 class Stream final : public Flow {
  public:
-  Stream(Context& context, const Controller& controller, StreamAgenda& agenda, Time now);
+  Stream(Context& context, const Controller& controller, StreamAgenda& agenda);
   Stream(const Stream&) = delete;
 
   const Controller& controller() const { return controller_; }
@@ -51,8 +51,6 @@ class Stream final : public Flow {
   Relay& relay() { return own_.relay(); }
 
   void link_down(Port port);
-  // In the units of HeadTracker.
-  void set_link_delay(Port port, uint8_t delay);
   void receive(Port port, const Copy& copy);
   void receive(Port port, const Retract& retract);
   void receive(Port port, const Window& window);
@@ -68,18 +66,6 @@ class Stream final : public Flow {
   bool has_voted(Index index) const;
   // At the controller's neighbour: it knows that the entries up to this one are committed.
   void set_committed(Index index);
-  // At the controller's neighbour: where the controller has last said that its log ends.
-  Index source_head() const { return source_range_ ? source_range_->head : Index(); }
-  // It has taken over an entry that it may have held on a disk that it has lost.
-  void note_inherited(Index index) {
-    unsure_up_to_ = std::max(unsure_up_to_, index);
-    stir();
-  }
-  // It has neither caught up with the other neighbours since its start, nor with a leader. So
-  // nothing shows that its disk is not an old one.
-  void set_disk_in_doubt(bool in_doubt) {
-    if (std::exchange(is_disk_in_doubt_, in_doubt) != in_doubt) stir();
-  }
 
   // Logs and returns the next entry, if it has a majority in one family and the controller's
   // signature.
@@ -107,7 +93,7 @@ class Stream final : public Flow {
   void raise_alarm(std::string alarm) { alarm_ = std::move(alarm); }
   void report_equivocation(const Entry& entry);
   // The node has been paused for this long, until now.
-  void doubt(Time now, Duration pause);
+  void note_pause(Time now, Duration pause);
 
   // A step is: decide() while it can, report(), and then have the scheduler wake it.
   void stir() { agenda_.stirred = true; }
@@ -144,9 +130,7 @@ class Stream final : public Flow {
   // In stream_report.cc.
   bool is_outpaced() const;
   bool choose_demand();
-  Index last_staged() const;
-  bool may_lack_acknowledged();
-  void weigh_source_range(Time now);
+  void weigh_source_range();
   void track_head(Time now);
   void mind_retention(Time now);
   void wake_by(Time time) { agenda_.wake_at = std::min(agenda_.wake_at, time); }
@@ -163,7 +147,7 @@ class Stream final : public Flow {
   bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;
 
-  // Every entry touches the members from here to `heads_`, so prefetch() asks for
+  // Every entry touches the members from here to `heads_` inclusive, so prefetch() asks for
   // them.
   Context& context_;
   StreamAgenda& agenda_;
@@ -180,25 +164,18 @@ class Stream final : public Flow {
   // The last entry had come whole from the controller, so the next will probably need no shards.
   bool had_it_staged_ = false;
   std::pair<TreeSet, bool> demand_{TreeSet().set(), false};  // and whether it is pulling
-  // What the extents depend on, as of the last look at them.
-  std::pair<Index, uint64_t> floor_and_hearsay_;
+  Index floor_at_report_;
   Index windows_seen_at_;
   Index next_at_tick_;
   bool heard_of_lag_ = false;  // since the last report, a tree has named a head far past the log
 
-  const Time started_;
   // At the controller's neighbour: what it knows to be committed now, at the last tick, and at the
   // one before. Its tree names the oldest, so that entries which are merely on their way make no
   // node take itself to lag.
   Index committed_;
   Index committed_at_tick_;
   Index long_committed_;
-  // An earlier run of this node may have known the entries up to this one to be committed.
-  Index unsure_up_to_;
-  bool is_disk_in_doubt_ = true;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
-  Lsn caught_up_at_;
-  bool is_source_silent_ = false;  // on this neighbour's link to it
   bool yields_ = false;  // at the last try it decided nothing, in favour of a source further behind
   LagBalancer lag_balancer_;
   std::string objection_;  // to the majority's entry at next()
@@ -210,12 +187,8 @@ class Stream final : public Flow {
   PullServer pull_server_;
 
   struct Advertised {
-    RangeAdvert extent{.hearsay = HeadTracker::kUnknown};
-    struct {
-      int change = 0;  // the first, of the hearsay in the source's own tree
-      int other_changes = 0;
-    } since_tick;
-    uint64_t hearsay_version = 0;  // when it last looked
+    std::optional<RangeAdvert> extent;
+    int changes_since_tick = 0;
   };
   std::array<Advertised, kMaxLinks> advertised_;  // by port
   Backfill backfill_;

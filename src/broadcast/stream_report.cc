@@ -1,35 +1,19 @@
 // What a stream tells its neighbours, its window to its parents and its extent to its children, and
-// what it makes of their extents: whether it has caught up, or fallen behind retention.
+// what it makes of their extents: whether it has fallen behind retention.
 #include <algorithm>
-#include <ranges>
 
-#include "broadcast/claims.h"
 #include "broadcast/quorum.h"
 #include "broadcast/stream.h"
 
 namespace toruscast {
 namespace {
 
-// A neighbour of a source that is down speaks for its tree after this long, if it kept its disk.
-constexpr Duration kSourceGrace = 1s;
 // A node that keeps up draws level with the heads that it hears of sooner than this.
 constexpr Duration kOutpacedLag = 150ms;
 // A node that is two ticks behind need not hear of each entry as its neighbours decide it.
 constexpr Duration kLagPastTicks = 400ms;
-// How often between two ticks a child may be told only that a spare's hearsay has changed.
-constexpr int kMostSpareChangesPerTick = 8;
-// How often it may be told a head that this node is far from reaching. News comes once a tick.
+// How often between two ticks a child may be told a head that this node is far from reaching.
 constexpr int kMostHeadChangesPerTick = 2;
-
-int all_hearsay(const RangeAdvert& extent) {
-  return extent.hearsay + std::max<int>(extent.hearsay, int(extent.firm_hearsay.value));
-}
-
-// A head that nobody vouches for is news for nodes that are just starting, and must beat their
-// start.
-std::pair<uint8_t, Index> urgent_part(const HeadClaim& claim) {
-  return {claim.hearsay, claim.hearsay < HeadTracker::kUnknown ? Index() : claim.head};
-}
 
 }  // namespace
 
@@ -40,10 +24,11 @@ void Stream::report(Time now, bool tick) {
   if (tick) long_committed_ = std::exchange(committed_at_tick_, committed_);
   track_head(now);
   stats_.date(now, next(), is_owed());
-  stats_.note_lag(now, heads_.caught_up() ? 0 : lag_entries());
   lag_balancer_.track(next(), heads_.head());
-  const std::pair extent_basis(context_.store.floor(source()), heads_.hearsay_version());
-  const bool extent_has_moved = std::exchange(floor_and_hearsay_, extent_basis) != extent_basis;
+  const bool lags = lag_balancer_.lag() >= kMaxLag || heads_.head() >= next() + kWindowEntries;
+  stats_.note_lag(now, lags ? lag_entries() : 0);
+  const Index floor = context_.store.floor(source());
+  const bool extent_has_moved = std::exchange(floor_at_report_, floor) != floor;
   if (is_outpaced()) puller_.fall_behind();
   wake_by(puller_.step());
   const bool demand_has_changed = choose_demand();
@@ -105,48 +90,26 @@ bool Stream::has_room(Port port) {
   return has_room;
 }
 
-// Most news waits for a tick. This node's trimming does not, nor does a change of hearsay, which
-// nodes that are cut off must count up along whole paths before they stop being ready. A liar's
-// chatter soon ends: between two ticks, the hearsay of the source's own tree moves one way only,
-// and that of the spares a few times. Nor does a head that shows this node to lag: the nodes below
-// lag too, and would otherwise learn of it only a tick later for each hop.
+// Most news waits for a tick. The first extent does not, nor does this node's trimming. Nor does a
+// head that shows this node to lag: the nodes below lag too, and would otherwise learn of it only a
+// tick later for each hop.
 void Stream::report_range(Port port, bool tick) {
   // A controller that is recovering does not yet know where its own stream ends.
   if (!relay().child(port).is_open() || (is_own() && window_open_)) return;
-  auto& [told, since_tick, version] = advertised_[port.value];
-  if (tick) since_tick = {};
+  auto& [told, changes_since_tick] = advertised_[port.value];
+  if (tick) changes_since_tick = 0;
   agenda_.news_for_tick |= !tick;
 
-  const bool outran_child =
-      std::max(told.floor, relay().child(port).cursor()) < context_.store.floor(source());
-  const bool has_news =
-      std::exchange(version, heads_.hearsay_version()) != heads_.hearsay_version();
-  if (!tick && !outran_child && !has_news && !heard_of_lag_) return;
+  const bool is_due =
+      tick || !told ||
+      std::max(told->floor, relay().child(port).cursor()) < context_.store.floor(source());
+  if (!is_due && !(heard_of_lag_ && changes_since_tick < kMostHeadChangesPerTick)) return;
 
   RangeAdvert extent = range_for(port);
-  const int change = all_hearsay(extent) - all_hearsay(told);
-  if (tick || outran_child || (change != 0 && change * since_tick.change >= 0)) {
-    if (change == 0 && extent.spares == told.spares &&
-        (extent.hearsay == HeadTracker::kUnknown || extent.fields() == told.fields())) {
-      return;
-    }
-    if (!tick && since_tick.change == 0) since_tick.change = change;
-    told = extent;
-  } else if (heard_of_lag_ && change == 0 && extent.hearsay < HeadTracker::kUnknown &&
-             since_tick.other_changes < kMostHeadChangesPerTick &&
-             (extent.head != told.head || extent.spares != told.spares)) {
-    ++since_tick.other_changes;
-    told = extent;
-  } else if (since_tick.other_changes < kMostSpareChangesPerTick &&
-             !std::ranges::equal(extent.spares, told.spares, {}, urgent_part, urgent_part)) {
-    ++since_tick.other_changes;
-    told.source = source();
-    told.spares = extent.spares;
-    told.generation = extent.generation;
-  } else {
-    return;
-  }
-  context_.links.send(port, told);
+  if (told && (is_due ? extent.fields() == told->fields() : extent.head == told->head)) return;
+  if (!is_due) ++changes_since_tick;
+  told = extent;
+  context_.links.send(port, extent);
 }
 
 RangeAdvert Stream::range_for(Port port) const {
@@ -163,12 +126,6 @@ RangeAdvert Stream::range_for(Port port) const {
     extent.floor = std::max(extent.floor, std::min(extent.hole_end, parents_floor));
   }
   if (!is_own()) extent = heads_.pass_on(routes().out[port.value], extent, child_next);
-  for (const SpareFamily& spare : spares_.families()) {
-    const TreeFamily& trees = spare.trees();
-    extent.spares[trees.id().value - 1] =
-        is_own() ? HeadClaim{next() - 1, 1}
-                 : heads_.pass_on(trees.id(), trees.routes().out[port.value], next() - 1);
-  }
   if (controller_.generation() > Generation() && !is_past_fence())
     extent.generation = {controller_.generation().value};
   return extent;
@@ -179,39 +136,16 @@ RangeAdvert Stream::range_for(Port port) const {
 bool Stream::speaks_of_void_entries(const RangeAdvert& extent) const {
   if (extent.generation.value >= controller_.generation().value) return false;
   const Index fence = controller_.fence();
-  return extent.head > fence || std::max(extent.floor, extent.hole_end) > fence + 1 ||
-         std::ranges::any_of(extent.spares, [=](const HeadClaim& c) { return c.head > fence; });
-}
-
-// It leaves out what a revocation has made void.
-Index Stream::last_staged() const {
-  for (const StagedEntry& staged : context_.store.staged(source()) | std::views::reverse) {
-    if (!controller_.is_void(*staged.entry)) return staged.entry->index();
-  }
-  return {};
-}
-
-// An entry is acknowledged once a majority of the source's neighbours have said that it is
-// committed. A neighbour that may have said so of an entry that it has not decided must not help to
-// make any node ready without it. It has forgotten what it said before it started. What it knows
-// now, it names as its head, which takes effect within a second. Without the source it does not
-// leave it that long. On an old disk it does not even find the entry.
-bool Stream::may_lack_acknowledged() {
-  if (is_disk_in_doubt_) return true;
-  if (unsure_up_to_ >= next()) unsure_up_to_ = std::min(unsure_up_to_, last_staged());
-  if (unsure_up_to_ >= next()) return true;
-  return std::min(long_committed_, committed_) >= next() &&
-         !context_.port_status[source_port()->value].up;
+  return extent.head > fence || std::max(extent.floor, extent.hole_end) > fence + 1;
 }
 
 // The source is the parent in all six trees, so one false claim of its own would be believed
 // everywhere. Its neighbour takes only as much of the claim as its own log or other trees bear out.
 // The exception is a neighbour that has lost its disk and has not caught up since. Its own log says
 // nothing of the stream, and a rack of such nodes would tell each other that the stream is empty.
-void Stream::weigh_source_range(Time now) {
+void Stream::weigh_source_range() {
   const bool trusts_own_log = !context_.store.acceptor_state(source()).forgot;
   if (!source_range_ && !trusts_own_log) return;
-  if (!source_range_ && now < started_ + kSourceGrace) return wake_by(started_ + kSourceGrace);
 
   RangeAdvert range = source_range_.value_or(RangeAdvert{source()});
   if (trusts_own_log) {
@@ -221,28 +155,25 @@ void Stream::weigh_source_range(Time now) {
     range.floor = std::min(range.floor, range.head + 1);
     range.hole_end = std::min(range.hole_end, range.head + 1);
   }
-  const Index known = std::min(long_committed_, committed_);
+  // What a dead source has left may never be decided. If that were the head, one liar's floor could
+  // have every node ask to leap there.
+  const bool has_source = context_.port_status[source_port()->value].up;
+  const Index known = has_source ? std::min(long_committed_, committed_) : Index();
   // planted: committed-entries-are-no-head
   range.head = std::max(range.head, known);
   // What rests on the word of others must not confirm them in turn, or it would outlast its origin.
-  range.hearsay = range.head > std::max(next() - 1, known);
-  if (may_lack_acknowledged()) range.hearsay = HeadTracker::kLate;
-  range.firm_hearsay = {is_source_silent_ ? HeadTracker::kUnknown : uint8_t{0}};
+  range.is_second_hand = range.head > std::max(next() - 1, known);
   heads_.hear(source_tree(), range);
 }
 
 void Stream::track_head(Time now) {
-  if (source_port()) weigh_source_range(now);
+  if (source_port()) weigh_source_range();
 
   if (!waiting_since_ && window_open_ && (heads_.head() >= next() || !own_.tally().empty())) {
     waiting_since_ = now;
   }
   mind_retention(now);
-
-  const bool was_caught_up = heads_.caught_up();
-  wake_by(heads_.update(next(), now));
-  if (heads_.caught_up() && !was_caught_up) caught_up_at_ = context_.store.written();
-  if (heads_.caught_up() && next() > heads_.head()) gaps_.note_caught_up();
+  if (next() > heads_.head() && !is_after_gap()) wake_by(gaps_.note_level(now));
 }
 
 void Stream::mind_retention(Time now) {
@@ -253,12 +184,7 @@ void Stream::mind_retention(Time now) {
   }
   const GapPolicy::Outcome outcome = gaps_.step(now, *waiting_since_, is_after_gap());
   wake_by(outcome.wake_at);
-  if (!outcome.has_moved) return;
-  follow_store();
-  // The heads that the parents have named may be a tick old, and the gap may end right at them. If
-  // reaching them counted as catching up, the consent to skip would end while the floors still
-  // move.
-  heads_.doubt(now);
+  if (outcome.has_moved) follow_store();
 }
 
 bool Stream::consent_to_skip() {
@@ -266,9 +192,8 @@ bool Stream::consent_to_skip() {
   return gaps_.consent();
 }
 
-void Stream::doubt(Time now, Duration pause) {
+void Stream::note_pause(Time now, Duration pause) {
   gaps_.note_pause(now, pause);
-  heads_.doubt(now);
   stir();
 }
 

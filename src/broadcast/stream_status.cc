@@ -31,7 +31,7 @@ SourceStatus Stream::status(Time now, bool disk_lags) const {
       .signature_checks = verified_.signature_checks,
       .late_macs = macs_.late(),
       .last_mac = macs_.last(),
-      .on_spares = window_open_ && (spares_.have_decided_lately(now) || heads_.is_on_spares()),
+      .on_spares = window_open_ && spares_.have_decided_lately(now),
       .resume_after = window_open_ ? controller_.resume_after : Seq(),
       .has_unknown_topic = objection_ == kForeignTopic,
   };

@@ -116,12 +116,6 @@ Time Acceptor::catch_up() {
       termination_.vouch_for_inherited();
     }
   }
-  // What its earlier runs have said counts only for what was acknowledged before this link came up.
-  // If it knows that it has lost its disk, its tree names the leader's end and not its own.
-  const Index named = std::max(stream_.next() - 1,
-                               has_forgotten(log_.standing()) ? stream_.source_head() : Index());
-  const bool is_reassured = leader_ && named >= leader_->lead.acknowledged;
-  stream_.set_disk_in_doubt(log_.abstains() && !is_reassured);
   return std::min(wake, poll_at_);
 }
 
@@ -201,8 +195,6 @@ bool Acceptor::try_to_stage(EntryPtr& entry) {
     stream_.charge(*entry);
     log_.stage({entry, vouched, /*inherited=*/log_.abstains()});
   }
-  if (log_.abstains() && entry->index() <= leader_->lead.acknowledged)
-    stream_.note_inherited(entry->index());
   if (vouched) leader_->unsynced.push_back({store_.written(), entry->id()});
   // A controller that reads no answers must not fill the memory. The oldest are long decided.
   if (leader_->unsynced.size() > kMaxProposedEntries) leader_->unsynced.pop_front();

@@ -396,7 +396,6 @@ void CatchUp::stage_transfer() {
     transfer_->moved_at = context_.now;
     if (context_.store.congested(stream_.source())) return;
     log_.stage({.entry = entry, .inherited = true});
-    stream_.note_inherited(entry->index());
   }
   transfer_.reset();
 }

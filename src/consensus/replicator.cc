@@ -167,16 +167,6 @@ std::vector<NodeId> Replicator::locked() const {
   return nodes;
 }
 
-// This incarnation acknowledges only what it has logged. It cannot tell what earlier ones did.
-Index Replicator::last_acknowledgeable() const {
-  Index last = stream_.next() - 1;
-  for (const Proposal& proposal : proposals_) {
-    if (proposal.entry->header().incarnation < incarnation_)
-      last = std::max(last, proposal.entry->index());
-  }
-  return last;
-}
-
 void Replicator::step() {
   const Index done = std::min(settled(), stream_.next() - 1);
   for (; proposals_.size() > 1 && proposals_.front().entry->index() <= done;
@@ -185,7 +175,7 @@ void Replicator::step() {
   }
   for (Port port : context_.ports) {
     if (context_.can_send(port) && !std::exchange(followers_[port.value].told, true)) {
-      context_.links.send(port, Lead{incarnation_, head(), last_acknowledgeable()});
+      context_.links.send(port, Lead{incarnation_, head()});
     }
   }
   if (unstaged_tail_) ask_for_tail();

@@ -86,7 +86,6 @@ class Replicator final : public Flow {
 
   Index head() const { return proposals_.back().entry->index(); }
   Proposal* find(Index index);
-  Index last_acknowledgeable() const;
   Index reached_by_majority(Index Progress::*field) const;
   bool is_ready_for(Collection& collection, size_t quorum, Port port);
   void ask_for_tail();

@@ -6,7 +6,6 @@
 
 #include "base/source_map.h"
 #include "broadcast/claims.h"
-#include "broadcast/old_config_guard.h"
 #include "broadcast/window_allocator.h"
 #include "consensus/acceptor.h"
 #include "consensus/id_sync.h"
@@ -41,7 +40,6 @@ struct Node::Parts {
   Acceptor* wake_acceptor(Port port);
   Time step_acceptors();
   Time step_streams(Time now);
-  void pass_on_link_delays();
   void send_flows();
   void decide(size_t place);
   void bound_tallies();
@@ -60,14 +58,12 @@ struct Node::Parts {
   std::array<Time, kMaxLinks> acceptors_idle_until{};  // so that the idle are not even touched
   std::unique_ptr<Proposer> proposer;                  // if this node is one
   std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
-  OldConfigGuard old_config_guard{context};
   std::optional<Readiness> readiness;
 
   WindowAllocator shares;  // in the order of `streams`
   size_t tally_room = 0;   // when the tallies were last added up
   size_t turn = 0;
   bool wake_again = false;  // a stream has news that it may have been passed over for
-  std::array<uint8_t, kMaxLinks> link_delays{};  // by port, as the streams have been told
   Time next_tick;
   Time wake_at;
   uint64_t damage_events = 0;  // of the store, as of the last step
@@ -100,7 +96,7 @@ Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
   for (const Controller& controller : context.settings.controllers) {
     const size_t place = std::ranges::lower_bound(sources, controller.source) - sources.begin();
     Stream& stream =
-        streams_by_source[controller.source].emplace(context, controller, agendas[place], now);
+        streams_by_source[controller.source].emplace(context, controller, agendas[place]);
     streams[place] = &stream;
     if (controller.node == context.settings.self) {
       proposer = std::make_unique<Proposer>(context, stream, now);
@@ -123,8 +119,6 @@ template <class Kind>
 bool Node::Parts::route(Port port, const Kind& frame) {
   if constexpr (std::is_same_v<Kind, Detour>) {
     return route_detour(port, frame);
-  } else if constexpr (std::is_same_v<Kind, UnknownSources>) {
-    return old_config_guard.hear(port, frame);
   } else if constexpr (Receives<LinkScheduler, Kind>) {
     context.links.receive(port, frame);
     return true;
@@ -134,9 +128,6 @@ bool Node::Parts::route(Port port, const Kind& frame) {
   } else if constexpr (Receives<Stream, Kind>) {
     Stream* stream = find(frame.source);
     if (stream) stream->receive(port, frame);
-    if constexpr (std::is_same_v<Kind, Window>) {
-      if (!stream) old_config_guard.note_window(port, frame);
-    }
     // While a controller is being added, a neighbour may speak of a source before this node has it.
     return stream || std::is_same_v<Kind, Window> || std::is_same_v<Kind, BackfillRequest> ||
            std::is_same_v<Kind, SealMacs>;
@@ -225,7 +216,6 @@ void Node::Parts::bound_tallies() {
 Time Node::Parts::step_streams(Time now) {
   const bool tick = now >= next_tick;
   if (tick) next_tick = now + kTick;
-  pass_on_link_delays();
 
   for (size_t i = 0; i < streams.size(); ++i) {
     const size_t place = (turn + i) % streams.size();
@@ -244,14 +234,6 @@ Time Node::Parts::step_streams(Time now) {
     wake = std::min({wake, agenda.wake_at, agenda.news_for_tick ? next_tick : wake});
   }
   return wake;
-}
-
-void Node::Parts::pass_on_link_delays() {
-  for (Port port : context.ports) {
-    const uint8_t delay = HeadTracker::to_delay(context.round_trips.delay(port));
-    if (std::exchange(link_delays[port.value], delay) == delay) continue;
-    for (Stream* stream : streams) stream->set_link_delay(port, delay);
-  }
 }
 
 void Node::Parts::begin_step(Time now) {
@@ -336,7 +318,6 @@ void Node::link_up(Port port) {
 
 void Node::link_down(Port port) {
   parts_->context.port_status[port.value].up = false;
-  parts_->old_config_guard.link_down(port);
   parts_->context.links.link_down(port);
   parts_->context.round_trips.link_down(port);
   for (auto& stream : parts_->streams) stream->link_down(port);
@@ -477,7 +458,7 @@ Time Node::step(Time now) {
   Parts& parts = *parts_;
   parts.begin_step(now);
   if (parts.has_overslept(now)) {
-    for (auto& stream : parts.streams) stream->doubt(now, now - parts.wake_at);
+    for (auto& stream : parts.streams) stream->note_pause(now, now - parts.wake_at);
   }
   parts.notice_damage();
   parts.date_bad_frames(now);
@@ -488,7 +469,6 @@ Time Node::step(Time now) {
   wake = std::min(wake, parts.step_streams(now));
   wake = std::min(wake, parts.step_acceptors());
   for (IdSync& sync : parts.id_syncs) sync.step();
-  parts.old_config_guard.step();
   wake = std::min(wake, std::exchange(parts.context.retry_at, Time::max()));
   parts.date_writes(now);
   parts.readiness->step(now);

@@ -45,12 +45,6 @@ class Shape {
   size_t links() const;
   size_t majority() const { return links() / 2 + 1; }
   size_t max_fault_budget() const { return links() == 0 ? 0 : (links() - 1) / 2; }
-  // So many of a controller's neighbours include an honest one of any majority. With five links
-  // that would take them all, so there it is as many as the budget leaves beside a dead controller.
-  size_t quorum_without_source(size_t fault_budget) const {
-    return std::clamp(links() - (majority() - fault_budget) + 1, majority(),
-                      links() + 1 - fault_budget);
-  }
   // The neighbours that a restarting controller must hear from. Whatever was decided, a majority
   // staged, of whom all but the fault budget are honest. The answers must include one of those. Any
   // two quorums must also share an honest neighbour, or two starts could be granted the same

@@ -66,15 +66,6 @@ struct Pulled {
   auto fields() { return std::tie(source, index, offset, piece); }
 };
 
-// Where one spare tree says that a stream ends. The other fields are as below. By default it says
-// nothing.
-struct HeadClaim {
-  Index head;
-  uint8_t hearsay = UINT8_MAX;
-  uint8_t delay = 0;
-  bool operator==(const HeadClaim&) const = default;
-};
-
 // Parent to child: as far as this tree knows the stream ends at `head`, and it has nothing before
 // `floor`.
 struct RangeAdvert {
@@ -82,27 +73,18 @@ struct RangeAdvert {
   Source source;
   Index floor;
   Index head;
-  // 0 if this came down the tree from the source, else how many times it was patched on the way.
-  uint8_t hearsay = 0;
+  // The head rests on what other trees have told this tree's first node.
+  bool is_second_hand = false;
   // If not 0, the child's window begins in a hole that ends here, and which may yet be filled.
   Index hole_end;
-  std::array<HeadClaim, kMaxFamilies - 1> spares;  // the tree of each spare family on this link
-  // How long news of the head may take to come down the tree to me, in units of 32 ms.
-  uint8_t delay = 0;
-  // If not 0, this tree's first node has lost touch with the source, and this is the hearsay with
-  // which a node on the way has borne the head out.
-  Extension<1, uint8_t> firm_hearsay{};
-  // Of the controller's key in my config, or 0 if I have delivered past its fence.
+  // Of the controller's key in my config, or 0 if I have delivered past its fence. Tag 1 is
+  // retired.
   Extension<2, uint16_t> generation{};
-  // On a slow link these frames are a percent of all bytes, so their six indexes are kept short.
+  // On a slow link these frames are a percent of all bytes, so their indexes are kept short.
   auto fields() {
-    auto& [a, b, c] = spares;
-    const auto brief = [](Index& index) { return Varint{index.value}; };
     using std::ref;
-    return std::make_tuple(ref(source), brief(floor), brief(head), ref(hearsay), brief(hole_end),
-                           brief(a.head), ref(a.hearsay), brief(b.head), ref(b.hearsay),
-                           brief(c.head), ref(c.hearsay), ref(delay), ref(a.delay), ref(b.delay),
-                           ref(c.delay), ref(firm_hearsay), ref(generation));
+    return std::make_tuple(ref(source), Varint{floor.value}, Varint{head.value},
+                           ref(is_second_hand), Varint{hole_end.value}, ref(generation));
   }
 };
 
@@ -154,18 +136,8 @@ struct BackfillReply {
   auto fields() { return std::tie(source, last, entries); }
 };
 
-// To any neighbour, and only where a config lacks a source. It replaces the one before.
-struct UnknownSources {
-  static constexpr uint8_t kType = 12;
-  static constexpr NodeId kAsks{UINT32_MAX};
-  // Each is a source and a root: a node above you in that root's tree has entries of the source.
-  // With kAsks for the root: you have such entries and my config lacks the source, so tell me that.
-  ByteSpan items;
-  auto fields() { return std::tie(items); }
-};
-
-using BroadcastFrames =
-    FrameSet<kBroadcastRange, Copy, Retract, Window, Pull, Pulled, RangeAdvert, SealMacs, Ping,
-             Pong, BackfillRequest, BackfillReply, UnknownSources>;
+// Type 12 is retired.
+using BroadcastFrames = FrameSet<kBroadcastRange, Copy, Retract, Window, Pull, Pulled, RangeAdvert,
+                                 SealMacs, Ping, Pong, BackfillRequest, BackfillReply>;
 
 }  // namespace toruscast

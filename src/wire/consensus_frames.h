@@ -45,8 +45,7 @@ struct Lead {
   static constexpr uint8_t kType = 36;
   Incarnation incarnation;
   Index head;
-  Index acknowledged;  // no later entry has been acknowledged yet, by any incarnation
-  auto fields() { return std::tie(incarnation, head, acknowledged); }
+  auto fields() { return std::tie(incarnation, head); }
 };
 
 // Put this on your disk.

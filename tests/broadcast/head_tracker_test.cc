@@ -5,77 +5,50 @@
 namespace toruscast {
 namespace {
 
-struct HorizonTest : testing::Test {
+struct HeadTrackerTest : testing::Test {
   void say(std::initializer_list<uint8_t> trees, uint64_t floor, uint64_t head,
-           uint8_t hearsay = 0) {
+           bool is_second_hand = false) {
     for (uint8_t tree : trees) {
-      horizon.hear(Tree{tree}, {Source{}, Index{floor}, Index{head}, hearsay});
+      heads.hear(Tree{tree}, {Source{}, Index{floor}, Index{head}, is_second_hand});
     }
   }
-  bool caught_up_at(uint64_t next) {
-    horizon.update(Index{next}, now);
-    horizon.update(Index{next}, now += 2s);
-    return horizon.caught_up();
-  }
 
-  HeadTracker horizon{Settings{.shape = *Shape::parse("4x4x4"), .fault_budget = 2}};
-  Time now;
+  HeadTracker heads{Settings{.shape = *Shape::parse("4x4x4"), .fault_budget = 2}};
 };
 
-TEST_F(HorizonTest, ANodeIsNotCaughtUpUntilItHasHeardAMajority) {
-  say({0, 1, 2}, 1, 0);
-  EXPECT_FALSE(caught_up_at(1));
-  say({3}, 1, 0);
-  EXPECT_TRUE(caught_up_at(1));
-}
-
-TEST_F(HorizonTest, TwoLiarsCanNeitherRaiseNorLowerTheHead) {
+TEST_F(HeadTrackerTest, TwoLiarsCanNeitherRaiseNorLowerTheHead) {
   say({0, 1, 2, 3}, 1, 50);
   say({4, 5}, 1, 1'000'000);
-  EXPECT_TRUE(caught_up_at(51));
+  EXPECT_EQ(heads.head(), Index{50});
   say({4, 5}, 1, 0);
-  EXPECT_FALSE(caught_up_at(50));
+  EXPECT_EQ(heads.head(), Index{50});
 }
 
-TEST_F(HorizonTest, ItTakesThreeTreesOfOneSpareToShowThatMoreHasBeenLogged) {
-  say({0, 1, 2, 3, 4, 5}, 1, 50);
-  const HeadClaim more{Index{90}};
-  for (Family spare{1}; spare.value < kMaxFamilies; ++spare) {
-    horizon.hear(spare, Tree{spare.value}, more);
-    horizon.hear(spare, Tree{5}, more);
-  }
-  EXPECT_TRUE(caught_up_at(51));
-  horizon.hear(Family{1}, Tree{0}, more);
-  EXPECT_FALSE(caught_up_at(51));
-  EXPECT_EQ(horizon.pass_on(Family{1}, Tree{0}, Index{50}), more);
-  EXPECT_EQ(horizon.pass_on(Family{1}, Tree{4}, Index{50}).head, Index{50});
-  horizon.hear(Family{1}, Tree{0}, HeadClaim{});
-  EXPECT_TRUE(caught_up_at(51));
-}
-
-TEST_F(HorizonTest, TwoLiarsCannotPutAnEntryOutOfReach) {
+TEST_F(HeadTrackerTest, TwoLiarsCannotPutAnEntryOutOfReach) {
   say({0, 1, 2, 3}, 1, 50);
   say({4, 5}, 40, 50);
-  EXPECT_EQ(horizon.first_within_reach(), Index{1});
+  EXPECT_EQ(heads.first_within_reach(), Index{1});
   say({3}, 20, 50);
-  EXPECT_EQ(horizon.first_within_reach(), Index{20});
+  EXPECT_EQ(heads.first_within_reach(), Index{20});
 }
 
-TEST_F(HorizonTest, ANodeThatIsFarBehindDoesNotRefreshAnEndOnTheWordOfTreesThatNameMore) {
-  say({0, 1, 2, 3}, 1, 50);
-  say({4, 5}, 1, 50, /*hearsay=*/7);
-  EXPECT_FALSE(caught_up_at(10));
-  EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, 1);
-  say({0, 1}, 1, 51);
-  EXPECT_FALSE(caught_up_at(10));
-  EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, 7);
+TEST_F(HeadTrackerTest, ATreeThatGoesQuietNoLongerCountsAndPassesNothingOn) {
+  say({0, 1, 2}, 20, 50);
+  heads.forget(Tree{0});
+  EXPECT_EQ(heads.head(), Index{0});
+  EXPECT_EQ(heads.first_within_reach(), Index{0});
+  const RangeAdvert own{.floor = Index{1}, .head = Index{7}};
+  EXPECT_EQ(heads.pass_on(Tree{0}, own, Index{8}).head, Index{7});
+  EXPECT_EQ(heads.pass_on(Tree{1}, own, Index{8}).head, Index{50});
 }
 
-TEST_F(HorizonTest, APatchedTreeIsHearsayAndHearsayRunsOut) {
-  say({0, 1, 2, 3}, 1, 50);
-  EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, 1);
-  say({3}, 1, 50, HeadTracker::kUnknown - 1);
-  EXPECT_EQ(horizon.pass_on(Tree{5}, {}, Index{1}).hearsay, HeadTracker::kUnknown);
+TEST_F(HeadTrackerTest, ASecondHandHeadStaysSoAndConfirmsNothing) {
+  say({1}, 1, 50);
+  say({2}, 1, 50, /*is_second_hand=*/true);
+  EXPECT_EQ(heads.head_without(Tree{0}, 2), Index{0});
+  EXPECT_TRUE(heads.pass_on(Tree{2}, {}, Index{1}).is_second_hand);
+  say({3}, 1, 40);
+  EXPECT_EQ(heads.head_without(Tree{0}, 2), Index{40});
 }
 
 }  // namespace

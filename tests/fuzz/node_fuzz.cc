@@ -336,10 +336,6 @@ class Siege final : public Links {
 
   Family family() { return choose_.near(Family(choose_.flag() ? choose_.below(kMaxFamilies) : 0)); }
 
-  HeadClaim claim(Index head) {
-    return choose_.flag() ? HeadClaim{choose_.near(head), choose_.near(uint8_t{1})} : HeadClaim();
-  }
-
   ByteSpan proof() {
     // Nonces that are all 1, and then a 1. With a shift, the proof is false or the nonces differ.
     static constexpr auto kProof = [] {
@@ -423,12 +419,8 @@ class Siege final : public Links {
       case kKind<Pulled>:
         return Pulled{source, index, choose_.near(uint32_t{0}), bytes};
       case kKind<RangeAdvert>:
-        return RangeAdvert{source,
-                           choose_.flag() ? index : choose_.near(Index{1}),
-                           index,
-                           choose_.near(uint8_t{0}),
-                           choose_.rarely() ? index : Index(),
-                           {claim(index), claim(index), claim(index)}};
+        return RangeAdvert{source, choose_.flag() ? index : choose_.near(Index{1}), index,
+                           choose_.near(uint8_t{0}), choose_.rarely() ? index : Index()};
       case kKind<SealMacs>:  // of a size that suits a leaf, a row or a plane, or none
         return SealMacs{source, index,
                         bytes.first(std::min(bytes.size(), sizeof(SealMac) * choose_.below(10)))};
@@ -457,7 +449,7 @@ class Siege final : public Links {
       case kKind<Fetched>:
         return Fetched{bytes};
       case kKind<Lead>:
-        return Lead{incarnation, index, index};
+        return Lead{incarnation, index};
       case kKind<Accept>:
         return Accept{bytes};
       case kKind<Accepted>:
@@ -487,13 +479,6 @@ class Siege final : public Links {
         nested_.clear();
         if (!choose_.rarely()) Writer{nested_}(bytes);
         return BackfillReply{source, index, nested_};
-      case kKind<UnknownSources>:
-        nested_.clear();
-        for (size_t items = choose_.below(4); items > 0; --items) {
-          Writer{nested_}(choose_.near(kSource),
-                          choose_.flag() ? choose_.near(kController) : UnknownSources::kAsks);
-        }
-        return UnknownSources{choose_.rarely() ? bytes : ByteSpan(nested_)};
       default:  // also in place of the frames that Node leaves to the roll call and the state
         return detour_about(entry, bytes);
     }

@@ -158,12 +158,6 @@ BUGS = {
     "three-trees-confirm-an-arrival": [
         ("settings_.shape.majority()", "enough(node)"),
     ],
-    "silent-trees-claim-nothing": [
-        ("claim.hearsay < kLate ? claim.head : Index{UINT64_MAX}",
-         "claim.hearsay < kLate ? claim.head : Index{}"),
-        ("firm_hearsay < kLate ? claim.head : Index{UINT64_MAX}",
-         "firm_hearsay < kLate ? claim.head : Index{}"),
-    ],
     "one-disk-backlog-for-all-sources": [
         ("total_bytes + own / 2 >= kLogBacklogBytes", "total_bytes + 0 * own >= 3 * MiB"),
     ],
@@ -407,7 +401,6 @@ SCRIPTED = {
     "neighbours-pay-only-for-what-they-stage": ("sim_test", "Flood.LeavingOut*"),
     "no-cap-on-a-neighbours-debt": ("sim_test", "Flood.ANeighbourThat*"),
     "false-floor-passed-on-by-a-holder": ("sim_test", "Gap.AParentThatHolds*"),
-    "silent-trees-claim-nothing": ("sim_test", "Regression.SilentTreesDoNotSideWithLiars"),
 }
 
 # These run in CI. Each but the first has once been in the system.

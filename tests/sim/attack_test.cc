@@ -387,24 +387,11 @@ TEST_F(Attack, ChatterAboutExtentsGoesNoFurther) {
   for (Port port; port.value < 6; ++port) victim.hear(port, Window{kSource, Index(1), 1});
   keep_up(victim, [&](uint64_t round) {
     for (Port liar : {controller, attacker}) {
-      victim.hear(liar, RangeAdvert{kSource, Index(1), Index(round), uint8_t(4 - round % 5)});
+      victim.hear(liar, RangeAdvert{kSource, Index(1), Index(round), round % 5 < 4});
     }
   });
-  // At most five for each tick of 200 ms.
-  for (Port port; port.value < 6; ++port) EXPECT_LE(take<RangeAdvert>(victim, port), 5 * 51u);
-}
-
-TEST_F(Attack, ChatterAboutSparesGoesLittleFurther) {
-  for (Port port; port.value < 6; ++port) victim.hear(port, Window{kSource, Index(1), 1});
-  keep_up(victim, [&](uint64_t round) {
-    RangeAdvert chatter{kSource, Index(1), Index(round)};
-    for (size_t spare = 0; spare < chatter.spares.size(); ++spare) {
-      chatter.spares[spare] = {Index(round), uint8_t((round + spare) / 3 % 16)};
-    }
-    victim.hear(attacker, chatter);
-  });
-  // At most nine for each tick of 200 ms.
-  for (Port port; port.value < 6; ++port) EXPECT_LE(take<RangeAdvert>(victim, port), 9 * 51u);
+  // At most three for each tick of 200 ms.
+  for (Port port; port.value < 6; ++port) EXPECT_LE(take<RangeAdvert>(victim, port), 3 * 51u);
 }
 
 TEST(AttackOnAController, PromisesWithFalseSignatures) {

@@ -308,8 +308,8 @@ TEST_F(Cornered, TheTimesBetweenPausesAddUp) {
 }
 
 // One of the controller's neighbours is dead, and two have trimmed entries that they could not pass
-// on. The other three have only staged those, so after a restart their trees do not count as heard.
-TEST(KnownIssue, RestartedNeighboursThatAreCorneredNeverAskToLeap) {
+// on. The other three have only staged those, and restart.
+TEST(Gap, RestartedNeighboursThatAreCorneredLeap) {
   World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0)}, .skip_gaps = true});
   const auto neighbour = [&](uint8_t port) -> Machine& {
     return world.machine(world.neighbours(NodeId(0))[port]);
@@ -334,10 +334,37 @@ TEST(KnownIssue, RestartedNeighboursThatAreCorneredNeverAskToLeap) {
   }
 
   world.run_for(3 * kCatchUpBound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(neighbour(0).delivered(kSource), Seq(60)), "delivered");
+  EXPECT_EQ(neighbour(0).delivered(kSource), Seq(60));
   neighbour(5).start();
   EXPECT_TRUE(world.settle(kCatchUpBound)) << world.unfinished(world.nodes(), {kSource});
   EXPECT_EQ(world.violation(), "");
+}
+
+// Three trees vote for entries that can get no majority, since the controller has died with its
+// other neighbours. A leap to the liar's floor would lead nowhere.
+TEST(Gap, ALiarCornersNobodyOnTheEntriesThatADeadControllerHasLeft) {
+  World world({.shape = *Shape::parse("4x4x4"), .controllers = {NodeId(0)}});
+  ASSERT_TRUE(world.settle(kCatchUpBound));
+  const std::vector<NodeId> neighbours = world.neighbours(NodeId(0));
+  for (size_t port : {3, 4, 5}) {
+    world.machine(neighbours[port]).intercept({.on_send = [](Port, const Frame& frame) {
+      return !std::holds_alternative<Copy>(frame);
+    }});
+  }
+  Machine& liar = world.machine(neighbours[0]);
+  liar.intercept({.on_send = [&](Port port, const Frame& frame) {
+    const auto* range = std::get_if<RangeAdvert>(&frame);
+    if (range) liar.inject(port, RangeAdvert{kSource, range->head, range->head});
+    return !range;
+  }});
+  for (int i = 0; i < 3; ++i, world.run_for(20ms)) world.publish(kSource, 1 * KiB);
+  world.controller(kSource).kill();
+  for (size_t port : {3, 4, 5}) world.machine(neighbours[port]).kill();
+
+  world.run_for(2 * kCatchUpBound);
+  const Status far = world.machine(NodeId(42)).status();
+  EXPECT_EQ(far.of(kSource).undecided, 3u);
+  EXPECT_EQ(far.state, State::kReady) << far.reason;
 }
 
 // So many nodes are down that four of the controller's neighbours hear of each other's heads, but

@@ -270,45 +270,6 @@ TEST(Regression, ABidThatAMajorityNotedOutlastsAPowerCut) {
   expect_all_to_reach(world, Seq(2));
 }
 
-TEST(Regression, ANodeThatIsBehindDoesNotBecomeReadyByLosingLinks) {
-  HeadTracker horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
-  for (uint8_t tree = 0; tree < 6; ++tree) {
-    horizon.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
-  }
-  horizon.forget(Tree(4));
-  horizon.forget(Tree(5));
-  horizon.update(Index(1), Time());
-  horizon.update(Index(1), Time(1s));
-  EXPECT_FALSE(horizon.caught_up());
-}
-
-TEST(Regression, SilentTreesDoNotSideWithLiars) {
-  HeadTracker horizon({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
-  for (uint8_t tree = 0; tree < 4; ++tree) {
-    horizon.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
-  }
-  // After a second the two that name more are set aside, which would hide the mistake.
-  for (Duration passed{}; passed <= 2s; passed += 100ms) {
-    horizon.update(Index(1), Time(passed));
-    EXPECT_FALSE(horizon.caught_up()) << passed / 1ms << " ms";
-  }
-}
-
-// Two liars say that the stream is empty, and two trees are dead. If this node stood in for the
-// dead ones with the liars' word, a node below it could hear that word from four trees.
-TEST(Regression, ANodeDoesNotPatchADeadTreeWithAnEndThatOnlyLiarsClaim) {
-  HeadTracker heads({.shape = *Shape::parse("3x3x3"), .fault_budget = 2});
-  const auto patch = [&] { return heads.pass_on(Tree(5), {.floor = Index(1)}, Index(1)); };
-  for (uint8_t tree = 0; tree < 4; ++tree) {
-    heads.hear(Tree(tree), {.floor = Index(1), .head = Index(tree < 2 ? 0 : 17)});
-  }
-  EXPECT_EQ(patch().hearsay, HeadTracker::kUnknown);
-
-  heads.hear(Tree(4), {.floor = Index(1), .head = Index(17)});
-  EXPECT_EQ(patch().hearsay, 1);
-  EXPECT_EQ(patch().head, Index(17));
-}
-
 TEST(Regression, BlankDisksDoNotTellEachOtherThatTheStreamIsEmpty) {
   World world(torus("3x3x3"));
   ASSERT_TRUE(world.settle(kCatchUpBound));

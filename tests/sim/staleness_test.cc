@@ -61,19 +61,15 @@ class StalenessWorld : public ScriptedWorld {
         inside, [&](NodeId from, Port port) { world.network().set_rate(from, port, bytes_per_s); });
   }
 
-  // The liar's claims have this delay, and no hearsay.
-  void lie_about_delay(NodeId node, uint8_t delay, std::optional<Index> head, bool answers_pings) {
+  // The liar names this head, if one is given.
+  void lie(NodeId node, std::optional<Index> head, bool answers_pings) {
     Machine& liar = world.machine(node);
     liar.intercept({.on_send = [=, &liar](Port port, const Frame& frame) {
       if (std::holds_alternative<Pong>(frame)) return answers_pings;
       if (!std::holds_alternative<RangeAdvert>(frame)) return true;
-      RangeAdvert lie = std::get<RangeAdvert>(frame);
-      lie.head = head.value_or(lie.head);
-      lie.hearsay = 0;
-      lie.firm_hearsay = {};
-      lie.delay = delay;
-      lie.spares.fill({lie.head, 0, delay});
-      liar.inject(port, lie);
+      RangeAdvert claim = std::get<RangeAdvert>(frame);
+      claim.head = head.value_or(claim.head);
+      liar.inject(port, claim);
       return false;
     }});
   }
@@ -125,7 +121,7 @@ TEST_F(Staleness, TwoLiarsOnQuickCablesCannotReassureASlowNode) {
   for (const Port port : {Port(0), Port(3)}) {
     const NodeId liar = world.shape().neighbour(kFar, port);
     world.network().set_rate(liar, world.shape().opposite(port), 0);
-    lie_about_delay(liar, 0, Index(1), /*answers_pings=*/true);
+    lie(liar, Index(1), /*answers_pings=*/true);
   }
   run(6s);
   EXPECT_GT(most_behind_ms, 3000);
@@ -133,10 +129,10 @@ TEST_F(Staleness, TwoLiarsOnQuickCablesCannotReassureASlowNode) {
 }
 
 TEST_F(Staleness, TwoLiarsCannotKeepAHealthyNodeFromBeingReady) {
-  for (const uint8_t delay : {30, 255}) {
+  for (const Index head : {Index(1), Index(1'000'000)}) {
     for (const bool answers_pings : {true, false}) {
       for (const NodeId liar : {NodeId(1), NodeId(4)}) {
-        lie_about_delay(liar, delay, Index(1'000'000), answers_pings);
+        lie(liar, head, answers_pings);
       }
       run(1500ms);
     }
@@ -146,7 +142,7 @@ TEST_F(Staleness, TwoLiarsCannotKeepAHealthyNodeFromBeingReady) {
 
 TEST_F(Staleness, NeighboursThatOnceSwallowedPingsCountAgainWhenTheyAnswer) {
   for (const NodeId neighbour : world.neighbours(kFar)) {
-    lie_about_delay(neighbour, 0, std::nullopt, /*answers_pings=*/false);
+    lie(neighbour, std::nullopt, /*answers_pings=*/false);
   }
   run(1500ms);
   EXPECT_NE(world.machine(kFar).status().state, State::kReady);
@@ -154,7 +150,7 @@ TEST_F(Staleness, NeighboursThatOnceSwallowedPingsCountAgainWhenTheyAnswer) {
 }
 
 TEST_F(Staleness, AControllerThatAnswersNoPingsOrStopsLeavesTheOthersReady) {
-  lie_about_delay(kController, 255, std::nullopt, /*answers_pings=*/false);
+  lie(kController, std::nullopt, /*answers_pings=*/false);
   run(2s);
   EXPECT_THAT(ever_unready, IsEmpty());
   controller().set_paused(true);
@@ -243,8 +239,7 @@ class PartitionedWorld : public StalenessWorld {
   using StalenessWorld::StalenessWorld;
 
   void run_beside(const std::vector<uint32_t>& liars, const std::function<bool(NodeId)>& is_near) {
-    for (const uint32_t liar : liars)
-      lie_about_delay(NodeId(liar), 0, Index(1), /*answers_pings=*/true);
+    for (const uint32_t liar : liars) lie(NodeId(liar), Index(1), /*answers_pings=*/true);
     const auto silence = [&](NodeId from, Port port) {
       world.network().set_extra_delay(from, port, 1h);
     };
