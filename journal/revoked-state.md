@@ -30,5 +30,18 @@ good keys would vanish at the moment that the clean controller starts.
 
 A key that the attacker has replaced has no value until it is published again. Keys that the attacker invented stay in an inherited table, and `check` warns until each is published over or the topic is dropped.
 
-The good seq vouches for a value, and not for its being the last good one. A node that has skipped a gap gets its rows on the word of the attacker's stamp and of two
-witnesses, so if those witnesses have missed the same update, it can hand over an older value of the honest controller. Closing that would take a fingerprint of the good rows in the config.
+## An older value of the honest controller
+
+At first the good seq was a bare number, which vouches for a value and not for its being the last good one. We thought that it took two witnesses
+that had missed the same update. A test showed that it takes none: the attacker repeats an old stamp, and a node that has skipped the update finds
+its own old table proven. With two such nodes it can also roll back every other, by dropping the topic and stamping the old table again.
+
+| | |
+|---|---|
+| A node hands over only rows that it has from entries | Right, but a node that is reimaged during the incident then has no routes, and the clean controller is always such a node. |
+| The honest stamp at the good seq, in the config | It covers rows that the attacker has replaced since, which no node has any more. |
+| A fingerprint of the good rows, as most nodes have them | All nodes then agree, but on the old value if the attacker has rolled most of them back. |
+| **A receipt for the stamp at the fence, from nodes that have believed no stamp after the good seq** | Chosen. The fence's digest already pins that stamp, so the one missing fact is whether it is true. `get` does no more work than before. |
+
+A node must remember its checkpoint across the restarts of a revocation, so it is a file. The log keeps the entry before a gap until that file is gone, or a crash between the two would hide the gap.
+If most nodes have had a gap or been reimaged since the attack began, or the last stamp is false, there is no receipt, and the keys are published again.

@@ -170,6 +170,14 @@ struct LastEntryOptions {
 };
 Result<> last_entry(const LastEntryOptions& options);
 
+struct GoodStateOptions {
+  std::string socket;
+  uint32_t source = 0;
+  std::string entry;   // "INDEX:DIGEST"
+  uint64_t until = 0;  // a seq
+};
+Result<> good_state(const GoodStateOptions& options);
+
 struct LogDumpOptions {
   std::string data;
   bool jsonl = false;
@@ -196,8 +204,8 @@ Result<> key(const KeyOptions& options);
 struct KeyFenceOptions {
   std::string inventory;
   std::string host;
-  std::string entry;                         // "INDEX:DIGEST"
-  std::optional<uint64_t> good_state_until;  // a seq
+  std::string entry;             // "INDEX:DIGEST"
+  std::string good_state_until;  // a receipt from `good-state`, or "0"
   bool move = false;
   bool again = false;
 };

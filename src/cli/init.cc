@@ -7,6 +7,7 @@
 #include "config/hostlist.h"
 #include "site/racks.h"
 #include "site/site.h"
+#include "wire/good_state.h"
 
 namespace toruscast::cli {
 namespace {
@@ -121,7 +122,15 @@ Result<> key_fence(const KeyFenceOptions& options) {
   if (listed != controllers.end() && !listed->former_node_keys.empty()) {
     return fail("remove `former_node_keys` from {} in the inventory", options.host);
   }
-  const std::optional<Seq> good_state_until(options.good_state_until);
+  const std::optional<Seq> good_state_until =
+      options.good_state_until == "0" ? Seq()
+                                      : read_good_state_receipt(options.good_state_until, *entry);
+  if (!good_state_until && !options.good_state_until.empty()) {
+    return fail(
+        "--good-state-until takes what `toruscast good-state --source N --until SEQ {}` prints on "
+        "most nodes, since the attacker may have stamped an older table",
+        options.entry);
+  }
   TRY(options.move ? keyring.move_fence(*entry, good_state_until)
                    : keyring.fence(*entry, good_state_until.value_or(Seq()),
                                    site->inventory().signing_algorithm));
@@ -139,7 +148,8 @@ Result<> key_fence(const KeyFenceOptions& options) {
       keyring.keys(KeyUse::kSigning).back().good_state_until == Seq()) {
     warn(fmt::format(
         "a node that has this fence hands over none of the state of {}. To keep what was "
-        "published before the attack in force, run this again with --move and --good-state-until",
+        "published before the attack in force, run `toruscast good-state` on the nodes, and then "
+        "this again with --move and --good-state-until",
         options.host));
   }
   return {};

@@ -256,9 +256,10 @@ void define_key(CLI::App& app, Commands& commands) {
   command->add_option("entry", options.entry, "Its last entry that stands, from `last-entry`")
       ->type_name("INDEX:DIGEST")
       ->required();
-  add_number(command, "--good-state-until", options.good_state_until,
-             "Its last seq from before the attack. State up to there stays in force")
-      ->type_name("SEQ");
+  command
+      ->add_option("--good-state-until", options.good_state_until,
+                   "What `good-state` printed, or 0 for none. State up to that seq stays in force")
+      ->type_name("SEQ:CHECKSUM");
   auto* move = command->add_flag("--move", options.move,
                                  "Move the last fence, before the clean controller has been ready");
   command->add_flag("--again", options.again, "Revoke a controller that has been revoked before")
@@ -375,6 +376,20 @@ void define_last_entry(CLI::App& app, Commands& commands) {
   command->add_option("--data", options.data, "Read a stopped node's data folder instead");
 }
 
+void define_good_state(CLI::App& app, Commands& commands) {
+  auto* command = app.add_subcommand(
+      "good-state", "Check a compromised controller's table, and print a receipt for `key fence`");
+  auto& options = commands.bind(command, good_state);
+  command->add_option("entry", options.entry, "Its last entry that stands, from `last-entry`")
+      ->type_name("INDEX:DIGEST")
+      ->required();
+  add_number(command, "--source", options.source, "The controller's source")->required();
+  add_number(command, "--until", options.until, "Its last seq from before the attack")
+      ->type_name("SEQ")
+      ->required();
+  add_socket(command, options.socket);
+}
+
 void define_log(CLI::App& app, Commands& commands) {
   auto* log = app.add_subcommand("log", "Read a node's log from its disk")->require_subcommand(1);
   auto* command = log->add_subcommand("dump", "List the delivered messages; needs no running node");
@@ -397,10 +412,11 @@ int dispatch(int argc, char** argv) {
   app.set_version_flag("--version", "toruscast " TORUSCAST_VERSION);
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
-  for (auto* define : {define_publish, define_subscribe, define_get, define_apply, define_applied,
-                       define_status, define_monitoring, define_skip_gap, define_forget_ids,
-                       define_force_quorum, define_force_recovery, define_end_epoch,
-                       define_last_entry, define_init, define_key, define_log, define_trees}) {
+  for (auto* define :
+       {define_publish, define_subscribe, define_get, define_apply, define_applied, define_status,
+        define_monitoring, define_skip_gap, define_forget_ids, define_force_quorum,
+        define_force_recovery, define_end_epoch, define_last_entry, define_good_state, define_init,
+        define_key, define_log, define_trees}) {
     define(app, commands);
   }
   try {

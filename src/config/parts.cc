@@ -4,6 +4,7 @@
 
 #include "config/hostlist.h"
 #include "wire/end_of_epoch.h"
+#include "wire/good_state.h"
 
 namespace toruscast {
 namespace {
@@ -152,9 +153,15 @@ std::vector<ControllerConfig::Key> read_signing_keys(Section& section, std::stri
       key.reject("starts_after", "must be a `last_entry` from `toruscast status --json`");
     }
     if (key.has("fenced_in_epoch")) keys.back().fenced_in_epoch = key.number("fenced_in_epoch", 1);
-    keys.back().good_state_until = read_seq(key, "good_state_until").value_or(Seq());
-    if (keys.back().good_state_until > Seq() && !keys.back().starts_after)
+    if (!key.has("good_state_until")) continue;
+    const std::string receipt = key.text("good_state_until");
+    if (!keys.back().starts_after) {
       key.reject("good_state_until", "belongs on the key that has `starts_after`");
+    } else if (const auto seq = read_good_state_receipt(receipt, *keys.back().starts_after)) {
+      keys.back().good_state_until = *seq;
+    } else {
+      key.reject("good_state_until", "must be what `toruscast good-state` prints for this fence");
+    }
   }
   return keys;
 }

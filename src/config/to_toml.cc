@@ -4,6 +4,7 @@
 
 #include "config/config.h"
 #include "config/section.h"
+#include "wire/good_state.h"
 
 namespace toruscast {
 namespace {
@@ -45,8 +46,10 @@ std::string inline_table(const ControllerConfig::Key& key) {
       "{{ public_key = {}{}{}{}{} }}", quote(key.public_key), last_seq_field(key.last_seq),
       key.starts_after ? ", starts_after = " + quote(to_string(*key.starts_after)) : "",
       key.fenced_in_epoch ? fmt::format(", fenced_in_epoch = {}", *key.fenced_in_epoch) : "",
-      key.good_state_until > Seq() ? fmt::format(", good_state_until = {}", key.good_state_until)
-                                   : "");
+      key.good_state_until > Seq()
+          ? fmt::format(", good_state_until = {}",
+                        quote(make_good_state_receipt(*key.starts_after, key.good_state_until)))
+          : "");
 }
 
 std::string inline_tables(const auto& items) {

@@ -147,12 +147,16 @@ Json describe_state(const Core& core) {
                     {"keys", table.rows().size()},
                     {"lacks_keys", !table.is_proven()},
                     {"lacking_values", keeper.lacking(source).size()}});
+    if (const auto seq = keeper.checkpoint(source)) kept.back()["checkpoint"] = seq->value;
     for (const auto& [topic, last] : table.dropped_topics()) {
       kept.back()["dropped"].push_back(
           {{"topic", topic}, {"last_seq", last == state::kRetired ? Json() : Json(last.value)}});
     }
     const auto controller = std::ranges::find(settings.controllers, source, &Controller::source);
     if (controller == settings.controllers.end()) continue;
+    for (const ControllerKey& key : controller->keys) {
+      if (key.starts_after) kept.back()["fence"] = to_string(*key.starts_after);
+    }
     add_withheld(kept.back(), keeper, *controller);
     for (const auto& [topic, reason] : disguised_topics(*controller, core))
       kept.back()["withheld"][topic] = {{"keys", 0}, {"reason", reason}};

@@ -173,6 +173,12 @@ Result<> Keyring::move_fence(const EntryId& last_good, std::optional<Seq> good_s
     return fail("{}'s newest signing key has no fence to move", host_);
   }
   TRY(check_order(last_fence_of(std::span(keys).first(keys.size() - 1)), last_good));
+  if (!good_state_until && keys.back().good_state_until > Seq() &&
+      keys.back().starts_after != last_good) {
+    return fail(
+        "the state was checked at the old fence. Run `toruscast good-state` for the new one, and "
+        "give its answer to --good-state-until, or 0 to withhold all of the state");
+  }
   keys.back().starts_after = last_good;
   if (good_state_until) keys.back().good_state_until = *good_state_until;
   return save();

@@ -37,7 +37,7 @@ class Keyring {
   // Once all configs have the fence.
   Result<> finish_fence();
   Result<> check_no_unfinished_fence() const;
-  // Without `good_state_until`, the one that was named before stays.
+  // Without `good_state_until`, the one that was named before stays, and so must its fence.
   Result<> move_fence(const EntryId& last_good, std::optional<Seq> good_state_until);
   // At a renumbering: notes the epoch that it ends on each fence that has none yet.
   Result<> date_fences(uint64_t epoch);

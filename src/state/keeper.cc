@@ -18,11 +18,7 @@ Keeper::Keeper(Disk& disk, size_t max_keys) : shelf_(disk), max_keys_(max_keys),
 
 void Keeper::apply(const Entry& entry) {
   const Source source = entry.source();
-  if (Shown& shown = shown_[source]; entry.index() > shown.last) {
-    // While the log is being opened, nothing is hashed.
-    const bool had_gap = log_ ? is_filling_gap(source) : shown.had_gap;
-    shown = {entry.index(), had_gap || entry.index() > shown.last + 1};
-  }
+  if (Shown& shown = shown_[source]; entry.index() > shown.last) note_newest(entry, shown);
   if (entry.stamp().empty() && !agendas_.contains(source)) return;
   agendas_.try_emplace(source);
   Table& table = tables_.try_emplace(source, table_limit_).first->second;
@@ -35,6 +31,28 @@ void Keeper::apply(const Entry& entry) {
   table.apply(entry, track);
   // The entry pays for its own hashing, or the next look would hash the whole table in one step.
   if (log_) std::ignore = table.fingerprint();
+  if (log_) checkpoint_if_whole(source);
+}
+
+void Keeper::note_newest(const Entry& entry, Shown& shown) {
+  const Source source = entry.source();
+  const bool follows_gap = entry.index() > shown.last + 1;
+  // While the log is being opened, nothing is hashed.
+  shown.had_gap = (log_ ? is_filling_gap(source) : shown.had_gap) || follows_gap;
+  shown.first_seq = entry.header().first_seq;
+  const Index before = std::exchange(shown.last, entry.index());
+
+  // What lies before the first entry that a start finds has been trimmed, and not missed.
+  if (!follows_gap || (!log_ && before == Index())) return;
+  if (shown.first_seq <= checkpoint(source).value_or(shown.first_seq)) return;
+  shelf_.set_checkpoint(source, std::nullopt);
+  shown.before_gap = before;
+  if (!log_) std::ignore = shelf_.save_checkpoints_now();  // or else the first chore does it
+}
+
+void Keeper::checkpoint_if_whole(Source source) {
+  if (!checkpoint(source) && table(source).is_proven())
+    shelf_.set_checkpoint(source, shown_[source].first_seq);
 }
 
 Table::OnChange Keeper::tracker(Source source) {
@@ -75,7 +93,9 @@ Index Keeper::keep_from(Source source) {
   // The log may trim while it is being opened. If the shelf cannot be read, all values stay in it.
   if (!log_) std::ignore = open_shelf();
   const Row* first = first_unsaved(source);
-  return first ? first->index : Index(UINT64_MAX);
+  std::optional<Index>& before_gap = shown_[source].before_gap;
+  if (shelf_.is_checkpoint_saved(source)) before_gap.reset();
+  return std::min(first ? first->index : Index(UINT64_MAX), before_gap.value_or(Index(UINT64_MAX)));
 }
 
 std::set<Index> Keeper::unsaved_entries(Source source) {
@@ -136,6 +156,7 @@ Result<> Keeper::open(Store& log) {
     }
     table.set_max_keys(max_keys_);
     std::ignore = table.fingerprint();
+    checkpoint_if_whole(source);
   }
   return {};
 }
@@ -286,6 +307,7 @@ bool Keeper::offer_rows(Source source, const Rows& rows) {
   if (!news) return false;
   const Table::OnChange track = tracker(source);
   for (auto& [slot, row] : *news) tables_.at(source).put(slot, std::move(row), track);
+  if (!news->empty()) shelf_.set_checkpoint(source, shown_[source].first_seq);
   return true;
 }
 

@@ -40,6 +40,8 @@ class Keeper {
   uint64_t gaps() const { return gaps_; }
   // Whether the table is unproven since such entries. If it is so without them, its stamp is false.
   bool is_filling_gap(Source source) const;
+  // Nothing while the table is not whole after a gap. See checkpoint.h.
+  std::optional<Seq> checkpoint(Source source) const { return shelf_.checkpoint(source); }
   // An empty one if the source keeps nothing.
   const Table& table(Source source) const;
   // The encoded value. Nothing if the slot is empty, or its value is not here.
@@ -81,8 +83,14 @@ class Keeper {
   struct Shown {
     Index last;
     bool had_gap = false;  // since the table was last seen to be proven
+    Seq first_seq;         // of the last entry
+    // The entry before a gap that has voided the checkpoint. The log keeps it until that is on
+    // disk, so that a start after a crash finds the gap again.
+    std::optional<Index> before_gap;
   };
 
+  void note_newest(const Entry& entry, Shown& shown);
+  void checkpoint_if_whole(Source source);
   Table::OnChange tracker(Source source);
   void enlist(Source source, const Slot& slot, const Row& row);
   void note_unreadable(Source source, const Slot& slot);

@@ -27,9 +27,12 @@ const Controller& controller_of(const Settings& settings, Source source) {
 }
 
 // Whether the stream ends in an attacker's stamp that leaves nothing of the topic to hand over. It
-// is no use to wait for such a table, and it must not stop the keys of other controllers.
+// is no use to wait for such a table, and it must not stop the keys of other controllers. Only the
+// stamp at the fence has been checked, by `toruscast good-state`, so no earlier one proves
+// anything.
 bool is_left_unusable(const Controller& controller, const SourceStatus& stream, const Table& table,
                       std::string_view topic) {
+  if (stream.last_entry.index < controller.fence()) return true;
   return controller.fence() > Index() && stream.last_entry.index == controller.fence() &&
          (!table.topics().contains(topic) || !table.is_proven());
 }

@@ -94,6 +94,7 @@ struct Shelf::Chore final : Commit {
 
   Result<> run() override {
     if (limit) TRY(with_advice(write_limit(disk, *limit)));
+    TRY(with_advice(write_checkpoints(disk, checkpoints)));
     for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
     for (const auto& [label, value] : to_write) {
       TRY(with_advice(write_file(disk, name_of(label), *value)));
@@ -106,6 +107,7 @@ struct Shelf::Chore final : Commit {
   decltype(unsaved_) to_write;
   std::vector<Label> to_remove;
   std::optional<size_t> limit;
+  CheckpointChanges checkpoints;
   std::optional<uint64_t> free_bytes;
 };
 
@@ -132,6 +134,23 @@ Result<> Shelf::open(const OnFile& on_file) {
 size_t Shelf::recorded_limit() const {
   const std::set<size_t> limits = recorded_limits(disk_);
   return limits.empty() ? 0 : *limits.rbegin();
+}
+
+std::optional<Seq> Shelf::checkpoint(Source source) const {
+  const auto found = checkpoints_.find(source);
+  return found == checkpoints_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Shelf::set_checkpoint(Source source, std::optional<Seq> seq) {
+  checkpoints_.erase(source);
+  if (seq) checkpoints_[source] = *seq;
+  checkpoint_changes_[source] = seq;
+}
+
+Result<> Shelf::save_checkpoints_now() {
+  TRY(write_checkpoints(disk_, checkpoint_changes_));
+  checkpoint_changes_.clear();
+  return {};
 }
 
 std::optional<Bytes> Shelf::read(const Label& label) {
@@ -175,9 +194,12 @@ void Shelf::remove(const Label& label) {
 }
 
 std::unique_ptr<Commit> Shelf::begin_chore() {
-  if (busy_ || (unsaved_.empty() && unwanted_.empty() && !limit_to_record_)) return nullptr;
+  if (busy_ ||
+      (unsaved_.empty() && unwanted_.empty() && !limit_to_record_ && checkpoint_changes_.empty()))
+    return nullptr;
   auto chore = std::make_unique<Chore>(disk_);
   chore->limit = std::exchange(limit_to_record_, {});
+  chore->checkpoints = checkpoint_changes_;
   // All removals go first, since a file that was found rotten may be waiting to be written again.
   const size_t removals = std::min(unwanted_.size(), kFilesPerChore);
   chore->to_remove.assign(unwanted_.end() - removals, unwanted_.end());
@@ -194,6 +216,9 @@ std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
     unsaved_bytes_ -= kBlockBytes + value->size();
     unsaved_.erase(label);
     saved_.insert(label);
+  }
+  for (const auto& [source, seq] : finished.checkpoints) {
+    if (checkpoint_changes_.at(source) == seq) checkpoint_changes_.erase(source);
   }
   busy_ = false;
   return finished.free_bytes;

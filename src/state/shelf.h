@@ -5,6 +5,7 @@
 #include <set>
 
 #include "log/log.h"
+#include "state/checkpoint.h"
 #include "state/value.h"
 
 namespace toruscast::state {
@@ -17,7 +18,7 @@ class Shelf {
   // The value is null if the file is damaged, or cannot be read just now.
   using OnFile = std::function<void(const Label&, const Value*)>;
 
-  explicit Shelf(Disk& disk) : disk_(disk) {}
+  explicit Shelf(Disk& disk) : disk_(disk), checkpoints_(read_checkpoints(disk)) {}
   Result<> open(const OnFile& on_file);
   // Why open() could not read a file, or empty. That may be the permissions, and no damage.
   const std::string& first_read_error() const { return first_read_error_; }
@@ -26,6 +27,13 @@ class Shelf {
   size_t recorded_limit() const;
   // The next chore does it.
   void record_limit(size_t max_keys) { limit_to_record_ = max_keys; }
+
+  std::optional<Seq> checkpoint(Source source) const;
+  // The next chore records it, before it writes any value.
+  void set_checkpoint(Source source, std::optional<Seq> seq);
+  bool is_checkpoint_saved(Source source) const { return !checkpoint_changes_.contains(source); }
+  // Records them on the caller's thread. Only for a start, before there are any chores.
+  Result<> save_checkpoints_now();
 
   const std::set<Label>& saved() const { return saved_; }
   // Saved, or waiting to be.
@@ -53,6 +61,8 @@ class Shelf {
   struct Chore;
 
   Disk& disk_;
+  Checkpoints checkpoints_;
+  CheckpointChanges checkpoint_changes_;  // until they are on disk
   std::set<Label> saved_;
   std::map<Label, std::shared_ptr<const Bytes>> unsaved_;
   size_t unsaved_bytes_ = 0;

@@ -45,6 +45,14 @@ class RevokedState(SiteTest):
             node.wait_ready()
         return done.stderr.decode()
 
+    def ask(self, node, until):
+        return node.try_command("good-state", "--source", 0, "--until", until, self.fence)
+
+    def receipt(self, node, until):
+        done = self.ask(node, until)
+        self.assertEqual(done.returncode, 0, done)
+        return done.stdout.decode().strip()
+
     def start_successor(self):
         self.controller.start()
         self.controller.wait_ready()
@@ -104,9 +112,34 @@ class RevokedState(SiteTest):
         wait_until(lambda: "clean" in output.read_text(), "apply goes on")
         self.assertEqual(output.read_text().split(), ["order", "clean"])
 
+    def test_the_good_seq_needs_the_word_of_a_node_that_has_believed_no_later_stamp(self):
+        unsure = self.nodes[4]
+        unsure.stop(signal.SIGTERM)
+        for checkpoint in unsure.data.glob("checkpoint-*"):
+            checkpoint.unlink()
+        unsure.start()
+        unsure.wait_ready()
+        self.switch_the_attacker_off()
+        self.assert_fails(self.ask(unsure, 2), "rests on what source 0 stamped at seq 3")
+
+        def fence(entry, *options):
+            return run("toruscast", "key", "fence", self.inventory, "cn0", entry, *options)
+
+        receipt = self.receipt(self.node, 2)
+        later = "9" + self.fence
+        for entry, word in [(self.fence, 2), (self.fence, "3" + receipt[1:]), (later, receipt)]:
+            self.assert_fails(fence(entry, "--good-state-until", word), "may have stamped an older table")
+        self.revoke("--good-state-until", receipt)
+        self.assert_fails(fence(later, "--move"), "checked at the old fence")
+
+        self.start_successor()
+        self.assertEqual(self.receipt(self.node, 2), receipt)
+        self.fence = later
+        self.assert_fails(self.ask(self.node, 2), "this node's last entry of source 0 is")
+
     def test_a_good_table_stays_in_force_and_the_attackers_value_does_not_come_back(self):
         self.revoke()
-        self.revoke("--move", "--good-state-until", 2)
+        self.revoke("--move", "--good-state-until", self.receipt(self.node, 2))
         self.assertNotIn("--good-state-until", self.revoke("--move"))
         self.assertEqual(self.node.command("get", "policy", "untouched"), b"good")
         self.assert_fails(self.node.try_command("get", "policy", "replaced"), "trusted only up to seq 2")

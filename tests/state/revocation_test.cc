@@ -190,6 +190,50 @@ TEST_F(Revoked, AFalseLastStampStopsNoKeyOfAnotherController) {
   EXPECT_THAT(listed_seqs().value(), ElementsAre());
 }
 
+TEST_F(Revoked, ANodeShortOfTheFenceHandsOverNothing) {
+  author_.controller.keys.push_back(
+      {.starts_after = EntryId{author_.last->index() + 1}, .good_state_until = Seq(2)});
+  EXPECT_THAT(get("untouched"), HasSubstr("was revoked, and this node has no complete table"));
+}
+
+TEST_F(Revoked, ACheckpointOutlastsTrimmingAndRestarts) {
+  for (int round = 0; round < 40; ++round) {
+    publish("busy", std::string(30'000, 'x'));
+    ASSERT_TRUE(node_.pass_a_second());
+  }
+  ASSERT_FALSE(node_.log->read(kKeeping, Index(1)));
+  node_.open();
+  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(1));
+}
+
+// The node needs no witness to be misled, since its own old table has the attacker's fingerprint.
+TEST_F(Revoked, AGapMovesTheCheckpointEvenIfTheNodeCrashesBeforeItsNextChore) {
+  for (int round = 0; round < 3; ++round) ASSERT_TRUE(node_.pass_a_second());
+  const EntryPtr old = author_.last;
+  author_.publish("routes", "untouched", "newer");
+  close_with(old->stamp());
+  ASSERT_TRUE(node_.table().is_proven());
+  EXPECT_FALSE(author_.keeper.table(kKeeping).is_proven());
+  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(6));
+  EXPECT_EQ(node_.keeper->keep_from(kKeeping), old->index());
+  node_.open();
+  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(6));
+  ASSERT_TRUE(node_.pass_a_second());
+  EXPECT_EQ(node_.keeper->keep_from(kKeeping), Index(UINT64_MAX));
+}
+
+// The attacker drops the topic, and stamps an old table that two returning nodes still have.
+TEST_F(Revoked, RowsFromWitnessesMoveTheCheckpointOfANodeThatHasMissedNoEntry) {
+  const EntryPtr old = author_.last;
+  const Rows old_rows = author_.rows();
+  publish("untouched", "newer");
+  close_with(encode_stamp({}));
+  close_with(old->stamp());
+  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(1));
+  ASSERT_TRUE(node_.keeper->offer_rows(kKeeping, old_rows));
+  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(6));
+}
+
 TEST_F(Revoked, ItsSuccessorTakesOverNoTableWithATopicThatItsConfigDoesNotKeep) {
   author_.restart({"routes", "launch"}, {});
   close_with(author_.notary->stamp());
