@@ -347,6 +347,8 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
 
 void Node::mark_awaited() { parts_->proposer->mark_awaited(); }
 
+bool Node::offer_blobs(const BlobOffers& offers) { return parts_->proposer->offer_blobs(offers); }
+
 bool Node::is_recovering() const { return parts_->proposer && parts_->proposer->obstacle(); }
 
 bool Node::is_forked_controller() const {

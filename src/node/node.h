@@ -35,6 +35,8 @@ class Node final : public LinkListener {
   tl::expected<Seq, Refusal> publish(const MessageView& message);
   // Has the sentinels speak at once for the message that publish() has just admitted.
   void mark_awaited();
+  // On a controller: adds an entry that replaces its offers. False if it cannot just now.
+  bool offer_blobs(const BlobOffers& offers);
   // If so, it will acknowledge nothing more, and what it has admitted may or may not be delivered.
   bool is_forked_controller() const;
   // It is a controller, and cannot publish on any topic just now.
