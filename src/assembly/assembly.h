@@ -68,6 +68,7 @@ class Assembly {
   const results::ResultStore& result_store() const { return result_store_; }
   const results::ResultFile& result_file() const { return *result_file_; }
   results::Collector* result_collector() const { return result_service_->collector(); }
+  results::CursorVersions& cursor_versions() const { return result_service_->cursor_versions(); }
   Pacer& pacer() { return pacer_; }
 
  private:

@@ -67,6 +67,7 @@ class Applier {
       wait();
     }
     TRY(cursor_.save());
+    report_last_version();
     // Any other end must show in the node's health.
     if (is_stopping_ || (obstacle_ && counted_ >= options_.count)) reporter_.leave();
     TRY(obstacle_);
@@ -211,6 +212,14 @@ class Applier {
     Place& place = cursor_.places.at(Source(order.source));
     place.unfinished.erase(Seq(order.seq));
     place.last_finished = std::max(place.last_finished, Seq(order.seq));
+    if (cursor_.version < UINT64_MAX) ++cursor_.version;
+  }
+
+  // A request to stop must not wait for a daemon that hangs.
+  void report_last_version() const try {
+    if (reader_ && !is_stopping_) client::register_cursor(options_.socket, cursor_.registration());
+  } catch (const client::Error& error) {
+    warn(error.what());
   }
 
   void save_if_due() {
@@ -279,7 +288,7 @@ Result<> apply(const ApplyOptions& options) {
     return fail("the node's log has not reached the present; use --from-now once it is ready");
   }
   const bool is_first_use =
-      client::register_cursor(options.socket, sha256(as_bytes(cursor->path().native())));
+      client::register_cursor(options.socket, cursor->registration()).is_first_use;
   if (is_new) {
     const bool from_start =
         options.from_start || (is_first_use && !is_foreign && !options.from_now);

@@ -68,6 +68,9 @@ Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
       return fail("cannot lock {}: {}", lock, std::strerror(errno));
     }
   }
+  // A new cursor is thus ahead of any that it replaces, before the node has heard its neighbours.
+  cursor.version =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   if (fs::exists(file)) TRY(cursor.load());
   return cursor;
 }
@@ -94,6 +97,8 @@ Result<> CursorFile::load() try {
       json.value("epoch", uint64_t{0}) == owner_.epoch && json.at("node") != owner_.node;
   origin_ = is_foreign ? Origin::kOfAnotherNode : Origin::kLoaded;
   if (is_foreign) return {};
+  // Whoever has taken the checksum out means the cursor to stand where it does.
+  if (!checksum.empty()) version = saved_version_ = json.value("version", uint64_t{0});
   for (const Json& each : json.at("after")) places[source_of(each)].passed.value = each.at("seq");
   for (const Json& each : json.at("anchors")) {
     places[source_of(each)].anchor =
@@ -123,11 +128,8 @@ Result<> CursorFile::load() try {
 }
 
 Result<> CursorFile::save() {
-  Json json{{"cluster", owner_.cluster},
-            {"epoch", owner_.epoch},
-            {"node", owner_.node},
-            {"topics", topics_},
-            {"exclusive", exclusive}};
+  Json json{{"cluster", owner_.cluster}, {"epoch", owner_.epoch}, {"node", owner_.node},
+            {"topics", topics_},         {"version", version},    {"exclusive", exclusive}};
   json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = Json::array();
   NoOrdersList no_orders;
   for (const auto& [source, place] : places) {
@@ -162,7 +164,17 @@ Result<> CursorFile::save() {
   fs::rename(draft, file_);
   TRY(sync(file_.parent_path()));
   saved_ = std::move(text);
+  saved_version_ = version;
   return {};
+}
+
+request::RegisterCursor CursorFile::registration() const {
+  return {sha256(as_bytes(file_.native())), saved_version_};
+}
+
+void CursorFile::discard_restored() {
+  origin_ = Origin::kRestored;
+  for (auto& [source, place] : places) place = {.begin = Place::Begin::kFromNow};
 }
 
 }  // namespace toruscast::cli

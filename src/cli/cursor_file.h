@@ -9,7 +9,7 @@
 
 #include "base/fd.h"
 #include "base/result.h"
-#include "wire/entry.h"
+#include "wire/apply_frames.h"
 
 namespace toruscast::cli {
 
@@ -55,7 +55,7 @@ class CursorFile {
     uint64_t epoch = 0;
     uint32_t node = 0;
   };
-  enum class Origin { kLoaded, kMissing, kOfAnotherNode };
+  enum class Origin { kLoaded, kMissing, kOfAnotherNode, kRestored };
 
   // Refuses a file that is in use, damaged, or that was kept for another cluster or other topics.
   static Result<CursorFile> open(const std::filesystem::path& file, const Owner& owner,
@@ -68,7 +68,14 @@ class CursorFile {
   int lock() const { return lock_.get(); }
   // Power loss leaves the old file or the new. It writes nothing if nothing has changed.
   Result<> save();
+  // What the node is told of the file, as it was last saved.
+  request::RegisterCursor registration() const;
+  // Forgets all places of a file that has come back from a backup: each source begins at the
+  // present.
+  void discard_restored();
 
+  // Rises with each order that has run. The node's neighbours remember it, so an old copy shows.
+  uint64_t version = 0;
   // A source without a place has been added since the cursor began, so all its orders are due.
   std::map<Source, Place> places;
   // The topics on which only the controller that --source names still counts.
@@ -83,6 +90,7 @@ class CursorFile {
   std::set<std::string> topics_;
   Origin origin_ = Origin::kMissing;
   std::string saved_;  // the text of the last save
+  uint64_t saved_version_ = 0;
 };
 
 }  // namespace toruscast::cli

@@ -50,6 +50,7 @@ Result<> OrderReader::renew_plan() {
   reply::Streams description = client::describe_topics(options_.socket, options_.topics);
   expect_same_daemon();
   plan_.renew(std::move(description), std::exchange(has_plan_, true));
+  check_version();
   for (const StreamDescription& stream : plan_.streams()) {
     if (!checked_.contains(stream.source)) TRY(check(stream));
     if (checked_.contains(stream.source)) {
@@ -61,6 +62,20 @@ Result<> OrderReader::renew_plan() {
   return {};
 }
 
+// The neighbours say what they remember before they send any entry. So the answer is final for the
+// orders that have been read by now, and for all orders of a stream that was ready before the call.
+void OrderReader::check_version() {
+  has_unchecked_order_ = false;
+  const uint64_t highest = client::register_cursor(options_.socket, cursor_.registration()).version;
+  if (highest <= cursor_.version) return;
+  cursor_.version = highest;
+  if (options_.from_start) return;
+  cursor_.discard_restored();
+  queue_.drop_waiting();
+  checked_.clear();
+  followed_.clear();
+}
+
 Result<> OrderReader::begin(const StreamDescription& stream) {
   const Place& place = cursor_.places.at(stream.source);
   const Place::Begin asked = place.begin;
@@ -70,7 +85,12 @@ Result<> OrderReader::begin(const StreamDescription& stream) {
   if (asked == Place::Begin::kFromNow && place.passed > Seq() && plan_.follows_orders(stream)) {
     warn(fmt::format(
         "source {}'s orders up to seq {} are not run: {}", stream.source, place.passed,
-        options_.from_now
+        cursor_.origin() == CursorFile::Origin::kRestored
+            ? fmt::format(
+                  "{} is an old copy, as from a backup, and this node has run orders since. To run "
+                  "them all the same, put that copy back and give --from-start",
+                  options_.cursor)
+        : options_.from_now
             ? "the cursor begins there"
             : fmt::format("there was no cursor, and this node may have run them before. To run "
                           "them all the same, remove {} and give --from-start",
@@ -183,6 +203,7 @@ Result<> OrderReader::read() {
     }
   }
   report_earlier_epochs();
+  if (has_unchecked_order_) check_version();
   TRY(outcome);
   for (const auto& [topic, source] : changed) {
     if (options_.source.value_or(source.value) != source.value) continue;
@@ -201,6 +222,7 @@ void OrderReader::take_order(client::Delivery order) {
   const bool is_due = plan_.is_due(source, seq, order.message.topic);
   place.passed = std::max(place.passed, seq);
   if (!is_due || queue_.is_running(order.source, order.seq)) return;
+  has_unchecked_order_ |= !plan_.stream(source).is_ready;
   place.unfinished[seq] = order.message.topic;
   const bool is_job = options_.parallel || (order.message.to && !options_.serial);
   queue_.add(std::move(order), /*is_serial=*/!is_job);

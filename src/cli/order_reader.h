@@ -38,6 +38,7 @@ class OrderReader {
 
  private:
   Result<> renew_plan();
+  void check_version();
   Result<> begin(const StreamDescription& stream);
   Result<> check(const StreamDescription& stream);
   bool may_follow(const StreamDescription& stream) const;
@@ -57,8 +58,9 @@ class OrderReader {
   bool has_plan_ = false;
   bool is_subscribed_ = false;
   bool has_more_ = false;
-  std::set<Source> checked_;   // their streams are the cursor's
-  std::set<Source> followed_;  // by the subscription
+  bool has_unchecked_order_ = false;  // taken since check_version(), which may have been too early
+  std::set<Source> checked_;          // their streams are the cursor's
+  std::set<Source> followed_;         // by the subscription
   std::set<Source> reported_waiting_;
   std::map<Source, Seq> unjudged_gaps_;  // the last seq of a gap that the node knows too little of
   std::map<Source, std::vector<Seq>> of_earlier_epochs_;  // orders that are yet to be reported

@@ -11,8 +11,8 @@ Delivery to_delivery(const reply::Delivery& frame);
 // These throw Error if the node cannot be reached, or cannot be sure of the answer.
 
 reply::Streams describe_topics(const std::string& socket, const std::vector<std::string>& topics);
-// True if the node is sure that no cursor of that name has been in use on it before.
-bool register_cursor(const std::string& socket, const Digest& name);
+reply::CursorRegistered register_cursor(const std::string& socket,
+                                        const request::RegisterCursor& request);
 
 // The seq and slot of every key whose newest message has a seq above `after`, by rising seq. A key
 // that changes during the call may be listed twice.

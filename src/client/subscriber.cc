@@ -131,10 +131,11 @@ reply::Streams describe_topics(const std::string& socket, const std::vector<std:
   return expect<reply::Streams>(connection, connection.ask(request, kStatusTimeout));
 }
 
-bool register_cursor(const std::string& socket, const Digest& name) {
+reply::CursorRegistered register_cursor(const std::string& socket,
+                                        const request::RegisterCursor& request) {
   Connection connection(socket);
-  const Reply reply = connection.ask(request::RegisterCursor{name}, kStateTimeout);
-  return expect<reply::CursorRegistered>(connection, reply).is_first_use;
+  const Reply reply = connection.ask(request, kStateTimeout);
+  return expect<reply::CursorRegistered>(connection, reply);
 }
 
 std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const std::string& topic,

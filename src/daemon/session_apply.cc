@@ -80,7 +80,12 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
 }
 
 Session::Progress Session::handle(const request::RegisterCursor& request, Turn) {
-  return answer(reply::CursorRegistered{core_.cursors().add(request.name)});
+  // With the user in the name, nobody can make another's cursor seem old, which would skip orders.
+  Bytes name;
+  Writer{name}(uint32_t{user().value_or(UINT32_MAX)}, request.name);
+  const uint64_t version =
+      user() ? core_.assembly().cursor_versions().report(sha256(name), request.version) : 0;
+  return answer(reply::CursorRegistered{core_.cursors().add(request.name), version});
 }
 
 }  // namespace toruscast

@@ -12,8 +12,8 @@ namespace toruscast {
 // This release speaks the versions from the oldest to the newest, and a link uses the newest that
 // both ends speak. Raise the newest whenever a frame or an entry changes its layout or its meaning.
 // A new extension or ignorable frame needs no new version.
-constexpr uint32_t kProtocolVersion = 16;
-constexpr uint32_t kOldestProtocolVersion = 16;
+constexpr uint32_t kProtocolVersion = 17;
+constexpr uint32_t kOldestProtocolVersion = 17;
 
 struct Hello {
   uint32_t protocol_version = kProtocolVersion;  // the newest that the sender speaks

@@ -36,7 +36,15 @@ struct ResultAnswers {
   auto fields() { return std::tie(source, number, answers); }
 };
 
-using ResultFrames = FrameSet<kResultsRange, ResultQuery, ResultAnswers>;
+// To a neighbour: the names and versions of cursors of `apply`. See CursorVersions.
+struct CursorReport {
+  static constexpr uint8_t kType = 114;
+  std::vector<std::pair<Digest, uint64_t>> senders;
+  std::vector<std::pair<Digest, uint64_t>> receivers;  // as the sender remembers them
+  auto fields() { return std::tie(senders, receivers); }
+};
+
+using ResultFrames = FrameSet<kResultsRange, ResultQuery, ResultAnswers, CursorReport>;
 
 // What the controller signs. Its hash names the query in the MAC of each answer.
 Bytes signed_statement(ResultQuery query, const ClusterId& cluster);

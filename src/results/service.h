@@ -1,9 +1,10 @@
-// How an order's results get back to its controller. It has no sockets, threads or clock, and until
-// a controller asks it holds nothing and sends nothing. See docs/results.md.
+// How an order's results get back to its controller. It has no sockets, threads or clock, and sends
+// no result until a controller asks. See docs/results.md.
 #pragma once
 
 #include "broadcast/service.h"
 #include "results/collector.h"
+#include "results/cursor_versions.h"
 #include "results/responder.h"
 
 namespace toruscast::results {
@@ -16,22 +17,27 @@ class ResultService final : public Service {
 
   FrameRange frames() const override { return kResultsRange; }
   bool receive(Port port, ByteSpan frame) override;
-  void link_up(Port port) override { outbox_.link_up(port); }
-  void link_down(Port port) override { outbox_.link_down(port); }
+  void link_up(Port port) override;
+  void link_down(Port port) override;
   Time step(Time now) override;
 
   // Null unless this node is a controller that shares a key with each node.
   Collector* collector() { return collector_ ? &*collector_ : nullptr; }
   const Responder& responder() const { return responder_; }
+  CursorVersions& cursor_versions() { return cursor_versions_; }
 
  private:
   const Controller* controller_of(Source source) const;
   bool handle(Port port, const ResultQuery& query);
   bool handle(Port port, const ResultAnswers& answers);
+  bool handle(Port port, const CursorReport& frame) {
+    return cursor_versions_.receive(port, frame);
+  }
 
   const Settings& settings_;
   Outbox outbox_;
   Responder responder_;
+  CursorVersions cursor_versions_;
   std::optional<Collector> collector_;
   Time last_step_;
 };

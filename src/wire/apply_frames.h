@@ -56,7 +56,8 @@ struct DescribeTopics {
 struct RegisterCursor {
   static constexpr uint8_t kType = 16;
   Digest name{};
-  auto fields() { return std::tie(name); }
+  uint64_t version = 0;  // as it is on disk
+  auto fields() { return std::tie(name, version); }
 };
 
 }  // namespace request
@@ -76,7 +77,9 @@ struct CursorRegistered {
   static constexpr uint8_t kType = 16;
   // The node is sure that no cursor of that name has ever been in use on it.
   bool is_first_use = false;
-  auto fields() { return std::tie(is_first_use); }
+  // The highest that this user's cursor of that name is known to have had.
+  uint64_t version = 0;
+  auto fields() { return std::tie(is_first_use, version); }
 };
 // A subscription has sent all that it is going to send of `source` up to `seq`. The entry is the
 // node's newest, so its digest covers those messages and the one that may follow this reply.
