@@ -43,8 +43,11 @@ struct BlobOffer {
   BlobRef ref;
   // Never 0, and new for each offer, so that a receipt for an earlier one cannot be replayed.
   uint64_t ticket = 0;
+  // No earlier message names the blob. A node that restarts reads only the end of its log, and
+  // could not otherwise tell that it may delete the blob of a publish that has failed.
+  bool is_new = false;
 
-  auto fields() { return std::tie(ref, ticket); }
+  auto fields() { return std::tie(ref, ticket, is_new); }
   bool operator==(const BlobOffer&) const = default;
 };
 using BlobOffers = std::vector<BlobOffer>;

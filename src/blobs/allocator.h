@@ -1,0 +1,53 @@
+// Finds room on the disk for each blob, before any of it is written.
+#pragma once
+
+#include "blobs/blob_store.h"
+
+namespace toruscast::blobs {
+
+// Blobs take at most half of the room that they and the log have together, and never the margin
+// that the log needs. To make room the log shrinks, and the oldest history gives way.
+class Allocator {
+ public:
+  // All of these must outlive it.
+  Allocator(BlobStore& store, BlobDisk& disk, BlobHost& host)
+      : store_(store), disk_(disk), host_(host) {}
+
+  // The blob is absent. In time it is either allocated, or has a refusal.
+  void request(const BlobId& id);
+  void cancel(const BlobId& id) { waiting_.erase(id); }
+  bool has_waiting(Source source) const {
+    const auto first = waiting_.lower_bound({source});
+    return first != waiting_.end() && first->first.source == source;
+  }
+  // Returns when to call it again.
+  Time step(Time now);
+
+ private:
+  struct Usage {
+    uint64_t all = 0;
+    uint64_t history = 0;     // stored, and free to go
+    uint64_t unfinished = 0;  // not both stored and named
+    uint64_t repairs = 0;     // named and not stored
+
+    void add(uint64_t bytes, const Blob& blob);
+  };
+
+  void measure();
+  std::optional<BlobId> choose();
+  void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
+  void evict();
+  void refuse(const BlobId& id, std::string reason);
+
+  BlobStore& store_;
+  BlobDisk& disk_;
+  BlobHost& host_;
+  std::map<BlobId, int> waiting_;  // and how often the log has been asked to shrink for it
+  std::map<Source, Usage> usage_;  // these two as of the last measure()
+  Usage total_;
+  bool is_busy_ = false;
+  Time now_;
+  Time try_at_;
+};
+
+}  // namespace toruscast::blobs

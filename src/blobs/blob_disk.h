@@ -1,0 +1,44 @@
+// The files of the blobs, as far as the protocol needs them.
+#pragma once
+
+#include "blobs/chunks.h"
+
+namespace toruscast::blobs {
+
+// No call waits for the disk. Each `done` is called later, on the caller's thread, and is followed
+// by a step.
+class BlobDisk {
+ public:
+  template <class Outcome>
+  using Done = std::function<void(Outcome)>;
+
+  struct Allocation {
+    bool has_room = false;
+    uint64_t free_bytes = 0;
+    std::string error;  // if the cause was not a lack of room
+  };
+  struct Write {
+    bool is_authentic = false;
+    std::string error;  // if the disk has failed
+  };
+
+  virtual ~BlobDisk() = default;
+
+  // These five take effect in the order of the calls.
+  // Creates the files of an unfinished blob at their full size, if that leaves `keep_free` bytes.
+  virtual void allocate(const BlobId& id, uint64_t keep_free, Done<Allocation> done) = 0;
+  // Gives the unfinished files of one blob to another, in place of any that it has.
+  virtual void rename(const BlobId& from, const BlobId& to, Done<Result<>> done) = 0;
+  // Syncs the files, and marks them as complete, so that a start finds them.
+  virtual void commit(const BlobId& id, Done<Result<>> done) = 0;
+  virtual void remove(const BlobId& id) = 0;
+  // Records that the blobs of the source's messages up to this seq are not to be fetched again.
+  virtual void save_floor(Source source, Seq floor) = 0;
+
+  // Checks a chunk of an unfinished blob, and writes it if it is authentic.
+  virtual void write(const BlobId& id, ChunkNumber chunk, Bytes bytes, Done<Write> done) = 0;
+  // The chunk, unchecked, or no bytes if it cannot be read.
+  virtual void read(const BlobId& id, ChunkNumber chunk, Done<Bytes> done) = 0;
+};
+
+}  // namespace toruscast::blobs

@@ -1,0 +1,389 @@
+#include "blobs/blob_service.h"
+
+namespace toruscast::blobs {
+namespace {
+
+// As in the buckets with which a controller's neighbours limit its entries.
+constexpr int kRateBurstsPerS = 5;
+// A blob that the disk had no room for is tried again this often.
+constexpr Duration kRefusalPause = 2s;
+// Looking through the wanted blobs takes a small part of the time, however many there are.
+constexpr Duration kScanPausePerBlob = 10us;
+
+}  // namespace
+
+BlobService::BlobService(const Settings& settings, BlobStore& store, BlobDisk& disk, BlobHost& host,
+                         Links& links)
+    : settings_(settings),
+      store_(store),
+      disk_(disk),
+      links_(links),
+      allocator_(store, disk, host),
+      server_(settings, disk, links),
+      peers_(settings.shape.links()) {
+  for (const Controller& controller : settings.controllers) {
+    const auto kib_per_s = static_cast<int64_t>(controller.rate.bytes_per_s / KiB);
+    origins_[controller.source] = {routes_at(settings.shape, controller.node, settings.self),
+                                   RateLimit::per_second(kib_per_s, kib_per_s / kRateBurstsPerS)};
+  }
+}
+
+void BlobService::send(Port port, const auto& frame) {
+  links_.send(port, ServiceFrame{encode_as_frame(frame)});
+}
+
+const Transfer* BlobService::transfer(const BlobId& id) const {
+  const auto found = transfers_.find(id);
+  return found == transfers_.end() ? nullptr : found->second.get();
+}
+
+void BlobService::link_up(Port port) { peers_[port.value].is_up = true; }
+
+void BlobService::link_down(Port port) {
+  Peer& peer = peers_[port.value];
+  peer.is_up = false;
+  server_.link_down(port);
+  for (const Request& request : std::exchange(peer.requests, {})) {
+    if (const TransferPtr transfer = request.transfer.lock())
+      transfer->picker.note_failure(port, request.chunk, now_);
+  }
+  for (const auto& [id, transfer] : transfers_) {
+    transfer->neighbours[port.value] = {};
+    transfer->picker.set_marks(port, {});
+  }
+}
+
+bool BlobService::receive(Port port, ByteSpan frame) {
+  return Frames::dispatch(frame, [&](const auto& kind) { return take(port, kind); });
+}
+
+bool BlobService::take(Port port, const BlobStatus& status) {
+  if (status.holding > BlobStatus::kGone || status.marks.size() > peers_.size()) return false;
+  const auto found = transfers_.find(status.id);
+  if (found == transfers_.end()) {
+    if (!status.wants_answer || !links_.has_room(port)) return true;
+    BlobStatus answer{.id = status.id};
+    const Blob* blob = store_.find(status.id);
+    if (blob && blob->phase == Blob::kStored) answer.holding = BlobStatus::kAll;
+    if (!blob && origins_.contains(status.id.source) &&
+        store_.is_gone(status.id.source, status.seq)) {
+      answer.holding = BlobStatus::kGone;
+    }
+    send(port, answer);
+    return true;
+  }
+  Transfer& transfer = *found->second;
+  Transfer::Neighbour& neighbour = transfer.neighbours[port.value];
+  neighbour.holding = static_cast<BlobStatus::Holding>(status.holding);
+  if (status.wants_answer) neighbour.tell_at = Time::min();
+  if (status.holding == BlobStatus::kAll) {
+    transfer.picker.set_has_all(port);
+  } else {
+    transfer.picker.set_marks(port, status.marks);
+  }
+  transfer.receipts.note_status(port, status);
+  return true;
+}
+
+bool BlobService::take(Port port, const Receipt& receipt) {
+  const auto found = transfers_.find(receipt.id);
+  return found == transfers_.end() || found->second->receipts.take(port, receipt);
+}
+
+bool BlobService::take(Port port, const ChunkReply& reply) {
+  Peer& peer = peers_[port.value];
+  if (peer.requests.empty()) return false;
+  const Request request = peer.requests.front();
+  peer.requests.pop_front();
+  const TransferPtr transfer = request.transfer.lock();
+  if (!transfer || !transfer->picker.begin_write(request.chunk)) return true;
+  ++peer.writes;
+  disk_.write(transfer->id, request.chunk, {reply.bytes.begin(), reply.bytes.end()},
+              [=, this](const BlobDisk::Write& outcome) { finish_write(port, request, outcome); });
+  return true;
+}
+
+// A false chunk is not counted against its link, since an honest neighbour's file may have rotted.
+void BlobService::finish_write(Port port, const Request& request, const BlobDisk::Write& outcome) {
+  --peers_[port.value].writes;
+  const TransferPtr transfer = request.transfer.lock();
+  if (!transfer || transfer->picker.holds(request.chunk)) return;
+  if (!outcome.error.empty()) {
+    transfers_.erase(transfer->id);
+    if (store_.find(transfer->id)) store_.refuse(transfer->id, outcome.error);
+  } else if (!outcome.is_authentic) {
+    transfer->picker.note_failure(port, request.chunk, now_);
+  } else {
+    transfer->picker.finish_write(request.chunk);
+    transfer->tell_all(now_ + kStatusInterval);
+    for (Port each; each.value < peers_.size(); ++each) {
+      if (transfer->picker.is_awaited_at(each, request.chunk))
+        transfer->neighbours[each.value].tell_at = now_;
+    }
+    transfer->idle_polls = 0;
+    server_.earn(1);
+  }
+}
+
+void BlobService::commit(const TransferPtr& transfer) {
+  transfer->is_committing = true;
+  disk_.commit(transfer->id, [this, weak = std::weak_ptr(transfer)](const Result<>& outcome) {
+    const TransferPtr committed = weak.lock();
+    const Blob* blob = committed ? store_.find(committed->id) : nullptr;
+    if (!blob || blob->phase < Blob::kAllocated) return;
+    committed->is_committing = false;
+    if (outcome) return store_.set_phase(committed->id, Blob::kStored);
+    if (blob->phase != Blob::kStored) store_.refuse(committed->id, outcome.error());
+  });
+}
+
+void BlobService::note_uploaded(const BlobId& id) {
+  Transfer& transfer = open(id);
+  transfer.picker.take_all();
+  transfer.released = transfer.released.value_or(0);
+  server_.earn(transfer.picker.held_count());
+  commit(transfers_.at(id));
+}
+
+// The log may hold the stream of a controller that the config no longer has. Any trees will do.
+Transfer& BlobService::open(const BlobId& id) {
+  TransferPtr& transfer = transfers_[id];
+  if (transfer) return *transfer;
+  if (!origins_.contains(id.source))
+    origins_[id.source] = {routes_at(settings_.shape, NodeId(), settings_.self)};
+  transfer = std::make_shared<Transfer>(
+      Transfer{.id = id,
+               .picker = {Layout(id.ref.size), peers_.size(), origins_[id.source].routes},
+               .receipts = {settings_, id, 0},
+               .neighbours = std::vector<Transfer::Neighbour>(peers_.size()),
+               .poll_at = now_ + kPollInterval});
+  if (store_.find(id)->phase == Blob::kStored) transfer->picker.take_all();
+  return *transfer;
+}
+
+// Each offer has a transfer. Of the other blobs, state goes first, and then the oldest. One that
+// has been tried in vain goes to the back.
+void BlobService::open_transfers() {
+  using Rank = std::tuple<Time, bool, Seq, const BlobId*>;
+  std::map<Source, std::vector<Rank>> queues;
+  std::map<Source, size_t> repairs;
+  for (const BlobId& id : store_.pending()) {
+    const Blob& blob = *store_.find(id);
+    if (blob.ticket != 0) {
+      open(id);
+    } else if (transfers_.contains(id)) {
+      ++repairs[id.source];
+    } else {
+      const bool has_failed = blob.is_stalled || !blob.refusal.empty();
+      queues[id.source].emplace_back(has_failed ? blob.used_at : Time::min(), !blob.is_state,
+                                     blob.first_seq, &id);
+    }
+  }
+  has_queue_.clear();
+  for (auto& [source, queue] : queues) {
+    for (size_t count = repairs[source]; count < kMaxRepairs && !queue.empty(); ++count) {
+      const auto first = std::ranges::min_element(queue);
+      open(*std::get<const BlobId*>(*first));
+      queue.erase(first);
+    }
+    if (!queue.empty()) has_queue_.insert(source);
+  }
+}
+
+Time BlobService::step(Time now) {
+  now_ = now;
+  store_.step(now);
+  Time wake = Time::max();
+  if (store_.has_news() && now >= scan_at_) {
+    store_.clear_news();
+    open_transfers();
+    scan_at_ = now + kScanPausePerBlob * store_.pending().size();
+  }
+  std::map<Source, size_t> repairs;
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    const TransferPtr transfer = next++->second;
+    Blob* blob = store_.find(transfer->id);
+    // A message turns an offer into a repair, and that must not be a way around their limit.
+    if (blob && blob->ticket == 0 && blob->holds == 0 && blob->is_lacking() &&
+        ++repairs[transfer->id.source] > kMaxRepairs + kMaxOffers) {
+      allocator_.cancel(transfer->id);
+      store_.discard(transfer->id);
+      blob = nullptr;
+    }
+    if (!blob || !advance(transfer, *blob)) {
+      transfers_.erase(transfer->id);
+      continue;
+    }
+    for (Port port; port.value < peers_.size(); ++port)
+      wake = std::min(wake, tell(port, *transfer, *blob));
+    wake = std::min(wake, transfer->poll_at);
+    if (blob->phase == Blob::kStored && blob->ticket == 0 && blob->holds == 0)
+      transfers_.erase(transfer->id);
+  }
+  // The ports take turns at going first, or a source at its rate would get only one stripe.
+  ++first_port_;
+  for (size_t i = 0; i < peers_.size() && !transfers_.empty(); ++i)
+    wake = std::min(wake, ask(Port((first_port_ + i) % peers_.size())));
+  wake = std::min({wake, allocator_.step(now), server_.step(now)});
+  return store_.has_news() ? std::min(wake, std::max(now, scan_at_)) : wake;
+}
+
+// Returns false if the transfer is to end, and the blob may then be gone.
+bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
+  Transfer& transfer = *pointer;
+  const BlobId& id = transfer.id;
+  // Its files have been deleted, so it must begin again.
+  if (blob.phase < Blob::kAllocated && transfer.picker.held_count() > 0) {
+    store_.discard(id);
+    return false;
+  }
+  if (blob.ticket != 0 && blob.ticket != transfer.receipts.ticket()) {
+    transfer.receipts = Receipts(settings_, id, blob.ticket);
+    transfer.poll_at = now_;
+    transfer.idle_polls = 0;
+  }
+  if (now_ >= transfer.poll_at) poll(transfer, blob);
+
+  const bool has_stalled =
+      transfer.idle_polls >= (blob.is_revoked ? kPollsUntilStalledIfRevoked : kPollsUntilStalled);
+  if (has_stalled || transfer.picker.held_count() > 0)
+    blob.is_stalled = has_stalled && blob.is_lacking();
+  if (blob.is_lacking() && blob.ticket == 0 && blob.holds == 0) {
+    if (should_give_up(transfer, blob)) {
+      store_.drop(id);
+      return false;
+    }
+    const bool is_in_the_way = has_queue_.contains(id.source) || allocator_.has_waiting(id.source);
+    if (is_in_the_way && (has_stalled || (!blob.refusal.empty() && transfer.polls > 0))) {
+      allocator_.cancel(id);
+      store_.discard(id);
+      return false;
+    }
+  }
+
+  // Room is taken only for a blob that somebody has, or a message alone could displace others.
+  if (blob.phase == Blob::kAbsent && (blob.ticket != 0 || transfer.picker.has_supplier()) &&
+      (blob.refusal.empty() || now_ >= blob.used_at + kRefusalPause)) {
+    allocator_.request(id);
+  }
+  if (blob.phase == Blob::kAllocated && transfer.picker.is_complete() && !transfer.is_committing)
+    commit(pointer);
+  announce(transfer, blob);
+  return true;
+}
+
+// Notes what the neighbours must hear at once.
+void BlobService::announce(Transfer& transfer, const Blob& blob) {
+  BlobStatus::Holding holding = BlobStatus::kSome;
+  if (!blob.refusal.empty()) holding = BlobStatus::kNoRoom;
+  if (blob.phase == Blob::kStored) holding = BlobStatus::kAll;
+  if (holding != BlobStatus::kSome) transfer.receipts.sign(holding == BlobStatus::kAll);
+  if (transfer.released) {
+    const size_t majority = std::min(settings_.shape.majority(), peers_.size());
+    const ChunkNumber end = transfer.picker.held_by(majority) + kReleaseWindowChunks;
+    if (end != transfer.released) transfer.tell_all(now_);
+    transfer.released = end;
+    if (end >= transfer.picker.held_count() || blob.holds == 0) transfer.released.reset();
+  }
+  if (transfer.released) holding = BlobStatus::kSome;
+  if (std::exchange(transfer.holding, holding) != holding) transfer.tell_all(now_);
+}
+
+void BlobService::poll(Transfer& transfer, const Blob& blob) {
+  transfer.poll_at = now_ + kPollInterval;
+  ++transfer.polls;
+  // The neighbours are not to blame while the blob waits for the disk or for its source's rate.
+  const bool waits_here =
+      transfer.picker.is_complete() ||
+      (transfer.picker.has_supplier() &&
+       (blob.phase < Blob::kAllocated || origins_[transfer.id.source].rate.available_at() > now_));
+  transfer.idle_polls += !waits_here;
+  for (Transfer::Neighbour& neighbour : transfer.neighbours) neighbour.is_polled = true;
+  transfer.tell_all(now_);
+}
+
+// Time alone is no reason, since a partition may last for any time. More neighbours than may lie
+// must say that retention has passed the message.
+bool BlobService::should_give_up(const Transfer& transfer, const Blob& blob) const {
+  const bool has_stalled = blob.is_stalled && transfer.idle_polls > 0;
+  if (has_stalled && blob.is_revoked) return true;
+  if (blob.is_state || transfer.picker.is_complete()) return false;
+  const size_t gone = transfer.count(BlobStatus::kGone);
+  if (has_stalled) return gone > settings_.fault_budget || (gone > 0 && settings_.skip_gaps);
+  const bool have_all_spoken = std::ranges::all_of(
+      transfer.neighbours, [](const auto& neighbour) { return neighbour.holding.has_value(); });
+  return gone >= settings_.shape.majority() && !transfer.picker.has_supplier() &&
+         (have_all_spoken || transfer.idle_polls > 0);
+}
+
+bool BlobService::give_up_stalled() {
+  std::set<Source> sources;
+  for (const BlobId& id : store_.pending()) {
+    if (store_.find(id)->is_stalled) sources.insert(id.source);
+  }
+  for (const BlobId& id : std::set(store_.pending())) {
+    const Blob& blob = *store_.find(id);
+    const Transfer* fetch = transfer(id);
+    const bool is_arriving = fetch && fetch->picker.held_count() > 0 && !blob.is_stalled;
+    if (sources.contains(id.source) && blob.is_lacking() && !is_arriving) store_.drop(id);
+  }
+  return !sources.empty();
+}
+
+// Returns when the neighbour is next due a status.
+Time BlobService::tell(Port port, Transfer& transfer, const Blob& blob) {
+  if (!peers_[port.value].is_up || !links_.has_room(port)) return Time::max();
+  Transfer::Neighbour& neighbour = transfer.neighbours[port.value];
+  if (now_ >= neighbour.tell_at) {
+    neighbour.tell_at = Time::max();
+    BlobStatus status{.id = transfer.id,
+                      .holding = transfer.holding,
+                      .wants_answer = std::exchange(neighbour.is_polled, false),
+                      .seq = blob.last_seq,
+                      .ticket = transfer.receipts.ticket(),
+                      .receipts = transfer.receipts.mask(),
+                      .marks = transfer.picker.marks()};
+    for (ChunkNumber& mark : status.marks) mark = std::min(mark, transfer.released.value_or(mark));
+    send(port, status);
+  }
+  while (const std::optional<Receipt> receipt = transfer.receipts.next_for(port))
+    send(port, *receipt);
+  return neighbour.tell_at;
+}
+
+// The transfers take turns on each link, so that a small blob does not wait behind a large one.
+Time BlobService::ask(Port port) {
+  Peer& peer = peers_[port.value];
+  Time wake = Time::max();
+  auto next = transfers_.upper_bound(peer.last_served);
+  for (size_t idle = 0; idle < transfers_.size() && peer.is_up &&
+                        peer.requests.size() + peer.writes < kChunksPerLink;
+       ++next) {
+    if (next == transfers_.end()) next = transfers_.begin();
+    const auto& [id, transfer] = *next;
+    ++idle;
+    if (store_.find(id)->phase != Blob::kAllocated || !transfer->picker.has_supplier()) continue;
+    RateLimit& rate = origins_[id.source].rate;
+    const bool is_within_rate = rate.available_at() <= now_;
+    wake = std::min(wake, is_within_rate ? now_ + kParentPatience : rate.available_at());
+    const auto chunk = is_within_rate ? transfer->picker.pick(port, now_) : std::nullopt;
+    if (!chunk) continue;
+    // A request is small, and their number is bounded, so it need not wait for room on the link.
+    send(port, ChunkRequest{id, *chunk});
+    rate.spend(static_cast<int64_t>(Layout(id.ref.size).extent(*chunk).size / KiB), now_);
+    peer.requests.push_back({transfer, *chunk});
+    peer.last_served = id;
+    idle = 0;
+  }
+  return wake;
+}
+
+// The debt is capped, so that a node which has just caught up on many entries goes on at once.
+void BlobService::charge_entry(Source source, size_t bytes) {
+  if (transfers_.empty()) return;
+  const auto origin = origins_.find(source);
+  if (origin != origins_.end() && origin->second.rate.available_at() <= now_ + kPollInterval)
+    origin->second.rate.spend(static_cast<int64_t>(bytes / KiB), now_);
+}
+
+}  // namespace toruscast::blobs

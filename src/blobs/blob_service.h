@@ -1,0 +1,114 @@
+// Fetches the blobs that the store wants from the neighbours, and serves them in turn. It has no
+// sockets, threads or clock, and while no blob is wanted it sends nothing.
+#pragma once
+
+#include "blobs/allocator.h"
+#include "blobs/chunk_picker.h"
+#include "blobs/chunk_server.h"
+#include "blobs/receipts.h"
+#include "broadcast/service.h"
+
+namespace toruscast::blobs {
+
+// A blob that is being fetched, or that is offered.
+struct Transfer {
+  struct Neighbour {
+    std::optional<BlobStatus::Holding> holding;  // nothing until it has spoken on this connection
+    Time tell_at = Time::min();
+    bool is_polled = true;  // the next status asks for its own
+  };
+
+  BlobId id;
+  ChunkPicker picker;
+  Receipts receipts;
+  std::vector<Neighbour> neighbours;                // by port
+  BlobStatus::Holding holding = BlobStatus::kSome;  // this node's, as of the last step
+  bool is_committing = false;
+  // On the controller that offers it: the neighbours are shown only the chunks below this one.
+  std::optional<ChunkNumber> released;
+  int polls = 0;
+  int idle_polls = 0;  // since the last new chunk
+  Time poll_at;
+
+  size_t count(BlobStatus::Holding wanted) const {
+    return std::ranges::count(neighbours, std::optional(wanted), &Neighbour::holding);
+  }
+  void tell_all(Time at) {
+    for (Neighbour& neighbour : neighbours) neighbour.tell_at = std::min(neighbour.tell_at, at);
+  }
+};
+
+class BlobService final : public Service {
+ public:
+  // All of these must outlive it.
+  BlobService(const Settings& settings, BlobStore& store, BlobDisk& disk, BlobHost& host,
+              Links& links);
+
+  FrameRange frames() const override { return Frames::kRange; }
+  bool receive(Port port, ByteSpan frame) override;
+  void link_up(Port port) override;
+  void link_down(Port port) override;
+  Time step(Time now) override;
+
+  // A source's entries and its blobs share its rate, and the entries go first.
+  void charge_entry(Source source, size_t bytes);
+  // The operator's consent to go on without the blobs that are lacking, for each source of which
+  // one has stalled. False if none has.
+  bool give_up_stalled();
+
+  // Null unless the blob is being fetched or is offered.
+  const Transfer* transfer(const BlobId& id) const;
+  Allocator& allocator() { return allocator_; }
+  // A publisher on this node has supplied all of the blob's unfinished files.
+  void note_uploaded(const BlobId& id);
+
+ private:
+  using TransferPtr = std::shared_ptr<Transfer>;
+  struct Request {
+    std::weak_ptr<Transfer> transfer;
+    ChunkNumber chunk;
+  };
+  struct Peer {
+    bool is_up = false;
+    std::deque<Request> requests;  // that it has yet to answer
+    size_t writes = 0;             // of its chunks, that the disk has yet to finish
+    BlobId last_served;            // the transfers take turns
+  };
+  struct Origin {
+    Routes routes;
+    RateLimit rate;  // in KiB
+  };
+
+  bool take(Port port, const BlobStatus& status);
+  bool take(Port port, const ChunkRequest& request) { return server_.take(port, request); }
+  bool take(Port port, const ChunkReply& reply);
+  bool take(Port port, const Receipt& receipt);
+  void finish_write(Port port, const Request& request, const BlobDisk::Write& outcome);
+  void commit(const TransferPtr& transfer);
+
+  Transfer& open(const BlobId& id);
+  void open_transfers();
+  bool advance(const TransferPtr& transfer, Blob& blob);
+  void announce(Transfer& transfer, const Blob& blob);
+  bool should_give_up(const Transfer& transfer, const Blob& blob) const;
+  void poll(Transfer& transfer, const Blob& blob);
+  Time tell(Port port, Transfer& transfer, const Blob& blob);
+  Time ask(Port port);
+  void send(Port port, const auto& frame);
+
+  const Settings& settings_;
+  BlobStore& store_;
+  BlobDisk& disk_;
+  Links& links_;
+  Allocator allocator_;
+  ChunkServer server_;
+  std::vector<Peer> peers_;  // by port
+  std::map<Source, Origin> origins_;
+  std::map<BlobId, TransferPtr> transfers_;
+  std::set<Source> has_queue_;  // the sources with lacking blobs that wait for a transfer
+  Time now_;
+  Time scan_at_;
+  uint8_t first_port_ = 0;
+};
+
+}  // namespace toruscast::blobs

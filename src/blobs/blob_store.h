@@ -1,0 +1,144 @@
+// Which blobs this node should have, which of them it has, and which give way to new ones.
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "blobs/blob_disk.h"
+#include "wire/entry.h"
+
+namespace toruscast::blobs {
+
+struct BlobLimits {
+  uint64_t retain_bytes = 8192 * MiB;     // of the blobs that are not current state
+  uint64_t max_state_bytes = 4096 * MiB;  // of the current state of each controller
+};
+
+// What the blobs need to know of the log and of the current state.
+class BlobHost {
+ public:
+  virtual ~BlobHost() = default;
+  // The log has come past this message, and will never show it to a reader again.
+  virtual bool has_trimmed(Source source, Seq seq) const = 0;
+  // The seq of the newest message for this key, or 0 if the table has none.
+  virtual Seq newest_seq(Source source, const Digest& slot) const = 0;
+  virtual bool has_whole_table(Source source) const = 0;
+
+  struct LogRoom {
+    uint64_t bytes = 0;         // that the log has on the disk
+    uint64_t least_bytes = 0;   // to which it can shrink
+    uint64_t margin_bytes = 0;  // that it needs to be free
+  };
+  virtual LogRoom log_room() const = 0;
+  // Has the log trim itself as if the disk had only so much free.
+  virtual void shrink_log(uint64_t free_bytes) = 0;
+};
+
+struct Blob {
+  enum Phase : uint8_t { kAbsent, kAllocating, kAllocated, kStored };
+  // A message that has been the newest for its key.
+  struct Key {
+    Digest slot;
+    Seq seq;
+    // It was in a file of the state at the start, so it counts until a whole table says otherwise.
+    bool is_saved = false;
+  };
+
+  Phase phase = kAbsent;
+  bool is_state = false;     // it has keys, and is within its controller's limit
+  bool was_offered = false;  // so this node is fetching it along with all others, and is not behind
+  bool is_revoked = false;   // its last message is from before its controller's fence
+  bool is_stalled = false;   // no neighbour has supplied any of it for a while
+  bool is_seq_known = true;  // if not, `last_seq` is only an upper bound
+  uint32_t holds = 0;        // by publishes on this node
+  uint64_t ticket = 0;       // of its offer, until a message names it
+  // Of the messages that name it; 0 if none does.
+  Seq first_seq;
+  Seq last_seq;
+  std::vector<Key> keys;
+  Time used_at;  // when it was last named, stored, or tried in vain
+  // Why the disk cannot take it, if the last try has shown that.
+  std::string refusal;
+
+  bool is_named() const { return last_seq > Seq(); }
+  bool is_lacking() const { return is_named() && phase != kStored; }
+  bool is_history() const { return !is_state && ticket == 0 && holds == 0; }
+};
+
+// It does no I/O itself. A blob is wanted while it is offered, while the log holds a message that
+// names it, and while it is current state. Limits on bytes and on their number may end the second.
+class BlobStore {
+ public:
+  using Blobs = std::map<BlobId, Blob>;
+
+  // The disk and the host must outlive it.
+  BlobStore(BlobLimits limits, BlobDisk& disk, BlobHost& host)
+      : limits_(limits), disk_(disk), host_(host) {}
+
+  // Before all else: a complete blob that the disk has, oldest first, and a floor that was saved.
+  void restore(const BlobId& id);
+  void restore_floor(Source source, Seq floor) { floors_[source] = {floor, floor}; }
+  // Once the log is open. It gives the last seq of the source that the log holds, even staged.
+  void start(const std::function<Seq(Source)>& last_seq, Time now);
+
+  void note_message(const BlobId& id, Seq seq, std::optional<Blob::Key> key, bool is_revoked);
+  // Replaces the source's offers.
+  void note_offers(Source source, const BlobOffers& offers);
+  // Keeps a blob for a publish on this node, from one call to the other.
+  void hold(const BlobId& id);
+  void release(const BlobId& id);
+
+  void set_phase(const BlobId& id, Blob::Phase phase);
+  // Deletes the files. The blob is fetched again if it is still wanted.
+  void discard(const BlobId& id);
+  // The same, because the disk cannot take it.
+  void refuse(const BlobId& id, std::string reason);
+  // Deletes the blob for good. Its readers see a gap.
+  void drop(BlobId id);
+
+  // Call it at least once a second.
+  void step(Time now);
+  // Forgets what is no longer wanted. A step does so once a second.
+  void sweep();
+
+  const BlobLimits& limits() const { return limits_; }
+  const Blobs& blobs() const { return blobs_; }
+  Blob* find(const BlobId& id);
+  // Those that are offered, or named and not stored.
+  const std::set<BlobId>& pending() const { return pending_; }
+  // Whether a blob of that message which is not here never will be.
+  bool is_gone(Source source, Seq seq) const;
+  // Goes up whenever a reader that waits for a blob may be able to go on.
+  uint64_t version() const { return version_; }
+  // Whether any blob has changed since clear_news().
+  bool has_news() const { return has_news_; }
+  void clear_news() { has_news_ = false; }
+
+ private:
+  struct Floor {
+    Seq seq;
+    Seq saved;
+  };
+
+  void update(Blobs::iterator blob);
+  void forget_replaced_keys(Source source, Blob& blob) const;
+  void trim_history();
+  void save_floor(Source source);
+
+  const BlobLimits limits_;
+  BlobDisk& disk_;
+  BlobHost& host_;
+  Blobs blobs_;
+  std::set<BlobId> pending_;
+  std::map<Source, Floor> floors_;  // the last message of each source whose blob was dropped
+  std::map<Source, BlobOffers> offers_;
+  bool has_started_ = false;
+  bool has_news_ = false;
+  size_t notes_since_sweep_ = 0;
+  uint64_t version_ = 0;
+  Time now_;
+  Time sweep_at_;
+};
+
+}  // namespace toruscast::blobs

@@ -1,0 +1,203 @@
+#include "blobs/outbox.h"
+
+#include <fmt/ranges.h>
+
+namespace toruscast::blobs {
+namespace {
+
+// The offers are repeated, because a node that restarts reads only the end of its log.
+constexpr Duration kOfferInterval = 2s;
+constexpr Duration kProposeRetry = 5ms;
+// An order that need not settle still waits this long for more of the sentinels, or for as long
+// again as it has taken. Their receipts show that the blob has crossed the torus, so that its
+// message will hold up few subscribers.
+constexpr Duration kLeastWaitForSentinels = 1s;
+
+void give_up(Outgoing& outgoing, std::string error) {
+  outgoing.phase = Outgoing::kFailed;
+  outgoing.error = std::move(error);
+}
+
+}  // namespace
+
+Outbox::Outbox(const Settings& settings, Source source, BlobStore& store, BlobService& service,
+               BlobDisk& disk, Propose propose)
+    : settings_(settings),
+      source_(source),
+      store_(store),
+      service_(service),
+      disk_(disk),
+      propose_(std::move(propose)),
+      serial_(settings.nonce >> 1) {}
+
+// Every blob that is under way counts, since it may be about to become state.
+Result<> Outbox::check_state_limit(uint64_t size, const Digest& slot) {
+  store_.sweep();
+  uint64_t bytes = size;
+  for (const auto& [id, blob] : store_.blobs()) {
+    const bool stays =
+        blob.keys.size() > size_t(std::ranges::count(blob.keys, slot, &Blob::Key::slot));
+    if (id.source == source_ && blob.holds == 0 && (stays || blob.ticket != 0))
+      bytes += id.ref.size;
+  }
+  for (const Outgoing& other : outgoing_) bytes += other.id.ref.size;
+  if (bytes <= store_.limits().max_state_bytes) return {};
+  return fail(
+      "the large values of this controller's state would come to {} bytes, and "
+      "`max_state_value_bytes` is {}; delete or shorten some, or raise that limit on every node",
+      bytes, store_.limits().max_state_bytes);
+}
+
+std::shared_ptr<Outgoing> Outbox::begin(uint64_t size, std::optional<Digest> slot, bool must_settle,
+                                        Time now) {
+  const Result<> allowed = slot ? check_state_limit(size, *slot) : Result<>();
+  Outgoing& outgoing = outgoing_.emplace_back(Outgoing{{source_, {size}}, must_settle});
+  copy_bytes(FixedBuffer<sizeof serial_>(++serial_).bytes(), outgoing.id.ref.sha256.data());
+  if (!allowed) give_up(outgoing, allowed.error());
+  admit(now);
+  return {&outgoing, [this](Outgoing* ended) { end(*ended); }};
+}
+
+void Outbox::admit(Time now) {
+  size_t held = std::ranges::count(outgoing_, true, &Outgoing::is_held);
+  for (Outgoing& outgoing : outgoing_) {
+    if (outgoing.phase != Outgoing::kQueued || held++ >= kMaxOffers) continue;
+    outgoing.phase = Outgoing::kAllocating;
+    outgoing.is_held = true;
+    store_.hold(outgoing.id);
+    service_.allocator().request(outgoing.id);
+    service_.allocator().step(now);
+  }
+}
+
+// The new files replace any that this node has of the same blob, which may have rotted.
+void Outbox::finish_upload(const std::shared_ptr<Outgoing>& outgoing, const BlobRef& ref) {
+  const BlobId id{source_, ref};
+  outgoing->phase = Outgoing::kRenaming;
+  disk_.rename(outgoing->id, id, [this, weak = std::weak_ptr(outgoing)](const Result<>& outcome) {
+    if (const auto renamed = weak.lock())
+      outcome ? offer(*renamed) : give_up(*renamed, outcome.error());
+  });
+  store_.hold(id);
+  if (store_.find(id)->phase != Blob::kStored) store_.set_phase(id, Blob::kAllocated);
+  store_.release(std::exchange(outgoing->id, id));
+}
+
+void Outbox::offer(Outgoing& outgoing) {
+  service_.note_uploaded(outgoing.id);
+  for (const Outgoing& other : outgoing_) {
+    if (other.id == outgoing.id && other.ticket != 0) outgoing.ticket = other.ticket;
+  }
+  if (outgoing.ticket == 0) outgoing.ticket = ++serial_;
+  outgoing.phase = Outgoing::kOffered;
+  propose_at_ = Time::min();
+}
+
+// A message ends the offer of its blob by itself, so only a failure needs an entry at once.
+void Outbox::end(Outgoing& outgoing) {
+  if (outgoing.ticket != 0 && outgoing.phase != Outgoing::kSafe) propose_at_ = Time::min();
+  if (outgoing.is_held) store_.release(outgoing.id);
+  outgoing_.remove_if([&](const Outgoing& each) { return &each == &outgoing; });
+}
+
+Time Outbox::step(QuorumView quorum, Time now) {
+  admit(now);
+  Time wake = Time::max();
+  for (Outgoing& outgoing : outgoing_) {
+    if (outgoing.phase != Outgoing::kAllocating && outgoing.phase != Outgoing::kOffered) continue;
+    const Blob& blob = *store_.find(outgoing.id);
+    if (!blob.refusal.empty()) {
+      give_up(outgoing, "on this controller " + blob.refusal);
+    } else if (outgoing.phase == Outgoing::kOffered) {
+      wake = std::min(wake, judge(outgoing, quorum, now));
+    } else if (blob.phase == Blob::kAllocated) {
+      outgoing.phase = Outgoing::kUploading;
+    }
+  }
+  if (now < propose_at_) return std::min(wake, propose_at_);
+  return propose(now) ? now : std::min(wake, propose_at_);
+}
+
+// True if it has given the controller an entry to seal.
+bool Outbox::propose(Time now) {
+  BlobOffers offers;
+  for (const Outgoing& outgoing : outgoing_) {
+    if (outgoing.ticket == 0) continue;
+    const BlobOffer offer{outgoing.id.ref, outgoing.ticket, !store_.find(outgoing.id)->is_named()};
+    if (std::ranges::count(offers, offer) == 0) offers.push_back(offer);
+  }
+  const bool has_logged_offers = std::ranges::any_of(store_.pending(), [this](const BlobId& id) {
+    return id.source == source_ && store_.find(id)->ticket != 0;
+  });
+  if (offers.empty() && !has_logged_offers && propose_at_ != Time::min()) {
+    propose_at_ = Time::max();
+    return false;
+  }
+  const bool is_proposed = propose_(offers);
+  propose_at_ = now + (is_proposed ? kOfferInterval : kProposeRetry);
+  return is_proposed;
+}
+
+// Returns when it will run out of patience.
+Time Outbox::judge(Outgoing& outgoing, QuorumView quorum, Time now) {
+  if (outgoing.offered_at == Time()) outgoing.offered_at = outgoing.progress_at = now;
+  const Holders holders = count_holders(outgoing);
+  const size_t confirmations = holders.neighbours + holders.sentinels;
+  if (holders.sent_bytes > outgoing.sent_bytes || confirmations > outgoing.confirmations)
+    outgoing.progress_at = now;
+  outgoing.sent_bytes = std::max(outgoing.sent_bytes, holders.sent_bytes);
+  outgoing.confirmations = std::max(outgoing.confirmations, confirmations);
+
+  const size_t links = settings_.shape.links();
+  const size_t majority = std::min(settings_.shape.majority(), links);
+  const bool can_have_quorum = holders.full_sentinels + quorum.size <= settings_.sentinels.size();
+  const bool is_kept =
+      holders.neighbours >= majority && store_.find(outgoing.id)->phase == Blob::kStored;
+  const bool is_enough = is_kept && !outgoing.must_settle;
+  const Duration patience = std::max(is_enough ? kLeastWaitForSentinels : kPublishPatience,
+                                     outgoing.progress_at - outgoing.offered_at);
+  const bool is_overdue = now >= outgoing.progress_at + patience;
+
+  if ((is_kept && holders.sentinels >= quorum.size) ||
+      (is_enough && (is_overdue || !can_have_quorum || !quorum.is_heard))) {
+    outgoing.phase = Outgoing::kSafe;
+  } else if (holders.full_neighbours + majority > links ||
+             (outgoing.must_settle && !can_have_quorum)) {
+    give_up(outgoing, fmt::format("the disks of nodes {} have no room for the value; `toruscast "
+                                  "check` there says how much they have",
+                                  fmt::join(holders.full_nodes, ", ")));
+  } else if (is_overdue) {
+    give_up(outgoing,
+            fmt::format("the value has reached only {} of the {} {} that must have it; see "
+                        "`toruscast torus`",
+                        is_kept ? holders.sentinels : holders.neighbours,
+                        is_kept ? quorum.size : majority, is_kept ? "sentinels" : "neighbours"));
+  }
+  return outgoing.progress_at + patience;
+}
+
+// A node's word counts only once it has the offer, which keeps it from dropping the blob.
+Outbox::Holders Outbox::count_holders(const Outgoing& outgoing) const {
+  Holders holders;
+  const Transfer* transfer = service_.transfer(outgoing.id);
+  if (!transfer || transfer->receipts.ticket() != outgoing.ticket) return holders;
+  const size_t links = settings_.shape.links();
+  const uint64_t chunks = transfer->picker.held_by(std::min(settings_.shape.majority(), links));
+  holders.sent_bytes = std::min(outgoing.id.ref.size, chunks * kChunkBytes);
+  holders.sentinels = transfer->receipts.signers(/*is_stored=*/true).size();
+  for (const NodeId node : transfer->receipts.signers(/*is_stored=*/false)) {
+    ++holders.full_sentinels;
+    holders.full_nodes.insert(node);
+  }
+  for (Port port; port.value < links; ++port) {
+    if (!transfer->receipts.is_offered_at(port)) continue;
+    const auto holding = transfer->neighbours[port.value].holding;
+    holders.neighbours += holding == BlobStatus::kAll;
+    if (holding != BlobStatus::kNoRoom) continue;
+    ++holders.full_neighbours;
+    holders.full_nodes.insert(settings_.shape.neighbour(settings_.self, port));
+  }
+  return holders;
+}
+
+}  // namespace toruscast::blobs

@@ -1,0 +1,93 @@
+// A controller's own blobs, from the start of a publish until its message may be proposed.
+#pragma once
+
+#include <list>
+
+#include "blobs/blob_service.h"
+
+namespace toruscast::blobs {
+
+// One publish of a large value.
+struct Outgoing {
+  enum Phase {
+    kQueued,      // behind other publishes
+    kAllocating,  // waits for room on the disk
+    kUploading,   // the caller is to fill the files of `id`, and then call finish_upload()
+    kRenaming,
+    kOffered,
+    kSafe,  // enough nodes have synced it, so its message may be proposed
+    kFailed,
+  };
+
+  BlobId id;  // until the bytes are known, a stand-in of the same size
+  bool must_settle = false;
+  Phase phase = kQueued;
+  std::string error;
+  uint64_t sent_bytes = 0;  // that a majority of the neighbours have
+
+  // The rest is for the Outbox alone.
+  bool is_held = false;  // in the store
+  uint64_t ticket = 0;
+  size_t confirmations = 0;  // by neighbours and sentinels
+  Time offered_at;
+  Time progress_at;
+};
+
+// The message follows its blob, and is proposed only when the blob is as safe as the message will
+// be once it is acknowledged: on a majority of the neighbours, and if it must settle, on a quorum
+// of the sentinels. So no other message of the controller ever waits behind the bytes.
+class Outbox {
+ public:
+  // Has the controller seal an entry with these offers. False if it cannot just now.
+  using Propose = std::function<bool(const BlobOffers&)>;
+  // How many sentinels make a quorum, and whether so many are being heard.
+  struct QuorumView {
+    size_t size;
+    bool is_heard;
+  };
+
+  // All of these must outlive it.
+  Outbox(const Settings& settings, Source source, BlobStore& store, BlobService& service,
+         BlobDisk& disk, Propose propose);
+
+  // Drop the result to end the publish, and before the Outbox. `slot` is the key's, on a state
+  // topic.
+  std::shared_ptr<Outgoing> begin(uint64_t size, std::optional<Digest> slot, bool must_settle,
+                                  Time now);
+  void finish_upload(const std::shared_ptr<Outgoing>& outgoing, const BlobRef& ref);
+
+  bool is_idle() const { return outgoing_.empty() && propose_at_ == Time::max(); }
+  // Returns when to call it again.
+  Time step(QuorumView quorum, Time now);
+
+ private:
+  struct Holders {
+    uint64_t sent_bytes = 0;
+    // Those that have synced the blob, and those that have no room for it.
+    size_t neighbours = 0;
+    size_t sentinels = 0;
+    size_t full_neighbours = 0;
+    size_t full_sentinels = 0;
+    std::set<NodeId> full_nodes;
+  };
+
+  Result<> check_state_limit(uint64_t size, const Digest& slot);
+  void admit(Time now);
+  void offer(Outgoing& outgoing);
+  void end(Outgoing& outgoing);
+  Time judge(Outgoing& outgoing, QuorumView quorum, Time now);
+  Holders count_holders(const Outgoing& outgoing) const;
+  bool propose(Time now);
+
+  const Settings& settings_;
+  const Source source_;
+  BlobStore& store_;
+  BlobService& service_;
+  BlobDisk& disk_;
+  const Propose propose_;
+  std::list<Outgoing> outgoing_;  // oldest first
+  uint64_t serial_;               // of the last stand-in or ticket
+  Time propose_at_ = Time::max();
+};
+
+}  // namespace toruscast::blobs

@@ -1,0 +1,44 @@
+// The bounds and times of large values. journal/large-values.md has the measurements.
+#pragma once
+
+#include "wire/blob_ref.h"
+
+namespace toruscast::blobs {
+
+// What a link carries in one frame, and what is checked at a time.
+constexpr size_t kChunkBytes = 64 * KiB;
+// Chunks that a node has asked one neighbour for, and has not yet written. It bounds the memory at
+// both ends, and how much can be queued on a link ahead of an order.
+constexpr size_t kChunksPerLink = 4;
+// Blobs of one source that a node fetches at a time, besides those that are offered.
+constexpr size_t kMaxRepairs = 4;
+// A controller shows its neighbours only so many chunks beyond what most of them hold. Otherwise
+// all chunks would soon be overdue, and each neighbour would take the whole blob from it.
+constexpr uint32_t kReleaseWindowChunks = 256;
+
+// How long a chunk that some neighbour has is left to the parent in the chunk's tree.
+constexpr Duration kParentPatience = 50ms;
+// After this, a chunk that one neighbour has been asked for may be asked of another.
+constexpr Duration kChunkPatience = 250ms;
+// A child hears at once that its tree has advanced. The other neighbours hear this often.
+constexpr Duration kStatusInterval = 20ms;
+// A transfer asks all neighbours for their status this often, which mends any that was lost.
+constexpr Duration kPollInterval = 500ms;
+// It has stalled after so many polls without a new chunk. Counting polls, and not time, keeps a
+// pause of this node from looking like a stall.
+constexpr int kPollsUntilStalled = 20;
+// The same for a message of a controller that has been revoked, which may name a blob that never
+// existed.
+constexpr int kPollsUntilStalledIfRevoked = 4;
+
+// The room on disk for blobs of one source that are not both complete and named by a message. A
+// value of the largest size leaves room for smaller ones beside it.
+constexpr uint64_t kMaxUnfinishedBytes = kMaxValueBytes + 256 * MiB;
+// The blobs that a node remembers, apart from current state. Each takes about 250 bytes of memory.
+constexpr size_t kMaxHistoryBlobs = 4096;
+// A new value waits rather than displace one that its readers have had for less than this.
+constexpr Duration kLeastRetention = 20s;
+// How long a publish waits without any progress. It outlasts the wait above.
+constexpr Duration kPublishPatience = 30s;
+
+}  // namespace toruscast::blobs
