@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 import unittest
+from unittest.mock import ANY
 
 from faults import (FaultTest, configure, read_config, start, start_rogue, stop,
                     stream, wait_status, wipe, write_config)
@@ -204,7 +205,7 @@ class RejoinTest(StateCluster):
         node.command("skip-gap")
         self.assert_has_state([node])
         self.assertIn({"source": 0, "topics": ["policy", "routes"], "kept_from": {"policy": 1, "routes": 1}, "keys": len(self.newest),
-                       "lacks_keys": False, "lacking_values": 0}, node.status()["kept"])
+                       "lacks_keys": False, "lacking_values": 0, "checkpoint": ANY}, node.status()["kept"])
 
     def test_a_node_that_may_skip_gets_what_its_neighbours_keep_and_the_state_of_what_it_skipped(self):
         node = self.nodes[13]
