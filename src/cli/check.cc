@@ -1,5 +1,6 @@
 #include <set>
 
+#include "base/force_advice.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/quorum_status.h"
@@ -142,8 +143,21 @@ Judgement judge_node(const NodeStatus& node, bool warns_of_links) {
   return judgement;
 }
 
+// A roll call does not tell why a stream has stalled, so the advice has a condition.
+void advise_on_stalls(const NodeStatus& node, const rollcall::Findings& findings,
+                      std::vector<std::string>& phrases) {
+  for (const Json& source : node.json.at("sources")) {
+    const NodeId root(source.at("node").get<uint32_t>());
+    if (std::ranges::count(findings.stalled_streams, root) == 0) continue;
+    phrases.push_back(fmt::format("if the neighbours of {} cannot all be brought up, see {}",
+                                  node.hosts.name(root),
+                                  force_advice(Source(source.at("source").get<uint32_t>()))));
+  }
+}
+
 Judgement judge_torus(const NodeStatus& node, const rollcall::Findings& findings) {
   std::vector<std::string> phrases = describe(findings, node.hosts);
+  advise_on_stalls(node, findings, phrases);
   const QuorumStatus quorum(node);
   if (quorum.is_thin()) phrases.push_back(quorum.advice());
   if (phrases.empty()) return {kOk, fmt::format("all {} nodes are well", node.shape.nodes())};

@@ -140,6 +140,10 @@ Result<> force_quorum(const ForceQuorumOptions& options);
 struct ForceRecoveryOptions {
   std::string socket;
   std::optional<uint32_t> source;
+  bool everywhere = false;
+  std::optional<std::string> remote_shell;
+  bool if_stalled = false;
+  double timeout_s = 30;
   bool accept_risk = false;
   bool json = false;
 };

@@ -345,7 +345,21 @@ void define_force_recovery(CLI::App& app, Commands& commands) {
   command->footer(kForceRecoveryRisk);
   auto& options = commands.bind(command, force_recovery);
   add_socket(command, options.socket);
-  add_number(command, "--source", options.source, "For which controller, if it waits for several");
+  auto* source = add_number(command, "--source", options.source,
+                            "For which controller, if it waits for several");
+  auto* everywhere =
+      command
+          ->add_flag("--everywhere", options.everywhere,
+                     "Log in to that controller and its neighbours, and force each that needs it")
+          ->needs(source);
+  command->add_option("--rsh", options.remote_shell, "What to log in with, in place of ssh")
+      ->needs(everywhere);
+  command
+      ->add_flag("--if-stalled", options.if_stalled,
+                 "Force this node only if it waits for that controller's neighbours")
+      ->needs(source)
+      ->excludes(everywhere);
+  add_timeout(command, options.timeout_s, "How long those two wait for the recovery");
   command->add_flag("--accept-risk", options.accept_risk, "Without this it only states the risk");
   command->add_flag("--json", options.json, "Answer in JSON");
 }

@@ -1,5 +1,6 @@
 #include "consensus/catch_up.h"
 
+#include "base/force_advice.h"
 #include "broadcast/claims.h"
 #include "consensus/termination.h"
 
@@ -366,8 +367,8 @@ void CatchUp::add_to_transfer(EntryPtr entry) {
   transfer_->moved_at = transfer_->fetch_at = context_.now;
 }
 
-// An honest controller seals one entry for each index in an incarnation, but a thief of its signing
-// key can sign that one again. A node that took such a twin could never cover the peers that name
+// An honest controller seals one entry for each index in an incarnation, but a compromised one
+// can seal several. A node that took such a twin could never cover the peers that name
 // the true entry, so it leaves a chain alone if too few peers would remain.
 bool CatchUp::is_transfer_outvoted() const {
   const auto names_a_twin = [this](const Answer& a) {
@@ -415,26 +416,23 @@ std::string CatchUp::obstacle() const {
       context_.ports.size() - 1, stream_.controller().node);
   const size_t answers = count_where(poll_.answers(), [](const Answer&) { return true; });
   const size_t remembering = count_where(poll_.answers(), remembers);
+  const bool could_be_forced = remembering + 1 >= context_.settings.shape.majority();
+  const std::string or_force = could_be_forced ? ", or see " + force_advice(stream_.source()) : "";
   if (has_refused_entry_) {
     return fmt::format(
         "{}. They hold an entry that it cannot verify, or whose topic its config forbids. If that "
-        "controller's node key has just been "
-        "replaced, list the old public key in its `former_node_keys` until it is ready, or see "
-        "`toruscast "
-        "force-recovery --help`",
-        subject);
+        "controller's node key has just been replaced, list the old public key in its "
+        "`former_node_keys` until it is ready{}",
+        subject, or_force);
   }
   if (is_quorum(poll_.answers(), [](const Answer&) { return true; })) {
     return fmt::format(
         "{}. They hold entries or promises that it lacks. If that lasts, bring up the controller "
-        "and all its neighbours. If all are up, see `toruscast force-recovery --help`",
-        subject);
+        "and all its neighbours{}",
+        subject, or_force);
   }
   return fmt::format("{}; {} have answered, of which {} lost their disks. Bring up the others{}",
-                     subject, answers, answers - remembering,
-                     remembering + 1 >= context_.settings.shape.majority()
-                         ? ", or see `toruscast force-recovery --help`"
-                         : "");
+                     subject, answers, answers - remembering, or_force);
 }
 
 }  // namespace toruscast

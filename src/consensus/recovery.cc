@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/force_advice.h"
 #include "broadcast/claims.h"
 #include "wire/end_of_epoch.h"
 
@@ -493,7 +494,7 @@ std::string Recovery::obstacle_to_adopting() const {
         fmt::join(unproven, ", "));
   }
   return could_be_forced()
-             ? text + ". Bring up any that are down, or see `toruscast force-recovery --help`"
+             ? text + ". Bring up any that are down, or see " + force_advice(stream_.source())
              : text;
 }
 
@@ -549,7 +550,7 @@ std::string Recovery::obstacle() const {
       forgot > budget ? fmt::format("Seed {} of those, and no more, with a copy of an up-to-date "
                                     "node's data folder",
                                     forgot - budget)
-      : could_be_forced() ? "Bring up the others, or see `toruscast force-recovery --help`"
+      : could_be_forced() ? "Bring up the others, or see " + force_advice(stream_.source())
       : is_any_restarted  ? "Bring up the others. Some have restarted, and must catch up with each "
                             "other first: see their status"
                           : "Bring up the others");

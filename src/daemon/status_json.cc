@@ -65,6 +65,7 @@ Json describe(const SourceStatus& source, const Shape& shape) {
           {"activity", activity(source)},
           {"age_ms", source.age == kUnknownAge ? Json() : Json(source.age / 1ms)},
           {"stall", source.stall},
+          {"abstains", source.abstains},
           {"forgot", source.forgot},
           {"on_spares", source.on_spares},
           {"signature_checks", source.signature_checks},

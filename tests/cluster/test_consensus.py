@@ -10,7 +10,7 @@ import unittest
 import raw_client as raw
 from faults import (FaultTest, configure, copy_folder, links_up, read_config, send_signal, start, stop, stream,
                     wait_status, wipe, write_config)
-from harness import PATIENCE_S, Node, wait_until
+from harness import BIN, PATIENCE_S, Node, wait_until
 
 
 class Rack(FaultTest):
@@ -72,6 +72,72 @@ class Restart(Rack):
         self.controller.wait_ready()
         self.publish(50)
         self.assert_delivered(self.others([dead]))
+
+
+class PowerCutBesideTwoDeadNeighbours(Rack):
+    CONTROLLERS = (0, 13)
+    ADVICE = "`toruscast force-recovery --source 0 --everywhere`"
+
+    def setUp(self):
+        super().setUp()
+        self.dead, self.alive = self.acceptors[:2], self.acceptors[2:]
+        self.elsewhere = self.nodes[13]
+        self.publish(5)
+        self.assert_delivered()
+        stop(self.nodes)
+        # It stands in for ssh: each node's folder takes the place of a host.
+        self.login = self.dir / "login"
+        self.login.write_text(f'PATH="{BIN}:$PATH"; eval "${{2//nodes\\/13/nodes/$1}}"')
+
+    def power_on(self, nodes):
+        start(nodes)
+        for node in self.alive:
+            wait_status(node, lambda status: self.ADVICE in stream(status)["stall"], "it names the command")
+
+    def force_everywhere(self, *options, timeout=PATIENCE_S // 2):
+        return self.elsewhere.try_command("force-recovery", "--source", 0, "--everywhere", "--timeout", timeout,
+                                          "--rsh", f"bash {self.login}", *options)
+
+    def test_the_other_streams_go_on_and_one_command_mends_it(self):
+        self.power_on(self.others(self.dead))
+        for node in self.others(self.rack):
+            node.wait_ready()
+        self.publish(5, source=13)
+        self.assert_delivered(self.others(self.dead))
+        wait_until(lambda: self.ADVICE.encode()
+                   in self.elsewhere.try_command("check", "--torus", "--timeout", "500ms").stdout,
+                   "the check names the command")
+        self.assert_fails(self.force_everywhere(), "message may be lost, and its seq used twice")
+        self.assert_refuses_to_publish(self.controller)
+
+        done = self.force_everywhere("--accept-risk", "--json")
+        self.assertEqual(done.returncode, 0, done)
+        recovered = {self.nodes[int(host["host"])]: host["recovered"]
+                     for host in map(json.loads, done.stdout.splitlines())}
+        self.assertEqual(recovered, {node: node not in self.dead for node in self.rack})
+        self.publish(5)
+        self.assert_delivered(self.others(self.dead))
+        self.assertEqual(self.force_everywhere("--accept-risk").stdout.count(b"needed no force"), 5)
+
+    def test_no_node_passes_the_consent_on_to_a_host_that_refuses_the_login(self):
+        self.power_on(self.others(self.dead))
+        closed = self.alive[0]
+        self.login.write_text(f'[ "$1" != {closed.folder.name} ] || exit 255\n' + self.login.read_text())
+        self.assert_fails(self.force_everywhere("--accept-risk", timeout=3), "the controller 0 has not recovered")
+        for node in self.alive[1:]:
+            node.command("force-recovery", "--source", 0, "--if-stalled", "--accept-risk")
+        self.assertEqual([stream(node.status())["abstains"] for node in self.alive], [True, False, False, False])
+        self.assert_refuses_to_publish(self.controller)
+
+    def test_it_is_no_consent_to_do_without_the_sentinels(self):
+        self.power_on([self.controller, *self.alive, self.elsewhere])
+        wait_until(lambda: b"forced, but still waits: this controller waits for"
+                   in self.force_everywhere("--accept-risk", timeout=5).stdout
+                   or "sentinels" in self.controller.status()["reason"], "only the sentinels are missing")
+        wait_status(self.controller, lambda status: "force-recovery --help" in status["reason"], "it could be forced")
+        done = self.force_everywhere("--accept-risk", timeout=2)
+        self.assertRegex(done.stdout.decode(), "not forced: .* sentinels")
+        self.assertEqual(done.returncode, 1)
 
 
 class RestartedNeighbour(Rack):
