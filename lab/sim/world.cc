@@ -186,6 +186,8 @@ std::string World::lagging(const std::vector<NodeId>& nodes, const std::vector<S
     if (status.state == State::kRecovering && std::ranges::count(sources, Source(node.value))) {
       return fmt::format("n{} is recovering: {}", node, status.reason);
     }
+    if (nodes.size() == shape().nodes() && machine(node).quorum().is_in_doubt())
+      return fmt::format("n{} is in doubt: {}", node, status.reason);
     for (Source source : sources) {
       if (std::ranges::none_of(machine(node).store().holes(source), &Hole::is_open)) continue;
       return fmt::format("n{} has an open hole in source {}", node, source);

@@ -49,6 +49,10 @@ GapPolicy::Outcome GapPolicy::step(Time now, Time waiting_since, bool is_after_g
     // planted: unsettled-entries-are-skipped
     const Index settled_end =
         std::min(to, context_.quorum->settled_anywhere(controller_.source) + 1);
+    // A node that has just started hears the sentinels a round trip before it can date them.
+    const bool may_soon_settle =
+        settled_end < to && context_.quorum->held_by_quorum(controller_.source) >= settled_end;
+    if (may_soon_settle && !has_waited(*undecided_since_, kPatience)) return {false, wake_at};
     if (settled_end < to && !has_room_for_leap(is_after_gap)) return {false, wake_at};
     if (!is_after_gap) leap_wait_began_ = now;
     if (settled_end > high_water_mark) context_.store.skip_to(controller_.source, settled_end);

@@ -51,6 +51,9 @@ class Quorum {
   // `get` can depend on, and of which this log has all, does not count.
   virtual std::optional<Source> unknown_source() const = 0;
 
+  // This node is a sentinel, and may have stated more in some stream than its log now has.
+  virtual bool is_in_doubt() const = 0;
+
   // How many sentinels make a quorum.
   virtual size_t size() const = 0;
   // How many of those whose word can make a node fresh have spoken since this time.
@@ -60,12 +63,10 @@ class Quorum {
 
   // These take the newest statements at their word, without a digest, so they also
   // tell of entries that this node lacks.
-  // A quorum say that they hold the stream up to here.
+  // A quorum say that they hold the stream up to here, though some may have lost it since.
   virtual Index held_by_quorum(Source) const = 0;
   // The entries up to here have been settled, whether or not this node's log can show it.
-  Index settled_anywhere(Source source) const {
-    return std::max(settled(source), held_by_quorum(source));
-  }
+  virtual Index settled_anywhere(Source) const = 0;
   // More sentinels than may lie have come this far, so an honest node has logged such an entry.
   virtual Index logged_elsewhere(Source) const = 0;
   // The same of those whose newest word, as far as this node can date it, is from before this time.

@@ -181,6 +181,12 @@ void Readiness::judge(Status& status, Time now) const {
     }
   }
   if (own_stream_ != nullptr) judge_own_progress(status, now);
+  // An operator reimages the next node once this one is ready, and doubts must not pile up.
+  if (quorum.is_in_doubt()) {
+    status.worsen(State::kCatchingUp,
+                  "this sentinel has lost its disk, and waits for a quorum of the others to show "
+                  "that it has caught up");
+  }
 }
 
 // The node lacks a voice, and no message. But an operator restarts the next neighbour of a running

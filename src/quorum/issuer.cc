@@ -40,13 +40,14 @@ void Issuer::end_doubt(Source source) {
   must_speak_ = true;
 }
 
-bool Issuer::refresh(Position& position) {
+bool Issuer::refresh(Position& position, Time now) {
   const Position before = position;
   const Source source = position.source;
   const Index durable = store_.durable_next(source) - 1;
   EntryPtr last = store_.newest(source);
   if ((last ? last->index() : Index()) < position.last.index) {
     position = {.source = source, .in_doubt = true};  // damage has taken the end of the stream
+    last_loss_ = now;
   }
   if (last && last->index() > durable) {
     last = store_.is_at_hand(source, durable) ? store_.read(source, durable) : nullptr;
@@ -63,13 +64,13 @@ bool Issuer::refresh(Position& position) {
   return position != before;
 }
 
-bool Issuer::has_awaited_entry() {
+bool Issuer::has_awaited_entry(Time now) {
   std::erase_if(awaited_, [this](const auto& each) {
     return each.second <= positions_.at(each.first).last.index;
   });
-  return std::ranges::any_of(awaited_, [this](const auto& each) {
+  return std::ranges::any_of(awaited_, [&](const auto& each) {
     Position& position = positions_.at(each.first);
-    return store_.durable_next(each.first) > position.last.index + 1 && refresh(position);
+    return store_.durable_next(each.first) > position.last.index + 1 && refresh(position, now);
   });
 }
 
@@ -81,13 +82,13 @@ Time Issuer::step(Time now) {
     must_speak_ = true;
   }
   if (std::exchange(must_look_, false)) {
-    for (auto& [source, position] : positions_) must_speak_ |= refresh(position);
+    for (auto& [source, position] : positions_) must_speak_ |= refresh(position, now);
   }
-  must_speak_ = must_speak_ || has_awaited_entry();
+  must_speak_ = must_speak_ || has_awaited_entry(now);
   if (!must_speak_ && now < next_heartbeat_) return next_heartbeat_;
   if (now < allowance_.available_at()) return allowance_.available_at();
 
-  for (auto& [source, position] : positions_) must_speak_ |= refresh(position);
+  for (auto& [source, position] : positions_) must_speak_ |= refresh(position, now);
   const int64_t count = (now - issued_at_) / kHeartbeatInterval;
   if (must_speak_ || count > kHeartbeatsPerStatement) {
     issue(now);

@@ -32,6 +32,8 @@ class Issuer {
   bool is_hurried() const { return !awaited_.empty(); }
   // The streams in which an earlier run may have stated more than the log now has.
   std::vector<Source> doubted() const;
+  // It has lost nothing since this time.
+  Time last_loss() const { return last_loss_; }
   void end_doubt(Source source);
 
   // Returns when to call it again.
@@ -41,9 +43,9 @@ class Issuer {
   uint64_t time_us(Time now) const { return (now - started_) / 1us; }
 
  private:
-  bool has_awaited_entry();
+  bool has_awaited_entry(Time now);
   // Returns whether the position has changed.
-  bool refresh(Position& position);
+  bool refresh(Position& position, Time now);
   void issue(Time now);
 
   const SentinelId self_;
@@ -51,6 +53,7 @@ class Issuer {
   const Quorum& quorum_;
   Gossip& gossip_;
   const Time started_;
+  Time last_loss_ = started_;
   const ShortDigest table_;
   SecretSequence secrets_;
 

@@ -137,6 +137,13 @@ Index QuorumService::held_by_quorum(Source source) const {
   return claimed_by(quorum(), source, [](const Position& position) { return position.held; });
 }
 
+Index QuorumService::settled_anywhere(Source source) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  return stream ? std::max((*stream)->tracker.settled(),
+                           std::min((*stream)->tracker.claimed(), held_by_quorum(source)))
+                : Index();
+}
+
 Index QuorumService::logged_elsewhere(Source source) const {
   return claimed_by(settings_.fault_budget + 1, source,
                     [](const Position& position) { return position.last.index; });

@@ -97,8 +97,12 @@ Time QuorumService::step(Time now) {
     has_work_ |= std::exchange(durable_, store_.durable()) != store_.durable();
   }
   if (has_work_ || now >= wake_at_) wake_at_ = work(now);
-  if (self_ && gossip_.statement(*self_).version == issuer_->version()) newest_as_of_[*self_] = now;
+  date_own_statement(now);
   return wake_at_ - suspended_;
+}
+
+void QuorumService::date_own_statement(Time now) {
+  if (self_ && gossip_.statement(*self_).version == issuer_->version()) newest_as_of_[*self_] = now;
 }
 
 Time QuorumService::work(Time now) {
@@ -106,7 +110,7 @@ Time QuorumService::work(Time now) {
   Time wake = issuer_ ? issuer_->step(now) : Time::max();
   take_news(now);
   wake = std::min(wake, update_streams(now));
-  if (issuer_) end_doubts();
+  if (issuer_) wake = std::min(wake, end_doubts(now));
   if (has_work_) wake = now;
   review(now);
   // The statements go first, so that a response finds the one that it names already there.
@@ -143,11 +147,14 @@ void QuorumService::take_statement(SentinelId sentinel) {
       doubters_[sentinel] && std::ranges::all_of(statement.positions, &Position::in_doubt);
   note(known_by_sound_, known_sources_.newest[sentinel] && !may_have_forgotten);
 
+  const bool is_new_run =
+      std::exchange(remotes_[sentinel].run, statement.version.run) != statement.version.run;
   auto next = statement.positions.begin();
   for (auto& [source, stream] : streams_) {
     while (next != statement.positions.end() && next->source < source) ++next;
     const bool is_named = next != statement.positions.end() && next->source == source;
-    if (stream->tracker.hear(sentinel, is_named ? *next : Position{source}, previous_as_of)) {
+    if (stream->tracker.hear(sentinel, is_named ? *next : Position{source}, previous_as_of,
+                             is_new_run)) {
       to_update_.insert(source);
     }
   }
@@ -183,8 +190,13 @@ void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
 }
 
 Time QuorumService::update_streams(Time now) {
+  date_own_statement(now);
+  const SentinelSet before = std::exchange(current_, heard(now));
+  if ((current_ & ~before).any()) {
+    for (const auto& [source, stream] : streams_) to_update_.insert(source);
+  }
   std::erase_if(to_update_, [this](Source source) {
-    return (*streams_.find(source))->tracker.update(store_, quorum());
+    return (*streams_.find(source))->tracker.update(store_, quorum(), current_);
   });
   for (auto each = waits_.begin(); each != waits_.end();) {
     const Stream& stream = **streams_.find(each->first);
@@ -198,9 +210,16 @@ Time QuorumService::update_streams(Time now) {
 // If it waited for a whole quorum of sound sentinels, six that were reimaged together would wait
 // for each other. So those in doubt may make up the number, beside enough sound ones to include an
 // honest member of every quorum. It may also have forgotten a stream that its config lacks, so only
-// those count that name no such stream.
-void QuorumService::end_doubts() {
-  if (!doubters_[*self_]) return;
+// those count that name no such stream. And they must have spoken after its own last word from
+// before the loss has expired everywhere, since until then that word can help to settle an entry.
+Time QuorumService::end_doubts(Time now) {
+  if (!doubters_[*self_]) return Time::max();
+  const Time expiry = issuer_->last_loss() + kWordOutlastsDisk;
+  if (now < expiry) return expiry;
+  if (challenged_in_doubt_at_ < expiry) {  // This saves the wait for their next heartbeats.
+    challenged_in_doubt_at_ = now;
+    challenge();
+  }
   const size_t count = remotes_.size();
   const size_t sound =
       std::min(count - settings_.sentinel_quorum + settings_.fault_budget + 1, count - 1);
@@ -216,11 +235,12 @@ void QuorumService::end_doubts() {
     }
     all[*self_] = Time::max();
     others[*self_] = Time::min();
-    const bool has_enough = forced_quorum_ || sound == 0 || reached_by(sound, others) > Time::min();
-    if (!has_enough || reached_by(quorum(), all) == Time::min()) continue;
+    const bool has_enough = forced_quorum_ || sound == 0 || reached_by(sound, others) >= expiry;
+    if (!has_enough || reached_by(quorum(), all) < expiry) continue;
     issuer_->end_doubt(source);
     has_work_ = true;
   }
+  return Time::max();
 }
 
 Time QuorumService::spread(Time now) {

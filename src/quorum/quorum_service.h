@@ -63,17 +63,17 @@ class QuorumService final : public Service, public Quorum {
   std::optional<Time> knows_all_sources_as_of() const override;
   std::optional<Time> has_same_table_as_of() const override;
   std::optional<Source> unknown_source() const override;
+  bool is_in_doubt() const override { return issuer_ && !issuer_->doubted().empty(); }
   size_t size() const override { return quorum(); }
   size_t heard_since(Time time) const override;
   size_t covered_since(Source source, Time time) const override;
   Index held_by_quorum(Source source) const override;
+  Index settled_anywhere(Source source) const override;
   Index logged_elsewhere(Source source) const override;
   Index logged_elsewhere_before(Source source, Time time) const override;
   size_t dissenters(Source source) const override;
   void challenge() override;
 
-  // This node is a sentinel, and may have stated more in some stream than its log now has.
-  bool is_in_doubt() const { return issuer_ && !issuer_->doubted().empty(); }
   // When a quorum of the sentinels were last known to be running, whatever they held. It is the
   // time of the start until they have been heard.
   Time last_heard() const;
@@ -88,6 +88,7 @@ class QuorumService final : public Service, public Quorum {
   struct Remote {
     ChallengeRelay relay;
     RemoteClock clock;
+    uint64_t run = 0;  // of its newest statement
     Time heard_at = Time::min();
     Time redate_at = Time::min();
     Duration redate_wait = kHeartbeatInterval;
@@ -123,8 +124,9 @@ class QuorumService final : public Service, public Quorum {
   void take_news(Time now);
   void take_statement(SentinelId sentinel);
   void date(SentinelId sentinel, bool has_news, Time now);
+  void date_own_statement(Time now);
   Time update_streams(Time now);
-  void end_doubts();
+  Time end_doubts(Time now);
   Time step_relays(Time now);
   Time spread(Time now);
   void review(Time now);
@@ -153,11 +155,13 @@ class QuorumService final : public Service, public Quorum {
 
   SourceMap<std::optional<Stream>> streams_;
   std::set<Source> to_update_;
+  SentinelSet current_;  // heard(), as of the last update
   std::map<Source, Wait> waits_;
   Agreement same_table_;
   Agreement known_sources_;
   Agreement known_by_sound_;  // the same, unless the sentinel is in doubt about all that it names
   SentinelSet doubters_;      // in any stream
+  Time challenged_in_doubt_at_ = Time::min();
   std::optional<size_t> forced_quorum_;
   bool was_ever_forced_ = false;
   Time review_at_;

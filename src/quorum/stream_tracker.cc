@@ -6,7 +6,8 @@ namespace toruscast::quorum {
 StreamTracker::StreamTracker(Source source, size_t sentinels)
     : source_(source), confirmed_(SentinelSet().set()), tracks_(sentinels, {{.source = source}}) {}
 
-bool StreamTracker::hear(SentinelId sentinel, const Position& position, Time previous_as_of) {
+bool StreamTracker::hear(SentinelId sentinel, const Position& position, Time previous_as_of,
+                         bool is_new_run) {
   Track& track = tracks_[sentinel];
   if (confirmed_[sentinel] && !doubters_[sentinel]) {
     earlier_as_of_[sentinel] = std::max(earlier_as_of_[sentinel], previous_as_of);
@@ -15,6 +16,8 @@ bool StreamTracker::hear(SentinelId sentinel, const Position& position, Time pre
   if (track.earlier && track.earlier->first.last.index >= position.last.index)
     track.earlier.reset();
   if (!confirmed_[sentinel] && !track.earlier) track.earlier = {track.newest, previous_as_of};
+  // A new run may have another disk, and so does not vouch for what the last one held.
+  if (is_new_run || position.held < track.newest.held) track = {};
   track.newest = position;
   confirmed_.reset(sentinel);
   dissenters_.reset(sentinel);
@@ -74,10 +77,16 @@ bool StreamTracker::compare_all(Store& store) {
   return is_complete;
 }
 
-bool StreamTracker::update(Store& store, size_t quorum) {
+bool StreamTracker::update(Store& store, size_t quorum, SentinelSet current) {
   const bool is_complete = compare_all(store);
   std::array<Mark, kMaxSentinels> held{};
-  std::ranges::transform(tracks_, held.begin(), &Track::held);
+  std::array<Index, kMaxSentinels> claims{};
+  for (size_t sentinel = 0; sentinel < tracks_.size(); ++sentinel) {
+    if (!current[sentinel]) continue;
+    held[sentinel] = tracks_[sentinel].held;
+    claims[sentinel] = tracks_[sentinel].newest.held;
+  }
+  claimed_ = std::max(claimed_, reached_by(quorum, claims));
   const Mark reached = reached_by(quorum, held);
   if (reached <= settled_) return is_complete;
   settled_ = reached;

@@ -30,15 +30,19 @@ class StreamTracker {
 
   // The sentinel has made a new statement. Its previous one was still its newest at
   // `previous_as_of`. Returns whether update() has work to do.
-  bool hear(SentinelId sentinel, const Position& position, Time previous_as_of);
+  bool hear(SentinelId sentinel, const Position& position, Time previous_as_of, bool is_new_run);
   // Whether update() has work to do, now that the log has another entry.
   bool waits_for(Index logged) const { return logged >= first_unconfirmed_; }
-  // Returns false if an entry is on its way from the disk, so that it must be called again soon.
-  bool update(Store& store, size_t quorum);
+  // Only the `current` sentinels settle anything, which are those whose newest statement is known
+  // to have stood within kFreshFor. Returns false if an entry is on its way from the disk, so that
+  // it must be called again soon.
+  bool update(Store& store, size_t quorum, SentinelSet current);
 
   Source source() const { return source_; }
   Index settled() const { return settled_.index; }
   Seq settled_seq() const { return settled_.seq; }
+  // The most that a quorum have claimed to hold at one time, whether or not this log has it.
+  Index claimed() const { return claimed_; }
   const Position& newest(SentinelId sentinel) const { return tracks_[sentinel].newest; }
   SentinelSet dissenters() const { return dissenters_; }
   // For each sentinel, a time at which it had stated nothing that the log lacks. `newest_as_of`
@@ -58,7 +62,7 @@ class StreamTracker {
     // On a node that lags, the newest position is always ahead of the log. So one earlier position
     // is kept, with the time until which it stood, until the log has reached it.
     std::optional<std::pair<Position, Time>> earlier;
-    Mark held;  // the highest that is confirmed
+    Mark held;  // the highest that is confirmed, and that no later statement has taken back
   };
   enum class Verdict { kConfirmed, kAhead, kDifferent, kNotHeld, kBeingRead };
 
@@ -72,6 +76,7 @@ class StreamTracker {
   Index highest_confirmed_;
   Index first_unconfirmed_{UINT64_MAX};
   Mark settled_;
+  Index claimed_;
   SentinelTimes earlier_as_of_ = no_times();  // of confirmed positions that have been replaced
   std::vector<Track> tracks_;                 // by sentinel
 };

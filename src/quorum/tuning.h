@@ -38,6 +38,9 @@ constexpr Duration kSilentAfter = 3 * kHeartbeatInterval;
 
 // Two monotonic clocks are assumed to differ in rate by less than one part in this many.
 constexpr int kDriftDivisor = 2000;
+// A statement helps to settle entries for no longer than kFreshFor after it last stood. A sentinel
+// that has lost its disk therefore answers for all that settles within this time after the loss.
+constexpr Duration kWordOutlastsDisk = kFreshFor + kFreshFor / kDriftDivisor;
 // A sentinel is challenged again when its news seems this old on arrival. The allowance for drift
 // brings that about every eight minutes. Where the network is just slow, the tries back off.
 constexpr Duration kLooseDate = 250ms;

@@ -30,12 +30,14 @@ class FakeQuorum final : public Quorum {
   std::optional<Time> knows_all_sources_as_of() const override { return now_; }
   std::optional<Time> has_same_table_as_of() const override { return now_; }
   std::optional<Source> unknown_source() const override { return std::nullopt; }
+  bool is_in_doubt() const override { return false; }
   size_t size() const override { return 1; }
   size_t heard_since(Time) const override { return 1; }
   size_t covered_since(Source, Time) const override { return 1; }
   Index held_by_quorum(Source source) const override {
     return settled_.value_or(logged_elsewhere(source));
   }
+  Index settled_anywhere(Source source) const override { return held_by_quorum(source); }
   Index logged_elsewhere(Source source) const override { return std::max(end_, settled(source)); }
   Index logged_elsewhere_before(Source source, Time time) const override {
     return time > now_ ? logged_elsewhere(source) : Index();
