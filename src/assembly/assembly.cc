@@ -8,6 +8,21 @@
 #include "state/lookup.h"
 
 namespace toruscast {
+namespace {
+
+uint8_t find_troubles(const state::Courier& courier, const results::ResultStore& results,
+                      Time now) {
+  using enum rollcall::Report::Trouble;
+  using enum results::ApplierStatus::State;
+  uint8_t troubles = courier.is_fetching() ? kLacksState : 0;
+  for (const results::ApplierStatus& applier : results.status(now)) {
+    if (applier.state == kFailing) troubles |= kApplyFails;
+    if (applier.state == kStuck || applier.state == kDead) troubles |= kApplyIsHalted;
+  }
+  return troubles;
+}
+
+}  // namespace
 
 Assembly::Assembly(const Settings& settings, Disk& disk, AssemblyOptions options)
     : settings_(settings),
@@ -63,8 +78,9 @@ void Assembly::start(Store& store, Links& links, Time now) {
                                                     quorum_options_, now);
   node_->set_quorum(*quorum_);
   router_->add(*quorum_, Router::Order::kBeforeProtocol);
-  reporter_ = std::make_unique<rollcall::NodeReporter>(settings_.self, *node_, *log_,
-                                                       [this] { return courier_->is_fetching(); });
+  reporter_ = std::make_unique<rollcall::NodeReporter>(
+      settings_.self, *node_, *log_,
+      [this](Time at) { return find_troubles(*courier_, result_store_, at); });
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *reporter_);
   router_->add(*clerk_, Router::Order::kBeforeProtocol);
   clerk_->set_history_bytes(log_->least_history_bytes());

@@ -40,6 +40,8 @@ std::vector<std::string> describe(const rollcall::Findings& findings, const Host
   list("silent", findings.nodes_that_are(Condition::kSilent));
   list("lagging", findings.nodes_that_are(Condition::kLagging));
   list("lacking state", findings.lacking_state);
+  list("apply stuck or dead", findings.halted_apply);
+  list("apply failing", findings.failing_apply);
   list("config lists other controllers", findings.other_sources);
   for (const auto& [a, b] : findings.cables_down) {
     phrases.push_back(fmt::format("cable down: {} to {}", hosts.name(a), hosts.name(b)));

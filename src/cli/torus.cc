@@ -99,6 +99,8 @@ Json to_json(const Findings& findings) {
           {"alarms", ids(findings.alarms)},
           {"stalled_streams", ids(findings.stalled_streams)},
           {"lacking_state", ids(findings.lacking_state)},
+          {"failing_apply", ids(findings.failing_apply)},
+          {"halted_apply", ids(findings.halted_apply)},
           {"other_sources", ids(findings.other_sources)},
           {"cables_down", cables}};
 }

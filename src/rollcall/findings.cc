@@ -40,7 +40,9 @@ Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<c
                                          : by_its_neighbours(shape, node, survey));
     if (report.alarm) alarms.push_back(node);
     if (is_stalled(shape, node, survey)) stalled_streams.push_back(node);
-    if (report.lacks_state) lacking_state.push_back(node);
+    if (report.troubles & Report::kLacksState) lacking_state.push_back(node);
+    if (report.troubles & Report::kApplyFails) failing_apply.push_back(node);
+    if (report.troubles & Report::kApplyIsHalted) halted_apply.push_back(node);
     if (report.answered && report.sources != survey[caller.value].sources)
       other_sources.push_back(node);
     outage.cut.push_back(report.links_down);

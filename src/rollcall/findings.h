@@ -32,6 +32,8 @@ struct Findings {
   std::vector<Condition> conditions;  // by node
   std::vector<NodeId> alarms;
   std::vector<NodeId> lacking_state;
+  std::vector<NodeId> failing_apply;
+  std::vector<NodeId> halted_apply;
   // Controllers that are recovering, or whose neighbours say that the stream cannot go on.
   std::vector<NodeId> stalled_streams;
   std::vector<NodeId> other_sources;  // their configs list other controllers than the caller's

@@ -106,13 +106,13 @@ Report believe(std::span<const Report> versions, size_t enough) {
   if (versions.size() < enough) return {};
   Report believed{.answered = static_cast<uint8_t>(versions.size())};
   believed.delivered = believe_number(versions, &Report::delivered, enough);
-  for (auto number :
-       {&Report::state, &Report::sources, &Report::stuck_s, &Report::alarm, &Report::lacks_state}) {
+  for (auto number : {&Report::state, &Report::sources, &Report::stuck_s, &Report::alarm}) {
     believed.*number = believe_number(versions, number, enough);
   }
   for (auto ports : {&Report::links_down, &Report::stalled, &Report::bad_frames, &Report::forged}) {
     believed.*ports = believe_ports(versions, ports, enough);
   }
+  believed.troubles = believe_ports(versions, &Report::troubles, enough);
   // These ports mean something only together with their root.
   for (const Report& candidate : versions) {
     if (believed.other_forged != 0 || candidate.other_forged == 0) continue;

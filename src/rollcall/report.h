@@ -32,7 +32,12 @@ struct Report {
   uint8_t sources = 0;  // a checksum of the controllers that its config lists
   uint8_t stuck_s = 0;  // the most of any source, up to 255
   uint8_t alarm = 0;
-  uint8_t lacks_state = 0;  // it has yet to fetch part of the current state
+  enum Trouble : uint8_t {
+    kLacksState = 1,  // it has yet to fetch part of the current state
+    kApplyFails = 2,
+    kApplyIsHalted = 4,  // stuck or dead
+  };
+  uint8_t troubles = 0;
   Ports links_down = 0;
   Ports stalled = 0;  // the controllers on these ports have streams that cannot go on
 
@@ -44,7 +49,7 @@ struct Report {
 
   auto fields() {
     return std::tie(round, answered, delivered, held, state, sources, stuck_s, alarm, links_down,
-                    bad_frames, forged, other_forged, other_root, lacks_state, generation, stalled);
+                    bad_frames, forged, other_forged, other_root, troubles, generation, stalled);
   }
   bool holds(Seq seq) const { return seq <= delivered && delivered - seq < held; }
 };
@@ -75,7 +80,7 @@ struct Position {
   Seq decided;
 };
 
-// All but `round`, `delivered`, `held`, `generation` and `lacks_state`, for the controller at
+// All but `round`, `delivered`, `held`, `generation` and `troubles`, for the controller at
 // `caller`.
 Report report_health(const Status& status, NodeId self, NodeId caller);
 

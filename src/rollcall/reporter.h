@@ -8,8 +8,8 @@ namespace toruscast::rollcall {
 // Makes a running node's reports.
 class NodeReporter final : public Reporter {
  public:
-  NodeReporter(NodeId self, const Node& node, Store& store, std::function<bool()> lacks_state)
-      : self_(self), node_(node), store_(store), lacks_state_(std::move(lacks_state)) {}
+  NodeReporter(NodeId self, const Node& node, Store& store, std::function<uint8_t(Time)> troubles)
+      : self_(self), node_(node), store_(store), troubles_(std::move(troubles)) {}
 
   Report make_report(const Controller& caller, Seq seq, Time now) override;
   Seq decided(Source source) const override;
@@ -20,7 +20,7 @@ class NodeReporter final : public Reporter {
   NodeId self_;
   const Node& node_;
   Store& store_;
-  const std::function<bool()> lacks_state_;
+  const std::function<uint8_t(Time)> troubles_;  // Report::Trouble bits
 };
 
 }  // namespace toruscast::rollcall

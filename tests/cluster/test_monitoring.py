@@ -20,7 +20,7 @@ OK, WARNING, CRITICAL, UNKNOWN = range(4)
 RULES = Path(__file__).resolve().parents[2] / "packaging/prometheus/alerts.yml"
 NOTHING_WRONG = {"lagging": [], "stuck": [], "silent": [], "dead": [], "lying": [], "suspects": [],
                  "beyond_budget": False, "alarms": [], "lacking_state": [], "other_sources": [],
-                 "stalled_streams": [], "cables_down": []}
+                 "stalled_streams": [], "cables_down": [], "failing_apply": [], "halted_apply": []}
 
 
 def wait_for_view(test, controller, faulty, meanwhile=lambda: None, **wanted):

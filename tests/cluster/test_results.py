@@ -283,6 +283,18 @@ class Health(ResultsTest):
         process.wait()
         self.assertEqual(self.nodes[3].status()["appliers"], [])
 
+    def test_a_controller_sees_them_on_other_nodes(self):
+        def wait_for_verdict(verdict):
+            wait_until(lambda: self.nodes[0].try_command("check", "--torus").stdout == verdict, verdict)
+
+        processes = self.start_applies([3, 4, 5, 6], topic="routes")
+        processes[5].kill()
+        self.nodes[0].publish(FAIL_ON_3_AND_4, topic="routes")
+        wait_for_verdict(b"TORUSCAST WARNING: apply stuck or dead: [5]; apply failing: [3-4]\n")
+        self.nodes[0].publish(b"true", topic="routes")
+        self.start_apply(5, topic="routes")
+        wait_for_verdict(b"TORUSCAST OK: all 9 nodes are well\n")
+
 
 class Faults(ResultsTest):
     SHAPE = "4x4x3"
