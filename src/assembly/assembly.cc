@@ -29,14 +29,21 @@ Assembly::Assembly(const Settings& settings, Disk& disk, AssemblyOptions options
       disk_(disk),
       options_(std::move(options)),
       pacer_(options_.pace),
-      keeper_(std::make_unique<state::Keeper>(disk, options_.max_state_keys)) {}
+      keeper_(std::make_unique<state::Keeper>(disk, options_.max_state_keys)) {
+  if (!options_.blob_disk) return;
+  large_values_ =
+      std::make_unique<LargeValues>(settings, options_.blob_limits, *options_.blob_disk, *keeper_);
+  keeper_->shelf().set_observer(std::bind_front(&LargeValues::note_value, large_values_.get()));
+}
 
 Result<> Assembly::open_log(LogOptions options, WallTime now) {
+  const LogLimits limits = options.limits;
   if (options.limits.retain_bytes > 0 || options.limits.retain_age > 0s) keeper_->expect_trimming();
   for (auto* callback : {&options.on_entry, &options.on_append}) {
     *callback = [this, observer = std::move(*callback)](const Entry& entry) {
       if (observer) observer(entry);
       keeper_->apply(entry);
+      if (large_values_) large_values_->note_entry(entry);
       if (quorum_) quorum_->note_logged(entry);
       if (clerk_) clerk_->note_entry(entry);
     };
@@ -64,6 +71,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);
+  if (large_values_) large_values_->note_log(*log_, limits);
   give_up_retired_holes();
   result_file_ = std::make_unique<results::ResultFile>(disk_, result_store_, settings_);
   return keeper_->open(*log_);
@@ -80,12 +88,20 @@ void Assembly::start(Store& store, Links& links, Time now) {
   router_->add(*quorum_, Router::Order::kBeforeProtocol);
   reporter_ = std::make_unique<rollcall::NodeReporter>(
       settings_.self, *node_, *log_,
-      [this](Time at) { return find_troubles(*courier_, result_store_, at); });
+      [this](Time at) { return find_troubles(*courier_, result_store_, at); },
+      [this](Source source, Seq seq) {
+        return large_values_ ? large_values_->held_around(source, seq)
+                             : log_->held_around(source, seq);
+      });
   clerk_ = std::make_unique<rollcall::Clerk>(settings_, node_->links(), *reporter_);
   router_->add(*clerk_, Router::Order::kBeforeProtocol);
   clerk_->set_history_bytes(log_->least_history_bytes());
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links());
   router_->add(*courier_, Router::Order::kAfterProtocol);
+  if (large_values_) {
+    large_values_->start(*node_, *quorum_, now);
+    router_->add(large_values_->service(), Router::Order::kAfterProtocol);
+  }
   result_store_.start([this](Source source) { return log_->delivered(source); }, now);
   logged_results_ = std::make_unique<results::LoggedResults>(result_store_, *log_);
   result_service_ =
@@ -130,6 +146,7 @@ Time Assembly::step(Time now) {
     node_->note_disk_wait(std::max(chore_began_, disk_answered_ + kDiskHung));
   }
   Time wake = router_->step(now);
+  if (large_values_) wake = std::min(wake, large_values_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (chore_ == Chore::kNone && !log_->is_making_room()) {
     wake = std::min(wake, std::max(result_file_->due_at(), now));
@@ -161,6 +178,7 @@ Status Assembly::status(Time now) const {
         fmt::format("this node lacks part of the state of source {}, and is asking its neighbours",
                     source));
   }
+  if (large_values_) large_values_->add_to(status);
   if (status.unknown_source) status.worsen(State::kCatchingUp, status.describe_unknown_source());
   return status;
 }
@@ -185,6 +203,8 @@ void Assembly::finish_commit(std::unique_ptr<Commit> commit, Time now) {
 std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
   if (chore_ != Chore::kNone) return nullptr;
   chore_began_ = now;
+  if (const auto free = large_values_ ? large_values_->take_shrink_request() : std::nullopt)
+    free_after_state_ = free;
   if (const auto free = std::exchange(free_after_state_, {}))
     log_->note_other_files(*free, wall_time);
   std::unique_ptr<Commit> chore = log_->begin_chore(wall_time);

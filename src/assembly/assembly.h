@@ -2,6 +2,7 @@
 // the state and the pacer, joined together. The daemon and the simulator both run this class.
 #pragma once
 
+#include "assembly/large_values.h"
 #include "assembly/pacer.h"
 #include "assembly/settle_window.h"
 #include "node/router.h"
@@ -22,6 +23,8 @@ struct AssemblyOptions {
   Index drop_state_at_entry;                   // if it has kept them since this entry
   state::UnkeptTopics kept_elsewhere;          // its topics that another controller keeps
   std::optional<Duration> pace;                // a fixed interval between turns
+  blobs::BlobDisk* blob_disk = nullptr;        // without it the node carries no large values
+  blobs::BlobLimits blob_limits{};
 };
 
 // Call open_log() and then start(). After that, tell listener() what the links bring, and take
@@ -64,6 +67,7 @@ class Assembly {
   quorum::QuorumService& quorum() const { return *quorum_; }
   rollcall::Clerk& clerk() const { return *clerk_; }
   state::Keeper& keeper() const { return *keeper_; }
+  LargeValues& large_values() const { return *large_values_; }
   results::ResultStore& result_store() { return result_store_; }
   const results::ResultStore& result_store() const { return result_store_; }
   const results::ResultFile& result_file() const { return *result_file_; }
@@ -90,6 +94,7 @@ class Assembly {
   std::unique_ptr<rollcall::Clerk> clerk_;
   std::unique_ptr<SettleWindow> settle_window_;  // on a controller
   std::unique_ptr<state::Courier> courier_;
+  std::unique_ptr<LargeValues> large_values_;  // may be null
   results::ResultStore result_store_;
   std::unique_ptr<results::ResultFile> result_file_;
   std::unique_ptr<results::LoggedResults> logged_results_;

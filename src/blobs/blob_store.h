@@ -11,8 +11,8 @@
 namespace toruscast::blobs {
 
 struct BlobLimits {
-  uint64_t retain_bytes = 8192 * MiB;     // of the blobs that are not current state
-  uint64_t max_state_bytes = 4096 * MiB;  // of the current state of each controller
+  uint64_t retain_bytes = UINT64_MAX;     // of the blobs that are not current state
+  uint64_t max_state_bytes = UINT64_MAX;  // of the current state of each controller
 };
 
 // What the blobs need to know of the log and of the current state.

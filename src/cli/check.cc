@@ -139,6 +139,9 @@ Judgement judge_node(const NodeStatus& node, bool warns_of_links) {
   if (const std::string withheld = node.withheld_state(); !withheld.empty()) {
     judgement.worsen(kWarning, withheld);
   }
+  if (const std::string problem = text(status.at("large_values"), "problem"); !problem.empty()) {
+    judgement.worsen(kWarning, problem);
+  }
   if (status.at("log").at("limited_by_disk") == true) judgement.worsen(kWarning, kLimitedByDisk);
   return judgement;
 }

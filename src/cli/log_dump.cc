@@ -13,19 +13,20 @@ namespace {
 constexpr int kMostScans = 10;
 
 std::string describe(Source source, Seq seq, const MessageView& message, bool json) {
-  const std::string hash = to_hex(sha256(message.data));
+  const std::optional<BlobRef> blob = BlobRef::decode(message.blob);
+  const uint64_t size = blob ? blob->size : message.data.size();
+  const std::string hash = to_hex(blob ? blob->sha256 : sha256(message.data));
   const std::optional<Targets> targets = Targets::decode(message.targets);
   const std::string nodes = targets ? Hosts().fold(targets->nodes()) : "";
   if (json) {
     const std::string to =
         targets ? fmt::format(R"("to":"{}","to_epoch":{},)", nodes, targets->epoch()) : "";
     return fmt::format(R"({{"source":{},"seq":{},{}"topic":{},{},"bytes":{},"sha256":"{}"}})",
-                       source, seq, to, json_string(message.topic), key_members(message.key),
-                       message.data.size(), hash);
+                       source, seq, to, json_string(message.topic), key_members(message.key), size,
+                       hash);
   }
   return fmt::format("{}:{} {} {} ({} bytes{}) {}", source, seq, printable(message.topic),
-                     printable(message.key), message.data.size(), targets ? ", to " + nodes : "",
-                     hash);
+                     printable(message.key), size, targets ? ", to " + nodes : "", hash);
 }
 
 // A publish is acknowledged once it is staged, which may be before any node delivers it.

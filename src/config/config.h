@@ -96,7 +96,10 @@ struct Config {
 
   uint64_t memory_bytes = 64 * MiB;
   size_t max_state_keys = kDefaultStateKeys;  // of each controller
-  bool prefer_pull = false;                   // explained in broadcast/settings.h
+  // Large values that are not current state, and those that are, of each controller.
+  uint64_t retain_value_bytes = 8192 * MiB;
+  uint64_t max_state_value_bytes = 4096 * MiB;
+  bool prefer_pull = false;  // explained in broadcast/settings.h
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
   LogLimits log;
   bool skip_gaps = false;  // explained in broadcast/settings.h

@@ -56,6 +56,12 @@ void read_tuning(Section& top, Config& config) {
   if (top.has("pace_us")) {
     config.pace = std::chrono::microseconds(top.number("pace_us", 0, 100'000));
   }
+  if (top.has("retain_value_bytes")) {
+    config.retain_value_bytes = top.number("retain_value_bytes", MiB, INT64_MAX);
+  }
+  if (top.has("max_state_value_bytes")) {
+    config.max_state_value_bytes = top.number("max_state_value_bytes", MiB, INT64_MAX);
+  }
   if (top.has("max_state_keys")) {
     config.max_state_keys = top.number("max_state_keys", 1, kMostStateKeys);
   }

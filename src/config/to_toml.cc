@@ -88,6 +88,10 @@ void write_node(std::string& out, const Config& config) {
   line(out, "socket_mode = 0o{:o}", config.socket_mode);
   line(out, "memory_bytes = {}", config.memory_bytes);
   line(out, "max_state_keys = {}", config.max_state_keys);
+  if (config.retain_value_bytes != Config().retain_value_bytes)
+    line(out, "retain_value_bytes = {}", config.retain_value_bytes);
+  if (config.max_state_value_bytes != Config().max_state_value_bytes)
+    line(out, "max_state_value_bytes = {}", config.max_state_value_bytes);
   if (config.site_bytes_per_s != kDefaultSiteBytesPerS)
     line(out, "site_bytes_per_s = {}", config.site_bytes_per_s);
   if (config.prefer_pull) line(out, "prefer_pull = true");

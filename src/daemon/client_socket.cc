@@ -122,6 +122,26 @@ void ClientSocket::queue(const Reply& reply) {
   has_news_ = true;
 }
 
+void ClientSocket::send_with(const Reply& reply, const Fd& file, Time now) {
+  Bytes frame;
+  append_reply(frame, reply);
+  iovec bytes{frame.data(), frame.size()};
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control{};
+  const msghdr message{.msg_iov = &bytes,
+                       .msg_iovlen = 1,
+                       .msg_control = control.data(),
+                       .msg_controllen = control.size()};
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  header->cmsg_len = CMSG_LEN(sizeof(int));
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  const int passed = file.get();
+  std::memcpy(CMSG_DATA(header), &passed, sizeof passed);
+  gone_ |= ::sendmsg(fd_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) != std::ssize(frame);
+  unread_bytes_ += charge_for(frame.size());
+  last_active_ = now;
+}
+
 bool ClientSocket::has_room() const {
   return output_.size() < kClientQueueBytes && !is_full() && !gone_;
 }

@@ -37,6 +37,8 @@ class ClientSocket {
 
   // Call it only while has_room(), or as a last word. Otherwise the reply has to wait in memory.
   void queue(const Reply& reply);
+  // Sends a short reply at once, and passes the file with it. Nothing may be queued.
+  void send_with(const Reply& reply, const Fd& file, Time now);
   size_t queued_bytes() const { return output_.size(); }
   // Whether the socket can take what is queued, and the largest message after it.
   bool has_room() const;

@@ -16,8 +16,10 @@ namespace {
 // Two clocks are never read at quite the same moment, and a shorter suspension does no harm.
 constexpr Duration kShortestSuspension = 100ms;
 
-AssemblyOptions make_assembly_options(const Config& config) {
+AssemblyOptions make_assembly_options(const Config& config, blobs::BlobDisk& blob_disk) {
   AssemblyOptions options{.max_state_keys = config.max_state_keys, .pace = config.pace};
+  options.blob_disk = &blob_disk;
+  options.blob_limits = {config.retain_value_bytes, config.max_state_value_bytes};
   if (const ControllerConfig* own = config.own_controller()) {
     options.state_topics = own->state_topics;
     options.drop_state_topics = own->drop_state_topics;
@@ -40,7 +42,7 @@ Core::Core(const Config& config, Settings settings, const LinkLayerFactory& make
       make_layer_(make_layer),
       loop_(loop),
       settings_(std::move(settings)),
-      assembly_(settings_, disk, make_assembly_options(config)) {}
+      assembly_(settings_, disk, make_assembly_options(config, blob_workers_)) {}
 
 Result<> Core::open() {
   const Result<MeshOptions> mesh_options = make_mesh_options(config_);
@@ -48,6 +50,7 @@ Result<> Core::open() {
   memory_bound_bytes_ = total_bytes(memory_bounds(settings_, config_.log));
 
   TRY(open_trace());
+  TRY(find_blobs());
   TRY(open_log());
 
   auto mesh = Mesh::open(*mesh_options, loop_);
@@ -74,6 +77,14 @@ Result<> Core::open_trace() {
   if (config_.trace_file.empty()) return {};
   settings_.on_seal = [this](const Entry& entry) { trace_->add(TraceEvent::kSealed, entry); };
   return Trace::open(config_.trace_file).map([this](auto trace) { trace_ = std::move(trace); });
+}
+
+Result<> Core::find_blobs() {
+  const Result<BlobFiles::Inventory> found = blob_workers_.scan();
+  TRY(found);
+  for (const blobs::BlobId& id : found->complete) large_values().store().restore(id);
+  for (const auto& [source, seq] : found->floors) large_values().store().restore_floor(source, seq);
+  return {};
 }
 
 Result<> Core::open_log() {

@@ -2,6 +2,7 @@
 
 #include "assembly/assembly.h"
 #include "config/cursor_registry.h"
+#include "daemon/blob_workers.h"
 #include "daemon/daemon.h"
 #include "daemon/delivery_times.h"
 #include "daemon/target_resolver.h"
@@ -34,6 +35,8 @@ class Core {
   Node& node() const { return assembly_.node(); }
   rollcall::Clerk& clerk() const { return assembly_.clerk(); }
   state::Keeper& keeper() const { return assembly_.keeper(); }
+  LargeValues& large_values() const { return assembly_.large_values(); }
+  BlobWorkers& blob_workers() { return blob_workers_; }
   TargetResolver& targets() { return targets_; }
   CursorRegistry& cursors() { return cursors_; }
 
@@ -47,11 +50,13 @@ class Core {
   size_t memory_bound_bytes() const { return memory_bound_bytes_; }
   bool has_volatile_log() const { return has_volatile_log_; }
   // Goes up whenever the log may have more for a reader: by one for a commit, so that the log's
-  // last_delivery() then tells all that has changed, and by more when the log is opened.
-  uint64_t log_version() const { return log_version_; }
+  // last_delivery() then tells all that has changed, and by more when the log is opened or a large
+  // value arrives.
+  uint64_t log_version() const { return log_version_ + 2 * large_values().store().version(); }
 
  private:
   Result<> open_trace();
+  Result<> find_blobs();
   Result<> open_log();
   void notice_suspension();
 
@@ -61,6 +66,7 @@ class Core {
 
   std::unique_ptr<Trace> trace_;  // usually null
   Settings settings_;
+  BlobWorkers blob_workers_{config_.data_dir, loop_};
   Assembly assembly_;
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<LinkLayer> layer_;  // usually null

@@ -27,6 +27,12 @@ bool is_hidden(std::string_view key, const Request& request) {
   return get && is_reserved_key(key) && !(get->wants_records.value && is_record_key(key));
 }
 
+bool takes_large_value(const Request& request) {
+  const auto* get = std::get_if<request::GetSlot>(&request);
+  return get ? get->takes_large_value.value
+             : std::get<request::Get>(request).takes_large_value.value;
+}
+
 // Whether a refusal may be due only to statements that are overdue, as on a busy cluster.
 bool has_just_grown_stale(const Status& status) {
   return std::ranges::any_of(status.sources, [](const SourceStatus& source) {
@@ -121,6 +127,9 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
   Bytes scratch;
   reply::Delivery delivery{
       .source = wait.source, .seq = value.seq, .message = decompress(value.message, scratch)};
+  delivery.blob.value = BlobRef::decode(value.message.blob).value_or(BlobRef());
+  if (delivery.blob.is_set() && !takes_large_value(request))
+    return finish(socket, reply::Refused{kNeedsNewerClient});
   if (const auto* get = std::get_if<request::Get>(&request); get && get->wants_age.value != 0) {
     const auto age = std::chrono::ceil<std::chrono::milliseconds>(now - wait.fresh_as_of);
     delivery.age_ms.value = static_cast<uint32_t>(std::min<int64_t>(age.count(), UINT32_MAX));

@@ -94,7 +94,9 @@ Result<size_t> descriptors_for_clients() {
   constexpr rlim_t kFewest = kReservedDescriptors + kFewestClients;
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit raised{std::min(kWanted, limit.rlim_max), limit.rlim_max};
+  // The threads of large values hold up to this many more, if the hard limit allows them.
+  constexpr rlim_t kForLargeValues = 24;
+  const rlimit raised{std::min(kWanted + kForLargeValues, limit.rlim_max), limit.rlim_max};
   if (limit.rlim_cur < raised.rlim_cur && ::setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
   if (limit.rlim_cur < kFewest) {
     return fail(

@@ -35,6 +35,7 @@ Right needed_for(const request::CallRoll&) { return Right::kRead; }
 Right needed_for(const request::Get&) { return Right::kRead; }
 Right needed_for(const request::ListKeys&) { return Right::kRead; }
 Right needed_for(const request::GetSlot&) { return Right::kRead; }
+Right needed_for(const request::OpenValue&) { return Right::kRead; }
 Right needed_for(const request::FindEntry&) { return Right::kRead; }
 Right needed_for(const request::BeginApplying&) { return Right::kApply; }
 Right needed_for(const request::ReportResult&) { return Right::kApply; }

@@ -138,6 +138,8 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
   if (!read_request(bytes, held_bytes, now)) return Progress::kWaiting;
 
   const auto request = decode_request(socket_.input().first(bytes).subspan(kLengthBytes));
+  // Another thread may be reading a large value from the socket, so no answer can be given yet.
+  if (value_ && value_->upload && value_->upload->is_reading()) return Progress::kWaiting;
   const Result<> allowed = request ? rights_.check(*request) : Result<>();
   const auto* publish = request ? std::get_if<request::Publish>(&*request) : nullptr;
   if (!(publish && allowed) && !can_answer()) return Progress::kWaiting;
@@ -156,6 +158,7 @@ Session::Progress Session::take_request(size_t bytes, size_t held_bytes, Time no
         std::visit([&](const auto& kind) { return handle(kind, turn); }, *request);
     if (progress != Progress::kTaken) return progress;
   }
+  if (publish && publish->value_bytes.is_set()) end_large_publish(*publish);
   socket_.consume(bytes);
   if (socket_.queued_bytes() > 0) socket_.flush(now);
   return Progress::kTaken;
@@ -185,13 +188,15 @@ Session::Progress Session::skip_input(Time now) {
 
 Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   MessageView message = request.message;
+  if (request.value_bytes.is_set()) {
+    const Result<ByteSpan> blob = spread_value(request, turn);
+    if (!blob) return turn_down(message, blob.error());
+    if (blob->empty()) return Progress::kWaiting;
+    message.blob = *blob;
+  }
   if (request.to.is_set()) {
     const Result<ByteSpan> targets = core_.targets().resolve(request.to.value.second);
-    if (!targets && !can_answer()) return Progress::kWaiting;
-    // A host may have left the config since an earlier try.
-    if (!targets)
-      return answer(core_.node().may_be_retry(message) ? Reply(reply::Unknown{targets.error()})
-                                                       : reply::Refused{targets.error()});
+    if (!targets) return turn_down(message, targets.error());
     message.targets = *targets;
   }
   const Time now = turn.now;
@@ -245,6 +250,13 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
     socket_.queue(reply::Refused{reason});
   }
   return Progress::kTaken;
+}
+
+// An earlier try may have got further, as before a host left the config or a disk filled up.
+Session::Progress Session::turn_down(const MessageView& message, std::string_view reason) {
+  if (!can_answer()) return Progress::kWaiting;
+  return answer(core_.node().may_be_retry(message) ? Reply(reply::Unknown{reason})
+                                                   : reply::Refused{reason});
 }
 
 Session::Progress Session::answer(const Reply& reply) {

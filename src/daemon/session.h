@@ -8,6 +8,7 @@
 #include "daemon/rights.h"
 #include "daemon/roll_request.h"
 #include "daemon/subscription.h"
+#include "daemon/value_request.h"
 
 namespace toruscast {
 
@@ -125,11 +126,16 @@ class Session {
   Progress handle(const request::KeepAlive& request, Turn turn);
   Progress handle(const request::ForgetApplier& request, Turn turn);
   Progress handle(const request::AskResults& request, Turn turn);
+  Progress handle(const request::OpenValue& request, Turn turn);
 
   // Queues the reply, and returns kTaken.
   Progress answer(const Reply& reply);
   Progress subscribe(const request::Subscribe& request, bool follows);
   Progress ask_state(const Request& request, Turn turn);
+  Result<> check_large_publish(const request::Publish& request) const;
+  Result<ByteSpan> spread_value(const request::Publish& request, Turn turn);
+  void end_large_publish(const request::Publish& request);
+  Progress turn_down(const MessageView& message, std::string_view reason);
   Progress force_recovery(std::optional<Source> source);
   ApplierConnection& applier();
   Progress answer_applier(const Result<>& taken);
@@ -159,6 +165,7 @@ class Session {
   // Few clients need these.
   std::unique_ptr<ResultsRequest> results_;
   std::unique_ptr<ApplierConnection> applier_;
+  std::unique_ptr<ValueRequest> value_;
 };
 
 }  // namespace toruscast

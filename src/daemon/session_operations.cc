@@ -13,7 +13,8 @@ Session::Progress Session::handle(const request::CallRoll& request, Turn) {
 }
 
 Session::Progress Session::handle(const request::SkipGaps&, Turn) {
-  if (core_.node().skip_gaps()) return answer(reply::Done{});
+  const bool has_skipped_values = core_.large_values().service().give_up_stalled();
+  if (core_.node().skip_gaps() || has_skipped_values) return answer(reply::Done{});
   return answer(
       reply::Refused{"nothing to skip: the node is not behind its neighbours' retention, and has "
                      "not waited 10 s for old entries that most neighbours lack too"});

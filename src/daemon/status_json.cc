@@ -179,6 +179,26 @@ Json describe_appliers(const results::ResultStore& store, Time now) {
   return appliers;
 }
 
+Json describe_large_values(const Core& core) {
+  size_t stored = 0, lacking = 0;
+  uint64_t disk_bytes = 0;
+  std::string problem;
+  for (const auto& [id, blob] : core.large_values().store().blobs()) {
+    stored += blob.phase == blobs::Blob::kStored;
+    if (blob.phase >= blobs::Blob::kAllocated) disk_bytes += id.ref.size;
+    if (!blob.is_lacking()) continue;
+    ++lacking;
+    if (!problem.empty() || (blob.refusal.empty() && !blob.is_stalled)) continue;
+    problem =
+        fmt::format("this node lacks the large value of {}:{}: {}", id.source, blob.last_seq,
+                    blob.refusal.empty() ? "no neighbour has it. If no node does, publish it "
+                                           "again, or go on without it by `toruscast skip-gap`"
+                                         : blob.refusal);
+  }
+  return {
+      {"stored", stored}, {"lacking", lacking}, {"disk_bytes", disk_bytes}, {"problem", problem}};
+}
+
 }  // namespace
 
 std::string status_json(const Core& core, Time now) {
@@ -231,6 +251,7 @@ std::string status_json(const Core& core, Time now) {
                        {"quorum", describe_quorum(core.assembly().quorum().status(now))},
                        {"back_pressure", describe_back_pressure(core)},
                        {"kept", describe_state(core)},
+                       {"large_values", describe_large_values(core)},
                        {"appliers", describe_appliers(core.assembly().result_store(), now)},
                        {"lacks_a_source", status.unknown_source.has_value()},
                        {"foreign_topics", status.foreign_topics},

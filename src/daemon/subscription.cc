@@ -4,6 +4,7 @@
 #include <set>
 
 #include "daemon/disguised_state.h"
+#include "daemon/value_request.h"
 #include "state/stamp.h"
 #include "wire/reserved_keys.h"
 #include "wire/targets.h"
@@ -103,6 +104,7 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
   if (seq > position.next) pass_gap(position, seq, core, socket);
 
   size_t work = 0;
+  bool waits_for_value = false;
   std::optional<state::Topics> kept;  // decoded only for a subscriber that is told the kind
   const auto is_state = [&](std::string_view topic) {
     if (!kept) kept = state::decode_stamp(entry.stamp()).topics;
@@ -124,7 +126,8 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
         const int flags =
             (has(kAttributes) && is_state(message.topic) ? reply::Delivery::kState : 0) |
             (whom != Addressee::kThisNode ? reply::Delivery::kNotForThisNode : 0);
-        queue_delivery(position, message, flags, core, socket);
+        waits_for_value = !queue_delivery(position, entry, message, flags, core, socket);
+        if (waits_for_value) break;
       } else if (whom == Addressee::kUnknown) {
         // It may have been for this host, so it must not vanish in silence.
         pass_gap(position, seq + 1, core, socket, /*is_of_earlier_epoch=*/true);
@@ -139,16 +142,28 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
   owes_progress_ = has(kProgress);
   const auto cursor = std::ranges::find(behind_, source, &Cursor::source);
   position.next = cursor->next = std::max(position.next, seq);
-  position.is_behind = position.next <= core.log().delivered(source);
+  // The other sources go on meanwhile. The arrival of a value raises the log's version.
+  position.is_behind = !waits_for_value && position.next <= core.log().delivered(source);
   if (!position.is_behind) behind_.erase(cursor);
   return work;
 }
 
 // The message is the one at the position.
-void Subscription::queue_delivery(Position& position, StoredMessage message, uint8_t flags,
-                                  const Core& core, ClientSocket& socket) {
-  if (!with_data_ || (has(kStateWithoutData) && (flags & reply::Delivery::kState) != 0))
+bool Subscription::queue_delivery(Position& position, const Entry& entry, StoredMessage message,
+                                  uint8_t flags, const Core& core, ClientSocket& socket) {
+  if (!with_data_ || (has(kStateWithoutData) && (flags & reply::Delivery::kState) != 0)) {
     message.data = {};
+    message.blob = {};
+  }
+  const std::optional<BlobRef> blob = BlobRef::decode(message.blob);
+  if (blob) {
+    const auto [kind, reason] =
+        has(kLargeValues) ? ValueAvailability::of(entry, position.next, *blob, core)
+                          : ValueAvailability{ValueAvailability::kMissing, kNeedsNewerClient};
+    if (kind == ValueAvailability::kMissing)
+      pass_gap(position, position.next + 1, core, socket, /*is_of_earlier_epoch=*/false, reason);
+    if (kind != ValueAvailability::kHere) return kind == ValueAvailability::kMissing;
+  }
   queue_progress(position, core, socket);
   Bytes scratch;
   reply::Delivery delivery{
@@ -161,7 +176,9 @@ void Subscription::queue_delivery(Position& position, StoredMessage message, uin
     delivery.flags.value = flags;
     delivery.targets.value = message.targets;
   }
+  if (blob) delivery.blob.value = *blob;
   socket.queue(delivery);
+  return true;
 }
 
 void Subscription::queue_progress(const Position& position, const Core& core,
@@ -185,11 +202,14 @@ Time Subscription::report_progress(const Core& core, ClientSocket& socket, Time 
 }
 
 void Subscription::pass_gap(Position& position, Seq end, const Core& core, ClientSocket& socket,
-                            bool is_of_earlier_epoch) const {
+                            bool is_of_earlier_epoch, std::string_view missing_value) const {
   queue_progress(position, core, socket);
   if (announces_gaps_) {
-    socket.queue(reply::Gap{
-        position.source, position.next, end - 1, {has(kAttributes) && is_of_earlier_epoch}});
+    socket.queue(reply::Gap{position.source,
+                            position.next,
+                            end - 1,
+                            {has(kAttributes) && is_of_earlier_epoch},
+                            {has(kLargeValues) ? missing_value : ""}});
   }
   position.gap += end - position.next;
   position.next = end;

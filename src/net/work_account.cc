@@ -39,6 +39,9 @@ Duration price_of_frame(ByteSpan frame) {
   // only once, however many neighbours bring it, and that has limits of its own.
   if (!frame.empty() && kResultsRange.contains(frame[0]))
     return kPerCheck + 4 * for_bytes(frame.size());
+  // A chunk is copied, and its hashing is paid for by this node's own request. A request has an
+  // allowance of its own, and so has the check of a receipt.
+  if (!frame.empty() && kBlobsRange.contains(frame[0])) return kPerCheck;
   if (is_frame<quorum::Heartbeat>(frame)) return kPerCheck;
   if (is_frame<quorum::SignedStatement, quorum::Response>(frame)) {
     return kPerSignature + for_bytes(frame.size());

@@ -5,7 +5,7 @@ namespace toruscast::rollcall {
 Report NodeReporter::make_report(const Controller& caller, Seq seq, Time now) {
   Report report = report_health(node_.status(now), self_, caller.node);
   report.troubles = troubles_(now);
-  const SeqRange range = store_.held_around(caller.source, seq);
+  const SeqRange range = held_around_(caller.source, seq);
   report.delivered = range.last;
   report.held = std::min<uint64_t>(range.count, UINT32_MAX);
   if (const EntryPtr newest = store_.newest(caller.source)) {

@@ -8,8 +8,16 @@ namespace toruscast::rollcall {
 // Makes a running node's reports.
 class NodeReporter final : public Reporter {
  public:
-  NodeReporter(NodeId self, const Node& node, Store& store, std::function<uint8_t(Time)> troubles)
-      : self_(self), node_(node), store_(store), troubles_(std::move(troubles)) {}
+  // As Store::held_around(), but only the messages that a reader could be given whole.
+  using HeldAround = std::function<SeqRange(Source, Seq)>;
+
+  NodeReporter(NodeId self, const Node& node, Store& store, std::function<uint8_t(Time)> troubles,
+               HeldAround held_around)
+      : self_(self),
+        node_(node),
+        store_(store),
+        troubles_(std::move(troubles)),
+        held_around_(std::move(held_around)) {}
 
   Report make_report(const Controller& caller, Seq seq, Time now) override;
   Seq decided(Source source) const override;
@@ -21,6 +29,7 @@ class NodeReporter final : public Reporter {
   const Node& node_;
   Store& store_;
   const std::function<uint8_t(Time)> troubles_;  // Report::Trouble bits
+  const HeldAround held_around_;
 };
 
 }  // namespace toruscast::rollcall

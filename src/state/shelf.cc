@@ -126,6 +126,7 @@ Result<> Shelf::open(const OnFile& on_file) {
     const Bytes bytes = std::move(content).value_or(Bytes());
     const auto value = sha256(bytes) == label->second ? decode_value(bytes) : std::nullopt;
     if (value) saved_.insert(*label);
+    if (value && observer_) observer_(label->first, *value);
     on_file(*label, value ? &*value : nullptr);
   }
   return {};
@@ -175,6 +176,8 @@ bool Shelf::has_room() const { return unsaved_bytes_ < kMaxUnsavedStateBytes; }
 
 void Shelf::add(const Label& label, Bytes value) {
   if (has(label)) return;
+  if (const auto decoded = observer_ ? decode_value(value) : std::nullopt)
+    observer_(label.first, *decoded);
   unsaved_bytes_ += kBlockBytes + value.size();
   unsaved_.emplace(label, std::make_shared<const Bytes>(std::move(value)));
 }

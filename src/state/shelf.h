@@ -19,6 +19,10 @@ class Shelf {
   using OnFile = std::function<void(const Label&, const Value*)>;
 
   explicit Shelf(Disk& disk) : disk_(disk), checkpoints_(read_checkpoints(disk)) {}
+  // It is shown each value that open() finds, and each that is added.
+  void set_observer(std::function<void(Source, const Value&)> observer) {
+    observer_ = std::move(observer);
+  }
   Result<> open(const OnFile& on_file);
   // Why open() could not read a file, or empty. That may be the permissions, and no damage.
   const std::string& first_read_error() const { return first_read_error_; }
@@ -61,6 +65,7 @@ class Shelf {
   struct Chore;
 
   Disk& disk_;
+  std::function<void(Source, const Value&)> observer_;
   Checkpoints checkpoints_;
   CheckpointChanges checkpoint_changes_;  // until they are on disk
   std::set<Label> saved_;

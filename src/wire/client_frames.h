@@ -10,6 +10,7 @@
 #include "wire/codec.h"
 #include "wire/entry.h"
 #include "wire/result_requests.h"
+#include "wire/value_requests.h"
 
 namespace toruscast {
 
@@ -39,7 +40,9 @@ struct Publish {
   // True, and the hostlist of the nodes that are to act on it. The flag keeps an empty list, which
   // is refused, from standing for every node.
   Extension<1, std::pair<bool, std::string_view>> to;
-  auto fields() { return std::tuple_cat(message_fields(message), std::tie(to)); }
+  // The size of a large value. Its bytes follow this frame, and the message has no data.
+  Extension<4, uint64_t> value_bytes{};
+  auto fields() { return std::tuple_cat(message_fields(message), std::tie(to, value_bytes)); }
 };
 struct Subscribe {
   static constexpr uint8_t kType = 2;
@@ -52,6 +55,7 @@ struct Subscribe {
     kAllTargets = 2,  // also the orders that name only other nodes
     kProgress = 4,    // a Progress before each Delivery and Gap, and soon after other messages
     kStateWithoutData = 8,
+    kLargeValues = 64,      // otherwise a message with a large value shows as a gap
     kRolloutRecords = 128,  // also the state messages that hold a rollout's record
   };
   Extension<1, uint8_t> options;
@@ -81,7 +85,10 @@ struct Get {
   Extension<1, uint8_t> wants_age{};
   // The key may be a reserved one, and Done says only that the table has no row for it.
   Extension<9, bool> wants_row{};
-  auto fields() { return std::tie(topic, key, names_source, source, wants_age, wants_row); }
+  Extension<12, bool> takes_large_value{};  // otherwise one is refused
+  auto fields() {
+    return std::tie(topic, key, names_source, source, wants_age, wants_row, takes_large_value);
+  }
 };
 // The keys of a state topic whose newest message from `source` has a seq above `after`.
 struct ListKeys {
@@ -99,7 +106,8 @@ struct GetSlot {
   Digest slot{};
   // Of the reserved keys, a rollout's record is given too. Any other is answered by Done.
   Extension<9, bool> wants_records{};
-  auto fields() { return std::tie(topic, source, slot, wants_records); }
+  Extension<12, bool> takes_large_value{};
+  auto fields() { return std::tie(topic, source, slot, wants_records, takes_large_value); }
 };
 struct ForgetIds {
   static constexpr uint8_t kType = 9;
@@ -156,7 +164,7 @@ using Request =
                  request::FindEntry, request::DescribeTopics, request::RegisterCursor,
                  request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
                  request::KeepAlive, request::ForgetApplier, request::AskResults,
-                 request::AwaitSettled, request::ForceQuorum>;
+                 request::AwaitSettled, request::ForceQuorum, request::OpenValue>;
 
 namespace reply {
 
@@ -195,9 +203,10 @@ struct Delivery {
   Extension<1, uint8_t> flags;
   Extension<2, ByteSpan> targets;
   Extension<7, uint32_t> age_ms{};  // only for a Get that wants it
+  Extension<8, BlobRef> blob{};     // in place of the data: see OpenValue
   auto fields() {
     return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
-                          std::tie(flags, targets, age_ms));
+                          std::tie(flags, targets, age_ms, blob));
   }
 };
 struct Status {
@@ -238,7 +247,9 @@ struct Gap {
   Seq last;
   // It is one order that the node has, but whose targets are ids of an earlier epoch.
   Extension<1, bool> is_of_earlier_epoch;
-  auto fields() { return std::tie(source, first, last, is_of_earlier_epoch); }
+  // It is one message that the node has, and this is why it cannot give its large value.
+  Extension<2, std::string_view> missing_value{};
+  auto fields() { return std::tie(source, first, last, is_of_earlier_epoch, missing_value); }
 };
 struct FoundEntry {
   static constexpr uint8_t kType = 12;
@@ -255,7 +266,8 @@ struct FoundEntry {
 using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
                            reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
                            reply::Following, reply::Gap, reply::Streams, reply::CursorRegistered,
-                           reply::Progress, reply::FoundEntry, reply::Saved, reply::Results>;
+                           reply::Progress, reply::FoundEntry, reply::Saved, reply::Results,
+                           reply::ValueOpened, reply::ValueProgress>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

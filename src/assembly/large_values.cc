@@ -1,0 +1,142 @@
+#include "assembly/large_values.h"
+
+#include "log/retention.h"
+
+namespace toruscast {
+
+void LargeValues::note_message(const blobs::BlobId& id, Index index, Seq seq,
+                               std::optional<blobs::Blob::Key> key) {
+  const auto controller = std::ranges::find(settings_.controllers, id.source, &Controller::source);
+  const bool is_revoked = controller == settings_.controllers.end() || index <= controller->fence();
+  store_.note_message(id, seq, key, is_revoked);
+}
+
+void LargeValues::note_entry(const Entry& entry) {
+  const Source source = entry.source();
+  if (service_) service_->charge_entry(source, entry.counted_size());
+  if (entry.names_blobs()) {
+    Seq next = entry.header().first_seq;
+    for (const StoredMessage& message : entry.messages()) {
+      const Seq seq = std::exchange(next, next + 1);
+      const std::optional<BlobRef> ref = BlobRef::decode(message.blob);
+      if (!ref) continue;
+      const blobs::Blob::Key key{state::slot_of(message.topic, message.key), seq};
+      note_message({source, *ref}, entry.index(), seq,
+                   newest_seq(source, key.slot) == seq ? std::optional(key) : std::nullopt);
+    }
+  }
+
+  // A controller that has restarted has no publishers left. An entry that fills a hole is too old.
+  const auto newest = newest_offers_.find(source);
+  const bool has_offers = newest != newest_offers_.end();
+  if (has_offers && entry.index() <= newest->second.index) return;
+  if (const std::optional<BlobOffers> offers = entry.offers()) {
+    if (log_ && entry.index() + 1 < log_->next(source)) return;
+    store_.note_offers(source, *offers);
+    newest_offers_[source] = {entry.index(), entry.header().incarnation};
+  } else if (has_offers && entry.header().incarnation != newest->second.incarnation) {
+    store_.note_offers(source, {});
+    newest_offers_.erase(newest);
+  }
+}
+
+void LargeValues::note_value(Source source, const state::Value& value) {
+  const std::optional<BlobRef> ref = BlobRef::decode(value.message.blob);
+  if (!ref) return;
+  const blobs::Blob::Key key{state::slot_of(value.message.topic, value.message.key), value.seq,
+                             /*is_saved=*/!service_};
+  note_message({source, *ref}, value.index, value.seq, key);
+}
+
+// See "A disk that is too small" in docs/log-format.md.
+void LargeValues::note_log(const Log& log, const LogLimits& limits) {
+  constexpr uint64_t kLeastSegments = 5;  // with a spare
+  const uint64_t segment = Retention(limits).segment_bytes();
+  log_ = &log;
+  log_needs_ = {.least_bytes = limits.retain_bytes > 0 ? kLeastSegments * segment : UINT64_MAX,
+                .margin_bytes = std::max<uint64_t>(segment, 4 * kLogBacklogBytes)};
+}
+
+void LargeValues::start(Node& node, const Quorum& quorum, Time now) {
+  quorum_ = &quorum;
+  store_.start(
+      [this](Source source) {
+        const auto& staged = log_->staged(source);
+        return staged.empty() ? log_->delivered(source) : staged.back().entry->header().last_seq();
+      },
+      now);
+  service_.emplace(settings_, store_, disk_, static_cast<BlobHost&>(*this), node.links());
+  if (const std::optional<Source> own = node.own_source()) {
+    outbox_.emplace(settings_, *own, store_, *service_, disk_,
+                    [&node](const BlobOffers& offers) { return node.offer_blobs(offers); });
+  }
+}
+
+Time LargeValues::step(Time now) {
+  if (!outbox_ || outbox_->is_idle()) return Time::max();
+  const size_t size = quorum_->size();
+  return outbox_->step({size, quorum_->heard_since(now - kFreshFor) >= size}, now);
+}
+
+SeqRange LargeValues::held_around(Source source, Seq seq) {
+  const SeqRange logged = log_->held_around(source, seq);
+  if (seq == Seq()) return logged;
+  Seq before = logged.last - logged.count;
+  Seq last = logged.last;
+  for (const blobs::BlobId& id : store_.pending()) {
+    const blobs::Blob& blob = *store_.find(id);
+    if (id.source != source || !blob.is_lacking()) continue;
+    if (blob.last_seq < seq) {
+      before = std::max(before, blob.last_seq);
+    } else if (blob.first_seq > Seq()) {
+      last = std::min(last, blob.first_seq - 1);
+    }
+  }
+  return {last, last - std::min(last, before)};
+}
+
+// A stalled blob does not count, or a compromised controller could keep every node from being
+// ready.
+void LargeValues::add_to(Status& status) const {
+  std::set<Source> missed;
+  std::set<Source> stalled;
+  for (const blobs::BlobId& id : store_.pending()) {
+    const blobs::Blob& blob = store_.blobs().at(id);
+    if (blob.is_lacking() && !blob.was_offered && blob.refusal.empty()) missed.insert(id.source);
+    if (blob.is_stalled) stalled.insert(id.source);
+  }
+  for (const Source source : missed) {
+    if (stalled.contains(source)) continue;
+    status.worsen(State::kCatchingUp,
+                  fmt::format("this node is fetching large values of source {}", source));
+  }
+}
+
+bool LargeValues::has_trimmed(Source source, Seq seq) const {
+  if (seq > log_->delivered(source) || std::ranges::any_of(log_->holes(source), &Hole::is_open))
+    return false;
+  const SeqRange held = log_->held_around(source, seq);
+  return seq > held.last || held.last - seq >= held.count;
+}
+
+Seq LargeValues::newest_seq(Source source, const Digest& slot) const {
+  const state::Rows& rows = keeper_.table(source).rows();
+  const auto row = rows.find(slot);
+  return row == rows.end() ? Seq() : row->second.seq;
+}
+
+bool LargeValues::has_whole_table(Source source) const {
+  const state::Table& table = keeper_.table(source);
+  return table.at() > Index() && table.is_proven();
+}
+
+// A young log has yet to grow to its least size, and the room for that must stay free too.
+blobs::BlobHost::LogRoom LargeValues::log_room() const {
+  LogRoom room = log_needs_;
+  room.bytes = log_->disk_bytes();
+  if (room.least_bytes != UINT64_MAX)
+    room.margin_bytes += room.least_bytes - std::min(room.least_bytes, room.bytes);
+  return room;
+}
+
+}  // namespace toruscast

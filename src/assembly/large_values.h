@@ -1,0 +1,66 @@
+// Joins the blobs to the log, the state, the quorum and the controller. See docs/large-values.md.
+#pragma once
+
+#include "blobs/outbox.h"
+#include "broadcast/quorum.h"
+#include "node/node.h"
+#include "state/keeper.h"
+
+namespace toruscast {
+
+class LargeValues final : private blobs::BlobHost {
+ public:
+  // All of these must outlive it.
+  LargeValues(const Settings& settings, blobs::BlobLimits limits, blobs::BlobDisk& disk,
+              const state::Keeper& keeper)
+      : settings_(settings), disk_(disk), keeper_(keeper), store_(limits, disk, *this) {}
+
+  // Each entry that is logged, after the state has seen it, also while the log is being opened.
+  void note_entry(const Entry& entry);
+  // Each value of the state that is in a file, or on its way to one.
+  void note_value(Source source, const state::Value& value);
+  void note_message(const blobs::BlobId& id, Index index, Seq seq,
+                    std::optional<blobs::Blob::Key> key);
+  void note_log(const Log& log, const LogLimits& limits);
+  void start(Node& node, const Quorum& quorum, Time now);
+  // After the service's own step. Returns when to call it again.
+  Time step(Time now);
+
+  // The log's held_around(), without the messages whose blobs are not here.
+  SeqRange held_around(Source source, Seq seq);
+  // A node that is fetching blobs which it has missed is catching up.
+  void add_to(Status& status) const;
+  // What the log is to take for the disk's free bytes, if it is to make room.
+  std::optional<uint64_t> take_shrink_request() { return std::exchange(shrink_to_free_, {}); }
+
+  blobs::BlobStore& store() { return store_; }
+  blobs::BlobService& service() { return *service_; }
+  // Null unless this node is a controller.
+  blobs::Outbox* outbox() { return outbox_ ? &*outbox_ : nullptr; }
+
+ private:
+  struct Newest {
+    Index index;
+    Incarnation incarnation;
+  };
+
+  bool has_trimmed(Source source, Seq seq) const override;
+  Seq newest_seq(Source source, const Digest& slot) const override;
+  bool has_whole_table(Source source) const override;
+  LogRoom log_room() const override;
+  void shrink_log(uint64_t free_bytes) override { shrink_to_free_ = free_bytes; }
+
+  const Settings& settings_;
+  blobs::BlobDisk& disk_;
+  const state::Keeper& keeper_;
+  const Log* log_ = nullptr;
+  const Quorum* quorum_ = nullptr;
+  LogRoom log_needs_;
+  blobs::BlobStore store_;
+  std::optional<blobs::BlobService> service_;
+  std::optional<blobs::Outbox> outbox_;
+  std::map<Source, Newest> newest_offers_;  // the entry whose offers are in force
+  std::optional<uint64_t> shrink_to_free_;
+};
+
+}  // namespace toruscast

@@ -1,0 +1,263 @@
+#include "daemon/blob_files.h"
+
+#include <sodium.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <map>
+
+#include "base/parse_number.h"
+
+namespace toruscast {
+namespace {
+
+using blobs::BlobId;
+using blobs::kChunkBytes;
+using blobs::Layout;
+
+constexpr std::string_view kPrefix = "blob-";
+constexpr std::string_view kUnfinished = ".part";
+constexpr std::string_view kTable = ".table";
+// An empty file, whose name ends in a source and its floor.
+constexpr std::string_view kFloorPrefix = "blobs-trimmed-";
+
+// Room is taken a piece at a time, so that another writer on the same disk is noticed in time.
+constexpr uint64_t kAllocationStepBytes = 2 * MiB;
+
+std::string name_of(const BlobId& id) {
+  return fmt::format("{}{}-{}-{}-{}", kPrefix, id.source, id.ref.size, to_hex(id.ref.sha256),
+                     to_hex(id.ref.table));
+}
+
+std::string floor_name(Source source, Seq floor) {
+  return fmt::format("{}{}-{}", kFloorPrefix, source, floor);
+}
+
+// Takes the next field of a name.
+std::string_view take_field(std::string_view& rest) {
+  const std::string_view field = rest.substr(0, rest.find_first_of("-."));
+  rest.remove_prefix(std::min(rest.size(), field.size() + 1));
+  return field;
+}
+
+// Nothing unless the name is that of a blob, with or without a suffix.
+std::optional<BlobId> parse_name(const std::string& name) {
+  if (!name.starts_with(kPrefix)) return std::nullopt;
+  std::string_view rest = std::string_view(name).substr(kPrefix.size());
+  BlobId id;
+  if (!parse_number(take_field(rest), id.source.value) ||
+      !parse_number(take_field(rest), id.ref.size)) {
+    return std::nullopt;
+  }
+  for (Digest* digest : {&id.ref.sha256, &id.ref.table}) {
+    const std::string_view hex = take_field(rest);
+    sodium_hex2bin(digest->data(), digest->size(), hex.data(), hex.size(), nullptr, nullptr,
+                   nullptr);
+  }
+  return id.ref.is_valid() && name.starts_with(name_of(id)) ? std::optional(id) : std::nullopt;
+}
+
+std::optional<std::pair<Source, Seq>> parse_floor(const std::string& name) {
+  if (!name.starts_with(kFloorPrefix)) return std::nullopt;
+  std::string_view rest = std::string_view(name).substr(kFloorPrefix.size());
+  std::pair<Source, Seq> floor;
+  const bool is_floor =
+      parse_number(take_field(rest), floor.first.value) && parse_number(rest, floor.second.value);
+  return is_floor ? std::optional(floor) : std::nullopt;
+}
+
+Fd open_file(const std::string& path, int flags) {
+  return Fd(::open(path.c_str(), flags | O_CLOEXEC, 0600));
+}
+
+std::string describe_errno(std::string_view action) {
+  return fmt::format("the disk has failed to {} a large value: {}", action,
+                     std::generic_category().message(errno));
+}
+
+// A short count sets no errno, so the rest is tried, which does.
+bool write_at(const Fd& file, uint64_t offset, ByteSpan bytes) {
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        ::pwrite(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
+    if (count <= 0) return false;
+    done += count;
+  }
+  return true;
+}
+
+bool read_at(const Fd& file, uint64_t offset, std::span<uint8_t> into) {
+  return ::pread(file.get(), into.data(), into.size(), static_cast<off_t>(offset)) ==
+         std::ssize(into);
+}
+
+// A file system that does not say is taken to have room.
+uint64_t free_bytes(const std::filesystem::path& folder) {
+  struct statvfs about {};
+  if (::statvfs(folder.c_str(), &about) != 0 || about.f_blocks == 0) return UINT64_MAX / 4;
+  return uint64_t{about.f_bavail} * about.f_frsize;
+}
+
+// False only if the disk is full. One that cannot reserve room is trusted to have it later.
+bool reserve(const Fd& file, uint64_t offset, uint64_t size) {
+  return ::fallocate(file.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size)) == 0 ||
+         (errno != ENOSPC && errno != EDQUOT);
+}
+
+}  // namespace
+
+std::string BlobFiles::path(const BlobId& id, std::string_view suffix) const {
+  return fmt::format("{}/{}{}", folder_.native(), name_of(id), suffix);
+}
+
+Result<> BlobFiles::sync_folder() const {
+  const Fd folder = open_file(folder_, O_RDONLY | O_DIRECTORY);
+  if (!folder || ::fsync(folder.get()) != 0) return tl::unexpected(describe_errno("sync"));
+  return {};
+}
+
+Result<BlobFiles::Inventory> BlobFiles::scan() const {
+  std::map<BlobId, std::filesystem::file_time_type> found;
+  std::map<Source, Seq> floors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(folder_, error), end; !error && file != end;
+       file.increment(error)) {
+    const std::string name = file->path().filename();
+    if (const std::optional<BlobId> id = parse_name(name)) found.try_emplace(*id);
+    if (const auto floor = parse_floor(name))
+      floors[floor->first] = std::max(floors[floor->first], floor->second);
+  }
+  if (error) return fail("cannot list {}: {}", folder_.native(), error.message());
+
+  Inventory inventory{.floors = {floors.begin(), floors.end()}};
+  for (auto& [id, written_at] : found) {
+    ::unlink(path(id, kUnfinished).c_str());
+    written_at = std::filesystem::last_write_time(path(id), error);
+    if (error == std::errc::no_such_file_or_directory) {
+      remove(id);
+    } else {
+      inventory.complete.push_back(id);
+    }
+  }
+  std::ranges::sort(inventory.complete, {}, [&](const BlobId& id) { return found.at(id); });
+  // The last run may have been killed before it synced their names.
+  if (!found.empty()) TRY(sync_folder());
+  return inventory;
+}
+
+blobs::BlobDisk::Allocation BlobFiles::allocate(const BlobId& id, uint64_t keep_free) const {
+  const uint64_t size = id.ref.size;
+  const uint64_t table_bytes = Layout(size).table_bytes();
+  const uint64_t free_before = free_bytes(folder_);
+  if (free_before < keep_free + size + table_bytes) return {.free_bytes = free_before};
+
+  blobs::BlobDisk::Allocation outcome;
+  const Fd data = open_file(path(id, kUnfinished), O_WRONLY | O_CREAT);
+  const Fd table = open_file(path(id, kTable), O_WRONLY | O_CREAT);
+  if (!data || !table) outcome.error = describe_errno("create");
+  outcome.has_room = data && table && reserve(table, 0, table_bytes);
+  for (uint64_t done = 0; outcome.has_room && done < size; done += kAllocationStepBytes) {
+    outcome.free_bytes = free_bytes(folder_) + done;
+    outcome.has_room = outcome.free_bytes >= keep_free + size;
+    if (outcome.has_room && !reserve(data, done, std::min(kAllocationStepBytes, size - done)))
+      outcome = {.error = describe_errno("find room for")};
+  }
+  if (!outcome.has_room) remove(id);
+  return outcome;
+}
+
+Result<> BlobFiles::rename(const BlobId& from, const BlobId& to) const {
+  for (const std::string_view suffix : {kTable, kUnfinished}) {
+    if (::rename(path(from, suffix).c_str(), path(to, suffix).c_str()) != 0)
+      return tl::unexpected(describe_errno("rename"));
+  }
+  return {};
+}
+
+// The data gets its final name last, so a file of that name is always whole.
+Result<> BlobFiles::commit(const BlobId& id) const {
+  for (const std::string_view suffix : {kTable, kUnfinished}) {
+    const Fd file = open_file(path(id, suffix), O_WRONLY);
+    if (!file || ::fdatasync(file.get()) != 0) return tl::unexpected(describe_errno("sync"));
+  }
+  if (::rename(path(id, kUnfinished).c_str(), path(id).c_str()) != 0)
+    return tl::unexpected(describe_errno("rename"));
+  return sync_folder();
+}
+
+void BlobFiles::remove(const BlobId& id) const {
+  for (const std::string_view suffix : {std::string_view(), kUnfinished, kTable})
+    ::unlink(path(id, suffix).c_str());
+}
+
+// If this is lost, the node only asks its neighbours for some blobs in vain.
+void BlobFiles::save_floor(Source source, Seq earlier, Seq floor) const {
+  const std::string name = folder_ / floor_name(source, floor);
+  if (::rename((folder_ / floor_name(source, earlier)).c_str(), name.c_str()) != 0)
+    open_file(name, O_WRONLY | O_CREAT);
+}
+
+blobs::BlobDisk::Write BlobFiles::write(const BlobId& id, blobs::ChunkNumber chunk,
+                                        ByteSpan bytes) const {
+  Fd file = open_file(path(id, kTable), O_RDWR);
+  if (!file) return {.error = describe_errno("open")};
+  if (!blobs::is_authentic(id.ref, chunk, bytes, std::bind_front(read_at, std::cref(file))))
+    return {};
+  const blobs::Extent extent = Layout(id.ref.size).extent(chunk);
+  if (extent.part == blobs::Part::kData) file = open_file(path(id, kUnfinished), O_WRONLY);
+  if (!file || !write_at(file, extent.offset, bytes)) return {.error = describe_errno("write")};
+  return {.is_authentic = true};
+}
+
+// The file may get its final name at any moment, but never loses it again.
+Bytes BlobFiles::read(const BlobId& id, blobs::ChunkNumber chunk) const {
+  const blobs::Extent extent = Layout(id.ref.size).extent(chunk);
+  const bool is_data = extent.part == blobs::Part::kData;
+  Fd file = open_file(path(id, is_data ? kUnfinished : kTable), O_RDONLY);
+  if (!file && is_data) file = open_file(path(id), O_RDONLY);
+  Bytes bytes(file ? extent.size : 0);
+  if (!read_at(file, extent.offset, bytes)) bytes.clear();
+  return bytes;
+}
+
+BlobFiles::Upload BlobFiles::fill(const BlobId& id, const Input& input) const {
+  const Fd data = open_file(path(id, kUnfinished), O_WRONLY);
+  const Fd table = open_file(path(id, kTable), O_RDWR);
+  if (!data || !table) return {0, tl::unexpected(describe_errno("open"))};
+  blobs::TableBuilder builder(id.ref.size, std::bind_front(read_at, std::cref(table)),
+                              std::bind_front(write_at, std::cref(table)));
+  uint64_t taken = 0;
+  for (Bytes chunk; taken < id.ref.size;) {
+    chunk.resize(std::min(kChunkBytes, id.ref.size - taken));
+    const uint64_t offset = taken;
+    taken += input(chunk);
+    if (taken < offset + chunk.size())
+      return {taken, fail("only {} of the value's {} bytes have come", taken, id.ref.size)};
+    if (!builder.add(chunk) || !write_at(data, offset, chunk))
+      return {taken, tl::unexpected(describe_errno("write"))};
+  }
+  // The table may replace that of a complete blob, so it must be synced before it is renamed.
+  const std::optional<BlobRef> ref = builder.finish();
+  if (!ref || ::fdatasync(table.get()) != 0)
+    return {taken, tl::unexpected(describe_errno("write"))};
+  return {taken, *ref};
+}
+
+BlobFiles::Opened BlobFiles::open_verified(const BlobId& id) const {
+  Fd file = open_file(path(id), O_RDONLY);
+  if (!file && errno != ENOENT) return {.error = describe_errno("open")};
+  struct stat about {};
+  bool is_whole = ::fstat(file.get(), &about) == 0 && uint64_t(about.st_size) == id.ref.size;
+  blobs::ChunkHasher hasher;
+  Digest state{};
+  Bytes chunk;
+  for (uint64_t offset = 0; is_whole && offset < id.ref.size; offset += chunk.size()) {
+    chunk.resize(std::min(kChunkBytes, id.ref.size - offset));
+    is_whole = read_at(file, offset, chunk);
+    state = hasher.add(chunk, /*is_last=*/offset + chunk.size() == id.ref.size);
+  }
+  if (!is_whole || state != id.ref.sha256) return {.is_damaged = true};
+  return {std::move(file)};
+}
+
+}  // namespace toruscast

@@ -1,0 +1,58 @@
+// Runs the work on the blobs' files on other threads, so that the loop never waits for it.
+#pragma once
+
+#include <map>
+
+#include "daemon/blob_files.h"
+#include "net/event_loop.h"
+
+namespace toruscast {
+
+// Everything here is called from the loop's thread, and so is each `done`. A thread starts when it
+// has work, and ends when it has had none for a while. Nothing waits for one that hangs in the
+// disk.
+class BlobWorkers final : public blobs::BlobDisk {
+ public:
+  BlobWorkers(std::filesystem::path folder, EventLoop& loop);
+  ~BlobWorkers() override;
+
+  // It waits for the disk, and is only for a start.
+  Result<BlobFiles::Inventory> scan();
+
+  void allocate(const blobs::BlobId& id, uint64_t keep_free, Done<Allocation> done) override;
+  void rename(const blobs::BlobId& from, const blobs::BlobId& to, Done<Result<>> done) override;
+  void commit(const blobs::BlobId& id, Done<Result<>> done) override;
+  void remove(const blobs::BlobId& id) override;
+  void save_floor(Source source, Seq floor) override;
+  void write(const blobs::BlobId& id, blobs::ChunkNumber chunk, Bytes bytes,
+             Done<Write> done) override;
+  void read(const blobs::BlobId& id, blobs::ChunkNumber chunk, Done<Bytes> done) override;
+
+  // These two are for a client. The outcome appears in the result, and dropping that ends the work.
+  template <class Outcome>
+  using Pending = std::shared_ptr<std::optional<Outcome>>;
+  // The value is `head`, and then the next bytes on the socket, which nobody else may read
+  // meanwhile.
+  Pending<BlobFiles::Upload> upload(const blobs::BlobId& id, ByteSpan head, int socket);
+  // Null while too many others wait. A turn follows when that may have changed.
+  Pending<BlobFiles::Opened> open_verified(const blobs::BlobId& id);
+
+ private:
+  class Queue;
+  struct Shared;
+
+  template <class Outcome>
+  void run(Queue& queue, std::function<Outcome(const BlobFiles&)> work, Done<Outcome> done);
+  void collect();
+
+  EventLoop& loop_;
+  std::shared_ptr<Shared> shared_;  // with the threads
+  std::shared_ptr<Queue> chunks_;
+  std::shared_ptr<Queue> folder_;  // whatever changes the folder, in order
+  std::shared_ptr<Queue> uploads_;
+  std::shared_ptr<Queue> readers_;
+  size_t opening_ = 0;
+  std::map<Source, Seq> floors_;  // as the names of their files have them
+};
+
+}  // namespace toruscast

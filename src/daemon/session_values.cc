@@ -1,0 +1,57 @@
+// The handlers of the requests that carry or fetch a large value.
+#include "daemon/session.h"
+
+namespace toruscast {
+
+Session::Progress Session::handle(const request::OpenValue& request, Turn turn) {
+  if (!value_) value_ = std::make_unique<ValueRequest>();
+  if (!value_->opening) value_->opening.emplace(turn.now);
+  if (!value_->opening->answer(request, core_, socket_, turn.now)) return Progress::kWaiting;
+  value_.reset();
+  return Progress::kTaken;
+}
+
+// What can be refused before any of the value is read. Its message is judged in full afterwards.
+Result<> Session::check_large_publish(const request::Publish& request) const {
+  const uint64_t size = request.value_bytes.value;
+  if (size > kMaxValueBytes)
+    return fail("the message has {} bytes; shorten it to at most {}", size, kMaxValueBytes);
+  if (size <= kMaxDataBytes || !request.message.data.empty())
+    return fail("only a value of more than {} bytes may follow its request", kMaxDataBytes);
+  TRY(check_limits(request.message));
+  if (request.to.is_set()) TRY(core_.targets().resolve(request.to.value.second));
+  const auto& controllers = core_.settings().controllers;
+  const auto own = std::ranges::find(controllers, core_.settings().self, &Controller::node);
+  if (own == controllers.end())
+    return fail("node {} is not a controller; publish on one that is", core_.settings().self);
+  // Only the bytes can tell whether a retry is the message that was sent while that was allowed.
+  if (!own->may_publish(request.message.topic) && !core_.node().may_be_retry(request.message))
+    return fail("this controller may publish only these topics: {}", fmt::join(own->topics, ", "));
+  return {};
+}
+
+// The attribute that names the value, once its message may be proposed, and no bytes until then.
+Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn turn) {
+  if (!value_) {
+    TRY(check_large_publish(request));
+    value_ = std::make_unique<ValueRequest>();
+    value_->upload.emplace(request, kLengthBytes + *peek_length(socket_.input()),
+                           must_settle(request.message.topic), core_, turn.now);
+  }
+  ValueUpload& upload = *value_->upload;
+  Result<ByteSpan> attribute = upload.advance(core_, socket_);
+  if (can_answer()) upload.report_progress(socket_, turn.now);
+  if (attribute && attribute->empty() && is_out_of_patience(turn.now) && !upload.is_reading())
+    return fail("the value has not reached enough nodes within the publisher's limit on its wait");
+  return attribute;
+}
+
+// Whatever the answer was, the rest of the value is passed over, so that the next request is found.
+void Session::end_large_publish(const request::Publish& request) {
+  // No bytes follow a size that is out of range, so that its refusal costs nothing.
+  if (!BlobRef{request.value_bytes.value}.is_valid()) return;
+  skipping_ = request.value_bytes.value - (value_ ? value_->upload->taken_bytes() : 0);
+  value_.reset();
+}
+
+}  // namespace toruscast

@@ -1,0 +1,102 @@
+#include "daemon/value_request.h"
+
+#include <spdlog/spdlog.h>
+
+namespace toruscast {
+namespace {
+
+using blobs::Blob;
+using blobs::Outgoing;
+
+constexpr Duration kProgressInterval = 100ms;
+constexpr std::string_view kNotKept = "this node no longer keeps the value";
+
+std::optional<Digest> state_slot(const MessageView& message, const Core& core) {
+  if (!core.assembly().is_own_state_topic(message.topic)) return std::nullopt;
+  return state::slot_of(message.topic, message.key);
+}
+
+}  // namespace
+
+ValueAvailability ValueAvailability::of(const Entry& entry, Seq seq, const BlobRef& ref,
+                                        const Core& core) {
+  const blobs::BlobId id{entry.source(), ref};
+  blobs::BlobStore& store = core.large_values().store();
+  if (!store.find(id)) core.large_values().note_message(id, entry.index(), seq, std::nullopt);
+  const Blob* blob = store.find(id);
+  if (!blob) return {kMissing, kNotKept};
+  if (!blob->refusal.empty()) return {kMissing, blob->refusal};
+  return {blob->phase == Blob::kStored ? kHere : kComing};
+}
+
+ValueUpload::ValueUpload(const request::Publish& request, size_t request_bytes, bool must_settle,
+                         Core& core, Time now)
+    : request_bytes_(request_bytes),
+      outgoing_(core.large_values().outbox()->begin(
+          request.value_bytes.value, state_slot(request.message, core), must_settle, now)) {}
+
+Result<ByteSpan> ValueUpload::advance(Core& core, ClientSocket& socket) {
+  if (outgoing_->phase == Outgoing::kUploading && !upload_) {
+    const ByteSpan head = socket.input().subspan(request_bytes_);
+    head_bytes_ = head.size();
+    upload_ = core.blob_workers().upload(outgoing_->id, head, socket.fd());
+  }
+  if (outgoing_->phase == Outgoing::kUploading && !is_reading()) {
+    const Result<BlobRef>& ref = (*upload_)->ref;
+    TRY(ref);
+    attribute_ = ref->encode();
+    core.large_values().outbox()->finish_upload(outgoing_, *ref);
+  }
+  if (outgoing_->phase == Outgoing::kFailed) return tl::unexpected(outgoing_->error);
+  return outgoing_->phase == Outgoing::kSafe ? attribute_ : ByteSpan();
+}
+
+void ValueUpload::report_progress(ClientSocket& socket, Time now) {
+  if (now < report_at_ || outgoing_->sent_bytes == reported_bytes_) return;
+  report_at_ = now + kProgressInterval;
+  reported_bytes_ = outgoing_->sent_bytes;
+  socket.queue(reply::ValueProgress{reported_bytes_, outgoing_->id.ref.size});
+}
+
+bool ValueOpening::answer(const request::OpenValue& request, Core& core, ClientSocket& socket,
+                          Time now) {
+  const auto refuse = [&](std::string_view reason) {
+    socket.queue(reply::Refused{reason});
+    return true;
+  };
+  if (opened_ && !*opened_) return false;
+  const blobs::BlobId id{request.source, request.blob};
+  blobs::BlobStore& store = core.large_values().store();
+  if (opened_) {
+    if (socket.queued_bytes() > 0) return false;
+    const BlobFiles::Opened outcome = std::move(**std::exchange(opened_, {}));
+    if (outcome.file) {
+      socket.send_with(reply::ValueOpened{}, outcome.file, now);
+      return true;
+    }
+    if (!outcome.is_damaged) return refuse(outcome.error);
+    if (const Blob* blob = store.find(id); blob && blob->phase == Blob::kStored) {
+      spdlog::warn("a large value of source {} is damaged, and is being fetched again", id.source);
+      store.discard(id);
+    }
+  }
+
+  const Blob* blob = store.find(id);
+  // An offered blob has not been delivered, and may never be.
+  if (!blob || !blob->is_named()) return refuse(kNotKept);
+  if (!blob->refusal.empty()) return refuse(blob->refusal);
+  if (blob->phase == Blob::kStored) {
+    opened_ = core.blob_workers().open_verified(id);
+    return false;
+  }
+  if (now < asked_at_ + request.patience_ms * 1ms) return false;
+  const blobs::Transfer* transfer = core.large_values().service().transfer(id);
+  const uint64_t chunks = transfer ? transfer->picker.held_count() : 0;
+  socket.queue(reply::Unknown{
+      fmt::format("this node is still fetching the value, and has {} of its {} bytes{}",
+                  std::min(id.ref.size, chunks * blobs::kChunkBytes), id.ref.size,
+                  blob->is_stalled ? ". No neighbour has the rest" : "; ask again soon")});
+  return true;
+}
+
+}  // namespace toruscast

@@ -1,0 +1,64 @@
+// A client's request about a large value, which takes many turns. See docs/large-values.md.
+#pragma once
+
+#include "daemon/client_socket.h"
+#include "daemon/core.h"
+
+namespace toruscast {
+
+// Whether a reader can have the large value of a message that this node has logged.
+struct ValueAvailability {
+  enum Kind { kHere, kComing, kMissing };
+  Kind kind;
+  std::string_view reason;  // why it is missing, until the next step
+
+  // A value that the node has lost track of in a restart is fetched from now on.
+  static ValueAvailability of(const Entry& entry, Seq seq, const BlobRef& ref, const Core& core);
+};
+
+// A publish whose value follows it on the socket. The request itself stays unread meanwhile.
+class ValueUpload {
+ public:
+  ValueUpload(const request::Publish& request, size_t request_bytes, bool must_settle, Core& core,
+              Time now);
+
+  // The attribute for the message once it may be proposed, and no bytes until then.
+  Result<ByteSpan> advance(Core& core, ClientSocket& socket);
+  // Tells the client how far the value has come, unless it has lately.
+  void report_progress(ClientSocket& socket, Time now);
+  // Another thread is reading the socket, so the request cannot be answered yet.
+  bool is_reading() const { return upload_ && !*upload_; }
+  // Of the bytes that follow the request, those that have been taken out of the socket.
+  uint64_t taken_bytes() const {
+    return upload_ ? std::max((*upload_)->taken_bytes, head_bytes_) - head_bytes_ : 0;
+  }
+
+ private:
+  const size_t request_bytes_;
+  std::shared_ptr<blobs::Outgoing> outgoing_;
+  BlobWorkers::Pending<BlobFiles::Upload> upload_;
+  size_t head_bytes_ = 0;  // of the value, that the session had read along with the request
+  Bytes attribute_;
+  uint64_t reported_bytes_ = 0;
+  Time report_at_;
+};
+
+// An OpenValue.
+class ValueOpening {
+ public:
+  explicit ValueOpening(Time now) : asked_at_(now) {}
+  // False while it has to wait.
+  bool answer(const request::OpenValue& request, Core& core, ClientSocket& socket, Time now);
+
+ private:
+  const Time asked_at_;
+  BlobWorkers::Pending<BlobFiles::Opened> opened_;
+};
+
+// A session has one of these at a time.
+struct ValueRequest {
+  std::optional<ValueUpload> upload;
+  std::optional<ValueOpening> opening;
+};
+
+}  // namespace toruscast
