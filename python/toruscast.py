@@ -16,12 +16,15 @@ import os
 import re
 import socket
 import struct
+import subprocess
+import tempfile
 import threading
 import warnings
-from typing import Any, NamedTuple, Optional
+from typing import Any, Callable, Iterable, NamedTuple, Optional
 
 __all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "status",
-           "ResultGroup", "Results", "applied", "Reporter", "forget_applier"]
+           "ResultGroup", "Results", "applied", "Reporter", "forget_applier",
+           "RolloutResult", "Version", "rollout", "rollback", "history"]
 
 _GREETING = b"TCC1"
 _PUBLISH, _ASK_STATUS, _LIMIT_WAIT, _FOLLOW = 1, 3, 11, 12
@@ -138,9 +141,13 @@ def _read_delivery(fields: _Fields) -> Delivery:
     return delivery
 
 
+def _socket_path(path: Optional[str]) -> str:
+    return os.fspath(path or os.environ.get("TORUSCAST_SOCKET", "/run/toruscast/client.sock"))
+
+
 class _Connection:
     def __init__(self, path, timeout=5):
-        path = os.fspath(path or os.environ.get("TORUSCAST_SOCKET", "/run/toruscast/client.sock"))
+        path = _socket_path(path)
         self._socket = socket.socket(socket.AF_UNIX)
         self._unread = bytearray()
         try:
@@ -451,3 +458,83 @@ class Reporter:
         while self._unsaved and (self._dropped < saved or len(self._unsaved) > 4096):
             self._unsaved.popleft()
             self._dropped += 1
+
+
+class RolloutResult(NamedTuple):
+    outcome: str  # "kept", "withdrawn" or "unknown"
+    source: int
+    seq: Optional[int]  # of the kept value
+    reason: str  # why it was not kept
+    tried: int  # nodes
+    failures: list[ResultGroup]
+    left_out: list[ResultGroup]
+    unconfirmed: list[ResultGroup]
+
+
+class Version(NamedTuple):
+    seq: int
+    status: str  # "published", "kept", "withdrawn" or "on-trial"
+    unix_ms: Optional[int]
+    bytes: int
+    current: bool
+    available: bool  # to rollback()
+    note: str
+
+
+_OnProgress = Optional[Callable[[dict[str, Any]], None]]
+
+
+def _run_command(words: list[str], path: Optional[str], data: bytes = b"",
+                 on_progress: _OnProgress = None) -> dict[str, Any]:
+    """Runs `toruscast`, so that the logic of rollouts exists once. Returns its last line of JSON."""
+    command = ["toruscast", words[0], "--socket=" + os.fsdecode(_socket_path(path)), *words[1:]]
+    with tempfile.TemporaryFile() as source, tempfile.TemporaryFile() as errors:
+        source.write(data)
+        source.seek(0)
+        with subprocess.Popen(command, stdin=source, stdout=subprocess.PIPE, stderr=errors) as process:
+            try:
+                for line in map(json.loads, process.stdout or ()):
+                    if "event" not in line:
+                        return line
+                    if on_progress:
+                        on_progress(line)
+            except BaseException:
+                process.terminate()  # it withdraws the value
+                raise
+        errors.seek(0)
+        raise Error(errors.read().decode(errors="replace").strip() or f"toruscast ended with {process.returncode}")
+
+
+def _run_rollout(words: list[str], path: Optional[str], data: bytes, stages: Iterable[str], exclude: str,
+                 timeout: float, soak: float, on_progress: _OnProgress) -> RolloutResult:
+    options = [f"--stage={stage}" for stage in ([stages] if isinstance(stages, str) else stages)]
+    options += ["--jsonl", f"--exclude={exclude}", f"--timeout={timeout}", f"--soak={soak}"]
+    result = _run_command([words[0], *options, "--", *words[1:]], path, data, on_progress)
+    for name in "failures", "left_out", "unconfirmed":
+        result[name] = [ResultGroup(group["outcome"], group["exit_code"] or 0, group["error"], group["hostlist"],
+                                    tuple(group["nodes"])) for group in result[name]]
+    return RolloutResult(*(result[name] for name in RolloutResult._fields))
+
+
+def rollout(topic: str, key: str, data: bytes, path: Optional[str] = None, *, stages: Iterable[str] = (),
+            exclude: str = "", timeout: float = 30, soak: float = 2, on_progress: _OnProgress = None) -> RolloutResult:
+    """Tries `data` as the key's value in stages, each a hostlist or a share such as "5%", and then on all nodes.
+
+    A value that fails raises nothing: look at the outcome. See docs/rollouts.md.
+    """
+    return _run_rollout(["rollout", topic, key, "-"], path, data, stages, exclude, timeout, soak, on_progress)
+
+
+def rollback(topic: str, key: str, path: Optional[str] = None, *, seq: Optional[int] = None,
+             stages: Iterable[str] = (), exclude: str = "", timeout: float = 30, soak: float = 2,
+             on_progress: _OnProgress = None) -> RolloutResult:
+    """Restores the value `seq`. Without one it withdraws an open trial, or else restores the value before this."""
+    words = ["rollback", topic, key, *([] if seq is None else [str(seq)])]
+    return _run_rollout(words, path, b"", stages, exclude, timeout, soak, on_progress)
+
+
+def history(topic: str, key: str, path: Optional[str] = None, *, source: Optional[int] = None) -> list[Version]:
+    """The key's latest versions, newest first."""
+    options = [] if source is None else [f"--source={source}"]
+    versions = _run_command(["history", "--json", *options, "--", topic, key], path)["versions"]
+    return [Version(*(version[name] for name in Version._fields)) for version in versions]

@@ -52,18 +52,22 @@ class Applier {
         plan_(options, cursor),
         queue_(options.jobs),
         reporter_(options.socket, cursor.path(), options.topics,
-                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)) {
+                  std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)),
+        trials_(options, cursor.path(), reporter_) {
     for (const std::string& topic : options.topics)
-      reconcilers_.try_emplace(topic, options, plan_, reporter_, topic);
+      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, topic);
   }
 
   Result<> run() {
     while (true) {
+      revert_trials();
       talk_to_node();
+      if (is_stopping_ || is_over()) trials_.wind_down();
+      revert_trials();
       if (const auto refusal = reporter_.keep_alive()) warn(*refusal);
       save_if_due();
       report_winding_down();
-      if (is_over()) break;
+      if (is_over() && trials_.is_at_rest()) break;
       wait();
     }
     TRY(cursor_.save());
@@ -90,6 +94,7 @@ class Applier {
 
   void talk_to_node() try {
     if (is_stopping_) return;
+    const client::WaitLimit limit(steady_clock::now() + trials_.time_left());
     if (end_of_log_ && steady_clock::now() >= refresh_at_) refresh();
     if (may_read()) stop_reading_at(reader_->read());
     if (reader_ && end_of_log_ && reader_->is_outdated()) refresh();
@@ -141,7 +146,17 @@ class Applier {
       pass(run.delivery);
       return queue_.remove(run);
     }
-    Result<Handler> handler = Handler::start(options_.command, run.delivery, cursor_.lock());
+    launch(run);
+  }
+
+  void revert_trials() {
+    while (std::optional<Delivery> earlier = trials_.take_overdue(queue_))
+      launch(queue_.add_running(std::move(*earlier)));
+  }
+
+  void launch(Run& run) {
+    Result<Handler> handler = Handler::start(options_.command, run.delivery, cursor_.lock(),
+                                             trials_.is_on_trial(run.delivery));
     reporter_.began(run.delivery, /*holds_up_others=*/run.is_serial || is_winding_down_);
     if (!handler) return finish(run, tl::unexpected(handler.error()));
     run.handler = std::move(*handler);
@@ -159,6 +174,7 @@ class Applier {
     }
     const Time now = steady_clock::now();
     Time wake = is_stopping_ || !end_of_log_ ? save_at_ : std::min(save_at_, refresh_at_);
+    wake = std::min(wake, now + trials_.time_left());
     if (reader_ && may_start()) {
       for (const std::string& topic : options_.topics) wake = std::min(wake, state_due_at(topic));
     }
@@ -187,12 +203,16 @@ class Applier {
                     exit ? program + " " + exit->describe()
                          : fmt::format("cannot run {}: {}", program, exit.error()),
                     delivery.source, delivery.seq);
+    const Exit outcome = exit.value_or(Exit{kCannotRun, failure});
+    if (!run.is_order() && trials_.finish(delivery, outcome)) {
+      if (has_failed) warn(failure);
+      return queue_.remove(run);
+    }
     // A program that cannot be run would fail every order, and one that fails during a stop may
     // have got the signal too.
     const bool comes_again =
         has_failed && (!run.is_order() || !exit || is_stopping_ || options_.stop_on_failure);
-    reporter_.finished(delivery, exit ? exit->code : kCannotRun, exit ? exit->error : failure,
-                       comes_again);
+    reporter_.finished(delivery, outcome.code, outcome.error, comes_again);
     counted_ += comes_again ? 0 : 1;
     if (!run.is_order()) {
       if (has_failed) reconciler.note_failure(delivery, failure);
@@ -253,6 +273,7 @@ class Applier {
   ApplyPlan plan_;
   RunQueue queue_;
   client::Reporter reporter_;
+  Trials trials_;
   Reconcilers reconcilers_;  // each is idle unless a source keeps its topic
   std::optional<OrderReader> reader_;
   Time refresh_at_;
@@ -269,9 +290,7 @@ class Applier {
   bool has_checked_ = false;  // the node's streams, at least once
 };
 
-}  // namespace
-
-Result<> apply(const ApplyOptions& options) {
+Result<> open_and_run(const ApplyOptions& options) try {
   const NodeStatus node(options.socket);
   const reply::Streams description = client::describe_topics(options.socket, options.topics);
   TRY(check_topics(options.topics, description));
@@ -299,6 +318,16 @@ Result<> apply(const ApplyOptions& options) {
   // Before any order starts, since one that cannot be recorded would run again at every start.
   TRY(cursor->save());
   return Applier(options, *cursor).run();
+} catch (const client::Error& error) {
+  return fail("{}", error.what());
+}
+
+}  // namespace
+
+Result<> apply(const ApplyOptions& options) {
+  Result<> outcome = open_and_run(options);
+  if (!outcome) revert_leftover_trials(options);
+  return outcome;
 }
 
 }  // namespace toruscast::cli

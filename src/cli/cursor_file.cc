@@ -14,12 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-Result<> sync(const fs::path& path) {
-  const Fd fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (fd && ::fsync(fd.get()) == 0) return {};
-  return fail("cannot sync {}: {}", path.string(), std::strerror(errno));
-}
-
 std::string checksum_of(const Json& json) { return to_hex(sha256(as_bytes(json.dump()))); }
 
 bool lock_byte(const Fd& file, int operation, off_t byte) {
@@ -49,25 +43,32 @@ void convert_first_release(const Json& json, CursorFile& cursor) {
 
 }  // namespace
 
+Result<Fd> lock_cursor(const fs::path& file) {
+  const std::string lock = file.string() + ".lock";
+  Fd fd(::open(lock.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!fd) return fail("cannot create {}: {}", lock, std::strerror(errno));
+  // The first lock is this process's alone. The second is inherited by the guards of its programs.
+  if (!lock_byte(fd, F_SETLK, 0)) {
+    return fail("another `toruscast apply` uses {}; give each its own cursor", file.string());
+  }
+  if (!lock_byte(fd, F_OFD_SETLK, 1)) {
+    warn("waiting until the program of a killed `toruscast apply` has ended");
+    if (!lock_byte(fd, F_OFD_SETLKW, 1)) {
+      return fail("cannot lock {}: {}", lock, std::strerror(errno));
+    }
+  }
+  return fd;
+}
+
 Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
                                     const std::set<std::string>& topics) {
   CursorFile cursor;
   cursor.file_ = fs::weakly_canonical(fs::absolute(file).parent_path()) / file.filename();
   cursor.owner_ = owner;
   cursor.topics_ = topics;
-  const std::string lock = file.string() + ".lock";
-  cursor.lock_ = Fd(::open(lock.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!cursor.lock_) return fail("cannot create {}: {}", lock, std::strerror(errno));
-  // The first lock is this process's alone. The second is inherited by the guards of its programs.
-  if (!lock_byte(cursor.lock_, F_SETLK, 0)) {
-    return fail("another `toruscast apply` uses {}; give each its own cursor", file.string());
-  }
-  if (!lock_byte(cursor.lock_, F_OFD_SETLK, 1)) {
-    warn("waiting until the program of a killed `toruscast apply` has ended");
-    if (!lock_byte(cursor.lock_, F_OFD_SETLKW, 1)) {
-      return fail("cannot lock {}: {}", lock, std::strerror(errno));
-    }
-  }
+  Result<Fd> lock = lock_cursor(file);
+  TRY(lock);
+  cursor.lock_ = std::move(*lock);
   // A new cursor is thus ahead of any that it replaces, before the node has heard its neighbours.
   cursor.version =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
@@ -158,11 +159,7 @@ Result<> CursorFile::save() {
   std::string text = json.dump() + "\n";
   if (text == saved_) return {};
 
-  const fs::path draft = file_.string() + ".next";
-  TRY(write_small_file(draft, text, 0644));
-  TRY(sync(draft));
-  fs::rename(draft, file_);
-  TRY(sync(file_.parent_path()));
+  TRY(replace_durably(file_, text, 0644));
   saved_ = std::move(text);
   saved_version_ = version;
   return {};

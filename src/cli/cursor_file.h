@@ -47,6 +47,9 @@ struct Place {
   }
 };
 
+// Fails if another `apply` uses the cursor, and waits for the programs of one that was killed.
+Result<Fd> lock_cursor(const std::filesystem::path& file);
+
 class CursorFile {
  public:
   // The node that a cursor is kept for.

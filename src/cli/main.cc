@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
+#include "cli/rollout.h"
 
 namespace toruscast::cli {
 namespace {
@@ -208,6 +209,52 @@ void define_applied(CLI::App& app, Commands& commands) {
   auto& gone = commands.bind(command, forget_apply);
   add_socket(command, gone.socket);
   command->add_option("name", gone.name, "Its cursor, as `status` shows it")->required();
+}
+
+void add_topic_and_key(CLI::App* command, auto& options) {
+  add_socket(command, options.socket);
+  command->add_option("topic", options.topic, "A state topic")->required();
+  command->add_option("key", options.key, "One of its keys")->required();
+}
+
+void add_stages(CLI::App* command, RolloutOptions& options) {
+  // As a list, CLI11 would split a hostlist in brackets into several stages.
+  command
+      ->add_option_function<std::string>(
+          "--stage", [&options](const std::string& stage) { options.stages.push_back(stage); },
+          "Try it on these nodes, or this share of all, before the rest. May be repeated")
+      ->trigger_on_parse()
+      ->type_name("HOSTLIST|N%");
+  command->add_option("--exclude", options.exclude, "These get the value only once it is kept")
+      ->type_name("HOSTLIST");
+  add_seconds(command, "--soak", options.soak_s, "How long each stage must stay well")
+      ->capture_default_str();
+  add_timeout(command, options.timeout_s,
+              "For each stage. A node that hears nothing for about as long goes back by itself");
+  command->add_flag("--json", options.json, "Answer in JSON");
+  command->add_flag("--jsonl", options.jsonl, "The same, after a line for each step of progress");
+}
+
+void define_rollout(CLI::App& app, Commands& commands) {
+  auto* command =
+      app.add_subcommand("rollout", "Try a key's new value in stages, and go back if it fails");
+  auto& out = commands.bind(command, roll_out);
+  add_topic_and_key(command, out);
+  command->add_option("file", out.file, "The new value, or - for standard input")->required();
+  add_stages(command, out);
+
+  command = app.add_subcommand("rollback", "Withdraw a key's trial, or restore an earlier value");
+  auto& back = commands.bind(command, roll_back);
+  add_topic_and_key(command, back);
+  add_number(command, "seq,--seq", back.seq, "From `history`; by default, the value before this");
+  add_stages(command, back);
+
+  command = app.add_subcommand("history", "List a key's latest values and rollouts");
+  auto& listing = commands.bind(command, history);
+  add_topic_and_key(command, listing);
+  add_number(command, "--source", listing.source, "If several controllers have the key");
+  add_number(command, "--show", listing.show, "Print the value with this seq")
+      ->excludes(command->add_flag("--json", listing.json, "Answer in JSON"));
 }
 
 void define_init(CLI::App& app, Commands& commands) {
@@ -427,8 +474,8 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
   for (auto* define :
-       {define_publish, define_subscribe, define_get, define_apply, define_applied, define_status,
-        define_monitoring, define_skip_gap, define_forget_ids, define_force_quorum,
+       {define_publish, define_subscribe, define_get, define_apply, define_applied, define_rollout,
+        define_status, define_monitoring, define_skip_gap, define_forget_ids, define_force_quorum,
         define_force_recovery, define_end_epoch, define_last_entry, define_good_state, define_init,
         define_key, define_log, define_trees}) {
     define(app, commands);

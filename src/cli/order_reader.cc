@@ -155,8 +155,9 @@ bool OrderReader::is_outdated() const {
 
 void OrderReader::subscribe() {
   using enum request::Subscribe::Option;
-  request::Subscribe request{.topics = {options_.topics.begin(), options_.topics.end()},
-                             .options = {kAttributes | kProgress | kStateWithoutData}};
+  request::Subscribe request{
+      .topics = {options_.topics.begin(), options_.topics.end()},
+      .options = {kAttributes | kProgress | kStateWithoutData | kRolloutRecords}};
   for (const StreamDescription& stream : plan_.streams()) {
     const Source source = stream.source;
     const Seq next =

@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "client/state_keys.h"
 #include "state/value.h"
+#include "wire/reserved_keys.h"
 
 namespace toruscast::cli {
 namespace {
@@ -20,6 +21,7 @@ constexpr Duration kSlowestRetry = 60s;
 
 void Reconciler::start_over() {
   for (auto& [source, seq] : listed_) seq.reset();
+  trials_.note_new_daemon();
 }
 
 void Reconciler::start_over(Source source) {
@@ -71,19 +73,35 @@ void Reconciler::note_order(Source source, std::string_view key) {
 
 void Reconciler::list_changes(Source source) try {
   std::optional<Seq>& listed = listed_[source];
+  const Time asked_at = Trials::now();
   const auto changes = client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()));
   listed = changes.empty() ? listed.value_or(Seq()) : changes.back().first;
+  dates_[source].note(*listed, asked_at);
+  std::vector<Digest> records;
   for (const auto& [seq, slot] : changes) {
     Seq& newest = keys_[slot].newest[source];
     if (seq <= newest) continue;
     newest = seq;
     note_change(slot);
+    if (trials_.awaits_record(slot)) records.push_back(slot);
+  }
+  // A lease must be renewed while the program is busy, so these do not wait for their turn.
+  for (const Digest& slot : records) {
+    if (auto record = client::get_slot(options_.socket, topic_, source, slot)) note_record(*record);
   }
 } catch (const client::Error& error) {
   report_waiting(error.what());
 }
 
+void Reconciler::note_record(const Delivery& record) {
+  const std::optional<Digest> slot = trials_.note_record(record, dates_[Source(record.source)]);
+  if (!slot) return;
+  keys_.try_emplace(*slot);
+  note_change(*slot);
+}
+
 void Reconciler::forget(Source source) {
+  dates_.erase(source);
   listed_.erase(source);
   for (auto& [slot, key] : keys_) {
     if (key.newest.erase(source) > 0) note_change(slot);
@@ -113,31 +131,35 @@ std::optional<Delivery> Reconciler::take_next() {
   if (due_at() > steady_clock::now()) return std::nullopt;
   const Digest slot = queue_.extract(queue_.begin()).mapped();
   keys_.at(slot).queued.reset();
-  std::vector<Delivery> values;
   try {
-    values = fetch_unexpired(slot);
+    return choose(slot);
   } catch (const client::Error& error) {
     report_waiting(error.what());
     enqueue(slot, steady_clock::now() + kFirstRetry);
     return std::nullopt;
   }
-  if (values.empty()) return std::nullopt;
+}
 
-  const std::string name = fmt::format("{} {}", topic_, printable(values[0].message.key));
+std::optional<Delivery> Reconciler::choose(const Digest& slot) {
+  std::vector<Delivery> values = fetch_unexpired(slot);
+  const Key& key = keys_.at(slot);
+  if (values.empty()) return trials_.choose(slot, std::nullopt, key.newest);
+
   if (values.size() > 1) {
     std::vector<uint32_t> sources;
     for (const Delivery& value : values) sources.push_back(value.source);
-    back_off(slot, fmt::format("sources {} have each published {}, and there is no order between "
-                               "them; withdraw all but one, or choose with --source",
-                               fmt::join(sources, ", "), name));
+    back_off(slot,
+             fmt::format("sources {} have each published {} {}, and there is no order between "
+                         "them; withdraw all but one, or choose with --source",
+                         fmt::join(sources, ", "), topic_, printable(values[0].message.key)));
     return std::nullopt;
   }
   // A rival may have come since the last refresh, even before this value did.
   for (const auto& [source, seq] : listed_) {
     if (source.value != values[0].source && !unready_.contains(source)) list_changes(source);
   }
-  if (keys_.at(slot).queued || pass_over_if_expired(values[0], reporter_)) return std::nullopt;
-  return std::move(values[0]);
+  if (key.queued || pass_over_if_expired(values[0], reporter_)) return std::nullopt;
+  return trials_.choose(slot, std::move(values[0]), key.newest);
 }
 
 void Reconciler::note_failure(const Delivery& value, std::string_view reason) {
@@ -164,7 +186,7 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot) {
     }
     if (value->seq < seq.value) throw client::Error("this node has gone back to an older state");
     newest[source] = Seq(value->seq);
-    values.push_back(std::move(*value));
+    is_record_key(value->message.key) ? note_record(*value) : values.push_back(std::move(*value));
   }
   // Only now, since any fetch may have waited.
   std::erase_if(values,

@@ -3,6 +3,8 @@
 
 #include "base/time.h"
 #include "cli/apply_plan.h"
+#include "cli/trials.h"
+#include "rollout/listing_dates.h"
 #include "toruscast/results.h"
 #include "wire/hash.h"
 
@@ -14,8 +16,12 @@ namespace toruscast::cli {
 class Reconciler {
  public:
   Reconciler(const ApplyOptions& options, const ApplyPlan& plan, client::Reporter& reporter,
-             std::string topic)
-      : options_(options), plan_(plan), reporter_(reporter), topic_(std::move(topic)) {}
+             Trials& trials, std::string topic)
+      : options_(options),
+        plan_(plan),
+        reporter_(reporter),
+        trials_(trials),
+        topic_(std::move(topic)) {}
 
   // After a new connection, since the daemon may have come back with another disk.
   void start_over();
@@ -42,16 +48,19 @@ class Reconciler {
   };
 
   void list_changes(Source source);
+  void note_record(const client::Delivery& record);
   void forget(Source source);
   void note_change(const Digest& slot);
   void enqueue(const Digest& slot, Time at);
   void back_off(const Digest& slot, std::string_view reason);
   void report_waiting(const std::string& reason);
+  std::optional<client::Delivery> choose(const Digest& slot);
   std::vector<client::Delivery> fetch_unexpired(const Digest& slot);
 
   const ApplyOptions& options_;
   const ApplyPlan& plan_;
   client::Reporter& reporter_;
+  Trials& trials_;
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;
@@ -59,6 +68,7 @@ class Reconciler {
   // For each source that keeps the topic, the seq up to which its keys are in `keys_`. It is empty
   // until the node has answered for that source on this connection.
   std::map<Source, std::optional<Seq>> listed_;
+  std::map<Source, rollout::ListingDates> dates_;
   // Nothing is handed over until every source has been listed once, because any of them may have
   // published the same key. What is known of that outlasts a restart of the daemon.
   bool knows_every_source_ = false;

@@ -1,4 +1,4 @@
-// The requests that are only for `toruscast apply`. See docs/client-protocol.md.
+// The requests that are only for `toruscast apply` and rollouts. See docs/client-protocol.md.
 #pragma once
 
 #include "toruscast/client.h"
@@ -7,6 +7,8 @@
 namespace toruscast::client {
 
 Delivery to_delivery(const reply::Delivery& frame);
+// "[0-3,7]"
+std::string to_hostlist(const std::vector<NodeId>& nodes);
 
 // These throw Error if the node cannot be reached, or cannot be sure of the answer.
 
@@ -20,6 +22,9 @@ std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const s
                                               Source source, Seq after);
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
                                  const Digest& slot);
+// The same by its key, which may be any reserved one.
+std::optional<Delivery> get_row(const std::string& socket, const std::string& topic, Source source,
+                                const std::string& key);
 // Nothing while the node has yet to fetch that entry.
 std::optional<reply::FoundEntry> find_entry(const std::string& socket,
                                             const request::FindEntry& request);

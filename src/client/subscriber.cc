@@ -10,17 +10,6 @@ constexpr auto kSubscribeTimeout = 30s;
 constexpr auto kStateTimeout = 30s;
 constexpr auto kStatusTimeout = 5s;
 
-// "[0-3,7]"
-std::string to_hostlist(const std::vector<NodeId>& nodes) {
-  std::string list;
-  for (size_t first = 0, last = 0; first < nodes.size(); first = ++last) {
-    while (last + 1 < nodes.size() && nodes[last + 1] == nodes[last] + 1) ++last;
-    list += (first == 0 ? "[" : ",") + std::to_string(nodes[first].value);
-    if (last > first) list += "-" + std::to_string(nodes[last].value);
-  }
-  return list + "]";
-}
-
 std::optional<Delivery> ask_for_value(const std::string& socket, const Request& request,
                                       std::chrono::milliseconds timeout) {
   Connection connection(socket);
@@ -35,6 +24,16 @@ std::optional<Delivery> ask_for_value(const std::string& socket, const Request& 
 }
 
 }  // namespace
+
+std::string to_hostlist(const std::vector<NodeId>& nodes) {
+  std::string list;
+  for (size_t first = 0, last = 0; first < nodes.size(); first = ++last) {
+    while (last + 1 < nodes.size() && nodes[last + 1] == nodes[last] + 1) ++last;
+    list += (first == 0 ? "[" : ",") + std::to_string(nodes[first].value);
+    if (last > first) list += "-" + std::to_string(nodes[last].value);
+  }
+  return list + "]";
+}
 
 Delivery to_delivery(const reply::Delivery& frame) {
   Delivery delivery{
@@ -114,7 +113,16 @@ std::optional<Delivery> get(const std::string& socket, const std::string& topic,
 
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
                                  const Digest& slot) {
-  return ask_for_value(socket, request::GetSlot{topic, source, slot}, kStateTimeout);
+  request::GetSlot request{topic, source, slot};
+  request.wants_records = {true};
+  return ask_for_value(socket, request, kStateTimeout);
+}
+
+std::optional<Delivery> get_row(const std::string& socket, const std::string& topic, Source source,
+                                const std::string& key) {
+  request::Get request{topic, key, /*names_source=*/true, source};
+  request.wants_row = {true};
+  return ask_for_value(socket, request, kStateTimeout);
 }
 
 std::optional<reply::FoundEntry> find_entry(const std::string& socket,

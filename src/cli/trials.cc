@@ -1,0 +1,245 @@
+#include "cli/trials.h"
+
+#include <sysexits.h>
+
+#include "cli/cursor_file.h"
+#include "cli/node_status.h"
+#include "cli/output.h"
+#include "client/versioned_key.h"
+#include "state/value.h"
+#include "wire/reserved_keys.h"
+#include "wire/targets.h"
+
+namespace toruscast::cli {
+namespace {
+
+using client::Delivery;
+using State = rollout::Participant::State;
+
+// While going back waits for another run to end.
+constexpr Duration kLookAgainAfter = 100ms;
+
+Digest slot_of(const client::Message& message) {
+  return state::slot_of(message.topic, message.key);
+}
+
+}  // namespace
+
+Trials::Trials(const ApplyOptions& options, std::filesystem::path cursor,
+               client::Reporter& reporter)
+    : options_(options), cursor_(std::move(cursor)), reporter_(reporter) {
+  for (Undo& undo : load_undos(cursor_)) {
+    Key& key = find_or_add(undo.earlier.message.topic, undo.earlier.message.key);
+    key.participant =
+        rollout::Participant::after_restart(Source(undo.earlier.source), undo.trial, now());
+    if (undo.is_done) key.participant.on_exit(/*has_succeeded=*/true, now());
+    key.undo = std::move(undo);
+    report_failure(key, "apply has been restarted during the trial");
+  }
+}
+
+Time Trials::now() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return Time(time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
+
+Trials::Key& Trials::find_or_add(const std::string& topic, std::string_view key) {
+  Key fresh{{topic, std::string(key)}, state::slot_of(topic, record_key(key))};
+  return keys_.try_emplace(state::slot_of(topic, key), std::move(fresh)).first->second;
+}
+
+bool Trials::awaits_record(const Digest& record_slot) const {
+  return std::ranges::any_of(
+      keys_, [&](const auto& each) { return each.second.record_slot == record_slot; });
+}
+
+bool Trials::is_target(const rollout::Trial& trial) {
+  if (trial.targets.empty()) return false;
+  if (!node_) {
+    const NodeStatus status(options_.socket);
+    node_ = {status.self, status.json.at("epoch")};
+  }
+  return addressee(as_bytes(trial.targets), node_->epoch, node_->id) == Addressee::kThisNode;
+}
+
+std::optional<Digest> Trials::note_record(const Delivery& record,
+                                          const rollout::ListingDates& dates) {
+  const std::optional<rollout::Record> decoded = rollout::Record::decode(record.message.data);
+  if (!decoded) return std::nullopt;
+  const rollout::Trial& trial = decoded->trial;
+  rollout::Offer offer{Source(record.source), Seq(record.seq), trial, is_target(trial),
+                       dates.settled_after(trial.anchor)};
+  Key& key = find_or_add(record.message.topic, users_key(record.message.key));
+  key.participant.on_record(std::move(offer), now());
+  if (key.participant.wants_to_try(now())) return slot_of(key.name);
+  tidy_up();
+  return std::nullopt;
+}
+
+std::optional<Delivery> Trials::choose(const Digest& slot, std::optional<Delivery> value,
+                                       const std::map<Source, Seq>& newest) {
+  const auto found = keys_.find(slot);
+  if (found == keys_.end()) return value;
+  Key& key = found->second;
+  rollout::Participant& participant = key.participant;
+  const rollout::Offer& offer = participant.offer();
+  const bool has_changed =
+      newest.contains(offer.source) && newest.at(offer.source) > offer.trial.base;
+  if (!has_changed) {
+    if (participant.wants_to_try(now())) {
+      if (std::optional<Delivery> candidate = begin_trial(key, value)) return candidate;
+    }
+    return participant.state() == State::kHolding ? std::nullopt : std::move(value);
+  }
+  if (!value || !participant.on_new_value(value->message.id)) return value;
+  tidy_up();
+  // With --count, the run of a trial has not counted, since to exit would have ended the trial.
+  if (options_.count != UINT64_MAX) return value;
+  reporter_.finished(*value, 0);
+  return std::nullopt;
+}
+
+std::optional<Delivery> Trials::begin_trial(Key& key, const std::optional<Delivery>& value) {
+  const rollout::Offer& offer = key.participant.offer();
+  const client::VersionedKey stored(options_.socket, key.name.topic, key.name.key, offer.source);
+  std::optional<Delivery> candidate = stored.read_copy(offer.trial.value);
+  if (!candidate) return std::nullopt;  // it has been withdrawn
+
+  Undo undo{offer.trial,
+            value.value_or(Delivery{
+                .source = offer.source.value, .message = key.name, .kind = Delivery::kState})};
+  const Result<> saved =
+      undo.earlier.source == offer.source.value
+          ? save_undo(cursor_, undo)
+          : fail("the key is source {}'s, so roll it out there", undo.earlier.source);
+  if (!saved) {
+    key.participant.decline();
+    report_failure(key, "it is not tried, for there would be no way back: " + saved.error());
+    return std::nullopt;
+  }
+  key.undo = std::move(undo);
+  if (!key.participant.wants_to_try(now())) return std::nullopt;  // all this may have taken long
+  key.participant.begin_trial();
+  return candidate;
+}
+
+bool Trials::is_on_trial(const Delivery& value) const {
+  if (keys_.empty() || value.kind != Delivery::kState) return false;
+  const auto found = keys_.find(slot_of(value.message));
+  return found != keys_.end() && found->second.participant.state() == State::kTrying;
+}
+
+std::optional<Delivery> Trials::take_overdue(const RunQueue& queue) {
+  for (auto& [slot, key] : keys_) {
+    rollout::Participant& participant = key.participant;
+    if (now() >= participant.lease_end() && participant.give_up(now()))
+      report_failure(key, "this node was not told in time to keep the value");
+    bool is_running = false;
+    bool has_to_queue = false;
+    for (const auto& run : queue.running()) {
+      const client::Message& its = run->delivery.message;
+      const bool is_own =
+          !run->is_order() && its.topic == key.name.topic && its.key == key.name.key;
+      if (is_own && participant.must_kill_run()) run->handler->kill();
+      is_running |= is_own;
+      has_to_queue |= run->is_serial;
+    }
+    if (participant.state() != State::kMustRevert || is_running) continue;
+    if (now() < participant.revert_at() + (has_to_queue ? rollout::kRevertPatience : 0s)) continue;
+    participant.begin_revert();
+    return key.undo->earlier;
+  }
+  return std::nullopt;
+}
+
+Duration Trials::time_left() const {
+  Duration left = 24h;
+  for (const auto& [slot, key] : keys_) {
+    const Time due = std::min(key.participant.lease_end(), key.participant.revert_at());
+    left = std::min(left, std::max(due, now() + kLookAgainAfter) - now());
+  }
+  return left;
+}
+
+bool Trials::finish(const Delivery& value, const Exit& exit) {
+  const auto found = keys_.empty() ? keys_.end() : keys_.find(slot_of(value.message));
+  if (found == keys_.end()) return false;
+  Key& key = found->second;
+  const State state = key.participant.state();
+  const bool was_killed = key.participant.must_kill_run();
+  key.participant.on_exit(exit.code == 0, now());
+  if (was_killed) {
+    reporter_.finished(value, EX_TEMPFAIL, "it had not ended when the trial did, and was killed");
+  } else if (state == State::kTrying) {
+    reporter_.finished(value, exit.code, exit.error);
+  } else if (state == State::kReverting) {
+    reporter_.finished(value, exit.code, exit.error, /*will_retry=*/exit.code != 0);
+    key.last_revert = exit;
+  }
+  tidy_up();
+  return state == State::kTrying || state == State::kReverting;
+}
+
+void Trials::wind_down() {
+  for (auto& [slot, key] : keys_) {
+    if (key.participant.give_up(now()))
+      report_failure(key, "apply has been stopped during the trial");
+    key.participant.decline();
+  }
+}
+
+bool Trials::is_at_rest() const {
+  return std::ranges::all_of(keys_,
+                             [](const auto& each) { return each.second.participant.is_at_rest(); });
+}
+
+void Trials::report_failure(const Key& key, const std::string& reason) {
+  const rollout::Offer& offer = key.participant.offer();
+  warn(fmt::format("the trial of {}:{}, {} {}, ends here: {}", offer.source, offer.trial.value.seq,
+                   key.name.topic, printable(key.name.key), reason));
+  reporter_.finished(
+      {.source = offer.source.value, .seq = offer.trial.value.seq.value, .message = key.name},
+      EX_TEMPFAIL, reason);
+}
+
+void Trials::retire_undo(Key& key) {
+  const rollout::Trial& trial = key.participant.offer().trial;
+  const bool is_open = trial.is_open() && trial.id == key.undo->trial.id;
+  if (is_open && key.undo->is_done) return;
+  key.undo = is_open ? std::optional(key.undo->as_done()) : std::nullopt;
+  key.last_revert = {};
+  const Result<> stored = is_open ? save_undo(cursor_, *key.undo) : remove_undo(cursor_, key.name);
+  if (!stored) warn(stored.error());
+}
+
+void Trials::tidy_up() {
+  for (auto& [slot, key] : keys_) {
+    if (key.undo && key.participant.state() == State::kIdle) retire_undo(key);
+    if (!key.participant.take_confirmation()) continue;
+    const rollout::Offer& offer = key.participant.offer();
+    reporter_.finished({.source = offer.source.value,
+                        .seq = offer.record.value,
+                        .message = {key.name.topic, record_key(key.name.key)}},
+                       key.last_revert.code, key.last_revert.error);
+  }
+  std::erase_if(keys_, [](const auto& each) { return each.second.participant.is_finished(); });
+}
+
+void revert_leftover_trials(const ApplyOptions& options) {
+  const std::filesystem::path cursor = std::filesystem::absolute(options.cursor);
+  if (load_undos(cursor).empty()) return;
+  const Result<Fd> lock = lock_cursor(cursor);
+  if (!lock) return;  // they are those of another `apply`
+  for (const Undo& undo : load_undos(cursor)) {
+    if (undo.is_done) continue;
+    const client::Message& message = undo.earlier.message;
+    const Result<Exit> exit =
+        Handler::start(options.command, undo.earlier, lock->get()).and_then(&Handler::finish);
+    const bool is_back = exit && exit->code == 0 && save_undo(cursor, undo.as_done());
+    warn(fmt::format("{} from the trial of {} {}", is_back ? "went back" : "cannot go back",
+                     message.topic, printable(message.key)));
+  }
+}
+
+}  // namespace toruscast::cli

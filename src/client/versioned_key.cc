@@ -1,0 +1,127 @@
+#include "client/versioned_key.h"
+
+#include <future>
+#include <thread>
+
+#include "client/state_keys.h"
+#include "rollout/tuning.h"
+#include "wire/reserved_keys.h"
+
+namespace toruscast::client {
+
+using rollout::Copy;
+using rollout::Record;
+
+VersionedKey::GivesUp at(Time deadline) {
+  return [deadline] { return std::chrono::steady_clock::now() >= deadline; };
+}
+
+void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& attempt) {
+  while (true) {
+    try {
+      return attempt();
+    } catch (const Error&) {
+      if (gives_up()) throw;
+    }
+    std::this_thread::sleep_for(rollout::kAskAgainAfter);
+  }
+}
+
+std::optional<Delivery> VersionedKey::read(const std::string& any_key) const {
+  return get_row(socket, topic, source, any_key);
+}
+
+VersionedKey::Stat VersionedKey::stat(const std::string& any_key) const {
+  const std::optional<Delivery> value = read(any_key);
+  return value ? Stat{Seq(value->seq), value->message.id} : Stat{};
+}
+
+VersionedKey::StoredRecord VersionedKey::read_record() const {
+  const std::optional<Delivery> value = read(record_key(key));
+  if (!value) return {};
+  std::optional<Record> record = Record::decode(value->message.data);
+  if (!record) throw Error("that key's rollouts were made by another release; use its command");
+  return {Seq(value->seq), std::move(*record)};
+}
+
+std::optional<Delivery> VersionedKey::read_copy(Copy copy) const {
+  std::optional<Delivery> value = copy ? read(copy_key(key, copy.number)) : std::nullopt;
+  if (!value || Seq(value->seq) != copy.seq) return std::nullopt;
+  value->message.key = key;
+  return value;
+}
+
+Seq VersionedKey::publish(Message message, const Conditions& conditions,
+                          const GivesUp& gives_up) const {
+  for (const auto& [other, seq] : conditions) {
+    if (stat(other).seq != seq) throw Error("the key has been changed meanwhile");
+  }
+  message.topic = topic;
+  Publisher publisher(socket);
+  auto pending = std::async(std::launch::async, [&] { return publisher.publish(message); });
+  bool has_given_up = false;
+  while (pending.wait_for(rollout::kAskAgainAfter) != std::future_status::ready) {
+    has_given_up = has_given_up || gives_up();
+    if (has_given_up) publisher.shutdown();
+  }
+  const Answer answer = pending.get();
+  if (answer.outcome == Answer::kAcknowledged) return Seq(answer.seq);
+  throw Error(has_given_up ? "the controller has not acknowledged it; see its status"
+                           : answer.error);
+}
+
+Seq VersionedKey::write_record(const StoredRecord& changed, const GivesUp& gives_up) const {
+  // The controller refuses other bytes under the same id, so a record has only one successor.
+  const std::string id = "rollout-after-" + std::to_string(changed.seq.value) + "-" +
+                         std::to_string(std::hash<std::string>()(key));
+  return publish({.key = record_key(key), .data = changed.record.encode(), .id = id},
+                 {{record_key(key), changed.seq}}, gives_up);
+}
+
+Copy VersionedKey::write_copy(uint8_t number, Message value, const GivesUp& gives_up) const {
+  value.key = copy_key(key, number);
+  value.id.clear();
+  value.expires_unix_ms = 0;
+  return {number, publish(std::move(value), {}, gives_up)};
+}
+
+void VersionedKey::erase_copy(Copy copy, const GivesUp& gives_up) const {
+  const std::string its_key = copy_key(key, copy.number);
+  if (copy && stat(its_key).seq == copy.seq)
+    publish({.key = its_key}, {{its_key, copy.seq}}, gives_up);
+}
+
+Seq VersionedKey::keep(const rollout::Trial& trial, Message value, const GivesUp& gives_up) const {
+  value.key = key;
+  value.id = trial.keep_id();
+  return publish(std::move(value),
+                 {{key, trial.base}, {copy_key(key, trial.value.number), trial.value.seq}},
+                 gives_up);
+}
+
+VersionedKey::StoredRecord VersionedKey::close(uint64_t trial_id, std::string_view reason,
+                                               Time deadline) const {
+  StoredRecord stored;
+  retry(at(deadline), [&] { stored = try_to_close(trial_id, reason, deadline); });
+  return stored;
+}
+
+VersionedKey::StoredRecord VersionedKey::try_to_close(uint64_t trial_id, std::string_view reason,
+                                                      Time deadline) const {
+  StoredRecord stored = read_record();
+  rollout::Trial& trial = stored.record.trial;
+  if (trial.id != trial_id || !trial.is_open()) return stored;
+  Stat value = stat();
+  if (value.publish_id != trial.keep_id()) {
+    // keep() rests on the copy, so one that is still on its way is refused from here on.
+    erase_copy(std::exchange(trial.value, {}), at(deadline));
+    value = stat();
+  }
+  const std::vector<Copy> dropped =
+      stored.record.close(value.publish_id == trial.keep_id() ? value.seq : Seq(), reason);
+  stored.seq = write_record(stored, at(deadline));
+  for (const Copy copy : dropped) erase_copy(copy, at(deadline));
+  return stored;
+}
+
+}  // namespace toruscast::client

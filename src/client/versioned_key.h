@@ -1,0 +1,66 @@
+// One controller's key, with the record and the copies that its rollouts keep beside it.
+#pragma once
+
+#include "base/time.h"
+#include "rollout/record.h"
+
+namespace toruscast::client {
+
+// Every call throws Error if the node cannot answer. It may be used on several threads at once.
+class VersionedKey {
+ public:
+  struct StoredRecord {
+    Seq seq;  // 0 if the key has never had a rollout
+    rollout::Record record;
+  };
+  // What is known of a value without reading it.
+  struct Stat {
+    Seq seq;  // 0 if there is none
+    std::string publish_id;
+  };
+  // A publish waits for its answer until this returns true.
+  using GivesUp = std::function<bool()>;
+
+  VersionedKey(std::string socket, std::string topic, std::string key, Source source)
+      : socket(std::move(socket)), topic(std::move(topic)), key(std::move(key)), source(source) {}
+
+  Stat stat() const { return stat(key); }
+  std::optional<Delivery> read_value() const { return read(key); }
+  StoredRecord read_record() const;
+  std::optional<Delivery> read_copy(rollout::Copy copy) const;
+
+  // These are for the controller. Each is refused if what it rests on has changed meanwhile.
+  Seq write_record(const StoredRecord& changed, const GivesUp& gives_up) const;
+  rollout::Copy write_copy(uint8_t number, Message value, const GivesUp& gives_up) const;
+  void erase_copy(rollout::Copy copy, const GivesUp& gives_up) const;
+  // Makes the trial's value the key's own.
+  Seq keep(const rollout::Trial& trial, Message value, const GivesUp& gives_up) const;
+  // Ends that trial, unless that has been done, and returns the record. It is withdrawn for
+  // `reason` unless its value has been kept, and after this call it no longer can be.
+  StoredRecord close(uint64_t trial_id, std::string_view reason, Time deadline) const;
+
+  const std::string socket;
+  const std::string topic;
+  const std::string key;
+  const Source source;
+
+ private:
+  using Conditions = std::vector<std::pair<std::string, Seq>>;  // keys, and the seq of each
+
+  Stat stat(const std::string& any_key) const;
+  std::optional<Delivery> read(const std::string& any_key) const;
+  Seq publish(Message message, const Conditions& conditions, const GivesUp& gives_up) const;
+  StoredRecord try_to_close(uint64_t trial_id, std::string_view reason, Time deadline) const;
+};
+
+VersionedKey::GivesUp at(Time deadline);
+
+// Calls `attempt` until it does not throw Error, and throws the last one once `gives_up`.
+void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& attempt);
+
+// The newest value that the key has had before its current one, of those that can still be had.
+std::optional<Delivery> find_previous_version(const VersionedKey& key);
+
+inline uint64_t size_of(const Message& value) { return value.data.size(); }
+
+}  // namespace toruscast::client
