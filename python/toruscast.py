@@ -11,18 +11,23 @@ and ids are str, and bytes in them that are not UTF-8 survive as lone surrogates
 """
 
 import collections
+import contextlib
+import io
 import json
 import os
 import re
 import socket
+import stat
 import struct
 import subprocess
 import tempfile
 import threading
+import time
 import warnings
-from typing import Any, Callable, Iterable, NamedTuple, Optional
+import weakref
+from typing import Any, BinaryIO, Callable, Iterable, Iterator, NamedTuple, Optional
 
-__all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "status",
+__all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "get", "status",
            "ResultGroup", "Results", "applied", "Reporter", "forget_applier",
            "RolloutResult", "Version", "rollout", "rollback", "history"]
 
@@ -39,6 +44,12 @@ _OUTCOMES = ("succeeded", "failed", "expired", "superseded", "forked", "running"
              "not-delivered", "no-apply", "forgotten", "no-answer")
 _UNTIL = ("answered", "finished", "first-failure")
 _MAX_REPLY_BYTES = 16 << 20
+_GET, _OPEN_VALUE = 6, 48
+_VALUE_OPENED, _VALUE_PROGRESS = 48, 49
+_LARGE_VALUES = 64  # a subscription's option
+_MAX_DATA_BYTES, _MAX_VALUE_BYTES = 1 << 16, 1 << 30  # in a frame, and after one
+_PIECE_BYTES = 1 << 17
+_VERIFY_TIMEOUT = 300  # the node reads all of a large value before it hands it over
 
 
 class Error(Exception):
@@ -51,6 +62,10 @@ class Refused(Error):
 
 class Unknown(Error):
     """The message may yet be delivered. Only a retry with the same id is safe."""
+
+
+class _FileChanged(Refused):
+    """It is not the daemon's answer, so the connection cannot be used again."""
 
 
 class _DeliveryFields(NamedTuple):
@@ -71,6 +86,81 @@ class Delivery(_DeliveryFields):
     to: Optional[str] = None  # the ids of the nodes that it is for, as a hostlist; None: every node
     to_epoch: int = 0  # the numbering that those ids belong to
     is_for_this_node: bool = True  # False only with `all_targets`. Do not act on such a message.
+
+    @property
+    def size(self) -> int:
+        return len(self.data)
+
+    def open(self) -> BinaryIO:
+        """The data as a file. A value of over 64 KiB is read into memory only if `data` is used."""
+        return io.BytesIO(self.data)
+
+
+class _ValueFile:
+    """The verified file of a large value, which stays whole even if the node drops the value."""
+
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor, self.size = descriptor, os.fstat(descriptor).st_size
+        weakref.finalize(self, os.close, descriptor)
+
+
+class _ValueReader(io.RawIOBase):
+    """It has a position of its own, which a duplicate of the descriptor would not."""
+
+    def __init__(self, file: _ValueFile) -> None:
+        self._file, self._at = file, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._at = max(0, offset + (0, self._at, self._file.size)[whence])
+        return self._at
+
+    def readinto(self, buffer: Any) -> int:
+        count = os.preadv(self._file.descriptor, [buffer], self._at)
+        self._at += count
+        return count
+
+
+class _LargeDelivery(Delivery):
+    """It reads its data when that is first used, by its name or as a part of the tuple."""
+    _value: "_ValueFile | bytes | None" = None  # None in a copy, whose tuple has the data
+
+    @property
+    def data(self) -> bytes:  # type: ignore[override]
+        if isinstance(self._value, _ValueFile):
+            self._value = self.open().read(self._value.size)
+        return tuple.__getitem__(self, -1) if self._value is None else self._value  # type: ignore[return-value]
+
+    @property
+    def size(self) -> int:
+        return self._value.size if isinstance(self._value, _ValueFile) else len(self.data)
+
+    def open(self) -> BinaryIO:
+        return io.BufferedReader(_ValueReader(self._value)) if isinstance(self._value, _ValueFile) else super().open()
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter((*tuple.__getitem__(self, slice(-1)), self.data))
+
+    def __getitem__(self, place: Any) -> Any:
+        return tuple(self)[place]
+
+    def __eq__(self, other: object) -> bool:
+        return tuple(self) == other
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __hash__(self) -> int:
+        return hash(tuple(self))
+
+    def __repr__(self) -> str:
+        fields = (f"{name}={getattr(self, name)!r}" for name in self._fields[:-1])
+        return f"Delivery({', '.join(fields)}, data=<{self.size} bytes>)"
 
 
 class Gap(NamedTuple):
@@ -128,17 +218,84 @@ class _Fields:
         return found
 
 
-def _read_delivery(fields: _Fields) -> Delivery:
-    delivery = Delivery(*fields.numbers("IQQQ"), fields.text(), fields.text(), fields.text(),
-                        *fields.numbers("Q"), fields.bytes())
+def _read_delivery(fields: _Fields, dropped: dict[int, int]) -> tuple[Delivery, Optional[bytes]]:
+    """Also returns the reference to its value, if that is large and has yet to be opened."""
+    source, seq, gap, durable_unix_ns = fields.numbers("IQQQ")
+    delivery = Delivery(source, seq, gap + dropped.pop(source, 0), durable_unix_ns,
+                        fields.text(), fields.text(), fields.text(), fields.numbers("Q")[0], fields.bytes())
     extensions = fields.extensions()
+    if blob := extensions.get(8):
+        delivery = _LargeDelivery(*delivery)
     if flags := extensions.get(1):
         delivery.kind = "state" if flags[0] & _IS_STATE else "ordered"
         delivery.is_for_this_node = not flags[0] & _NOT_FOR_THIS_NODE
     if targets := extensions.get(2):
         delivery.to_epoch, first = struct.unpack_from("<QI", targets)
         delivery.to = _hostlist(first, targets[12:])
-    return delivery
+    return delivery, blob
+
+
+def _seconds_until(deadline: Optional[float]) -> Optional[float]:
+    return None if deadline is None else max(deadline - time.monotonic(), 1e-6)
+
+
+def _open_value(delivery: Delivery, blob: bytes, path: Optional[str], patience: Optional[float]) -> None:
+    """Raises Unknown if the node is still fetching the value after `patience`, and Refused if it lacks it."""
+    patience = 86400 if patience is None else min(patience, 86400)
+    request = struct.pack("<I", delivery.source) + blob + struct.pack("<I", round(patience * 1000))
+    with _ValueConnection(path) as connection:
+        connection._ask(_OPEN_VALUE, request, _VALUE_OPENED, patience + _VERIFY_TIMEOUT)
+    if not connection.file:
+        raise Error("a large value's file has not come through the socket; raise the limit on open files, "
+                    "and use the node's own socket and not a proxy")
+    assert isinstance(delivery, _LargeDelivery)
+    delivery._value = connection.file
+
+
+def _size_and_time(file: Any) -> Optional[tuple[int, int]]:
+    """None unless reading it gives the bytes of a regular file, which a pipe or a decompressor does not."""
+    if not isinstance(getattr(file, "raw", file), io.FileIO):
+        return None
+    about = os.fstat(file.fileno())
+    return (about.st_size, about.st_mtime_ns) if stat.S_ISREG(about.st_mode) else None
+
+
+def _read_pieces(file: Any, size: int) -> Iterator[bytes]:
+    before = _size_and_time(file)
+    for left in range(size, 0, -_PIECE_BYTES):
+        piece = file.read(min(left, _PIECE_BYTES))
+        if len(piece) < min(left, _PIECE_BYTES) or (left <= _PIECE_BYTES and _size_and_time(file) != before):
+            raise _FileChanged("the value's file has changed while it was being read")
+        yield piece
+
+
+@contextlib.contextmanager
+def _in_pieces(data: Any) -> Iterator[tuple[int, Iterator[Any]]]:
+    """Gives the size and the bytes of anything that can be published."""
+    with contextlib.ExitStack() as files:
+        if isinstance(data, os.PathLike):
+            data = files.enter_context(open(data, "rb"))
+        try:
+            view = memoryview(data.encode(errors="surrogateescape") if isinstance(data, str) else data)
+        except TypeError:
+            if not hasattr(data, "read"):
+                raise
+        else:
+            with view:
+                yield view.nbytes, iter([view])
+            return
+        # The files in /proc and /sys are regular too, but their small sizes mean nothing.
+        if (_size_and_time(data) or (0, 0))[0] <= _MAX_DATA_BYTES:
+            copy = files.enter_context(
+                tempfile.SpooledTemporaryFile(_MAX_DATA_BYTES, dir=os.environ.get("TMPDIR") or "/var/tmp"))
+            while copy.tell() <= _MAX_VALUE_BYTES and (piece := data.read(_PIECE_BYTES)) != b"":
+                copy.write(piece)
+            copy.seek(0)
+            data = copy
+        begin = data.tell()
+        size = max(0, data.seek(0, os.SEEK_END) - begin)
+        data.seek(begin)
+        yield size, _read_pieces(data, size)
 
 
 def _socket_path(path: Optional[str]) -> str:
@@ -180,7 +337,7 @@ class _Connection:
         try:
             self._socket.settimeout(timeout)
             self._socket.sendall(_sized(bytes([kind]) + fields))
-            return self._receive(wanted)
+            return self._receive(*wanted if isinstance(wanted, tuple) else [wanted])
         except (Refused, Unknown):
             raise
         except BaseException as error:
@@ -206,10 +363,23 @@ class _Connection:
 
     def _fill(self, size):
         while len(self._unread) < size:
-            more = self._socket.recv(1 << 16)
+            more = self._receive_some()
             if not more:
                 raise Error("the connection to the daemon was lost")
             self._unread += more
+
+    def _receive_some(self) -> bytes:
+        return self._socket.recv(1 << 16)
+
+
+class _ValueConnection(_Connection):
+    file: Optional[_ValueFile] = None
+
+    def _receive_some(self) -> bytes:
+        more, passed, *_ = self._socket.recvmsg(4096, socket.CMSG_LEN(4), socket.MSG_CMSG_CLOEXEC)
+        for *_, descriptor in passed:
+            self.file = _ValueFile(*struct.unpack("i", descriptor))
+        return more
 
 
 class Publisher(_Connection):
@@ -231,19 +401,28 @@ class Publisher(_Connection):
         if max_wait is not None:
             self._ask(_LIMIT_WAIT, struct.pack("<I", round(max_wait * 1000)), _DONE, timeout=30)
 
-    def publish(self, topic, key, data, *, id="", expires_unix_ms=0, to=None, timeout=None):
+    def publish(self, topic: str, key: str, data: "bytes | str | os.PathLike[str] | BinaryIO", *, id: str = "",
+                expires_unix_ms: int = 0, to: "str | Iterable[str | int] | None" = None,
+                timeout: Optional[float] = None,
+                on_progress: Optional[Callable[[int, int], object]] = None) -> tuple[int, int]:
         """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown.
+
+        `data` has up to 1 GiB. It is bytes, a str, a pathlib.Path, or what is left of a binary file.
+        While a value of over 64 KiB spreads, `on_progress` is called with the bytes sent and its size.
 
         `to` names the nodes that are to act on it: a hostlist such as "cn[01-16]", or an iterable
         of names or ids. None is every node. An empty one is refused, and so is any on a state topic.
         """
-        message = (_sized(topic) + _sized(key) + _sized(id) + struct.pack("<Q", expires_unix_ms)
-                   + _sized(data))
+        head, tail = _sized(topic) + _sized(key) + _sized(id) + struct.pack("<Q", expires_unix_ms), b""
         if to is not None:
             hostlist = to if isinstance(to, (str, bytes)) else ",".join(map(str, to))
-            message += _extension(1, b"\1" + _sized(hostlist))
+            tail = _extension(1, b"\1" + _sized(hostlist))
         try:
-            answer = self._ask(_PUBLISH, message, _ACKNOWLEDGED, timeout)
+            with _in_pieces(data) as (size, pieces):
+                if size <= _MAX_DATA_BYTES:
+                    answer = self._ask(_PUBLISH, head + _sized(b"".join(pieces)) + tail, _ACKNOWLEDGED, timeout)
+                else:
+                    answer = self._publish_large(head + _sized(b"") + tail, size, pieces, timeout, on_progress)
             place, warning = answer.numbers("IQ"), answer.extensions().get(2)
         except (Refused, Unknown):
             raise
@@ -252,6 +431,29 @@ class Publisher(_Connection):
         if warning:
             warnings.warn(warning.decode(), RuntimeWarning, stacklevel=2)
         return place
+
+    def _publish_large(self, fields: bytes, size: int, pieces: Iterator[Any], timeout: Optional[float],
+                       on_progress: Optional[Callable[[int, int], object]]) -> _Fields:
+        deadline = None if timeout is None else time.monotonic() + timeout
+        try:
+            self._socket.settimeout(timeout)
+            self._socket.sendall(_sized(bytes([_PUBLISH]) + fields + _extension(4, struct.pack("<Q", size))))
+            for piece in pieces if size <= _MAX_VALUE_BYTES else ():
+                self._socket.settimeout(_seconds_until(deadline))
+                self._socket.sendall(piece)
+            while True:
+                self._socket.settimeout(_seconds_until(deadline))
+                answer = self._receive(_ACKNOWLEDGED, _VALUE_PROGRESS)
+                if answer.kind == _ACKNOWLEDGED:
+                    return answer
+                if on_progress:
+                    on_progress(*answer.numbers("QQ"))
+        except BaseException as error:
+            if type(error) not in (Refused, Unknown):
+                self.close()  # the daemon then drops a value whose bytes have not all come
+            if isinstance(error, OSError):
+                raise Error(f"no answer from the daemon: {error}") from None
+            raise
 
 
 class Subscriber(_Connection):
@@ -266,28 +468,49 @@ class Subscriber(_Connection):
     To go on from there, give a new Subscriber `from_start=True, after=old.after`.
     """
 
-    def __init__(self, path=None, *, from_start=False, after=None, topics=(), with_data=True,
-                 on_gap=None, all_targets=False):
+    def __init__(self, path: Optional[str] = None, *, from_start: bool = False,
+                 after: Optional[dict[int, int]] = None, topics: "str | Iterable[str]" = (), with_data: bool = True,
+                 on_gap: Optional[Callable[[Gap], object]] = None, all_targets: bool = False) -> None:
         self.after, self._on_gap = dict(after or {}), on_gap
         places = [struct.pack("<IQ", *place) for place in self.after.items()]
         topics = [topics] if isinstance(topics, str) else topics
         request = (struct.pack("<??", from_start, with_data) + _listed(places)
                    + _listed([_sized(topic) for topic in topics])
-                   + _extension(1, bytes([_WITH_ATTRIBUTES | (_ALL_TARGETS if all_targets else 0)])))
+                   + _extension(1, bytes([_WITH_ATTRIBUTES | _LARGE_VALUES | (_ALL_TARGETS if all_targets else 0)])))
+        self._path = path
+        self._unopened: Optional[tuple[Delivery, Optional[bytes]]] = None  # with the reference to a large value
+        self._dropped: dict[int, int] = {}  # by source: messages whose values went before they were opened
         super().__init__(path)
         fields = self._ask(_FOLLOW, request, _FOLLOWING, timeout=30)
         self.after.update(fields.numbers("IQ") for _ in range(*fields.numbers("I")))
 
     def next(self, timeout=None):
         """The next Delivery, or None after `timeout` seconds of silence."""
+        while self._unopened or self._await_delivery(timeout):
+            delivery, blob = self._unopened
+            try:
+                if blob:
+                    _open_value(delivery, blob, self._path, timeout)
+            except Unknown:  # the node has found the value damaged, and is fetching it again
+                if timeout is not None:
+                    return None
+            except Refused:
+                self._unopened, self._dropped[delivery.source] = None, delivery.gap + 1
+                if self._on_gap:
+                    self._on_gap(Gap(delivery.source, delivery.seq, delivery.seq))
+            else:
+                self._unopened, self.after[delivery.source] = None, delivery.seq
+                return delivery
+        return None
+
+    def _await_delivery(self, timeout: Optional[float]) -> bool:
         while fields := self._next_reply(timeout):
             if fields.kind == _DELIVERY:
-                delivery = _read_delivery(fields)
-                self.after[delivery.source] = delivery.seq
-                return delivery
+                self._unopened = _read_delivery(fields, self._dropped)
+                return True
             if self._on_gap:
                 self._on_gap(Gap(*fields.numbers("IQQ")))
-        return None
+        return False
 
     def _next_reply(self, timeout):
         try:
@@ -300,6 +523,24 @@ class Subscriber(_Connection):
 
     def __iter__(self):
         return iter(self.next, None)
+
+
+def get(topic: str, key: str, path: Optional[str] = None, *, source: Optional[int] = None,
+        timeout: float = 30) -> Optional[Delivery]:
+    """The newest message with this key, on a topic whose state is kept; None if there has been none.
+
+    Raises Error if the node cannot be sure, or if several controllers have one and no `source` is named.
+    """
+    request = _sized(topic) + _sized(key) + struct.pack("<?I", source is not None, source or 0) + _extension(12, b"\1")
+    with _Connection(path) as connection:
+        fields = connection._ask(_GET, request, (_DELIVERY, _DONE), timeout)
+    if fields.kind == _DONE:
+        return None
+    delivery, blob = _read_delivery(fields, {})
+    delivery.kind = "state"
+    if blob:
+        _open_value(delivery, blob, path, timeout)
+    return delivery
 
 
 def status(path: Optional[str] = None, timeout: float = 5) -> dict[str, Any]:
