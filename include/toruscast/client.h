@@ -67,6 +67,8 @@ class Publisher {
   // Pipelined: answers come in the order of the sends, one for each, also when the connection is
   // lost. send() blocks while the cluster pushes back.
   void send(const Message& message);
+  // The same for each in turn, with few writes. That is much quicker for small messages.
+  void send_all(const std::vector<Message>& messages);
   Answer next_answer();
   // Wakes a blocked send() or next_answer(). What is unanswered becomes kUnknown.
   void shutdown();

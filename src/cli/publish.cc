@@ -25,6 +25,7 @@ using client::Answer;
 // The largest message fits, even with each character of its base64 escaped.
 constexpr size_t kMaxLineBytes = 1 * MiB;
 constexpr size_t kMaxLinesUnderWay = 16384;
+constexpr size_t kLinesPerWrite = 64;
 
 // A file or a pipe, in pieces of bounded size.
 class Input {
@@ -48,6 +49,9 @@ class Input {
     }
     return line.empty() ? std::nullopt : std::optional(line);
   }
+
+  // Whether line() would return without a read, which might block.
+  bool has_line() const { return buffer_.find('\n', begin_) != std::string::npos; }
 
   const Result<>& outcome() const { return outcome_; }
 
@@ -89,6 +93,11 @@ class LinesUnderWay {
     changed_.notify_one();
   }
 
+  bool is_full() {
+    const std::lock_guard lock(mutex_);
+    return lines_.size() >= kMaxLinesUnderWay;
+  }
+
   void close() {
     const std::lock_guard lock(mutex_);
     closed_ = true;
@@ -126,14 +135,24 @@ std::string to_json(const Answer& answer) {
                      answer.outcome == Answer::kRefused ? "refused" : "unknown");
 }
 
-Result<> send_line(const std::string& line, client::Publisher& publisher) {
+Result<client::Message> parse_line(const std::string& line) {
   if (line.size() > kMaxLineBytes) {
     return fail("the line is too long; shorten the message to at most {} bytes", kMaxDataBytes);
   }
-  const Result<client::Message> message = parse_message(line);
-  TRY(message);
-  publisher.send(*message);
-  return {};
+  return parse_message(line);
+}
+
+// Lines that were read together are written together. None waits for further input.
+void send_lines(Input& input, client::Publisher& publisher, LinesUnderWay& under_way) {
+  std::vector<client::Message> batch;
+  while (const auto line = input.line(kMaxLineBytes)) {
+    under_way.push(parse_line(*line).map(
+        [&](client::Message message) { batch.push_back(std::move(message)); }));
+    if (batch.size() < kLinesPerWrite && input.has_line() && !under_way.is_full()) continue;
+    publisher.send_all(batch);
+    batch.clear();
+  }
+  under_way.close();
 }
 
 std::optional<std::chrono::milliseconds> max_wait(const PublishOptions& options) {
@@ -154,10 +173,7 @@ Result<> publish_lines(const PublishOptions& options, Input& input) {
   if (awaits_arrival(options)) return fail("--jsonl goes only with `--wait settled`");
   client::Publisher publisher(options.socket, max_wait(options), daemons_wait(options));
   LinesUnderWay under_way;
-  std::thread sender([&] {
-    while (const auto line = input.line(kMaxLineBytes)) under_way.push(send_line(*line, publisher));
-    under_way.close();
-  });
+  std::thread sender([&] { send_lines(input, publisher, under_way); });
 
   uint64_t lines = 0;
   uint64_t failed = 0;

@@ -8,6 +8,9 @@
 namespace toruscast::client {
 namespace {
 
+// A socket holds only about 170 writes, however small, and a busy daemon empties it once a turn.
+constexpr size_t kWriteBytes = 32 * KiB;
+
 // A field this long is refused whatever follows, so the rest of it need not travel.
 std::string_view clipped(std::string_view field) { return field.substr(0, kMaxRequestBytes); }
 
@@ -28,10 +31,32 @@ Answer to_answer(Connection& connection, const Reply& reply) {
 }  // namespace
 
 struct Publisher::Parts {
+  void append(const Message& message);
+  void write();
+
   Connection connection;
-  Bytes frame;
+  Bytes unwritten;
   std::mutex reading;
 };
+
+void Publisher::Parts::append(const Message& message) {
+  request::Publish request{{.topic = clipped(message.topic),
+                            .key = clipped(message.key),
+                            .publish_id = clipped(message.id),
+                            .expires_unix_ms = message.expires_unix_ms,
+                            .data = as_bytes(clipped(message.data))}};
+  if (message.to) request.to.value = {true, clipped(*message.to)};
+  append_request(unwritten, request);
+}
+
+void Publisher::Parts::write() {
+  ByteSpan rest = unwritten;
+  while (!(rest = connection.write_some(rest, 10ms)).empty()) {
+    // The daemon may be waiting for its answers to be taken, by a caller that sends first.
+    if (const std::unique_lock lock(reading, std::try_to_lock); lock) connection.read_ahead();
+  }
+  unwritten.clear();
+}
 
 Publisher::Publisher(const std::string& socket, std::optional<std::chrono::milliseconds> max_wait,
                      Wait wait)
@@ -52,20 +77,16 @@ Answer Publisher::publish(const Message& message) {
 }
 
 void Publisher::send(const Message& message) {
-  auto& [connection, frame, reading] = *parts_;
-  frame.clear();
-  request::Publish request{{.topic = clipped(message.topic),
-                            .key = clipped(message.key),
-                            .publish_id = clipped(message.id),
-                            .expires_unix_ms = message.expires_unix_ms,
-                            .data = as_bytes(clipped(message.data))}};
-  if (message.to) request.to.value = {true, clipped(*message.to)};
-  append_request(frame, request);
-  ByteSpan rest = frame;
-  while (!(rest = connection.write_some(rest, 10ms)).empty()) {
-    // The daemon may be waiting for its answers to be taken, by a caller that sends first.
-    if (const std::unique_lock lock(reading, std::try_to_lock); lock) connection.read_ahead();
+  parts_->append(message);
+  parts_->write();
+}
+
+void Publisher::send_all(const std::vector<Message>& messages) {
+  for (const Message& message : messages) {
+    parts_->append(message);
+    if (parts_->unwritten.size() >= kWriteBytes) parts_->write();
   }
+  parts_->write();
 }
 
 Answer Publisher::next_answer() {
