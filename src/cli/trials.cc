@@ -46,12 +46,14 @@ Time Trials::now() {
 
 Trials::Key& Trials::find_or_add(const std::string& topic, std::string_view key) {
   Key fresh{{topic, std::string(key)}, state::slot_of(topic, record_key(key))};
+  fresh.last_failure = {EX_TEMPFAIL, "this node no longer holds the value"};
   return keys_.try_emplace(state::slot_of(topic, key), std::move(fresh)).first->second;
 }
 
 bool Trials::awaits_record(const Digest& record_slot) const {
-  return std::ranges::any_of(
-      keys_, [&](const auto& each) { return each.second.record_slot == record_slot; });
+  return std::ranges::any_of(keys_, [&](const auto& each) {
+    return each.second.undo && each.second.record_slot == record_slot;
+  });
 }
 
 bool Trials::is_target(const rollout::Trial& trial) {
@@ -72,9 +74,10 @@ std::optional<Digest> Trials::note_record(const Delivery& record,
                        dates.settled_after(trial.anchor)};
   Key& key = find_or_add(record.message.topic, users_key(record.message.key));
   key.participant.on_record(std::move(offer), now());
-  if (key.participant.wants_to_try(now())) return slot_of(key.name);
+  const bool needs_turn = key.participant.wants_to_try(now());
+  const Digest slot = slot_of(key.name);
   tidy_up();
-  return std::nullopt;
+  return needs_turn ? std::optional(slot) : std::nullopt;
 }
 
 std::optional<Delivery> Trials::choose(const Digest& slot, std::optional<Delivery> value,
@@ -175,8 +178,8 @@ bool Trials::finish(const Delivery& value, const Exit& exit) {
     reporter_.finished(value, exit.code, exit.error);
   } else if (state == State::kReverting) {
     reporter_.finished(value, exit.code, exit.error, /*will_retry=*/exit.code != 0);
-    key.last_revert = exit;
   }
+  if (exit.code != 0) key.last_failure = exit;
   tidy_up();
   return state == State::kTrying || state == State::kReverting;
 }
@@ -194,7 +197,8 @@ bool Trials::is_at_rest() const {
                              [](const auto& each) { return each.second.participant.is_at_rest(); });
 }
 
-void Trials::report_failure(const Key& key, const std::string& reason) {
+void Trials::report_failure(Key& key, const std::string& reason) {
+  key.last_failure = {EX_TEMPFAIL, reason};
   const rollout::Offer& offer = key.participant.offer();
   warn(fmt::format("the trial of {}:{}, {} {}, ends here: {}", offer.source, offer.trial.value.seq,
                    key.name.topic, printable(key.name.key), reason));
@@ -208,7 +212,6 @@ void Trials::retire_undo(Key& key) {
   const bool is_open = trial.is_open() && trial.id == key.undo->trial.id;
   if (is_open && key.undo->is_done) return;
   key.undo = is_open ? std::optional(key.undo->as_done()) : std::nullopt;
-  key.last_revert = {};
   const Result<> stored = is_open ? save_undo(cursor_, *key.undo) : remove_undo(cursor_, key.name);
   if (!stored) warn(stored.error());
 }
@@ -216,12 +219,13 @@ void Trials::retire_undo(Key& key) {
 void Trials::tidy_up() {
   for (auto& [slot, key] : keys_) {
     if (key.undo && key.participant.state() == State::kIdle) retire_undo(key);
-    if (!key.participant.take_confirmation()) continue;
-    const rollout::Offer& offer = key.participant.offer();
-    reporter_.finished({.source = offer.source.value,
-                        .seq = offer.record.value,
+    const std::optional<rollout::Participant::Answer> answer = key.participant.take_answer();
+    if (!answer) continue;
+    const Exit exit = answer->is_success ? Exit() : key.last_failure;
+    reporter_.finished({.source = key.participant.offer().source.value,
+                        .seq = answer->record.value,
                         .message = {key.name.topic, record_key(key.name.key)}},
-                       key.last_revert.code, key.last_revert.error);
+                       exit.code, exit.error);
   }
   std::erase_if(keys_, [](const auto& each) { return each.second.participant.is_finished(); });
 }

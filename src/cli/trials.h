@@ -52,7 +52,7 @@ class Trials {
     Digest record_slot{};
     rollout::Participant participant;
     std::optional<Undo> undo;  // as on the disk
-    Exit last_revert;
+    Exit last_failure;
   };
   struct NodeInEpoch {
     NodeId id;
@@ -63,7 +63,7 @@ class Trials {
   bool is_target(const rollout::Trial& trial);
   std::optional<client::Delivery> begin_trial(Key& key,
                                               const std::optional<client::Delivery>& value);
-  void report_failure(const Key& key, const std::string& reason);
+  void report_failure(Key& key, const std::string& reason);
   void retire_undo(Key& key);
   void tidy_up();
 

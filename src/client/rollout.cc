@@ -216,9 +216,12 @@ class Driver {
 
   void publish(Coordinator& coordinator, const Nodes& targets) try {
     const Bytes encoded = targets.empty() ? Bytes() : Targets::encode(node_.epoch, to_ids(targets));
-    const Seq seq =
-        lease_->update([&](Record& changed) { changed.trial.targets = as_text(encoded); });
-    coordinator.on_published(seq, steady_clock::now());
+    const Seq probe = lease_->stored().seq;
+    lease_->update([&](Record& changed) {
+      changed.trial.targets = as_text(encoded);
+      changed.trial.probe = probe;
+    });
+    coordinator.on_published(probe, steady_clock::now());
   } catch (const Error& error) {
     coordinator.abort(error.what());
   }

@@ -28,6 +28,10 @@ Nodes named_candidates(const Stage& stage, const Nodes& candidates) {
 
 bool is_final(const ResultGroup& group) { return group.outcome < ResultGroup::kRunning; }
 
+bool is_absent(const ResultGroup& group) {
+  return group.outcome == ResultGroup::kNoAnswer || group.outcome == ResultGroup::kNoApply;
+}
+
 }  // namespace
 
 Nodes order_candidates(uint32_t count, const Nodes& excluded, const Nodes& vital) {
@@ -44,6 +48,7 @@ Nodes order_candidates(uint32_t count, const Nodes& excluded, const Nodes& vital
 Coordinator::Coordinator(Plan plan, Seq value) : plan_(std::move(plan)), value_(value) {
   plan_.stages.push_back({.name = "all"});
   awaited_ = sorted(plan_.candidates);
+  if (!plan_.has_trial) phase_ = Phase::kClose;
   if (awaited_.empty()) abort("every node is excluded");
 }
 
@@ -60,62 +65,65 @@ Coordinator::Action Coordinator::next(Time now) {
   if (now < ask_at_) return Sleep{ask_at_};
   if (phase_ == Phase::kSoak) {
     is_last_check_ = now >= soaked_at_;
-    begin(Phase::kCheckLinks, targets_, Seq(), now);
+    begin(Phase::kCheck, targets_, Seq(), now);
   }
   if (asked_ == Seq()) return Publish{targets_};
-  using enum client::Until;
-  const auto until =
-      asks_about_a_record() ? kAnswered : (phase_ == Phase::kConfirm ? kFinished : kFirstFailure);
+  const auto until = needs_all() ? client::Until::kFirstFailure : client::Until::kFinished;
+  const Time end =
+      now < began_at_ + kAbsentAfter ? std::min(deadline(), began_at_ + kAbsentAfter) : deadline();
   // The last question is not cut so short that healthy nodes would seem silent.
-  return Ask{asked_, awaited_, until,
-             std::clamp(deadline_ - now, kQuestionTime / 2, kQuestionTime)};
+  return Ask{asked_, awaited_, until, std::clamp(end - now, kQuestionTime / 2, kQuestionTime)};
 }
 
 void Coordinator::begin(Phase phase, Nodes awaited, Seq seq, Time now) {
   phase_ = phase;
   awaited_ = std::move(awaited);
   asked_ = seq;
-  ask_at_ = now;
-  deadline_ = now + patience();
+  ask_at_ = began_at_ = now;
 }
 
-Duration Coordinator::patience() const {
-  if (phase_ == Phase::kSurvey) return kSurveyTime;
+Time Coordinator::deadline() const {
+  if (phase_ == Phase::kSurvey)
+    return began_at_ + std::clamp(plan_.timeout, kAbsentAfter, kUnfitAfter);
   const bool goes_back = phase_ == Phase::kConfirm && result_.outcome != RolloutResult::kKept;
-  return goes_back ? lease_for(plan_.timeout) + kReturnTime : plan_.timeout;
+  return began_at_ + (goes_back ? lease_for(plan_.timeout) + kReturnTime : plan_.timeout);
 }
 
-void Coordinator::on_published(Seq record, Time now) {
-  begin(phase_, awaited_, asks_about_a_record() ? record : value_, now);
+void Coordinator::on_published(Seq probe, Time now) {
+  begin(phase_, awaited_, phase_ == Phase::kTry ? value_ : probe, now);
   if (phase_ == Phase::kTry) announce(RolloutProgress::kTrying).nodes = awaited_;
 }
 
 void Coordinator::on_results(const Groups& groups, Time now) {
-  // `apply` reports nothing on an open record, so this says that the node has both it and `apply`.
-  const auto wanted = asks_about_a_record() ? ResultGroup::kNotBegun : ResultGroup::kSucceeded;
+  const bool excuses_absence = (phase_ == Phase::kSurvey || !plan_.has_trial) &&
+                               now >= std::min(began_at_ + kAbsentAfter, deadline());
   const size_t before = awaited_.size();
-  Groups unmet;
-  for (const ResultGroup& group : groups)
-    group.outcome == wanted ? remove(awaited_, sorted(group.nodes)) : unmet.push_back(group);
+  Groups unmet, absent;
+  for (const ResultGroup& group : groups) {
+    if (group.outcome == ResultGroup::kSucceeded) {
+      remove(awaited_, sorted(group.nodes));
+    } else {
+      (excuses_absence && is_absent(group) ? absent : unmet).push_back(group);
+    }
+  }
+  leave_out(std::move(absent));
   if (phase_ == Phase::kTry && awaited_.size() < before)
     announce(RolloutProgress::kSucceeded).done = stage_size_ - awaited_.size();
 
-  const bool needs_all = phase_ != Phase::kSurvey && phase_ != Phase::kConfirm;
-  if (needs_all && std::ranges::any_of(unmet, is_final)) {
+  if (needs_all() && std::ranges::any_of(unmet, is_final)) {
     std::erase_if(unmet, std::not_fn(is_final));
     return fail("the value failed", std::move(unmet));
   }
   ask_at_ = now + kAskAgainAfter;
-  if (awaited_.empty() || (now >= deadline_ && !needs_all)) return advance(std::move(unmet), now);
-  if (now < deadline_) return;
+  if (!awaited_.empty() && now < deadline()) return;
+  if (awaited_.empty() || !needs_all()) return advance(std::move(unmet), now);
   fail(phase_ == Phase::kTry ? "the value did not succeed in time" : "the value did not stay well",
        std::move(unmet));
 }
 
 void Coordinator::on_no_results(const std::string& error, Time now) {
   ask_at_ = now + kAskAgainAfter;
-  // A survey is short, and a controller that restarts meanwhile gets the usual time.
-  if (now < deadline_ + (phase_ == Phase::kSurvey ? plan_.timeout : Duration())) return;
+  if (now < std::max(deadline(), began_at_ + plan_.timeout)) return;
   if (phase_ != Phase::kConfirm) return abort("the controller gives no results: " + error);
   advance({{.nodes = awaited_}}, now);
 }
@@ -130,9 +138,7 @@ void Coordinator::advance(Groups unmet, Time now) {
       is_last_check_ = false;
       if (plan_.soak > Duration()) announce(RolloutProgress::kSoaking);
       return end_check(now);
-    case Phase::kCheckLinks:
-      return begin(Phase::kCheckValue, targets_, value_, now);
-    case Phase::kCheckValue:
+    case Phase::kCheck:
       return end_check(now);
     default:
       result_.unconfirmed = std::move(unmet);
@@ -141,17 +147,19 @@ void Coordinator::advance(Groups unmet, Time now) {
 }
 
 void Coordinator::leave_out(Groups absent) {
-  remove(plan_.candidates, awaited_);
   if (absent.empty()) return;
+  for (const ResultGroup& group : absent) {
+    for (Nodes* nodes : {&plan_.candidates, &awaited_, &targets_})
+      remove(*nodes, sorted(group.nodes));
+  }
+  result_.tried = targets_.size();
   result_.left_out.insert(result_.left_out.end(), absent.begin(), absent.end());
   announce(RolloutProgress::kLeftOut).groups = std::move(absent);
 }
 
 void Coordinator::begin_stage(Time now) {
   Nodes& candidates = plan_.candidates;
-  if (!plan_.has_trial) {
-    targets_ = sorted(std::exchange(candidates, {}));
-  } else if (targets_.empty()) {
+  if (targets_.empty()) {
     if (candidates.empty()) return abort("no node is running an apply that reports on this topic");
     for (const Stage& stage : plan_.stages) {
       if (!stage.named.empty() && named_candidates(stage, candidates).empty())
@@ -178,7 +186,6 @@ void Coordinator::begin_stage(Time now) {
     stage_size_ = added.size();
     return begin(Phase::kTry, std::move(added), Seq(), now);
   }
-  result_.tried = targets_.size();
   phase_ = Phase::kClose;
 }
 
@@ -204,7 +211,7 @@ void Coordinator::fail(std::string reason, Groups evidence) {
   result_.reason = std::move(reason);
   result_.failures = std::move(evidence);
   phase_ = Phase::kClose;
-  if (targets_.empty() || !plan_.has_trial) return;
+  if (targets_.empty()) return;
   RolloutProgress& progress = announce(RolloutProgress::kGoingBack);
   progress.reason = result_.reason;
   progress.groups = result_.failures;
@@ -216,9 +223,8 @@ void Coordinator::on_closed(RolloutResult::Outcome outcome, Seq seq, Time now) {
   if (outcome == RolloutResult::kKept) {
     result_.seq = seq.value;
     result_.reason.clear();
-  } else if (!plan_.has_trial) {
-    targets_.clear();
-    result_.tried = 0;
+    if (!plan_.has_trial) targets_ = sorted(plan_.candidates);
+    result_.tried = targets_.size();
   }
   begin(Phase::kConfirm, targets_, seq, now);
   if (targets_.empty()) return advance({}, now);

@@ -24,7 +24,7 @@ struct Plan {
   Nodes candidates;           // all that may take part, in the order in which a share takes them
   Duration timeout{};
   Duration soak{};
-  bool has_trial = true;  // otherwise the value is kept as soon as the nodes have been counted
+  bool has_trial = true;  // otherwise the value is kept at once
 };
 
 // The nodes below `count` but for `excluded`, so that any first few are spread over the torus. The
@@ -38,7 +38,7 @@ Nodes order_candidates(uint32_t count, const Nodes& excluded, const Nodes& vital
 // and still hold the value.
 class Coordinator {
  public:
-  // Publish the record with these targets, and call on_published().
+  // Publish the record with these targets and a new probe, and call on_published().
   struct Publish {
     Nodes targets;
   };
@@ -65,7 +65,7 @@ class Coordinator {
   static Coordinator for_trial_of(Nodes targets, Duration timeout);
 
   Action next(Time now);
-  void on_published(Seq record, Time now);
+  void on_published(Seq probe, Time now);
   void on_results(const Groups& groups, Time now);
   void on_no_results(const std::string& error, Time now);
   // The nodes confirm the end by a result for `seq`. It is 0 if they could not be told.
@@ -77,14 +77,12 @@ class Coordinator {
   const client::RolloutResult& result() const { return result_; }
 
  private:
-  enum class Phase { kSurvey, kTry, kSoak, kCheckLinks, kCheckValue, kClose, kConfirm, kDone };
+  enum class Phase { kSurvey, kTry, kSoak, kCheck, kClose, kConfirm, kDone };
 
   // With a seq of 0, a record is published first.
   void begin(Phase phase, Nodes awaited, Seq seq, Time now);
-  Duration patience() const;
-  bool asks_about_a_record() const {
-    return phase_ == Phase::kSurvey || phase_ == Phase::kCheckLinks;
-  }
+  Time deadline() const;
+  bool needs_all() const { return phase_ == Phase::kTry || phase_ == Phase::kCheck; }
   void advance(Groups unmet, Time now);
   void leave_out(Groups absent);
   void begin_stage(Time now);
@@ -104,7 +102,7 @@ class Coordinator {
   Nodes awaited_;
   Seq asked_;
   Time ask_at_;
-  Time deadline_;
+  Time began_at_;
 
   client::RolloutResult result_;
   std::vector<client::RolloutProgress> progress_;

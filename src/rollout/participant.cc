@@ -79,9 +79,19 @@ bool Participant::on_new_value(std::string_view publish_id) {
   return true;
 }
 
-bool Participant::take_confirmation() {
-  return offer_.trial.phase == Trial::kWithdrawn && offer_.is_target && is_at_rest() &&
-         std::exchange(confirmed_, offer_.record) != offer_.record;
+std::optional<Participant::Answer> Participant::take_answer() {
+  const Trial& trial = offer_.trial;
+  Answer answer;
+  if (trial.is_open() && !offer_.is_target) {
+    answer = {trial.probe, true};
+  } else if (trial.is_open() && trial.id == tried_ && state_ != kTrying) {
+    answer = {trial.probe, state_ == kHolding};
+  } else if (trial.phase == Trial::kWithdrawn && offer_.is_target && is_at_rest()) {
+    answer = {offer_.record, state_ == kIdle};
+  }
+  const bool is_new =
+      answer.record > Seq() && std::exchange(answered_, answer.record) != answer.record;
+  return is_new ? std::optional(answer) : std::nullopt;
 }
 
 }  // namespace toruscast::rollout

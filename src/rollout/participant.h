@@ -61,8 +61,14 @@ class Participant {
   bool is_finished() const {
     return state_ == State::kIdle && !offer_.trial.is_open() && in_force_.empty();
   }
-  // True once for a withdrawal, when the node can tell the controller how it has gone.
-  bool take_confirmation();
+
+  // What the controller waits to hear of a record: that the node does as the record says.
+  struct Answer {
+    Seq record;
+    bool is_success = false;
+  };
+  // Once for each probe and each withdrawal, as soon as the node can tell.
+  std::optional<Answer> take_answer();
 
  private:
   bool is_on_trial() const {
@@ -78,7 +84,7 @@ class Participant {
   std::string in_force_;  // the keep_id() of the value that the last run has installed on trial
   Time revert_at_;
   Duration backoff_{};
-  Seq confirmed_;
+  Seq answered_;
 };
 
 }  // namespace toruscast::rollout

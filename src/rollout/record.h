@@ -33,12 +33,15 @@ struct Trial {
   // so a record that is held up on its way gains no time.
   Seq anchor;
   uint64_t lease_ms = 0;
+  // Each `apply` answers with a result for this earlier record: a target says whether it holds the
+  // value, and any other that it could take part.
+  Seq probe;
   std::string targets;  // encoded Targets, or empty before the first stage
 
   bool is_open() const { return phase == kOpen; }
   // The publish id of the message that makes the value the key's own.
   std::string keep_id() const { return "rollout-" + std::to_string(id); }
-  auto fields() { return std::tie(id, phase, base, value, anchor, lease_ms, targets); }
+  auto fields() { return std::tie(id, phase, base, value, anchor, lease_ms, probe, targets); }
 };
 
 struct Revision {

@@ -24,8 +24,10 @@ constexpr Duration kLongestLease = 365 * 24h;
 // it goes on.
 constexpr Duration kDeadAfter = 2 * kSlowestRenewal + 1s;
 
-// A node that does not show a running `apply` within this time is left out of the trial.
-constexpr Duration kSurveyTime = 3s;
+// A node that is silent or without an `apply` for this long is left out of the trial. One that is
+// only busy or behind gets the second time, if the timeout allows.
+constexpr Duration kAbsentAfter = 3s;
+constexpr Duration kUnfitAfter = 10s;
 // One question about results. It is long enough for every route past two liars, and short enough
 // for a Ctrl-C.
 constexpr Duration kQuestionTime = 2s;

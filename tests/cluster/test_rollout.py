@@ -211,6 +211,14 @@ class Stages(RolloutTest):
         self.assert_ended_with([6, 8], "old new")
         self.assert_ended_with([7], "new")
 
+    def test_so_is_a_node_whose_apply_is_stuck(self):
+        self.begin_with_old()
+        self.put(value("stuck", f"[ $NODE != 6 ] || until [ -e {self.dir}/go ]; do sleep 0.05; done"), "other")
+        self.assert_ran([6], "stuck", "other")
+        self.assertEqual(nodes_of(self.roll_out(value("new"))["left_out"]), {"not-begun": [6]})
+        (self.dir / "go").touch()
+        self.assert_ended_with([6], "old new")
+
     def test_what_cannot_be_rolled_out_is_refused_before_any_node_has_tried_it(self):
         self.begin_with_old()
         for number, topic, options, advice in [(0, "routes", ["--stage", "4", "--stage", "cn7"], "cn7"),
@@ -275,9 +283,7 @@ class Deaths(RolloutTest):
         self.begin_with_old()
 
     def test_after_a_kill_the_nodes_go_back_and_none_that_returns_tries_the_value(self):
-        self.applies[6].send_signal(signal.SIGSTOP)
-        rollout = Running(self, value("new"), *SHORT, "--stage", "4-6")
-        self.assert_ran([4, 5], "old new?")
+        rollout = self.soaking(timeout=SHORT)
         rollout.kill()
         self.stop_apply(5)
         self.nodes[5].stop()
@@ -287,8 +293,6 @@ class Deaths(RolloutTest):
         self.nodes[5].start()
         self.start_applies([5])
         self.assert_ended_with([5], "old new? old")
-        self.applies[6].send_signal(signal.SIGCONT)
-        self.assert_ended_with([6], "old")
 
     def test_the_nodes_go_back_without_the_controller_and_stay_so_when_it_returns(self):
         rollout = self.soaking(timeout=SHORT)

@@ -54,8 +54,7 @@ class CoordinatorTest : public testing::Test {
     if (is_controller_down()) return coordinator.on_no_results("it is down", now);
     std::map<ResultGroup::Outcome, Nodes> by_outcome;
     for (const uint32_t node : ask.nodes) {
-      const auto usual = ask.seq <= kClosing && is_target(node) ? kSucceeded : kNotBegun;
-      by_outcome[fault(node, ask.seq).value_or(usual)].push_back(node);
+      by_outcome[fault(node, ask.seq).value_or(kSucceeded)].push_back(node);
     }
     if (by_outcome.contains(kNoAnswer) || by_outcome.contains(kRunning)) now += ask.timeout;
     Groups groups;
@@ -138,7 +137,7 @@ TEST_F(CoordinatorTest, ACanaryThatAnswersButNoLongerReceivesFailsItEvenWithoutA
 
 TEST_F(CoordinatorTest, ACanaryThatGoesBackDuringALaterSoakFailsItBeforeThatEnds) {
   fault = [&](uint32_t node, Seq seq) {
-    return when(node == 7 && seq == kValue && now > Time(70s), kFailed);
+    return when(node == 7 && seq > kClosing && now > Time(70s), kFailed);
   };
   EXPECT_EQ(run().reason, "the value failed on 7");
   EXPECT_LT(closed_at, Time(71s + kCheckEvery));
@@ -159,6 +158,24 @@ TEST_F(CoordinatorTest, NodesThatAreAbsentBeforeTheirStageAreLeftOut) {
   EXPECT_THAT(stages, ElementsAre(Nodes{7}, SizeIs(7), SizeIs(98)));
   ASSERT_THAT(result.left_out, SizeIs(2));
   EXPECT_EQ(result.left_out[1].nodes, Nodes{0});
+}
+
+TEST_F(CoordinatorTest, ABusyApplyIsAwaitedAndAStuckOneIsLeftOut) {
+  fault = [&](uint32_t node, Seq) {
+    return when(node == 50 || (node == 7 && now < Time(8s)), kNotBegun);
+  };
+  EXPECT_EQ(run().outcome, RolloutResult::kKept);
+  EXPECT_THAT(stages, ElementsAre(Nodes{7, 9}, SizeIs(7), SizeIs(99)));
+}
+
+TEST_F(CoordinatorTest, WithoutATrialNoAbsentNodeDelaysTheValue) {
+  plan.has_trial = false;
+  fault = [&](uint32_t node, Seq) { return node == 5 ? kFailed : when(node == 6, kNoAnswer); };
+  const RolloutResult result = run();
+  EXPECT_EQ(closed_at, Time());
+  EXPECT_EQ(result.tried, 99);
+  ASSERT_THAT(result.unconfirmed, SizeIs(1));
+  EXPECT_EQ(result.unconfirmed[0].nodes, Nodes{5});
 }
 
 TEST_F(CoordinatorTest, NothingIsTriedIfAllNodesOfANamedStageAreAbsent) {

@@ -78,6 +78,21 @@ TEST_F(ParticipantTest, ItNeverTriesAgainWhatItHasGoneBackFrom) {
   begin();
 }
 
+TEST_F(ParticipantTest, AProbeSucceedsOnATargetOnlyWhileItHoldsTheValue) {
+  const auto probe = [&](bool is_target) {
+    ++renew().trial.probe;
+    offer.is_target = is_target;
+    node.on_record(offer, now);
+    return node.take_answer();
+  };
+  EXPECT_TRUE(probe(false).value().is_success);
+  EXPECT_FALSE(probe(true));
+  hold();
+  EXPECT_TRUE(node.take_answer().value().is_success);
+  node.give_up(now);
+  EXPECT_FALSE(probe(true).value().is_success);
+}
+
 TEST_F(ParticipantTest, AFailedRunIsUndone) {
   begin();
   node.on_exit(false, now);
@@ -90,12 +105,12 @@ TEST_F(ParticipantTest, AWithdrawalKillsTheRunAndIsConfirmedOnlyOnceTheNodeIsBac
   EXPECT_FALSE(node.must_kill_run());
   node.on_record(renew(Trial::kWithdrawn), now);
   EXPECT_TRUE(node.must_kill_run());
-  EXPECT_FALSE(node.take_confirmation());
+  EXPECT_FALSE(node.take_answer());
   node.on_exit(true, now);
-  EXPECT_FALSE(node.take_confirmation());
+  EXPECT_FALSE(node.take_answer());
   revert();
-  EXPECT_TRUE(node.take_confirmation());
-  EXPECT_FALSE(node.take_confirmation());
+  EXPECT_TRUE(node.take_answer().value().is_success);
+  EXPECT_FALSE(node.take_answer());
   EXPECT_TRUE(node.is_finished());
 }
 
@@ -141,7 +156,7 @@ TEST_F(ParticipantTest, AFailedReturnIsRetriedAndBlocksNoNewTrial) {
     revert(/*succeeds=*/false);
     EXPECT_EQ(node.revert_at(), now += wait);
   }
-  EXPECT_TRUE(node.take_confirmation());
+  EXPECT_FALSE(node.take_answer().value().is_success);
   ++offer.trial.id;
   begin();
 }
