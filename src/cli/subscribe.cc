@@ -1,3 +1,6 @@
+#include <fmt/ranges.h>
+
+#include <ranges>
 
 #include "base/parse_number.h"
 #include "base/time.h"
@@ -25,6 +28,18 @@ Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
   return subscription;
 }
 
+// A mistyped source would otherwise leave the one that was meant to begin at its end.
+Result<> check_sources(const std::string& socket, const client::Subscription& subscription) {
+  if (subscription.after.empty()) return {};
+  const auto known = client::Subscriber(socket, {.with_data = false}).resumption().after;
+  for (const auto& [source, seq] : subscription.after) {
+    if (known.contains(source)) continue;
+    return fail("--after {}:{} names a source that this node does not know; it has {}", source, seq,
+                fmt::join(std::views::keys(known), ", "));
+  }
+  return {};
+}
+
 std::string to_text(const client::Delivery& delivery) {
   constexpr size_t kShownBytes = 60;
   const client::Message& message = delivery.message;
@@ -50,6 +65,7 @@ Result<> subscribe(const SubscribeOptions& options) {
                      gap.last_seq + 1 - gap.first_seq, gap.source, gap.last_seq + 1));
   };
   client::Subscriber subscriber(options.socket, *subscription);
+  TRY(check_sources(options.socket, *subscription));
   if (!options.topics.empty())
     TRY(check_topics(options.topics, client::describe_topics(options.socket, options.topics)));
   for (uint64_t shown = 0; shown < options.count; ++shown) {

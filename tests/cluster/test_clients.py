@@ -168,6 +168,7 @@ class BadInput(ClusterTest):
                 (node.try_command("publish", "--topic", "launch", self.dir / "no"), "cannot read"),
                 (node.try_command("publish"), "--topic"),
                 (node.try_command("subscribe", "--after", "7"), "SOURCE:SEQ"),
+                (node.try_command("subscribe", "--after", "77:1"), "a source that this node does not know; it has 0"),
                 (node.try_command("skip-gap"), "nothing to skip"),
                 (run("toruscast", "log", "dump", "--data", self.dir / "no"), str(self.dir / "no")),
                 (run("toruscast", "log", "dump", "--data", node.folder), "holds no log"),
