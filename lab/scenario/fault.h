@@ -26,6 +26,7 @@ struct Fault {
     kAskSpares,
     kLateShards,
     kClaimSlow,
+    kFalseStatements,
     kSlowDisk,
     kFrameFlood,
     kEquivocate,
@@ -40,10 +41,10 @@ struct Fault {
     kForge,
   };
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"pause",       "kill",       "wipe",       "rollback",    "rot",        "lie",
-       "spray",       "mute",       "ask-spares", "late-shards", "claim-slow", "slow-disk",
-       "frame-flood", "equivocate", "partition",  "slow",        "flood",      "cap",
-       "cut",         "drop",       "corrupt",    "delay",       "forge"});
+      {"pause",     "kill",        "wipe",       "rollback",    "rot",        "lie",
+       "spray",     "mute",        "ask-spares", "late-shards", "claim-slow", "false-statements",
+       "slow-disk", "frame-flood", "equivocate", "partition",   "slow",       "flood",
+       "cap",       "cut",         "drop",       "corrupt",     "delay",      "forge"});
 
   Kind kind = kPause;
   Interval during;

@@ -20,17 +20,20 @@ T or_invalid(Result<T> result, std::string_view where) {
   return std::move(*result);
 }
 
-// One table of the file. It warns of the keys that nobody asked for, which are likely misspelt.
+// One table of the file. Once it has been read, it refuses any key that nobody asked for, since a
+// run without what a misspelt key meant would pass for another.
 class Table {
  public:
   Table(const toml::node& node, std::string name) : table_(node.as_table()), name_(name) {
     if (!table_) throw Invalid{name + " must be a table"};
   }
-  ~Table() {
+  ~Table() noexcept(false) {
     if (std::uncaught_exceptions() > 0) return;
     for (const auto& [key, value] : *table_) {
       if (asked_.contains(key.str())) continue;
-      fmt::print(stderr, "warning: `{}` in {} has no meaning there\n", key.str(), name_);
+      throw Invalid{fmt::format("line {}: `{}` has no meaning in {}; remove it, or use one of: {}",
+                                key.source().begin.line, key.str(), name_,
+                                fmt::join(asked_, ", "))};
     }
   }
 

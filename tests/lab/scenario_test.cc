@@ -35,6 +35,16 @@ std::string complaint(std::string fault) {
   return scenario ? "" : scenario.error();
 }
 
+TEST(ScenarioFile, WithAKeyThatHasNoMeaningIsRefused) {
+  EXPECT_EQ(complaint("kind = 'kill', nodes = [1], for_s = 1"), "");
+  EXPECT_THAT(
+      complaint("kind = 'kill', nodes = [1], fro_s = 1"),
+      testing::AllOf(HasSubstr("line 4: `fro_s` has no meaning in fault 1"), HasSubstr("for_s")));
+  EXPECT_THAT(complaint("kind = 'kill', nodes = [1], percent = 5"), HasSubstr("`percent`"));
+  EXPECT_FALSE(parse_scenario(
+      "shape = '3'\ncontrollers = [0]\ntraffic = {per_s = 1, duration_s = 1}\nfaults = []"));
+}
+
 TEST(Caps, LeaveTheirNodesHealthyAndTheirCablesWithoutAProxy) {
   const Scenario scenario = with_fault("kind = 'cap', nodes = [5, 1], mbit = 10").value();
   EXPECT_EQ(scenario.capped_nodes(), (std::set{NodeId(1), NodeId(5)}));
