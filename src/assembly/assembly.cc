@@ -4,6 +4,7 @@
 
 #include "assembly/disk_probe.h"
 #include "assembly/lost_disk_mark.h"
+#include "node/readiness.h"
 #include "rollcall/reporter.h"
 #include "state/lookup.h"
 
@@ -158,28 +159,20 @@ Time Assembly::step(Time now) {
 // sources' own states stay as they are, since `get` can go on with the keys that are here.
 Status Assembly::status(Time now) const {
   Status status = node_->status(now);
+  std::vector<Readiness::KeptState> kept;
   for (const Controller& controller : settings_.controllers) {
     const Source source = controller.source;
     const state::Table& table = keeper_->table(source);
+    kept.push_back({source, table.is_proven() && keeper_->lacking(source).empty()});
     for (const auto& [topic, since] : table.topics()) {
       const bool is_foreign = state::has_foreign_rows(table, controller, topic);
       if (is_foreign || state::may_lack_foreign_rows(*keeper_, controller, topic))
         status.foreign_topics.push_back(topic);
-      if (!is_foreign) continue;
-      status.worsen(State::kCatchingUp,
-                    fmt::format("source {} keeps a topic that this node's config does not give it; "
-                                "compare that with the site's config. If the site has forgotten "
-                                "that topic, name it in the controller's drop_state_topics",
-                                source));
+      kept.back().has_foreign_topic |= is_foreign;
     }
-    if (table.is_proven() && keeper_->lacking(source).empty()) continue;
-    status.worsen(
-        State::kCatchingUp,
-        fmt::format("this node lacks part of the state of source {}, and is asking its neighbours",
-                    source));
   }
+  Readiness::judge_state(status, kept);
   if (large_values_) large_values_->add_to(status);
-  if (status.unknown_source) status.worsen(State::kCatchingUp, status.describe_unknown_source());
   return status;
 }
 

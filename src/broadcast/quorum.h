@@ -60,6 +60,9 @@ class Quorum {
   virtual size_t heard_since(Time) const = 0;
   // And how many of them had then stated nothing of the source that this node's log lacks.
   virtual size_t covered_since(Source, Time) const = 0;
+  // So many of those have caught up in their present runs that they include an honest member of
+  // every quorum. They have thus not all come back from a backup that others know to be old.
+  virtual bool is_vouched_for_since(Source, Time) const = 0;
 
   // These take the newest statements at their word, without a digest, so they also
   // tell of entries that this node lacks.
@@ -71,6 +74,9 @@ class Quorum {
   virtual Index logged_elsewhere(Source) const = 0;
   // The same of those whose newest word, as far as this node can date it, is from before this time.
   virtual Index logged_elsewhere_before(Source, Time) const = 0;
+  // As logged_elsewhere(), but whichever plane through the source's controller is left
+  // out. So such an entry has spread beyond the controller's own ring and plane.
+  virtual Index logged_beyond_plane(Source) const = 0;
   // How many sentinels name an entry at an index where this node's log has a different one. Those
   // that are behind settled() are not compared.
   virtual size_t dissenters(Source) const = 0;

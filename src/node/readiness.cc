@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consensus/proposer.h"
+
 namespace toruscast {
 namespace {
 
@@ -34,22 +36,26 @@ Duration Readiness::age(const Stream& stream, Time now) const {
   return age(context_.quorum->fresh_as_of(stream.source()), now);
 }
 
-// A stream that has stopped may leave entries that can never spread, with a dead controller's
-// neighbours or on a few sentinels. So the word of either counts only while it moves. But a node
-// that has just started obeys the sentinels that it hears all the same, since a quorum may have
-// come back from a backup with it.
+// While a stream moves here, this node awaits all that the trees or the sentinels name. One that
+// has stopped here may have entries that can never come. It then awaits only those that have lately
+// spread beyond the controller's plane, since trouble within that is the controller's own.
 Index Readiness::known_end(Track& track, Time now) const {
   const Stream& stream = *track.stream;
-  const auto logged_before = [&](Time time) {
-    return context_.quorum->logged_elsewhere_before(stream.source(), time);
-  };
-  const Index logged = logged_before(now + kMaxLag);
-  if (logged > std::exchange(track.logged, logged)) track.logged_at = now;
+  const Quorum& quorum = *context_.quorum;
+  const Source source = stream.source();
+  const Index logged = quorum.logged_elsewhere_before(source, now + kMaxLag);
+  const Index spread = logged < stream.next() ? logged : quorum.logged_beyond_plane(source);
+  if (spread > std::exchange(track.spread, spread)) track.spread_at = now;
+  if (stream.has_moved_since(now - kStoppedAfter)) return std::max(logged, stream.head());
+  if (logged < stream.next()) return logged;
+
+  // A whole quorum may have come back from a backup with this node.
+  const bool may_be_restored =
+      !track.has_kept_up && !quorum.is_vouched_for_since(source, now - kMaxReadyAge);
+  if (may_be_restored && logged > quorum.logged_elsewhere_before(source, now - kMaxReadyAge))
+    return logged;
   // planted: a-stopped-stream-keeps-nodes-unready
-  const bool counts = now < track.logged_at + kMaxReadyAge ||
-                      (!track.has_kept_up && logged > logged_before(now - kMaxReadyAge));
-  return std::max(counts ? logged : Index(),
-                  stream.has_moved_since(now - kStoppedAfter) ? stream.head() : Index());
+  return now < track.spread_at + kMaxReadyAge ? spread : Index();
 }
 
 Readiness::Track Readiness::advance(Track track, Time now) const {
@@ -202,6 +208,48 @@ void Readiness::judge_abstention(Status& status, size_t place, std::string advic
   const Port controller = *tracks_[place].stream->source_port();
   if (!has_waited || context_.port_status[controller.value].up)
     status.worsen(State::kCatchingUp, std::move(advice));
+}
+
+void Readiness::judge_state(Status& status, std::span<const KeptState> kept) {
+  for (const KeptState& each : kept) {
+    if (each.has_foreign_topic) {
+      status.worsen(State::kCatchingUp,
+                    fmt::format("source {} keeps a topic that this node's config does not give it; "
+                                "compare that with the site's config. If the site has forgotten "
+                                "that topic, name it in the controller's drop_state_topics",
+                                each.source));
+    }
+    if (each.is_complete) continue;
+    status.worsen(
+        State::kCatchingUp,
+        fmt::format("this node lacks part of the state of source {}, and is asking its neighbours",
+                    each.source));
+  }
+  if (status.unknown_source) status.worsen(State::kCatchingUp, status.describe_unknown_source());
+}
+
+// A controller can publish only once its recovery is over, and only while a majority of its
+// neighbours follow it.
+void Readiness::judge_controller(Status& status, Proposer& proposer) const {
+  SourceStatus& own = *std::ranges::find(status.sources, proposer.source(), &SourceStatus::source);
+  const Replicator* replicator = proposer.replicator();
+  if (replicator) status.locked_neighbours = replicator->locked();
+  if (auto obstacle = proposer.obstacle()) {
+    const State state = proposer.is_forked() ? State::kForked : State::kRecovering;
+    if (own.state == State::kReady) own.state = state;
+    return status.worsen(state, std::move(*obstacle));
+  }
+  if (auto missing = proposer.obstacle_to_ids())
+    status.worsen(State::kRecovering, std::move(*missing));
+  const size_t following = std::ranges::count_if(context_.ports, [&](Port port) {
+    return replicator && replicator->is_followed_by(port) &&
+           context_.round_trips.delay(port) < kMaxLag;
+  });
+  if (following < context_.settings.shape.majority()) {
+    own.state = std::max(own.state, State::kCatchingUp);
+    status.worsen(State::kCatchingUp,
+                  "too few of this controller's neighbours have lately answered it");
+  }
 }
 
 void Readiness::note_own_progress(Time now) {

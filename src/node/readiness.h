@@ -6,6 +6,8 @@
 
 namespace toruscast {
 
+class Proposer;
+
 // The rule: a node is ready on a stream while it has all that was settled kMaxReadyAge ago, and has
 // not lacked for kMaxLag an entry that is known to be on its way. No controller and no neighbour of
 // one has a say in that, so a stream that has stopped leaves every node ready that has what there
@@ -23,6 +25,17 @@ class Readiness {
   // For a neighbour of the stream's controller that has yet to catch up with the other neighbours.
   // `advice` says what it waits for.
   void judge_abstention(Status& status, size_t place, std::string advice, Time now) const;
+  // For the node that is a source's controller.
+  void judge_controller(Status& status, Proposer& proposer) const;
+
+  // What the layer above the Node knows of one source's state topics.
+  struct KeptState {
+    Source source;
+    bool is_complete = true;
+    bool has_foreign_topic = false;  // one that this node's config does not give the source
+  };
+  // This comes last, for a node that keeps state.
+  static void judge_state(Status& status, std::span<const KeptState> kept);
 
  private:
   struct Track {
@@ -34,9 +47,9 @@ class Readiness {
     // It has been fresh since it last reached an awaited entry within kMaxLag.
     bool keeps_up = false;
     bool has_kept_up = false;  // at some time in this run
-    // How far the sentinels have logged, and when that last rose.
-    Index logged;
-    Time logged_at;
+    // How far the stream has spread beyond its controller's plane, and when that last rose.
+    Index spread;
+    Time spread_at;
   };
 
   // News from behind slow links comes no sooner than the entries, so only its date shows the lag.

@@ -84,8 +84,8 @@ void ChallengeRelay::receive(Port port, const Response& response) {
   if (response.path.size() > kMaxPathBytes) return;
   const std::optional<ShortDigest> root =
       follow_path(response.token, response.path, distance_ + (kDetourSteps << 2 * doublings_));
-  if (!root ||
-      !checker_.check(port, sentinel_, signed_text(settings_, response, *root), response.signature))
+  if (!root) return;
+  if (!checker_.check(port, sentinel_, signed_text(settings_, response, *root), response.signature))
     return;
 
   const Batch batch = *found;

@@ -64,6 +64,11 @@ bool Issuer::refresh(Position& position, Time now) {
   return position != before;
 }
 
+void Issuer::refresh_all(Time now) {
+  for (auto& [source, position] : positions_) must_speak_ |= refresh(position, now);
+  must_speak_ |= has_caught_up_ != gossip_.statement(self_).has_caught_up;
+}
+
 bool Issuer::has_awaited_entry(Time now) {
   std::erase_if(awaited_, [this](const auto& each) {
     return each.second <= positions_.at(each.first).last.index;
@@ -81,14 +86,12 @@ Time Issuer::step(Time now) {
     version_.era = shown.era + 1;
     must_speak_ = true;
   }
-  if (std::exchange(must_look_, false)) {
-    for (auto& [source, position] : positions_) must_speak_ |= refresh(position, now);
-  }
+  if (std::exchange(must_look_, false)) refresh_all(now);
   must_speak_ = must_speak_ || has_awaited_entry(now);
   if (!must_speak_ && now < next_heartbeat_) return next_heartbeat_;
   if (now < allowance_.available_at()) return allowance_.available_at();
 
-  for (auto& [source, position] : positions_) must_speak_ |= refresh(position, now);
+  refresh_all(now);
   const int64_t count = (now - issued_at_) / kHeartbeatInterval;
   if (must_speak_ || count > kHeartbeatsPerStatement) {
     issue(now);
@@ -115,6 +118,7 @@ void Issuer::issue(Time now) {
   }
   statement.positions.insert(statement.positions.end(), unlisted_.begin(), unlisted_.end());
   std::ranges::sort(statement.positions, {}, &Position::source);
+  statement.has_caught_up = has_caught_up_;
   gossip_.publish(self_, std::move(statement));
 }
 

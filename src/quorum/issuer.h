@@ -26,6 +26,8 @@ class Issuer {
   }
   // The next step states what the disk has gained, if anything, without waiting for the heartbeat.
   void look_again() { must_look_ = true; }
+  // It says so in place of its next heartbeat, or when it is challenged.
+  void note_caught_up() { has_caught_up_ = true; }
   // After a step: it has something to state, and waits for its allowance.
   bool is_about_to_speak() const { return must_speak_; }
   // Whether it needs a step when the log's durable end moves.
@@ -46,6 +48,7 @@ class Issuer {
   bool has_awaited_entry(Time now);
   // Returns whether the position has changed.
   bool refresh(Position& position, Time now);
+  void refresh_all(Time now);
   void issue(Time now);
 
   const SentinelId self_;
@@ -63,6 +66,7 @@ class Issuer {
   size_t awaited_entries_ = 0;  // since the last statement
   bool must_speak_ = true;
   bool must_look_ = false;
+  bool has_caught_up_ = false;
   RateLimit allowance_ = RateLimit::per_second(kStatementsPerS, kStatementBurst);
   Version version_;
   Time issued_at_;

@@ -100,6 +100,19 @@ size_t QuorumService::covered_since(Source source, Time time) const {
       [&](Time covered) { return covered >= time + suspended_; });
 }
 
+bool QuorumService::is_vouched_for_since(Source source, Time time) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  if (!stream) return false;
+  const SentinelTimes covered =
+      (*stream)->tracker.covered_as_of(store_, newest_as_of_, /*trusting=*/false);
+  size_t count = 0;
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    count += covered[sentinel] >= time + suspended_ &&
+             gossip_.statement(static_cast<SentinelId>(sentinel)).has_caught_up;
+  }
+  return count >= witnesses();
+}
+
 Time QuorumService::last_heard() const {
   return as_of({SentinelSet().set(), earlier_as_of_}).value_or(started_ - suspended_);
 }
@@ -159,6 +172,25 @@ Index QuorumService::logged_elsewhere_before(Source source, Time time) const {
       indexes[sentinel] = (*stream)->tracker.newest(static_cast<SentinelId>(sentinel)).last.index;
   }
   return reached_by(settings_.fault_budget + 1, indexes);
+}
+
+// More of them than may lie have come this far.
+Index QuorumService::logged_by(const StreamTracker& tracker, SentinelSet among) const {
+  std::array<Index, kMaxSentinels> indexes{};
+  for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    if (among[sentinel])
+      indexes[sentinel] = tracker.newest(static_cast<SentinelId>(sentinel)).last.index;
+  }
+  return reached_by(settings_.fault_budget + 1, indexes);
+}
+
+Index QuorumService::logged_beyond_plane(Source source) const {
+  const std::optional<Stream>* stream = streams_.find(source);
+  if (!stream) return {};
+  Index least = logged_by((*stream)->tracker, SentinelSet().set());
+  for (const SentinelSet plane : (*stream)->planes)
+    least = std::min(least, logged_by((*stream)->tracker, ~plane));
+  return least;
 }
 
 size_t QuorumService::dissenters(Source source) const {

@@ -1,6 +1,24 @@
 #include "quorum/quorum_service.h"
 
 namespace toruscast::quorum {
+namespace {
+
+// Across a side of less than 3, a plane is half of the torus or all of it, and is not listed.
+std::vector<SentinelSet> planes_through(const Settings& settings, NodeId node) {
+  const Shape& shape = settings.shape;
+  std::vector<SentinelSet> planes;
+  for (size_t axis = 0; axis < shape.axes(); ++axis) {
+    if (shape.side(axis) < 3) continue;
+    SentinelSet& plane = planes.emplace_back();
+    for (size_t sentinel = 0; sentinel < settings.sentinels.size(); ++sentinel) {
+      plane[sentinel] = shape.coordinates(settings.sentinels[sentinel].node)[axis] ==
+                        shape.coordinates(node)[axis];
+    }
+  }
+  return planes;
+}
+
+}  // namespace
 
 QuorumService::QuorumService(const Settings& settings, Store& store, Links& links,
                              QuorumOptions options, Time now)
@@ -21,7 +39,8 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
     if (settings.sentinels[sentinel].node == settings.self) self_ = sentinel;
   }
   for (const Controller& controller : settings.controllers) {
-    streams_[controller.source] = {StreamTracker(controller.source, remotes_.size())};
+    streams_[controller.source] = {StreamTracker(controller.source, remotes_.size()),
+                                   planes_through(settings, controller.node)};
   }
   if (self_) {
     issuer_.emplace(settings, *self_, store, *this, gossip_, options.era, options.has_lost_disk,
@@ -112,6 +131,7 @@ Time QuorumService::work(Time now) {
   wake = std::min(wake, update_streams(now));
   if (issuer_) wake = std::min(wake, end_doubts(now));
   if (has_work_) wake = now;
+  if (issuer_) check_caught_up(now);
   review(now);
   // The statements go first, so that a response finds the one that it names already there.
   wake = std::min(wake, spread(now));
@@ -221,8 +241,7 @@ Time QuorumService::end_doubts(Time now) {
     challenge();
   }
   const size_t count = remotes_.size();
-  const size_t sound =
-      std::min(count - settings_.sentinel_quorum + settings_.fault_budget + 1, count - 1);
+  const size_t sound = std::min(witnesses(), count - 1);
   const SentinelTimes known = times_of(known_sources_);
   const SentinelTimes known_by_sound = times_of(known_by_sound_);
   for (const Source source : issuer_->doubted()) {
@@ -279,6 +298,22 @@ Time QuorumService::step_relays(Time now) {
     wake = std::min(wake, next);
   }
   return wake;
+}
+
+// A sentinel has caught up with a stream once it is fresh, and either lacks nothing that the
+// running ones have, or is vouched for. It first gives them all time to be heard.
+void QuorumService::check_caught_up(Time now) {
+  if (now < check_caught_up_at_) return;
+  const Time recently = now - suspended_ - kFreshFor;
+  bool has_all = true;
+  for (auto& [source, stream] : streams_) {
+    const bool is_level = logged_by(stream->tracker, current_) < store_.next(source);
+    stream->has_caught_up |=
+        fresh_as_of(source) >= recently && (is_level || is_vouched_for_since(source, recently));
+    has_all &= stream->has_caught_up;
+  }
+  if (has_all) issuer_->note_caught_up();
+  check_caught_up_at_ = has_all ? Time::max() : now + kHeartbeatInterval;
 }
 
 void QuorumService::review(Time now) {

@@ -67,10 +67,12 @@ class QuorumService final : public Service, public Quorum {
   size_t size() const override { return quorum(); }
   size_t heard_since(Time time) const override;
   size_t covered_since(Source source, Time time) const override;
+  bool is_vouched_for_since(Source source, Time time) const override;
   Index held_by_quorum(Source source) const override;
   Index settled_anywhere(Source source) const override;
   Index logged_elsewhere(Source source) const override;
   Index logged_elsewhere_before(Source source, Time time) const override;
+  Index logged_beyond_plane(Source source) const override;
   size_t dissenters(Source source) const override;
   void challenge() override;
 
@@ -100,10 +102,12 @@ class QuorumService final : public Service, public Quorum {
   };
   struct Stream {
     StreamTracker tracker;
+    std::vector<SentinelSet> planes;       // those in each plane through its controller
     Index awaited;                         // the last entry that somebody waits for
     std::array<Index, 2> common_before{};  // common_end() at the last two reviews
     std::optional<Index> unsettled_after;  // at the last review, if the log had more
     int reviews_without_progress = 0;
+    bool has_caught_up = false;  // at some time in this run
   };
   // An entry that somebody waits for, and when this node first saw it unsettled.
   struct Wait {
@@ -112,10 +116,15 @@ class QuorumService final : public Service, public Quorum {
   };
 
   size_t quorum() const { return forced_quorum_.value_or(settings_.sentinel_quorum); }
+  // This many sentinels include an honest member of every quorum.
+  size_t witnesses() const {
+    return remotes_.size() - settings_.sentinel_quorum + settings_.fault_budget + 1;
+  }
   std::optional<Time> quorum_time(const SentinelTimes& times) const;
   SentinelTimes times_of(const Agreement& agreement) const;
   std::optional<Time> as_of(const Agreement& agreement) const;
   Index common_end(const StreamTracker& tracker, SentinelSet among) const;
+  Index logged_by(const StreamTracker& tracker, SentinelSet among) const;
   SentinelSet heard(Time now) const;
   bool shows_old_config(const Position& position) const;
   Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
@@ -129,6 +138,7 @@ class QuorumService final : public Service, public Quorum {
   Time end_doubts(Time now);
   Time step_relays(Time now);
   Time spread(Time now);
+  void check_caught_up(Time now);
   void review(Time now);
 
   const Settings& settings_;
@@ -165,6 +175,7 @@ class QuorumService final : public Service, public Quorum {
   std::optional<size_t> forced_quorum_;
   bool was_ever_forced_ = false;
   Time review_at_;
+  Time check_caught_up_at_ = started_ + kFreshFor;
 };
 
 }  // namespace toruscast::quorum

@@ -13,7 +13,7 @@ void version_fields(auto&& io, Version& version) {
 
 void head_fields(auto&& io, Statement& statement) {
   version_fields(io, statement.version);
-  io(Varint{statement.time_us}, statement.table, statement.anchor);
+  io(Varint{statement.time_us}, statement.table, statement.anchor, statement.has_caught_up);
 }
 
 void position_fields(auto&& io, Position& position) {

@@ -31,6 +31,7 @@ struct Statement {
   ShortDigest anchor{};  // of the heartbeats' hash chain
   // By rising source. A stream that is left out has no entry, and is not in doubt.
   std::vector<Position> positions;
+  bool has_caught_up = false;  // with every stream, at some time in this run
 };
 
 size_t most_statement_bytes(size_t positions);

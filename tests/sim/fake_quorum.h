@@ -34,6 +34,7 @@ class FakeQuorum final : public Quorum {
   size_t size() const override { return 1; }
   size_t heard_since(Time) const override { return 1; }
   size_t covered_since(Source, Time) const override { return 1; }
+  bool is_vouched_for_since(Source, Time) const override { return false; }
   Index held_by_quorum(Source source) const override {
     return settled_.value_or(logged_elsewhere(source));
   }
@@ -42,6 +43,7 @@ class FakeQuorum final : public Quorum {
   Index logged_elsewhere_before(Source source, Time time) const override {
     return time > now_ ? logged_elsewhere(source) : Index();
   }
+  Index logged_beyond_plane(Source source) const override { return logged_elsewhere(source); }
   size_t dissenters(Source) const override { return 0; }
   void challenge() override {}
 

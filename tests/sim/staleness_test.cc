@@ -76,10 +76,10 @@ class StalenessWorld : public ScriptedWorld {
 
   // What has not yet been settled shows only once the sentinels' late news of it has come. The
   // nearest three of them are themselves a few slow hops from the controller.
-  void expect_it_to_be_noticed_for_good() {
+  void expect_it_to_be_noticed_for_good(int64_t bound_ms = 2000) {
     most_behind_while_ready_ms = 0;
     run(3s);
-    EXPECT_LT(most_behind_while_ready_ms, 2500);
+    EXPECT_LT(most_behind_while_ready_ms, bound_ms);
   }
 
   void TearDown() override {
@@ -409,7 +409,7 @@ TEST_P(StalenessAfterALull, LeavesNoNodeReadyThatLacksWhatIsSettled) {
   run(7s);
   EXPECT_GT(most_behind_ms, 6 * delay / 1ms);
   EXPECT_LT(most_behind_settled_while_ready_ms, lull >= 1s ? 1000 : 2000);
-  expect_it_to_be_noticed_for_good();
+  expect_it_to_be_noticed_for_good(delay <= 200ms ? 2500 : 2000);
 }
 
 INSTANTIATE_TEST_SUITE_P(, StalenessAfterALull,
