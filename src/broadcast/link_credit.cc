@@ -12,9 +12,12 @@ constexpr size_t kMostMarks = 4 * kMarksPerWindow;
 // A link that has less under way is not full, however slow it is.
 constexpr size_t kLoadedBytes = 8 * KiB;
 // So many answers in a row that are far slower than the least, although the window is as small as
-// it can be, mean that the path has become longer.
-constexpr int kSlowAnswers = 32;
-// So do this many, over as many round trips, that differ by less than this part of their length.
+// it can be, may mean that the path has become longer. The link is then drained and timed anew,
+// or a slow one would take its own queue for the path. A queue that it shares with other links
+// stays, but seldom for so long without a break.
+constexpr int kSlowAnswers = 256;
+// The path has become longer if this many, over as many round trips, differ by less than this part
+// of their length.
 constexpr int kSteadyAnswers = 4;
 constexpr int kSteadyPart = 64;
 
@@ -52,9 +55,11 @@ Duration LinkCredit::note_round_trip(Duration round_trip, Time now) {
       round_trip > 2 * least_round_trip_.value_or(round_trip) + 4 * kTargetQueueing;
   slow_answers_ = is_slow && window_ == kLeastWindowBytes ? slow_answers_ + 1 : 0;
   if (is_steady(round_trip, now) && is_slow) least_round_trip_ = plateau_.least;
-  if (!least_round_trip_ || round_trip < *least_round_trip_ || slow_answers_ >= kSlowAnswers) {
+  if (slow_answers_ >= kSlowAnswers) {
     least_round_trip_ = round_trip;
+    if (!marks_.empty()) drain_to_ = marks_.back().sent;
   }
+  least_round_trip_ = std::min(round_trip, least_round_trip_.value_or(round_trip));
   return round_trip - *least_round_trip_;
 }
 
@@ -77,7 +82,8 @@ void LinkCredit::acknowledge(uint32_t number, Duration step_gaps, Time now) {
   const double gain = std::clamp(1.0 * (kTargetQueueing - queueing) /
                                      (queueing < kTargetQueueing ? kTargetQueueing : round_trip),
                                  -0.5, 1.0);
-  if (!std::exchange(was_blocked_, false) && gain > 0) return;
+  const bool may_grow = std::exchange(was_blocked_, false) && acknowledged_ > drain_to_;
+  if (!may_grow && gain > 0) return;
   const auto window = static_cast<double>(window_);
   window_ =
       std::clamp(static_cast<size_t>(window + gain * std::min(static_cast<double>(freed), window)),

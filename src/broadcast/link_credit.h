@@ -50,7 +50,7 @@ class LinkCredit {
   uint64_t sent() const { return sent_; }
   uint64_t acknowledged() const { return acknowledged_; }
   // planted: links-ignore-their-credit
-  bool has_credit() const { return sent_ - acknowledged_ < window_; }
+  bool has_credit() const { return sent_ - acknowledged_ < window_ && acknowledged_ >= drain_to_; }
   void note_sent(size_t bytes) { sent_ += bytes; }
   // Something is waiting for credit. Only then may the window grow.
   void note_blocked() { was_blocked_ = true; }
@@ -86,6 +86,7 @@ class LinkCredit {
   uint32_t last_number_ = 0;
   uint64_t sent_ = 0;
   uint64_t acknowledged_ = 0;
+  uint64_t drain_to_ = 0;  // nothing has credit until this much is acknowledged
   size_t window_ = kFirstWindowBytes;
   Duration last_round_trip_{};
   Duration last_queueing_{};

@@ -2,10 +2,13 @@
 
 namespace toruscast {
 
-// An honest neighbour asks only for entries that this node has decided.
+// An honest neighbour asks only for entries that this node has decided. A pull replaces an earlier
+// one for the same entry, so a pull of no bytes cancels that.
 void PullServer::receive(Port port, const Pull& pull) {
   std::vector<Wanted>& wanted = wanted_[port.value];
-  if (pull.index < context_.store.next(source_) && wanted.size() < kMaxPulls) {
+  std::erase_if(wanted, [&](const Wanted& earlier) { return earlier.index == pull.index; });
+  if (pull.from < pull.to && pull.index < context_.store.next(source_) &&
+      wanted.size() < kMaxPulls) {
     wanted.push_back({pull.index, pull.from, pull.to});
   }
 }

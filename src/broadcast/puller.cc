@@ -8,14 +8,12 @@ namespace toruscast {
 namespace {
 
 // A node stays behind for this long after the last sign of it, and does not ask a neighbour that
-// has failed it. After as long without an entry's bytes, it takes every shard however full its
-// links are.
+// has failed it. It also waits at least this long for pulls before it gives up on them.
 constexpr Duration kHold = 1s;
 // A node whose neighbours have decided this many more entries is behind, whatever holds it back.
 constexpr uint64_t kFarBehindEntries = kWindowEntries / 4;
-// A supplier may always owe this much, and one more entry. It may owe more while it answers within
-// a round trip and this time. A longer queue there would keep another supplier idle.
-constexpr size_t kLeastOwedBytes = kMaxEntryBytes;
+// A supplier may always owe one entry. It may owe more while it answers within a round trip and
+// this time. A longer queue there would keep another supplier idle.
 constexpr Duration kSupplierQueueing = 8ms;
 // More pulls for each source would only lengthen such a queue, until they were all overdue.
 constexpr size_t kPullsInAQueue = 2;
@@ -54,9 +52,14 @@ Duration Puller::timeout() const {
   return kPatience * usual_pull_time() + (is_sharing_a_queue() ? kHold : 0s);
 }
 
-bool Puller::awaits_bytes() const {
-  return starved_since_ && context_.now < *starved_since_ + (is_sharing_a_queue() ? 3 : 1) * kHold;
+// Shards would crowd the pulls out of a slow link. So it asks for them only once more suppliers
+// than may lie have had the time to fail.
+Time Puller::gives_up_at() const {
+  const int suppliers = static_cast<int>(context_.settings.fault_budget) + 1;
+  return *starved_since_ + std::max(kHold, suppliers * timeout());
 }
+
+bool Puller::awaits_bytes() const { return starved_since_ && context_.now < gives_up_at(); }
 
 TreeSet Puller::wanted_shards(bool gets_entries_whole) const {
   if (is_starved() && !awaits_bytes()) return TreeSet().set();
@@ -238,6 +241,7 @@ Time Puller::pursue(Request& request) {
     Duration& usual = context_.pull_times[request.supplier->value];
     usual = std::max<Duration>(usual, std::min(now - request.asked_at, kHold / kPatience));
     ++request.failures;
+    context_.links.send(*request.supplier, Pull{source_, request.id.index, 0, 0});
     release(request);
   }
   ask(*port, request);
@@ -301,7 +305,7 @@ std::optional<Port> Puller::choose_supplier(const Request& request, Time& wake) 
     if (is_doubtful) wake = std::min(wake, at);
     if (is_doubtful && !one_is_honest) continue;
     // A request that is overdue holds up all the others, so it does not wait for room.
-    if (!request.supplier && supplier.owed_bytes >= kLeastOwedBytes + supplier.limit_bytes) {
+    if (!request.supplier && supplier.owed_bytes > supplier.limit_bytes) {
       any_is_full |= !is_doubtful;
       continue;
     }

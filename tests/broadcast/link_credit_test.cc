@@ -1,6 +1,5 @@
 #include "broadcast/link_credit.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -157,17 +156,13 @@ TEST_F(LinkCreditTest, FollowsALinkThatSlowsDownAndSpeedsUp) {
   EXPECT_GT(saturate(100'000'000, 200us, 1s).share_of_rate, 0.9);
 }
 
-using KnownIssueOfASlowLink = LinkCreditTest;
-
-// See journal/bug-slow-links-half-used.md.
-TEST_F(KnownIssueOfASlowLink, ItsQueueIsLongerThanTheLeastWindow) {
+TEST_F(LinkCreditTest, ASlowLinkDoesNotTakeItsOwnQueueForThePath) {
   constexpr uint64_t kBytesPerS = 2'000'000;
   const Duration least_window = Duration(1s) * LinkCredit::kLeastWindowBytes / kBytesPerS;
   saturate(100'000'000, 200us, 1s);
   saturate(kBytesPerS, 200us, 2s);
   const Duration queueing = saturate(kBytesPerS, 200us, 1s).queueing;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queueing, least_window + LinkCredit::kTargetQueueing),
-                          "queueing");
+  EXPECT_LT(queueing, least_window + LinkCredit::kTargetQueueing);
 }
 
 TEST_F(LinkCreditTest, FollowsAPathThatGrowsLonger) {

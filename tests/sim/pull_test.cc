@@ -206,9 +206,8 @@ TEST_F(KnownIssueOfSlowLinks, OneSourceGetsLessThanThreeQuartersOfTheirRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered, 2 * kBytesPerS * 3 / 4), "delivered");
 }
 
-// See journal/bug-very-slow-links-wasted.md. Each source is guaranteed one such message a second,
-// and sends three. The links carry five.
-TEST(KnownIssueOfVerySlowLinks, ANodeTakesLessThanTheGuaranteedRatesOfThreeSources) {
+// Each source is guaranteed one such message a second, and sends three. The links carry five.
+TEST(VerySlowLinks, ANodeTakesTheGuaranteedRatesOfThreeSources) {
   constexpr NodeId kSlow{13};
   constexpr uint64_t kSeconds = 60;
   World world({.shape = *Shape::parse("3x3x3"), .controllers = {NodeId(0), NodeId(8), NodeId(26)}});
@@ -226,7 +225,7 @@ TEST(KnownIssueOfVerySlowLinks, ANodeTakesLessThanTheGuaranteedRatesOfThreeSourc
   uint64_t delivered = 0;
   for (Source source : world.sources()) delivered += world.machine(kSlow).delivered(source).value;
   EXPECT_EQ(world.violation(), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered, 3 * kSeconds), "delivered");
+  EXPECT_GE(delivered, 3 * kSeconds);
 }
 
 // Six shards of each entry could carry two thirds of the rate at most.
