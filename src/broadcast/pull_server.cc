@@ -26,7 +26,8 @@ Sending PullServer::send_next(Port port, Index child_next) {
     const bool is_cached = entry.use_count() > 1;
     const size_t end = std::min<size_t>(to, entry->bytes().size());
     const size_t rest = end - std::min<size_t>(from, end);
-    const size_t size = is_cached ? std::min(rest, kPieceBytes) : rest;
+    const size_t piece = std::max(kLeastPieceBytes, context_.links.credit(port).window_bytes() / 8);
+    const size_t size = is_cached ? std::min(rest, piece) : rest;
     context_.reads[port.value].spend(is_cached ? size : entry->bytes().size());
     if (size == 0) continue;
     context_.links.send(port, Pulled{source_, index, from, entry->bytes().subspan(from, size)});

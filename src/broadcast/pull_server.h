@@ -9,7 +9,8 @@ namespace toruscast {
 // slow link. The entries come from the log, under the asker's read budget.
 class PullServer {
  public:
-  static constexpr size_t kPieceBytes = 8 * KiB;
+  // A link with a wide window is quick, and gets larger pieces.
+  static constexpr size_t kLeastPieceBytes = 8 * KiB;
 
   // What is yet to be sent for one Pull.
   struct Wanted {

@@ -26,6 +26,9 @@ constexpr Duration kQuickestPull = 1ms;
 // The timeout may rest on queues that are gone by now, so the first pull does not wait for all of
 // it.
 constexpr Duration kLongestWaitForShards = 60ms;
+// A source storms if it fills the widest lane in this time. With six links that is 32 MB/s, which
+// is the peak load of a whole site.
+constexpr Duration kStormLaneTime = 128ms;
 
 }  // namespace
 
@@ -64,6 +67,8 @@ bool Puller::awaits_bytes() const { return starved_since_ && context_.now < give
 TreeSet Puller::wanted_shards(bool gets_entries_whole) const {
   if (is_starved() && !awaits_bytes()) return TreeSet().set();
   if (is_behind() || gets_entries_whole) return {};
+  // A storm would soon use up the node's cores or links, so it does not wait for that.
+  if (context_.now < storm_until_) return context_.coder.data_trees();
   // planted: a-current-node-declines-parity
   return context_.is_congested() ? context_.coder.data_trees() : TreeSet().set();
 }
@@ -78,7 +83,7 @@ bool Puller::receive(Port port, const Pulled& pulled) {
       pulled.piece.size() > request->to - request->from) {
     return false;
   }
-  std::ranges::copy(pulled.piece, request->received.begin() + request->from);
+  copy_bytes(pulled.piece, request->received.data() + request->from);
   request->from += pulled.piece.size();
   if (request->from < request->to) return false;
 
@@ -134,6 +139,10 @@ void Puller::advance() {
   for (; kept != requests_.end() && kept->id.index < next; ++kept) release(*kept);
   requests_.erase(requests_.begin(), kept);
   if (trails_by(kFarBehindEntries) || context_.settings.prefer_pull) fall_behind();
+  if (own_.decided_bytes() < lane_began_.decided_bytes + kMaxLaneBytes) return;
+  if (context_.now < lane_began_.at + kStormLaneTime)
+    storm_until_ = context_.now + 2 * kStormLaneTime;
+  lane_began_ = {own_.decided_bytes(), context_.now};
 }
 
 bool Puller::trails_by(uint64_t entries) const {
@@ -157,11 +166,24 @@ bool Puller::may_yet_be_rebuilt(const Tally::Majority& majority) const {
   return !is_behind() && majority.votes - majority.shards <= context_.coder.parity_trees();
 }
 
+// The entries that have their majorities when a wait begins all share it. If each had its own, a
+// liar that let one shard go just before each timeout would hold a storm to that pace. On full
+// links an honest tree does trail like that, and a liar that slowed the stream would end the
+// congestion.
+Time Puller::awaits_shards_since() {
+  if (shard_wait_.end <= own_.tally().next()) {
+    shard_wait_ = {own_.tally().next(), context_.now};
+    while (majority_for(shard_wait_.end)) ++shard_wait_.end;
+  }
+  return context_.is_congested() ? *starved_since_ : shard_wait_.since;
+}
+
 Time Puller::step() {
   const Time now = context_.now;
   Time wake = Time::max();
   const auto wake_by = [&](Time time) { wake = now < time ? std::min(wake, time) : wake; };
   wake_by(behind_until_);
+  wake_by(storm_until_);
   wake_by(context_.links.congested_until());
   const bool lacks_shards =
       own_.tally().is_starved() || std::ranges::any_of(spares_.active(), [](SpareFamily* spare) {
@@ -173,9 +195,10 @@ Time Puller::step() {
     return wake;
   }
   if (!starved_since_) starved_since_ = now;
+  // The queues behind a long timeout may go away, and no frame of this source would say so.
   wake_by(*starved_since_ + kHold);
-  wake_by(*starved_since_ + 3 * kHold);
-  const Time pull_at = *starved_since_ + std::min(timeout(), kLongestWaitForShards);
+  wake_by(std::min(gives_up_at(), now + kHold));
+  const Time pull_at = awaits_shards_since() + std::min(timeout(), kLongestWaitForShards);
   if (requests_.empty() && may_yet_be_rebuilt(*majority) && now < pull_at) {
     return std::min(wake, pull_at);
   }
@@ -258,7 +281,7 @@ void Puller::copy_shards(Request& request) const {
     const size_t size = std::min(shard_bytes, request.bytes - at);
     const Tally::Vote* vote = own_.tally().find(context_.coder.tree_of(row), request.id.index);
     if (vote && vote->digest == request.id.digest && vote->shard().size() == shard_bytes) {
-      std::ranges::copy(vote->shard().first(size), request.received.begin() + at);
+      copy_bytes(vote->shard().first(size), request.received.data() + at);
     } else {
       request.from = std::min<uint32_t>(request.from, at);
       request.to = at + size;

@@ -69,10 +69,12 @@ class Puller {
 
   std::optional<Tally::Majority> majority_for(Index index) const;
   bool may_yet_be_rebuilt(const Tally::Majority& majority) const;
+  Time awaits_shards_since();
   bool is_sharing_a_queue() const;
   void note_answer(Port port, const Request& request);
   Duration usual_pull_time() const;
   Duration timeout() const;
+  Time gives_up_at() const;
   Time request_entries();
   Time pursue(Request& request);
   std::optional<Port> choose_supplier(const Request& request, Time& wake);
@@ -86,6 +88,17 @@ class Puller {
   const SpareTrees& spares_;
   Time behind_until_;
   Time pulling_until_;
+  Time storm_until_;
+  // The start of the lane's worth of decided bytes that is being timed.
+  struct {
+    uint64_t decided_bytes = 0;
+    Time at;
+  } lane_began_;
+  // The entries before `end` have had their majorities since then.
+  struct {
+    Index end;
+    Time since;
+  } shard_wait_;
   std::optional<Time> starved_since_;
   bool is_short_of_suppliers_ = false;  // at the last step, all that had an entry owed their limit
   std::vector<Request> requests_;       // by index
