@@ -18,6 +18,7 @@ class HeadTracker {
   void hear(Tree tree, const RangeAdvert& extent);
   void forget(Tree tree);
   bool is_heard(Tree tree) const { return claims_[tree.value].is_heard; }
+  Index head(Tree tree) const { return claims_[tree.value].head; }
   // The tree says that it no longer keeps anything before this.
   Index floor(Tree tree) const { return claims_[tree.value].floor; }
   // The tree says that it can supply nothing before this for now.

@@ -35,9 +35,8 @@ class SpareFamily {
 
   // Opens the lanes that children need. Returns when to call it again.
   Time serve_children(Time now);
-  bool report_window(Port port, bool urgent) {
-    return trees_.report_window(port, urgent, lanes_[port.value].overdue);
-  }
+  // The entry that the parent on this port is told to be overdue, or 0.
+  Index overdue(Port port) const { return lanes_[port.value].overdue; }
 
  private:
   // A reason to be open. It lasts for a trial, and then while it is of use to most entries.

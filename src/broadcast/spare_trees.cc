@@ -85,21 +85,19 @@ void SpareTrees::close_all() {
 }
 
 // One copy must be enough to start a timer: at the edge of a stalled slab, a node may have no more.
-Time SpareTrees::open_lanes(bool awaits_bytes, Time now) {
+Time SpareTrees::open_lanes(bool is_held_up, Time now) {
   const Tally& tally = own_.tally();
   // Each timer would learn of an overload by firing, so all of them also follow the round trips.
   const Duration timeout = context_.round_trips.spare_timeout();
-  for (Port port : context_.ports) {
-    if (const auto newest = tally.newest(own_.routes().in[port.value])) {
-      timers_[port.value].watch(*newest, timeout, now);
-    }
-  }
-
   Time wake = Time::max();
-  const bool waits_for_disk = context_.store.congested(source_);
   for (Port port : context_.ports) {
     OverdueTimer& timer = timers_[port.value];
-    if (waits_for_disk || awaits_bytes) timer.stop();
+    if (is_held_up) {
+      timer.stop();
+    } else if (const auto newest = tally.newest(own_.routes().in[port.value])) {
+      timer.watch(*newest, timeout, now);
+    }
+    if (timer.deadline() == Time::max()) continue;
     if (now >= next_probe_) timer.hasten(std::max(kLongWait, timeout));
     if (const auto overdue = timer.fire(now)) {
       next_probe_ = now + kProbeInterval;

@@ -6,7 +6,7 @@
 
 namespace toruscast {
 
-Stream::Stream(Context& context, const Controller& controller, StreamAgenda& agenda)
+Stream::Stream(Context& context, const Controller& controller, Agenda::Item& agenda)
     : Flow(controller.weight),
       context_(context),
       agenda_(agenda),
@@ -17,14 +17,15 @@ Stream::Stream(Context& context, const Controller& controller, StreamAgenda& age
       limiter_(is_own() ? SourceLimiter::at_controller(controller.rate)
                         : SourceLimiter::at_neighbour(controller.rate)),
       lag_balancer_(context, controller),
-      gaps_(context, controller, own_, heads_),
+      pull_server_(context, source()),
       heads_(context.settings),
+      gaps_(context, controller, own_, heads_),
       macs_(context, controller),
       puller_(context, source(), own_, spares_),
-      pull_server_(context, source()),
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
   follow_store();
+  stir();
 }
 
 void Stream::link_down(Port port) {
@@ -41,8 +42,8 @@ void Stream::link_down(Port port) {
 
 // At the first frame that will make for a step.
 void Stream::prefetch() const {
-  if (agenda_.counted) return;
-  toruscast::prefetch(this, &macs_);
+  if (agenda_.need() != Agenda::Need::kNothing) return;
+  toruscast::prefetch(this, &heads_);
   own_.tally().prefetch();
   toruscast::prefetch(controller_);
   if (previous_) toruscast::prefetch(*previous_);
@@ -53,20 +54,21 @@ void Stream::receive(Port port, const Copy& copy) {
   if (copy.index >= next()) prefetch();
   // planted: families-share-a-tally
   ++context_.port_status[port.value].copies;
-  agenda_.counted |=
+  const bool is_counted =
       copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
+  if (is_counted) ask_for_step();
 }
 
 void Stream::receive(Port port, const Pull& pull) {
   pull_server_.receive(port, pull);
-  agenda_.counted = true;
+  ask_for_step();
 }
 
 void Stream::receive(Port port, const Pulled& pulled) {
   if (!puller_.receive(port, pulled)) return;
   own_.reconsider();
   for (SpareFamily* spare : spares_.active()) spare->trees().reconsider();
-  agenda_.counted = true;
+  ask_for_step();
 }
 
 void Stream::receive(Port port, const Retract& retract) {
@@ -75,7 +77,7 @@ void Stream::receive(Port port, const Retract& retract) {
 }
 
 // Most windows only move on, past all that there is to send, and take no step. Most extents only
-// name a new head, and take a short one.
+// name a head that the log has passed, and take none either.
 void Stream::receive(Port port, const Window& window) {
   if (window.family != kOwnFamily) {
     spares_.receive(port, window);
@@ -84,16 +86,15 @@ void Stream::receive(Port port, const Window& window) {
   ChildProgress& child = own_.relay().child(port);
   const std::tuple before(child.is_open(), child.wants_shards(), child.is_pulling());
   child.move_window(window);
-  agenda_.counted |= own_.has_next(port) || puller_.is_starved();
-  agenda_.news_for_tick = true;  // the child's extent depends on where it waits
-  agenda_.stirred |=
-      before != std::tuple(child.is_open(), child.wants_shards(), child.is_pulling());
+  if (own_.has_next(port) || puller_.is_starved()) ask_for_step();
+  agenda_.ask_for_tick();  // the child's extent depends on where it waits
+  if (before != std::tuple(child.is_open(), child.wants_shards(), child.is_pulling())) stir();
 }
 
 void Stream::receive(Port port, const RangeAdvert& told) {
-  prefetch();
   const Tree tree = routes().in[port.value];
   const Index start = heads_.start(tree);
+  const bool is_news = !heads_.is_heard(tree) || std::max(heads_.head(tree), told.head) >= next();
   const bool is_void = speaks_of_void_entries(told);
   if (port == source_port()) {
     source_range_ = is_void ? RangeAdvert{source()} : told;
@@ -104,8 +105,8 @@ void Stream::receive(Port port, const RangeAdvert& told) {
   // has lagged for long, its children know that.
   heard_of_lag_ |= !is_void && told.head >= next() &&
                    told.head - next() >= next() - next_at_tick_ && lag_balancer_.lag() < kMaxLag;
-  agenda_.counted = true;
-  agenda_.stirred |= heard_of_lag_ || port == source_port() || start != heads_.start(tree);
+  if (is_news) ask_for_step();
+  if (heard_of_lag_ || port == source_port() || start != heads_.start(tree)) stir();
 }
 
 void Stream::receive(Port port, const BackfillRequest& request) {
@@ -119,7 +120,7 @@ void Stream::receive(Port port, const BackfillReply& reply) {
 }
 
 bool Stream::vote(const Entry& entry) {
-  agenda_.counted |= own_.add_certified_vote(entry);
+  if (own_.add_certified_vote(entry)) ask_for_step();
   return has_voted(entry.index());
 }
 
@@ -130,7 +131,7 @@ bool Stream::has_voted(Index index) const {
 
 void Stream::set_committed(Index index) {
   committed_ = index;
-  agenda_.news_for_tick |= committed_ >= next();
+  if (committed_ >= next()) agenda_.ask_for_tick();
 }
 
 bool Stream::has_next(Port port) const {
@@ -143,7 +144,7 @@ bool Stream::has_next(Port port) const {
 // The source's own trees go first, so a spare wins only where they really fall short.
 bool Stream::send_next(Port port) {
   const auto was_sent = [this](Sending outcome) {
-    agenda_.blocked |= outcome == Sending::kLater;
+    if (outcome == Sending::kLater) ask_for_step();
     return outcome == Sending::kSent;
   };
   // planted: undecided-copy-passed-on-in-another-family
@@ -155,7 +156,10 @@ bool Stream::send_next(Port port) {
 }
 
 EntryPtr Stream::decide() {
-  if (context_.store.congested(source())) return nullptr;
+  yields_ = waits_for_disk_ = false;
+  if (!own_.tally().may_decide() && spares_.active().empty()) return nullptr;
+  waits_for_disk_ = context_.store.congested(source());
+  if (waits_for_disk_) return nullptr;
   // A controller needs its neighbours, so they never keep it waiting. And an entry whose bytes are
   // being pulled is seen through, or the wait would count against its suppliers.
   yields_ = !is_own() && !source_port() && !own_.tally().is_starved() && lag_balancer_.must_wait();
@@ -234,7 +238,7 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   for (Port port : context_.ports) {
     if (!outvoted[routes().in[port.value].value] || may_be_left_over) continue;
     ++context_.port_status[port.value].bad_copies;
-    stats_.note_outvoted(port);
+    stats_.note_outvoted(port, context_.now);
   }
   if (source_port()) compare_with_staged(*entry);
   spares_.decided(*entry, by, context_.now);
@@ -242,6 +246,7 @@ void Stream::accept(const EntryPtr& entry, Family by) {
   if (entry->header().marks & Header::kBacklogged) puller_.fall_behind();
   context_.store.append(entry);
   gaps_.note_decided();
+  stats_.note_progress(context_.now);
   follow_store();
   lag_balancer_.note_decided(*entry, is_outpaced());
 }
@@ -279,6 +284,7 @@ void Stream::follow_store() {
     own_.pass_gap(stored);
     spares_.pass_gap(stored, context_.now);
     lag_balancer_.note_gap();
+    stats_.note_progress(context_.now);
     stats_.note_lag(context_.now, 0);
     stir();
   }
@@ -288,11 +294,11 @@ void Stream::follow_store() {
   waiting_since_.reset();
   objection_.clear();
   of_another_history_.reset();
-  agenda_.counted = true;
+  ask_for_step();
 }
 
 void Stream::set_lane_bytes(size_t bytes) {
-  agenda_.stirred |= bytes != own_.tally().lane_bytes();
+  if (bytes != own_.tally().lane_bytes()) stir();
   own_.set_lane_bytes(bytes);
 }
 

@@ -1,6 +1,7 @@
 // One source's stream at one node: copies in, a majority, the log, copies out.
 #pragma once
 
+#include "broadcast/agenda.h"
 #include "broadcast/backfill.h"
 #include "broadcast/gap_policy.h"
 #include "broadcast/head_tracker.h"
@@ -14,23 +15,11 @@
 
 namespace toruscast {
 
-// Why a stream needs a step. The node keeps these side by side, so that it does not even touch the
-// streams that are idle.
-struct StreamAgenda {
-  bool counted = false;  // a copy, or an entry: the common case, which takes only a short step
-  bool stirred = true;   // anything else
-  bool blocked = false;  // it waits for an allowance or a read
-  bool news_for_tick = false;
-  Time wake_at = Time::max();
-
-  bool is_due(Time now, bool tick) const {
-    return counted || stirred || blocked || now >= wake_at || (tick && news_for_tick);
-  }
-};
-
+// A step decides what it can and keeps the windows open. All else is the review, which weighs the
+// extents, pulls, skips and backfills. A stream that keeps up has one only at a tick.
 class Stream final : public Flow {
  public:
-  Stream(Context& context, const Controller& controller, StreamAgenda& agenda);
+  Stream(Context& context, const Controller& controller, Agenda::Item& agenda);
   Stream(const Stream&) = delete;
 
   const Controller& controller() const { return controller_; }
@@ -96,7 +85,7 @@ class Stream final : public Flow {
   void note_pause(Time now, Duration pause);
 
   // A step is: decide() while it can, report(), and then have the scheduler wake it.
-  void stir() { agenda_.stirred = true; }
+  void stir() { agenda_.ask(Agenda::Need::kReview); }
   // Tells the neighbours of its window and extent: at once if they wait for it, else on a `tick`.
   void report(Time now, bool tick);
   bool has_next(Port port) const override;
@@ -120,6 +109,7 @@ class Stream final : public Flow {
   bool is_own() const { return controller_.node == context_.settings.self; }
   Tree source_tree() const { return routes().in[source_port()->value]; }
   const Routes& routes() const { return own_.routes(); }
+  void ask_for_step() { agenda_.ask(Agenda::Need::kStep); }
   void prefetch() const;
   EntryPtr decide_by(TreeFamily& family);
   Result<> check(const Entry& entry);
@@ -128,14 +118,17 @@ class Stream final : public Flow {
   void follow_store();
 
   // In stream_report.cc.
+  bool keeps_up() const;
+  void review(Time now, bool tick);
   bool is_outpaced() const;
   bool choose_demand();
   void weigh_source_range();
   void track_head(Time now);
   void mind_retention(Time now);
-  void wake_by(Time time) { agenda_.wake_at = std::min(agenda_.wake_at, time); }
+  void review_by(Time time) { review_at_ = std::min(review_at_, time); }
   bool has_room(Port port);
   void report_windows(Port port, bool tick);
+  void report_window(TreeFamily& family, Port port, bool urgent, Index overdue = {});
   void report_range(Port port, bool tick);
   RangeAdvert range_for(Port port) const;
   bool speaks_of_void_entries(const RangeAdvert& extent) const;
@@ -147,10 +140,9 @@ class Stream final : public Flow {
   bool next_is_credible() const;
   std::optional<Undecided> undecided(Time now) const;
 
-  // Every entry touches the members from here to `heads_` inclusive, so prefetch() asks for
-  // them.
+  // Every entry touches the members from here to `heads_`, so prefetch() asks for them.
   Context& context_;
-  StreamAgenda& agenda_;
+  Agenda::Item& agenda_;
   const Controller& controller_;
   const Source source_;
   TreeFamily own_;
@@ -164,8 +156,10 @@ class Stream final : public Flow {
   // The last entry had come whole from the controller, so the next will probably need no shards.
   bool had_it_staged_ = false;
   std::pair<TreeSet, bool> demand_{TreeSet().set(), false};  // and whether it is pulling
+  bool kept_up_ = false;                                     // at the last step
+  Time review_at_ = Time::max();
   Index floor_at_report_;
-  Index windows_seen_at_;
+  Index next_at_report_;
   Index next_at_tick_;
   bool heard_of_lag_ = false;  // since the last report, a tree has named a head far past the log
 
@@ -177,14 +171,15 @@ class Stream final : public Flow {
   Index long_committed_;
   std::optional<Time> waiting_since_;  // for next(), which somebody has spoken of
   bool yields_ = false;  // at the last try it decided nothing, in favour of a source further behind
+  bool waits_for_disk_ = false;  // the same, because its share of the log's backlog is full
   LagBalancer lag_balancer_;
   std::string objection_;  // to the majority's entry at next()
   StreamStats stats_;
-  GapPolicy gaps_;
+  PullServer pull_server_;
   HeadTracker heads_;
+  GapPolicy gaps_;
   MacTree macs_;
   Puller puller_;
-  PullServer pull_server_;
 
   struct Advertised {
     std::optional<RangeAdvert> extent;

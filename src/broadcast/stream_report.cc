@@ -19,38 +19,54 @@ constexpr int kMostHeadChangesPerTick = 2;
 
 // Most steps follow a copy, and then there is nothing to tell unless an entry has been decided.
 void Stream::report(Time now, bool tick) {
-  const bool woke = now >= std::exchange(agenda_.wake_at, Time::max());
-  agenda_.blocked = false;
-  if (tick) long_committed_ = std::exchange(committed_at_tick_, committed_);
-  track_head(now);
-  stats_.date(now, next(), is_owed());
-  lag_balancer_.track(next(), heads_.head());
-  const bool lags = lag_balancer_.lag() >= kMaxLag || heads_.head() >= next() + kWindowEntries;
-  stats_.note_lag(now, lags ? lag_entries() : 0);
-  const Index floor = context_.store.floor(source());
-  const bool extent_has_moved = std::exchange(floor_at_report_, floor) != floor;
-  if (is_outpaced()) puller_.fall_behind();
-  wake_by(puller_.step());
+  bool in_full = agenda_.take(now) == Agenda::Need::kReview || tick;
+  if (!waiting_since_ && window_open_ && !own_.tally().empty()) waiting_since_ = now;
+  if (in_full || !kept_up_ || !keeps_up()) review(now, tick);
+  const bool has_moved = std::exchange(next_at_report_, next()) != next();
+  if (has_moved || !kept_up_) {
+    const Index floor = context_.store.floor(source());
+    in_full |= std::exchange(floor_at_report_, floor) != floor;
+  }
   const bool demand_has_changed = choose_demand();
-  if (window_open_) wake_by(spares_.open_lanes(yields_ || puller_.awaits_bytes(), now));
-  const bool in_full = std::exchange(agenda_.stirred, false) || tick || woke || extent_has_moved;
-  const bool windows_have_moved = std::exchange(windows_seen_at_, next()) != next() ||
-                                  demand_has_changed || !spares_.active().empty();
-  agenda_.counted = yields_ || context_.store.congested(source());  // then decide() has not looked
-  agenda_.news_for_tick = !in_full || committed_ >= next();
+  const bool is_held_up = yields_ || waits_for_disk_;  // then decide() has not looked
+  if (is_held_up) ask_for_step();
+  if (window_open_) {
+    agenda_.wake_by(spares_.open_lanes(is_held_up || (!kept_up_ && puller_.awaits_bytes()), now));
+  }
+  agenda_.wake_by(review_at_);
+  if (!tick || committed_ >= next()) agenda_.ask_for_tick();
   if (in_full) {
-    wake_by(backfill_.step(now));
-    agenda_.stirred = backfill_.is_busy();
-  } else if (!windows_have_moved) {
+    agenda_.wake_by(backfill_.step(now));
+    if (backfill_.is_busy()) stir();
+  } else if (!has_moved && !demand_has_changed && spares_.active().empty()) {
     return;
   }
   for (Port port : context_.ports) {
     if (!context_.port_status[port.value].up) continue;
     report_windows(port, tick);
-    if (in_full && has_room(port)) report_range(port, tick);
+    if (in_full) report_range(port, tick);
   }
   heard_of_lag_ = false;
   if (tick) next_at_tick_ = next();
+}
+
+// Its own trees bring all that it needs, and it lacks nothing that the extents have named.
+bool Stream::keeps_up() const {
+  return heads_.head() < next() && !is_after_gap() && !own_.tally().is_starved() &&
+         spares_.active().empty() && !puller_.is_pulling() && !context_.is_congested();
+}
+
+void Stream::review(Time now, bool tick) {
+  review_at_ = Time::max();
+  if (tick) long_committed_ = std::exchange(committed_at_tick_, committed_);
+  track_head(now);
+  stats_.date(now, is_owed());
+  lag_balancer_.track(next(), heads_.head());
+  const bool lags = lag_balancer_.lag() >= kMaxLag || heads_.head() >= next() + kWindowEntries;
+  stats_.note_lag(now, lags ? lag_entries() : 0);
+  if (is_outpaced()) puller_.fall_behind();
+  review_by(puller_.step());
+  kept_up_ = keeps_up();
 }
 
 // A parent that has trimmed the start of the window can send nothing, and hears as soon as it can
@@ -59,13 +75,18 @@ void Stream::report_windows(Port port, bool tick) {
   const Tree tree = routes().in[port.value];
   const Index start = heads_.start(tree);
   const bool urgent = tick || (own_.reported_next(port) < start && start <= next());
-  if (has_room(port)) agenda_.news_for_tick |= !own_.report_window(port, urgent);
+  report_window(own_, port, urgent);
   // A node that is short of room may open the spares in vain, so it takes only their votes.
   const TreeSet for_spares = demand_.first.all() ? demand_.first : TreeSet();
   for (SpareFamily* spare : spares_.active()) {
     spare->trees().set_demand(for_spares, /*is_pulling=*/false);
-    if (has_room(port)) agenda_.news_for_tick |= !spare->report_window(port, urgent);
+    report_window(spare->trees(), port, urgent, spare->overdue(port));
   }
+}
+
+void Stream::report_window(TreeFamily& family, Port port, bool urgent, Index overdue) {
+  if (family.owes_window(port, urgent, overdue) && has_room(port))
+    family.send_window(port, overdue);
 }
 
 // Its links are full, and it has lagged for a while behind more neighbours than may lie.
@@ -86,7 +107,7 @@ bool Stream::choose_demand() {
 // If not, it tries again at the next step.
 bool Stream::has_room(Port port) {
   const bool has_room = context_.links.has_room(port);
-  agenda_.stirred |= !has_room;
+  if (!has_room) stir();
   return has_room;
 }
 
@@ -98,7 +119,6 @@ void Stream::report_range(Port port, bool tick) {
   if (!relay().child(port).is_open() || (is_own() && window_open_)) return;
   auto& [told, changes_since_tick] = advertised_[port.value];
   if (tick) changes_since_tick = 0;
-  agenda_.news_for_tick |= !tick;
 
   const bool is_due =
       tick || !told ||
@@ -107,6 +127,7 @@ void Stream::report_range(Port port, bool tick) {
 
   RangeAdvert extent = range_for(port);
   if (told && (is_due ? extent.fields() == told->fields() : extent.head == told->head)) return;
+  if (!has_room(port)) return;
   if (!is_due) ++changes_since_tick;
   told = extent;
   context_.links.send(port, extent);
@@ -173,7 +194,7 @@ void Stream::track_head(Time now) {
     waiting_since_ = now;
   }
   mind_retention(now);
-  if (next() > heads_.head() && !is_after_gap()) wake_by(gaps_.note_level(now));
+  if (next() > heads_.head() && !is_after_gap()) review_by(gaps_.note_level(now));
 }
 
 void Stream::mind_retention(Time now) {
@@ -183,7 +204,7 @@ void Stream::mind_retention(Time now) {
     return gaps_.rest();
   }
   const GapPolicy::Outcome outcome = gaps_.step(now, *waiting_since_, is_after_gap());
-  wake_by(outcome.wake_at);
+  review_by(outcome.wake_at);
   if (outcome.has_moved) follow_store();
 }
 

@@ -11,20 +11,20 @@ namespace toruscast {
 // When things last happened to one stream. It is for its status, and steers no delivery.
 class StreamStats {
  public:
-  void note_outvoted(Port port) { undated_.set(port.value); }
+  void note_outvoted(Port port, Time now) { outvoted_until_[port.value] = now + kLately; }
 
-  // At each step. `is_owed` says that the entry at `next` is known to exist.
-  void date(Time now, Index next, bool is_owed) {
-    if (next_ && next != *next_) moved_at_ = now;
-    if (next != next_ || !is_owed) owed_since_.reset();
-    if (is_owed && !owed_since_) owed_since_ = now;
-    next_ = next;
-    for (size_t port = 0; undated_.any(); undated_.reset(port++)) {
-      if (undated_[port]) outvoted_until_[port] = now + kLately;
-    }
+  void note_progress(Time now) {
+    moved_at_ = now;
+    owed_since_.reset();
   }
 
-  // At each step, with 0 while the stream counts as caught up.
+  // At each review. `is_owed` says that the next entry is known to exist.
+  void date(Time now, bool is_owed) {
+    if (!is_owed) owed_since_.reset();
+    if (is_owed && !owed_since_) owed_since_ = now;
+  }
+
+  // At each review, with 0 while the stream counts as caught up.
   void note_lag(Time now, uint64_t entries) {
     if (entries == 0) {
       older_lag_ = newer_lag_ = std::nullopt;
@@ -58,12 +58,10 @@ class StreamStats {
     uint64_t entries;
   };
 
-  std::optional<Index> next_;
   std::optional<Time> moved_at_;
   std::optional<Time> owed_since_;
   std::optional<Lag> older_lag_;
   std::optional<Lag> newer_lag_;
-  std::bitset<kMaxLinks> undated_;
   std::array<Time, kMaxLinks> outvoted_until_{};
 };
 

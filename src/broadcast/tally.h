@@ -72,6 +72,8 @@ class Tally {
     size_t shards;  // of those votes. They may be false
   };
   std::optional<Majority> majority_for(Index index) const;
+  // A quick test, which is false only if majority_entry() would find nothing new.
+  bool may_decide() const { return news_ && (starved_ || votes_.size() >= majority_); }
   // The next call of majority_entry() has another entry to offer.
   void reconsider() { news_ = true; }
   // The entry at next(), if a strict majority of the trees agree on it. Asked again, it answers

@@ -112,31 +112,38 @@ size_t TreeFamily::unreported_limit() const {
                   lane_bytes - lane_cost(context_.coder.shard_bytes(kMaxEntryBytes)));
 }
 
-bool TreeFamily::report_window(Port port, bool urgent, Index overdue) {
-  Parent& parent = parents_[port.value];
-  Window& told = parent.told;
-  const Index next = tally_.next();
-  if (std::exchange(parent.must_start_over, false) && told.lane_bytes > 0) {
-    context_.links.send(port, told = {source_, next, 0, id_});
-  }
-  if (!parent.open) return true;
-
+Window TreeFamily::window_for(Port port, Index overdue) const {
   const auto lane_bytes = static_cast<uint32_t>(tally_.lane_bytes());
   const bool votes_only = !wanted_shards_[routes_.in[port.value].value];
-  if (told.lane_bytes == lane_bytes && told.overdue == overdue && told.votes_only == votes_only &&
-      told.pulling == is_pulling_) {
-    if (told.next == next) return true;
-    if (!urgent && !parent.is_waiting && !relay_.child(port).is_pulling() &&
-        next - told.next < kWindowEntries / 4 &&
-        decided_bytes_ - parent.decided_bytes < unreported_limit()) {
-      return false;
-    }
+  return {source_, tally_.next(), lane_bytes, id_, overdue, votes_only, is_pulling_};
+}
+
+bool TreeFamily::owes_window(Port port, bool urgent, Index overdue) const {
+  const Parent& parent = parents_[port.value];
+  const Window& told = parent.told;
+  if (parent.must_start_over && told.lane_bytes > 0) return true;
+  if (!parent.open) return false;
+
+  const Window window = window_for(port, overdue);
+  if (told.lane_bytes != window.lane_bytes || told.overdue != window.overdue ||
+      told.votes_only != window.votes_only || told.pulling != window.pulling) {
+    return true;
   }
-  context_.links.send(port,
-                      told = {source_, next, lane_bytes, id_, overdue, votes_only, is_pulling_});
+  if (told.next == window.next) return false;
+  return urgent || parent.is_waiting || relay_.child(port).is_pulling() ||
+         window.next - told.next >= kWindowEntries / 4 ||
+         decided_bytes_ - parent.decided_bytes >= unreported_limit();
+}
+
+void TreeFamily::send_window(Port port, Index overdue) {
+  Parent& parent = parents_[port.value];
+  if (std::exchange(parent.must_start_over, false) && parent.told.lane_bytes > 0) {
+    context_.links.send(port, parent.told = {source_, tally_.next(), 0, id_});
+  }
+  if (!parent.open) return;
+  context_.links.send(port, parent.told = window_for(port, overdue));
   parent.decided_bytes = decided_bytes_;
   parent.is_waiting = false;
-  return true;
 }
 
 }  // namespace toruscast

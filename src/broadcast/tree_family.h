@@ -49,9 +49,10 @@ class TreeFamily {
   // The stream goes on at `next`, past entries that will not be decided here.
   void pass_gap(Index next);
 
-  // Tells the parent of its window, at once if it is `urgent` or the parent may be waiting for it.
-  // False if there is news that it has held back.
-  bool report_window(Port port, bool urgent, Index overdue = {});
+  // Whether the parent must hear of its window now: the terms have changed, or the window has moved
+  // and that is `urgent` or the parent may be waiting for it.
+  bool owes_window(Port port, bool urgent, Index overdue) const;
+  void send_window(Port port, Index overdue);
   bool is_reported_open(Port port) const { return parents_[port.value].told.lane_bytes > 0; }
   Index reported_next(Port port) const { return parents_[port.value].told.next; }
 
@@ -69,6 +70,7 @@ class TreeFamily {
 
   Tally::Verdict count(Tree tree, const Copy& copy, bool certified);
   size_t unreported_limit() const;
+  Window window_for(Port port, Index overdue) const;
 
   Context& context_;
   const Source source_;

@@ -15,8 +15,6 @@
 namespace toruscast {
 namespace {
 
-// How often the neighbours hear news that nobody is waiting for.
-constexpr Duration kTick = 200ms;
 // A step this much later than asked for means that the node was paused. It always asks for one.
 constexpr Duration kOverslept = 500ms;
 constexpr Duration kLongestRest = 1s;
@@ -51,7 +49,7 @@ struct Node::Parts {
   bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
   Context context;
-  std::vector<StreamAgenda> agendas;  // in the order of `streams`
+  Agenda agenda;  // in the order of `streams`
   SourceMap<std::optional<Stream>> streams_by_source;
   std::vector<Stream*> streams;                                // in the order of their sources
   std::array<std::unique_ptr<Acceptor>, kMaxLinks> acceptors;  // by port, if it has a controller
@@ -60,11 +58,9 @@ struct Node::Parts {
   std::vector<IdSync> id_syncs;  // for its own source, and for each neighbouring controller
   std::optional<Readiness> readiness;
 
-  WindowAllocator shares;  // in the order of `streams`
-  size_t tally_room = 0;   // when the tallies were last added up
-  size_t turn = 0;
+  WindowAllocator shares;   // in the order of `streams`
+  size_t tally_room = 0;    // when the tallies were last added up
   bool wake_again = false;  // a stream has news that it may have been passed over for
-  Time next_tick;
   Time wake_at;
   uint64_t damage_events = 0;  // of the store, as of the last step
 
@@ -83,20 +79,19 @@ struct Node::Parts {
 
 Node::Parts::Parts(Settings settings, Store& store, Links& links, Time now)
     : context(std::move(settings), store, links, now),
+      agenda(context.settings.controllers.size(), now),
       shares(context.settings.controllers.size(), context.settings.least_lane_bytes(),
              context.settings.tally_bytes / context.ports.size()),
-      next_tick(now),
       wake_at(now) {
   std::vector<Source> sources;
   for (const Controller& controller : context.settings.controllers)
     sources.push_back(controller.source);
   std::ranges::sort(sources);
-  agendas.resize(sources.size());
   streams.resize(sources.size());
   for (const Controller& controller : context.settings.controllers) {
     const size_t place = std::ranges::lower_bound(sources, controller.source) - sources.begin();
     Stream& stream =
-        streams_by_source[controller.source].emplace(context, controller, agendas[place]);
+        streams_by_source[controller.source].emplace(context, controller, agenda.item(place));
     streams[place] = &stream;
     if (controller.node == context.settings.self) {
       proposer = std::make_unique<Proposer>(context, stream, now);
@@ -189,7 +184,8 @@ void Node::Parts::decide(size_t place) {
   Stream& stream = *streams[place];
   const uint64_t before = stream.decided_bytes();
   while (stream.decide()) continue;
-  if (!shares.note(place, stream.decided_bytes() - before)) return;
+  const uint64_t decided = stream.decided_bytes() - before;
+  if (decided == 0 || !shares.note(place, decided)) return;
   for (size_t i = 0; i < streams.size(); ++i) streams[i]->set_lane_bytes(shares.bytes(i));
   wake_again = true;
 }
@@ -214,26 +210,16 @@ void Node::Parts::bound_tallies() {
 }
 
 Time Node::Parts::step_streams(Time now) {
-  const bool tick = now >= next_tick;
-  if (tick) next_tick = now + kTick;
-
-  for (size_t i = 0; i < streams.size(); ++i) {
-    const size_t place = (turn + i) % streams.size();
-    if (!agendas[place].is_due(now, tick)) continue;
+  agenda.run(now, [&](size_t place, bool is_tick) {
     Stream& stream = *streams[place];
     decide(place);
-    stream.report(now, tick);
+    stream.report(now, is_tick);
     context.links.wake(stream);
     if (const auto port = stream.source_port()) wake_acceptor(*port);
-  }
-  ++turn;
+  });
   send_flows();
-
-  Time wake = std::exchange(wake_again, false) ? now : Time::max();
-  for (const StreamAgenda& agenda : agendas) {
-    wake = std::min({wake, agenda.wake_at, agenda.news_for_tick ? next_tick : wake});
-  }
-  return wake;
+  const Time wake = agenda.prune();
+  return std::exchange(wake_again, false) ? now : wake;
 }
 
 void Node::Parts::begin_step(Time now) {
@@ -431,9 +417,8 @@ void Node::relay(Time now) {
     Acceptor* acceptor = parts.acceptors[port.value].get();
     if (acceptor && now >= parts.acceptors_idle_until[port.value]) acceptor->cast_votes();
   }
-  for (size_t place = 0; place < parts.streams.size(); ++place) {
-    if (parts.agendas[place].counted) parts.context.links.wake(*parts.streams[place]);
-  }
+  parts.agenda.for_each_asking(
+      [&](size_t place) { parts.context.links.wake(*parts.streams[place]); });
   parts.send_flows();
 }
 

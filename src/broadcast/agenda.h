@@ -1,0 +1,113 @@
+// Which streams need a step, so that a turn does not even look at those that are idle.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+
+namespace toruscast {
+
+class Agenda {
+ public:
+  // What one stream needs. Each need includes those before it.
+  enum class Need : uint8_t {
+    kNothing,
+    kStep,    // a copy or an entry has come, or a frame waits for an allowance or a read
+    kReview,  // anything else has happened
+  };
+
+  // One stream's line in the agenda.
+  class Item {
+   public:
+    explicit Item(Agenda& agenda) : agenda_(agenda) {}
+
+    Need need() const { return need_; }
+    void ask(Need need) {
+      need_ = std::max(need_, need);
+      enlist();
+    }
+    void wake_by(Time time) {
+      wake_at_ = std::min(wake_at_, time);
+      if (time != Time::max()) enlist();
+    }
+    // It has news that nobody is waiting for.
+    void ask_for_tick() { wants_tick_ = agenda_.wants_tick_ = true; }
+    // Its step has come. Returns what that must do, and forgets the need and the timer.
+    Need take(Time now) {
+      const Need need = std::exchange(need_, Need::kNothing);
+      return now >= std::exchange(wake_at_, Time::max()) ? Need::kReview : need;
+    }
+
+   private:
+    friend class Agenda;
+    void enlist() {
+      if (!std::exchange(is_listed_, true)) agenda_.listed_.push_back(this);
+    }
+
+    Agenda& agenda_;
+    Time wake_at_ = Time::max();
+    Need need_ = Need::kNothing;
+    bool wants_tick_ = false;
+    bool is_listed_ = false;
+  };
+
+  // How often the neighbours hear news that nobody is waiting for.
+  static constexpr Duration kTick = 200ms;
+
+  Agenda(size_t streams, Time now) : items_(streams, Item(*this)), next_tick_(now) {}
+  Agenda(const Agenda&) = delete;
+
+  Item& item(size_t place) { return items_[place]; }
+
+  // Calls `visit(place)` for each stream that has asked for a step.
+  void for_each_asking(const auto& visit) const {
+    for (const Item* item : listed_) {
+      if (item->need_ != Need::kNothing) visit(place_of(*item));
+    }
+  }
+
+  // Calls `step(place, is_tick)` for each stream that is due. They take turns at going first, since
+  // they compete for the disk. One that asks during another's step may be left for the next call.
+  void run(Time now, const auto& step) {
+    const bool is_tick = now >= next_tick_;
+    if (is_tick) begin_tick(now);
+    const size_t count = listed_.size();
+    ++turn_;
+    for (size_t i = 0; i < count; ++i) {
+      const Item& item = *listed_[(turn_ + i) % count];
+      if (item.need_ != Need::kNothing || now >= item.wake_at_) step(place_of(item), is_tick);
+    }
+  }
+
+  // Drops the streams that have become idle. Returns when the next timer or tick is due.
+  Time prune() {
+    Time wake_at = wants_tick_ ? next_tick_ : Time::max();
+    std::erase_if(listed_, [&](Item* item) {
+      wake_at = std::min(wake_at, item->wake_at_);
+      item->is_listed_ = item->need_ != Need::kNothing || item->wake_at_ != Time::max();
+      return !item->is_listed_;
+    });
+    return wake_at;
+  }
+
+ private:
+  size_t place_of(const Item& item) const { return &item - items_.data(); }
+
+  void begin_tick(Time now) {
+    next_tick_ = now + kTick;
+    if (!std::exchange(wants_tick_, false)) return;
+    for (Item& item : items_) {
+      if (std::exchange(item.wants_tick_, false)) item.ask(Need::kReview);
+    }
+  }
+
+  std::vector<Item> items_;
+  std::vector<Item*> listed_;  // every item that has a need or a timer
+  Time next_tick_;
+  size_t turn_ = 0;
+  bool wants_tick_ = false;  // some item does
+};
+
+}  // namespace toruscast
