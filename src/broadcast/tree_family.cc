@@ -130,7 +130,8 @@ bool TreeFamily::owes_window(Port port, bool urgent, Index overdue) const {
     return true;
   }
   if (told.next == window.next) return false;
-  return urgent || parent.is_waiting || relay_.child(port).is_pulling() ||
+  const ChildProgress& child = relay_.child(port);
+  return urgent || parent.is_waiting || (child.is_pulling() && child.next() < window.next) ||
          window.next - told.next >= kWindowEntries / 4 ||
          decided_bytes_ - parent.decided_bytes >= unreported_limit();
 }

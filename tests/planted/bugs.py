@@ -25,7 +25,7 @@ BUGS = {
          "const Tree tree = spare.trees().routes().in[port.value]; "
          "if (spare.trees().id() == copy.family && spare.trees().is_open(port) && "
          "routes().in[own.value] == tree && !own_.tally().find(tree, copy.index)) "
-         "agenda_.counted |= own_.receive(own, copy); }"),
+         "if (own_.receive(own, copy)) ask_for_step(); }"),
     ],
     "undecided-copy-passed-on-in-another-family": [
         ("return was_sent(spare->trees().send_next(port));",
