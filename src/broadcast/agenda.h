@@ -74,9 +74,10 @@ class Agenda {
     const bool is_tick = now >= next_tick_;
     if (is_tick) begin_tick(now);
     const size_t count = listed_.size();
-    ++turn_;
+    std::ranges::sort(listed_, {}, [this](const Item* item) { return place_of(*item) - first_; });
+    if (++first_ >= items_.size()) first_ = 0;
     for (size_t i = 0; i < count; ++i) {
-      const Item& item = *listed_[(turn_ + i) % count];
+      const Item& item = *listed_[i];
       if (item.need_ != Need::kNothing || now >= item.wake_at_) step(place_of(item), is_tick);
     }
   }
@@ -106,7 +107,7 @@ class Agenda {
   std::vector<Item> items_;
   std::vector<Item*> listed_;  // every item that has a need or a timer
   Time next_tick_;
-  size_t turn_ = 0;
+  size_t first_ = 0;         // the place that goes first in the next run
   bool wants_tick_ = false;  // some item does
 };
 
