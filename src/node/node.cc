@@ -45,7 +45,6 @@ struct Node::Parts {
   void date_writes(Time now);
   void notice_damage();
   Duration disk_wait(Time now) const;
-  void judge_own_source(Status& status) const;
   bool has_overslept(Time now) const { return now > wake_at + kOverslept; }
 
   Context context;
@@ -267,30 +266,6 @@ Duration Node::Parts::disk_wait(Time now) const {
   return other >= kDiskHung ? std::max(commit, other) : commit;
 }
 
-// A controller can publish only once its recovery is over, and only while a majority of its
-// neighbours follow it.
-void Node::Parts::judge_own_source(Status& status) const {
-  SourceStatus& own = *std::ranges::find(status.sources, proposer->source(), &SourceStatus::source);
-  const Replicator* replicator = proposer->replicator();
-  if (replicator) status.locked_neighbours = replicator->locked();
-  if (auto obstacle = proposer->obstacle()) {
-    const State state = proposer->is_forked() ? State::kForked : State::kRecovering;
-    if (own.state == State::kReady) own.state = state;
-    return status.worsen(state, std::move(*obstacle));
-  }
-  if (auto missing = proposer->obstacle_to_ids())
-    status.worsen(State::kRecovering, std::move(*missing));
-  const size_t following = std::ranges::count_if(context.ports, [&](Port port) {
-    return replicator && replicator->is_followed_by(port) &&
-           context.round_trips.delay(port) < kMaxLag;
-  });
-  if (following < context.settings.shape.majority()) {
-    own.state = std::max(own.state, State::kCatchingUp);
-    status.worsen(State::kCatchingUp,
-                  "too few of this controller's neighbours have lately answered it");
-  }
-}
-
 Node::Node(Settings settings, Store& store, Links& links, Time now)
     : parts_(std::make_unique<Parts>(std::move(settings), store, links, now)) {}
 
@@ -488,7 +463,7 @@ Status Node::status(Time now) const {
     if (auto advice = port ? parts.acceptors[port->value]->obstacle() : std::nullopt)
       parts.readiness->judge_abstention(status, place, std::move(*advice), now);
   }
-  if (parts.proposer) parts.judge_own_source(status);
+  if (parts.proposer) parts.readiness->judge_controller(status, *parts.proposer);
   for (Port port : parts.context.ports) {
     status.ports.push_back(parts.context.port_status[port.value]);
     status.ports.back().bad_frames_lately = now < parts.bad_frames[port.value].lately_until;
