@@ -44,6 +44,7 @@ Index Readiness::known_end(Track& track, Time now) const {
   const Quorum& quorum = *context_.quorum;
   const Source source = stream.source();
   const Index logged = quorum.logged_elsewhere_before(source, now + kMaxLag);
+  // planted: a-cut-off-plane-keeps-nodes-unready
   const Index spread = logged < stream.next() ? logged : quorum.logged_beyond_plane(source);
   if (spread > std::exchange(track.spread, spread)) track.spread_at = now;
   if (stream.has_moved_since(now - kStoppedAfter)) return std::max(logged, stream.head());

@@ -85,6 +85,7 @@ void ChallengeRelay::receive(Port port, const Response& response) {
   const std::optional<ShortDigest> root =
       follow_path(response.token, response.path, distance_ + (kDetourSteps << 2 * doublings_));
   if (!root) return;
+  // planted: responses-are-not-checked
   if (!checker_.check(port, sentinel_, signed_text(settings_, response, *root), response.signature))
     return;
 

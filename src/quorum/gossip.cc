@@ -43,6 +43,7 @@ bool Gossip::receive(Port port, const SignedStatement& frame) {
       most_statement_bytes(settings_.controllers.size() + kMaxUnknownSources))
     return true;
   const Version version = version_of(frame.statement);
+  // planted: statements-are-not-checked
   if (version > origins_[sentinel].statement.version &&
       !checker_.check(port, sentinel, signed_text(settings_, sentinel, frame.statement),
                       frame.signature)) {
@@ -68,6 +69,7 @@ bool Gossip::receive(Port port, const Heartbeat& heartbeat) {
   if (heartbeat.version > origin.statement.version) return true;
   if (!is_news(port, sentinel, {heartbeat.version, heartbeat.count})) return true;
   const unsigned steps = heartbeat.count - origin.heartbeat.count;
+  // planted: heartbeats-are-not-checked
   if (hash_repeatedly(heartbeat.preimage, steps) != origin.heartbeat.preimage) return true;
   origin.heartbeat = heartbeat;
   note_news(sentinel, port);

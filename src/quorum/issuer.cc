@@ -43,6 +43,7 @@ void Issuer::end_doubt(Source source) {
 bool Issuer::refresh(Position& position, Time now) {
   const Position before = position;
   const Source source = position.source;
+  // planted: a-sentinel-states-what-is-not-on-disk
   const Index durable = store_.durable_next(source) - 1;
   EntryPtr last = store_.newest(source);
   if ((last ? last->index() : Index()) < position.last.index) {
@@ -58,6 +59,7 @@ bool Issuer::refresh(Position& position, Time now) {
   position.held = position.last.index;
   for (const Hole& hole : store_.holes(source)) {
     if (hole.is_open() && hole.to - 1 > quorum_.settled(source)) {
+      // planted: a-leap-settles-its-hole
       position.held = std::min(position.held, hole.from - 1);
     }
   }

@@ -234,6 +234,7 @@ Time QuorumService::update_streams(Time now) {
 // before the loss has expired everywhere, since until then that word can help to settle an entry.
 Time QuorumService::end_doubts(Time now) {
   if (!doubters_[*self_]) return Time::max();
+  // planted: doubt-ends-while-the-old-word-counts
   const Time expiry = issuer_->last_loss() + kWordOutlastsDisk;
   if (now < expiry) return expiry;
   if (challenged_in_doubt_at_ < expiry) {  // This saves the wait for their next heartbeats.
@@ -254,6 +255,7 @@ Time QuorumService::end_doubts(Time now) {
     }
     all[*self_] = Time::max();
     others[*self_] = Time::min();
+    // planted: doubters-end-each-others-doubts
     const bool has_enough = forced_quorum_ || sound == 0 || reached_by(sound, others) >= expiry;
     if (!has_enough || reached_by(quorum(), all) < expiry) continue;
     issuer_->end_doubt(source);
@@ -307,6 +309,7 @@ void QuorumService::check_caught_up(Time now) {
   const Time recently = now - suspended_ - kFreshFor;
   bool has_all = true;
   for (auto& [source, stream] : streams_) {
+    // planted: restored-sentinels-vouch-for-each-other
     const bool is_level = logged_by(stream->tracker, current_) < store_.next(source);
     stream->has_caught_up |=
         fresh_as_of(source) >= recently && (is_level || is_vouched_for_since(source, recently));

@@ -18,6 +18,7 @@ class RemoteClock {
   // At the result, the sentinel had made no later statement than this one. Time::min() unless the
   // statement was its newest at the reading, or was made after it.
   Time earliest(uint64_t run, uint64_t number, uint64_t time_us) const {
+    // planted: an-earlier-run-is-dated
     if (!reading_ || run != reading_->run || number < reading_->number) return Time::min();
     // The cap keeps a liar's time from overflowing.
     constexpr uint64_t kMostUs = 365 * 24h / 1us;

@@ -17,6 +17,7 @@ bool StreamTracker::hear(SentinelId sentinel, const Position& position, Time pre
     track.earlier.reset();
   if (!confirmed_[sentinel] && !track.earlier) track.earlier = {track.newest, previous_as_of};
   // A new run may have another disk, and so does not vouch for what the last one held.
+  // planted: a-lost-entry-stays-counted
   if (is_new_run || position.held < track.newest.held) track = {};
   track.newest = position;
   confirmed_.reset(sentinel);
@@ -36,6 +37,7 @@ StreamTracker::Verdict StreamTracker::compare(Store& store, Track& track,
   if (!store.is_at_hand(source_, index)) return Verdict::kBeingRead;
   EntryPtr entry = store.read(source_, index);
   if (!entry) return Verdict::kNotHeld;
+  // planted: positions-count-without-their-digests
   if (entry->digest() != position.last.digest) return Verdict::kDifferent;
   highest_confirmed_ = std::max(highest_confirmed_, index);
   if (position.held <= std::max(settled_.index, track.held.index)) return Verdict::kConfirmed;
@@ -82,11 +84,13 @@ bool StreamTracker::update(Store& store, size_t quorum, SentinelSet current) {
   std::array<Mark, kMaxSentinels> held{};
   std::array<Index, kMaxSentinels> claims{};
   for (size_t sentinel = 0; sentinel < tracks_.size(); ++sentinel) {
+    // planted: old-statements-settle
     if (!current[sentinel]) continue;
     held[sentinel] = tracks_[sentinel].held;
     claims[sentinel] = tracks_[sentinel].newest.held;
   }
   claimed_ = std::max(claimed_, reached_by(quorum, claims));
+  // planted: ten-sentinels-settle
   const Mark reached = reached_by(quorum, held);
   if (reached <= settled_) return is_complete;
   settled_ = reached;
@@ -98,6 +102,7 @@ SentinelTimes StreamTracker::covered_as_of(const Store& store, const SentinelTim
                                            bool trusting) const {
   if (store.next(source_) <= highest_confirmed_) return no_times();
   SentinelTimes times = earlier_as_of_;
+  // planted: a-sentinel-in-doubt-makes-nodes-fresh
   const SentinelSet counted = trusting ? confirmed_ : confirmed_ & ~doubters_;
   for (size_t sentinel = 0; sentinel < times.size(); ++sentinel) {
     if (counted[sentinel]) times[sentinel] = std::max(times[sentinel], newest_as_of[sentinel]);

@@ -140,6 +140,51 @@ BUGS = {
     "ready-before-catching-up": [
         ("advance(track, now).keeps_up", "true"),
     ],
+    "a-lost-entry-stays-counted": [
+        (WHOLE, ""),
+    ],
+    "old-statements-settle": [
+        (WHOLE, ""),
+    ],
+    "doubt-ends-while-the-old-word-counts": [
+        ("last_loss() + kWordOutlastsDisk", "last_loss()"),
+    ],
+    "ten-sentinels-settle": [
+        ("reached_by(quorum,", "reached_by(quorum - 1,"),
+    ],
+    "positions-count-without-their-digests": [
+        (WHOLE, ""),
+    ],
+    "a-sentinel-in-doubt-makes-nodes-fresh": [
+        ("trusting ?", "trusting || true ?"),
+    ],
+    "a-sentinel-states-what-is-not-on-disk": [
+        ("store_.durable_next(source)", "store_.next(source)"),
+    ],
+    "a-leap-settles-its-hole": [
+        (WHOLE, ""),
+    ],
+    "doubters-end-each-others-doubts": [
+        ("sound == 0", "sound > 0"),
+    ],
+    "an-earlier-run-is-dated": [
+        ("|| run != reading_->run || number < reading_->number", "|| (run & number & 0)"),
+    ],
+    "heartbeats-are-not-checked": [
+        ("!= origin.heartbeat.preimage", "!= origin.heartbeat.preimage && false"),
+    ],
+    "statements-are-not-checked": [
+        ("&& !checker_", "&& false && !checker_"),
+    ],
+    "responses-are-not-checked": [
+        (WHOLE, ""),
+    ],
+    "restored-sentinels-vouch-for-each-other": [
+        (WHOLE, "const bool is_level = true;"),
+    ],
+    "a-cut-off-plane-keeps-nodes-unready": [
+        ("quorum.logged_beyond_plane(source)", "logged"),
+    ],
     "old-statements-keep-a-node-ready": [
         ("<= kMaxReadyAge", "< kUnknownAge"),
     ],
@@ -369,6 +414,21 @@ SCRIPTED = {
     "spares-never-close": ("sim_test", "Spares.CloseOnce*"),
     "slow-links-go-unnoticed": ("sim_test", "Staleness.*"),
     "idle-links-are-not-pinged": ("sim_test", "StalenessWhileIdle.*"),
+    "a-lost-entry-stays-counted": ("quorum_test", "LostDisk.*"),
+    "old-statements-settle": ("quorum_test", "LostDisk.*"),
+    "doubt-ends-while-the-old-word-counts": ("quorum_test", "LostDisk.*"),
+    "ten-sentinels-settle": ("quorum_test", "Settling.*"),
+    "positions-count-without-their-digests": ("quorum_test", "Settling.*"),
+    "a-sentinel-in-doubt-makes-nodes-fresh": ("quorum_test", "Settling.*"),
+    "a-sentinel-states-what-is-not-on-disk": ("quorum_test", "Settling.*"),
+    "a-leap-settles-its-hole": ("quorum_test", "Settling.*"),
+    "doubters-end-each-others-doubts": ("quorum_test", "Settling.*"),
+    "an-earlier-run-is-dated": ("quorum_test", "Spread.*"),
+    "heartbeats-are-not-checked": ("quorum_test", "Spread.*"),
+    "statements-are-not-checked": ("quorum_test", "Spread.*"),
+    "responses-are-not-checked": ("quorum_test", "Spread.*"),
+    "restored-sentinels-vouch-for-each-other": ("quorum_test", "Settling.*"),
+    "a-cut-off-plane-keeps-nodes-unready": ("sim_test", "*PlaneWithOneCable.*"),
     "old-statements-keep-a-node-ready": ("sim_test", "*StalenessBehindAPartition.Liars*"),
     "a-stopped-stream-keeps-nodes-unready": ("sim_test", "Acknowledged.AnEntryOnAFewSentinels*"),
     "late-statements-go-unnoticed": ("sim_test", "*StalenessAfterALull.*"),

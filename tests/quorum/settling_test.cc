@@ -232,6 +232,23 @@ TEST_F(Settling, SentinelsThatAreHeardButStopAStreamFromSettlingAreNamed) {
   EXPECT_EQ(count_behind(), 0);
 }
 
+TEST_F(Settling, OnlySentinelsThatHaveCaughtUpInThisRunVouchForALog) {
+  const auto is_vouched_for = [this] {
+    return reader.service->is_vouched_for_since(kSource, now - kFreshFor);
+  };
+  run_for(4s);
+  log_on(some_sentinels(0, 3), second);
+  for (const size_t from : {3, 8, 11}) {
+    for (Node* node : some_sentinels(from, from + 5)) start(*node);
+    run_for(5s);
+    EXPECT_TRUE(is_vouched_for());
+  }
+  for (Node* node : some_sentinels(3, 9)) start(*node);
+  run_for(10s);
+  EXPECT_LT(reader.age(), kFreshFor);
+  EXPECT_FALSE(is_vouched_for());
+}
+
 TEST_F(Settling, ForceLetsHalfATorusGoOnUntilTheRestIsBack) {
   EXPECT_FALSE(reader.service->force(now));
   for (Node* node : some_sentinels(8, 16)) stop(*node);
