@@ -17,7 +17,7 @@ RowsSent falsify(RowsSent page, uint64_t gang, Bytes& scratch) {
   }
   scratch.clear();
   for (const auto& [slot, row] : rows) append_row(scratch, slot, row);
-  return {page.source, scratch, page.heard_on};
+  return {page.source, scratch, page.heard_on, page.complete_until};
 }
 
 ValueSent falsify(ValueSent sent, Bytes& scratch) {

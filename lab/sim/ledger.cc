@@ -7,8 +7,27 @@
 #include "wire/codec.h"
 
 namespace toruscast::lab {
+namespace {
+
+// Whether these messages of one entry are all that the client has asked for.
+bool are_as_offered(const std::vector<StoredMessage>& messages, const MessageView& offer) {
+  const auto transaction = offer.transaction.empty()
+                               ? std::nullopt
+                               : std::optional(*Transaction::decode(offer.transaction));
+  Bytes scratch;
+  return std::ranges::equal(
+      messages, transaction ? transaction->messages(offer) : std::vector{offer},
+      [&](const StoredMessage& got, const MessageView& wanted) {
+        return got.topic == wanted.topic && got.key == wanted.key && got.change == wanted.change &&
+               std::ranges::equal(decompress(got.data, scratch), wanted.data);
+      });
+}
+
+}  // namespace
 
 MessageView Message::view() const {
+  if (!transaction.empty())
+    return {.topic = "routes", .publish_id = key, .transaction = transaction};
   return {.topic = "routes",
           .key = key,
           .publish_id = has_publish_id ? std::string_view(key) : "",
@@ -37,6 +56,12 @@ MessageId SimLedger::offer(Source source, size_t bytes, bool has_publish_id, Con
     }
   }
   offers_.push_back({source, {std::to_string(id), std::move(data), has_publish_id}});
+  return id;
+}
+
+MessageId SimLedger::offer(Source source, const Transaction& transaction) {
+  const MessageId id = offer(source, 0, /*has_publish_id=*/true);
+  offers_[id].message.transaction = transaction.encode();
   return id;
 }
 
@@ -90,13 +115,18 @@ void SimLedger::clean(Source source) {
 
 void SimLedger::check_messages(NodeId node, const Entry& entry) {
   Seq seq = entry.header().first_seq;
-  Bytes scratch;
-  for (const StoredMessage& stored : entry.messages()) {
-    const MessageView got = decompress(stored, scratch);
+  std::vector<StoredMessage> parts;  // of one offer
+  for (const StoredMessage& got : entry.messages()) {
+    parts.push_back(got);
+    if (got.change.after > 0 && seq < entry.header().last_seq()) {
+      ++seq;
+      continue;
+    }
     MessageId id = offers_.size();
+    std::from_chars(got.publish_id.begin(), got.publish_id.end(), id);
     std::from_chars(got.key.begin(), got.key.end(), id);
     if (id >= offers_.size() || offers_[id].source != entry.source() ||
-        got.topic != message(id).view().topic || !std::ranges::equal(got.data, message(id).data)) {
+        !are_as_offered(std::exchange(parts, {}), message(id).view())) {
       if (streams_[entry.source()].compromised) return;
       return violate("forgery: n{} decided {}, which no client sent", node, describe(entry));
     }

@@ -9,7 +9,7 @@
 #include "lab/sim/clock.h"
 #include "lab/sim/quorum_audit.h"
 #include "lab/sim/supply_tracker.h"
-#include "wire/entry.h"
+#include "wire/transaction.h"
 
 namespace toruscast::lab {
 
@@ -24,6 +24,7 @@ struct Message {
   std::string key;
   Bytes data;
   bool has_publish_id = false;
+  Bytes transaction{};  // if it is one. The key is then only its publish id
 
   MessageView view() const;
 };
@@ -41,6 +42,7 @@ class SimLedger {
 
   MessageId offer(Source source, size_t bytes, bool has_publish_id,
                   Content content = Content::kRandom);
+  MessageId offer(Source source, const Transaction& transaction);
   const Message& message(MessageId id) const { return offers_[id].message; }
   std::optional<Time> acknowledged_at(MessageId id) const { return offers_[id].acknowledged_at; }
 

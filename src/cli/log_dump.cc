@@ -18,12 +18,15 @@ std::string describe(Source source, Seq seq, const MessageView& message, bool js
   const std::string hash = to_hex(blob ? blob->sha256 : sha256(message.data));
   const std::optional<Targets> targets = Targets::decode(message.targets);
   const std::string nodes = targets ? Hosts().fold(targets->nodes()) : "";
+  if (message.change.is_deletion && !json)
+    return fmt::format("{}:{} {} {} (deleted)", source, seq, printable(message.topic),
+                       printable(message.key));
   if (json) {
     const std::string to =
         targets ? fmt::format(R"("to":"{}","to_epoch":{},)", nodes, targets->epoch()) : "";
-    return fmt::format(R"({{"source":{},"seq":{},{}"topic":{},{},"bytes":{},"sha256":"{}"}})",
+    return fmt::format(R"({{"source":{},"seq":{},{}"topic":{},{},"bytes":{},"sha256":"{}"{}}})",
                        source, seq, to, json_string(message.topic), key_members(message.key), size,
-                       hash);
+                       hash, message.change.is_deletion ? R"(,"deleted":true)" : "");
   }
   return fmt::format("{}:{} {} {} ({} bytes{}) {}", source, seq, printable(message.topic),
                      printable(message.key), size, targets ? ", to " + nodes : "", hash);

@@ -12,6 +12,11 @@ namespace {
 // A pulled entry waits at each hop until all of it has come, so small ones cross the torus sooner.
 constexpr size_t kPulledBatchBytes = 16 * KiB;
 
+size_t counted_size(const MessageView& message) {
+  const size_t hash_bytes = message.publish_id.empty() ? 0 : sizeof(StoredMessage::content_hash);
+  return std::max(encoded_size(uncompressed(message)) + hash_bytes, kLeastMessageBytes);
+}
+
 }  // namespace
 
 Proposer::Proposer(Context& context, Stream& stream, Time now)
@@ -33,7 +38,9 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   if (const Result<> checked = check_limits(message); !checked) {
     return refuse(Refusal::kInvalid, checked.error());
   }
-  const bool is_end = message.topic == kEndOfEpochTopic && message.data.empty() &&
+  const Result<std::optional<Transaction>> transaction = transaction_of(message);
+  if (!transaction) return refuse(Refusal::kInvalid, transaction.error());
+  const bool is_end = !*transaction && message.topic == kEndOfEpochTopic && message.data.empty() &&
                       message.publish_id.empty() &&
                       message.key == std::to_string(context_.settings.epoch);
   if (const auto end = end_of_epoch(); end && is_end) return *end;
@@ -45,7 +52,7 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
                               fmt::join(stream_.controller().topics, ", ")));
   }
   if (auto reason = obstacle()) return refuse(Refusal::kNotReady, std::move(*reason));
-  const Seq seq = batch_.header.next_seq();
+  Seq seq = batch_.header.next_seq();
   const auto earlier = ids_.find(message, seq);
   if (!earlier) return tl::unexpected(earlier.error());
   if (*earlier) return **earlier;
@@ -55,9 +62,11 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   }
   // Room is judged first, so that a message that has to wait is compressed and hashed only once.
   const bool has_id = !message.publish_id.empty();
-  const size_t hash_bytes = has_id ? sizeof(StoredMessage::content_hash) : 0;
-  const size_t size =
-      std::max(encoded_size(uncompressed(message)) + hash_bytes, kLeastMessageBytes);
+  const auto operations =
+      *transaction ? (*transaction)->messages(message) : std::vector<MessageView>();
+  const auto messages = *transaction ? std::span(operations) : std::span(&message, 1);
+  size_t size = 0;
+  for (const MessageView& each : messages) size += counted_size(each);
   if (context_.store.congested(source()) || !has_room_for(size)) {
     if (admission_) admission_->note_no_room();
     return refuse(Refusal::kBusy, "the neighbours have not yet delivered the earlier messages");
@@ -68,20 +77,31 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
     if (!stream_.within_rate()) return refuse(Refusal::kBusy, "this controller is at its rate");
     close_batch();
   }
-  StoredMessage stored = compress(message, scratch_);
-  if (has_id) stored.content_hash = hash_content(message);
-  if (auto refusal = stamper_ ? stamper_->admit(stored, batch_.header.index, seq) : std::nullopt) {
-    return tl::unexpected(std::move(*refusal));
+  if (*transaction) {
+    if (!stamper_) return refuse(Refusal::kInvalid, "this controller keeps no state");
+    if (auto refusal = stamper_->check(message.topic, **transaction))
+      return tl::unexpected(std::move(*refusal));
   }
-  ++batch_.header.count;
-  batch_counted_size_ += size;
+  const uint64_t content_hash = has_id ? hash_content(message) : 0;
   batch_.body.reserve(kMaxEntryBytes);  // so that it is never moved
-  append_stored(batch_.body, stored);
+  for (const MessageView& each : messages) {
+    seq = batch_.header.next_seq();
+    StoredMessage stored = compress(each, scratch_);
+    if (!each.publish_id.empty()) stored.content_hash = content_hash;
+    if (auto refusal =
+            stamper_ ? stamper_->admit(stored, batch_.header.index, seq) : std::nullopt) {
+      INVARIANT(each.change.before == 0);
+      return tl::unexpected(std::move(*refusal));
+    }
+    ++batch_.header.count;
+    append_stored(batch_.body, stored);
+  }
+  batch_counted_size_ += size;
   if (has_id) {
     const ShortDigest id = hash_publish_id(message.topic, message.publish_id);
-    ids_.remember(ids_after_batch_.extend(seq, id, stored.content_hash));
+    ids_.remember(ids_after_batch_.extend(seq, id, content_hash));
   }
-  if (admission_) admission_->note_admitted(seq, size, batch_.header.count == 1);
+  if (admission_) admission_->note_admitted(seq, size, batch_.header.count == messages.size());
   // No node enforces an end at such a seq. So this one only uses it up, and the client tries again.
   if (is_end && seq <= stream_.controller().cancelled_end) {
     close_batch();

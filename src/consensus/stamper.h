@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "consensus/refusal.h"
-#include "wire/entry.h"
+#include "wire/transaction.h"
 
 namespace toruscast {
 
@@ -18,6 +18,11 @@ class Stamper {
   virtual bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) = 0;
   // Unless it is refused, the message will be sent at this place.
   virtual std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) = 0;
+  // Unless it is refused, admit() will take each of its messages.
+  virtual std::optional<Refusal> check(std::string_view /*topic*/,
+                                       const Transaction& /*transaction*/) const {
+    return Refusal{Refusal::kInvalid, "this controller keeps no state"};
+  }
   // For the entry that holds what was admitted since the last.
   virtual Bytes stamp() const = 0;
 };

@@ -8,8 +8,6 @@ namespace {
 // No value is given that may have been replaced longer ago than this. A healthy node's age stays
 // below it between two heartbeats, so a value seldom costs a challenge.
 constexpr Duration kMaxValueAge = kHeartbeatInterval + 250ms;
-// How long a request waits for the sentinels before it is refused.
-constexpr Duration kQuorumPatience = 3s;
 
 state::Question to_question(const Request& request) {
   if (const auto* get = std::get_if<request::GetSlot>(&request)) {
@@ -33,19 +31,30 @@ bool takes_large_value(const Request& request) {
              : std::get<request::Get>(request).takes_large_value.value;
 }
 
-// Whether a refusal may be due only to statements that are overdue, as on a busy cluster.
-bool has_just_grown_stale(const Status& status) {
-  return std::ranges::any_of(status.sources, [](const SourceStatus& source) {
-    return source.age > kMaxValueAge && source.age <= kMaxReadyAge + kQuorumPatience;
-  });
-}
-
 bool finish(ClientSocket& socket, const Reply& reply) {
   socket.queue(reply);
   return true;
 }
 
 }  // namespace
+
+bool has_just_grown_stale(const Status& status) {
+  return std::ranges::any_of(status.sources, [](const SourceStatus& source) {
+    return source.age > kMaxValueAge && source.age <= kMaxReadyAge + kGetPatience;
+  });
+}
+
+bool is_settled_here(Source source, Index index, Core& core) {
+  return index == Index() || (index < core.log().durable_next(source) &&
+                              index <= core.assembly().quorum().settled(source));
+}
+
+reply::Delivery to_delivery(Source source, const state::Tombstone& deletion) {
+  return {.source = source,
+          .seq = deletion.seq,
+          .message = {.topic = deletion.topic, .key = deletion.key},
+          .flags = {reply::Delivery::kState | reply::Delivery::kDeletion}};
+}
 
 bool GetRequests::answer(const Request& request, size_t room_bytes, Core& core,
                          ClientSocket& socket, Time now) {
@@ -60,7 +69,7 @@ bool GetRequests::answer(const Request& request, size_t room_bytes, Core& core,
 
 // For an answer that is too old. Returns true if it has refused the request instead.
 bool GetRequests::renew(Core& core, ClientSocket& socket, Time now) {
-  if (now >= wait_->asked_at + kQuorumPatience) {
+  if (now >= wait_->asked_at + kGetPatience) {
     return finish(socket, reply::Refused{"too few sentinels have confirmed in time that this node "
                                          "has the newest messages; see its status"});
   }
@@ -72,7 +81,7 @@ bool GetRequests::renew(Core& core, ClientSocket& socket, Time now) {
 // Returns false if it tries a challenge first.
 bool GetRequests::refuse(std::string_view reason, const Status& status, Core& core,
                          ClientSocket& socket, Time now) {
-  if (now < wait_->asked_at + kQuorumPatience && has_just_grown_stale(status))
+  if (now < wait_->asked_at + kGetPatience && has_just_grown_stale(status))
     return renew(core, socket, now);
   return finish(socket, reply::Refused{reason});
 }
@@ -84,20 +93,43 @@ bool GetRequests::list_keys(const request::ListKeys& request, Core& core, Client
                                core.settings(), core.keeper());
   if (!keys) return refuse(keys.error(), status, core, socket, now);
   if (status.of(request.source).age > kMaxValueAge) return renew(core, socket, now);
-  return finish(socket, reply::Keys{std::move(*keys)});
+  if (!request.wants_deletions.value) return finish(socket, reply::Keys{std::move(*keys)});
+  const state::Table& table = core.keeper().table(request.source);
+  return finish(socket, reply::Keys{with_deletions(std::move(*keys), table, request.topic,
+                                                   request.after, kKeysInReply),
+                                    {table.tombstones().forgotten_seq()}});
 }
 
 bool GetRequests::is_awaited(Core& core) const {
-  const Source source = wait_->source;
-  return wait_->index > Index() && (core.log().durable_next(source) <= wait_->index ||
-                                    core.assembly().quorum().settled(source) < wait_->index);
+  return !is_settled_here(wait_->source, wait_->index, core);
+}
+
+// A deletion is no more to be seen before it has settled than a value is.
+bool GetRequests::deny(const Request& request, Core& core, ClientSocket& socket) {
+  const state::Question question = to_question(request);
+  for (const auto& [source, table] : core.keeper().tables()) {
+    if (question.source.value_or(source) != source || !table.topics().contains(question.topic) ||
+        std::ranges::count(core.settings().controllers, source, &Controller::source) == 0)
+      continue;
+    wait_->source = source;
+    wait_->index = state::absent_since(table, question.slot);
+    if (is_awaited(core)) return false;
+  }
+  const auto* get = std::get_if<request::GetSlot>(&request);
+  if (!get || !get->wants_deletion.is_set()) return finish(socket, reply::Done{});
+  const auto deletion = state::find_deletion(
+      *std::ranges::find(core.settings().controllers, get->source, &Controller::source),
+      core.keeper().table(get->source), get->topic, get->slot, get->wants_deletion.value.second);
+  return finish(socket, deletion && !is_reserved_key(deletion->key)
+                            ? Reply(to_delivery(get->source, *deletion))
+                            : reply::Done{});
 }
 
 bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket,
                       Time now) {
   Wait& wait = *wait_;
   if (is_awaited(core)) {
-    if (!core.node().disk_lags(now) && now < wait.asked_at + kQuorumPatience) return false;
+    if (!core.node().disk_lags(now) && now < wait.asked_at + kGetPatience) return false;
     return finish(socket,
                   reply::Refused{"that key's newest message is not yet on the disks of this "
                                  "node and of a quorum of the sentinels; see its status"});
@@ -112,7 +144,7 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
     const bool is_denial = !*found && question.wants_certain_absence;
     const Duration age = state::age_of_answer(question, is_denial, status, core.settings());
     if (age > (is_denial ? now - wait.asked_at : kMaxValueAge)) return renew(core, socket, now);
-    if (!*found) return finish(socket, reply::Done{});
+    if (!*found) return deny(request, core, socket);
     wait.source = (*found)->source;
     wait.fresh_as_of = now - age;
     wait.value = std::move((*found)->value);

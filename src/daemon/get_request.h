@@ -4,9 +4,20 @@
 
 #include "daemon/client_socket.h"
 #include "daemon/core.h"
+#include "state/changes.h"
 #include "state/lookup.h"
 
 namespace toruscast {
+
+// How long a request waits for the sentinels before it is refused.
+constexpr Duration kGetPatience = 3s;
+
+// Whether a refusal may be due only to statements that are overdue, as on a busy cluster.
+bool has_just_grown_stale(const Status& status);
+// Whether the entry is settled, and on this node's disk.
+bool is_settled_here(Source source, Index index, Core& core);
+// The result points into `deletion`.
+reply::Delivery to_delivery(Source source, const state::Tombstone& deletion);
 
 // One client's questions about the current state.
 class GetRequests {
@@ -35,6 +46,7 @@ class GetRequests {
 
   bool list_keys(const request::ListKeys& request, Core& core, ClientSocket& socket, Time now);
   bool get(const Request& request, size_t room_bytes, Core& core, ClientSocket& socket, Time now);
+  bool deny(const Request& request, Core& core, ClientSocket& socket);
   bool renew(Core& core, ClientSocket& socket, Time now);
   bool refuse(std::string_view reason, const Status& status, Core& core, ClientSocket& socket,
               Time now);

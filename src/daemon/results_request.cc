@@ -19,6 +19,16 @@ FoundOrder describe(Source source, Seq seq, const StoredMessage& message) {
           {message.targets.begin(), message.targets.end()}};
 }
 
+std::vector<results::KeyHash> keys_between(const Entry& entry, Seq first, Seq end) {
+  std::vector<results::KeyHash> keys;
+  Seq seq = entry.header().first_seq;
+  for (const StoredMessage& message : entry.messages()) {
+    if (seq >= first && seq < end) keys.push_back(results::hash_key(message.key));
+    ++seq;
+  }
+  return keys;
+}
+
 // The newest value of a key outlasts the log's retention. Nothing while the disk is being read.
 Result<std::optional<FoundOrder>> find_in_state(Source source, Seq seq, state::Keeper& keeper) {
   const state::Table& table = keeper.table(source);
@@ -28,7 +38,10 @@ Result<std::optional<FoundOrder>> find_in_state(Source source, Seq seq, state::K
     if (!keeper.is_at_hand(source, next[0].second)) return std::nullopt;
     const std::optional<Bytes> value = keeper.read(source, next[0].second);
     if (!value) break;
-    FoundOrder found = describe(source, seq, state::decode_value(*value)->message);
+    const StoredMessage message = state::decode_value(*value)->message;
+    FoundOrder found = describe(source, seq, message);
+    // Without their keys, a node can only not tell that one of them has been superseded.
+    if (message.change.after == 0) found.order.earlier_keys.resize(message.change.before);
     found.order.is_state = true;
     return found;
   }
@@ -49,6 +62,8 @@ Result<std::optional<FoundOrder>> find_order(Source source, Seq seq, Core& core)
       if (std::exchange(each, each + 1) != seq) continue;
       FoundOrder found = describe(source, seq, message);
       found.order.entry = next.entry->id();
+      if (message.change.after == 0)
+        found.order.earlier_keys = keys_between(*next.entry, seq - message.change.before, seq);
       found.order.is_state =
           state::decode_stamp(next.entry->stamp()).topics.contains(message.topic);
       return found;

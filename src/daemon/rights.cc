@@ -34,6 +34,7 @@ Right needed_for(const request::LimitWait&) { return Right::kRead; }
 Right needed_for(const request::CallRoll&) { return Right::kRead; }
 Right needed_for(const request::Get&) { return Right::kRead; }
 Right needed_for(const request::ListKeys&) { return Right::kRead; }
+Right needed_for(const request::ReadKeys&) { return Right::kRead; }
 Right needed_for(const request::GetSlot&) { return Right::kRead; }
 Right needed_for(const request::OpenValue&) { return Right::kRead; }
 Right needed_for(const request::FindEntry&) { return Right::kRead; }

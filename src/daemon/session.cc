@@ -188,6 +188,7 @@ Session::Progress Session::skip_input(Time now) {
 
 Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   MessageView message = request.message;
+  message.transaction = request.transaction.value;
   if (request.value_bytes.is_set()) {
     const Result<ByteSpan> blob = spread_value(request, turn);
     if (!blob) return turn_down(message, blob.error());
@@ -280,7 +281,7 @@ Time Session::end_turn(Time now) {
                                ? subscription_->report_progress(core_, socket_, now)
                                : Time::max();
   socket_.wait_for(starved_ && !leaving_);
-  if (roll_.has_just_asked()) return now;
+  if (roll_.has_just_asked() || (snapshot_ && snapshot_->has_more() && can_answer())) return now;
   if (socket_.has_room() && !leaving_) {
     if (was_full) return now;
     if (is_hungry()) return subscription_->waits_for_disk() ? now + kLookAgainAfter : now;

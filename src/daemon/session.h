@@ -7,6 +7,7 @@
 #include "daemon/results_request.h"
 #include "daemon/rights.h"
 #include "daemon/roll_request.h"
+#include "daemon/snapshot_request.h"
 #include "daemon/subscription.h"
 #include "daemon/value_request.h"
 
@@ -109,6 +110,7 @@ class Session {
   Progress handle(const request::SkipGaps& request, Turn turn);
   Progress handle(const request::CallRoll& request, Turn turn);
   Progress handle(const request::Get& request, Turn turn);
+  Progress handle(const request::ReadKeys& request, Turn turn);
   Progress handle(const request::ListKeys& request, Turn turn);
   Progress handle(const request::GetSlot& request, Turn turn);
   Progress handle(const request::ForgetIds& request, Turn turn);
@@ -162,6 +164,7 @@ class Session {
   std::optional<Subscription> subscription_;
   RollRequests roll_;
   GetRequests get_;
+  std::unique_ptr<SnapshotRequest> snapshot_;
   // Few clients need these.
   std::unique_ptr<ResultsRequest> results_;
   std::unique_ptr<ApplierConnection> applier_;

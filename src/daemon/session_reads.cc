@@ -53,6 +53,14 @@ Session::Progress Session::handle(const request::ListKeys& request, Turn turn) {
   return ask_state(request, turn);
 }
 
+Session::Progress Session::handle(const request::ReadKeys& request, Turn turn) {
+  if (!snapshot_) snapshot_ = std::make_unique<SnapshotRequest>(turn.now);
+  const bool is_answered = snapshot_->answer(request, core_, socket_, turn.now);
+  waits_for_entry_ = !is_answered && snapshot_->waits_for_disk();
+  if (is_answered) snapshot_.reset();
+  return is_answered ? Progress::kTaken : Progress::kWaiting;
+}
+
 Session::Progress Session::ask_state(const Request& request, Turn turn) {
   const bool is_answered = get_.answer(request, turn.room_bytes, core_, socket_, turn.now);
   waits_for_entry_ = get_.needs_step();

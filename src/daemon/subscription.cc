@@ -111,6 +111,7 @@ size_t Subscription::queue_messages(const Entry& entry, const Core& core, Client
     return kept->contains(topic) || is_disguised_state(entry, seq, topic, core);
   };
   const auto is_hidden = [&](const StoredMessage& message) {
+    if (message.change.is_deletion && !has(kDeletions)) return true;
     return is_reserved_key(message.key) && !(has(kRolloutRecords) && is_record_key(message.key)) &&
            is_state(message.topic);
   };
@@ -175,7 +176,11 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
   if (has(kAttributes)) {
     delivery.flags.value = flags;
     delivery.targets.value = message.targets;
+    delivery.in_transaction.value = {message.change.before, message.change.after};
   }
+  // Whatever the stamp says, so that no deletion is ever run as an order.
+  if (message.change.is_deletion)
+    delivery.flags.value |= reply::Delivery::kState | reply::Delivery::kDeletion;
   if (blob) delivery.blob.value = *blob;
   socket.queue(delivery);
   return true;

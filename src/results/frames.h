@@ -22,8 +22,8 @@ struct ResultQuery {
   ByteSpan signature;
   auto fields() {
     return std::tie(order.source, incarnation, number, nonce, order.seq, order.topic, order.key,
-                    order.is_state, order.entry.index, order.entry.digest, route.tree,
-                    route.barred_256ths, route.seed, wanted, signature);
+                    order.is_state, order.entry.index, order.entry.digest, order.earlier_keys,
+                    route.tree, route.barred_256ths, route.seed, wanted, signature);
   }
 };
 

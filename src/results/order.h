@@ -48,6 +48,8 @@ struct Order {
   KeyHash key;
   bool is_state = false;  // a later message with its key replaces it
   EntryId entry;          // that holds it; the index is 0 if the controller has trimmed that
+  // If it ends a transaction: the keys of the messages before it, for which the answer is too.
+  std::vector<KeyHash> earlier_keys{};
 };
 
 // What this node has to say about orders.

@@ -1,5 +1,7 @@
 #include "results/responder.h"
 
+#include "wire/transaction.h"
+
 namespace toruscast::results {
 namespace {
 
@@ -21,7 +23,8 @@ void clear_bit(Bytes& bitmap, size_t bit) { bitmap[bit / 8] &= ~(1 << bit % 8); 
 }  // namespace
 
 size_t Responder::most_bytes(size_t nodes) {
-  return kMaxQueries * (sizeof(Query) + 2 * kMaxTopicBytes + 2 * bitmap_bytes(nodes));
+  return kMaxQueries * (sizeof(Query) + 2 * kMaxTopicBytes + kMaxOperations * sizeof(KeyHash) +
+                        2 * bitmap_bytes(nodes));
 }
 
 bool Responder::ReplayWindow::is_new(const ResultQuery& query) const {
@@ -47,8 +50,9 @@ bool Responder::receive(Port port, const Controller& controller, const ResultQue
                         Time now) {
   const Shape& shape = settings_.shape;
   if (query.wanted.size() != bitmap_bytes(shape.nodes()) ||
-      query.order.topic.size() > kMaxTopicBytes || query.signature.size() > kMaxSignatureBytes ||
-      !query.route.is_valid(shape) ||
+      query.order.topic.size() > kMaxTopicBytes ||
+      query.order.earlier_keys.size() >= kMaxOperations ||
+      query.signature.size() > kMaxSignatureBytes || !query.route.is_valid(shape) ||
       !query.route.allows_parent(shape, controller.node, settings_.self, port)) {
     return false;
   }

@@ -232,6 +232,18 @@ std::optional<NodeResult> ResultStore::Applier::result_of(const Order& order) co
 }
 
 NodeResult ResultStore::result_of(const Order& order) const {
+  NodeResult worst = result_of_message(order);
+  Order earlier{.source = order.source, .seq = order.seq, .topic = order.topic, .is_state = true};
+  for (const KeyHash key : order.earlier_keys | std::views::reverse) {
+    earlier.seq = earlier.seq - 1;
+    earlier.key = key;
+    NodeResult result = result_of_message(earlier);
+    if (severity(result.outcome) >= severity(worst.outcome)) worst = std::move(result);
+  }
+  return worst;
+}
+
+NodeResult ResultStore::result_of_message(const Order& order) const {
   std::optional<NodeResult> worst;
   // An applier that came after the order counts only if none was there at the time.
   std::optional<NodeResult> of_latecomers;

@@ -136,6 +136,7 @@ class ResultStore {
   void erase(Applier& applier, History& history, std::map<Seq, Finished>::iterator result);
   void make_room_for_results();
   bool make_room_for_applier();
+  NodeResult result_of_message(const Order& order) const;
   bool may_track_more() const;
 
   std::map<ApplierName, Applier> appliers_;

@@ -24,7 +24,9 @@ std::optional<RowsWanted> Inquiry::step(Time now) {
              (now >= wake_at_ && phase_ != Phase::kIdle)) {
     if (phase_ == Phase::kLingering) offer(now);
     if (!keeper_.table(source_).is_proven()) {
-      retry_at_[source_] = now + kLookEvery + kPausePerRow * std::min(received_, kDefaultStateKeys);
+      retry_at_[source_] =
+          now + kLookEvery +
+          kPausePerRow * std::min(std::max(received_, offered_.size()), kDefaultStateKeys);
     }
     end(now);
   } else if (now >= wake_at_) {
@@ -64,6 +66,19 @@ void Inquiry::end(Time begin_again_at) {
   ++source_;
 }
 
+// This node's rows that would be in the page, had their keys not been deleted.
+void Inquiry::note_removals(const Rows& page, Seq complete_until) {
+  if (complete_until == Seq()) return;
+  const Rows& known = keeper_.table(source_).rows();
+  for (auto own = known.upper_bound(last_slot_); own != known.end(); ++own) {
+    const auto& [slot, row] = *own;
+    if (phase_ == Phase::kMoreToAsk && slot > page.rbegin()->first) break;
+    if (row.seq > complete_until || page.contains(slot)) continue;
+    offered_.emplace(
+        slot, Row{.topic = row.topic, .index = row.index, .seq = row.seq, .is_removal = true});
+  }
+}
+
 // Rows that the table already has are dropped page by page, so that the end of an answer is not one
 // long step.
 void Inquiry::receive(const RowsSent& page) {
@@ -75,7 +90,9 @@ void Inquiry::receive(const RowsSent& page) {
     return;
   }
   phase_ = rows->size() < kRowsInPage ? Phase::kAllReceived : Phase::kMoreToAsk;
-  if (!rows->empty()) last_slot_ = rows->rbegin()->first;
+  note_removals(*rows, page.complete_until);
+  // It never goes back, so that no answer has this node's own rows looked through twice.
+  if (!rows->empty()) last_slot_ = std::max(last_slot_, rows->rbegin()->first);
 
   const Rows& known = keeper_.table(source_).rows();
   std::erase_if(*rows, [&](const auto& row) {

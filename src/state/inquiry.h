@@ -30,6 +30,7 @@ class Inquiry {
   bool offer(Time now) {
     return witnesses_.offer(source_, port_, heard_on_, offered_, began_at_, now);
   }
+  void note_removals(const Rows& page, Seq complete_until);
   bool choose_table(Time now);
   RowsWanted ask(Time now);
   void end(Time begin_again_at);
@@ -40,7 +41,8 @@ class Inquiry {
   Phase phase_ = Phase::kIdle;
   Source source_;
   Time began_at_;
-  // Of the answer so far: how many rows it has, its last slot, and the rows that this node lacks.
+  // Of the answer so far: how many rows it has, its last slot, and the rows that this node lacks or
+  // must lose.
   size_t received_ = 0;
   Slot last_slot_{};
   Rows offered_;

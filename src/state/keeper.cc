@@ -29,9 +29,10 @@ void Keeper::apply(const Entry& entry) {
     table.apply(*newest, track);
   }
   table.apply(entry, track);
+  note_deletions(entry);
   // The entry pays for its own hashing, or the next look would hash the whole table in one step.
   if (log_) std::ignore = table.fingerprint();
-  if (log_) checkpoint_if_whole(source);
+  if (log_) note_if_whole(source);
 }
 
 void Keeper::note_newest(const Entry& entry, Shown& shown) {
@@ -44,15 +45,50 @@ void Keeper::note_newest(const Entry& entry, Shown& shown) {
 
   // What lies before the first entry that a start finds has been trimmed, and not missed.
   if (!follows_gap || (!log_ && before == Index())) return;
-  if (shown.first_seq <= checkpoint(source).value_or(shown.first_seq)) return;
+  if (shown.first_seq <= shelf_.checkpoint(source).value_or(shown.first_seq)) return;
   shelf_.set_checkpoint(source, std::nullopt);
   shown.before_gap = before;
-  if (!log_) std::ignore = shelf_.save_checkpoints_now();  // or else the first chore does it
+  if (!log_) std::ignore = shelf_.run_chores_now();  // or else the first chore does it
 }
 
-void Keeper::checkpoint_if_whole(Source source) {
-  if (!checkpoint(source) && table(source).is_proven())
-    shelf_.set_checkpoint(source, shown_[source].first_seq);
+void Keeper::note_if_whole(Source source) {
+  Table& table = tables_.at(source);
+  if (!table.is_proven()) return;
+  if (!found_) table.note_proven();
+  if (!checkpoint(source)) shelf_.set_checkpoint(source, shown_[source].first_seq);
+}
+
+std::optional<Seq> Keeper::checkpoint(Source source) const {
+  const std::optional<Seq> recorded = shelf_.checkpoint(source);
+  const auto agenda = agendas_.find(source);
+  return recorded && agenda != agendas_.end() ? std::max(*recorded, agenda->second.last_removal)
+                                              : recorded;
+}
+
+void Keeper::note_deletions(const Entry& entry) {
+  Agenda& agenda = agendas_[entry.source()];
+  Seq next = entry.header().first_seq;
+  for (const StoredMessage& message : entry.messages()) {
+    const Seq seq = std::exchange(next, next + 1);
+    if (!message.change.is_deletion) continue;
+    agenda.last_removal = std::max(agenda.last_removal, entry.header().first_seq);
+    if (log_) {
+      agenda.deleting[0] = std::min(agenda.deleting[0], entry.index());
+    } else {
+      discard_found_files(entry.source(), slot_of(message.topic, message.key), seq);
+    }
+  }
+}
+
+// A start removes them at once, since a log on a full disk cannot wait for the rounds.
+void Keeper::discard_found_files(Source source, const Slot& slot, Seq deleted_at) {
+  if (!open_shelf()) return;
+  for (auto [next, end] = found_->equal_range(slot); next != end;) {
+    const auto file = next++;
+    if (file->second.label.first != source || file->second.row.seq > deleted_at) continue;
+    shelf_.remove(file->second.label);
+    found_->erase(file);
+  }
 }
 
 Table::OnChange Keeper::tracker(Source source) {
@@ -63,6 +99,7 @@ Table::OnChange Keeper::tracker(Source source) {
       const Shelf::Label label{source, before->hash};
       if (shelf_.has(label)) superseded_.push_back({label, slot});
     }
+    if (!after) agendas_[source].last_removal = shown_[source].first_seq;
     if (after) enlist(source, slot, *after);
   };
 }
@@ -92,14 +129,29 @@ const Row* Keeper::first_unsaved(Source source) {
 Index Keeper::keep_from(Source source) {
   // The log may trim while it is being opened. If the shelf cannot be read, all values stay in it.
   if (!log_) std::ignore = open_shelf();
+  if (!log_ && record_removals()) std::ignore = shelf_.run_chores_now();
   const Row* first = first_unsaved(source);
   std::optional<Index>& before_gap = shown_[source].before_gap;
   if (shelf_.is_checkpoint_saved(source)) before_gap.reset();
-  return std::min(first ? first->index : Index(UINT64_MAX), before_gap.value_or(Index(UINT64_MAX)));
+  const auto agenda = agendas_.find(source);
+  return std::min(
+      {first ? first->index : kNoIndex, before_gap.value_or(kNoIndex),
+       agenda == agendas_.end() ? kNoIndex : std::ranges::min(agenda->second.deleting)});
+}
+
+// Moves the checkpoints up to the last removals. False if there has been none.
+bool Keeper::record_removals() {
+  bool has_any = false;
+  for (const auto& [source, agenda] : agendas_) {
+    has_any |= agenda.last_removal > Seq();
+    if (checkpoint(source) != shelf_.checkpoint(source))
+      shelf_.set_checkpoint(source, checkpoint(source));
+  }
+  return has_any;
 }
 
 std::set<Index> Keeper::unsaved_entries(Source source) {
-  if (keep_from(source) == Index(UINT64_MAX)) return {};
+  if (keep_from(source) == kNoIndex) return {};
   std::set<Index> indexes;
   for (const auto& [seq, slot] : agendas_[source].unsaved) {
     const Row& row = table(source).rows().at(slot);
@@ -123,13 +175,16 @@ Result<> Keeper::save_now(const Entry& entry) {
 
 Result<> Keeper::open_shelf() {
   if (found_) return {};
-  std::vector<File> found;
+  std::multimap<Slot, File> found;
   TRY(shelf_.open([&](const Shelf::Label& label, const Value* value) {
-    found.push_back({label});
-    if (!value) return;
-    const StoredMessage& message = value->message;
-    found.back().slot = slot_of(message.topic, message.key);
-    found.back().row = {std::string(message.topic), value->index, value->seq, label.second};
+    File file{label};
+    if (value) {
+      const StoredMessage& message = value->message;
+      file.slot = slot_of(message.topic, message.key);
+      file.row = {std::string(message.topic), value->index, value->seq, label.second};
+      if (message.key.size() <= kMaxCachedKeyBytes) file.row.key = message.key;
+    }
+    found.emplace(file.slot, file);
   }));
   found_ = std::move(found);
   return {};
@@ -138,12 +193,12 @@ Result<> Keeper::open_shelf() {
 Result<> Keeper::open(Store& log) {
   log_ = &log;
   TRY(open_shelf());
-  for (const File& file : *found_) agendas_.try_emplace(file.label.first);
+  for (const auto& [slot, file] : *found_) agendas_.try_emplace(file.label.first);
   for (auto& [source, agenda] : agendas_) {
     if (const EntryPtr newest = log.newest(source)) apply(*newest);
     agenda.settled = table(source).at();
   }
-  for (File& file : *found_) take_file(std::move(file));
+  for (auto& [slot, file] : *found_) take_file(std::move(file));
   found_.reset();
 
   table_limit_ = max_keys_;
@@ -156,7 +211,7 @@ Result<> Keeper::open(Store& log) {
     }
     table.set_max_keys(max_keys_);
     std::ignore = table.fingerprint();
-    checkpoint_if_whole(source);
+    note_if_whole(source);
   }
   return {};
 }
@@ -179,11 +234,18 @@ Time Keeper::step(Time now, bool is_log_waiting) {
   // Either of these is the disk's to mend, and a turn follows each of its commits and chores.
   if (log_->durable() < round_lsn_ || !shelf_.is_all_saved()) return Time::max();
 
+  const bool are_files_gone = shelf_.is_idle();
+  record_removals();
   clear_out();
   for (const auto& [source, table] : tables_) {
     if (expects_trimming_ && !shelve_settled(source)) return Time::max();
   }
-  for (const auto& [source, table] : tables_) agendas_[source].settled = table.at();
+  for (const auto& [source, table] : tables_) {
+    agendas_[source].settled = table.at();
+    auto& [newest, superseded, removed] = agendas_[source].deleting;
+    removed = std::min(std::exchange(superseded, std::exchange(newest, kNoIndex)),
+                       are_files_gone ? kNoIndex : removed);
+  }
   to_remove_ = std::exchange(superseded_, {});
   round_lsn_ = log_->written();
   last_round_ = now;
@@ -293,7 +355,7 @@ const std::set<Slot>& Keeper::lacking(Source source) const {
 std::optional<Rows> Keeper::proving_rows(Source source, const Rows& rows) const {
   Rows news;
   for (const auto& [slot, row] : rows) {
-    if (!table(source).would_take(slot, row)) continue;
+    if (!table(source).is_news(slot, row)) continue;
     // A compromised controller could vouch for one that outranks all later messages for its key.
     if (!table(source).has_reached(row)) return std::nullopt;
     news.emplace_hint(news.end(), slot, row);
@@ -306,14 +368,19 @@ bool Keeper::offer_rows(Source source, const Rows& rows) {
   std::optional<Rows> news = proving_rows(source, rows);
   if (!news) return false;
   const Table::OnChange track = tracker(source);
-  for (auto& [slot, row] : *news) tables_.at(source).put(slot, std::move(row), track);
+  // The removals go first, since a full table takes no new key.
+  for (const bool is_removal : {true, false}) {
+    for (const auto& [slot, row] : *news) {
+      if (row.is_removal == is_removal) tables_.at(source).put(slot, row, track);
+    }
+  }
   if (!news->empty()) shelf_.set_checkpoint(source, shown_[source].first_seq);
   return true;
 }
 
 bool Keeper::offer_value(Source source, ByteSpan bytes) {
   const auto value = decode_value(bytes);
-  if (!value) return false;
+  if (!value || value->message.change.is_deletion) return false;
   const Rows& rows = table(source).rows();
   const auto row = rows.find(slot_of(value->message.topic, value->message.key));
   if (row == rows.end() || row->second.hash != sha256(bytes) || row->second.index != value->index ||
@@ -322,6 +389,7 @@ bool Keeper::offer_value(Source source, ByteSpan bytes) {
   }
   shelf_.add({source, row->second.hash}, {bytes.begin(), bytes.end()});
   agendas_[source].lacking.erase(row->first);
+  tables_.at(source).note_key(row->first, value->message.key);
   return true;
 }
 

@@ -41,7 +41,7 @@ class Keeper {
   // Whether the table is unproven since such entries. If it is so without them, its stamp is false.
   bool is_filling_gap(Source source) const;
   // Nothing while the table is not whole after a gap. See checkpoint.h.
-  std::optional<Seq> checkpoint(Source source) const { return shelf_.checkpoint(source); }
+  std::optional<Seq> checkpoint(Source source) const;
   // An empty one if the source keeps nothing.
   const Table& table(Source source) const;
   // The encoded value. Nothing if the slot is empty, or its value is not here.
@@ -60,6 +60,8 @@ class Keeper {
   bool offer_value(Source source, ByteSpan bytes);
 
  private:
+  static constexpr Index kNoIndex{UINT64_MAX};
+
   // A file that may hold no current value. If it has been read, this is the row that it would make.
   struct File {
     Shelf::Label label;
@@ -78,6 +80,12 @@ class Keeper {
     // may be the last copies of what the table lacks, so they stay until it is whole up to there.
     std::multimap<Index, File> strays;
     Index settled;  // the table's newest entry at the last round
+    // The oldest entry with a deletion in this round, and in each of the two before it. The log
+    // keeps those until the deleted values' files are gone, or a start would bring their keys back.
+    std::array<Index, 3> deleting{kNoIndex, kNoIndex, kNoIndex};
+    // The first seq of the last entry that took a key away. The next round makes it the checkpoint,
+    // since the node can no longer tell what the table held before.
+    Seq last_removal;
   };
 
   struct Shown {
@@ -90,7 +98,10 @@ class Keeper {
   };
 
   void note_newest(const Entry& entry, Shown& shown);
-  void checkpoint_if_whole(Source source);
+  void note_deletions(const Entry& entry);
+  void discard_found_files(Source source, const Slot& slot, Seq deleted_at);
+  bool record_removals();
+  void note_if_whole(Source source);
   Table::OnChange tracker(Source source);
   void enlist(Source source, const Slot& slot, const Row& row);
   void note_unreadable(Source source, const Slot& slot);
@@ -113,9 +124,9 @@ class Keeper {
   bool expects_trimming_ = false;
   bool has_recorded_limit_;
 
-  std::optional<std::vector<File>> found_;  // on the shelf, until the log is open
-  std::vector<File> superseded_;            // since the last round
-  std::vector<File> to_remove_;             // superseded before it
+  std::optional<std::multimap<Slot, File>> found_;  // on the shelf, until the log is open
+  std::vector<File> superseded_;                    // since the last round
+  std::vector<File> to_remove_;                     // superseded before it
   Lsn round_lsn_;
   Time last_round_ = Time::min();
 };

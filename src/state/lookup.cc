@@ -124,6 +124,22 @@ Result<Authorities> authorities(const Question& question, const Status& status,
   return found;
 }
 
+Result<> check_no_other_publisher(const Authorities& sources) {
+  if (sources.unchecked) {
+    return fail(
+        "this node lacks part of source {}, so it cannot be sure that only other controllers have "
+        "this topic; see its status, or name a source",
+        *sources.unchecked);
+  }
+  if (sources.unlisted) {
+    return fail(
+        "source {} says that it may publish this topic, which this node's config does not give it; "
+        "compare the two configs, or name a source",
+        *sources.unlisted);
+  }
+  return {};
+}
+
 // Those that have published the key.
 Result<std::vector<Source>> publishers(const Question& question, const Authorities& sources,
                                        const Settings& settings, const Keeper& keeper) {
@@ -146,18 +162,7 @@ Result<std::vector<Source>> publishers(const Question& question, const Authoriti
     return fail("{}", explain_withholding(controller_of(settings, *holder), what));
   }
   if (sources.revoked) return refuse_unusable(*sources.revoked);
-  if (sources.unchecked) {
-    return fail(
-        "this node lacks part of source {}, so it cannot be sure that only other controllers have "
-        "this topic; see its status, or name a source",
-        *sources.unchecked);
-  }
-  if (sources.unlisted) {
-    return fail(
-        "source {} says that it may publish this topic, which this node's config does not give it; "
-        "compare the two configs, or name a source",
-        *sources.unlisted);
-  }
+  TRY(check_no_other_publisher(sources));
   for (const Source source : sources.ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
     if (since <= controller_of(settings, source).fence()) {
@@ -210,16 +215,44 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
         "name one",
         fmt::join(*sources, ", "));
   }
-  auto value = keeper.read(sources->front(), slot);
+  auto value = read_value(sources->front(), question.topic, slot, keeper);
+  TRY(value);
+  return Found{sources->front(), std::move(*value)};
+}
+
+Result<Bytes> read_value(Source source, std::string_view topic, const Slot& slot, Keeper& keeper) {
+  auto value = keeper.read(source, slot);
   if (!value) return fail("this node lacks that key's message, and is asking its neighbours");
   // Within the fault budget this cannot fail. Past it, a row may name the value of any other row.
   const std::optional<Value> decoded = decode_value(*value);
-  if (!decoded || decoded->message.topic != question.topic ||
-      slot_of(question.topic, decoded->message.key) != slot) {
+  if (!decoded || decoded->message.topic != topic || slot_of(topic, decoded->message.key) != slot) {
     return fail("source {} has put another key's message under this key, so it is compromised",
-                sources->front());
+                source);
   }
-  return Found{sources->front(), std::move(*value)};
+  return std::move(*value);
+}
+
+Result<WholeTopic> find_whole_topic(const Question& question, const Status& status,
+                                    const Settings& settings, const Keeper& keeper) {
+  const auto all = authorities(question, status, settings, keeper);
+  TRY(all);
+  if (all->revoked) return refuse_unusable(*all->revoked);
+  TRY(check_no_other_publisher(*all));
+  if (!question.source && !is_config_confirmed(status)) {
+    return fail(
+        "this node's config's controllers and topics are not those of a quorum of the sentinels, "
+        "so it may lack keys. Give all nodes the site's config, or name a source");
+  }
+  WholeTopic whole{all->ready};
+  for (const Source source : all->ready) {
+    const Index since = keeper.table(source).topics().find(question.topic)->second;
+    if (since <= Index(1)) continue;
+    whole.warning = fmt::format(
+        "source {} began to keep the topic at entry {}, and has no key that was last published "
+        "before",
+        source, since);
+  }
+  return whole;
 }
 
 Duration age_of_answer(const Question& question, bool is_denial, const Status& status,

@@ -31,6 +31,18 @@ bool may_lack_foreign_rows(const Keeper& keeper, const Controller& controller,
 Result<std::optional<Found>> look_up(const Question& question, const Status& status,
                                      const Settings& settings, Keeper& keeper);
 
+// The encoded value of a row.
+Result<Bytes> read_value(Source source, std::string_view topic, const Slot& slot, Keeper& keeper);
+
+struct WholeTopic {
+  std::vector<Source> sources;
+  std::string warning;  // why a key that their tables lack may yet have been published; or empty
+};
+
+// The tables that hold all keys of the question's topic, if the node is sure of that.
+Result<WholeTopic> find_whole_topic(const Question& question, const Status& status,
+                                    const Settings& settings, const Keeper& keeper);
+
 // How long ago the answer that look_up() has given was certainly the newest.
 Duration age_of_answer(const Question& question, bool is_denial, const Status& status,
                        const Settings& settings);

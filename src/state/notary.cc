@@ -3,6 +3,16 @@
 #include "state/revocation.h"
 
 namespace toruscast::state {
+namespace {
+
+Refusal lacks_state() {
+  return {
+      Refusal::kNotReady,
+      "this controller lacks part of its state, and is asking its neighbours. If no node has it, "
+      "see the runbook on ToruscastStateMissing"};
+}
+
+}  // namespace
 
 bool Notary::resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) {
   if (draft_) return name_what_others_keep();
@@ -137,10 +147,7 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
         !repeated.topics.contains(message.topic) && !was_retired && !is_unnamed) {
       return std::nullopt;
     }
-    return Refusal{
-        Refusal::kNotReady,
-        "this controller lacks part of its state, and is asking its neighbours. If no node has it, "
-        "see the runbook on ToruscastStateMissing"};
+    return lacks_state();
   }
   if (!draft_->topics().contains(message.topic)) {
     if (std::ranges::count(to_keep_, message.topic) == 0) return std::nullopt;
@@ -155,16 +162,45 @@ std::optional<Refusal> Notary::admit(const StoredMessage& message, Index index, 
                    "every node keeps this topic as state, so its messages cannot have targets; "
                    "leave them out, or use an ordered topic"};
   }
-  if (draft_->rows().size() >= keeper_.max_keys() &&
+  if (!message.change.is_deletion && draft_->rows().size() >= keeper_.max_keys() &&
       !draft_->rows().contains(slot_of(message.topic, message.key))) {
-    return Refusal{
-        Refusal::kInvalid,
-        fmt::format("this controller already keeps {} keys, which is max_state_keys; publish "
-                    "under one of them, or on another controller",
-                    keeper_.max_keys())};
+    return Refusal{Refusal::kInvalid, fmt::format("this controller already keeps {} keys, which is "
+                                                  "max_state_keys; delete one, or publish "
+                                                  "under one of them, or on another controller",
+                                                  keeper_.max_keys())};
   }
   draft_->put({index, seq, message}, false);
   return std::nullopt;
+}
+
+std::optional<Refusal> Notary::check(std::string_view topic, const Transaction& transaction) const {
+  const auto refuse = [](std::string reason) {
+    return Refusal{Refusal::kInvalid, std::move(reason)};
+  };
+  if (!draft_) return lacks_state();
+  if (!draft_->topics().contains(topic)) {
+    return refuse(
+        "this controller does not keep that topic as state, so it has no keys to change "
+        "together or to delete; see its state_topics");
+  }
+  const Rows& rows = draft_->rows();
+  for (const auto& [key, seq] : transaction.conditions) {
+    const auto row = rows.find(slot_of(topic, key));
+    const Seq found =
+        row == rows.end() || is_withheld(controller_, row->second) ? Seq() : row->second.seq;
+    if (found == seq) continue;
+    return refuse(fmt::format("a condition does not hold: the key `{}` is at seq {}, and not {}",
+                              key, found, seq));
+  }
+  size_t keys = rows.size();
+  for (const Transaction::Operation& operation : transaction.operations) {
+    if (rows.contains(slot_of(topic, operation.key))) --keys;
+    if (!operation.is_deletion) ++keys;
+  }
+  if (keys <= keeper_.max_keys()) return std::nullopt;
+  return refuse(
+      fmt::format("this controller would keep {} keys, and its max_state_keys is {}; delete some",
+                  keys, keeper_.max_keys()));
 }
 
 Bytes Notary::stamp() const {

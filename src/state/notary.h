@@ -36,6 +36,8 @@ class Notary final : public Stamper {
 
   bool resume(const EntryPtr& decided, const std::deque<EntryPtr>& proposed) override;
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override;
+  std::optional<Refusal> check(std::string_view topic,
+                               const Transaction& transaction) const override;
   Bytes stamp() const override;
 
  private:

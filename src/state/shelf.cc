@@ -148,12 +148,6 @@ void Shelf::set_checkpoint(Source source, std::optional<Seq> seq) {
   checkpoint_changes_[source] = seq;
 }
 
-Result<> Shelf::save_checkpoints_now() {
-  TRY(write_checkpoints(disk_, checkpoint_changes_));
-  checkpoint_changes_.clear();
-  return {};
-}
-
 std::optional<Bytes> Shelf::read(const Label& label) {
   if (const auto waiting = unsaved_.find(label); waiting != unsaved_.end()) return *waiting->second;
   if (!saved_.contains(label)) return std::nullopt;
@@ -196,10 +190,22 @@ void Shelf::remove(const Label& label) {
   unwanted_.push_back(label);
 }
 
+bool Shelf::has_work() const {
+  return !unsaved_.empty() || !unwanted_.empty() || limit_to_record_ ||
+         !checkpoint_changes_.empty();
+}
+
+Result<> Shelf::run_chores_now() {
+  while (auto chore = begin_chore()) {
+    busy_ = false;
+    TRY(chore->run());
+    finish_chore(std::move(chore));
+  }
+  return {};
+}
+
 std::unique_ptr<Commit> Shelf::begin_chore() {
-  if (busy_ ||
-      (unsaved_.empty() && unwanted_.empty() && !limit_to_record_ && checkpoint_changes_.empty()))
-    return nullptr;
+  if (busy_ || !has_work()) return nullptr;
   auto chore = std::make_unique<Chore>(disk_);
   chore->limit = std::exchange(limit_to_record_, {});
   chore->checkpoints = checkpoint_changes_;

@@ -36,8 +36,6 @@ class Shelf {
   // The next chore records it, before it writes any value.
   void set_checkpoint(Source source, std::optional<Seq> seq);
   bool is_checkpoint_saved(Source source) const { return !checkpoint_changes_.contains(source); }
-  // Records them on the caller's thread. Only for a start, before there are any chores.
-  Result<> save_checkpoints_now();
 
   const std::set<Label>& saved() const { return saved_; }
   // Saved, or waiting to be.
@@ -49,6 +47,7 @@ class Shelf {
 
   bool has_room() const;
   bool is_all_saved() const { return unsaved_.empty(); }
+  bool is_idle() const { return !busy_ && !has_work(); }
   void add(const Label& label, Bytes value);
   // Writes the file on the caller's thread. Only for a start, before there are any chores.
   Result<> save_now(const Label& label, ByteSpan value);
@@ -60,9 +59,13 @@ class Shelf {
   std::unique_ptr<Commit> begin_chore();
   // Returns the disk's free bytes, if the chore wrote values and the disk can tell.
   std::optional<uint64_t> finish_chore(std::unique_ptr<Commit> chore);
+  // Runs them all on the caller's thread. Only for a start, before any other chore.
+  Result<> run_chores_now();
 
  private:
   struct Chore;
+
+  bool has_work() const;
 
   Disk& disk_;
   std::function<void(Source, const Value&)> observer_;

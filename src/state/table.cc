@@ -46,17 +46,23 @@ Digest leaf_digest(Covered known, Covered news) {
   bytes.reserve(512);  // enough for a leaf of a table of usual size
   while (!known.empty() || !news.empty()) {
     Covered& first = news.empty() || (!known.empty() && known.slot() < news.slot()) ? known : news;
-    append_row(bytes, first.slot(), first.row());
+    if (!first.row().is_removal) append_row(bytes, first.slot(), first.row());
     if (&first == &news && !known.empty() && known.slot() == news.slot()) known.pop();
     first.pop();
   }
-  return sha256(bytes);
+  return bytes.empty() ? Digest{} : sha256(bytes);
+}
+
+std::optional<std::string> cached(std::string_view key) {
+  return key.size() <= kMaxCachedKeyBytes ? std::optional<std::string>(key) : std::nullopt;
 }
 
 }  // namespace
 
 void Table::apply(const Entry& entry, const OnChange& on_change) {
   if (entry.index() > at_) {
+    // The entries that it has not been shown may have deleted keys that it never had.
+    if (entry.index() > at_ + 1) tombstones_.note_missed(entry.index() - 1, Seq());
     at_ = entry.index();
     last_seq_ = entry.header().last_seq();
     Stamp stamp = decode_stamp(entry.stamp());
@@ -75,21 +81,49 @@ void Table::apply(const Entry& entry, const OnChange& on_change) {
 void Table::put(const Value& value, bool logged, const OnChange& on_change) {
   const StoredMessage& message = value.message;
   if (!keeps(message.topic, value.index)) return;
-  put(slot_of(message.topic, message.key),
-      {std::string(message.topic), value.index, value.seq, sha256(encode_value(value)), logged},
-      on_change);
+  const Slot slot = slot_of(message.topic, message.key);
+  std::string topic(message.topic);
+  if (message.change.is_deletion) {
+    const auto row = rows_.find(slot);
+    if (row != rows_.end() && row->second.seq > value.seq) return;
+    if (row != rows_.end()) erase(row, on_change);
+    tombstones_.add({slot, std::move(topic), std::string(message.key), value.index, value.seq},
+                    std::max(max_keys_, kDefaultStateKeys));
+  } else if (!was_deleted_since(slot, value.index)) {
+    put(slot,
+        {.topic = std::move(topic),
+         .index = value.index,
+         .seq = value.seq,
+         .hash = sha256(encode_value(value)),
+         .logged = logged,
+         .key = cached(message.key)},
+        on_change);
+  }
 }
 
+void Table::note_key(const Slot& slot, std::string_view key) { rows_.at(slot).key = cached(key); }
+
 bool Table::would_take(const Slot& slot, const Row& row) const {
+  return is_news(slot, row) && (rows_.size() < max_keys_ || rows_.contains(slot));
+}
+
+bool Table::is_news(const Slot& slot, const Row& row) const {
   if (!keeps(row.topic, row.index)) return false;
-  const auto known = rows_.find(slot);
-  return known == rows_.end() ? rows_.size() < max_keys_ : known->second.seq < row.seq;
+  if (const auto known = rows_.find(slot); known != rows_.end())
+    return row.is_removal ? known->second.seq == row.seq : known->second.seq < row.seq;
+  const Tombstone* tombstone = tombstones_.find(slot);
+  return !row.is_removal && (!tombstone || tombstone->seq < row.seq);
 }
 
 void Table::put(const Slot& slot, Row row, const OnChange& on_change) {
   const auto known = rows_.find(slot);
   Row* before = known == rows_.end() ? nullptr : &known->second;
-  if (would_take(slot, row)) {
+  if (row.is_removal) {
+    if (!is_news(slot, row)) return;
+    erase(known, on_change);
+    tombstones_.note_missed(at_, last_seq_);
+  } else if (would_take(slot, row)) {
+    if (!before) tombstones_.erase(slot);
     if (on_change) on_change(slot, before, &row);
     before ? unlist(slot, *before) : forget_digests(slot);
     auto& keys = by_seq_[row.topic];
@@ -99,6 +133,12 @@ void Table::put(const Slot& slot, Row row, const OnChange& on_change) {
     if (on_change) on_change(slot, before, &row);
     before->logged = true;
   }
+}
+
+void Table::erase(Rows::iterator row, const OnChange& on_change) {
+  if (on_change) on_change(row->first, &row->second, nullptr);
+  unlist(row->first, row->second);
+  rows_.erase(row);
 }
 
 // Before the row is replaced or erased.
@@ -132,9 +172,7 @@ void Table::keep_only(Topics topics, const OnChange& on_change) {
     while (!keys.empty()) {
       const auto oldest = rows_.find(keys.begin()->second);
       if (keeps(topic, oldest->second.index)) break;
-      if (on_change) on_change(oldest->first, &oldest->second, nullptr);
-      unlist(oldest->first, oldest->second);
-      rows_.erase(oldest);
+      erase(oldest, on_change);
     }
   }
   std::erase_if(by_seq_, [](const auto& each) { return each.second.empty(); });
@@ -150,6 +188,15 @@ std::vector<std::pair<Seq, Slot>> Table::changed_after(std::string_view topic, S
   return {first, std::ranges::next(first, static_cast<ptrdiff_t>(count), keys->second.end())};
 }
 
+Index Table::last_change(std::string_view topic) const {
+  Index last = tombstones_.forgotten_index();
+  if (!tombstones_.by_seq().empty())
+    last = std::max(last, tombstones_.by_seq().rbegin()->second.index);
+  const auto keys = by_seq_.find(topic);
+  if (keys == by_seq_.end() || keys->second.empty()) return last;
+  return std::max(last, rows_.at(keys->second.rbegin()->second).index);
+}
+
 bool Table::keeps(std::string_view topic, Index index) const {
   const auto kept = topics().find(topic);
   return kept != topics().end() && index >= kept->second;
@@ -158,7 +205,9 @@ bool Table::keeps(std::string_view topic, Index index) const {
 bool Table::would_be_proven_by(const Rows& news) const {
   const size_t added =
       std::ranges::count_if(news, [this](const auto& row) { return !rows_.contains(row.first); });
-  return rows_.size() + added <= max_keys_ &&
+  const size_t removed =
+      std::ranges::count_if(news, [](const auto& row) { return row.second.is_removal; });
+  return rows_.size() + added <= max_keys_ + removed &&
          (topics().empty() || subtree_digest(0, 0, news) == stamp_.fingerprint);
 }
 
@@ -178,7 +227,7 @@ Digest Table::subtree_digest(uint32_t depth, uint32_t prefix, const Rows& news) 
     const Digest digest = has_news ? subtree_digest(depth + 1, child, news) : *children[digit];
     std::ranges::copy(digest, &bytes[digit * sizeof(Digest)]);
   }
-  return sha256(bytes);
+  return bytes == decltype(bytes){} ? Digest{} : sha256(bytes);  // `news` may remove all its rows
 }
 
 void append_row(Bytes& out, const Slot& slot, const Row& row) {

@@ -6,9 +6,12 @@
 
 #include "base/limits.h"
 #include "state/stamp.h"
-#include "state/value.h"
+#include "state/tombstones.h"
 
 namespace toruscast::state {
+
+// A row has its key in memory if that is no longer, so that a listing seldom reads a value.
+constexpr size_t kMaxCachedKeyBytes = 128;
 
 struct Row {
   std::string topic;
@@ -16,9 +19,13 @@ struct Row {
   Seq seq;
   Digest hash{};        // of the encoded value
   bool logged = false;  // this node's log has the message. No part of the fingerprint
+  // Only among the rows that a neighbour's answer yields: the table is to lose this row.
+  bool is_removal = false;
+  std::optional<std::string> key{};  // if it is short, and the node has seen the value
 
   bool is_same_message(const Row& other) const {
-    return hash == other.hash && index == other.index && seq == other.seq && topic == other.topic;
+    return hash == other.hash && index == other.index && seq == other.seq && topic == other.topic &&
+           is_removal == other.is_removal;
   }
 };
 
@@ -32,9 +39,9 @@ struct SlotOrder {
 };
 using Rows = std::map<Slot, Row, SlotOrder>;
 
-// The higher seq wins, and no key is ever taken out. So entries and rows may be put in any order,
-// and twice: from the log, from files, from a neighbour. What proves that nothing is missing is the
-// fingerprint in the newest entry.
+// The higher seq wins, whether of a value or of a deletion. So entries and rows may be put in any
+// order, and twice: from the log, from files, from a neighbour. What proves that nothing is
+// missing, and that no deleted key is left, is the fingerprint in the newest entry.
 class Table {
  public:
   // Told of each row that comes, goes or changes. `before` or `after` is null if there is none.
@@ -45,31 +52,45 @@ class Table {
 
   // A decided entry.
   void apply(const Entry& entry, const OnChange& on_change = {});
-  // False if the row is of a topic or a time that is not kept, if the table has as new a row for
-  // its slot, or if the table is full. Then put() leaves the fingerprint as it is.
+  // False if the row is of a topic or a time that is not kept, if the table has as new a row or
+  // tombstone for its slot, or if the table is full. Then put() leaves the fingerprint as it is.
   bool would_take(const Slot& slot, const Row& row) const;
+  // The same, but for whether the table is full.
+  bool is_news(const Slot& slot, const Row& row) const;
   void put(const Slot& slot, Row row, const OnChange& on_change = {});
   void put(const Value& value, bool logged, const OnChange& on_change = {});
+  void note_key(const Slot& slot, std::string_view key);
+  // Call it only while is_proven(). From now on, no earlier message brings back a key that it
+  // lacks.
+  void note_proven() { proven_at_ = at_; }
+  // Whether the table has been proven without this key, at or after that entry.
+  bool was_deleted_since(const Slot& slot, Index index) const {
+    return index <= proven_at_ && !rows_.contains(slot);
+  }
   void note_unreadable(const Slot& slot, const OnChange& on_change);
   // Drops the rows of other topics and times. Its cost does not depend on the rows that stay.
   void keep_only(Topics topics, const OnChange& on_change = {});
 
   // The newest entry applied.
   Index at() const { return at_; }
+  Seq last_seq() const { return last_seq_; }
   // Whether the row names a message up to that entry.
   bool has_reached(const Row& row) const { return row.index <= at_ && row.seq <= last_seq_; }
   const Topics& topics() const { return stamp_.topics; }
   const DroppedTopics& dropped_topics() const { return stamp_.dropped; }
   const UnkeptTopics& unkept_topics() const { return stamp_.unkept; }
   const Rows& rows() const { return rows_; }
+  const Tombstones& tombstones() const { return tombstones_; }
   // Up to `count` keys of the topic whose newest seq is above `after`, with the lowest seq first.
   std::vector<std::pair<Seq, Slot>> changed_after(std::string_view topic, Seq after,
                                                   size_t count) const;
+  // No later entry has changed the topic's rows.
+  Index last_change(std::string_view topic) const;
   // It hashes only the paths to the rows that have changed since the last call.
   Digest fingerprint() const { return subtree_digest(0, 0, {}); }
   // Whether these are exactly the rows that the controller had at().
   bool is_proven() const { return topics().empty() || fingerprint() == stamp_.fingerprint; }
-  // Whether it would be proven after putting these rows, each of which it would take. The cost
+  // Whether it would be proven after putting these rows, each of which is news. The cost
   // depends on them, and not on the size of the table.
   bool would_be_proven_by(const Rows& news) const;
 
@@ -78,15 +99,18 @@ class Table {
   using Children = std::array<std::optional<Digest>, 16>;
 
   bool keeps(std::string_view topic, Index index) const;
+  void erase(Rows::iterator row, const OnChange& on_change);
   void unlist(const Slot& slot, const Row& row);
   void forget_digests(const Slot& slot);
   Digest subtree_digest(uint32_t depth, uint32_t prefix, const Rows& news) const;
 
   size_t max_keys_;
   Index at_;
+  Index proven_at_;
   Seq last_seq_;
   Stamp stamp_;
   Rows rows_;
+  Tombstones tombstones_;
   // The same rows again, for each topic in the order of their seqs.
   std::map<std::string, std::set<std::pair<Seq, Slot>>, std::less<>> by_seq_;
   // The inner nodes of the fingerprint's Merkle tree, by depth and prefix.

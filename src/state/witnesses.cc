@@ -80,26 +80,28 @@ size_t Witnesses::most_independent(const Candidate& candidate) {
 
 RowsSent Witnesses::answer(const RowsWanted& question, Bytes& bytes) const {
   const Table& table = keeper_.table(question.source);
-  const auto page_of = [&](const Rows& rows) {
-    const auto first = rows.upper_bound(question.after);
-    return std::ranges::subrange(first, std::ranges::next(first, kRowsInPage, rows.end()));
-  };
   const auto candidate = candidates_.find(question.source);
-  if (candidate == candidates_.end() || !candidate->second.first_hand) {
-    for (const auto& [slot, row] : page_of(table.rows())) append_row(bytes, slot, row);
-    return {question.source, bytes};
+  const bool is_hearsay = candidate != candidates_.end() && candidate->second.first_hand;
+  const Rows none;
+  const Rows& own = table.rows();
+  const Rows& heard = is_hearsay ? candidate->second.rows : none;
+  auto next_own = own.upper_bound(question.after);
+  auto next_heard = heard.upper_bound(question.after);
+  for (size_t count = 0;
+       count < kRowsInPage && (next_own != own.end() || next_heard != heard.end());) {
+    const bool own_is_first =
+        next_heard == heard.end() || (next_own != own.end() && next_own->first < next_heard->first);
+    const auto& [slot, row] = own_is_first ? *next_own++ : *next_heard++;
+    if (!own_is_first && !table.is_news(slot, row)) continue;
+    if (!own_is_first && next_own != own.end() && next_own->first == slot) ++next_own;
+    if (row.is_removal) continue;
+    append_row(bytes, slot, row);
+    ++count;
   }
-
-  std::map<Slot, const Row*> newest;
-  for (const Rows* rows : {&table.rows(), &candidate->second.rows}) {
-    for (const auto& [slot, row] : page_of(*rows)) {
-      if (const Row*& known = newest[slot]; !known || known->seq < row.seq) known = &row;
-    }
-  }
-  for (const auto& [slot, row] : newest | std::views::take(kRowsInPage)) {
-    append_row(bytes, slot, *row);
-  }
-  return {question.source, bytes, static_cast<uint8_t>(1 << candidate->second.first_hand->value)};
+  RowsSent page{question.source, bytes};
+  if (is_hearsay) page.heard_on = static_cast<uint8_t>(1 << candidate->second.first_hand->value);
+  if (is_hearsay || table.is_proven()) page.complete_until = table.last_seq();
+  return page;
 }
 
 void Witnesses::forget_proven() {

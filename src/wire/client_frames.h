@@ -9,6 +9,7 @@
 #include "wire/apply_frames.h"
 #include "wire/codec.h"
 #include "wire/entry.h"
+#include "wire/key_requests.h"
 #include "wire/result_requests.h"
 #include "wire/value_requests.h"
 
@@ -42,7 +43,11 @@ struct Publish {
   Extension<1, std::pair<bool, std::string_view>> to;
   // The size of a large value. Its bytes follow this frame, and the message has no data.
   Extension<4, uint64_t> value_bytes{};
-  auto fields() { return std::tuple_cat(message_fields(message), std::tie(to, value_bytes)); }
+  // An encoded Transaction. The message then has only its topic and its id.
+  Extension<5, ByteSpan> transaction{};
+  auto fields() {
+    return std::tuple_cat(message_fields(message), std::tie(to, value_bytes, transaction));
+  }
 };
 struct Subscribe {
   static constexpr uint8_t kType = 2;
@@ -55,6 +60,7 @@ struct Subscribe {
     kAllTargets = 2,  // also the orders that name only other nodes
     kProgress = 4,    // a Progress before each Delivery and Gap, and soon after other messages
     kStateWithoutData = 8,
+    kDeletions = 32,        // otherwise they are left out, since they would look like empty values
     kLargeValues = 64,      // otherwise a message with a large value shows as a gap
     kRolloutRecords = 128,  // also the state messages that hold a rollout's record
   };
@@ -96,7 +102,8 @@ struct ListKeys {
   std::string_view topic;
   Source source;
   Seq after;
-  auto fields() { return std::tie(topic, source, after); }
+  Extension<10, bool> wants_deletions{};  // those that the node remembers are listed like keys
+  auto fields() { return std::tie(topic, source, after, wants_deletions); }
 };
 // The same as Get, for a key as ListKeys names it.
 struct GetSlot {
@@ -106,8 +113,12 @@ struct GetSlot {
   Digest slot{};
   // Of the reserved keys, a rollout's record is given too. Any other is answered by Done.
   Extension<9, bool> wants_records{};
+  // True if a key that has been deleted is to be answered by its deletion.
+  Extension<10, std::pair<bool, HeldValue>> wants_deletion{};
   Extension<12, bool> takes_large_value{};
-  auto fields() { return std::tie(topic, source, slot, wants_records, takes_large_value); }
+  auto fields() {
+    return std::tie(topic, source, slot, wants_records, wants_deletion, takes_large_value);
+  }
 };
 struct ForgetIds {
   static constexpr uint8_t kType = 9;
@@ -157,14 +168,13 @@ struct FindEntry {
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
-                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
-                 request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
-                 request::FindEntry, request::DescribeTopics, request::RegisterCursor,
-                 request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
-                 request::KeepAlive, request::ForgetApplier, request::AskResults,
-                 request::AwaitSettled, request::ForceQuorum, request::OpenValue>;
+using Request = std::variant<
+    request::Publish, request::Subscribe, request::Status, request::SkipGaps, request::CallRoll,
+    request::Get, request::ListKeys, request::GetSlot, request::ForgetIds, request::ForceRecovery,
+    request::LimitWait, request::Follow, request::FindEntry, request::DescribeTopics,
+    request::RegisterCursor, request::ForceRecoveryOf, request::BeginApplying,
+    request::ReportResult, request::KeepAlive, request::ForgetApplier, request::AskResults,
+    request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys>;
 
 namespace reply {
 
@@ -199,14 +209,16 @@ struct Delivery {
   uint64_t gap = 0;
   uint64_t durable_unix_ns = 0;
   MessageView message;
-  enum Flag : uint8_t { kState = 1, kNotForThisNode = 2 };
+  enum Flag : uint8_t { kState = 1, kNotForThisNode = 2, kDeletion = 4 };
   Extension<1, uint8_t> flags;
   Extension<2, ByteSpan> targets;
   Extension<7, uint32_t> age_ms{};  // only for a Get that wants it
   Extension<8, BlobRef> blob{};     // in place of the data: see OpenValue
+  // How many messages of its transaction come before it, and after it.
+  Extension<10, std::pair<uint8_t, uint8_t>> in_transaction{};
   auto fields() {
     return std::tuple_cat(std::tie(source, seq, gap, durable_unix_ns), message_fields(message),
-                          std::tie(flags, targets, age_ms, blob));
+                          std::tie(flags, targets, age_ms, blob, in_transaction));
   }
 };
 struct Status {
@@ -231,7 +243,9 @@ struct Roll {
 struct Keys {
   static constexpr uint8_t kType = 9;
   std::vector<std::pair<Seq, Digest>> keys;
-  auto fields() { return std::tie(keys); }
+  // With deletions: up to this seq, keys may have gone without being listed.
+  Extension<10, Seq> forgotten{};
+  auto fields() { return std::tie(keys, forgotten); }
 };
 // The seq after which each source begins.
 struct Following {
@@ -267,7 +281,7 @@ using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, 
                            reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
                            reply::Following, reply::Gap, reply::Streams, reply::CursorRegistered,
                            reply::Progress, reply::FoundEntry, reply::Saved, reply::Results,
-                           reply::ValueOpened, reply::ValueProgress>;
+                           reply::ValueOpened, reply::ValueProgress, reply::KeysRead>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

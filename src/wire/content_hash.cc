@@ -11,6 +11,7 @@ uint64_t hash_content(const MessageView& message) {
   const std::optional<BlobRef> blob = BlobRef::decode(message.blob);
   Writer{fields}(message.key, blob ? blob->sha256 : sha256(message.data), message.targets,
                  message.expires_unix_ms != 0);
+  if (!message.transaction.empty()) Writer{fields}(sha256(message.transaction));
   const Digest digest = sha256(fields);
   uint64_t hash = 0;
   Reader{digest}(hash);

@@ -5,9 +5,9 @@
 
 namespace toruscast {
 
-// Covers the key, the data, the targets and whether the message expires. It leaves out when it
-// expires, because a client that counts from its own clock names a later time at each try. It is
-// never 0, which stands for a message that was stored without one.
+// Covers the key, the data or the transaction, the targets and whether the message expires. It
+// leaves out when it expires, because a client that counts from its own clock names a later time at
+// each try. It is never 0, which stands for a message that was stored without one.
 uint64_t hash_content(const MessageView& message);
 
 // Tells a publisher that its message is no retry of the one at `first_seq`.

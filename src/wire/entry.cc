@@ -24,14 +24,16 @@ constexpr size_t kTargetsRoomBytes = 12 + 4096 / 8;
 // The attributes of a stored message, in the order in which they follow its data. A tag is a bit of
 // the word that holds the data's size, so a message without attributes has the bytes that it had
 // in log format 14. A reader that does not know a tag sees an impossible size, and refuses the
-// entry rather than misread it. So a new tag needs a new log format. Bits 17 to 28 are free.
+// entry rather than misread it. So a new tag needs a new log format. Bits 17 to 27 are free.
 void for_each_attribute(auto& message, const auto& visit) {
   visit(uint32_t{1} << 31, message.targets);
   visit(uint32_t{1} << 30, message.content_hash);
   visit(uint32_t{1} << 29, message.blob);
+  visit(uint32_t{1} << 28, message.change);
 }
 
 bool is_present(ByteSpan attribute) { return !attribute.empty(); }
+bool is_present(Change attribute) { return attribute != Change(); }
 bool is_present(uint64_t attribute) { return attribute != 0; }
 
 // Each kind of hash input begins with a byte of its own, so that none can pass for another.
@@ -109,7 +111,8 @@ StoredMessage uncompressed(const MessageView& message) {
           StoredData::uncompressed(message.data),
           message.targets,
           /*content_hash=*/0,
-          message.blob};
+          message.blob,
+          message.change};
 }
 
 StoredMessage compress(const MessageView& message, Bytes& scratch) {
@@ -120,7 +123,8 @@ StoredMessage compress(const MessageView& message, Bytes& scratch) {
           compress(message.data, scratch),
           message.targets,
           /*content_hash=*/0,
-          message.blob};
+          message.blob,
+          message.change};
 }
 
 MessageView decompress(const StoredMessage& message, Bytes& scratch) {
@@ -130,7 +134,8 @@ MessageView decompress(const StoredMessage& message, Bytes& scratch) {
           message.expires_unix_ms,
           decompress(message.data, scratch),
           message.targets,
-          message.blob};
+          message.blob,
+          message.change};
 }
 
 Result<> check_limits(const MessageView& message) {
@@ -156,6 +161,7 @@ bool is_within_limits(const StoredMessage& message) {
   return check_limits({message.topic, message.key, message.publish_id, 0, {}, message.targets}) &&
          message.data.stored.size() <= message.data.size && message.data.size <= kMaxDataBytes &&
          message.data.size + message.targets.size() <= kMaxDataBytes + kTargetsRoomBytes &&
+         (!message.change.is_deletion || (message.data.size == 0 && message.blob.empty())) &&
          (message.blob.empty() || (message.data.size == 0 && BlobRef::decode(message.blob)));
 }
 

@@ -21,6 +21,17 @@ namespace toruscast {
 using ClusterId = Digest;
 ClusterId cluster_id(std::string_view name);
 
+// What a message of a state topic does, if that is more than to give its key a value by itself.
+struct Change {
+  bool is_deletion = false;
+  // How many other messages of its transaction come right before it, and right after it.
+  uint8_t before = 0;
+  uint8_t after = 0;
+
+  bool operator==(const Change&) const = default;
+  auto fields() { return std::tie(is_deletion, before, after); }
+};
+
 // A message as clients see it, pointing into memory that somebody else owns.
 struct MessageView {
   std::string_view topic;
@@ -30,6 +41,8 @@ struct MessageView {
   ByteSpan data;
   ByteSpan targets;  // encoded Targets, or empty if the message is for every node
   ByteSpan blob{};   // an encoded BlobRef in place of the data, if that is large; or empty
+  Change change{};
+  ByteSpan transaction{};  // only in a publish: an encoded Transaction in place of the key and data
 };
 
 // A message as entries and the state's values hold it.
@@ -43,6 +56,7 @@ struct StoredMessage {
   ByteSpan targets;
   uint64_t content_hash = 0;  // tells a retry from another message with the same publish id
   ByteSpan blob{};
+  Change change{};
 };
 
 // The result points into the reader's input, and is well formed only if is_within_limits().

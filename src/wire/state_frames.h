@@ -22,7 +22,9 @@ struct RowsSent {
   ByteSpan rows;
   // If some are not yet in my table: a bit for my port to the neighbour whose table has them.
   uint8_t heard_on = 0;
-  auto fields() { return std::tie(source, rows, heard_on); }
+  // A row up to this seq that the page lacks has been deleted. It is 0 if my table is not whole.
+  Seq complete_until{};
+  auto fields() { return std::tie(source, rows, heard_on, complete_until); }
 };
 
 struct ValueWanted {

@@ -228,10 +228,12 @@ TEST_F(Revoked, RowsFromWitnessesMoveTheCheckpointOfANodeThatHasMissedNoEntry) {
   const Rows old_rows = author_.rows();
   publish("untouched", "newer");
   close_with(encode_stamp({}));
+  author_.publish("launch", "job", "");
+  deliver();
   close_with(old->stamp());
-  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(1));
-  ASSERT_TRUE(node_.keeper->offer_rows(kKeeping, old_rows));
   EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(6));
+  ASSERT_TRUE(node_.keeper->offer_rows(kKeeping, old_rows));
+  EXPECT_EQ(node_.keeper->checkpoint(kKeeping), Seq(7));
 }
 
 TEST_F(Revoked, ItsSuccessorTakesOverNoTableWithATopicThatItsConfigDoesNotKeep) {

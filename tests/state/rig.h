@@ -32,7 +32,8 @@ struct Author {
     notary->resume(last, {});
   }
 
-  EntryPtr publish(std::string_view topic, std::string_view key, std::string_view data) {
+  EntryPtr publish(std::string_view topic, std::string_view key, std::string_view data,
+                   Change change = {}) {
     Header header{kKeeping, Index(1), Incarnation(1), Seq(1), 1};
     if (last) {
       header.index = last->index() + 1;
@@ -40,7 +41,7 @@ struct Author {
       header.previous = last->digest();
     }
     const StoredMessage message =
-        uncompressed({.topic = topic, .key = key, .data = as_bytes(data)});
+        uncompressed({.topic = topic, .key = key, .data = as_bytes(data), .change = change});
     INVARIANT(!notary->admit(message, header.index, header.first_seq));
     Bytes body;
     append_stored(body, message);

@@ -1,0 +1,42 @@
+#include "state/changes.h"
+
+#include "state/revocation.h"
+
+namespace toruscast::state {
+
+Changes with_deletions(Changes rows, const Table& table, std::string_view topic, Seq after,
+                       size_t count) {
+  const Seq last = rows.size() < count ? Seq(UINT64_MAX) : rows.back().first;
+  const size_t most = rows.size() + count;
+  const auto& tombstones = table.tombstones().by_seq();
+  for (auto each = tombstones.upper_bound(after);
+       each != tombstones.end() && each->first < last && rows.size() < most; ++each) {
+    if (each->second.topic == topic) rows.emplace_back(each->first, each->second.slot);
+  }
+  std::ranges::sort(rows);
+  rows.resize(std::min(rows.size(), count));
+  return rows;
+}
+
+std::optional<Tombstone> find_deletion(const Controller& controller, const Table& table,
+                                       std::string_view topic, const Slot& slot, HeldValue held) {
+  const auto kept = table.topics().find(topic);
+  // A table that outlasts a fence has a receipt, which says that the attacker has removed no key.
+  const bool may_be_attackers =
+      kept != table.topics().end() && kept->second <= controller.fence() &&
+      (table.at() <= controller.fence() || good_state_until(controller) == Seq());
+  if (kept == table.topics().end() || may_be_attackers || table.rows().contains(slot))
+    return std::nullopt;
+  if (const Tombstone* known = table.tombstones().find(slot); known && known->index >= kept->second)
+    return is_distrusted(controller, known->index, known->seq) ? std::nullopt
+                                                               : std::optional(*known);
+  if (held.kept_from != kept->second || held.seq > table.last_seq()) return std::nullopt;
+  return Tombstone{.slot = slot, .topic = std::string(topic)};
+}
+
+Index absent_since(const Table& table, const Slot& slot) {
+  const Tombstone* known = table.tombstones().find(slot);
+  return known ? known->index : table.tombstones().forgotten_index();
+}
+
+}  // namespace toruscast::state
