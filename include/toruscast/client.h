@@ -12,6 +12,8 @@
 #include <string>
 #include <vector>
 
+#include "toruscast/value_file.h"
+
 namespace toruscast::client {
 
 // The daemon cannot be reached, went away, or turned the request down.
@@ -22,13 +24,17 @@ struct Error : std::runtime_error {
 struct Message {
   std::string topic;
   std::string key;
-  std::string data;              // up to 65,536 bytes
+  std::string data;              // up to 1 GiB
   std::string id;                // optional: a retry with the same id is not sent twice
   uint64_t expires_unix_ms = 0;  // 0: never
   // The nodes that are to act on it, as a hostlist of names or ids, such as "cn[01-16]". Every node
   // logs it all the same. Without one it is for every node. An empty list is refused, and so is any
   // on a state topic. In a Delivery the list has ids.
   std::optional<std::string> to;
+  // If it is set, this is the value, and `data` is not used.
+  std::shared_ptr<const ValueFile> file{};
+
+  uint64_t size() const { return file ? file->size() : data.size(); }
 };
 
 struct Answer {
@@ -70,6 +76,9 @@ class Publisher {
   // The same for each in turn, with few writes. That is much quicker for small messages.
   void send_all(const std::vector<Message>& messages);
   Answer next_answer();
+  // It is called inside publish() and next_answer(), up to ten times a second, while a value of
+  // over 64 KiB spreads.
+  void on_progress(std::function<void(uint64_t sent_bytes, uint64_t size)> report);
   // Wakes a blocked send() or next_answer(). What is unanswered becomes kUnknown.
   void shutdown();
 
@@ -106,6 +115,8 @@ struct Gap {
   // The node does have this order, but it names its nodes by the ids from before a renumbering. So
   // the node cannot tell whether it is one of them.
   bool is_of_earlier_epoch = false;
+  // If it is not empty, the node has this one message, and this is why it lacks its large value.
+  std::string missing_value{};
 };
 
 struct Subscription {
@@ -117,6 +128,8 @@ struct Subscription {
   // Delivery, and a quiet source may never have one.
   std::function<void(const Gap&)> on_gap;
   bool all_targets = false;  // also the orders that name only other nodes
+  // A value of over 64 KiB comes as `message.file`, and is not read into `message.data`.
+  bool large_in_files = false;
 };
 
 class Subscriber {
@@ -142,6 +155,11 @@ class Subscriber {
 std::optional<Delivery> get(const std::string& socket, const std::string& topic,
                             const std::string& key, std::optional<uint32_t> source = std::nullopt,
                             std::chrono::milliseconds timeout = std::chrono::seconds(30));
+// The same, but a value of over 64 KiB comes as `message.file`, and is not read into memory.
+std::optional<Delivery> get_in_file(const std::string& socket, const std::string& topic,
+                                    const std::string& key,
+                                    std::optional<uint32_t> source = std::nullopt,
+                                    std::chrono::milliseconds timeout = std::chrono::seconds(30));
 
 // The node's status, as one JSON object.
 std::string status(const std::string& socket,

@@ -16,9 +16,12 @@ class Allocator {
   // The blob is absent. In time it is either allocated, or has a refusal.
   void request(const BlobId& id);
   void cancel(const BlobId& id) { waiting_.erase(id); }
-  bool has_waiting(Source source) const {
-    const auto first = waiting_.lower_bound({source});
-    return first != waiting_.end() && first->first.source == source;
+  bool is_waiting(const BlobId& id) const { return waiting_.contains(id); }
+  // Whether another blob of the same source waits.
+  bool has_rival(const BlobId& id) const {
+    return std::ranges::any_of(waiting_, [&](const auto& other) {
+      return other.first.source == id.source && other.first != id;
+    });
   }
   // Returns when to call it again.
   Time step(Time now);

@@ -253,8 +253,10 @@ bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
       store_.drop(id);
       return false;
     }
-    const bool is_in_the_way = has_queue_.contains(id.source) || allocator_.has_waiting(id.source);
-    if (is_in_the_way && (has_stalled || (!blob.refusal.empty() && transfer.polls > 0))) {
+    const bool is_in_the_way = has_queue_.contains(id.source) || allocator_.has_rival(id);
+    const bool is_refused =
+        !blob.refusal.empty() && transfer.has_asked_for_room && !allocator_.is_waiting(id);
+    if (is_in_the_way && (has_stalled || is_refused)) {
       allocator_.cancel(id);
       store_.discard(id);
       return false;
@@ -265,6 +267,7 @@ bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
   if (blob.phase == Blob::kAbsent && (blob.ticket != 0 || transfer.picker.has_supplier()) &&
       (blob.refusal.empty() || now_ >= blob.used_at + kRefusalPause)) {
     allocator_.request(id);
+    transfer.has_asked_for_room = true;
   }
   if (blob.phase == Blob::kAllocated && transfer.picker.is_complete() && !transfer.is_committing)
     commit(pointer);
@@ -291,7 +294,6 @@ void BlobService::announce(Transfer& transfer, const Blob& blob) {
 
 void BlobService::poll(Transfer& transfer, const Blob& blob) {
   transfer.poll_at = now_ + kPollInterval;
-  ++transfer.polls;
   // The neighbours are not to blame while the blob waits for the disk or for its source's rate.
   const bool waits_here =
       transfer.picker.is_complete() ||

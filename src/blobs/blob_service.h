@@ -23,10 +23,10 @@ struct Transfer {
   Receipts receipts;
   std::vector<Neighbour> neighbours;                // by port
   BlobStatus::Holding holding = BlobStatus::kSome;  // this node's, as of the last step
+  bool has_asked_for_room = false;
   bool is_committing = false;
   // On the controller that offers it: the neighbours are shown only the chunks below this one.
   std::optional<ChunkNumber> released;
-  int polls = 0;
   int idle_polls = 0;  // since the last new chunk
   Time poll_at;
 

@@ -161,6 +161,7 @@ class Applier {
     if (!handler) return finish(run, tl::unexpected(handler.error()));
     run.handler = std::move(*handler);
     run.delivery.message.data = std::string();  // a job may last for days
+    run.delivery.message.file.reset();
   }
 
   // Until there is something to do. It finishes the runs that have ended.

@@ -22,6 +22,7 @@ struct PublishOptions {
   bool jsonl = false;
   std::string wait;  // "all", a count or a hostlist
   std::optional<double> timeout_s;
+  bool progress = false;
   std::optional<double> max_wait_s;
   double expires_in_s = 0;        // 0: never
   std::optional<std::string> to;  // a hostlist

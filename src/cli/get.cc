@@ -7,12 +7,14 @@
 namespace toruscast::cli {
 
 Result<> get(const GetOptions& options) {
-  auto newest = client::get(options.socket, options.topic, options.key, options.source);
+  auto newest = client::get_in_file(options.socket, options.topic, options.key, options.source);
   if (newest) newest->kind = {};  // it goes without saying, so the JSON leaves it out
-  if (options.json) print_line(newest ? to_json(*newest) : R"({"found":false})");
+  if (options.json) newest ? print_json(*newest) : print_line(R"({"found":false})");
   if (!newest) return fail("that key has not been published");
-  const std::string& data = newest->message.data;
-  if (!options.json) std::fwrite(data.data(), 1, data.size(), stdout);
+  if (options.json) return {};
+  const client::Message& message = newest->message;
+  if (message.file) message.file->write_to(::fileno(stdout));
+  std::fwrite(message.data.data(), 1, message.data.size(), stdout);
   return {};
 }
 

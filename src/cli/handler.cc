@@ -56,6 +56,18 @@ struct SocketPair {
   ::_exit(::write(report, &failure, sizeof failure) > 0 ? 127 : 1);
 }
 
+// A file and not a pipe, so that a crash here cannot pass half a message off as a whole one.
+Fd open_input(const client::Message& message) {
+  if (message.file) {
+    ::lseek(message.file->fd(), 0, SEEK_SET);  // an earlier run may have read it
+    return Fd(::fcntl(message.file->fd(), F_DUPFD_CLOEXEC, 0));
+  }
+  const std::string& data = message.data;
+  Fd input(::memfd_create("message", MFD_CLOEXEC));
+  if (input && ::pwrite(input.get(), data.data(), data.size(), 0) != std::ssize(data)) return {};
+  return input;
+}
+
 void describe_in_environment(const client::Delivery& delivery, bool is_on_trial) {
   const auto set = [](const char* name, const std::string& value) {
     // Cut short at its NUL, a key could pass for another.
@@ -236,12 +248,8 @@ std::string Exit::describe() const {
 
 Result<Handler> Handler::start(std::vector<std::string> command, const client::Delivery& delivery,
                                int lock, bool is_on_trial) {
-  // A file and not a pipe, so that a crash here cannot pass half a message off as a whole one.
-  const std::string& data = delivery.message.data;
-  const Fd input(::memfd_create("message", MFD_CLOEXEC));
-  if (!input || ::pwrite(input.get(), data.data(), data.size(), 0) != std::ssize(data)) {
-    return fail("{}", std::strerror(errno));
-  }
+  const Fd input = open_input(delivery.message);
+  if (!input) return fail("{}", std::strerror(errno));
   describe_in_environment(delivery, is_on_trial);
   std::signal(SIGCHLD, SIG_IGN);  // a guard may outlast its report, and nobody waits for it
 

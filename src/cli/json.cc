@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "cli/output.h"
 
 namespace toruscast::cli {
 namespace {
@@ -30,7 +31,7 @@ std::string key_members(std::string_view key) {
   return fmt::format(R"("key":{},"key_base64":"{}")", text, to_base64(key));
 }
 
-std::string to_json(const client::Delivery& delivery) {
+void print_json(const client::Delivery& delivery) {
   const client::Message& message = delivery.message;
   std::string targets;
   if (message.to) {
@@ -39,14 +40,24 @@ std::string to_json(const client::Delivery& delivery) {
     if (!delivery.is_for_this_node)
       targets += fmt::format(R"("for_this_node":false,"to_epoch":{},)", delivery.to_epoch);
   }
-  return fmt::format(
-      R"({{"source":{},"seq":{},{}{}{}{}{}"topic":{},{},"data":"{}"}})", delivery.source,
-      delivery.seq, delivery.kind == client::Delivery::kState ? R"("kind":"state",)" : "", targets,
+  std::string line = fmt::format(
+      R"({{"source":{},"seq":{},{}{}{}{}{}"topic":{},{},"data":"{})", delivery.source, delivery.seq,
+      delivery.kind == client::Delivery::kState ? R"("kind":"state",)" : "", targets,
       delivery.age ? fmt::format(R"("age_ms":{},)", delivery.age->count()) : "",
       delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
       message.expires_unix_ms > 0 ? fmt::format(R"("expires_unix_ms":{},)", message.expires_unix_ms)
                                   : "",
       json_string(message.topic), key_members(message.key), to_base64(message.data));
+  if (message.file) {
+    constexpr size_t kPieceBytes = 96 * KiB;  // a multiple of three, which base64 does not pad
+    message.file->for_each_piece(
+        [&](std::string_view piece) {
+          std::fwrite(line.data(), 1, line.size(), stdout);
+          line = to_base64(piece);
+        },
+        kPieceBytes);
+  }
+  print_line(line += R"("})");
 }
 
 }  // namespace toruscast::cli

@@ -14,6 +14,7 @@ std::string to_base64(std::string_view bytes);
 // The member "key". If that cannot hold the exact bytes, "key_base64" follows it.
 std::string key_members(std::string_view key);
 
-std::string to_json(const client::Delivery& delivery);
+// As one line on standard output. A large value is written piece by piece.
+void print_json(const client::Delivery& delivery);
 
 }  // namespace toruscast::cli

@@ -112,8 +112,9 @@ void define_publish(CLI::App& app, Commands& commands) {
           "Until these nodes have it on disk, it is settled, or all its targets have applied it")
       ->type_name("all|COUNT|HOSTLIST|settled|applied")
       ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
-  auto* timeout = add_seconds(command, "--timeout", options.timeout_s,
-                              "Then give up. By default never, or 30 s with --wait");
+  auto* timeout =
+      add_seconds(command, "--timeout", options.timeout_s,
+                  "Then give up. By default never, or with --wait after 30 s and 1 s a MiB");
   add_seconds(command, "--max-wait", options.max_wait_s,
               "Fail if the controller has not admitted it by then, instead of blocking");
   auto* expiry = add_seconds(command, "--expires-in", options.expires_in_s,
@@ -124,13 +125,16 @@ void define_publish(CLI::App& app, Commands& commands) {
                      "--to", [&options](const std::string& hostlist) { options.to = hostlist; },
                      "Only these nodes act on it, though all log it")
                  ->type_name("HOSTLIST");
-  command->add_option("file", options.file, "What to send; by default, standard input");
+  command->add_option("file", options.file,
+                      "What to send, up to 1 GiB; by default, standard input");
+  auto* progress = command->add_flag("--progress", options.progress,
+                                     "Show how much has been sent, even without a terminal");
   command->add_flag("--json", options.json, "Answer in JSON");
   command
       ->add_flag("--jsonl", options.jsonl,
                  R"(Send each line, {"topic", "key", "data": base64, "id"?, )"
                  R"("expires_unix_ms"?, "to"?}, and answer each)")
-      ->excludes(timeout, expiry, topic, key, id, to);
+      ->excludes(timeout, expiry, topic, key, id, to, progress);
 }
 
 void define_subscribe(CLI::App& app, Commands& commands) {

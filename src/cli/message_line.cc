@@ -73,19 +73,6 @@ Result<Json> parse_object(std::string_view line) try {
   return not_an_object(cause.substr(0, std::min<size_t>(cause.find("; last read"), 200)));
 }
 
-// OpenSSL's decoder is faster, but turns misplaced padding into data. base64(1) wraps its lines.
-Result<std::string> from_base64(std::string_view text, const char* name) {
-  std::string bytes(text.size(), '\0');
-  size_t size = 0;
-  if (sodium_base642bin(reinterpret_cast<uint8_t*>(bytes.data()), bytes.size(), text.data(),
-                        text.size(), "\r\n", &size, nullptr, sodium_base64_VARIANT_ORIGINAL) != 0 ||
-      text.find('\0') != text.npos) {
-    return fail("\"{}\" is not base64; use the standard alphabet, with padding", name);
-  }
-  bytes.resize(size);
-  return bytes;
-}
-
 Result<> take_string(Json& object, const char* name, std::string& into) {
   if (!object[name].is_string()) return fail("the line needs \"{}\" to be a string", name);
   into = std::move(object[name].get_ref<std::string&>());
@@ -128,6 +115,19 @@ Result<> take_expiry(const Json& expiry, uint64_t& unix_ms) {
 }
 
 }  // namespace
+
+// OpenSSL's decoder is faster, but turns misplaced padding into data. base64(1) wraps its lines.
+Result<std::string> from_base64(std::string_view text, const char* name) {
+  std::string bytes(text.size(), '\0');
+  size_t size = 0;
+  if (sodium_base642bin(reinterpret_cast<uint8_t*>(bytes.data()), bytes.size(), text.data(),
+                        text.size(), "\r\n", &size, nullptr, sodium_base64_VARIANT_ORIGINAL) != 0 ||
+      text.find('\0') != text.npos) {
+    return fail("\"{}\" is not base64; use the standard alphabet, with padding", name);
+  }
+  bytes.resize(size);
+  return bytes;
+}
 
 Result<client::Message> parse_message(std::string_view line) {
   Result<Json> parsed = parse_object(line);

@@ -12,4 +12,7 @@ namespace toruscast::cli {
 // replayed.
 Result<client::Message> parse_message(std::string_view line);
 
+// `name` is the member's, for the error.
+Result<std::string> from_base64(std::string_view text, const char* name);
+
 }  // namespace toruscast::cli

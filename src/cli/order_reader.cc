@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "cli/output.h"
+#include "client/open_value.h"
 #include "client/state_keys.h"
 
 namespace toruscast::cli {
@@ -157,7 +158,7 @@ void OrderReader::subscribe() {
   using enum request::Subscribe::Option;
   request::Subscribe request{
       .topics = {options_.topics.begin(), options_.topics.end()},
-      .options = {kAttributes | kProgress | kStateWithoutData | kRolloutRecords}};
+      .options = {kAttributes | kProgress | kStateWithoutData | kLargeValues | kRolloutRecords}};
   for (const StreamDescription& stream : plan_.streams()) {
     const Source source = stream.source;
     const Seq next =
@@ -199,7 +200,7 @@ Result<> OrderReader::read() {
       if ((frame.flags.value & reply::Delivery::kState) != 0) {
         changed.emplace(frame.message.topic, frame.source);
       } else if (followed_.contains(frame.source)) {
-        take_order(client::to_delivery(frame));
+        take_order(frame);
       }
     }
   }
@@ -216,11 +217,17 @@ Result<> OrderReader::read() {
   return {};
 }
 
-void OrderReader::take_order(client::Delivery order) {
+void OrderReader::take_order(const reply::Delivery& frame) {
+  client::Delivery order = client::to_delivery(frame);
   const Source source(order.source);
   const Seq seq(order.seq);
   Place& place = cursor_.places.at(source);
   const bool is_due = plan_.is_due(source, seq, order.message.topic);
+  // If the node has just lost the value, the next subscription waits for it or reports a gap.
+  if (is_due && frame.blob.is_set()) {
+    order.message.file =
+        client::open_value(options_.socket, source, frame.blob.value, 0ms).file_or_throw();
+  }
   place.passed = std::max(place.passed, seq);
   if (!is_due || queue_.is_running(order.source, order.seq)) return;
   has_unchecked_order_ |= !plan_.stream(source).is_ready;
@@ -236,6 +243,11 @@ Result<> OrderReader::take_gap(const reply::Gap& gap) {
   if (!takes_unfinished && gap.last <= place.passed) return {};
   if (gap.is_of_earlier_epoch.value) {
     of_earlier_epochs_[source].push_back(gap.last);
+  } else if (gap.missing_value.is_set()) {
+    const std::string lack =
+        fmt::format("the order {}:{} cannot be run: {}", source, gap.last, gap.missing_value.value);
+    if (!options_.accept_gaps) return fail("{}; --accept-gaps goes on without it", lack);
+    warn(lack);
   } else {
     TRY(renew_plan());
     const StreamDescription& stream = plan_.stream(source);

@@ -44,7 +44,7 @@ class OrderReader {
   bool may_follow(const StreamDescription& stream) const;
   void subscribe();
   std::optional<Seq> first_to_run_again(Source source, Seq from) const;
-  void take_order(client::Delivery order);
+  void take_order(const reply::Delivery& frame);
   Result<> take_gap(const reply::Gap& gap);
   void report_earlier_epochs();
 

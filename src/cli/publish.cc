@@ -13,17 +13,16 @@
 #include "cli/arrival.h"
 #include "cli/commands.h"
 #include "cli/json.h"
-#include "cli/message_line.h"
+#include "cli/line_parser.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
+#include "wire/blob_ref.h"
 
 namespace toruscast::cli {
 namespace {
 
 using client::Answer;
 
-// The largest message fits, even with each character of its base64 escaped.
-constexpr size_t kMaxLineBytes = 1 * MiB;
 constexpr size_t kMaxLinesUnderWay = 16384;
 constexpr size_t kLinesPerWrite = 64;
 
@@ -32,22 +31,27 @@ class Input {
  public:
   explicit Input(Fd fd) : fd_(std::move(fd)) {}
 
-  // Everything, or more than `limit` bytes of it.
-  std::string all(size_t limit) {
-    while (buffer_.size() <= limit && fill()) continue;
-    return std::move(buffer_);
+  // All of the input becomes the message's value. A large one stays in a file.
+  void read_value(client::Message& message) {
+    while (buffer_.size() <= kMaxDataBytes && fill()) continue;
+    if (buffer_.size() > kMaxDataBytes) {
+      message.file = client::ValueFile::from_descriptor(fd_.get(), buffer_);
+    } else {
+      message.data = std::move(buffer_);
+    }
   }
 
-  // Nothing at the end. Of a line that is longer than `limit`, a part that still is.
-  std::optional<std::string> line(size_t limit) {
-    std::string line;
+  // Nothing at the end.
+  std::optional<LineParser> line() {
+    std::optional<LineParser> line;
     while (begin_ < buffer_.size() || refill()) {
       const size_t end = std::min(buffer_.find('\n', begin_), buffer_.size());
-      if (line.size() <= limit) line.append(buffer_, begin_, end - begin_);
+      if (!line) line = LineParser();
+      line->append(std::string_view(buffer_).substr(begin_, end - begin_));
       begin_ = end + 1;
-      if (end < buffer_.size()) return line;
+      if (end < buffer_.size()) break;
     }
-    return line.empty() ? std::nullopt : std::optional(line);
+    return line;
   }
 
   // Whether line() would return without a read, which might block.
@@ -135,19 +139,12 @@ std::string to_json(const Answer& answer) {
                      answer.outcome == Answer::kRefused ? "refused" : "unknown");
 }
 
-Result<client::Message> parse_line(const std::string& line) {
-  if (line.size() > kMaxLineBytes) {
-    return fail("the line is too long; shorten the message to at most {} bytes", kMaxDataBytes);
-  }
-  return parse_message(line);
-}
-
 // Lines that were read together are written together. None waits for further input.
 void send_lines(Input& input, client::Publisher& publisher, LinesUnderWay& under_way) {
   std::vector<client::Message> batch;
-  while (const auto line = input.line(kMaxLineBytes)) {
-    under_way.push(parse_line(*line).map(
-        [&](client::Message message) { batch.push_back(std::move(message)); }));
+  while (auto line = input.line()) {
+    under_way.push(
+        line->finish().map([&](client::Message message) { batch.push_back(std::move(message)); }));
     if (batch.size() < kLinesPerWrite && input.has_line() && !under_way.is_full()) continue;
     publisher.send_all(batch);
     batch.clear();
@@ -229,21 +226,35 @@ Result<Preparation> prepare_by(Time deadline, const PublishOptions& options) {
   return done.wait_until(deadline) == std::future_status::ready ? done.get() : Preparation();
 }
 
-Result<> publish_one(const PublishOptions& options, Input& input) {
+// On a terminal each report replaces the one before, and the last leaves the line empty.
+void show_progress(uint64_t sent, uint64_t size) {
+  const std::string text =
+      fmt::format("sent {:.1f} of {:.1f} MiB", 1.0 * sent / MiB, 1.0 * size / MiB);
+  if (!::isatty(STDERR_FILENO)) return warn(text);
+  std::fputs(fmt::format("{:30}\r", sent < size ? text : "").c_str(), stderr);
+}
+
+Result<> publish_one(PublishOptions options, Input& input) {
   if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
-  const client::Message message{options.topic, options.key,     input.all(kMaxDataBytes),
-                                options.id,    expiry(options), options.to};
+  client::Message message{options.topic, options.key, "", options.id, expiry(options), options.to};
+  input.read_value(message);
   TRY(input.outcome());
+  if (message.file && !options.wait.empty() && !options.timeout_s)
+    options.timeout_s = 30 + 1.0 * message.size() / MiB;
   const Time deadline = own_deadline(options);
   const Result<Preparation> prepared = prepare_by(deadline, options);
   TRY(prepared);
   const auto& [arrival, publisher] = *prepared;
   Answer answer{.outcome = Answer::kUnknown, .error = "not acknowledged within --timeout"};
-  if (message.data.size() > kMaxDataBytes) {
+  if (message.size() > kMaxValueBytes) {
     answer = refusal(
-        fmt::format("the message is too long; shorten it to at most {} bytes", kMaxDataBytes));
+        fmt::format("the message is too long; shorten it to at most {} bytes", kMaxValueBytes));
   } else if (publisher) {
+    const bool is_watched = message.file && ::isatty(STDERR_FILENO);
+    if (options.progress || is_watched) publisher->on_progress(show_progress);
     answer = publish_by(arrival ? arrival->deadline() : deadline, *publisher, message);
+    if (is_watched || (options.progress && answer.outcome == Answer::kAcknowledged))
+      show_progress(message.size(), message.size());
   }
   if (!answer.warning.empty()) warn(printable(answer.warning));
   if (arrival && answer.outcome == Answer::kAcknowledged) return arrival->await(answer);

@@ -11,6 +11,11 @@ namespace {
 constexpr size_t kMostWaitingRuns = 4096;
 constexpr size_t kMostWaitingBytes = 8 * MiB;
 
+// A large value takes no memory, but it holds a descriptor, and this bounds their number.
+size_t cost_of(const client::Message& message) {
+  return message.file ? 32 * KiB : message.data.size();
+}
+
 }  // namespace
 
 bool RunQueue::is_full() const {
@@ -18,7 +23,7 @@ bool RunQueue::is_full() const {
 }
 
 void RunQueue::add(client::Delivery delivery, bool is_serial) {
-  waiting_bytes_ += delivery.message.data.size();
+  waiting_bytes_ += cost_of(delivery.message);
   link(waiting_.emplace_back(std::make_shared<Run>(Run{std::move(delivery), is_serial})));
 }
 
@@ -36,7 +41,7 @@ RunQueue::Run* RunQueue::take_next() {
            (run->is_serial ? jobs == running_.size() : jobs < job_slots_);
   });
   if (next == waiting_.end()) return nullptr;
-  waiting_bytes_ -= (*next)->delivery.message.data.size();
+  waiting_bytes_ -= cost_of((*next)->delivery.message);
   running_.splice(running_.end(), waiting_, next);
   return running_.back().get();
 }

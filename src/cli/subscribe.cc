@@ -16,7 +16,8 @@ namespace {
 Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
   client::Subscription subscription{.from_start = options.from_start,
                                     .topics = options.topics,
-                                    .all_targets = options.all_targets};
+                                    .all_targets = options.all_targets,
+                                    .large_in_files = true};
   for (const std::string_view place : options.after) {
     const size_t colon = place.find(':');
     uint32_t source = 0;
@@ -44,10 +45,11 @@ std::string to_text(const client::Delivery& delivery) {
   constexpr size_t kShownBytes = 60;
   const client::Message& message = delivery.message;
   return fmt::format("{}:{} {} {} ({} bytes{}) {}{}", delivery.source, delivery.seq,
-                     printable(message.topic), printable(message.key), message.data.size(),
+                     printable(message.topic), printable(message.key), message.size(),
                      message.to ? ", to " + *message.to : "",
-                     printable(message.data.substr(0, kShownBytes)),
-                     message.data.size() > kShownBytes ? "..." : "");
+                     printable(message.file ? message.file->read(0, kShownBytes)
+                                            : message.data.substr(0, kShownBytes)),
+                     message.size() > kShownBytes ? "..." : "");
 }
 
 }  // namespace
@@ -56,6 +58,8 @@ Result<> subscribe(const SubscribeOptions& options) {
   auto subscription = to_subscription(options);
   TRY(subscription);
   subscription->on_gap = [](const client::Gap& gap) {
+    if (!gap.missing_value.empty())
+      return warn(fmt::format("gap: {}:{}: {}", gap.source, gap.first_seq, gap.missing_value));
     if (gap.is_of_earlier_epoch) {
       return warn(fmt::format(
           "gap: {}:{} names its nodes by the ids from before a renumbering; --all-targets shows it",
@@ -74,7 +78,7 @@ Result<> subscribe(const SubscribeOptions& options) {
       TRY(flush_output());  // before each wait, and not for each line of a backlog
       delivery = subscriber.next();
     }
-    print_line(options.jsonl ? to_json(*delivery) : to_text(*delivery));
+    options.jsonl ? print_json(*delivery) : print_line(to_text(*delivery));
   }
   return {};
 }

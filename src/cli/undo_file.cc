@@ -40,6 +40,7 @@ Result<Undo> load(const fs::path& file) {
 }  // namespace
 
 Result<> save_undo(const fs::path& cursor, const Undo& undo) try {
+  if (undo.earlier.message.file) return fail("the value before the trial is too large to be saved");
   Bytes fields;
   undo_fields(Writer(fields), undo);
   if (fs::create_directory(folder_of(cursor))) TRY(sync_path(cursor.parent_path()));

@@ -86,6 +86,12 @@ void Connection::read_ahead() {
 }
 
 Reply Connection::ask(const Request& request, std::chrono::milliseconds timeout) {
+  Reply reply = exchange(request, timeout);
+  if (auto* refused = std::get_if<reply::Refused>(&reply)) give_up(std::string(refused->reason));
+  return reply;
+}
+
+Reply Connection::exchange(const Request& request, std::chrono::milliseconds timeout) {
   timeout = within_wait_limit(timeout);
   Bytes frame;
   append_request(frame, request);
@@ -95,7 +101,6 @@ Reply Connection::ask(const Request& request, std::chrono::milliseconds timeout)
     give_up("no answer from " + socket_ + " in " + std::to_string(timeout.count()) +
             " ms; the daemon may be paused or overloaded");
   }
-  if (auto* refused = std::get_if<reply::Refused>(&*reply)) give_up(std::string(refused->reason));
   return *reply;
 }
 
@@ -131,7 +136,18 @@ bool Connection::receive() {
     end_ -= std::exchange(begin_, 0);
   }
   if (buffer_.size() < end_ + kReadBytes) buffer_.resize(end_ + kReadBytes);
-  const ssize_t got = ::recv(fd(), &buffer_[end_], buffer_.size() - end_, MSG_DONTWAIT);
+  iovec room{&buffer_[end_], buffer_.size() - end_};
+  alignas(cmsghdr) std::array<uint8_t, CMSG_LEN(sizeof(int))> control{};
+  msghdr message{.msg_iov = &room,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t got = ::recvmsg(fd(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); header && header->cmsg_type == SCM_RIGHTS) {
+    int passed = -1;
+    std::memcpy(&passed, CMSG_DATA(header), sizeof passed);
+    passed_ = Fd(passed);
+  }
   if (got < 0 && errno == EAGAIN) return false;
   if (got > 0) end_ += got;
   ended_ = got <= 0;

@@ -42,6 +42,10 @@ class Connection {
 
   // One request and its reply. Throws Error if it is refused or not answered in time.
   Reply ask(const Request& request, std::chrono::milliseconds timeout);
+  // The same, but a refusal is a reply like any other.
+  Reply exchange(const Request& request, std::chrono::milliseconds timeout);
+  // The last descriptor that the daemon has passed, if any.
+  Fd take_descriptor() { return std::move(passed_); }
 
   void shutdown();
   int fd() const { return fd_.get(); }
@@ -55,6 +59,7 @@ class Connection {
 
   std::string socket_;
   Fd fd_;
+  Fd passed_;
   Bytes buffer_;
   size_t begin_ = 0;  // of what is unread in buffer_
   size_t end_ = 0;

@@ -1,3 +1,5 @@
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -33,29 +35,66 @@ Answer to_answer(Connection& connection, const Reply& reply) {
 struct Publisher::Parts {
   void append(const Message& message);
   void write();
+  void write(ByteSpan bytes);
+  void write_file(const ValueFile& file);
+  Answer read_answer();
 
   Connection connection;
   Bytes unwritten;
   std::mutex reading;
+  std::function<void(uint64_t, uint64_t)> on_progress;
+  // Why a value was cut short. It has its own lock, since a reader holds the other while it waits.
+  std::mutex failing;
+  std::string failure;
 };
 
 void Publisher::Parts::append(const Message& message) {
+  const bool is_large = message.size() > kMaxDataBytes;
+  const std::string small_file = message.file && !is_large ? message.file->read() : "";
+  const std::string& data = message.file || is_large ? small_file : message.data;
   request::Publish request{{.topic = clipped(message.topic),
                             .key = clipped(message.key),
                             .publish_id = clipped(message.id),
                             .expires_unix_ms = message.expires_unix_ms,
-                            .data = as_bytes(clipped(message.data))}};
+                            .data = as_bytes(data)}};
   if (message.to) request.to.value = {true, clipped(*message.to)};
+  if (is_large) request.value_bytes.value = message.size();
   append_request(unwritten, request);
+  if (!is_large || message.size() > kMaxValueBytes) return;
+  write();
+  message.file ? write_file(*message.file) : write(as_bytes(message.data));
 }
 
 void Publisher::Parts::write() {
-  ByteSpan rest = unwritten;
-  while (!(rest = connection.write_some(rest, 10ms)).empty()) {
+  write(unwritten);
+  unwritten.clear();
+}
+
+void Publisher::Parts::write(ByteSpan bytes) {
+  while (!(bytes = connection.write_some(bytes, 10ms)).empty()) {
     // The daemon may be waiting for its answers to be taken, by a caller that sends first.
     if (const std::unique_lock lock(reading, std::try_to_lock); lock) connection.read_ahead();
   }
-  unwritten.clear();
+}
+
+// The daemon refuses a value whose bytes end early, which is the only way to take it back.
+void Publisher::Parts::write_file(const ValueFile& file) try {
+  file.for_each_piece([this](std::string_view piece) { write(as_bytes(piece)); });
+} catch (const Error& error) {
+  const std::lock_guard lock(failing);
+  failure = std::string(error.what()) + ": ";
+  ::shutdown(connection.fd(), SHUT_WR);
+}
+
+Answer Publisher::Parts::read_answer() try {
+  while (true) {
+    const Reply reply = *connection.read(kNever);
+    const auto* progress = std::get_if<reply::ValueProgress>(&reply);
+    if (!progress) return to_answer(connection, reply);
+    if (on_progress) on_progress(progress->sent_bytes, progress->size);
+  }
+} catch (const Error& lost) {
+  return {.outcome = Answer::kUnknown, .error = lost.what()};
 }
 
 Publisher::Publisher(const std::string& socket, std::optional<std::chrono::milliseconds> max_wait,
@@ -91,11 +130,15 @@ void Publisher::send_all(const std::vector<Message>& messages) {
 
 Answer Publisher::next_answer() {
   const std::lock_guard lock(parts_->reading);
-  try {
-    return to_answer(parts_->connection, *parts_->connection.read(kNever));
-  } catch (const Error& lost) {
-    return {.outcome = Answer::kUnknown, .error = lost.what()};
-  }
+  Answer answer = parts_->read_answer();
+  if (answer.outcome == Answer::kAcknowledged) return answer;
+  const std::lock_guard failure_lock(parts_->failing);
+  answer.error.insert(0, parts_->failure);
+  return answer;
+}
+
+void Publisher::on_progress(std::function<void(uint64_t, uint64_t)> report) {
+  parts_->on_progress = std::move(report);
 }
 
 void Publisher::shutdown() { parts_->connection.shutdown(); }

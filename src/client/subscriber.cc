@@ -1,4 +1,5 @@
 #include "client/connection.h"
+#include "client/open_value.h"
 #include "client/state_keys.h"
 #include "toruscast/client.h"
 #include "wire/targets.h"
@@ -9,9 +10,13 @@ namespace {
 constexpr auto kSubscribeTimeout = 30s;
 constexpr auto kStateTimeout = 30s;
 constexpr auto kStatusTimeout = 5s;
+// `apply` has other keys to go on with while the node fetches a large value.
+constexpr auto kSlotPatience = 200ms;
 
-std::optional<Delivery> ask_for_value(const std::string& socket, const Request& request,
+std::optional<Delivery> ask_for_value(const std::string& socket, auto get,
                                       std::chrono::milliseconds timeout) {
+  get.takes_large_value = {true};
+  const Request request = get;
   Connection connection(socket);
   const Reply reply = connection.ask(request, timeout);
   if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
@@ -20,7 +25,21 @@ std::optional<Delivery> ask_for_value(const std::string& socket, const Request& 
   value.kind = Delivery::kState;
   if (std::holds_alternative<request::Get>(request))
     value.age = std::chrono::milliseconds(frame.age_ms.value);
+  if (frame.blob.is_set()) {
+    const auto patience = std::holds_alternative<request::Get>(request) ? timeout : kSlotPatience;
+    value.message.file =
+        open_value(socket, frame.source, frame.blob.value, patience).file_or_throw();
+  }
   return value;
+}
+
+void read_into_memory(Message& message) {
+  if (message.file) message.data = std::exchange(message.file, {})->read();
+}
+
+std::chrono::milliseconds time_until(Time deadline) {
+  return std::chrono::ceil<std::chrono::milliseconds>(
+      std::min<Duration>(deadline - std::chrono::steady_clock::now(), 1h));
 }
 
 }  // namespace
@@ -59,18 +78,47 @@ Delivery to_delivery(const reply::Delivery& frame) {
 struct Subscriber::Parts {
   Connection connection;
   Subscription resumption;
+  std::string socket;
+  // A delivery whose large value the node has found damaged, and is fetching again.
+  std::optional<std::pair<Delivery, BlobRef>> unopened{};
+  // Messages whose values the node dropped just after it had sent them, for the next `gap`.
+  std::map<uint32_t, uint64_t> dropped{};
+
+  // False at the deadline. Otherwise `unopened` has its file, or has become a gap.
+  bool open(Time deadline) {
+    auto& [delivery, blob] = *unopened;
+    OpenedValue opened = open_value(socket, Source(delivery.source), blob, time_until(deadline));
+    while (opened.is_coming && time_until(deadline) > 0ms)
+      opened = open_value(socket, Source(delivery.source), blob, time_until(deadline));
+    delivery.message.file = opened.file;
+    if (opened.file || opened.is_coming) return !opened.is_coming;
+    const Gap gap{delivery.source, delivery.seq, delivery.seq, false, opened.reason};
+    dropped[gap.source] += delivery.gap + 1;
+    unopened.reset();
+    if (resumption.on_gap) resumption.on_gap(gap);
+    return true;
+  }
+
+  Delivery hand_over(Delivery delivery) {
+    if (!resumption.large_in_files) read_into_memory(delivery.message);
+    if (const auto count = dropped.extract(delivery.source)) delivery.gap += count.mapped();
+    resumption.after[delivery.source] = delivery.seq;
+    unopened.reset();
+    return delivery;
+  }
 };
 
 // Waits for the daemon's word, so that "from now on" misses nothing that is published next.
 Subscriber::Subscriber(const std::string& socket, const Subscription& subscription)
-    : parts_(new Parts{Connection(socket), subscription}) {
+    : parts_(new Parts{Connection(socket), subscription, socket}) {
   request::Subscribe request{.from_start = subscription.from_start,
                              .with_data = subscription.with_data};
-  request.options.value = request::Subscribe::kAttributes |
+  request.options.value = request::Subscribe::kAttributes | request::Subscribe::kLargeValues |
                           (subscription.all_targets ? request::Subscribe::kAllTargets : 0);
   for (const auto& [source, seq] : subscription.after) request.after.emplace_back(source, seq);
   request.topics.assign(subscription.topics.begin(), subscription.topics.end());
-  auto& [connection, resumption] = *parts_;
+  Connection& connection = parts_->connection;
+  Subscription& resumption = parts_->resumption;
   const Reply reply = connection.ask(request::Follow{std::move(request)}, kSubscribeTimeout);
   const auto following = expect<reply::Following>(connection, reply);
   for (const auto& [source, seq] : following.after) resumption.after[source.value] = seq.value;
@@ -82,18 +130,22 @@ Subscriber::~Subscriber() = default;
 Delivery Subscriber::next() { return *next(std::chrono::milliseconds::max()); }
 
 std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
-  auto& [connection, resumption] = *parts_;
+  Connection& connection = parts_->connection;
+  Subscription& resumption = parts_->resumption;
   const Time deadline = deadline_after(timeout);
-  while (const std::optional<Reply> reply = connection.read(deadline)) {
+  while (!parts_->unopened || parts_->open(deadline)) {
+    if (parts_->unopened) return parts_->hand_over(parts_->unopened->first);
+    const std::optional<Reply> reply = connection.read(deadline);
+    if (!reply) break;
     if (const auto* gap = std::get_if<reply::Gap>(&*reply)) {
       if (resumption.on_gap)
-        resumption.on_gap(
-            {gap->source.value, gap->first.value, gap->last.value, gap->is_of_earlier_epoch.value});
+        resumption.on_gap({gap->source.value, gap->first.value, gap->last.value,
+                           gap->is_of_earlier_epoch.value, std::string(gap->missing_value.value)});
       continue;
     }
-    Delivery delivery = to_delivery(expect<reply::Delivery>(connection, *reply));
-    resumption.after[delivery.source] = delivery.seq;
-    return delivery;
+    const auto frame = expect<reply::Delivery>(connection, *reply);
+    if (!frame.blob.is_set()) return parts_->hand_over(to_delivery(frame));
+    parts_->unopened.emplace(to_delivery(frame), frame.blob.value);
   }
   return std::nullopt;
 }
@@ -105,6 +157,14 @@ int Subscriber::fd() const { return parts_->connection.fd(); }
 std::optional<Delivery> get(const std::string& socket, const std::string& topic,
                             const std::string& key, std::optional<uint32_t> source,
                             std::chrono::milliseconds timeout) {
+  std::optional<Delivery> newest = get_in_file(socket, topic, key, source, timeout);
+  if (newest) read_into_memory(newest->message);
+  return newest;
+}
+
+std::optional<Delivery> get_in_file(const std::string& socket, const std::string& topic,
+                                    const std::string& key, std::optional<uint32_t> source,
+                                    std::chrono::milliseconds timeout) {
   return ask_for_value(
       socket,
       request::Get{topic, key, source.has_value(), Source(source.value_or(0)), /*wants_age=*/{1}},

@@ -61,6 +61,6 @@ void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& a
 // The newest value that the key has had before its current one, of those that can still be had.
 std::optional<Delivery> find_previous_version(const VersionedKey& key);
 
-inline uint64_t size_of(const Message& value) { return value.data.size(); }
+inline uint64_t size_of(const Message& value) { return value.size(); }
 
 }  // namespace toruscast::client

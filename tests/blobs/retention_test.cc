@@ -83,15 +83,16 @@ TEST(Room, APublishNamesTheNodesThatHaveNone) {
   EXPECT_THAT(torus.publish(0, Value(MiB, 1)), HasSubstr("nodes 2, 3 have no room"));
 }
 
-TEST(Room, ANodeThatHadNoneFetchesTheValueOnceItHas) {
+TEST(Room, ANodeThatHadNoneFetchesAllTheValuesOnceItHas) {
   Torus torus("3x3");
-  torus[4].disk.capacity = MiB;
-  const Value value(MiB, 1);
-  ASSERT_EQ(torus.publish(0, value), "");
+  torus[4].disk.capacity = 0;
+  for (uint32_t seed = 0; seed < 3 * kMaxRepairs; ++seed)
+    ASSERT_EQ(torus.publish(0, Value(100'000, seed)), "");
   torus.run(1min);
-  EXPECT_THAT(torus[4].store->find(id_of(value))->refusal, HasSubstr("no room"));
+  EXPECT_THAT(torus[4].store->find(id_of(Value(100'000, 0)))->refusal, HasSubstr("no room"));
   torus[4].disk.capacity = 3 * MiB;
-  EXPECT_TRUE(torus.run(5s, [&] { return torus.all_hold(id_of(value)); }));
+  EXPECT_TRUE(torus.run(10s, [&] { return torus[4].store->pending().empty(); }));
+  EXPECT_EQ(torus[4].disk.used(), torus[0].disk.used());
 }
 
 TEST(Room, ALogThatFillsTheDiskShrinksBeforeHistoryGoes) {

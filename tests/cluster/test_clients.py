@@ -156,7 +156,7 @@ class BadInput(ClusterTest):
                              (publish(0, topic="gossip"), "launch, routes, policy"),
                              (publish(0, key="k" * 1025), "at most 1024"),
                              (publish(0, id="i" * 65), "at most 64"),
-                             (publish(0, data=bytes(LARGEST + 1)), "at most 65536")]:
+                             (publish(0, topic="gossip", data=bytes(LARGEST + 1)), "launch, routes, policy")]:
             self.assert_fails(done, advice)
             self.assertEqual(json.loads(done.stdout)["outcome"], "refused")
         self.assertEqual(self.nodes[0].publish(b"")["seq"], 1)
@@ -184,8 +184,8 @@ class BadInput(ClusterTest):
                b'{"topic": "launch", "key": 7, "data": ""}\n',
                b'{"topic": "launch", "key": "k", "data": "a=b!"}\n',
                message_line(b"", topic="gossip"), message_line(b"", topic=""),
-               message_line(bytes(LARGEST + 1)), message_line(bytes(300_000)),
-               message_line(bytes(3_000_000))]
+               message_line(b"", key="k" * (LARGEST + 1)), message_line(b"", key="k" * 300_000),
+               message_line(b"", key="k" * 3_000_000)]
         lines = b"".join(line + message_line(b"good") for line in bad)
         done = self.nodes[0].try_command("publish", "--jsonl", input=lines.rstrip())
         self.assert_fails(done, f"{len(bad)} of {2 * len(bad)} were not acknowledged")
