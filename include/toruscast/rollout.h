@@ -12,6 +12,7 @@ struct RolloutProgress {
     kSucceeded,  // it has succeeded on `done` of the stage's `total` nodes
     kSoaking,
     kGoingBack,  // because of `reason`, and on the evidence of `groups`
+    kSending,    // a large value, of `total` bytes, before the first stage
   };
   Kind kind = kTrying;
   size_t stage = 0;  // from 1

@@ -10,7 +10,6 @@
 #include "cli/json.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
-#include "config/files.h"
 #include "toruscast/rollout.h"
 
 namespace toruscast::cli {
@@ -42,6 +41,8 @@ void print_progress(const RolloutProgress& progress, const RolloutOptions& optio
                     const NodeStatus& node) {
   const std::string stage = fmt::format("stage {} of {}", progress.stage, progress.stages);
   switch (progress.kind) {
+    case RolloutProgress::kSending:
+      return print_line(fmt::format("sending {} bytes to every node", progress.total));
     case RolloutProgress::kLeftOut:
       return print_groups("these nodes take no part, and get the value only once it is kept:",
                           progress.groups);
@@ -61,7 +62,8 @@ void print_progress(const RolloutProgress& progress, const RolloutOptions& optio
 }
 
 std::string to_json(const RolloutProgress& progress) {
-  constexpr std::array kEvents{"left-out", "trying", "succeeded", "soaking", "going-back"};
+  constexpr std::array kEvents{"left-out", "trying",     "succeeded",
+                               "soaking",  "going-back", "sending"};
   return fmt::format(
       R"({{"event":"{}","stage":{},"stages":{},"done":{},"total":{},"nodes":[{}],"groups":{},)"
       R"("reason":{}}})",
@@ -161,9 +163,9 @@ std::string to_row(const Version& version) {
 }  // namespace
 
 Result<> roll_out(const RolloutOptions& options) {
-  Result<std::string> data = read_small_file(options.file == "-" ? "/dev/stdin" : options.file);
-  TRY(data);
-  const client::Message value{options.topic, options.key, std::move(*data)};
+  client::Message value{options.topic, options.key};
+  value.file = options.file == "-" ? client::ValueFile::from_descriptor(::fileno(stdin))
+                                   : client::ValueFile::open(options.file);
   const client::RolloutPlan plan = to_plan(options);
   catch_interruptions();
   return print_result(client::rollout(options.socket, value, plan), options);
@@ -186,6 +188,7 @@ Result<> history(const HistoryOptions& options) {
   if (options.show) {
     const client::Message value = client::get_version(options.socket, options.topic, options.key,
                                                       *options.show, options.source);
+    if (value.file) value.file->write_to(::fileno(stdout));
     std::fwrite(value.data.data(), 1, value.data.size(), stdout);
     return {};
   }
@@ -193,6 +196,7 @@ Result<> history(const HistoryOptions& options) {
   for (const Version& version :
        client::history(options.socket, options.topic, options.key, options.source))
     lines.push_back(options.json ? to_json(version) : to_row(version));
+  if (lines.empty()) return fail("this node has no value of that key, and no rollout of it");
   if (options.json) {
     print_line(fmt::format(R"({{"versions":[{}]}})", fmt::join(lines, ",")));
   } else {

@@ -18,6 +18,8 @@ using State = rollout::Participant::State;
 
 // While going back waits for another run to end.
 constexpr Duration kLookAgainAfter = 100ms;
+// `apply` has other keys to go on with while the node fetches a large value.
+constexpr auto kFetchPatience = 200ms;
 
 Digest slot_of(const client::Message& message) {
   return state::slot_of(message.topic, message.key);
@@ -106,7 +108,7 @@ std::optional<Delivery> Trials::choose(const Digest& slot, std::optional<Deliver
 std::optional<Delivery> Trials::begin_trial(Key& key, const std::optional<Delivery>& value) {
   const rollout::Offer& offer = key.participant.offer();
   const client::VersionedKey stored(options_.socket, key.name.topic, key.name.key, offer.source);
-  std::optional<Delivery> candidate = stored.read_copy(offer.trial.value);
+  std::optional<Delivery> candidate = stored.read_copy(offer.trial.value, kFetchPatience);
   if (!candidate) return std::nullopt;  // it has been withdrawn
 
   Undo undo{offer.trial,

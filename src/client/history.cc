@@ -8,6 +8,7 @@ namespace {
 
 using rollout::Record;
 using rollout::Revision;
+using Unopened = VersionedKey::Unopened;
 
 constexpr auto kReadTimeout = 30s;
 constexpr uint64_t kFirstWindowSeqs = 4096;
@@ -15,9 +16,10 @@ constexpr Seq kEnd{UINT64_MAX};
 
 // Calls `visit` for each value of the key that the log has after seq `after`, and up to `last`.
 void read_log(const VersionedKey& key, Seq after, Seq last,
-              const std::function<void(Delivery)>& visit) {
+              const std::function<void(Unopened)>& visit) {
   using enum request::Subscribe::Option;
-  request::Subscribe request{.topics = {key.topic}, .options = {kAttributes | kProgress}};
+  request::Subscribe request{.topics = {key.topic},
+                             .options = {kAttributes | kProgress | kLargeValues}};
   for (const StreamDescription& stream : describe_topics(key.socket, {key.topic}).streams) {
     request.after.emplace_back(stream.source, stream.source == key.source ? after : kEnd);
     if (stream.source == key.source) last = std::min(last, stream.delivered);
@@ -36,15 +38,18 @@ void read_log(const VersionedKey& key, Seq after, Seq last,
       after = frame.seq;
       if (frame.seq <= last && frame.message.key == key.key &&
           (frame.flags.value & reply::Delivery::kState) != 0)
-        visit(to_delivery(frame));
+        visit({to_delivery(frame), frame.blob.value});
     }
   }
 }
 
 // The same backwards, in growing windows until `is_enough`, since the log may have gigabytes.
 void search_log(const VersionedKey& key, Seq after, Seq last,
-                const std::function<void(Delivery)>& visit,
+                const std::function<void(Unopened)>& visit,
                 const std::function<bool()>& is_enough) {
+  for (const StreamDescription& stream : describe_topics(key.socket, {key.topic}).streams) {
+    if (stream.source == key.source) last = std::min(last, stream.delivered);
+  }
   for (uint64_t window = kFirstWindowSeqs; after < last && !is_enough(); window *= 8) {
     const Seq first(last.value - std::min(window, last.value - after.value));
     read_log(key, first, last, visit);
@@ -55,16 +60,20 @@ void search_log(const VersionedKey& key, Seq after, Seq last,
 VersionedKey open_key(const std::string& socket, const std::string& topic, const std::string& key,
                       std::optional<uint32_t> source) {
   if (source) return {socket, topic, key, Source(*source)};
-  std::vector<Source> found;
-  bool is_state = false;
+  std::vector<Source> keepers, found;
   for (const StreamDescription& stream : describe_topics(socket, {topic}).streams) {
     if (stream.roles.at(0).kind != TopicRole::kState) continue;
-    is_state = true;
+    keepers.push_back(stream.source);
     const VersionedKey its(socket, topic, key, stream.source);
     if (its.stat().seq > Seq() || its.read_record().seq > Seq()) found.push_back(stream.source);
   }
-  if (!is_state) throw Error("this node knows of no controller that keeps that topic as state");
-  if (found.empty()) throw Error("this node has no value of that key, and no rollout of it");
+  if (keepers.size() == 1) found = keepers;  // its log may have a key that has been deleted
+  if (keepers.empty())
+    throw Error("this node knows of no controller that keeps that topic as state");
+  if (found.empty())
+    throw Error(
+        "this node has no value of that key, and no rollout of it; if it was deleted, name its "
+        "source");
   if (found.size() > 1) throw Error("several controllers have published that key; name a source");
   return {socket, topic, key, found.front()};
 }
@@ -86,23 +95,25 @@ std::optional<Delivery> find_previous_version(const VersionedKey& key) {
   for (const Revision& each : key.read_record().record.revisions) {
     if (each.copy && each.seq != current) saved = each;
   }
-  std::optional<Delivery> found;
-  const auto take_newer = [&](Delivery value) {
-    if (!found || found->seq < value.seq) found = std::move(value);
+  std::optional<Unopened> logged;
+  const auto take_newer = [&](Unopened each) {
+    if (!logged || logged->value.seq < each.value.seq) logged = std::move(each);
   };
-  if (current > Seq())
-    search_log(key, saved.seq, current - 1, take_newer, [&] { return found.has_value(); });
-  if (!found && (found = key.read_copy(saved.copy))) found->seq = saved.seq.value;
-  return found;
+  search_log(key, saved.seq, current > Seq() ? current - 1 : kEnd, take_newer,
+             [&] { return logged.has_value(); });
+  if (logged) return key.open(std::move(*logged));
+  std::optional<Delivery> copy = key.read_copy(saved.copy);
+  if (copy) copy->seq = saved.seq.value;
+  return copy;
 }
 
 std::vector<Version> history(const std::string& socket, const std::string& topic,
                              const std::string& key, std::optional<uint32_t> source) {
   const VersionedKey stored = open_key(socket, topic, key, source);
   Record record = stored.read_record().record;
-  const std::optional<Delivery> current = stored.read_value();
-  if (record.trial.is_open() && current && current->message.id == record.trial.keep_id())
-    record.close(Seq(current->seq), "");
+  const std::optional<Unopened> current = stored.look_up();
+  if (record.trial.is_open() && current && current->value.message.id == record.trial.keep_id())
+    record.close(Seq(current->value.seq), "");
 
   std::map<uint64_t, Version, std::greater<>> versions;
   for (const Revision& each : record.revisions) versions[each.seq.value] = to_version(each);
@@ -110,10 +121,13 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
     (versions[record.candidate.seq.value] = to_version(record.candidate)).status =
         Version::kOnTrial;
   size_t logged = 0;
-  const auto add = [&](const Delivery& value) {
+  const auto add = [&](const Unopened& found) {
+    const Delivery& value = found.value;
     Version& version = versions[value.seq];
     version.seq = value.seq;
-    version.bytes = size_of(value.message);
+    version.bytes = found.size();
+    if (value.message.id.starts_with(rollout::Trial::kKeepIdPrefix))
+      version.status = Version::kKept;
     version.is_available = true;
     if (version.unix_ms == 0) version.unix_ms = value.durable_unix_ns / 1'000'000;
     if (!record.find(Seq(value.seq)) && ++logged > Record::kMaxRevisions) {
@@ -122,11 +136,11 @@ std::vector<Version> history(const std::string& socket, const std::string& topic
       versions.erase(oldest->first);
     }
   };
+  search_log(stored, Seq(), current ? Seq(current->value.seq) : kEnd, add,
+             [&] { return logged >= Record::kMaxRevisions; });
   if (current) {
-    search_log(stored, Seq(), Seq(current->seq), add,
-               [&] { return logged >= Record::kMaxRevisions; });
-    if (!versions.contains(current->seq) || !versions[current->seq].is_available) add(*current);
-    versions[current->seq].is_current = true;
+    if (!versions[current->value.seq].is_available) add(*current);
+    versions[current->value.seq].is_current = true;
   }
   std::vector<Version> list;
   for (auto& [seq, version] : versions) list.push_back(std::move(version));
@@ -137,13 +151,14 @@ Message get_version(const std::string& socket, const std::string& topic, const s
                     uint64_t seq, std::optional<uint32_t> source) {
   const VersionedKey stored = open_key(socket, topic, key, source);
   const Record record = stored.read_record().record;
-  std::optional<Delivery> found;
-  if (const Revision* saved = record.find(Seq(seq))) found = stored.read_copy(saved->copy);
-  if (found) return std::move(found->message);
-  if (stored.stat().seq == Seq(seq)) found = stored.read_value();
-  if (seq > 0 && (!found || found->seq != seq))
-    read_log(stored, Seq(seq - 1), Seq(seq), [&](Delivery value) { found = std::move(value); });
-  if (found && found->seq == seq) return std::move(found->message);
+  if (const Revision* saved = record.find(Seq(seq))) {
+    if (std::optional<Delivery> copy = stored.read_copy(saved->copy))
+      return std::move(copy->message);
+  }
+  std::optional<Unopened> found = stored.look_up();
+  if (seq > 0 && (!found || found->value.seq != seq))
+    read_log(stored, Seq(seq - 1), Seq(seq), [&](Unopened each) { found = std::move(each); });
+  if (found && found->value.seq == seq) return stored.open(std::move(*found)).message;
   throw Error("seq " + std::to_string(seq) +
               " is no value of that key that can still be had; see `toruscast history`");
 }

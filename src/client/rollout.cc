@@ -184,22 +184,25 @@ class Driver {
     const Record record = lease_->stored().record;
     const rollout::Revision* known = record.find(record.trial.base);
     if (known && known->copy) return;
-    const std::optional<Delivery> current = key_.read_value();
+    const std::optional<VersionedKey::Unopened> current = key_.look_up();
     if (!current) return;
     const rollout::Revision revision{
-        .seq = Seq(current->seq),
-        .bytes = size_of(current->message),
-        .copy = key_.write_copy(record.free_copy_number(), current->message, at_an_obstacle())};
+        .seq = Seq(current->value.seq),
+        .bytes = current->size(),
+        .copy = key_.write_copy(record.free_copy_number(), key_.open(*current).message,
+                                at_an_obstacle())};
     lease_->update([&](Record& changed) { changed.note_copy(revision); });
   }
 
   Seq save_new_value(const std::string& note) {
+    if (value_.size() > kMaxDataBytes && plan_.on_progress)
+      plan_.on_progress({.kind = RolloutProgress::kSending, .total = value_.size()});
     const rollout::Copy copy =
         key_.write_copy(lease_->stored().record.free_copy_number(), value_, at_an_obstacle());
     const uint64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     lease_->update([&](Record& changed) {
       changed.trial.value = copy;
-      changed.candidate = {copy.seq, Version::kOnTrial, unix_ms, size_of(value_), {}, note};
+      changed.candidate = {copy.seq, Version::kOnTrial, unix_ms, value_.size(), {}, note};
     });
     return copy.seq;
   }
@@ -226,12 +229,29 @@ class Driver {
     coordinator.abort(error.what());
   }
 
+  // It publishes the copy that was tried, since the user's file may have changed meanwhile.
+  Seq keep(const rollout::Trial& trial) {
+    const VersionedKey::GivesUp is_late = at(steady_clock::now() + plan_.timeout);
+    Seq kept;
+    retry([&] { return is_late() || !obstacle().empty(); },
+          [&] {
+            if (const auto current = key_.stat(); current.publish_id == trial.keep_id()) {
+              kept = current.seq;
+            } else if (std::optional<Delivery> copy = key_.read_copy(trial.value)) {
+              kept = key_.keep(trial, std::move(copy->message), at_an_obstacle());
+            } else {
+              throw Error("the value has been withdrawn");
+            }
+          });
+    return kept;
+  }
+
   void decide(Coordinator& coordinator) {
     const bool wants_to_keep = coordinator.result().reason.empty();
     const rollout::Trial trial = lease_->stored().record.trial;
     Seq kept;
     try {
-      if (wants_to_keep) kept = key_.keep(trial, value_, at_an_obstacle());
+      if (wants_to_keep) kept = keep(trial);
     } catch (const Error& error) {
       coordinator.abort(explain(error));
     }
@@ -284,6 +304,8 @@ RolloutResult await_withdrawal(const VersionedKey& key, const VersionedKey::Stor
 
 RolloutResult rollout(const std::string& socket, const Message& value, const RolloutPlan& plan) {
   check(value.key, plan);
+  if (value.size() > kMaxValueBytes)
+    throw Error("the value is too long; shorten it to at most 1 GiB");
   if (value.to || !value.id.empty() || value.expires_unix_ms != 0)
     throw Error("a rollout's value takes no targets, id or expiry");
   ControllerNode node = find_controller(socket, value.topic);

@@ -3,6 +3,8 @@
 #include <future>
 #include <thread>
 
+#include "client/connection.h"
+#include "client/open_value.h"
 #include "client/state_keys.h"
 #include "rollout/tuning.h"
 #include "wire/reserved_keys.h"
@@ -27,28 +29,44 @@ void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& a
   }
 }
 
-std::optional<Delivery> VersionedKey::read(const std::string& any_key) const {
-  return get_row(socket, topic, source, any_key);
+std::optional<VersionedKey::Unopened> VersionedKey::look_up(const std::string& any_key) const {
+  request::Get request{topic, any_key, /*names_source=*/true, source};
+  request.wants_row = {true};
+  request.takes_large_value = {true};
+  Connection connection(socket);
+  const Reply reply = connection.ask(request, kPatience);
+  if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
+  const auto frame = expect<reply::Delivery>(connection, reply);
+  Unopened found{to_delivery(frame), frame.blob.value};
+  found.value.kind = Delivery::kState;
+  return found;
+}
+
+Delivery VersionedKey::open(Unopened found, std::chrono::milliseconds patience) const {
+  if (found.blob.size > 0)
+    found.value.message.file = open_value(socket, source, found.blob, patience).file_or_throw();
+  return std::move(found.value);
 }
 
 VersionedKey::Stat VersionedKey::stat(const std::string& any_key) const {
-  const std::optional<Delivery> value = read(any_key);
-  return value ? Stat{Seq(value->seq), value->message.id} : Stat{};
+  const std::optional<Unopened> found = look_up(any_key);
+  return found ? Stat{Seq(found->value.seq), found->value.message.id} : Stat{};
 }
 
 VersionedKey::StoredRecord VersionedKey::read_record() const {
-  const std::optional<Delivery> value = read(record_key(key));
-  if (!value) return {};
-  std::optional<Record> record = Record::decode(value->message.data);
+  const std::optional<Unopened> found = look_up(record_key(key));
+  if (!found) return {};
+  std::optional<Record> record = Record::decode(found->value.message.data);
   if (!record) throw Error("that key's rollouts were made by another release; use its command");
-  return {Seq(value->seq), std::move(*record)};
+  return {Seq(found->value.seq), std::move(*record)};
 }
 
-std::optional<Delivery> VersionedKey::read_copy(Copy copy) const {
-  std::optional<Delivery> value = copy ? read(copy_key(key, copy.number)) : std::nullopt;
-  if (!value || Seq(value->seq) != copy.seq) return std::nullopt;
-  value->message.key = key;
-  return value;
+std::optional<Delivery> VersionedKey::read_copy(Copy copy,
+                                                std::chrono::milliseconds patience) const {
+  std::optional<Unopened> found = copy ? look_up(copy_key(key, copy.number)) : std::nullopt;
+  if (!found || Seq(found->value.seq) != copy.seq) return std::nullopt;
+  found->value.message.key = key;
+  return open(std::move(*found), patience);
 }
 
 Seq VersionedKey::publish(Message message, const Conditions& conditions,

@@ -3,6 +3,7 @@
 
 #include "base/time.h"
 #include "rollout/record.h"
+#include "wire/blob_ref.h"
 
 namespace toruscast::client {
 
@@ -18,6 +19,14 @@ class VersionedKey {
     Seq seq;  // 0 if there is none
     std::string publish_id;
   };
+  // A value whose bytes, if it is large, have not been asked for. The node reads all of them first.
+  struct Unopened {
+    Delivery value;
+    BlobRef blob;
+
+    uint64_t size() const { return blob.size + value.message.data.size(); }
+  };
+  static constexpr std::chrono::milliseconds kPatience = 30s;
   // A publish waits for its answer until this returns true.
   using GivesUp = std::function<bool()>;
 
@@ -25,9 +34,12 @@ class VersionedKey {
       : socket(std::move(socket)), topic(std::move(topic)), key(std::move(key)), source(source) {}
 
   Stat stat() const { return stat(key); }
-  std::optional<Delivery> read_value() const { return read(key); }
+  std::optional<Unopened> look_up() const { return look_up(key); }
+  // It waits so long for a large value that the node is still fetching.
+  Delivery open(Unopened found, std::chrono::milliseconds patience = kPatience) const;
   StoredRecord read_record() const;
-  std::optional<Delivery> read_copy(rollout::Copy copy) const;
+  std::optional<Delivery> read_copy(rollout::Copy copy,
+                                    std::chrono::milliseconds patience = kPatience) const;
 
   // These are for the controller. Each is refused if what it rests on has changed meanwhile.
   Seq write_record(const StoredRecord& changed, const GivesUp& gives_up) const;
@@ -48,7 +60,7 @@ class VersionedKey {
   using Conditions = std::vector<std::pair<std::string, Seq>>;  // keys, and the seq of each
 
   Stat stat(const std::string& any_key) const;
-  std::optional<Delivery> read(const std::string& any_key) const;
+  std::optional<Unopened> look_up(const std::string& any_key) const;
   Seq publish(Message message, const Conditions& conditions, const GivesUp& gives_up) const;
   StoredRecord try_to_close(uint64_t trial_id, std::string_view reason, Time deadline) const;
 };
@@ -60,7 +72,5 @@ void retry(const VersionedKey::GivesUp& gives_up, const std::function<void()>& a
 
 // The newest value that the key has had before its current one, of those that can still be had.
 std::optional<Delivery> find_previous_version(const VersionedKey& key);
-
-inline uint64_t size_of(const Message& value) { return value.size(); }
 
 }  // namespace toruscast::client

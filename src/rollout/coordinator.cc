@@ -112,7 +112,8 @@ void Coordinator::on_results(const Groups& groups, Time now) {
 
   if (needs_all() && std::ranges::any_of(unmet, is_final)) {
     std::erase_if(unmet, std::not_fn(is_final));
-    return fail("the value failed", std::move(unmet));
+    return fail(phase_ == Phase::kTry ? "the value failed" : "the value did not stay in force",
+                std::move(unmet));
   }
   ask_at_ = now + kAskAgainAfter;
   if (!awaited_.empty() && now < deadline()) return;

@@ -24,6 +24,7 @@ struct Copy {
 
 struct Trial {
   enum Phase : uint8_t { kWithdrawn, kOpen, kKept };
+  static constexpr const char* kKeepIdPrefix = "kept-by-rollout-";
 
   uint64_t id = 0;  // random
   uint8_t phase = kWithdrawn;
@@ -40,7 +41,7 @@ struct Trial {
 
   bool is_open() const { return phase == kOpen; }
   // The publish id of the message that makes the value the key's own.
-  std::string keep_id() const { return "rollout-" + std::to_string(id); }
+  std::string keep_id() const { return kKeepIdPrefix + std::to_string(id); }
   auto fields() { return std::tie(id, phase, base, value, anchor, lease_ms, probe, targets); }
 };
 

@@ -1,6 +1,7 @@
 """`rollout`, `rollback` and `history`, with real daemons and an `apply` on each node."""
 
 import base64
+import hashlib
 import json
 import os
 import signal
@@ -346,6 +347,29 @@ class Alone(RolloutTest):
         result = rollout.result()
         self.assertIn("during the trial", result["failures"][0]["error"])
         self.assertEqual(result["unconfirmed"], [])
+
+    def test_to_a_large_value_that_is_whole(self):
+        def large(name):
+            rest = os.urandom(5 << 20)
+            return value(name, f"sha256sum | grep -q {hashlib.sha256(rest).hexdigest()} || touch $FOLDER/torn") + rest
+
+        first = large("first")
+        self.roll_out(first)
+        rollout = Running(self, large("second"), *LONG, "--stage", "4", "--soak", "1h").until("soaking")
+        self.stop_apply(4)
+        self.nodes[4].stop()
+        self.spawn_apply(4)
+        self.assertEqual(self.applies[4].wait(PATIENCE_S), 1)
+        self.assertEqual(self.ran(4), "old first? second? first")
+        self.nodes[4].start()
+        self.start_applies([4])
+        rollout.result()
+        self.roll_out(large("third"))
+        self.roll_back()
+        self.assertEqual(self.get(7), first)
+        self.assertEqual(self.nodes[7].command("history", "routes", "table", "--show", self.history()[3]["seq"]), first)
+        self.assert_ended_with(self.but(4), "old first? third? first")
+        self.assertEqual([*self.dir.glob("nodes/*/torn"), *self.dir.glob("nodes/*/cursor.undo/*.*")], [])
 
 
 class History(RolloutTest):

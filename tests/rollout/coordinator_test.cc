@@ -139,7 +139,7 @@ TEST_F(CoordinatorTest, ACanaryThatGoesBackDuringALaterSoakFailsItBeforeThatEnds
   fault = [&](uint32_t node, Seq seq) {
     return when(node == 7 && seq > kClosing && now > Time(70s), kFailed);
   };
-  EXPECT_EQ(run().reason, "the value failed on 7");
+  EXPECT_EQ(run().reason, "the value did not stay in force on 7");
   EXPECT_LT(closed_at, Time(71s + kCheckEvery));
 }
 
