@@ -119,7 +119,9 @@ void Witness::send(Port port, const Frame& frame) {
   }
   size_t& overflow = sent_without_room_[port.value];
   overflow = has_room(port) ? 0 : overflow + 1;
-  if (overflow > 2) ledger_.violate("memory: n{} goes on sending to a full link", settings_.self);
+  if (overflow > 2)
+    ledger_.violate("memory: n{} goes on sending to a full link: {}", settings_.self,
+                    frame_name(frame.index()));
   links_->send(port, frame);
 }
 

@@ -169,7 +169,10 @@ void Stream::weigh_source_range() {
   if (!source_range_ && !trusts_own_log) return;
 
   RangeAdvert range = source_range_.value_or(RangeAdvert{source()});
+  const bool has_source = context_.port_status[source_port()->value].up;
   if (trusts_own_log) {
+    // A source that is recovering makes no claim, and may be waiting for this node to pass a gap.
+    if (has_source && !source_range_) range.head = context_.quorum->logged_elsewhere(source());
     const Index confirmed = heads_.head_without(source_tree(), context_.settings.confirmations());
     // planted: controllers-range-believed
     range.head = std::min(range.head, std::max(next() - 1, confirmed));
@@ -178,7 +181,6 @@ void Stream::weigh_source_range() {
   }
   // What a dead source has left may never be decided. If that were the head, one liar's floor could
   // have every node ask to leap there.
-  const bool has_source = context_.port_status[source_port()->value].up;
   const Index known = has_source ? std::min(long_committed_, committed_) : Index();
   // planted: committed-entries-are-no-head
   range.head = std::max(range.head, known);
