@@ -28,4 +28,5 @@ This assumes what freshness does, that monotonic clocks differ in rate by less t
 
 ## What it costs
 
-A reimaged sentinel is `ready` no sooner than 2.5 s after its start. A node whose round trips to the sentinels take over 2.5 s learns of nothing settled until they are quicker. It was not `ready` before, either.
+A reimaged sentinel is `ready` no sooner than 2.5 s after its start. A node whose round trips to the sentinels take over 2.5 s learns of nothing settled until they are quicker. It was not `ready` before, either,
+but as a controller it could end its restart, and now it waits or must be forced. We saw that on 32x4x4 with `pace_us = 100000`, where most dates were 2 to 6 s old.
