@@ -27,9 +27,17 @@ void ChunkPicker::set_has_all(Port port) {
   std::ranges::fill(neighbours_[port.value].marks, layout_.chunks());
 }
 
+// While a parent delivers, its stripe is overdue only as far as it lags behind most of the others.
+// Otherwise a slow torus would take everything from the controller, which has it all from the
+// start.
 void ChunkPicker::age(Time now) {
   age_at_ = now + kParentPatience;
-  overdue_ = seen_;
+  for (size_t stripe = 0; stripe < seen_.size(); ++stripe)
+    overdue_[stripe] = is_flowing_[stripe] ? std::min(seen_[stripe], median_mark_) : seen_[stripe];
+  is_flowing_.reset();
+  Marks sorted = marks_;
+  std::ranges::sort(sorted);
+  median_mark_ = sorted[sorted.size() / 2];
   for (const Neighbour& neighbour : neighbours_) {
     for (size_t stripe = 0; stripe < seen_.size(); ++stripe)
       seen_[stripe] = std::max(seen_[stripe], neighbour.marks[stripe]);
@@ -48,14 +56,20 @@ std::optional<ChunkNumber> ChunkPicker::pick(Port port, Time now) {
   if (now < neighbour.ask_from) return std::nullopt;
   // A chunk can be checked only once the pages before it are here, so those come one by one.
   const ChunkNumber limit = held_count_ < layout_.pages() ? held_count_ + 1 : layout_.chunks();
-  ChunkNumber best = limit;
-  for (size_t stripe = 0; stripe < marks_.size(); ++stripe) {
-    const bool is_parent = routes_.in[port.value].value == stripe;
-    const ChunkNumber end =
-        std::min({best, neighbour.marks[stripe], is_parent ? limit : overdue_[stripe]});
+  const auto first_askable = [&](size_t stripe, ChunkNumber end) {
+    end = std::min(end, neighbour.marks[stripe]);
     ChunkNumber chunk = marks_[stripe];
     while (chunk < end && !is_askable(chunk, port, now)) chunk += marks_.size();
-    if (chunk < end) best = chunk;
+    return chunk < end ? chunk : limit;
+  };
+  // A link's own stripe goes first, since the nodes below wait for it.
+  const size_t own = routes_.in[port.value].value;
+  ChunkNumber best = first_askable(own, limit);
+  if (best < limit) {
+    is_flowing_[own] = true;
+  } else {
+    for (size_t stripe = 0; stripe < marks_.size(); ++stripe)
+      best = std::min(best, first_askable(stripe, std::min(best, overdue_[stripe])));
   }
   if (best == limit) return std::nullopt;
   asked_[best] = {port, now + kChunkPatience};

@@ -1,6 +1,7 @@
 // For one blob: which chunks this node has, and which neighbour to ask for each of the others.
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "blobs/frames.h"
@@ -9,8 +10,9 @@
 namespace toruscast::blobs {
 
 // A chunk is asked of the parent in its tree, so that every node, the controller too, sends each
-// byte once. A chunk that some neighbour has had for a while is overdue, and any neighbour will do.
-// So a parent that is dead, slow or lying delays its stripe, but does not slow it.
+// byte once. If a stripe stops or lags while another neighbour has more, it is overdue, and any
+// neighbour will do. So a parent that is dead, slow or lying delays its stripe, but does not slow
+// it.
 class ChunkPicker {
  public:
   ChunkPicker(Layout layout, size_t trees, const Routes& routes);
@@ -59,9 +61,13 @@ class ChunkPicker {
   Marks marks_;
   std::vector<Neighbour> neighbours_;  // by port
   std::map<ChunkNumber, Asked> asked_;
-  // The furthest marks of any neighbour at the last age(), and at the one before.
+  // As of the last age(): the furthest marks of any neighbour, and the median of this node's.
   Marks seen_;
-  Marks overdue_;
+  ChunkNumber median_mark_ = 0;
+  Marks overdue_;  // the chunks below these may be asked of any neighbour
+  // The stripes that have been asked of their parents since. A parent that does not answer is soon
+  // asked for nothing more.
+  std::bitset<kMaxLinks> is_flowing_;
   Time age_at_ = Time::min();
 };
 

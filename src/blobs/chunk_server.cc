@@ -34,8 +34,8 @@ Time ChunkServer::step(Time now) {
          queue.pop_front()) {
       links_.send(port, ServiceFrame{encode_as_frame(ChunkReply{*queue.front()->bytes})});
     }
-    for (const std::shared_ptr<Answer>& answer : queue) {
-      if (answer->is_asked || peer.reads >= kChunksPerLink) continue;
+    for (const std::shared_ptr<Answer>& answer : queue | std::views::take(kReadsPerLink)) {
+      if (answer->is_asked || peer.reads >= kReadsPerLink) continue;
       if (!peer.allowance.try_spend(now)) {
         wake = std::min(wake, peer.allowance.available_at());
         break;

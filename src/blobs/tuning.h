@@ -9,11 +9,13 @@ namespace toruscast::blobs {
 constexpr size_t kChunkBytes = 64 * KiB;
 // Chunks that a node has asked one neighbour for, and has not yet written. It bounds the memory at
 // both ends, and how much can be queued on a link ahead of an order.
-constexpr size_t kChunksPerLink = 4;
+constexpr size_t kChunksPerLink = 6;
+// Of those, the ones that the neighbour reads from its disk ahead of sending them.
+constexpr size_t kReadsPerLink = 4;
 // Blobs of one source that a node fetches at a time, besides those that are offered.
 constexpr size_t kMaxRepairs = 4;
 // A controller shows its neighbours only so many chunks beyond what most of them hold. Otherwise
-// all chunks would soon be overdue, and each neighbour would take the whole blob from it.
+// each would be done with its own stripe at once, and go on to take the others from it too.
 constexpr uint32_t kReleaseWindowChunks = 256;
 
 // How long a chunk that some neighbour has is left to the parent in the chunk's tree.

@@ -30,6 +30,14 @@ TEST(Spreading, EveryNodeSendsEachByteAboutOnce) {
   }
 }
 
+TEST(Spreading, TheControllerIsNotAskedForEverythingJustBecauseAllNodesAreSlow) {
+  Torus torus("3x3");
+  torus.tick_length = 10ms;
+  const Value value(32 * MiB, 1);
+  ASSERT_EQ(torus.publish(0, value), "");
+  EXPECT_LT(torus[0].sent_bytes, 3 * value.ref.size / 2);
+}
+
 TEST(Spreading, NothingIsSentOnceAllHaveTheValue) {
   Torus torus("3x3");
   ASSERT_EQ(torus.publish(0, Value(100'000, 1)), "");

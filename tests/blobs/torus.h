@@ -154,7 +154,7 @@ class Torus {
     return false;
   }
 
-  // A frame and a disk's job each take one tick, which is a millisecond unless all are idle.
+  // A frame and a disk's job each take one tick. A tick is longer while all are idle.
   void tick() {
     Time wake = now + 100ms;
     for (Member& member : members) {
@@ -168,11 +168,12 @@ class Torus {
         wake = now;
       }
     }
-    now = std::max(wake, now + 1ms);
+    now = std::max(wake, now + tick_length);
   }
 
   const Shape shape;
   std::vector<Member> members;
+  Duration tick_length = 1ms;
   Time now = Time() + 24h;
 
  private:
