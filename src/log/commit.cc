@@ -8,8 +8,10 @@ namespace {
 constexpr auto kSealAfter = 1s;
 // So much gathers for one commit only if the one before took long.
 constexpr size_t kSlowCommitBytes = 256 * KiB;
-// A log that has committed this much writes from a huge page. A quiet one saves the memory.
+// A log that has committed this much writes from a huge page, and may grow in steps. A quiet one
+// saves the memory and the room.
 constexpr uint64_t kBusyLogBytes = 4 * MiB;
+constexpr uint64_t kGrowthStepBytes = 8 * MiB;
 
 }  // namespace
 
@@ -23,11 +25,16 @@ Result<> with_advice(Result<> written) {
 
 struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
   Result<> run() override {
-    TRY(with_advice(writer->append(batch)));
+    TRY(with_advice(writer->append(batch, grow_to_bytes)));
     return confirm();
   }
 
-  Overwrite* as_overwrite() override { return writer->only_overwrites(batch) ? this : nullptr; }
+  // A write that lengthens a file cannot be asynchronous, so it makes room for its successors.
+  Overwrite* as_overwrite() override {
+    if (writer->only_overwrites(batch)) return this;
+    grow_to_bytes = std::min(batch.end() + kGrowthStepBytes, longest_file_bytes);
+    return nullptr;
+  }
   SyncedWrite encode() override { return writer->encode(batch); }
 
   Result<> confirm() override {
@@ -43,6 +50,8 @@ struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
   bool begins_segment = false;
   SegmentNumber segment;
   WriteBatch batch;
+  uint64_t longest_file_bytes = 0;  // that it may make ahead of need
+  uint64_t grow_to_bytes = 0;
   Lsn written;  // what it makes durable
   WallTime synced_at;
   bool succeeded = false;
@@ -234,6 +243,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   if (huge_buffer_) writer_->set_buffer(*std::exchange(huge_buffer_, {}));
   commit->segment = last_number_;
   commit->batch = cut_batch();
+  if (committed_bytes_ > kBusyLogBytes) commit->longest_file_bytes = retention_.segment_bytes();
   for (const Source source : backlog_.begin_commit()) {
     const LoggedStream& moved = stream(source);
     if (moved.next() != moved.delivered.next) frontiers_.emplace_back(source, moved.frontier());

@@ -42,6 +42,9 @@ class File {
   // there is none.
   virtual int synced_descriptor() const { return -1; }
   virtual Result<> resize(uint64_t size) = 0;
+  // A hint to lengthen the file with zeros for which room is set aside. size() tells what came of
+  // it.
+  virtual void allocate(uint64_t /*offset*/, uint64_t /*size*/) {}
   // Fails unless a process that started now would find this very file under `name`. Writes and
   // syncs do not tell: they go on succeeding after a file or its directory is removed or moved.
   virtual Result<> check_name(const std::string& name) = 0;

@@ -116,6 +116,10 @@ class PosixFile final : public File {
     return {};
   }
 
+  void allocate(uint64_t offset, uint64_t size) override {
+    if (::fallocate(fd_.get(), 0, offset, size) == 0 || errno != EOPNOTSUPP) resized_ = true;
+  }
+
   // By the whole path, and not through the directory's descriptor, which follows a rename. An open
   // file's inode number is never reused.
   Result<> check_name(const std::string& name) override {

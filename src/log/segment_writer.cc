@@ -29,13 +29,17 @@ SyncedWrite SegmentWriter::encode(const WriteBatch& batch) {
   return whole;
 }
 
-Result<> SegmentWriter::append(const WriteBatch& batch) {
+Result<> SegmentWriter::append(const WriteBatch& batch, uint64_t grow_to_bytes) {
   TRY(for_each_piece(batch, [this](uint32_t offset, ByteSpan bytes) {
     return segment_.file->write(offset, bytes);
   }));
   if (batch.end() > segment_.bytes) {
-    grown_bytes_ += batch.end() - segment_.bytes;
-    segment_.bytes = batch.end();
+    uint64_t bytes = batch.end();
+    if (grow_to_bytes > bytes) {
+      segment_.file->allocate(bytes, grow_to_bytes - bytes);
+      bytes = segment_.file->size().value_or(bytes);
+    }
+    grown_bytes_ += bytes - std::exchange(segment_.bytes, bytes);
   }
   return segment_.file->sync();
 }

@@ -15,9 +15,10 @@ class SegmentWriter {
   // Turns to a new segment. Its header goes out with the next group, which begins with its opening.
   void begin(SegmentFile next);
   void set_buffer(BlockBuffer buffer) { buffer_ = std::move(buffer); }
-  // One write for each piece, and then one sync.
-  Result<> append(const WriteBatch& batch);
-  // Whether append() would do no more than one write, which allocates nothing in the file.
+  // One write for each piece, and then one sync. If that lengthens the file, it is made as long as
+  // `grow_to_bytes` where possible.
+  Result<> append(const WriteBatch& batch, uint64_t grow_to_bytes = 0);
+  // Whether append() would do no more than one write, which does not lengthen the file.
   bool only_overwrites(const WriteBatch& batch) const;
   // That write. Its bytes are valid until the next call.
   SyncedWrite encode(const WriteBatch& batch);

@@ -92,6 +92,41 @@ TEST_F(PosixDiskTest, ASegmentIsStillWatchedOnceItsNameIsClosed) {
   EXPECT_FALSE(append_and_commit());
 }
 
+TEST_F(PosixDiskTest, AGrowingLogMakesRoomSoThatMostCommitsOnlyOverwrite) {
+  const auto disk = *open_directory(path, Access::kReadWrite);
+  const auto probe = *disk->create("probe");
+  alignas(kBlockBytes) const std::array<uint8_t, kBlockBytes> block{};
+  probe->allocate(0, 2 * kBlockBytes);
+  ASSERT_TRUE(probe->write(0, block) && probe->sync());
+  if (probe->synced_descriptor() < 0 || probe->size() != 2 * kBlockBytes)
+    GTEST_SKIP() << "this file system has no direct I/O, or cannot set room aside";
+
+  LogOptions options = test_options();
+  options.limits = {.segment_bytes = 10 * MiB};
+  auto log = *Log::open(*disk, options, {});
+  const auto count_overwrites = [&](int commits) {
+    int overwrites = 0;
+    while (commits-- > 0) {
+      log->append(entry_after(kFar, log->newest(kFar), 1, 60 * KiB));
+      auto commit = log->begin_commit({});
+      overwrites += commit->as_overwrite() != nullptr;
+      INVARIANT(commit->run());
+      log->finish_commit(std::move(commit));
+    }
+    return overwrites;
+  };
+  EXPECT_EQ(count_overwrites(60), 0) << "a quiet log takes no more room than it needs";
+  count_overwrites(10);
+  EXPECT_EQ(count_overwrites(50), 50);
+  EXPECT_EQ(std::filesystem::file_size(path + "/segment-000000001.open"), 10 * MiB);
+  EXPECT_EQ(log->disk_bytes(), 10 * MiB);
+
+  log.reset();
+  log = *Log::open(*disk, options, {});
+  EXPECT_THAT(log->findings(), testing::IsEmpty());
+  EXPECT_EQ(log->delivered(kFar), Seq(120));
+}
+
 TEST_F(PosixDiskTest, InspectingBesideARunningWriterFindsNoDamage) {
   const auto disk = *open_directory(path, Access::kReadWrite);
   LogOptions options = test_options();
