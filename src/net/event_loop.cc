@@ -95,14 +95,14 @@ void EventLoop::set_urgent(int fd, bool urgent) {
 }
 
 // The set changes all the time, which costs ppoll nothing and would cost epoll a system call.
-bool EventLoop::poll_urgent(Duration time) {
+size_t EventLoop::poll_urgent(Duration time) {
   static_assert(EPOLLIN == POLLIN && EPOLLOUT == POLLOUT && EPOLLHUP == POLLHUP &&
                 EPOLLERR == POLLERR);
   std::vector<pollfd>& urgent = parts_->urgent;
   for (pollfd& each : urgent)
     each.events = static_cast<short>(parts_->watches[each.fd].events & EPOLLIN);
   const timespec timeout{time / 1s, time % 1s / 1ns};
-  if (::ppoll(urgent.data(), urgent.size(), &timeout, nullptr) <= 0) return false;
+  if (::ppoll(urgent.data(), urgent.size(), &timeout, nullptr) <= 0) return 0;
 
   parts_->ready.resize(std::max(parts_->ready.size(), urgent.size()));
   size_t count = 0;
@@ -112,7 +112,7 @@ bool EventLoop::poll_urgent(Duration time) {
                               {.u64 = uint64_t{parts_->watches[fd].generation} << 32 | fd}};
   }
   parts_->run_handlers(static_cast<int>(count));
-  return true;
+  return count;
 }
 
 }  // namespace toruscast

@@ -24,8 +24,8 @@ class EventLoop {
   void poll(Time deadline);
 
   // The same, but only for input on the descriptors that are marked urgent. The others wake nobody.
-  // False if the time ran out first.
-  bool poll_urgent(Duration time);
+  // Returns how many were ready, which is none if the time ran out first.
+  size_t poll_urgent(Duration time);
   void set_urgent(int fd, bool urgent);
 
  private:

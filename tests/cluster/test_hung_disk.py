@@ -41,7 +41,7 @@ class HungDisk(ClusterTest):
     def try_to_hang(self):
         """Returns the last seq that is on the disk, or None if the write was not the loop's own."""
         self.set_disk(b"q")
-        # A new process, because one that has met a slow write leaves the next ones to its worker.
+        # A new process, because one that has met a slow write gives the loop up for the next ones.
         self.start_on_faulty_disk()
         synced = self.source.publish(b"quick")["seq"]
         self.hung.wait_delivered(0, synced)

@@ -15,7 +15,7 @@ ROUNDS = 12
 # A batch takes long enough to sign for the sealer's thread, and a lone message does not.
 BATCH = [100] * 150 + [60_000] * 20
 # Quick disks are written from the event loop, stalls make the standby take it over, and steady
-# ones are written by the worker or by the kernel. See faulty_disk.cc.
+# ones are written by a thread that has given the loop up, or by the kernel. See faulty_disk.cc.
 DISK_MODES = b"qsm"
 
 

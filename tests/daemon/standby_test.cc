@@ -40,6 +40,22 @@ TEST(Standby, WakesAfterAQuietSpell) {
   });
 }
 
+// A call that returns at once races with the other thread for the loop that it has given up.
+TEST(Standby, GivesTheLoopUpForACallThatIsKnownToBlock) {
+  Standby standby;
+  std::atomic<int> inside = 0;
+  int calls = 0;
+  standby.run([&] {
+    EXPECT_EQ(++inside, 1);
+    const auto length = std::chrono::microseconds(++calls % 2 * 200);
+    --inside;
+    if (calls == 1000) return true;
+    EXPECT_FALSE(standby.attempt([=] { std::this_thread::sleep_for(length); }, true));
+    return false;
+  });
+  EXPECT_EQ(calls, 1000);
+}
+
 // The calls take about as long as the follower waits, so that the two often race.
 TEST(Standby, NeverLetsBothThreadsRunTheLoop) {
   Standby standby;
