@@ -13,6 +13,7 @@ and ids are str, and bytes in them that are not UTF-8 survive as lone surrogates
 import collections
 import contextlib
 import io
+import itertools
 import json
 import os
 import re
@@ -44,7 +45,7 @@ _OUTCOMES = ("succeeded", "failed", "expired", "superseded", "forked", "running"
              "not-delivered", "no-apply", "forgotten", "no-answer")
 _UNTIL = ("answered", "finished", "first-failure")
 _MAX_REPLY_BYTES = 16 << 20
-_GET, _OPEN_VALUE = 6, 48
+_GET, _OPEN_VALUE, _VALUE = 6, 48, 49
 _VALUE_OPENED, _VALUE_PROGRESS = 48, 49
 _LARGE_VALUES = 64  # a subscription's option
 _MAX_DATA_BYTES, _MAX_VALUE_BYTES = 1 << 16, 1 << 30  # in a frame, and after one
@@ -438,7 +439,8 @@ class Publisher(_Connection):
         try:
             self._socket.settimeout(timeout)
             self._socket.sendall(_sized(bytes([_PUBLISH]) + fields + _extension(4, struct.pack("<Q", size))))
-            for piece in pieces if size <= _MAX_VALUE_BYTES else ():
+            frame = itertools.chain([struct.pack("<IB", size + 1, _VALUE)], pieces) if size <= _MAX_VALUE_BYTES else ()
+            for piece in frame:
                 self._socket.settimeout(_seconds_until(deadline))
                 self._socket.sendall(piece)
             while True:

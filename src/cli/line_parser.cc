@@ -2,13 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/bytes.h"
 #include "cli/message_line.h"
 
 namespace toruscast::cli {
 namespace {
-
-constexpr size_t kMaxTextBytes = 1 * MiB;
 
 // The place of the quote that ends a JSON string. If that has yet to come, it is the end of the
 // last whole character or escape.
@@ -41,12 +38,12 @@ std::optional<size_t> find_data(std::string_view text) {
 void LineParser::append(std::string_view piece) {
   if (!outcome_) return;
   text_ += piece;
-  if (!file_ && text_.size() > kMaxTextBytes) data_begin_ = find_data(text_);
+  if (!file_ && text_.size() > max_text_bytes_) data_begin_ = find_data(text_);
   if (data_begin_) {
     outcome_ = move_data_to_file();
-  } else if (text_.size() > kMaxTextBytes) {
+  } else if (text_.size() > max_text_bytes_) {
     outcome_ =
-        fail(R"(the line is too long; apart from "data" it may have {} bytes)", kMaxTextBytes);
+        fail(R"(the line is too long; apart from "data" it may have {} bytes)", max_text_bytes_);
   }
 }
 

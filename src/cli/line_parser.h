@@ -1,6 +1,7 @@
 // Reads one line of `publish --jsonl` in bounded memory, however much data it has.
 #pragma once
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "client/temporary_file.h"
 #include "toruscast/client.h"
@@ -11,6 +12,9 @@ namespace toruscast::cli {
 // and the JSON parser later sees an empty one in its place.
 class LineParser {
  public:
+  // It holds so much of the line in memory.
+  explicit LineParser(size_t max_text_bytes = 1 * MiB) : max_text_bytes_(max_text_bytes) {}
+
   void append(std::string_view piece);
   Result<client::Message> finish();
 
@@ -18,6 +22,7 @@ class LineParser {
   Result<> move_data_to_file();
   Result<> decode(std::string_view escaped, bool is_last);
 
+  size_t max_text_bytes_;
   std::string text_;
   std::optional<size_t> data_begin_;  // in `text_`, while the rest of it belongs to the data
   std::optional<client::TemporaryFile> file_;

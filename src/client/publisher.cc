@@ -62,6 +62,7 @@ void Publisher::Parts::append(const Message& message) {
   append_request(unwritten, request);
   if (!is_large || message.size() > kMaxValueBytes) return;
   write();
+  write(value_frame_header(message.size()));
   message.file ? write_file(*message.file) : write(as_bytes(message.data));
 }
 

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "daemon/passed_descriptors.h"
+#include "wire/value_requests.h"
 
 namespace toruscast {
 namespace {
@@ -41,6 +42,17 @@ size_t receive_all(const Fd& socket, std::span<uint8_t> into, const std::weak_pt
     ::poll(&readable, 1, kUploadPollMs);
   }
   return filled;
+}
+
+BlobFiles::Upload receive_frame(const BlobFiles& files, const BlobId& id,
+                                const BlobFiles::Input& input) {
+  const Bytes expected = value_frame_header(id.ref.size);
+  Bytes header(expected.size());
+  const size_t taken = input(header);
+  if (header != expected) return {taken, fail("the value's frame does not follow its request")};
+  BlobFiles::Upload upload = files.fill(id, input);
+  upload.taken_bytes += taken;
+  return upload;
 }
 
 }  // namespace
@@ -190,7 +202,7 @@ BlobWorkers::Pending<BlobFiles::Upload> BlobWorkers::upload(const BlobId& id, By
     return first + receive_all(*copy, into.subspan(first), client);
   };
   run<BlobFiles::Upload>(
-      *uploads_, [=](const BlobFiles& files) { return files.fill(id, input); },
+      *uploads_, [=](const BlobFiles& files) { return receive_frame(files, id, input); },
       [client](BlobFiles::Upload outcome) {
         if (const auto waiting = client.lock()) *waiting = std::move(outcome);
       });

@@ -31,7 +31,7 @@ class BlobWorkers final : public blobs::BlobDisk {
   // These two are for a client. The outcome appears in the result, and dropping that ends the work.
   template <class Outcome>
   using Pending = std::shared_ptr<std::optional<Outcome>>;
-  // The value is `head`, and then the next bytes on the socket, which nobody else may read
+  // The value's frame is `head`, and then the next bytes on the socket, which nobody else may read
   // meanwhile.
   Pending<BlobFiles::Upload> upload(const blobs::BlobId& id, ByteSpan head, int socket);
   // Null while too many others wait. A turn follows when that may have changed.

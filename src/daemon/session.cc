@@ -74,6 +74,10 @@ Session::Progress Session::take_other_request(size_t held_bytes, Time now) {
   if (skipping_ > 0) return skip_input(now);
   const std::optional<size_t> bytes = next_request_bytes(now);
   if (!bytes || is_for_controller(*bytes)) return Progress::kWaiting;
+  if (*bytes > kMaxDataBytes && socket_.input()[kLengthBytes] == kValueFrameType) {
+    skipping_ = *bytes;  // its publish has been refused
+    return Progress::kTaken;
+  }
   if (!can_answer()) return Progress::kWaiting;
   if (*bytes > kLengthBytes + kMaxRequestBytes) return take_oversized(*bytes, now);
   return take_request(*bytes, held_bytes, now);

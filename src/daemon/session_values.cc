@@ -46,11 +46,12 @@ Result<ByteSpan> Session::spread_value(const request::Publish& request, Turn tur
   return attribute;
 }
 
-// Whatever the answer was, the rest of the value is passed over, so that the next request is found.
+// If the upload has begun and failed, the rest of its frame is passed over.
 void Session::end_large_publish(const request::Publish& request) {
-  // No bytes follow a size that is out of range, so that its refusal costs nothing.
-  if (!BlobRef{request.value_bytes.value}.is_valid()) return;
-  skipping_ = request.value_bytes.value - (value_ ? value_->upload->taken_bytes() : 0);
+  if (const uint64_t taken = value_ ? value_->upload->taken_bytes() : 0) {
+    const uint64_t size = request.value_bytes.value;
+    skipping_ = value_frame_header(size).size() + size - taken;
+  }
   value_.reset();
 }
 

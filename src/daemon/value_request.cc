@@ -22,9 +22,12 @@ ValueAvailability ValueAvailability::of(const Entry& entry, Seq seq, const BlobR
                                         const Core& core) {
   const blobs::BlobId id{entry.source(), ref};
   blobs::BlobStore& store = core.large_values().store();
-  if (!store.find(id)) core.large_values().note_message(id, entry.index(), seq, std::nullopt);
   const Blob* blob = store.find(id);
-  if (!blob) return {kMissing, kNotKept};
+  if ((!blob || !blob->is_named()) && !store.is_gone(id.source, seq)) {
+    core.large_values().note_message(id, entry.index(), seq, std::nullopt);
+    blob = store.find(id);
+  }
+  if (!blob || !blob->is_named()) return {kMissing, kNotKept};
   if (!blob->refusal.empty()) return {kMissing, blob->refusal};
   return {blob->phase == Blob::kStored ? kHere : kComing};
 }

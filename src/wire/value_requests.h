@@ -8,6 +8,17 @@ namespace toruscast {
 constexpr std::string_view kNeedsNewerClient =
     "the value is large, and this client has not said that it takes such values; upgrade it";
 
+// A large value follows its Publish as a frame of this type, which has no answer. So even if the
+// Publish is refused unread, the value's bytes are never taken for requests.
+constexpr uint8_t kValueFrameType = 49;
+
+// All of that frame but the value.
+inline Bytes value_frame_header(uint64_t size) {
+  Bytes header;
+  Writer{header}(static_cast<uint32_t>(size + sizeof kValueFrameType), kValueFrameType);
+  return header;
+}
+
 namespace request {
 
 // Asks for the file of a large value that a Delivery has named.

@@ -130,6 +130,27 @@ class Commands(ValueCluster):
             client.expect(raw.REFUSED)
             self.assertEqual(client.acknowledged_seq(), 1)
 
+    def test_the_value_of_a_request_that_is_refused_unread_is_not_taken_for_requests(self):
+        with toruscast.Publisher(self.controller.socket) as publisher:
+            self.assertRaises(toruscast.Refused, publisher.publish, "launch", "k" * 100_000,
+                              raw.publish_frame(bytes(40_000)) * 2)
+            self.assertEqual(publisher.publish("launch", "k", b"next"), (0, 1))
+        self.assertEqual(self.subscribe(self.far, 1), [(1, sha256(b"next"))])
+
+    def test_a_file_that_changes_while_it_is_read_is_not_published(self):
+        file, _ = self.new_file(8 * MIB)
+        self.controller.send_signal(signal.SIGSTOP)
+        self.addCleanup(send_signal, [self.controller], signal.SIGCONT)
+        publisher = self.spawn("publish", "--socket", self.controller.socket, "--topic", "launch", "--json", file,
+                               stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        wait_until(lambda: any(each.is_socket() for each in Path(f"/proc/{publisher.pid}/fd").glob("[3-9]")),
+                   "it has opened the file, and connected")
+        with open(file, "ab") as same:
+            same.write(b"more")
+        self.controller.send_signal(signal.SIGCONT)
+        self.assertRegex(publisher.stdout.read(), b'has changed.*"refused"')
+        self.assertEqual(self.controller.publish(b"")["seq"], 1)
+
     def test_a_retry_with_its_id_is_sent_once_and_other_bytes_are_refused(self):
         data = os.urandom(MIB)
         self.assertEqual(self.controller.publish(data, "--id", "a")["seq"], 1)
@@ -229,7 +250,7 @@ class HalfWay(ValueCluster):
 
     def test_the_publisher_dies_while_it_uploads_or_while_the_value_spreads(self):
         with raw.RawClient(self.controller) as client:
-            client.send(large_publish_frame(MIB, b"routes") + bytes(MIB - 1))
+            client.send(large_publish_frame(MIB, b"routes") + struct.pack("<IB", MIB + 1, 49) + bytes(MIB - 1))
             client.socket.shutdown(1)
             self.assertIn(b"only 1048575", client.expect(raw.REFUSED))
         self.begin().kill()
@@ -319,16 +340,17 @@ class Disks(ValueCluster):
         self.assertIn(b"0:2 routes", done.stdout)
         self.assertIn(b"0:1: this node no longer keeps the value", done.stderr)
 
-    def move_to_small_disk(self, node):
-        """It has 96 MiB, of which a file takes 60. Returns that file."""
+    def move_to_small_disk(self, node, ballast_mib=60, retain_mib=8):
+        """It has 96 MiB, of which a file takes some. Returns that file."""
         mount = node.folder / "small"
         mount.mkdir()
         shell = ["unshare", "--map-root-user", "--mount", "sh", "-ec"]
-        mounts = f"mount -t tmpfs -o size=96m none {mount}; fallocate -l 60m {mount}/ballast"
+        mounts = f"mount -t tmpfs -o size=96m none {mount}; fallocate -l {ballast_mib}m {mount}/ballast"
         if subprocess.run([*shell, mounts], capture_output=True).returncode != 0:
             self.skipTest("this user may not mount a tmpfs")
         node.stop(signal.SIGTERM)
-        configure(node, data_dir=str(mount / "data"), allow_volatile_log=True, log={"retain_bytes": 8 * MIB})
+        configure(node, data_dir=str(mount / "data"), allow_volatile_log=True,
+                  log={"segment_bytes": MIB, "retain_bytes": retain_mib * MIB})
         node.start([*shell, f'{mounts}; cp -a {node.data} {mount}; exec "$@"', "sh", BIN / "toruscastd"])
         node.wait_ready()
         return Path(f"/proc/{node.pid()}/root{mount}/ballast")
@@ -348,6 +370,15 @@ class Disks(ValueCluster):
         self.assert_gets(self.far, data)
         succeed("toruscast", *apply)
         self.assertEqual(self.applied(self.far), [sha256(data), sha256(b"small")])
+
+    def test_a_log_that_has_filled_its_disk_makes_room(self):
+        self.move_to_small_disk(self.far, ballast_mib=40, retain_mib=1024)
+        for _ in range(40):
+            self.far.wait_delivered(0, self.controller.publish_lines([message_line(os.urandom(65536))] * 16)[-1]["seq"])
+        self.assertGreater(self.far.status()["log"]["disk_bytes"], 30 * MIB)
+        data = os.urandom(15 * MIB)
+        self.controller.publish(data, topic="routes")
+        self.assert_gets(self.far, data)
 
     def test_a_publish_is_refused_if_the_controller_or_most_neighbours_have_no_room(self):
         file, _ = self.new_file(20 * MIB)
