@@ -171,6 +171,17 @@ TEST_F(Spread, ForgeriesDisplaceNothingAndCostFewChecks) {
   EXPECT_EQ(heard_by(reader), 15U);
 }
 
+// A liar can pass on a true response, and with it a statement that the sentinel has replaced.
+TEST_F(Spread, AResponseDatesNoStatementThatHadBeenReplaced) {
+  const Time asked(1h);
+  RemoteClock clock;
+  clock.adopt({.nonce_at = asked, .run = 7, .number = 3, .time_us = 5'000'000}, asked + 10ms);
+  EXPECT_EQ(clock.earliest(/*run=*/7, /*number=*/3, 4'000'000), asked);
+  EXPECT_EQ(clock.earliest(/*run=*/7, /*number=*/4, 7'000'000), asked + 1999ms);
+  EXPECT_EQ(clock.earliest(/*run=*/7, /*number=*/2, 3'000'000), Time::min());
+  EXPECT_EQ(clock.earliest(/*run=*/6, /*number=*/9, 9'000'000), Time::min());
+}
+
 TEST_F(Spread, AFalsePreimageRenewsNothing) {
   Heartbeat last;
   sentinels[0]->on_send = [&](Port, Bytes& frame) {
