@@ -87,7 +87,7 @@ void Rogue::send(Port port, const Frame& frame) {
   if (const Copy* copy = std::get_if<Copy>(&frame); act && copy) return lie(*act, port, *copy);
   if (const auto* macs = std::get_if<SealMacs>(&frame); act && macs) {
     scratch_.assign(macs->macs.size(), static_cast<uint8_t>(act->gang));
-    return below_.send(port, SealMacs{macs->source, macs->index, scratch_});
+    return below_.send(port, SealMacs{macs->source, macs->index, scratch_, macs->tree});
   }
   if (const auto* answer = std::get_if<RollAnswer>(&frame); act && answer) {
     return below_.send(port, perjure(*answer, store_.delivered(answer->source), scratch_));

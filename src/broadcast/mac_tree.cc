@@ -1,34 +1,73 @@
 #include "broadcast/mac_tree.h"
 
 namespace toruscast {
+namespace {
+
+ShortestPathLinks links_at(const Settings& settings, NodeId root, AxisOrder order) {
+  return shortest_path_links(settings.shape, root, settings.self, order);
+}
+
+std::vector<uint32_t> places_in_first_tree(const Shape& shape, NodeId root) {
+  std::vector<uint32_t> by_node(shape.nodes());
+  for (uint32_t place = 0; const NodeId node : shortest_path_preorder(shape, root))
+    by_node[node.value] = place++;
+  std::vector<uint32_t> places;
+  places.reserve(shape.nodes());
+  for (const NodeId node : shortest_path_preorder(shape, root, AxisOrder::kReversed))
+    places.push_back(by_node[node.value]);
+  return places;
+}
+
+}  // namespace
 
 MacTree::MacTree(Context& context, const Controller& controller)
     : context_(context),
       source_(controller.source),
-      links_(shortest_path_links(context.settings.shape, controller.node, context.settings.self)) {}
+      links_{links_at(context.settings, controller.node, AxisOrder::kForward),
+             links_at(context.settings, controller.node, AxisOrder::kReversed)} {
+  if (controller.node == context.settings.self && context.settings.mac_keys)
+    places_ = places_in_first_tree(context.settings.shape, controller.node);
+}
 
-// A node passes on at most one frame for each entry within a window of `next`, so a liar cannot use
-// it to flood the links below. MACs that are too late here may still be in time further down.
+// In each tree a node passes on at most one frame for each entry within a window of `next`, so a
+// liar cannot use it to flood the links below. MACs that are too late here may still be in time
+// further down.
 void MacTree::receive(Port port, const SealMacs& frame, Index next) {
-  if (port != links_.parent || frame.macs.size() != links_.nodes * sizeof(SealMac)) {
+  if (frame.tree >= kMacTrees || port != links_[frame.tree].parent ||
+      frame.macs.size() != links_[frame.tree].nodes * sizeof(SealMac)) {
     ++context_.port_status[port.value].bad_frames;
     return;
   }
-  if (frame.index <= last_ || frame.index >= next + own_.size() || frame.index + own_.size() < next)
+  if (frame.index <= last_[frame.tree] || frame.index >= next + kWindowEntries ||
+      frame.index + kWindowEntries < next) {
     return;
-  last_ = frame.index;
-  late_ += frame.index < next;
-  copy_bytes(frame.macs.first(sizeof(SealMac)), own_[frame.index.value % own_.size()].data());
+  }
+  late_ += frame.index < next && frame.index > last();
+  last_[frame.tree] = frame.index;
+  if (frame.index >= next && frame.index < next + own_.size()) {
+    copy_bytes(frame.macs.first(sizeof(SealMac)),
+               own_[frame.index.value % own_.size()][frame.tree].data());
+  }
   // planted: some-macs-are-late
-  send(frame.index, frame.macs);
+  pass_on(frame);
 }
 
 void MacTree::send(Index index, ByteSpan macs) {
+  pass_on({source_, index, macs, 0});
+  Bytes reordered(macs.size());
+  uint8_t* out = reordered.data();
+  for (const uint32_t place : places_)
+    out = copy_bytes(macs.subspan(place * sizeof(SealMac), sizeof(SealMac)), out);
+  pass_on({source_, index, reordered, 1});
+}
+
+void MacTree::pass_on(const SealMacs& frame) {
   size_t offset = sizeof(SealMac);
-  for (const auto& [port, nodes] : links_.children) {
-    const ByteSpan theirs = macs.subspan(offset, nodes * sizeof(SealMac));
+  for (const auto& [port, nodes] : links_[frame.tree].children) {
+    const ByteSpan theirs = frame.macs.subspan(offset, nodes * sizeof(SealMac));
     offset += theirs.size();
-    if (context_.can_send(port)) context_.links.send(port, SealMacs{source_, index, theirs});
+    if (context_.can_send(port))
+      context_.links.send(port, SealMacs{source_, frame.index, theirs, frame.tree});
   }
 }
 

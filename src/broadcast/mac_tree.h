@@ -7,32 +7,37 @@
 
 namespace toruscast {
 
-// The MACs of a seal go down one tree of shortest paths, ahead of its entries. Each node keeps its
+// The MACs of a seal go down two trees of shortest paths, ahead of its entries. Each node keeps its
 // own, and gives each child those of its subtree. Nothing is sent again and nobody waits: a node
-// whose MAC is missing or wrong checks the signature.
+// that has a good MAC from neither tree checks the signature.
 class MacTree {
  public:
   MacTree(Context& context, const Controller& controller);
 
   // `next` is the stream's first undecided entry.
   void receive(Port port, const SealMacs& frame, Index next);
-  // At the controller: `macs` has one for each node, in preorder.
+  // At the controller: `macs` has one for each node, in the first tree's preorder.
   void send(Index index, ByteSpan macs);
   // What came for the stretch that begins with this entry, or else some other bytes.
-  const SealMac& mac_for(Index index) const { return own_[index.value % own_.size()]; }
+  const ReceivedMacs& mac_for(Index index) const { return own_[index.value % own_.size()]; }
   // The highest entry for which a MAC has come.
-  Index last() const { return last_; }
-  // How many MACs have come after their entries were decided.
+  Index last() const { return std::max(last_[0], last_[1]); }
+  // For how many entries the first MAC came after they were decided.
   uint64_t late() const { return late_; }
 
  private:
+  void pass_on(const SealMacs& frame);
+
   Context& context_;
   const Source source_;
-  const ShortestPathLinks links_;
-  Index last_;  // the highest that has been passed on
+  const std::array<ShortestPathLinks, kMacTrees> links_;
+  std::array<Index, kMacTrees> last_;  // the highest that has been passed on
   // planted: some-macs-are-late
   uint64_t late_ = 0;
-  std::array<SealMac, kWindowEntries> own_{};
+  // At the controller, for each node in the second tree's preorder: its place in the first's.
+  std::vector<uint32_t> places_;
+  // Half a window is enough, since a node that is further behind checks few signatures anyway.
+  std::array<ReceivedMacs, kWindowEntries / 2> own_{};
 };
 
 }  // namespace toruscast

@@ -74,7 +74,7 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const 
 }
 
 bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
-                            const SealMac* mac) const {
+                            const ReceivedMacs* macs) const {
   if (is_void(entry)) return false;
   const Digest& seal = entry.seal_digest();
   const auto by_any_key = [&](auto vouches) {
@@ -93,9 +93,10 @@ bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, Verifi
   };
   const auto is_known = [&](const ControllerKey& key) {
     // planted: any-mac-is-good
+    const auto is_good = [&](const SealMac& mac) { return is_seal_mac(mac, *key.mac_key, seal); };
     // planted: a-checked-seal-holds-for-every-key
     return (last.verifier == key.verifier.get() && last.digest == seal) ||
-           (mac && key.mac_key && is_seal_mac(*mac, *key.mac_key, seal));
+           (macs && key.mac_key && std::ranges::any_of(*macs, is_good));
   };
   // planted: a-checked-seal-covers-any-entry
   if (by_any_key(is_known)) return entry.is_named_by_seal();

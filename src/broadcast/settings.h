@@ -54,6 +54,10 @@ struct SourceRate {
   }
 };
 
+// A node's MAC of one seal, as each tree has brought it.
+constexpr size_t kMacTrees = 2;
+using ReceivedMacs = std::array<SealMac, kMacTrees>;
+
 // The last seal whose signature was found good, so that the rest of its stretch needs no check.
 struct VerifiedSeal {
   Digest digest{};
@@ -96,11 +100,11 @@ struct Controller {
   // Whether the entry is of another generation than its index, or a rival of a fence.
   bool is_void(const Entry& entry) const;
   bool has_signed(const Entry& entry, const ClusterId& cluster) const;
-  // The same, but it consults and updates `last`, and takes a good `mac` in place of the signature.
+  // The same, but it consults and updates `last`, and takes a good MAC in place of the signature.
   // Whether the key may sign this entry is still judged each time, since a key's term can end
   // inside a stretch.
   bool has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
-                  const SealMac* mac = nullptr) const;
+                  const ReceivedMacs* macs = nullptr) const;
   // Whether the controller itself sealed this entry, and so the chain before it, and no thief of
   // its signing key. Demand this of an entry that neither a majority nor its own link has brought.
   bool has_countersigned(const Entry& entry, const ClusterId& cluster) const;

@@ -98,9 +98,9 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
       {"the tallies", settings.tally_bytes + kSpareReserveBytes + families * Tally::kFixedBytes},
       {"the children's cursors", families * links * ChildProgress::kMostBytes +
                                      sources * links * kMaxPulls * sizeof(PullServer::Wanted)},
-      {"MACs and their keys",
-       sources * kWindowEntries * sizeof(SealMac) +
-           own * settings.shape.nodes() * (sizeof(MacKey) + sizeof(SealMac))},
+      {"MACs and their keys", sources * kWindowEntries / 2 * sizeof(ReceivedMacs) +
+                                  own * settings.shape.nodes() *
+                                      (sizeof(MacKey) + sizeof(ReceivedMacs) + sizeof(uint32_t))},
       {"the log's index", index_bytes(sources, limits)},
       {"the log's backlog, newest entries and cache", log_entries_bytes(sources)},
       {"the write buffer", SegmentWriter::kMaxWriteBytes},

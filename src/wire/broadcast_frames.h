@@ -88,14 +88,15 @@ struct RangeAdvert {
   }
 };
 
-// Parent to child in the source's tree of shortest paths: the MACs of the seal whose stretch begins
-// at `index`, for the child's subtree in preorder.
+// Parent to child in one of the source's two trees of shortest paths: the MACs of the seal whose
+// stretch begins at `index`, for the child's subtree in preorder.
 struct SealMacs {
   static constexpr uint8_t kType = 7;
   Source source;
   Index index;
   ByteSpan macs;
-  auto fields() { return std::tie(source, index, macs); }
+  uint8_t tree = 0;
+  auto fields() { return std::tie(source, index, macs, tree); }
 };
 
 // To any neighbour: answer with a Pong of this number. Round trips around me take so long, and

@@ -1,6 +1,7 @@
 """Episodes for the MACs that stand in for signature checks. They are written as those in faults.py are."""
 
 import collections
+import math
 import re
 import signal
 import time
@@ -31,6 +32,18 @@ def stalls_of(status):
             stalls.append({"source": source["source"], "alarm": source["alarm"],
                            "lacks_bytes": "true bytes" in waiting["reason"]})
     return stalls
+
+
+def dimension_order_path(shape, source, node, reverse):
+    """The nodes after `source` on the way of its MACs. A tie goes the positive way."""
+    sides = [int(side) for side in shape.split("x")]
+    axes = [(side, math.prod(sides[:axis])) for axis, side in enumerate(sides)]
+    at = source
+    for side, stride in reversed(axes) if reverse else axes:
+        while ahead := (node // stride - at // stride) % side:
+            here = at // stride % side
+            at += ((here + (1 if ahead <= side // 2 else -1)) % side - here) * stride
+            yield at
 
 
 class MacFaults(ControllerFaults):
@@ -156,11 +169,14 @@ class MacFaults(ControllerFaults):
         shape = self.cluster.shape
 
         def expected(node, source):
-            """The tree is not published, but its paths are shortest ones."""
+            """The paths of both trees are shortest ones."""
             if source == self._controller.id and node in deprived:
                 return "none"
             behind = any(distance(shape, source, n) + distance(shape, n, node) == distance(shape, source, node) for n in faulty)
-            return "at risk" if behind else "good"
+            if not behind:
+                return "good"
+            paths = (dimension_order_path(shape, source, node, reverse) for reverse in (False, True))
+            return "at risk" if all(set(path) & set(faulty) for path in paths) else "one tree"
 
         def sample_until(is_enough):
             """The first counters of each node and source that are enough, or else its last ones."""
