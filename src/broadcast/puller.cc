@@ -29,6 +29,8 @@ constexpr Duration kLongestWaitForShards = 60ms;
 // A source storms if it fills the widest lane in this time. With six links that is 32 MB/s, which
 // is the peak load of a whole site.
 constexpr Duration kStormLaneTime = 128ms;
+// Bounds the walk along the chain that each pulled entry costs.
+constexpr uint64_t kMostEntriesPerCheck = 64;
 
 }  // namespace
 
@@ -130,6 +132,26 @@ void Puller::release(Request& request) {
 EntryPtr Puller::next_entry() const {
   const bool is_next = !requests_.empty() && requests_.front().id.index == own_.tally().next();
   return is_next ? requests_.front().entry : nullptr;
+}
+
+// One incarnation has one key, so a key's term that covers the newest covers them all. It names the
+// first entry of a stretch, since a MAC is kept under that index.
+const Entry& Puller::newest_to_vouch_for(const Entry& entry) const {
+  const Entry* newest = &entry;
+  const Entry* last = &entry;
+  for (const Request& request : requests_) {
+    if (request.id.index <= entry.index()) continue;
+    const Entry* next = request.entry.get();
+    if (!next || next->header().previous != last->digest() ||
+        next->header().incarnation != entry.header().incarnation ||
+        next->header().first_seq != last->header().next_seq() ||
+        next->index().value % kMostEntriesPerCheck == 0) {
+      break;
+    }
+    if (next->seal_digest() != last->seal_digest()) newest = next;
+    last = next;
+  }
+  return *newest;
 }
 
 void Puller::advance() {
@@ -264,7 +286,8 @@ Time Puller::pursue(Request& request) {
     Duration& usual = context_.pull_times[request.supplier->value];
     usual = std::max<Duration>(usual, std::min(now - request.asked_at, kHold / kPatience));
     ++request.failures;
-    context_.links.send(*request.supplier, Pull{source_, request.id.index, 0, 0});
+    if (context_.can_send(*request.supplier))
+      context_.links.send(*request.supplier, Pull{source_, request.id.index, 0, 0});
     release(request);
   }
   ask(*port, request);

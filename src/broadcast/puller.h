@@ -35,6 +35,9 @@ class Puller {
 
   // The entry at the start of the window, if it has been pulled. Its body has been checked.
   EntryPtr next_entry() const;
+  // The newest of `entry` and the pulled entries after it whose seal vouches for `entry` too, by
+  // the hash chain. It stays the same for many entries in a row, so that one check serves them all.
+  const Entry& newest_to_vouch_for(const Entry& entry) const;
   // The window has moved on.
   void advance();
 

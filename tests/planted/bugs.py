@@ -103,18 +103,20 @@ BUGS = {
         ("++index) offer_shard(index);", "++index) continue;"),
     ],
     "no-signature-check": [
-        ("if (!controller_.has_signed(", "if (false && !controller_.has_signed("),
+        ("if (!is_signed(newest)", "if (false && !is_signed(newest)"),
     ],
     "any-mac-is-good": [
-        (" && is_seal_mac(*mac, *key.mac_key, seal)", ""),
+        ("is_seal_mac(mac, *key.mac_key, seal)", "!mac.empty()"),
     ],
-    # One relay keeps every twelfth frame of MACs until the next comes, so none is lost.
+    # Each relay keeps every twelfth frame of MACs until the next comes, so none is lost.
     "some-macs-are-late": [
-        ("uint64_t late_ = 0;", "uint64_t late_ = 0; Index held_index_; Bytes held_;"),
-        ("send(frame.index, frame.macs);",
-         "if (!held_.empty()) send(held_index_, held_); held_.clear(); held_index_ = frame.index; "
-         "if (context_.settings.self != NodeId(13) || frame.index.value % 12 != 0) return send(frame.index, frame.macs); "
-         "held_.assign(frame.macs.begin(), frame.macs.end());"),
+        ("uint64_t late_ = 0;", "uint64_t late_ = 0; Index held_index_[2]; Bytes held_[2];"),
+        ("pass_on(frame);",
+         "Bytes& held = held_[frame.tree]; "
+         "if (!held.empty()) pass_on({source_, held_index_[frame.tree], held, frame.tree}); "
+         "held.clear(); held_index_[frame.tree] = frame.index; "
+         "if (frame.index.value % 12 != 0) return pass_on(frame); "
+         "held.assign(frame.macs.begin(), frame.macs.end());"),
     ],
     "acceptors-check-no-signature": [
         (WHOLE, "return true;"),

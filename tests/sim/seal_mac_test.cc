@@ -62,6 +62,74 @@ TEST_F(NodeWithMacs, ChecksTheSignatureIfItsMacIsWrongOrMissing) {
   EXPECT_EQ(relay.key->checks, 2);
 }
 
+TEST_F(NodeWithMacs, NeedsAGoodMacFromOnlyOneOfTheTwoTrees) {
+  const Port second_parent = *relay.settings.port_to(NodeId(3));
+  const SealMac good = seal_mac(*key().mac_key, first->seal_digest());
+  relay.hear(second_parent, SealMacs{Solo::kSource, first->index(), good, 1});
+  hear_mac(parent, first->index(), SealMac{1});
+  EXPECT_TRUE(delivers(*first));
+
+  const EntryPtr next = relay.seal(first, 100);
+  hear_mac(parent, *next);
+  relay.hear(second_parent, SealMacs{Solo::kSource, next->index(), SealMac{1}, 1});
+  EXPECT_TRUE(delivers(*next));
+  EXPECT_EQ(relay.key->checks, 0);
+}
+
+TEST_F(NodeWithMacs, CountsAFrameOfAThirdTreeAsBad) {
+  relay.hear(parent, SealMacs{Solo::kSource, first->index(), SealMac{1}, 2});
+  EXPECT_EQ(relay.node->status(relay.now).ports[parent.value].bad_frames, 1u);
+}
+
+// It gets no MACs, only votes, and pulls the entries from its neighbours.
+class NodeThatCatchesUp : public NodeWithMacs {
+ protected:
+  void catch_up_on(const std::vector<EntryPtr>& entries) {
+    for (Port port; port.value < 6; ++port) {
+      relay.hear(port, Window{Solo::kSource, entries.back()->index() + 1, 64 * KiB});
+      for (const EntryPtr& each : entries)
+        relay.hear(port, Copy{Solo::kSource, each->index(), each->digest(),
+                              uint32_t(each->bytes().size())});
+    }
+    for (int turn = 0; turn < 100; ++turn, relay.turn()) {
+      for (Port port; port.value < 6; ++port) {
+        for (const Bytes& bytes : std::exchange(relay.outbox[port.value], {})) {
+          if (!is_frame<Pull>(bytes)) continue;
+          const Index index = std::get<Pull>(*decode_frame(bytes)).index;
+          relay.hear(port, Pulled{.source = Solo::kSource,
+                                  .index = index,
+                                  .piece = entries.at(index.value - 1)->bytes()});
+        }
+      }
+    }
+  }
+
+  EntryPtr forge(const EntryPtr& previous) const {
+    return Entry::seal(header_after(Solo::kSource, previous.get(), Incarnation(1)), {},
+                       cluster_id("another"), *relay.key);
+  }
+};
+
+TEST_F(NodeThatCatchesUp, ChecksOnlyTheNewestSignatureOfAChain) {
+  std::vector<EntryPtr> entries{first};
+  while (entries.size() < 20) entries.push_back(relay.seal(entries.back(), 100));
+  catch_up_on(entries);
+  EXPECT_EQ(relay.log->next(Solo::kSource), Index(21));
+  EXPECT_LE(relay.key->checks, 5) << "one for each wave of pulls";
+}
+
+TEST_F(NodeThatCatchesUp, TakesNoForgeryThatATrueEntryComesAfter) {
+  const EntryPtr empty = Entry::seal(forged->header(), {}, relay.settings.cluster, *relay.signer);
+  catch_up_on({forged, relay.seal(empty, 100)});
+  EXPECT_EQ(relay.log->next(Solo::kSource), Index(1));
+}
+
+TEST_F(NodeThatCatchesUp, TakesTheTrueEntriesBeforeAForgery) {
+  const EntryPtr second = relay.seal(first, 100);
+  catch_up_on({first, second, forge(second), forge(forge(second))});
+  EXPECT_EQ(relay.log->next(Solo::kSource), Index(3));
+}
+
 TEST_F(NodeWithMacs, CountsAMacThatItsEntryOvertookAndPassesItOn) {
   EntryPtr entry;
   for (int i = 0; i < 100; ++i) ASSERT_TRUE(delivers(*(entry = relay.seal(entry, 100))));
@@ -141,10 +209,12 @@ class TorusWithMacs : public ScriptedWorld {
   }
 };
 
-TEST_F(TorusWithMacs, OnlyTheNodesBehindADeadOneCheckSignatures) {
+TEST_F(TorusWithMacs, OnlyTheNodesBehindADeadOneInBothTreesCheckSignatures) {
   EXPECT_THAT(nodes_that_check(), IsEmpty());
   world.machine(NodeId(7)).kill();  // (2, 1, 0)
-  EXPECT_THAT(nodes_that_check(), ElementsAre(12, 32, 37, 57, 62));
+  EXPECT_THAT(nodes_that_check(), IsEmpty());
+  world.machine(NodeId(25)).kill();  // (0, 0, 1)
+  EXPECT_THAT(nodes_that_check(), ElementsAre(32, 37));
 }
 
 // On real daemons the share of MACs that entries overtake depends on the machine's scheduler. Here
