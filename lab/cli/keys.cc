@@ -8,16 +8,16 @@ Action define_keys(CLI::App& command) {
   struct Options {
     std::string scenario;
     std::string out;
-    bool ed25519 = false;
+    bool rsa = false;
   };
   auto options = std::make_shared<Options>();
   command.add_option("scenario", options->scenario, "For its shape and controllers")->required();
   command.add_option("--out", options->out, "The file to copy to every host")->required();
-  command.add_flag("--ed25519", options->ed25519, "Controllers sign with Ed25519");
+  command.add_flag("--rsa", options->rsa, "Controllers sign with RSA");
   return [options]() -> Result<> {
     const Result<Scenario> scenario = load_scenario(options->scenario, {});
     TRY(scenario);
-    const Algorithm algorithm = options->ed25519 ? Algorithm::kEd25519 : kDefaultAlgorithm;
+    const Algorithm algorithm = options->rsa ? Algorithm::kRsa : kDefaultAlgorithm;
     return save_keys(generate_keys(scenario->shape, scenario->controllers, algorithm),
                      options->out);
   };

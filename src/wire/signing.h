@@ -52,10 +52,10 @@ struct SigningKeyPair {
   std::string public_key;
 };
 
-// Ed25519 is much quicker to sign, and has the larger security margin. RSA is three times quicker
-// to check. It is the default because a node that catches up gets no MACs, and checks every seal.
+// Ed25519 is the default because it is much quicker to sign, which every publish waits for, and has
+// the larger security margin. RSA is three times quicker to check, but few seals are checked.
 enum class Algorithm { kRsa, kEd25519 };
-constexpr Algorithm kDefaultAlgorithm = Algorithm::kRsa;
+constexpr Algorithm kDefaultAlgorithm = Algorithm::kEd25519;
 
 SigningKeyPair generate_signing_key(Algorithm algorithm = kDefaultAlgorithm);
 Result<std::shared_ptr<const Signer>> parse_signer(std::string_view secret_key);
