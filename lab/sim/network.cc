@@ -82,6 +82,19 @@ FrameCount Network::unread(NodeId node, Time arrived_by, PortSet ports) const {
   return waiting;
 }
 
+PortSet Network::with_proposals(NodeId node, Time arrived_by) const {
+  PortSet ports;
+  for (Port port; port.value < links_; ++port) {
+    size_t bytes = 0;
+    for (const Arrival& arrival : end(node, port).inbox) {
+      if (arrival.when > arrived_by || bytes >= kReadBytesPerTurn || ports[port.value]) break;
+      bytes += arrival.frame.size();
+      ports[port.value] = is_frame<Accept>(arrival.frame);
+    }
+  }
+  return ports;
+}
+
 void Network::read(NodeId node, Time arrived_by, PortSet ports) {
   for (Port port; port.value < links_; ++port) {
     if (ports[port.value]) deliver(end(node, port), arrived_by, kReadBytesPerTurn);

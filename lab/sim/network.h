@@ -55,6 +55,8 @@ class Network {
   void set_polled(NodeId node, bool polled);
   // What had arrived by then, but no more from one link than the daemon reads in one turn.
   FrameCount unread(NodeId node, Time arrived_by, PortSet ports) const;
+  // The ports on which a proposal waits to be read. In a daemon, it has rung the doorbell.
+  PortSet with_proposals(NodeId node, Time arrived_by) const;
   void read(NodeId node, Time arrived_by, PortSet ports);
 
   void send(NodeId from, Port port, const Frame& frame);

@@ -272,13 +272,18 @@ Result<Settings> make_settings(const Config& config) {
 Result<MeshOptions> make_mesh_options(const Config& config) {
   const Result<std::string> key = read_secret_key(config.node_key_file);
   TRY(key);
+  std::vector<Neighbour> neighbours = config.neighbours;
+  for (const ControllerConfig& controller : config.controllers) {
+    if (const std::optional<Port> port = config.shape.port_to(config.node, controller.node))
+      neighbours.at(port->value).is_controller = true;
+  }
   return MeshOptions{.cluster = config.cluster,
                      .epoch = config.epoch,
                      .shape = config.shape,
                      .self = config.node,
                      .listen = config.listen,
                      .secret_key = *key,
-                     .neighbours = config.neighbours};
+                     .neighbours = std::move(neighbours)};
 }
 
 LogOptions make_log_options(const Config& config) {

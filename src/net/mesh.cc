@@ -4,6 +4,7 @@
 #include <random>
 
 #include "net/channel.h"
+#include "net/doorbell.h"
 #include "net/link_report.h"
 #include "net/pending_connections.h"
 #include "net/socket.h"
@@ -31,6 +32,10 @@ struct Connection {
   enum class State { kAwaitingHello, kAwaitingVerdict, kRefused, kUp };
 
   std::optional<Channel> channel;
+  int socket = -1;                   // the channel's, for as long as that is open
+  std::optional<Doorbell> doorbell;  // if either end is a controller
+  bool has_queued_proposal = false;
+  bool was_rung = false;  // since it was last written
   bool is_outgoing = false;
   std::optional<Port> knock;  // whose limit an incoming connection was let in on
   Port port;                  // of an incoming connection, known from its Hello on
@@ -47,6 +52,7 @@ struct Connection {
 struct Link {
   LinkReport report;
   std::string address;
+  bool leads_to_controller = false;
   Connection* current = nullptr;
   WorkAccount account;
 
@@ -74,7 +80,10 @@ class TlsMesh final : public Mesh {
   void set_listener(LinkListener& listener) override { listener_ = &listener; }
 
   void send(Port port, const Frame& frame) override {
-    if (Connection* connection = links_[port.value].current) connection->channel->queue(frame);
+    Connection* connection = links_[port.value].current;
+    if (!connection) return;
+    connection->channel->queue(frame);
+    connection->has_queued_proposal |= std::holds_alternative<Accept>(frame);
   }
 
   bool has_room(Port port) const override {
@@ -100,7 +109,8 @@ class TlsMesh final : public Mesh {
 
   void set_urgent(PortSet ports) override {
     for (size_t port = 0; port < links_.size(); ++port) {
-      if (Connection* up = links_[port].current) up->channel->set_urgent(ports[port]);
+      if (Connection* up = links_[port].current)
+        up->channel->set_urgent(ports[port] || up->was_rung);
     }
   }
 
@@ -141,7 +151,8 @@ class TlsMesh final : public Mesh {
     Link& link = links_.emplace_back(Link{
         .report{fmt::format("link {} to node {}", options.shape.port_name(port), peer),
                 we_dial ? "dialling " + address : fmt::format("waiting for node {} to dial", peer)},
-        .address = address});
+        .address = address,
+        .leads_to_controller = options.neighbours[port.value].is_controller});
     if (const Result<> distinct = validator_.check_keys_are_distinct(port); !distinct) {
       link.report.refused(distinct.error(), now_);
     }
@@ -153,6 +164,7 @@ class TlsMesh final : public Mesh {
 
   Connection& add_connection(Fd socket, std::optional<Port> port) {
     Connection& connection = connections_.emplace_back();
+    connection.socket = socket.get();
     connection.channel.emplace(
         loop_, tls_, std::move(socket),
         [this, &connection](ByteSpan frame) { receive(connection, frame); }, &send_pool_);
@@ -277,8 +289,22 @@ class TlsMesh final : public Mesh {
     connection.silent_ticks = 0;
     connection.channel->charge_to(link.account);
     link.current = &connection;
+    if (link.leads_to_controller) listen_for_rings(connection);
     link.report.up(now_);
     listener_->link_up(connection.port);
+  }
+
+  // A ring may overtake its proposal, so the link then stays urgent until it is next written.
+  void listen_for_rings(Connection& connection) {
+    connection.doorbell.emplace(loop_, connection.socket, [&connection] {
+      connection.was_rung = true;
+      connection.channel->read();
+    });
+  }
+
+  void ring(Connection& connection) {
+    if (!connection.doorbell) connection.doorbell.emplace(loop_, connection.socket, nullptr);
+    connection.doorbell->ring();
   }
 
   void take_down(Link& link) {
@@ -310,6 +336,8 @@ class TlsMesh final : public Mesh {
     Channel& channel = *connection.channel;
     const bool was_full = !channel.has_room();
     const Time next = channel.flush(now_);
+    connection.was_rung = false;
+    if (std::exchange(connection.has_queued_proposal, false) && channel.is_open()) ring(connection);
     if (std::exchange(connection.sent_by_then, channel.bytes_sent()) != channel.bytes_sent()) {
       connection.last_sent = now_;
     }

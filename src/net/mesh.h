@@ -14,6 +14,7 @@ namespace toruscast {
 struct Neighbour {
   std::string address;                   // "host:port"
   std::vector<std::string> public_keys;  // two while its key is being rotated
+  bool is_controller = false;            // so it may interrupt this node's rest
 };
 
 struct MeshOptions {
