@@ -1,6 +1,7 @@
 // What a simulated node loses when its process dies. It is only for Machine's own source files.
 #pragma once
 
+#include "assembly/seal_pacer.h"
 #include "lab/rogue/rogue.h"
 #include "lab/sim/machine.h"
 #include "lab/sim/trickster.h"
@@ -36,7 +37,7 @@ struct Machine::Process {
   Urgency urgency;               // as the last step left it
   bool has_urgent_work = false;  // a seal is ready, or a commit that a controller waits for
   bool is_interrupted = false;   // the present step is not a turn, and reads only the urgent links
-  Time sealed_at{};
+  SealPacer seal_pacer;
   Time turn_began{};
   Time turn_due = Time::max();  // while a turn waits for its cost to be paid
   Time timer = Time::max();

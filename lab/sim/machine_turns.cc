@@ -40,6 +40,7 @@ Time Machine::spend(Duration work) {
 bool Machine::may_begin_step() {
   Process& process = *process_;
   Pacer& pacer = process.assembly->pacer();
+  process.urgency.to_read |= network_.with_proposals(id(), clock_.now());
   const bool is_urgent = std::exchange(process.has_urgent_work, false) ||
                          network_.unread(id(), clock_.now(), process.urgency.to_read).frames > 0;
   if (pacer.next() <= clock_.now()) return true;
@@ -94,7 +95,7 @@ void Machine::step() {
   process.urgency = process.node().take_urgency();
   if (publisher_) {
     if (publisher_->offer_to(process.node())) wake();
-    publisher_->collect_answers(process.log.delivered(*process.node().own_source()));
+    publisher_->collect_answers(process.node().acknowledgeable());
   }
   if (ever_damaged_) check_readiness();
   check_quorum();
@@ -114,11 +115,11 @@ void Machine::step() {
 
 // Returns when to try again.
 Time Machine::begin_seal() {
-  const Time due = process_->sealed_at + process_->assembly->pacer().seal_spacing();
+  const Time due = process_->seal_pacer.next();
   if (has_costs() && due > clock_.now()) return due;
   std::unique_ptr<SealJob> job = process_->node().begin_seal(clock_.now());
   if (!job) return Time::max();
-  process_->sealed_at = clock_.now();
+  process_->seal_pacer.note_seal(process_->assembly->pacer().seal_spacing(), clock_.now());
   process_->seal = std::move(job);
   schedule<&Machine::finish_seal>(clock_.now() +
                                   random_.spread(options_.seal_time / 50, options_.seal_time));

@@ -14,6 +14,9 @@ constexpr Duration kProgressDelay = 200ms;
 constexpr Duration kLockedInterval = 500ms;
 // A liar can change its nonce at will, and each change has this node repeat a statement.
 constexpr Duration kRestateInterval = 50ms;
+// After a certificate that did not hold, it asks for every proof for this long. So a liar's false
+// proofs cost one more round trip only this often.
+constexpr Duration kDistrustOfProofs = 10s;
 
 }  // namespace
 
@@ -62,9 +65,11 @@ void Acceptor::receive(const Accept& accept) {
 
 // The controller cannot check the proofs that it carries, so a false one is not its bad frame.
 void Acceptor::receive(const Certificate& certificate) {
+  if (leader_) leader_->last_certificate = std::max(leader_->last_certificate, certificate.index);
   const auto& known = log_.highest();
-  if (!known || known->entry != EntryId{certificate.index, certificate.digest})
-    log_.learn(certificate);
+  if (known && known->entry == EntryId{certificate.index, certificate.digest}) return;
+  if (!log_.is_certificate(log_.learn(certificate)) && leader_)
+    leader_->wants_all_proofs_until = context_.now + kDistrustOfProofs;
 }
 
 void Acceptor::receive(const Query& query) {
@@ -128,6 +133,10 @@ Time Acceptor::step() {
   const Time wake = std::min(catch_up_at, termination_.step(leader_.has_value()));
   if (leader_ && (!leader_->unsynced.empty() || log_.durably_committed() != log_.committed()))
     context_.urgency.disk = true;
+  // The certificate follows within a round trip, and the whole torus then waits for the votes.
+  if (leader_ && leader_->answered.index > log_.committed().index)
+    context_.urgency.to_read.set(port_.value);
+  if (voted) context_.urgency.to_write.set();
   return voted ? context_.now : wake;
 }
 
@@ -260,10 +269,10 @@ void Acceptor::send_accepted() {
   if (log_.is_staged(last) || (newest && newest->id() == last)) say(last);
 }
 
-// The controller acknowledges on this word. So it covers only entries that this node would still
-// hold, and know to be committed, after a power cut.
+// The controller logs what is committed, and acknowledges only what this node would still hold, and
+// know to be committed, after a power cut.
 void Acceptor::send_progress() {
-  const EntryId committed = log_.durably_committed();
+  const EntryId committed = log_.committed();
   const Entry* proposal = leader_->proposals.empty() ? nullptr : leader_->proposals.front().get();
   Progress progress{
       .committed = committed.index,
@@ -271,14 +280,18 @@ void Acceptor::send_progress() {
       .decided = stream_.next() - 1,
       .delivered = store_.durable_next(source_) - 1,
       .diverged = stream_.is_contradicted() ||
-                  (proposal && stream_.previous() && !proposal->follows(stream_.previous().get()))};
+                  (proposal && stream_.previous() && !proposal->follows(stream_.previous().get())),
+      .unsynced = committed.index - std::min(committed.index, log_.durably_committed().index),
+      .wants_all_proofs = leader_->last_certificate > committed.index ||
+                          context_.now < leader_->wants_all_proofs_until};
 
   if (std::optional<Progress>& told = leader_->told) {
-    const bool urgent = progress.committed != told->committed ||
-                        progress.diverged != told->diverged ||
-                        told->delivered < leader_->lead.head ||
-                        progress.decided >= told->decided + kProgressEntries ||
-                        progress.delivered >= told->delivered + kProgressEntries;
+    const bool urgent =
+        progress.committed != told->committed || progress.unsynced != told->unsynced ||
+        progress.wants_all_proofs != told->wants_all_proofs ||
+        progress.diverged != told->diverged || told->delivered < leader_->lead.head ||
+        progress.decided >= told->decided + kProgressEntries ||
+        progress.delivered >= told->delivered + kProgressEntries;
     if (progress.fields() == told->fields() ||
         (!urgent && context_.now < leader_->told_at + kProgressDelay))
       return;

@@ -91,6 +91,8 @@ class Acceptor {
     std::vector<EntryId> released;
     std::deque<EntryId> queries;
 
+    Index last_certificate;  // the highest that it has sent, whether or not it held
+    Time wants_all_proofs_until;
     std::optional<Progress> told;
     Time told_at;
   };

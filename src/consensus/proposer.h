@@ -17,7 +17,8 @@ namespace toruscast {
 //   2. a draft, which waits for the next SealJob;
 //   3. the SealJob, which signs all the drafts that have waited as one stretch;
 //   4. an entry that is proposed to the neighbours;
-//   5. the log, once a majority of them know that it is committed.
+//   5. the log, once a majority of them know that it is committed;
+//   6. its acknowledgement, once they and this node have synced that.
 class Proposer {
  public:
   Proposer(Context& context, Stream& stream, Time now);
@@ -53,6 +54,12 @@ class Proposer {
   Time step(Time now);
 
   Source source() const { return stream_.source(); }
+  // The last message that is in its own log, and that outlasts two power cuts without it.
+  Seq acknowledgeable() const {
+    return replicator_
+               ? std::min(replicator_->durably_committed(), context_.store.delivered(source()))
+               : Seq();
+  }
   bool is_restarting() const { return !check_.may_publish(); }
   bool is_forked() const {
     return replicator_ && (replicator_->is_forked() || check_.is_outvoted());

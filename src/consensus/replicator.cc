@@ -1,5 +1,7 @@
 #include "consensus/replicator.h"
 
+#include <functional>
+
 #include "broadcast/claims.h"
 
 namespace toruscast {
@@ -14,6 +16,11 @@ constexpr Duration kRestateInterval = 50ms;
 // many. After this many, a start adds its own only once a majority have shown that they stage.
 constexpr size_t kManyClosingEntries = 64;
 constexpr Duration kAskForTailInterval = 200ms;
+
+Index committed_on_disk(const Progress& progress) {
+  const uint64_t unsynced = std::min(progress.unsynced, progress.committed.value);
+  return std::max(progress.committed - unsynced, progress.delivered);
+}
 
 }  // namespace
 
@@ -128,13 +135,18 @@ void Replicator::receive(Port port, const Fetched& fetched) {
   trimmed_.push_front(std::move(entry));
 }
 
-Index Replicator::reached_by_majority(Index Progress::*field) const {
+Index Replicator::reached_by_majority(auto field) const {
   Claims<Index> claims;
   for (const Follower& follower : followers_) {
-    if (follower.progress && !follower.progress->diverged) claims.add(*follower.progress.*field);
+    if (follower.progress && !follower.progress->diverged)
+      claims.add(std::invoke(field, *follower.progress));
   }
   return claims.reached_by(context_.settings.shape.majority());
 }
+
+Index Replicator::committed() const { return reached_by_majority(&Progress::committed); }
+
+Index Replicator::settled() const { return reached_by_majority(&Progress::delivered); }
 
 bool Replicator::has_room_for(size_t entries, size_t bytes) const {
   const Duration usual = std::max(kSlowToSettle, 2 * context_.round_trips.across());
@@ -168,6 +180,8 @@ std::vector<NodeId> Replicator::locked() const {
 }
 
 void Replicator::step() {
+  if (const Proposal* proposal = find(reached_by_majority(committed_on_disk)))
+    durably_committed_ = std::max(durably_committed_, proposal->entry->header().last_seq());
   const Index done = std::min(settled(), stream_.next() - 1);
   for (; proposals_.size() > 1 && proposals_.front().entry->index() <= done;
        proposals_.pop_front()) {
@@ -212,7 +226,7 @@ void Replicator::pass_on_restated(Port port) {
   if (Proposal* proposal = find(follower.accepted)) proposal->accepted.unsent.set();
 }
 
-// Some of the proofs may be false, so an acceptor gets them again whenever there are more.
+// Some of the proofs may be false, so an acceptor can have them again whenever there are more.
 bool Replicator::is_ready_for(Collection& collection, size_t quorum, Port port) {
   if (!collection.unsent[port.value] || count(collection.proofs) < quorum ||
       !context_.can_send(port))
@@ -230,10 +244,11 @@ void Replicator::send_certificates(Port port) {
                                  proposals_.front().entry->index(), head());
   for (Index index = first; index < follower.cursor; ++index) {
     auto& [entry, proposed_at, accepted] = *find(index);
+    if (index <= follower.certified && !follower.progress->wants_all_proofs) continue;
     // planted: acknowledged-when-three-have-staged
     if (is_ready_for(accepted, context_.settings.shape.majority(), port)) {
       context_.links.send(port, Certificate{index, entry->digest(), views(accepted.proofs)});
-      // It is sent again with each further proof, but only the first is waited for.
+      // Only the first is waited for, unless a proof is false.
       if (index > follower.certified) context_.urgency.to_write.set(port.value);
       follower.certified = std::max(follower.certified, index);
     }

@@ -30,10 +30,12 @@ class Replicator final : public Flow {
   bool send_next(Port port) override;
 
   // A majority of the acceptors know that the chain is committed up to here.
-  Index committed() const { return reached_by_majority(&Progress::committed); }
+  Index committed() const;
+  // And they would still know that after a power cut, for the messages up to this one.
+  Seq durably_committed() const { return durably_committed_; }
   // A majority have delivered it up to here, so their trees carry it whatever they forget in a
   // crash.
-  Index settled() const { return reached_by_majority(&Progress::delivered); }
+  Index settled() const;
   // Whether this much more would keep what is unsettled within reach of every acceptor's window.
   bool has_room_for(size_t entries, size_t bytes) const;
   // The acceptors whose word could complete the certificate of the last proposal.
@@ -86,7 +88,7 @@ class Replicator final : public Flow {
 
   Index head() const { return proposals_.back().entry->index(); }
   Proposal* find(Index index);
-  Index reached_by_majority(Index Progress::*field) const;
+  Index reached_by_majority(auto field) const;
   bool is_ready_for(Collection& collection, size_t quorum, Port port);
   void ask_for_tail();
   void pass_on_restated(Port port);
@@ -103,6 +105,7 @@ class Replicator final : public Flow {
   // Those that are unsettled or not yet in the log, and always the last.
   std::deque<Proposal> proposals_;
   size_t proposal_bytes_ = 0;
+  Seq durably_committed_;
   // The end of the adopted tail, for as long as nothing after it may be sent.
   std::optional<EntryId> unstaged_tail_;
   Time ask_for_tail_at_;

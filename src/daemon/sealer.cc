@@ -12,10 +12,10 @@ constexpr int kSmoothing = 8;
 
 Time Sealer::step(Node& node, Duration spacing, Time now) {
   if (worker_ && worker_->done()) node.finish_seal(*collect());
-  if (now < last_begun_ + spacing) return last_begun_ + spacing;
+  if (now < pacer_.next()) return pacer_.next();
   std::unique_ptr<SealJob> job = node.begin_seal(now);
   if (!job) return Time::max();
-  last_begun_ = now;
+  pacer_.note_seal(spacing, now);
   if (typical_ < kQuickJob) {
     const Time began = std::chrono::steady_clock::now();
     job->run();

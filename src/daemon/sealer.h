@@ -1,5 +1,6 @@
 #pragma once
 
+#include "assembly/seal_pacer.h"
 #include "daemon/worker.h"
 #include "node/node.h"
 
@@ -11,9 +12,8 @@ class Sealer {
  public:
   explicit Sealer(EventLoop& loop) : loop_(loop) {}
 
-  // Gives the node the job that has run, if there is one, and starts its next. Every entry costs
-  // every node some work, so jobs begin at least `spacing` apart. Returns when to call it
-  // again.
+  // Gives the node the job that has run, if there is one, and starts its next. Jobs begin at least
+  // `spacing` apart on average. Returns when to call it again.
   Time step(Node& node, Duration spacing, Time now);
 
  private:
@@ -23,7 +23,7 @@ class Sealer {
   EventLoop& loop_;
   std::unique_ptr<SealJob> job_;  // before the worker, which may be running it
   std::optional<Worker> worker_;
-  Time last_begun_;
+  SealPacer pacer_;
   Duration typical_{};  // of a job
 };
 

@@ -30,7 +30,7 @@ bool Session::must_settle(std::string_view topic) const {
 bool Session::is_done(Unanswered publish) const {
   const Source own = *core_.node().own_source();
   const Seq seq(publish.seq);
-  return seq <= core_.log().delivered(own) &&
+  return seq <= core_.node().acknowledgeable() &&
          (!publish.must_settle || seq <= core_.assembly().quorum().settled_seq(own));
 }
 
@@ -39,7 +39,7 @@ std::optional<Reply> Session::answer_to(Unanswered publish, Time now) const {
   const Source own = *core_.node().own_source();
   if (is_done(publish)) return reply::Acknowledged{own, Seq(publish.seq)};
   if (core_.node().is_forked_controller()) return reply::Unknown{kForked};
-  if (Seq(publish.seq) > core_.log().delivered(own)) return std::nullopt;
+  if (Seq(publish.seq) > core_.node().acknowledgeable()) return std::nullopt;
   const quorum::QuorumService& quorum = core_.assembly().quorum();
   if (quorum.last_heard() < now - kQuorumPatience) return reply::Unknown{kNoQuorum};
   // If the sentinels have fallen silent, the rule above applies soon, and names the right cause.

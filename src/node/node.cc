@@ -306,6 +306,8 @@ tl::expected<Seq, Refusal> Node::publish(const MessageView& message) {
                                             parts_->context.settings.self)});
 }
 
+Seq Node::acknowledgeable() const { return parts_->proposer->acknowledgeable(); }
+
 void Node::mark_awaited() { parts_->proposer->mark_awaited(); }
 
 bool Node::offer_blobs(const BlobOffers& offers) { return parts_->proposer->offer_blobs(offers); }

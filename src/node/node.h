@@ -30,9 +30,10 @@ class Node final : public LinkListener {
   // A service has had a frame that no healthy neighbour sends.
   void count_bad_frame(Port port);
 
-  // The message's seq. Acknowledge it once store.delivered(*own_source()) has reached that. A
+  // The message's seq. Acknowledge it once acknowledgeable() has reached that. A
   // publish id that was seen before gives its first seq again.
   tl::expected<Seq, Refusal> publish(const MessageView& message);
+  Seq acknowledgeable() const;
   // Has the sentinels speak at once for the message that publish() has just admitted.
   void mark_awaited();
   // On a controller: adds an entry that replaces its offers. False if it cannot just now.

@@ -142,12 +142,16 @@ struct Accepted {
 // How far I have come with your stream. The first one answers Lead.
 struct Progress {
   static constexpr uint8_t kType = 46;
-  Index committed;  // I can vote for every entry up to this one, also after a power cut
+  Index committed;  // I can vote for every entry up to this one
   Digest digest{};  // of that entry
   Index decided;
   Index delivered;        // decided, and on my disk
   bool diverged = false;  // I cannot follow you: my history is another, or I have a later leader
-  auto fields() { return std::tie(committed, digest, decided, delivered, diverged); }
+  uint64_t unsynced = 0;  // after a power cut, `committed` could be lower by this much
+  bool wants_all_proofs = false;  // lately, I could not use a certificate that you sent
+  auto fields() {
+    return std::tie(committed, digest, decided, delivered, diverged, unsynced, wants_all_proofs);
+  }
 };
 
 // I cannot stage your chain, because I have vouched for this entry and your chain lacks it.
