@@ -118,11 +118,13 @@ Result<> take_expiry(const Json& expiry, uint64_t& unix_ms) {
 
 // OpenSSL's decoder is faster, but turns misplaced padding into data. base64(1) wraps its lines.
 Result<std::string> from_base64(std::string_view text, const char* name) {
+  // libsodium passes over a NUL, and takes any byte above 127 for a slash.
+  const auto is_misread = [](uint8_t byte) { return byte == 0 || byte > 127; };
   std::string bytes(text.size(), '\0');
   size_t size = 0;
   if (sodium_base642bin(reinterpret_cast<uint8_t*>(bytes.data()), bytes.size(), text.data(),
                         text.size(), "\r\n", &size, nullptr, sodium_base64_VARIANT_ORIGINAL) != 0 ||
-      text.find('\0') != text.npos) {
+      std::ranges::any_of(text, is_misread)) {
     return fail("\"{}\" is not base64; use the standard alphabet, with padding", name);
   }
   bytes.resize(size);

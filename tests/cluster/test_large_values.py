@@ -176,7 +176,7 @@ class Commands(ValueCluster):
     def test_lines_of_json_may_be_large_and_a_bad_one_spoils_no_other(self):
         values = [os.urandom(size) for size in (100_000, 5, 3 * MIB + 1, 2 * MIB)]
         wrapped = json.dumps({"data": base64.encodebytes(values[3]).decode(), "topic": "launch", "key": '"'})
-        lines = [*map(message_line, values[:3]), message_line(bytes(2 * MIB)).replace(b"AAAA", b"AA!A", 1),
+        lines = [*map(message_line, values[:3]), message_line(bytes(2 * MIB)).replace(b"AAAA", "AAé".encode(), 1),
                  message_line(b"", key="A" * 2 * MIB), message_line(bytes(2 * MIB))[:-9] + b"\n",
                  wrapped.replace("/", "\\/").encode()]
         answers = json_lines(self.controller.try_command("publish", "--jsonl", input=b"".join(lines)).stdout)
