@@ -29,6 +29,14 @@ bool is_repair(const Frame& frame) {
 void LinkScheduler::send(Port port, const Frame& frame) {
   Link& link = state_[port.value];
   const uint64_t before = link.credit.sent();
+  // Blobs have a window of their own. If a chunk used up the credit, every order behind it would
+  // wait for a round trip. It still gives way to the flows once those are short of credit.
+  if (const auto* service = std::get_if<ServiceFrame>(&frame);
+      service && kBlobsRange.contains(service->bytes.front())) {
+    link.repair_due =
+        std::max(link.repair_due, before + kBytesPerRepairByte * service->bytes.size());
+    return links_.send(port, frame);
+  }
   visit_fields(frame, [&](const auto&... fields) {
     link.credit.note_sent(encoded_bytes(uint32_t{}, fields...));
   });
