@@ -26,9 +26,10 @@ import threading
 import time
 import warnings
 import weakref
-from typing import Any, BinaryIO, Callable, Iterable, Iterator, NamedTuple, Optional
+from typing import Any, BinaryIO, Callable, Iterable, Iterator, Mapping, NamedTuple, Optional
 
 __all__ = ["Error", "Refused", "Unknown", "Delivery", "Gap", "Publisher", "Subscriber", "get", "status",
+           "Snapshot", "list_keys", "get_many", "get_prefix",
            "ResultGroup", "Results", "applied", "Reporter", "forget_applier",
            "RolloutResult", "Version", "rollout", "rollback", "history"]
 
@@ -45,6 +46,8 @@ _OUTCOMES = ("succeeded", "failed", "expired", "superseded", "forked", "running"
              "not-delivered", "no-apply", "forgotten", "no-answer")
 _UNTIL = ("answered", "finished", "first-failure")
 _MAX_REPLY_BYTES = 16 << 20
+_READ_KEYS = _KEYS_READ = 56
+_DELETIONS, _IS_DELETION = 32, 4  # a subscription's option, and a delivery's flag
 _GET, _OPEN_VALUE, _VALUE = 6, 48, 49
 _VALUE_OPENED, _VALUE_PROGRESS = 48, 49
 _LARGE_VALUES = 64  # a subscription's option
@@ -84,6 +87,8 @@ class _DeliveryFields(NamedTuple):
 class Delivery(_DeliveryFields):
     """The attributes below are not part of the tuple, so it always unpacks into nine values."""
     kind: str = "ordered"  # or "state": a value, which the next one with its topic and key replaces
+    # The kind is "deleted" if the key has no value any more, but only in a Subscriber `with_deletions`.
+    transaction: Optional[tuple[int, int]] = None  # its first and last seq, if it has several keys
     to: Optional[str] = None  # the ids of the nodes that it is for, as a hostlist; None: every node
     to_epoch: int = 0  # the numbering that those ids belong to
     is_for_this_node: bool = True  # False only with `all_targets`. Do not act on such a message.
@@ -228,11 +233,13 @@ def _read_delivery(fields: _Fields, dropped: dict[int, int]) -> tuple[Delivery, 
     if blob := extensions.get(8):
         delivery = _LargeDelivery(*delivery)
     if flags := extensions.get(1):
-        delivery.kind = "state" if flags[0] & _IS_STATE else "ordered"
+        delivery.kind = "deleted" if flags[0] & _IS_DELETION else "state" if flags[0] & _IS_STATE else "ordered"
         delivery.is_for_this_node = not flags[0] & _NOT_FOR_THIS_NODE
     if targets := extensions.get(2):
         delivery.to_epoch, first = struct.unpack_from("<QI", targets)
         delivery.to = _hostlist(first, targets[12:])
+    if others := extensions.get(10):
+        delivery.transaction = seq - others[0], seq + others[1]
     return delivery, blob
 
 
@@ -297,6 +304,12 @@ def _in_pieces(data: Any) -> Iterator[tuple[int, Iterator[Any]]]:
         size = max(0, data.seek(0, os.SEEK_END) - begin)
         data.seek(begin)
         yield size, _read_pieces(data, size)
+
+
+def _transaction(operations: Optional[list[bytes]], only_if: Optional[Mapping[str, int]]) -> bytes:
+    """The extension of a publish. Without operations, the conditions are those of its plain message."""
+    conditions = [_sized(key) + struct.pack("<Q", seq) for key, seq in (only_if or {}).items()]
+    return _extension(5, _listed(operations or []) + _listed(conditions) + bytes([operations is None]))
 
 
 def _socket_path(path: Optional[str]) -> str:
@@ -404,7 +417,7 @@ class Publisher(_Connection):
 
     def publish(self, topic: str, key: str, data: "bytes | str | os.PathLike[str] | BinaryIO", *, id: str = "",
                 expires_unix_ms: int = 0, to: "str | Iterable[str | int] | None" = None,
-                timeout: Optional[float] = None,
+                timeout: Optional[float] = None, only_if: Optional[Mapping[str, int]] = None,
                 on_progress: Optional[Callable[[int, int], object]] = None) -> tuple[int, int]:
         """Returns (source, seq) once it can no longer be lost, or raises Refused or Unknown.
 
@@ -413,7 +426,10 @@ class Publisher(_Connection):
 
         `to` names the nodes that are to act on it: a hostlist such as "cn[01-16]", or an iterable
         of names or ids. None is every node. An empty one is refused, and so is any on a state topic.
+
+        On a state topic, it is refused unless each key in `only_if` has that seq, or with 0, no value.
         """
+        guard = _transaction(None, only_if) if only_if else b""
         head, tail = _sized(topic) + _sized(key) + _sized(id) + struct.pack("<Q", expires_unix_ms), b""
         if to is not None:
             hostlist = to if isinstance(to, (str, bytes)) else ",".join(map(str, to))
@@ -421,9 +437,11 @@ class Publisher(_Connection):
         try:
             with _in_pieces(data) as (size, pieces):
                 if size <= _MAX_DATA_BYTES:
-                    answer = self._ask(_PUBLISH, head + _sized(b"".join(pieces)) + tail, _ACKNOWLEDGED, timeout)
+                    fields = head + _sized(b"".join(pieces)) + tail + guard
+                    answer = self._ask(_PUBLISH, fields, _ACKNOWLEDGED, timeout)
                 else:
-                    answer = self._publish_large(head + _sized(b"") + tail, size, pieces, timeout, on_progress)
+                    fields = head + _sized(b"") + tail + _extension(4, struct.pack("<Q", size)) + guard
+                    answer = self._publish_large(fields, size, pieces, timeout, on_progress)
             place, warning = answer.numbers("IQ"), answer.extensions().get(2)
         except (Refused, Unknown):
             raise
@@ -433,12 +451,32 @@ class Publisher(_Connection):
             warnings.warn(warning.decode(), RuntimeWarning, stacklevel=2)
         return place
 
+    def transact(self, topic: str, put: "Mapping[str, bytes | str] | None" = None, delete: "str | Iterable[str]" = (),
+                 *, only_if: Optional[Mapping[str, int]] = None, id: str = "",
+                 timeout: Optional[float] = None) -> tuple[int, int]:
+        """Puts and deletes up to 64 keys of a state topic, together or not at all. Otherwise it is as publish().
+
+        The seq that it returns is the last of theirs, and stands for them all in applied().
+        """
+        operations = [b"\1" + _sized(key) + _sized(b"") for key in ([delete] if isinstance(delete, str) else delete)]
+        operations += [b"\0" + _sized(key) + _sized(data) for key, data in (put or {}).items()]
+        fields = _sized(topic) + _sized("") + _sized(id) + struct.pack("<Q", 0) + _sized(b"")
+        try:
+            return self._ask(_PUBLISH, fields + _transaction(operations, only_if), _ACKNOWLEDGED, timeout).numbers("IQ")
+        except (Refused, Unknown):
+            raise
+        except Error as error:
+            raise Unknown(str(error)) from None
+
+    def delete(self, topic: str, *keys: str, id: str = "", timeout: Optional[float] = None) -> tuple[int, int]:
+        return self.transact(topic, delete=keys, id=id, timeout=timeout)
+
     def _publish_large(self, fields: bytes, size: int, pieces: Iterator[Any], timeout: Optional[float],
                        on_progress: Optional[Callable[[int, int], object]]) -> _Fields:
         deadline = None if timeout is None else time.monotonic() + timeout
         try:
             self._socket.settimeout(timeout)
-            self._socket.sendall(_sized(bytes([_PUBLISH]) + fields + _extension(4, struct.pack("<Q", size))))
+            self._socket.sendall(_sized(bytes([_PUBLISH]) + fields))
             frame = itertools.chain([struct.pack("<IB", size + 1, _VALUE)], pieces) if size <= _MAX_VALUE_BYTES else ()
             for piece in frame:
                 self._socket.settimeout(_seconds_until(deadline))
@@ -464,7 +502,8 @@ class Subscriber(_Connection):
     `on_gap` is called inside next(), in order, with each Gap. Without it, a gap shows only on the
     source's next Delivery, and a quiet source may never have one.
 
-    An order that names only other nodes is left out, unless `all_targets` is set.
+    An order that names only other nodes is left out, unless `all_targets` is set. So is a deletion,
+    unless `with_deletions` is.
 
     The attribute `after` is where it stands in every source, even one that has sent nothing yet.
     To go on from there, give a new Subscriber `from_start=True, after=old.after`.
@@ -472,13 +511,15 @@ class Subscriber(_Connection):
 
     def __init__(self, path: Optional[str] = None, *, from_start: bool = False,
                  after: Optional[dict[int, int]] = None, topics: "str | Iterable[str]" = (), with_data: bool = True,
-                 on_gap: Optional[Callable[[Gap], object]] = None, all_targets: bool = False) -> None:
+                 on_gap: Optional[Callable[[Gap], object]] = None, all_targets: bool = False,
+                 with_deletions: bool = False) -> None:
         self.after, self._on_gap = dict(after or {}), on_gap
         places = [struct.pack("<IQ", *place) for place in self.after.items()]
         topics = [topics] if isinstance(topics, str) else topics
         request = (struct.pack("<??", from_start, with_data) + _listed(places)
                    + _listed([_sized(topic) for topic in topics])
-                   + _extension(1, bytes([_WITH_ATTRIBUTES | _LARGE_VALUES | (_ALL_TARGETS if all_targets else 0)])))
+                   + _extension(1, bytes([_WITH_ATTRIBUTES | _LARGE_VALUES | (_ALL_TARGETS if all_targets else 0)
+                                          | (_DELETIONS if with_deletions else 0)])))
         self._path = path
         self._unopened: Optional[tuple[Delivery, Optional[bytes]]] = None  # with the reference to a large value
         self._dropped: dict[int, int] = {}  # by source: messages whose values went before they were opened
@@ -543,6 +584,67 @@ def get(topic: str, key: str, path: Optional[str] = None, *, source: Optional[in
     if blob:
         _open_value(delivery, blob, path, timeout)
     return delivery
+
+
+class Snapshot(NamedTuple):
+    """Keys as they were at one moment during the call, with all that was acknowledged before it."""
+    values: list[Delivery]  # in the order of their keys
+    warning: str  # why a key that it lacks may yet have been published; or empty
+
+    def data(self) -> dict[str, bytes]:
+        return {value.key: value.data for value in self.values}
+
+
+def _read_keys(topic: str, path: Optional[str], source: Optional[int], timeout: float, *, with_data: bool,
+               prefix: str = "", keys: Iterable[str] = ()) -> Snapshot:
+    request = (_sized(topic) + struct.pack("<?I?", source is not None, source or 0, with_data) + _sized(prefix)
+               + _listed([_sized(key) for key in keys]))
+    if len(request) > _MAX_DATA_BYTES:
+        raise Refused(f"the keys may have {_MAX_DATA_BYTES} bytes together; name fewer")
+    deadline = time.monotonic() + timeout
+    found: dict[tuple[str, int], tuple[Delivery, Optional[bytes]]] = {}
+    with _Connection(path) as connection:
+        fields = connection._ask(_READ_KEYS, request, (_DELIVERY, _KEYS_READ), timeout)
+        try:
+            while fields.kind == _DELIVERY:  # a key that changes while the node sends them comes again
+                delivery, blob = _read_delivery(fields, {})
+                found[delivery.key, delivery.source] = delivery, blob
+                if time.monotonic() > deadline:
+                    raise Error("the node has not sent all the keys in time")
+                fields = connection._receive(_DELIVERY, _KEYS_READ)
+        except OSError as error:
+            raise Error(f"no answer from the daemon: {error}") from None
+    values: list[Delivery] = []
+    for name in sorted(found):
+        delivery, blob = found[name]
+        if delivery.kind == "deleted":
+            continue
+        if with_data and values and values[-1].key == delivery.key:
+            raise Refused(f"sources {values[-1].source}, {delivery.source} have each published the key "
+                          f"{delivery.key!r}, and there is no order between them; name one")
+        if blob:
+            _open_value(delivery, blob, path, timeout)
+        values.append(delivery)
+    return Snapshot(values, fields.text())
+
+
+def list_keys(topic: str, prefix: str = "", path: Optional[str] = None, *, source: Optional[int] = None,
+              timeout: float = 30) -> Snapshot:
+    """A state topic's keys with their seqs, but no data. One that two controllers have published is there twice."""
+    return _read_keys(topic, path, source, timeout, with_data=False, prefix=prefix)
+
+
+def get_many(topic: str, keys: "str | Iterable[str]", path: Optional[str] = None, *, source: Optional[int] = None,
+             timeout: float = 30) -> Snapshot:
+    """Those of the keys that have a value. Raises Error where get() would."""
+    keys = [keys] if isinstance(keys, str) else list(keys)
+    return _read_keys(topic, path, source, timeout, with_data=True, keys=keys) if keys else Snapshot([], "")
+
+
+def get_prefix(topic: str, prefix: str, path: Optional[str] = None, *, source: Optional[int] = None,
+               timeout: float = 30) -> Snapshot:
+    """The same for all keys that begin so."""
+    return _read_keys(topic, path, source, timeout, with_data=True, prefix=prefix)
 
 
 def status(path: Optional[str] = None, timeout: float = 5) -> dict[str, Any]:

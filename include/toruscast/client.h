@@ -21,6 +21,17 @@ struct Error : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// One key's part in a transaction.
+struct Operation {
+  std::string key;
+  std::optional<std::string> data;  // without any, the key is deleted
+
+  static Operation put(std::string key, std::string data) {
+    return {std::move(key), std::move(data)};
+  }
+  static Operation remove(std::string key) { return {std::move(key), std::nullopt}; }
+};
+
 struct Message {
   std::string topic;
   std::string key;
@@ -33,6 +44,10 @@ struct Message {
   std::optional<std::string> to;
   // If it is set, this is the value, and `data` is not used.
   std::shared_ptr<const ValueFile> file{};
+  // On a state topic: it is refused unless each of these keys has that seq, or with 0, no value.
+  std::vector<std::pair<std::string, uint64_t>> only_if{};
+  // In place of the key and the data: see transaction() in keys.h.
+  std::optional<std::vector<Operation>> operations{};
 
   uint64_t size() const { return file ? file->size() : data.size(); }
 };
@@ -98,6 +113,7 @@ struct Delivery {
   enum Kind {
     kOrdered,  // an order, which counts whatever follows it
     kState,    // a value, which the next one with its topic and key replaces
+    kDeleted,  // the key has no value any more. Only in a subscription `with_deletions`
   };
   Kind kind = kOrdered;
   // It is false only in a subscription with `all_targets`. Such a message must not be acted on.
@@ -105,6 +121,8 @@ struct Delivery {
   uint64_t to_epoch = 0;  // the numbering that the ids in `message.to` belong to
   // Only from get(): no newer value had been acknowledged this long before the node answered.
   std::optional<std::chrono::milliseconds> age;
+  // Only from a Subscriber: the first and last seq of its transaction, if that has several keys.
+  std::optional<std::pair<uint64_t, uint64_t>> transaction{};
 };
 
 // Messages that the node has trimmed, skipped or lost, whatever their topics were.
@@ -130,6 +148,7 @@ struct Subscription {
   bool all_targets = false;  // also the orders that name only other nodes
   // A value of over 64 KiB comes as `message.file`, and is not read into `message.data`.
   bool large_in_files = false;
+  bool with_deletions = false;  // otherwise they are left out, lest they be taken for empty values
 };
 
 class Subscriber {

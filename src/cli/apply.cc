@@ -46,7 +46,7 @@ class StopRequests {
 // gets a turn in it while a key is due.
 class Applier {
  public:
-  Applier(const ApplyOptions& options, CursorFile& cursor)
+  Applier(const ApplyOptions& options, CursorFile& cursor, HeldKeys& held)
       : options_(options),
         cursor_(cursor),
         plan_(options, cursor),
@@ -55,7 +55,7 @@ class Applier {
                   std::chrono::ceil<std::chrono::seconds>(options.stuck_after_s * 1.0s)),
         trials_(options, cursor.path(), reporter_) {
     for (const std::string& topic : options.topics)
-      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, topic);
+      reconcilers_.try_emplace(topic, options, plan_, reporter_, trials_, held, topic);
   }
 
   Result<> run() {
@@ -216,7 +216,7 @@ class Applier {
     reporter_.finished(delivery, outcome.code, outcome.error, comes_again);
     counted_ += comes_again ? 0 : 1;
     if (!run.is_order()) {
-      if (has_failed) reconciler.note_failure(delivery, failure);
+      has_failed ? reconciler.note_failure(delivery, failure) : reconciler.note_success(delivery);
     } else if (comes_again) {
       if (!obstacle_ || is_stopping_) warn(failure);
       if (obstacle_) obstacle_ = fail("{}, which the next start hands over again", failure);
@@ -318,7 +318,9 @@ Result<> open_and_run(const ApplyOptions& options) try {
   }
   // Before any order starts, since one that cannot be recorded would run again at every start.
   TRY(cursor->save());
-  return Applier(options, *cursor).run();
+  Result<HeldKeys> held = HeldKeys::open(cursor->path());
+  TRY(held);
+  return Applier(options, *cursor, *held).run();
 } catch (const client::Error& error) {
   return fail("{}", error.what());
 }

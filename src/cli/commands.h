@@ -35,6 +35,7 @@ struct SubscribeOptions {
   std::vector<std::string> after;  // "SOURCE:SEQ"
   std::vector<std::string> topics;
   bool all_targets = false;
+  bool deletions = false;
   uint64_t count = UINT64_MAX;
   bool jsonl = false;
 };
@@ -65,6 +66,10 @@ struct ApplyOptions {
   // may have been orders for its program. Turn it on if the program can do without them. See
   // journal/operating.md.
   bool accept_gaps = false;
+  // The program is also run for a key that has been deleted. It is off because one that does not
+  // look at TORUSCAST_KIND would take that for an empty value. Turn it on once it does. See
+  // journal/transactions.md.
+  bool deletions = false;
   std::optional<uint32_t> source;  // of state topics
   uint64_t count = UINT64_MAX;
 };
@@ -73,9 +78,11 @@ Result<> apply(const ApplyOptions& options);
 struct GetOptions {
   std::string socket;
   std::string topic;
-  std::string key;
+  std::vector<std::string> keys;
+  std::optional<std::string> prefix;
   std::optional<uint32_t> source;
   bool json = false;
+  bool jsonl = false;
 };
 Result<> get(const GetOptions& options);
 

@@ -79,7 +79,7 @@ void describe_in_environment(const client::Delivery& delivery, bool is_on_trial)
   set("TORUSCAST_KEY", delivery.message.key);
   set("TORUSCAST_KEY_BASE64", to_base64(delivery.message.key));
   set("TORUSCAST_EXPIRES_UNIX_MS", std::to_string(delivery.message.expires_unix_ms));
-  set("TORUSCAST_KIND", delivery.kind == client::Delivery::kState ? "state" : "ordered");
+  set("TORUSCAST_KIND", std::array{"ordered", "state", "deleted"}.at(delivery.kind));
   set("TORUSCAST_TO", delivery.message.to.value_or(""));
   set("TORUSCAST_TRIAL", is_on_trial ? "1" : "");
 }

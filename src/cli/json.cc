@@ -33,6 +33,7 @@ std::string key_members(std::string_view key) {
 
 void print_json(const client::Delivery& delivery) {
   const client::Message& message = delivery.message;
+  const std::string gap = delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "";
   std::string targets;
   if (message.to) {
     // `publish --jsonl` refuses a line with these members, since its ids may be of another epoch.
@@ -40,11 +41,18 @@ void print_json(const client::Delivery& delivery) {
     if (!delivery.is_for_this_node)
       targets += fmt::format(R"("for_this_node":false,"to_epoch":{},)", delivery.to_epoch);
   }
+  if (const auto& seqs = delivery.transaction)
+    targets += fmt::format(R"("transaction":[{},{}],)", seqs->first, seqs->second);
+  // It has no data, so that nothing that reads these lines can take it for an empty value.
+  if (delivery.kind == client::Delivery::kDeleted) {
+    return print_line(fmt::format(R"({{"source":{},"seq":{},"kind":"deleted",{}{}"topic":{},{}}})",
+                                  delivery.source, delivery.seq, targets, gap,
+                                  json_string(message.topic), key_members(message.key)));
+  }
   std::string line = fmt::format(
       R"({{"source":{},"seq":{},{}{}{}{}{}"topic":{},{},"data":"{})", delivery.source, delivery.seq,
       delivery.kind == client::Delivery::kState ? R"("kind":"state",)" : "", targets,
-      delivery.age ? fmt::format(R"("age_ms":{},)", delivery.age->count()) : "",
-      delivery.gap > 0 ? fmt::format(R"("gap":{},)", delivery.gap) : "",
+      delivery.age ? fmt::format(R"("age_ms":{},)", delivery.age->count()) : "", gap,
       message.expires_unix_ms > 0 ? fmt::format(R"("expires_unix_ms":{},)", message.expires_unix_ms)
                                   : "",
       json_string(message.topic), key_members(message.key), to_base64(message.data));

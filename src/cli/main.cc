@@ -6,6 +6,7 @@
 #include "base/parse_number.h"
 #include "cli/applied.h"
 #include "cli/commands.h"
+#include "cli/keys.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
 #include "cli/rollout.h"
@@ -37,6 +38,8 @@ class Commands {
       } else if (word < dashes && word->starts_with("--") && word->find('=') == word->size() - 1) {
         words.back().pop_back();
         words.emplace_back();
+      } else if (word->starts_with('[') && (words_[0] == "get" || words_[0] == "delete")) {
+        words.back() += '\0';  // or CLI11 would split a key in brackets into several
       }
     }
     return {words.rbegin(), words.rend()};
@@ -98,6 +101,21 @@ void add_timeout(CLI::App* command, double& seconds, const std::string& help) {
   add_seconds(command, "--timeout", seconds, help)->capture_default_str();
 }
 
+void add_id_and_waits(CLI::App* command, PublishOptions& options) {
+  command->add_option("--id", options.id, "A retry with the same id is not sent twice");
+  command
+      ->add_option(
+          "--wait", options.wait,
+          "Until these nodes have it on disk, it is settled, or all its targets have applied it")
+      ->type_name("all|COUNT|HOSTLIST|settled|applied")
+      ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
+
+  add_seconds(command, "--timeout", options.timeout_s,
+              "Then give up. By default never, or with --wait after 30 s and 1 s a MiB");
+  add_seconds(command, "--max-wait", options.max_wait_s,
+              "Fail if the controller has not admitted it by then, instead of blocking");
+}
+
 void define_publish(CLI::App& app, Commands& commands) {
   auto* command =
       app.add_subcommand("publish", "Send a message from this controller to every node");
@@ -105,18 +123,7 @@ void define_publish(CLI::App& app, Commands& commands) {
   add_socket(command, options.socket);
   auto* topic = command->add_option("--topic", options.topic, "One of this controller's topics");
   auto* key = command->add_option("--key", options.key, "What the message is about");
-  auto* id = command->add_option("--id", options.id, "A retry with the same id is not sent twice");
-  command
-      ->add_option(
-          "--wait", options.wait,
-          "Until these nodes have it on disk, it is settled, or all its targets have applied it")
-      ->type_name("all|COUNT|HOSTLIST|settled|applied")
-      ->check([](const std::string& whom) { return whom.empty() ? "it is empty" : ""; });
-  auto* timeout =
-      add_seconds(command, "--timeout", options.timeout_s,
-                  "Then give up. By default never, or with --wait after 30 s and 1 s a MiB");
-  add_seconds(command, "--max-wait", options.max_wait_s,
-              "Fail if the controller has not admitted it by then, instead of blocking");
+  add_id_and_waits(command, options);
   auto* expiry = add_seconds(command, "--expires-in", options.expires_in_s,
                              "After this, `apply` passes it over")
                      ->check(CLI::PositiveNumber.description(""));
@@ -134,7 +141,9 @@ void define_publish(CLI::App& app, Commands& commands) {
       ->add_flag("--jsonl", options.jsonl,
                  R"(Send each line, {"topic", "key", "data": base64, "id"?, )"
                  R"("expires_unix_ms"?, "to"?}, and answer each)")
-      ->excludes(timeout, expiry, topic, key, id, to, progress);
+      ->excludes(expiry, topic, key, to, progress)
+      ->excludes("--timeout")
+      ->excludes("--id");
 }
 
 void define_subscribe(CLI::App& app, Commands& commands) {
@@ -146,6 +155,7 @@ void define_subscribe(CLI::App& app, Commands& commands) {
       ->type_name("SOURCE:SEQ");
   command->add_option("--topic", options.topics, "Only this topic. May be repeated")
       ->allow_extra_args(false);
+  command->add_flag("--deletions", options.deletions, "Also the deletions of keys");
   command->add_flag("--all-targets", options.all_targets, "Also the orders for other nodes");
   add_number(command, "--count", options.count, "Exit after this many messages");
   command->add_flag("--jsonl", options.jsonl, "A line of JSON each, with the data in base64");
@@ -180,6 +190,8 @@ void define_apply(CLI::App& app, Commands& commands) {
   add_seconds(command, "--stuck-after", options.stuck_after_s,
               "A run, other than a job, that takes longer makes the node unwell; 0: never")
       ->capture_default_str();
+  command->add_flag("--deletions", options.deletions,
+                    "Also run it for a deleted key, with TORUSCAST_KIND=deleted");
   command->add_flag("--accept-gaps", options.accept_gaps, "Go on past messages that the log lacks");
   add_number(command, "--source", options.source, "On state topics, only this controller's keys");
   add_number(command, "--count", options.count, "Exit after this many messages");
@@ -317,14 +329,74 @@ void define_key(CLI::App& app, Commands& commands) {
       ->excludes(move);
 }
 
+CLI::Option* add_prefix(CLI::App* command, std::optional<std::string>& prefix, const char* help) {
+  return command->add_option_function<std::string>(
+      "--prefix", [&prefix](const std::string& text) { prefix = text; }, help);
+}
+
+// See Commands::words_to_parse().
+CLI::Option* add_topic_and_keys(CLI::App* command, std::string& topic,
+                                std::vector<std::string>& keys) {
+  const auto as_given = [](const std::string& word) { return word.substr(0, word.find('\0')); };
+  command->add_option("topic", topic, "One of a controller's state_topics")
+      ->required()
+      ->transform(as_given);
+  return command->add_option("key", keys, "One or more")->transform(as_given);
+}
+
 void define_get(CLI::App& app, Commands& commands) {
-  auto* command = app.add_subcommand("get", "Print the newest message for a key of a state topic");
+  auto* command = app.add_subcommand("get", "Print the newest values of keys of a state topic");
   auto& options = commands.bind(command, get);
   add_socket(command, options.socket);
-  command->add_option("topic", options.topic, "One of a controller's state_topics")->required();
-  command->add_option("key", options.key, "What the message is about")->required();
+  add_topic_and_keys(command, options.topic, options.keys)
+      ->excludes(add_prefix(command, options.prefix, "All keys that begin so"));
   add_number(command, "--source", options.source, "Whose, if several controllers publish it");
   command->add_flag("--json", options.json, "Answer in JSON, with the source and seq");
+  command->add_flag("--jsonl", options.jsonl, "The same, on a line for each key");
+
+  command = app.add_subcommand("list", "Print the keys of a state topic");
+  auto& listing = commands.bind(command, list);
+  add_socket(command, listing.socket);
+  command->add_option("topic", listing.topic, "One of a controller's state_topics")->required();
+  add_prefix(command, listing.prefix, "Only keys that begin so");
+  add_number(command, "--source", listing.source, "Only this controller's");
+  command->add_flag("--json", listing.json, "Answer in JSON, with their sources and seqs");
+  command->add_flag("--jsonl", listing.jsonl, "The same, on a line for each key")
+      ->excludes("--json");
+}
+
+void define_transactions(CLI::App& app, Commands& commands) {
+  const auto add_publishing = [](CLI::App* command, PublishOptions& options) {
+    add_socket(command, options.socket);
+    add_id_and_waits(command, options);
+    command->add_flag("--json", options.json, "Answer in JSON");
+  };
+  auto* command = app.add_subcommand("delete", "Delete keys that this controller has published");
+  auto& deletion = commands.bind(command, delete_keys);
+  add_publishing(command, deletion.publish);
+  add_topic_and_keys(command, deletion.publish.topic, deletion.keys)
+      ->excludes(add_prefix(command, deletion.prefix, "All keys that begin so, 64 at a time")
+                     ->excludes("--id"));
+
+  command =
+      app.add_subcommand("txn", "Put and delete keys of a state topic, together or not at all");
+  auto& options = commands.bind(command, transact);
+  add_publishing(command, options.publish);
+  command->add_option("topic", options.publish.topic, "One of this controller's state_topics")
+      ->required();
+  // As a list, CLI11 would split a key in brackets into several.
+  const auto add_repeated = [&](const char* name, std::vector<std::string>& words, const char* form,
+                                const char* help) {
+    command
+        ->add_option_function<std::string>(
+            name, [&words](const std::string& word) { words.push_back(word); }, help)
+        ->trigger_on_parse()
+        ->type_name(form);
+  };
+  add_repeated("--put", options.puts, "KEY=FILE", "Give the key this value; - is standard input");
+  add_repeated("--delete", options.deletes, "KEY", "Delete the key");
+  add_repeated("--if", options.conditions, "KEY=SEQ",
+               "Only if the key has this seq; 0 for no value");
 }
 
 void define_status(CLI::App& app, Commands& commands) {
@@ -478,10 +550,11 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands({argv + 1, argv + argc});
   for (auto* define :
-       {define_publish, define_subscribe, define_get, define_apply, define_applied, define_rollout,
-        define_status, define_monitoring, define_skip_gap, define_forget_ids, define_force_quorum,
-        define_force_recovery, define_end_epoch, define_last_entry, define_good_state, define_init,
-        define_key, define_log, define_trees}) {
+       {define_publish,        define_subscribe, define_get,        define_transactions,
+        define_apply,          define_applied,   define_rollout,    define_status,
+        define_monitoring,     define_skip_gap,  define_forget_ids, define_force_quorum,
+        define_force_recovery, define_end_epoch, define_last_entry, define_good_state,
+        define_init,           define_key,       define_log,        define_trees}) {
     define(app, commands);
   }
   try {

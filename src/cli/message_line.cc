@@ -14,9 +14,12 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kMembers[] = {"topic",           "key", "key_base64", "data", "id",
-                                         "expires_unix_ms", "to"};
+constexpr std::string_view kMembers[] = {"topic",           "key", "key_base64", "data",   "id",
+                                         "expires_unix_ms", "to",  "put",        "delete", "if"};
 constexpr std::string_view kMembersOfDeliveries[] = {"source", "seq", "gap", "kind", "age_ms"};
+
+constexpr std::string_view kTransactionForm =
+    R"(write "put": {KEY: BASE64, ...}, "delete": [KEY, ...] and "if": {KEY: SEQ, ...})";
 
 // Sees each step of the parser, and stops it with an exception at the first that no message has.
 // The finished object would no longer show a member that was given twice.
@@ -24,8 +27,11 @@ class MemberCheck {
  public:
   bool operator()(int depth, Json::parse_event_t event, const Json& parsed) {
     using enum Json::parse_event_t;
-    if (event == key) note(parsed.get_ref<const std::string&>());
-    if (depth > 0 && (event == object_start || event == array_start)) {
+    if (event == key) depth == 1 ? note(parsed.get_ref<const std::string&>()) : note_key(parsed);
+    const bool has_keys = last_ == "put" || last_ == "delete" || last_ == "if";
+    if (has_keys && depth > 1 && (event == object_start || event == array_start))
+      throw std::invalid_argument(std::string(kTransactionForm));
+    if (depth > 0 && !has_keys && (event == object_start || event == array_start)) {
       throw std::invalid_argument(
           last_.empty() ? "the line is a list; write each JSON object on a line of its own"
                         : fmt::format("\"{}\" cannot be an object or a list", last_));
@@ -34,6 +40,12 @@ class MemberCheck {
   }
 
  private:
+  void note_key(const std::string& key) {
+    if (!seen_.insert(last_ + " " + key).second)
+      throw std::invalid_argument(
+          fmt::format("\"{}\" has {} twice; remove one", last_, json_string(key.substr(0, 80))));
+  }
+
   void note(const std::string& name) {
     if (std::ranges::count(kMembers, name) + std::ranges::count(kMembersOfDeliveries, name) == 0) {
       throw std::invalid_argument(fmt::format("unknown member {}; remove it, or use one of: {}",
@@ -104,6 +116,35 @@ const char* other_unit_of(uint64_t time) {
   return is_near(time / 1'000'000'000) ? "nanoseconds" : nullptr;
 }
 
+Result<> take_operations(const Json& object, std::vector<client::Operation>& operations) {
+  if (object.contains("key") || object.contains("key_base64") || object.contains("data"))
+    return fail(
+        R"(a line with "put" or "delete" has its keys and data there; remove "key" and "data")");
+  const Json puts = object.value("put", Json::object());
+  const Json deletes = object.value("delete", Json::array());
+  if (!puts.is_object() || !deletes.is_array() || !std::ranges::all_of(puts, &Json::is_string) ||
+      !std::ranges::all_of(deletes, &Json::is_string)) {
+    return fail("{}", kTransactionForm);
+  }
+  for (const Json& key : deletes) operations.push_back(client::Operation::remove(key));
+  for (const auto& [key, text] : puts.items()) {
+    Result<std::string> data = from_base64(text.get_ref<const std::string&>(), "put");
+    TRY(data);
+    operations.push_back(client::Operation::put(key, std::move(*data)));
+  }
+  return {};
+}
+
+Result<> take_conditions(const Json& object, client::Message& message) {
+  const auto conditions = object.find("if");
+  if (conditions == object.end()) return {};
+  if (!conditions->is_object() || !std::ranges::all_of(*conditions, &Json::is_number_unsigned))
+    return fail("{}", kTransactionForm);
+  for (const auto& [key, seq] : conditions->items())
+    message.only_if.emplace_back(key, seq.get<uint64_t>());
+  return {};
+}
+
 Result<> take_expiry(const Json& expiry, uint64_t& unix_ms) {
   if (!expiry.is_number_unsigned()) return fail("\"expires_unix_ms\" must be a whole number");
   unix_ms = expiry;
@@ -137,8 +178,13 @@ Result<client::Message> parse_message(std::string_view line) {
   Json& object = *parsed;
   client::Message message;
   TRY(take_string(object, "topic", message.topic));
-  TRY(take_key(object, message.key));
-  TRY(take_string(object, "data", message.data));
+  TRY(take_conditions(object, message));
+  if (object.contains("put") || object.contains("delete")) {
+    TRY(take_operations(object, message.operations.emplace()));
+  } else {
+    TRY(take_key(object, message.key));
+    TRY(take_string(object, "data", message.data));
+  }
   if (!object["id"].is_null()) TRY(take_string(object, "id", message.id));
   if (const Json& expiry = object["expires_unix_ms"]; !expiry.is_null()) {
     TRY(take_expiry(expiry, message.expires_unix_ms));

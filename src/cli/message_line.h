@@ -9,7 +9,7 @@ namespace toruscast::cli {
 // {"topic", "key", "data": base64}, and optionally "id" and "expires_unix_ms". Any other member is
 // an error, because an order that lost its id or its expiry to a typing mistake would run twice or
 // late. Only those that `subscribe --jsonl` adds are passed over, so that its lines can be
-// replayed.
+// replayed. A transaction has "put" and "delete" in place of the key and the data.
 Result<client::Message> parse_message(std::string_view line);
 
 // `name` is the member's, for the error.

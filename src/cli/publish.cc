@@ -13,6 +13,7 @@
 #include "cli/arrival.h"
 #include "cli/commands.h"
 #include "cli/json.h"
+#include "cli/keys.h"
 #include "cli/line_parser.h"
 #include "cli/node_status.h"
 #include "cli/output.h"
@@ -234,11 +235,17 @@ void show_progress(uint64_t sent, uint64_t size) {
   std::fputs(fmt::format("{:30}\r", sent < size ? text : "").c_str(), stderr);
 }
 
-Result<> publish_one(PublishOptions options, Input& input) {
+Result<> publish_one(const PublishOptions& options, Input& input) {
   if (options.topic.empty()) return fail("give the message a --topic, or use --jsonl");
   client::Message message{options.topic, options.key, "", options.id, expiry(options), options.to};
   input.read_value(message);
   TRY(input.outcome());
+  return publish_message(options, message);
+}
+
+}  // namespace
+
+Result<> publish_message(PublishOptions options, const client::Message& message) {
   if (message.file && !options.wait.empty() && !options.timeout_s)
     options.timeout_s = 30 + 1.0 * message.size() / MiB;
   const Time deadline = own_deadline(options);
@@ -269,8 +276,6 @@ Result<> publish_one(PublishOptions options, Input& input) {
   if (!options.json) print_line(fmt::format("source {} seq {}", answer.source, answer.seq));
   return {};
 }
-
-}  // namespace
 
 Result<> publish(const PublishOptions& options) {
   Fd fd(options.file == "-" ? ::dup(STDIN_FILENO) : ::open(options.file.c_str(), O_RDONLY));

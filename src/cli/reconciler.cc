@@ -1,6 +1,7 @@
 #include "cli/reconciler.h"
 
 #include <fmt/ranges.h>
+#include <sysexits.h>
 
 #include "cli/handler.h"
 #include "cli/output.h"
@@ -74,7 +75,13 @@ void Reconciler::note_order(Source source, std::string_view key) {
 void Reconciler::list_changes(Source source) try {
   std::optional<Seq>& listed = listed_[source];
   const Time asked_at = Trials::now();
-  const auto changes = client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()));
+  auto listing = client::list_keys(options_.socket, topic_, source, listed.value_or(Seq()));
+  const bool has_missed_deletions =
+      listed && listing.forgotten > std::max(*listed, forgotten_[source]);
+  if (has_missed_deletions) listing = client::list_keys(options_.socket, topic_, source, Seq());
+  const auto& changes = listing.keys;
+  if (!listed || has_missed_deletions) note_missing_keys(source, changes);
+  forgotten_[source] = listing.forgotten;
   listed = changes.empty() ? listed.value_or(Seq()) : changes.back().first;
   dates_[source].note(*listed, asked_at);
   std::vector<Digest> records;
@@ -91,6 +98,17 @@ void Reconciler::list_changes(Source source) try {
   }
 } catch (const client::Error& error) {
   report_waiting(error.what());
+}
+
+// The node is asked about each in its turn, since it may also have gone with its topic.
+void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all) {
+  std::set<Digest> present;
+  for (const auto& [seq, slot] : all) present.insert(slot);
+  for (const auto& [slot, held] : held_.by_slot()) {
+    if (held.source != source || held.topic != topic_ || present.contains(slot)) continue;
+    keys_[slot].newest.try_emplace(source);
+    note_change(slot);
+  }
 }
 
 void Reconciler::note_record(const Delivery& record) {
@@ -141,9 +159,26 @@ std::optional<Delivery> Reconciler::take_next() {
 }
 
 std::optional<Delivery> Reconciler::choose(const Digest& slot) {
-  std::vector<Delivery> values = fetch_unexpired(slot);
+  std::vector<Delivery> deletions;
+  std::vector<Delivery> values = fetch_unexpired(slot, deletions);
+  std::optional<Delivery> of_held_value;
+  for (Delivery& deletion : deletions) {
+    const bool is_held = held_.find(slot, Source(deletion.source)) != nullptr;
+    // The program has nothing to undo, or gets a rival's value in its place.
+    if (!is_held || !values.empty()) reporter_.finished(deletion, 0);
+    if (is_held) {
+      of_held_value = std::move(deletion);
+    } else {
+      keys_.at(slot).newest.erase(Source(deletion.source));
+    }
+  }
+  if (of_held_value && values.empty()) return choose_deletion(slot, std::move(*of_held_value));
   const Key& key = keys_.at(slot);
-  if (values.empty()) return trials_.choose(slot, std::nullopt, key.newest);
+  if (values.empty()) {
+    std::optional<Delivery> trial = trials_.choose(slot, std::nullopt, key.newest);
+    if (!trial && key.newest.empty()) erase_if_idle(slot);
+    return trial;
+  }
 
   if (values.size() > 1) {
     std::vector<uint32_t> sources;
@@ -154,12 +189,51 @@ std::optional<Delivery> Reconciler::choose(const Digest& slot) {
                          fmt::join(sources, ", "), topic_, printable(values[0].message.key)));
     return std::nullopt;
   }
-  // A rival may have come since the last refresh, even before this value did.
-  for (const auto& [source, seq] : listed_) {
-    if (source.value != values[0].source && !unready_.contains(source)) list_changes(source);
-  }
+  list_rivals(Source(values[0].source));
   if (key.queued || pass_over_if_expired(values[0], reporter_)) return std::nullopt;
+  const Source source(values[0].source);
+  const HeldValue held{Seq(values[0].seq), plan_.role(plan_.stream(source), topic_).kept_from};
+  if (const Result<> noted = held_.add({topic_, values[0].message.key, source, held}); !noted)
+    throw client::Error(noted.error());
   return trials_.choose(slot, std::move(values[0]), key.newest);
+}
+
+// A rival may have come since the last refresh, even before this source's message did.
+void Reconciler::list_rivals(Source of) {
+  for (const auto& [source, seq] : listed_) {
+    if (source != of && !unready_.contains(source)) list_changes(source);
+  }
+}
+
+std::optional<Delivery> Reconciler::choose_deletion(const Digest& slot, Delivery deletion) {
+  const Source source(deletion.source);
+  list_rivals(source);
+  if (keys_.at(slot).queued) return std::nullopt;
+  // A deletion whose seq the node has forgotten is yet later than any value that the key has had.
+  const Seq seq(deletion.seq > 0 ? deletion.seq : UINT64_MAX);
+  std::optional<Delivery> chosen = trials_.choose(slot, std::move(deletion), {{source, seq}});
+  if (options_.deletions || !chosen || chosen->kind != Delivery::kDeleted) return chosen;
+  const std::string reason = fmt::format(
+      "the program has not been told of a deletion; teach it TORUSCAST_KIND=deleted, and give "
+      "`apply` --deletions: {} {}",
+      topic_, printable(chosen->message.key));
+  keys_.at(slot).newest.erase(source);  // so that a later trial of the key can begin
+  warn(reason);
+  reporter_.finished(*chosen, EX_CONFIG, reason, /*will_retry=*/true);
+  return std::nullopt;
+}
+
+void Reconciler::note_success(const Delivery& value) {
+  if (value.kind != Delivery::kDeleted) return;
+  const Digest slot = state::slot_of(topic_, value.message.key);
+  if (const Result<> removed = held_.remove(slot); !removed) warn(removed.error());
+  erase_if_idle(slot);
+}
+
+void Reconciler::erase_if_idle(const Digest& slot) {
+  if (keys_.at(slot).queued) return;
+  keys_.erase(slot);
+  for (auto& [source, slots] : overwritten_) slots.erase(slot);
 }
 
 void Reconciler::note_failure(const Delivery& value, std::string_view reason) {
@@ -171,7 +245,8 @@ void Reconciler::note_failure(const Delivery& value, std::string_view reason) {
 }
 
 // The value is fetched only now, so that the program never gets one that was replaced in the queue.
-std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot) {
+std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot,
+                                                  std::vector<Delivery>& deletions) {
   std::vector<Delivery> values;
   std::map<Source, Seq>& newest = keys_.at(slot).newest;
   for (const auto& [source, seq] : std::map(newest)) {
@@ -179,9 +254,17 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot) {
       throw client::Error(
           fmt::format("this node is not ready on source {}; see its status", source));
     }
-    std::optional<Delivery> value = client::get_slot(options_.socket, topic_, source, slot);
+    const HeldKeys::Key* held = held_.find(slot, source);
+    std::optional<Delivery> value =
+        client::get_slot(options_.socket, topic_, source, slot, held ? held->value : HeldValue());
     if (!value) {
       newest.erase(source);  // the source has dropped its state since it was listed
+      continue;
+    }
+    if (value->kind == Delivery::kDeleted) {
+      if (held) value->message.key = held->name;
+      newest[source] = std::max(seq, Seq(value->seq));
+      deletions.push_back(std::move(*value));
       continue;
     }
     if (value->seq < seq.value) throw client::Error("this node has gone back to an older state");

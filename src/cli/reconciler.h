@@ -3,6 +3,7 @@
 
 #include "base/time.h"
 #include "cli/apply_plan.h"
+#include "cli/held_keys.h"
 #include "cli/trials.h"
 #include "rollout/listing_dates.h"
 #include "toruscast/results.h"
@@ -11,16 +12,18 @@
 namespace toruscast::cli {
 
 // It compares the node's state with what this process has handed over, and never reads the log.
-// A gap or a restart of the daemon therefore needs no special case. It saves nothing: the program's
-// effects may not have survived since the last process, so each start hands over every key again.
+// A gap or a restart of the daemon therefore needs no special case. It saves only the keys' names:
+// the program's effects may not have survived since the last process, so each start hands over
+// every key again.
 class Reconciler {
  public:
   Reconciler(const ApplyOptions& options, const ApplyPlan& plan, client::Reporter& reporter,
-             Trials& trials, std::string topic)
+             Trials& trials, HeldKeys& held, std::string topic)
       : options_(options),
         plan_(plan),
         reporter_(reporter),
         trials_(trials),
+        held_(held),
         topic_(std::move(topic)) {}
 
   // After a new connection, since the daemon may have come back with another disk.
@@ -38,6 +41,7 @@ class Reconciler {
   std::optional<client::Delivery> take_next();
   // The program has failed on that value, so it comes again.
   void note_failure(const client::Delivery& value, std::string_view reason);
+  void note_success(const client::Delivery& value);
 
  private:
   using Queue = std::multimap<Time, Digest>;
@@ -48,6 +52,9 @@ class Reconciler {
   };
 
   void list_changes(Source source);
+  void list_rivals(Source of);
+  void note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all);
+  void erase_if_idle(const Digest& slot);
   void note_record(const client::Delivery& record);
   void forget(Source source);
   void note_change(const Digest& slot);
@@ -55,12 +62,15 @@ class Reconciler {
   void back_off(const Digest& slot, std::string_view reason);
   void report_waiting(const std::string& reason);
   std::optional<client::Delivery> choose(const Digest& slot);
-  std::vector<client::Delivery> fetch_unexpired(const Digest& slot);
+  std::optional<client::Delivery> choose_deletion(const Digest& slot, client::Delivery deletion);
+  std::vector<client::Delivery> fetch_unexpired(const Digest& slot,
+                                                std::vector<client::Delivery>& deletions);
 
   const ApplyOptions& options_;
   const ApplyPlan& plan_;
   client::Reporter& reporter_;
   Trials& trials_;
+  HeldKeys& held_;
   const std::string topic_;
   std::map<Digest, Key> keys_;  // by slot
   Queue queue_;
@@ -68,6 +78,7 @@ class Reconciler {
   // For each source that keeps the topic, the seq up to which its keys are in `keys_`. It is empty
   // until the node has answered for that source on this connection.
   std::map<Source, std::optional<Seq>> listed_;
+  std::map<Source, Seq> forgotten_;  // of the last listing that is known to have missed no deletion
   std::map<Source, rollout::ListingDates> dates_;
   // Nothing is handed over until every source has been listed once, because any of them may have
   // published the same key. What is known of that outlasts a restart of the daemon.

@@ -17,7 +17,8 @@ Result<client::Subscription> to_subscription(const SubscribeOptions& options) {
   client::Subscription subscription{.from_start = options.from_start,
                                     .topics = options.topics,
                                     .all_targets = options.all_targets,
-                                    .large_in_files = true};
+                                    .large_in_files = true,
+                                    .with_deletions = options.deletions};
   for (const std::string_view place : options.after) {
     const size_t colon = place.find(':');
     uint32_t source = 0;
@@ -44,6 +45,10 @@ Result<> check_sources(const std::string& socket, const client::Subscription& su
 std::string to_text(const client::Delivery& delivery) {
   constexpr size_t kShownBytes = 60;
   const client::Message& message = delivery.message;
+  if (delivery.kind == client::Delivery::kDeleted) {
+    return fmt::format("{}:{} {} {} (deleted)", delivery.source, delivery.seq,
+                       printable(message.topic), printable(message.key));
+  }
   return fmt::format("{}:{} {} {} ({} bytes{}) {}{}", delivery.source, delivery.seq,
                      printable(message.topic), printable(message.key), message.size(),
                      message.to ? ", to " + *message.to : "",

@@ -25,6 +25,13 @@ Digest slot_of(const client::Message& message) {
   return state::slot_of(message.topic, message.key);
 }
 
+// A key that had no value goes back to having none, if the program can be told so.
+Delivery way_back(const Undo& undo, const ApplyOptions& options) {
+  Delivery earlier = undo.earlier;
+  if (earlier.seq == 0 && options.deletions) earlier.kind = Delivery::kDeleted;
+  return earlier;
+}
+
 }  // namespace
 
 Trials::Trials(const ApplyOptions& options, std::filesystem::path cursor,
@@ -153,7 +160,7 @@ std::optional<Delivery> Trials::take_overdue(const RunQueue& queue) {
     if (participant.state() != State::kMustRevert || is_running) continue;
     if (now() < participant.revert_at() + (has_to_queue ? rollout::kRevertPatience : 0s)) continue;
     participant.begin_revert();
-    return key.undo->earlier;
+    return way_back(*key.undo, options_);
   }
   return std::nullopt;
 }
@@ -240,8 +247,8 @@ void revert_leftover_trials(const ApplyOptions& options) {
   for (const Undo& undo : load_undos(cursor)) {
     if (undo.is_done) continue;
     const client::Message& message = undo.earlier.message;
-    const Result<Exit> exit =
-        Handler::start(options.command, undo.earlier, lock->get()).and_then(&Handler::finish);
+    const Result<Exit> exit = Handler::start(options.command, way_back(undo, options), lock->get())
+                                  .and_then(&Handler::finish);
     const bool is_back = exit && exit->code == 0 && save_undo(cursor, undo.as_done());
     warn(fmt::format("{} from the trial of {} {}", is_back ? "went back" : "cannot go back",
                      message.topic, printable(message.key)));

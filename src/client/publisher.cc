@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "client/connection.h"
 #include "toruscast/client.h"
+#include "wire/transaction.h"
 
 namespace toruscast::client {
 namespace {
@@ -15,6 +16,17 @@ constexpr size_t kWriteBytes = 32 * KiB;
 
 // A field this long is refused whatever follows, so the rest of it need not travel.
 std::string_view clipped(std::string_view field) { return field.substr(0, kMaxRequestBytes); }
+
+// Empty for a plain message.
+Bytes encode_transaction(const Message& message) {
+  if (!message.operations && message.only_if.empty()) return {};
+  Transaction transaction{.guards_message = !message.operations};
+  for (const auto& [key, seq] : message.only_if) transaction.conditions.push_back({key, Seq(seq)});
+  if (!message.operations) return transaction.encode();
+  for (const auto& [key, data] : *message.operations)
+    transaction.operations.push_back({!data, key, data ? as_bytes(clipped(*data)) : ByteSpan()});
+  return transaction.encode();
+}
 
 Answer to_answer(Connection& connection, const Reply& reply) {
   if (auto* refused = std::get_if<reply::Refused>(&reply)) {
@@ -59,6 +71,8 @@ void Publisher::Parts::append(const Message& message) {
                             .data = as_bytes(data)}};
   if (message.to) request.to.value = {true, clipped(*message.to)};
   if (is_large) request.value_bytes.value = message.size();
+  const Bytes transaction = encode_transaction(message);
+  request.transaction.value = transaction;
   append_request(unwritten, request);
   if (!is_large || message.size() > kMaxValueBytes) return;
   write();

@@ -16,13 +16,19 @@ reply::Streams describe_topics(const std::string& socket, const std::vector<std:
 reply::CursorRegistered register_cursor(const std::string& socket,
                                         const request::RegisterCursor& request);
 
-// The seq and slot of every key whose newest message has a seq above `after`, by rising seq. A key
-// that changes during the call may be listed twice.
-std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const std::string& topic,
-                                              Source source, Seq after);
+struct KeyChanges {
+  // By rising seq. A key that changes during the call may be listed twice.
+  std::vector<std::pair<Seq, Digest>> keys;
+  Seq forgotten;  // when the call began, the node could name every deletion after this seq
+};
+
+// The seq and slot of every key whose newest message, a value or a deletion, is after `after`.
+KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source, Seq after);
+// The key's value or its deletion. A deletion that the node can only infer from `held` has neither
+// a seq nor a key.
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
-                                 const Digest& slot);
-// The same by its key, which may be any reserved one.
+                                 const Digest& slot, HeldValue held = {});
+// A value by its key, which may be any reserved one.
 std::optional<Delivery> get_row(const std::string& socket, const std::string& topic, Source source,
                                 const std::string& key);
 // Nothing while the node has yet to fetch that entry.

@@ -22,7 +22,7 @@ std::optional<Delivery> ask_for_value(const std::string& socket, auto get,
   if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
   const auto& frame = expect<reply::Delivery>(connection, reply);
   Delivery value = to_delivery(frame);
-  value.kind = Delivery::kState;
+  if (value.kind != Delivery::kDeleted) value.kind = Delivery::kState;
   if (std::holds_alternative<request::Get>(request))
     value.age = std::chrono::milliseconds(frame.age_ms.value);
   if (frame.blob.is_set()) {
@@ -68,6 +68,9 @@ Delivery to_delivery(const reply::Delivery& frame) {
       .kind = (frame.flags.value & reply::Delivery::kState) != 0 ? Delivery::kState
                                                                  : Delivery::kOrdered,
       .is_for_this_node = (frame.flags.value & reply::Delivery::kNotForThisNode) == 0};
+  if ((frame.flags.value & reply::Delivery::kDeletion) != 0) delivery.kind = Delivery::kDeleted;
+  if (const auto [before, after] = frame.in_transaction.value; frame.in_transaction.is_set())
+    delivery.transaction = {delivery.seq - before, delivery.seq + after};
   if (const std::optional<Targets> targets = Targets::decode(frame.targets.value)) {
     delivery.message.to = to_hostlist(targets->nodes());
     delivery.to_epoch = targets->epoch();
@@ -114,6 +117,7 @@ Subscriber::Subscriber(const std::string& socket, const Subscription& subscripti
   request::Subscribe request{.from_start = subscription.from_start,
                              .with_data = subscription.with_data};
   request.options.value = request::Subscribe::kAttributes | request::Subscribe::kLargeValues |
+                          (subscription.with_deletions ? request::Subscribe::kDeletions : 0) |
                           (subscription.all_targets ? request::Subscribe::kAllTargets : 0);
   for (const auto& [source, seq] : subscription.after) request.after.emplace_back(source, seq);
   request.topics.assign(subscription.topics.begin(), subscription.topics.end());
@@ -172,9 +176,10 @@ std::optional<Delivery> get_in_file(const std::string& socket, const std::string
 }
 
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
-                                 const Digest& slot) {
+                                 const Digest& slot, HeldValue held) {
   request::GetSlot request{topic, source, slot};
   request.wants_records = {true};
+  request.wants_deletion.value = {true, held};
   return ask_for_value(socket, request, kStateTimeout);
 }
 
@@ -206,15 +211,17 @@ reply::CursorRegistered register_cursor(const std::string& socket,
   return expect<reply::CursorRegistered>(connection, reply);
 }
 
-std::vector<std::pair<Seq, Digest>> list_keys(const std::string& socket, const std::string& topic,
-                                              Source source, Seq after) {
+KeyChanges list_keys(const std::string& socket, const std::string& topic, Source source,
+                     Seq after) {
   Connection connection(socket);
-  std::vector<std::pair<Seq, Digest>> keys;
+  KeyChanges changes;
   while (true) {
-    const Reply reply = connection.ask(request::ListKeys{topic, source, after}, kStateTimeout);
-    const auto page = expect<reply::Keys>(connection, reply).keys;
-    keys.insert(keys.end(), page.begin(), page.end());
-    if (page.size() < kKeysInReply) return keys;
+    const request::ListKeys request{topic, source, after, /*wants_deletions=*/{true}};
+    const auto [page, forgotten] =
+        expect<reply::Keys>(connection, connection.ask(request, kStateTimeout));
+    if (changes.keys.empty()) changes.forgotten = forgotten.value;
+    changes.keys.insert(changes.keys.end(), page.begin(), page.end());
+    if (page.size() < kKeysInReply) return changes;
     after = page.back().first;
   }
 }

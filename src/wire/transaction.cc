@@ -14,12 +14,6 @@ static_assert(kMaxOperations * kLeastMessageBytes == kMaxDataBytes);
 
 }  // namespace
 
-Bytes Transaction::encode() const {
-  Bytes bytes;
-  Writer{bytes}(operations, conditions, guards_message);
-  return bytes;
-}
-
 Result<Transaction> Transaction::decode(ByteSpan bytes) {
   Transaction transaction;
   Reader in(bytes);

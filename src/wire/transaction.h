@@ -4,6 +4,7 @@
 // into one entry, which every node logs whole or not at all.
 #pragma once
 
+#include "wire/codec.h"
 #include "wire/entry.h"
 
 namespace toruscast {
@@ -30,7 +31,11 @@ struct Transaction {
   // It has no operations, and the conditions are those of the plain message that it comes with.
   bool guards_message = false;
 
-  Bytes encode() const;
+  Bytes encode() const {
+    Bytes bytes;
+    Writer{bytes}(operations, conditions, guards_message);
+    return bytes;
+  }
   // Any bytes at all are safe. The result points into them, and is within the limits.
   static Result<Transaction> decode(ByteSpan bytes);
   Result<> check_limits() const;

@@ -45,6 +45,8 @@ add_library(old_kernel MODULE old_kernel.cc)
 set_target_properties(old_kernel PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 add_executable(resuming_subscriber resuming_subscriber.cc)
 target_link_libraries(resuming_subscriber PRIVATE toruscast_client)
+add_executable(keys_client keys_client.cc)
+target_link_libraries(keys_client PRIVATE toruscast_client)
 add_executable(large_value_client large_value_client.cc)
 target_link_libraries(large_value_client PRIVATE toruscast_client)
 
@@ -82,6 +84,10 @@ foreach(group State Rejoin Hostile Controller Block Rack WithoutState)
 endforeach()
 foreach(group Commands HalfWay Disks)
   toruscast_python_test(large_values/${group} ${group})
+endforeach()
+
+foreach(group Commands Apply Faults)
+  toruscast_python_test(keys/${group} ${group})
 endforeach()
 
 # Every other test_NAME.py is the test cluster/NAME.

@@ -137,6 +137,22 @@ class RevokedState(SiteTest):
         self.fence = later
         self.assert_fails(self.ask(self.node, 2), "this node's last entry of source 0 is")
 
+    def test_a_key_that_was_deleted_before_the_attack_stays_so_and_a_withheld_one_can_be_deleted(self):
+        self.controller.command("delete", "policy", "replaced")
+        self.controller.publish(b"evil", topic="policy", key="invented")
+        for node in self.nodes:
+            node.wait_delivered(0, 5)
+        self.switch_the_attacker_off()
+        self.assert_fails(self.ask(self.node, 3), "stamped at seq 4")
+        self.revoke("--good-state-until", self.receipt(self.node, 4))
+        self.start_successor()
+        listing = self.node.try_command("list", "policy")
+        self.assertEqual(listing.stdout, b"new\nuntouched\n", listing)
+        self.assertIn(b"withholds the key `invented`", listing.stderr)
+        self.assert_fails(self.node.try_command("get", "policy", "--prefix", ""), "withholds the key `invented`")
+        self.controller.command("delete", "policy", "invented")
+        self.assertEqual(self.node.command("get", "policy", "--prefix", ""), b"new\nclean\nuntouched\ngood\n")
+
     def test_a_good_table_stays_in_force_and_the_attackers_value_does_not_come_back(self):
         self.revoke()
         self.revoke("--move", "--good-state-until", self.receipt(self.node, 2))

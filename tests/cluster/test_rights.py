@@ -103,6 +103,11 @@ class Rights(ClusterTest):
         self.assertIn("nothing to force" if "nothing to skip" in error else "operate = true", forced)
         return "nothing to skip" in error
 
+    def test_a_deletion_needs_the_right_to_publish_its_topic(self):
+        self.grant({"users": [str(SCHEDULER.uid)], "publish": ["routes"]})
+        self.assertEqual(self.ask(SCHEDULER, "delete", "routes", "k").returncode, 0)
+        self.assert_fails(self.ask(SCHEDULER, "delete", "policy", "k"), 'publish = ["policy"]')
+
     def test_only_a_grant_lets_a_user_report_results(self):
         self.grant({"users": [str(SCHEDULER.uid)], "apply": ["launch"]},
                    {"users": [str(READER.uid)], "apply": ["routes"]})

@@ -1,0 +1,175 @@
+#include "cli/keys.h"
+
+#include <unistd.h>
+
+#include <set>
+
+#include "base/limits.h"
+#include "base/parse_number.h"
+#include "cli/json.h"
+#include "cli/node_status.h"
+#include "cli/output.h"
+#include "wire/transaction.h"
+
+namespace toruscast::cli {
+namespace {
+
+using client::Delivery;
+using client::Operation;
+
+// A key is more likely to have an equals sign than a file's name is.
+Result<std::pair<std::string, std::string>> split(const std::string& word, const char* form) {
+  const size_t equals = word.rfind('=');
+  if (equals == word.npos) return fail("`{}` has no `=`; write {}", printable(word), form);
+  return std::pair(word.substr(0, equals), word.substr(equals + 1));
+}
+
+Result<std::string> read_value(const std::string& path) {
+  const auto file = path == "-" ? client::ValueFile::from_descriptor(STDIN_FILENO)
+                                : client::ValueFile::open(path);
+  if (file->size() <= kMaxDataBytes) return file->read();
+  return fail(
+      "{} has {} bytes, and a transaction's values may have {} together. Publish it first, "
+      "under a key of its own, and switch to that in the transaction",
+      path, file->size(), kMaxDataBytes);
+}
+
+Result<uint32_t> own_source(const std::string& socket) {
+  const NodeStatus node(socket);
+  for (const Json& each : node.json.at("sources")) {
+    if (each.at("node") == node.self.value) return each.at("source").get<uint32_t>();
+  }
+  return fail("node {} is not a controller; delete keys on the one that has published them",
+              node.self);
+}
+
+// A key in any language stays as it is, so that it can be given to another command.
+std::string to_line(const std::string& key) {
+  const auto is_control = [](unsigned char c) { return c < ' ' || c == 0x7f; };
+  const auto is_wide_control = [](unsigned char first, unsigned char second) {
+    return first == 0xc2 && second < 0xa0;
+  };
+  const bool is_text = std::ranges::none_of(key, is_control) &&
+                       std::ranges::adjacent_find(key, is_wide_control) == key.end() &&
+                       Json::parse(json_string(key)) == key;
+  return is_text ? key : printable(key);
+}
+
+Result<> delete_prefix(const PublishOptions& options, const std::string& prefix) {
+  // An empty one is what a script makes of a variable that it lacks.
+  if (prefix.empty()) return fail("--prefix is empty; to drop every key, use drop_state_topics");
+  const Result<uint32_t> source = own_source(options.socket);
+  TRY(source);
+  std::vector<Delivery> keys =
+      client::list(options.socket, options.topic, prefix, {*source}).values;
+  const auto is_long = [](const Delivery& each) {
+    return each.message.key.size() > kMaxKeyBytes / 2;
+  };
+  const size_t batch_size = kMaxOperations / (std::ranges::any_of(keys, is_long) ? 2 : 1);
+  std::vector<client::Message> batches;
+  for (Delivery& each : keys) {
+    if (batches.empty() || batches.back().operations->size() == batch_size)
+      batches.push_back(client::transaction(options.topic, {}));
+    batches.back().operations->push_back(Operation::remove(std::move(each.message.key)));
+  }
+  if (batches.empty()) {
+    warn("this controller has no key with that prefix");
+    if (options.json) print_line(R"({"found":false})");
+    return {};
+  }
+  if (options.wait.empty() && !options.timeout_s && !options.max_wait_s) {
+    client::Publisher publisher(options.socket);
+    publisher.send_all({batches.begin(), batches.end() - 1});
+    for (size_t left = batches.size() - 1; left > 0; --left) {
+      if (const auto answer = publisher.next_answer(); answer.outcome != answer.kAcknowledged)
+        return fail("{}; some keys may be left, so run this again", printable(answer.error));
+    }
+    batches.erase(batches.begin(), batches.end() - 1);
+  }
+  for (const client::Message& batch : batches) TRY(publish_message(options, batch));
+  return {};
+}
+
+}  // namespace
+
+Result<> list(const GetOptions& options) {
+  const client::Snapshot snapshot =
+      client::list(options.socket, options.topic, options.prefix.value_or(""), {options.source});
+  std::vector<std::string> lines;
+  for (const Delivery& each : snapshot.values) {
+    lines.push_back(options.json || options.jsonl
+                        ? fmt::format(R"({{"source":{},"seq":{},{}}})", each.source, each.seq,
+                                      key_members(each.message.key))
+                        : to_line(each.message.key));
+  }
+  if (options.json) lines = {fmt::format(R"({{"keys":[{}]}})", fmt::join(lines, ","))};
+  for (const std::string& line : lines) print_line(line);
+  if (!snapshot.warning.empty()) warn(printable(snapshot.warning));
+  return {};
+}
+
+Result<> get_many(const GetOptions& options) {
+  if (options.keys.empty() && !options.prefix) return fail("name a key, or give --prefix");
+  if (options.json) return fail("--json is for one key; use --jsonl");
+  const client::ReadOptions how{.source = options.source, .large_in_files = true};
+  client::Snapshot snapshot =
+      options.prefix ? client::get_prefix(options.socket, options.topic, *options.prefix, how)
+                     : client::get_many(options.socket, options.topic, options.keys, how);
+  for (Delivery& value : snapshot.values) {
+    value.kind = {};  // it goes without saying, so the JSON leaves it out
+    if (options.jsonl) {
+      print_json(value);
+      continue;
+    }
+    print_line(to_line(value.message.key));
+    if (value.message.file) {
+      TRY(flush_output());
+      value.message.file->write_to(STDOUT_FILENO);
+    }
+    print_line(value.message.data);
+  }
+  std::set<std::string> missing;
+  for (const std::string& key : options.keys) {
+    if (!snapshot.find(key)) missing.insert(to_line(key));
+  }
+  if (!snapshot.warning.empty() && (options.prefix || !missing.empty()))
+    warn(printable(snapshot.warning));
+  if (!missing.empty()) return fail("these keys have no value: {}", fmt::join(missing, ", "));
+  return {};
+}
+
+Result<> delete_keys(const DeleteOptions& options) {
+  if (options.prefix) return delete_prefix(options.publish, *options.prefix);
+  if (options.keys.empty()) return fail("name a key, or give --prefix");
+  client::Message message = client::transaction(options.publish.topic, {});
+  message.id = options.publish.id;
+  for (const std::string& key : std::set(options.keys.begin(), options.keys.end()))
+    message.operations->push_back(Operation::remove(key));
+  return publish_message(options.publish, message);
+}
+
+Result<> transact(const TransactionOptions& options) {
+  client::Message message = client::transaction(options.publish.topic, {});
+  message.id = options.publish.id;
+  for (const std::string& key : options.deletes)
+    message.operations->push_back(Operation::remove(key));
+  bool has_read_input = false;
+  for (const std::string& put : options.puts) {
+    const auto parts = split(put, "--put KEY=FILE");
+    TRY(parts);
+    if (parts->second == "-" && std::exchange(has_read_input, true))
+      return fail("only one --put can read standard input");
+    Result<std::string> data = read_value(parts->second);
+    TRY(data);
+    message.operations->push_back(Operation::put(parts->first, std::move(*data)));
+  }
+  for (const std::string& condition : options.conditions) {
+    const auto parts = split(condition, "--if KEY=SEQ");
+    TRY(parts);
+    if (!parse_number(parts->second, message.only_if.emplace_back(parts->first, 0).second))
+      return fail("--if {} must end in the key's seq, or in 0 for no value", printable(condition));
+  }
+  return publish_message(options.publish, message);
+}
+
+}  // namespace toruscast::cli
