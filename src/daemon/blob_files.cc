@@ -24,6 +24,11 @@ constexpr std::string_view kFloorPrefix = "blobs-trimmed-";
 // Room is taken a piece at a time, so that another writer on the same disk is noticed in time.
 constexpr uint64_t kAllocationStepBytes = 2 * MiB;
 
+// So many chunks may be on their way to the disk. An upload has more, since nothing else of its
+// publish can begin until it has ended.
+constexpr uint64_t kFetchedChunksInFlight = 1;
+constexpr uint64_t kUploadedChunksInFlight = 32;
+
 std::string name_of(const BlobId& id) {
   return fmt::format("{}{}-{}-{}-{}", kPrefix, id.source, id.ref.size, to_hex(id.ref.sha256),
                      to_hex(id.ref.table));
@@ -84,6 +89,21 @@ bool write_at(const Fd& file, uint64_t offset, ByteSpan bytes) {
     done += count;
   }
   return true;
+}
+
+// The chunk goes to the disk at once, and only a few at a time. If a whole value waited in the page
+// cache for its sync, the log's commits would then queue behind all of it.
+bool write_chunk(const Fd& file, uint64_t offset, ByteSpan bytes, uint64_t chunks_in_flight) {
+  const auto sync_range = [&](uint64_t from, uint64_t size, unsigned flags) {
+    // A wait reports an error only once, so the final sync would not see it again.
+    return ::sync_file_range(file.get(), static_cast<off_t>(from), static_cast<off_t>(size),
+                             flags) == 0 ||
+           errno == ENOSYS;
+  };
+  const bool must_wait = offset / kChunkBytes % chunks_in_flight == 0;
+  return write_at(file, offset, bytes) &&
+         (!must_wait || sync_range(0, 0, SYNC_FILE_RANGE_WAIT_BEFORE)) &&
+         sync_range(offset, bytes.size(), SYNC_FILE_RANGE_WRITE);
 }
 
 bool read_at(const Fd& file, uint64_t offset, std::span<uint8_t> into) {
@@ -205,7 +225,8 @@ blobs::BlobDisk::Write BlobFiles::write(const BlobId& id, blobs::ChunkNumber chu
     return {};
   const blobs::Extent extent = Layout(id.ref.size).extent(chunk);
   if (extent.part == blobs::Part::kData) file = open_file(path(id, kUnfinished), O_WRONLY);
-  if (!file || !write_at(file, extent.offset, bytes)) return {.error = describe_errno("write")};
+  if (!file || !write_chunk(file, extent.offset, bytes, kFetchedChunksInFlight))
+    return {.error = describe_errno("write")};
   return {.is_authentic = true};
 }
 
@@ -233,7 +254,7 @@ BlobFiles::Upload BlobFiles::fill(const BlobId& id, const Input& input) const {
     taken += input(chunk);
     if (taken < offset + chunk.size())
       return {taken, fail("only {} of the value's {} bytes have come", taken, id.ref.size)};
-    if (!builder.add(chunk) || !write_at(data, offset, chunk))
+    if (!builder.add(chunk) || !write_chunk(data, offset, chunk, kUploadedChunksInFlight))
       return {taken, tl::unexpected(describe_errno("write"))};
   }
   // The table may replace that of a complete blob, so it must be synced before it is renamed.
