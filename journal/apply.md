@@ -12,6 +12,8 @@ Of the old tests for topics that change their kind, one changed its outcome: an 
 The daemon leaves out other topics and other nodes' orders, and says at most five times a second how far it has come. The cursor needs that, or retention would overtake it while nothing is for this node.
 
 **It did not shrink.** It had 1,608 lines and has about 1,900. The inference went, but jobs, a cursor with unfinished orders, the relay of standard error and the reporting of results came.
+A later reading for the same purpose found only the cursor's own code for syncing a file, which moved to `config/files`. Much of `apply_plan` serves two documented promises: the last orders of a topic that becomes
+state, and the hand-over under `--source`. It can go only with them. Rollouts and deletions have since added files of their own.
 
 ## What runs side by side
 

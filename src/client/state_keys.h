@@ -28,9 +28,6 @@ KeyChanges list_keys(const std::string& socket, const std::string& topic, Source
 // a seq nor a key.
 std::optional<Delivery> get_slot(const std::string& socket, const std::string& topic, Source source,
                                  const Digest& slot, HeldValue held = {});
-// A value by its key, which may be any reserved one.
-std::optional<Delivery> get_row(const std::string& socket, const std::string& topic, Source source,
-                                const std::string& key);
 // Nothing while the node has yet to fetch that entry.
 std::optional<reply::FoundEntry> find_entry(const std::string& socket,
                                             const request::FindEntry& request);

@@ -183,13 +183,6 @@ std::optional<Delivery> get_slot(const std::string& socket, const std::string& t
   return ask_for_value(socket, request, kStateTimeout);
 }
 
-std::optional<Delivery> get_row(const std::string& socket, const std::string& topic, Source source,
-                                const std::string& key) {
-  request::Get request{topic, key, /*names_source=*/true, source};
-  request.wants_row = {true};
-  return ask_for_value(socket, request, kStateTimeout);
-}
-
 std::optional<reply::FoundEntry> find_entry(const std::string& socket,
                                             const request::FindEntry& request) {
   Connection connection(socket);

@@ -7,6 +7,7 @@
 #include "client/open_value.h"
 #include "client/state_keys.h"
 #include "rollout/tuning.h"
+#include "toruscast/keys.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast::client {
@@ -69,11 +70,7 @@ std::optional<Delivery> VersionedKey::read_copy(Copy copy,
   return open(std::move(*found), patience);
 }
 
-Seq VersionedKey::publish(Message message, const Conditions& conditions,
-                          const GivesUp& gives_up) const {
-  for (const auto& [other, seq] : conditions) {
-    if (stat(other).seq != seq) throw Error("the key has been changed meanwhile");
-  }
+Seq VersionedKey::publish(Message message, const GivesUp& gives_up) const {
   message.topic = topic;
   Publisher publisher(socket);
   auto pending = std::async(std::launch::async, [&] { return publisher.publish(message); });
@@ -89,32 +86,33 @@ Seq VersionedKey::publish(Message message, const Conditions& conditions,
 }
 
 Seq VersionedKey::write_record(const StoredRecord& changed, const GivesUp& gives_up) const {
-  // The controller refuses other bytes under the same id, so a record has only one successor.
-  const std::string id = "rollout-after-" + std::to_string(changed.seq.value) + "-" +
-                         std::to_string(std::hash<std::string>()(key));
-  return publish({.key = record_key(key), .data = changed.record.encode(), .id = id},
-                 {{record_key(key), changed.seq}}, gives_up);
+  return publish({.key = record_key(key),
+                  .data = changed.record.encode(),
+                  .only_if = {{record_key(key), changed.seq.value}}},
+                 gives_up);
 }
 
 Copy VersionedKey::write_copy(uint8_t number, Message value, const GivesUp& gives_up) const {
   value.key = copy_key(key, number);
   value.id.clear();
   value.expires_unix_ms = 0;
-  return {number, publish(std::move(value), {}, gives_up)};
+  return {number, publish(std::move(value), gives_up)};
 }
 
 void VersionedKey::erase_copy(Copy copy, const GivesUp& gives_up) const {
   const std::string its_key = copy_key(key, copy.number);
-  if (copy && stat(its_key).seq == copy.seq)
-    publish({.key = its_key}, {{its_key, copy.seq}}, gives_up);
+  if (!copy || stat(its_key).seq != copy.seq) return;
+  Message deletion = transaction(topic, {Operation::remove(its_key)});
+  deletion.only_if = {{its_key, copy.seq.value}};
+  publish(std::move(deletion), gives_up);
 }
 
 Seq VersionedKey::keep(const rollout::Trial& trial, Message value, const GivesUp& gives_up) const {
   value.key = key;
   value.id = trial.keep_id();
-  return publish(std::move(value),
-                 {{key, trial.base}, {copy_key(key, trial.value.number), trial.value.seq}},
-                 gives_up);
+  value.only_if = {{key, trial.base.value},
+                   {copy_key(key, trial.value.number), trial.value.seq.value}};
+  return publish(std::move(value), gives_up);
 }
 
 VersionedKey::StoredRecord VersionedKey::close(uint64_t trial_id, std::string_view reason,

@@ -57,11 +57,9 @@ class VersionedKey {
   const Source source;
 
  private:
-  using Conditions = std::vector<std::pair<std::string, Seq>>;  // keys, and the seq of each
-
   Stat stat(const std::string& any_key) const;
   std::optional<Unopened> look_up(const std::string& any_key) const;
-  Seq publish(Message message, const Conditions& conditions, const GivesUp& gives_up) const;
+  Seq publish(Message message, const GivesUp& gives_up) const;
   StoredRecord try_to_close(uint64_t trial_id, std::string_view reason, Time deadline) const;
 };
 

@@ -1,10 +1,14 @@
 """`rollout`, `rollback` and `history`, with real daemons and an `apply` on each node."""
 
 import base64
+import contextlib
 import hashlib
 import json
 import os
+import select
 import signal
+import socket
+import socketserver
 import subprocess
 import sys
 import threading
@@ -37,11 +41,11 @@ def nodes_of(groups):
 class Running:
     """A rollout that goes on beside the test."""
 
-    def __init__(self, test, data, *options):
+    def __init__(self, test, data, *options, path=None):
         file = test.dir / os.urandom(4).hex()
         file.write_bytes(data)
-        self.process = test.spawn("rollout", "routes", "table", file, "--socket", test.nodes[0].socket, "--jsonl",
-                                  *map(str, options), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self.process = test.spawn("rollout", "routes", "table", file, "--socket", path or test.nodes[0].socket,
+                                  "--jsonl", *map(str, options), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         watchdog = threading.Timer(2 * PATIENCE_S, self.process.kill)
         watchdog.start()
         test.addCleanup(watchdog.cancel)
@@ -249,6 +253,43 @@ class Rivals(RolloutTest):
         wait_until(lambda: self.ran(4).endswith("plain"), "the canary has it too")
         self.assertIn(self.ran(4), ("old new? plain", "old new? old plain"))
 
+    def hold_up_the_keep(self, meanwhile):
+        """A rollout's last publish is delayed on its way to the daemon, after all that the rollout could check."""
+        is_held, may_pass, is_answered = threading.Event(), threading.Event(), threading.Event()
+        controller = str(self.nodes[0].socket)
+
+        class Relay(socketserver.BaseRequestHandler):
+            def handle(self):
+                with socket.socket(socket.AF_UNIX) as daemon, contextlib.suppress(ConnectionError):
+                    daemon.connect(controller)
+                    while data := (ready := select.select([daemon, self.request], [], [])[0][0]).recv(1 << 16):
+                        if ready is not daemon and b"kept-by-rollout" in data:
+                            is_held.set()
+                            may_pass.wait(PATIENCE_S)
+                            daemon.sendall(data)
+                            data, ready = daemon.recv(1 << 16), daemon
+                            is_answered.set()
+                        (self.request if ready is daemon else daemon).sendall(data)
+
+        server = self.enterContext(socketserver.ThreadingUnixStreamServer(str(self.dir / "relay"), Relay))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        rollout = Running(self, value("late"), *LONG, "--soak", 0, path=self.dir / "relay")
+        self.assertTrue(is_held.wait(PATIENCE_S))
+        meanwhile()
+        may_pass.set()
+        self.assertTrue(is_answered.wait(PATIENCE_S))
+        self.assertEqual(rollout.result()["outcome"], "withdrawn")
+
+    def test_a_keep_that_comes_late_does_not_overwrite_a_plain_publish(self):
+        self.hold_up_the_keep(lambda: self.put(value("plain")))
+        self.assertEqual(self.get(), value("plain"))
+
+    def test_nor_does_it_undo_a_rollback(self):
+        self.hold_up_the_keep(self.roll_back)
+        self.assertEqual(self.get(), value("old"))
+        self.assert_ended_with(self.all, "old late? old")
+
     def test_a_second_rollout_is_refused_and_a_rollback_stops_the_first(self):
         rollout = self.soaking()
         self.assert_fails(self.nodes[0].try_command("rollout", "routes", "table", "-"), "is under way")
@@ -386,6 +427,9 @@ class History(RolloutTest):
         for seq in 0, seqs[2] + 1, 10**9:
             self.assert_fails(self.nodes[0].try_command("rollback", "routes", "table", seq), "is no value of that key")
         self.assert_fails(self.nodes[0].try_command("rollback", "routes", "other"), "no earlier value")
+        self.nodes[0].command("delete", "routes", "table")
+        self.roll_back()
+        self.assertEqual(self.get(), value("one"))
 
     def test_it_outlasts_the_log_and_the_controllers_disk(self):
         stop(self.nodes)
@@ -421,17 +465,17 @@ class History(RolloutTest):
     def test_from_python(self):
         self.begin_with_old()
         self.enterContext(mock.patch.dict(os.environ, PATH=f"{BIN}:{os.environ['PATH']}"))
-        socket, events = self.nodes[0].socket, []
-        result = toruscast.rollout("routes", "table", value("bad", "exit 3"), socket, stages=["4"],
+        path, events = self.nodes[0].socket, []
+        result = toruscast.rollout("routes", "table", value("bad", "exit 3"), path, stages=["4"],
                                    on_progress=events.append)
         self.assertEqual((result.outcome, result.failures[0].exit_code), ("withdrawn", 3))
         self.assertEqual([each["event"] for each in events], ["trying", "going-back"])
-        kept = toruscast.rollout("routes", "table", value("new"), socket, stages=["50%"], soak=0)
-        self.assertEqual(toruscast.history("routes", "table", socket)[0][:2], (kept.seq, "kept"))
-        self.assertEqual(toruscast.rollback("routes", "table", path=socket).outcome, "kept")
+        kept = toruscast.rollout("routes", "table", value("new"), path, stages=["50%"], soak=0)
+        self.assertEqual(toruscast.history("routes", "table", path)[0][:2], (kept.seq, "kept"))
+        self.assertEqual(toruscast.rollback("routes", "table", path=path).outcome, "kept")
         self.assertEqual(self.ran(7), "old new? old")
         with self.assertRaisesRegex(toruscast.Error, "state_topics"):
-            toruscast.rollout("launch", "--key", b"", socket)
+            toruscast.rollout("launch", "--key", b"", path)
 
 
 class Liars(RolloutTest):
