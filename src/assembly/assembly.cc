@@ -132,9 +132,8 @@ void Assembly::give_up_retired_holes() {
 }
 
 // A busy node writes its links once a turn, and the next hop should not wait for the slow work.
-bool Assembly::begin_turn(Time now, Duration cpu_time) {
-  pacer_.note_load(now, node_->round_trips().queueing(), log_->committed_bytes());
-  pacer_.begin_turn(now, cpu_time);
+bool Assembly::begin_turn(Time now) {
+  pacer_.begin_turn(now, router_->frames_received());
   if (pacer_.next() <= now) return false;
   node_->relay(now);
   return true;

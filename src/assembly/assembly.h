@@ -40,9 +40,9 @@ class Assembly {
   void start(Store& store, Links& links, Time now);
   LinkListener& listener() const { return *router_; }
 
-  // `cpu_time` is all that the process has used so far. True if the node is busy, and has already
+  // True if the node is busy, and has already
   // relayed the copies that had come: the links should then be written before the step.
-  bool begin_turn(Time now, Duration cpu_time);
+  bool begin_turn(Time now);
   // Returns when to call it again, if nothing happens before. It may also be called between turns.
   Time step(Time now);
   // Whether the log has met damage since the last step began. Another step should then follow.

@@ -134,8 +134,7 @@ class Daemon {
   // Returns when the next turn is due, if nothing happens before.
   Time step(Time now) {
     PortSet to_write = PortSet().set();
-    if (core_.assembly().begin_turn(now, process_cpu_time()))
-      core_.mesh().step(now, std::exchange(to_write, {}));
+    if (core_.assembly().begin_turn(now)) core_.mesh().step(now, std::exchange(to_write, {}));
     return advance(now, to_write);
   }
 

@@ -69,12 +69,6 @@ void ask_for_prompt_wake_ups() {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-Duration process_cpu_time() {
-  timespec used{};
-  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  return 1s * used.tv_sec + 1ns * used.tv_nsec;
-}
-
 // A pause between the two readings counts as a suspension, which errs on the safe side.
 Duration suspended_time() {
   const Time awake = std::chrono::steady_clock::now();

@@ -19,8 +19,6 @@ void ask_for_prompt_wake_ups();
 WallTime steady_wall_time();
 // For how long the machine has been suspended since it booted. The steady clock leaves that out.
 Duration suspended_time();
-// What all of its threads have used so far.
-Duration process_cpu_time();
 
 // Raises the limit on open files as far as it is needed and allowed. Returns how many clients fit
 // under it beside all that the node itself may have to open.

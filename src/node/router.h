@@ -26,11 +26,14 @@ class Router final : public LinkListener {
   // Returns the earliest time at which the protocol or a service needs another step.
   Time step(Time now);
 
+  uint64_t frames_received() const { return frames_received_; }
+
  private:
   Node& protocol_;
   std::array<Service*, UINT8_MAX + 1> owners_{};  // by the type of frame
   std::vector<Service*> before_;
   std::vector<Service*> after_;
+  uint64_t frames_received_ = 0;
 };
 
 }  // namespace toruscast

@@ -214,9 +214,8 @@ class RoundTripOfRestingNodes : public RoundTripWorld {
   RoundTripOfRestingNodes() : RoundTripWorld({.pace = kRest, .pace_jitter = kRest / 10}) {}
 };
 
-// The Pacer makes three fifths of the queueing a rest, and nearly all of a round trip may count as
-// queueing. If rests alone made it long enough for that, they would never get shorter again.
-TEST_F(RoundTripOfRestingNodes, IsTooShortToSustainTheRests) {
+// A ping waits for a turn at each end, which is about one rest in all.
+TEST_F(RoundTripOfRestingNodes, IsAboutOneRest) {
   publish_for(2s);
   for (NodeId node : world.nodes()) {
     EXPECT_GE(at(node).round_trip(), kRest * 9 / 10) << node.value;
