@@ -69,12 +69,15 @@ bool QuorumService::receive(Port port, ByteSpan frame) {
 
 void QuorumService::link_up(Port port) {
   has_work_ = true;
+  up_.set(port.value);
   gossip_.link_up(port);
   for (Remote& remote : remotes_) remote.relay.link_up(port);
 }
 
 void QuorumService::link_down(Port port) {
   has_work_ = true;
+  up_.reset(port.value);
+  if (up_.count() < settings_.shape.majority()) connected_at_.reset();
   gossip_.link_down(port);
   for (Remote& remote : remotes_) remote.relay.link_down(port);
 }
@@ -128,6 +131,8 @@ Time QuorumService::work(Time now) {
   has_work_ = false;
   Time wake = issuer_ ? issuer_->step(now) : Time::max();
   take_news(now);
+  date_own_statement(now);
+  wake = std::min(wake, adjust_forced_quorum(now));
   wake = std::min(wake, update_streams(now));
   if (issuer_) wake = std::min(wake, end_doubts(now));
   if (has_work_) wake = now;
@@ -182,6 +187,7 @@ void QuorumService::take_statement(SentinelId sentinel) {
 
 // One rule covers drift, a sentinel that was suspended and a first response that was slow: news
 // that seems old on arrival, or that seems to come from the future, calls for a new challenge.
+// News without a date settles nothing, so its challenge does not wait.
 void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
   Remote& remote = remotes_[sentinel];
   const std::optional<Reading> reading = remote.relay.take_reading();
@@ -202,7 +208,7 @@ void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
     remote.redate_wait = kHeartbeatInterval;
     remote.redate_at = now + kLateFor;
   } else if (!remote.relay.is_challenging() &&
-             (!remote.clock.knows_run(version.run) || now >= remote.redate_at)) {
+             (!remote.clock.knows_run(version.run) || earliest > now || now >= remote.redate_at)) {
     remote.relay.challenge();
     remote.redate_at = now + remote.redate_wait;
     remote.redate_wait = std::min(2 * remote.redate_wait, kLongestRedateWait);
@@ -210,7 +216,6 @@ void QuorumService::date(SentinelId sentinel, bool has_news, Time now) {
 }
 
 Time QuorumService::update_streams(Time now) {
-  date_own_statement(now);
   const SentinelSet before = std::exchange(current_, heard(now));
   if ((current_ & ~before).any()) {
     for (const auto& [source, stream] : streams_) to_update_.insert(source);
@@ -320,9 +325,6 @@ void QuorumService::check_caught_up(Time now) {
 }
 
 void QuorumService::review(Time now) {
-  if (forced_quorum_ && (heard(now) & ~doubters_).count() >= settings_.sentinel_quorum) {
-    forced_quorum_.reset();
-  }
   if (now < review_at_) return;
   review_at_ = now + kBehindAfter;
   const SentinelSet running = heard(now);
@@ -344,20 +346,40 @@ SentinelSet QuorumService::heard(Time now) const {
   return sentinels;
 }
 
-// The new quorum is a majority of those that are heard, and leaves out as many as may lie.
+// A forced quorum is a majority of those that are heard, and leaves out as many as may lie. It
+// must overlap those of the other forced nodes. So it is first chosen once this node has had time
+// to hear all that are left, and it grows when more come back.
+Time QuorumService::adjust_forced_quorum(Time now) {
+  if (!connected_at_ && up_.count() >= settings_.shape.majority()) connected_at_ = now;
+  if (!is_force_pending_ && !forced_quorum_) return Time::max();
+  const SentinelSet sentinels = heard(now);
+  if ((sentinels & ~doubters_).count() >= settings_.sentinel_quorum) {
+    is_force_pending_ = false;
+    forced_quorum_.reset();
+  }
+  const size_t count = sentinels.count();
+  if (count == 0) return Time::max();
+  const size_t size = std::min(settings_.sentinel_quorum,
+                               count - std::min(settings_.fault_budget, (count - 1) / 2));
+  if (forced_quorum_) forced_quorum_ = std::max(*forced_quorum_, size);
+  if (!is_force_pending_ || !connected_at_) return Time::max();
+  if (now < *connected_at_ + kFreshFor) return *connected_at_ + kFreshFor;
+  is_force_pending_ = false;
+  forced_quorum_ = size;
+  for (const auto& [source, stream] : streams_) to_update_.insert(source);
+  return Time::max();
+}
+
 Result<> QuorumService::force(Time now) {
   const SentinelSet sentinels = heard(now + suspended_);
-  const size_t count = sentinels.count();
   if ((sentinels & ~doubters_).count() >= settings_.sentinel_quorum) {
     return fail("nothing to force: this node hears a quorum of the sentinels; see its status");
   }
-  if (count == 0) {
+  if (sentinels.none()) {
     return fail("nothing was done: this node hears no sentinel at all; connect it to one first");
   }
   was_ever_forced_ = true;
-  forced_quorum_ = std::min(settings_.sentinel_quorum,
-                            count - std::min(settings_.fault_budget, (count - 1) / 2));
-  for (const auto& [source, stream] : streams_) to_update_.insert(source);
+  is_force_pending_ = true;
   has_work_ = true;
   return {};
 }

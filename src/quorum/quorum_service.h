@@ -51,7 +51,7 @@ class QuorumService final : public Service, public Quorum {
   void note_logged(const Entry& entry);
   // So much time has passed that the clock has not counted.
   void note_suspension(Duration length);
-  // The operator's consent that this node take the sentinels that it now hears for a quorum. It
+  // The operator's consent that this node take the sentinels that it hears for a quorum. It
   // lasts until a true quorum is heard. It fails unless that would help.
   Result<> force(Time now);
 
@@ -134,6 +134,7 @@ class QuorumService final : public Service, public Quorum {
   void take_statement(SentinelId sentinel);
   void date(SentinelId sentinel, bool has_news, Time now);
   void date_own_statement(Time now);
+  Time adjust_forced_quorum(Time now);
   Time update_streams(Time now);
   Time end_doubts(Time now);
   Time step_relays(Time now);
@@ -172,6 +173,9 @@ class QuorumService final : public Service, public Quorum {
   Agreement known_by_sound_;  // the same, unless the sentinel is in doubt about all that it names
   SentinelSet doubters_;      // in any stream
   Time challenged_in_doubt_at_ = Time::min();
+  PortSet up_;
+  std::optional<Time> connected_at_;  // since when a majority of the links are up
+  bool is_force_pending_ = false;
   std::optional<size_t> forced_quorum_;
   bool was_ever_forced_ = false;
   Time review_at_;

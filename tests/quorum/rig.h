@@ -61,6 +61,11 @@ class Rig {
       disk.wipe();
       log = Log::open(disk, {}, {}).value();
     }
+    // A node whose clock is fast is stepped at every hop, since its timers are in its own time.
+    void step() {
+      const Time wake = service->step(rig.now + (clock_lead += clock_gain_per_hop));
+      wake_at = clock_lead > 0s ? rig.now : wake;
+    }
     // Of what it knows of the stream. Duration::max() if it has never been fresh.
     Duration age() const {
       const std::optional<Time> as_of = service->fresh_as_of(kSource);
@@ -73,6 +78,8 @@ class Rig {
     std::unique_ptr<Log> log;
     std::optional<QuorumService> service;  // while it runs
     Time wake_at;
+    Duration clock_gain_per_hop{};
+    Duration clock_lead{};
     PortSet up;
     // It may change the frame, and returns false to drop it.
     std::function<bool(Port, Bytes&)> on_send;
@@ -133,7 +140,7 @@ class Rig {
         node.wake_at = now;
       }
       for (Node& node : nodes) {
-        if (node.service && node.wake_at <= now) node.wake_at = node.service->step(now);
+        if (node.service && node.wake_at <= now) node.step();
       }
     }
   }
