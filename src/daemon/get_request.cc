@@ -162,6 +162,8 @@ bool GetRequests::get(const Request& request, size_t room_bytes, Core& core, Cli
   delivery.blob.value = BlobRef::decode(value.message.blob).value_or(BlobRef());
   if (delivery.blob.is_set() && !takes_large_value(request))
     return finish(socket, reply::Refused{kNeedsNewerClient});
+  // The node may have given the blob up while no neighbour had it.
+  core.large_values().note_value(delivery.source, value);
   if (const auto* get = std::get_if<request::Get>(&request); get && get->wants_age.value != 0) {
     const auto age = std::chrono::ceil<std::chrono::milliseconds>(now - wait.fresh_as_of);
     delivery.age_ms.value = static_cast<uint32_t>(std::min<int64_t>(age.count(), UINT32_MAX));

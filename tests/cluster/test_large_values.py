@@ -340,6 +340,18 @@ class Disks(ValueCluster):
         self.assertIn(b"0:2 routes", done.stdout)
         self.assertIn(b"0:1: this node no longer keeps the value", done.stderr)
 
+    def test_state_that_was_skipped_is_still_fetched_once_a_neighbour_has_it(self):
+        data = os.urandom(MIB)
+        self.controller.publish(data, "--wait", "all", topic="routes")
+        backup = {file: file.read_bytes() for file in self.nodes[7].data.glob("blob-*")}
+        self.restart_all(lambda node: blob_files(node)[0].unlink())
+        self.far.command("skip-gap")
+        self.nodes[7].stop()
+        for file, content in backup.items():
+            file.write_bytes(content)
+        self.nodes[7].start()
+        self.assert_gets(self.far, data)
+
     def move_to_small_disk(self, node, ballast_mib=60, retain_mib=8):
         """It has 96 MiB, of which a file takes some. Returns that file."""
         mount = node.folder / "small"
