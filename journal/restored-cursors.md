@@ -17,8 +17,9 @@ every job since the backup again. On its own disk it looks exactly like a host t
 ## What it took to be safe
 
 An old cursor skips to the present, so feigning one would skip orders. Three neighbours must agree, and the name includes the client's user id.
-A new cursor starts its version at the wall clock. From zero it would have seemed older than the one that it replaces as soon as a late neighbour spoke, and skipped a second time.
-Nothing else rests on that clock.
+
+An independent test on real daemons broke the first version twice. Two containers with one path shared a version, and the one that restarted skipped an order: each cursor now has a random id.
+And four links are enough to deliver, but not to hear three that remember, so orders ran again while two neighbours were paused: orders now wait while the silent ones could still tip the count. Two faults never cause that wait.
 
 ## What is left
 

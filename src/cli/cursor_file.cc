@@ -4,6 +4,7 @@
 
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "cli/output.h"
 #include "config/files.h"
@@ -13,6 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
+
+constexpr uint64_t kLargestExactInJson = uint64_t{1} << 53;
 
 std::string checksum_of(const Json& json) { return to_hex(sha256(as_bytes(json.dump()))); }
 
@@ -69,9 +72,8 @@ Result<CursorFile> CursorFile::open(const fs::path& file, const Owner& owner,
   Result<Fd> lock = lock_cursor(file);
   TRY(lock);
   cursor.lock_ = std::move(*lock);
-  // A new cursor is thus ahead of any that it replaces, before the node has heard its neighbours.
-  cursor.version =
-      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  std::random_device entropy;
+  cursor.id_ = std::uniform_int_distribution<uint64_t>(1, kLargestExactInJson)(entropy);
   if (fs::exists(file)) TRY(cursor.load());
   return cursor;
 }
@@ -99,7 +101,10 @@ Result<> CursorFile::load() try {
   origin_ = is_foreign ? Origin::kOfAnotherNode : Origin::kLoaded;
   if (is_foreign) return {};
   // Whoever has taken the checksum out means the cursor to stand where it does.
-  if (!checksum.empty()) version = saved_version_ = json.value("version", uint64_t{0});
+  if (!checksum.empty()) {
+    id_ = json.value("id", id_);
+    version = saved_version_ = json.value("version", version);
+  }
   for (const Json& each : json.at("after")) places[source_of(each)].passed.value = each.at("seq");
   for (const Json& each : json.at("anchors")) {
     places[source_of(each)].anchor =
@@ -129,8 +134,13 @@ Result<> CursorFile::load() try {
 }
 
 Result<> CursorFile::save() {
-  Json json{{"cluster", owner_.cluster}, {"epoch", owner_.epoch}, {"node", owner_.node},
-            {"topics", topics_},         {"version", version},    {"exclusive", exclusive}};
+  Json json{{"cluster", owner_.cluster},
+            {"epoch", owner_.epoch},
+            {"node", owner_.node},
+            {"topics", topics_},
+            {"id", id_},
+            {"version", version},
+            {"exclusive", exclusive}};
   json["after"] = json["ahead"] = json["anchors"] = json["not_begun"] = Json::array();
   NoOrdersList no_orders;
   for (const auto& [source, place] : places) {
@@ -166,7 +176,7 @@ Result<> CursorFile::save() {
 }
 
 request::RegisterCursor CursorFile::registration() const {
-  return {sha256(as_bytes(file_.native())), saved_version_};
+  return {sha256(as_bytes(file_.native())), id_, saved_version_};
 }
 
 void CursorFile::discard_restored() {

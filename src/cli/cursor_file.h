@@ -78,7 +78,7 @@ class CursorFile {
   void discard_restored();
 
   // Rises with each order that has run. The node's neighbours remember it, so an old copy shows.
-  uint64_t version = 0;
+  uint64_t version = 1;
   // A source without a place has been added since the cursor began, so all its orders are due.
   std::map<Source, Place> places;
   // The topics on which only the controller that --source names still counts.
@@ -93,6 +93,7 @@ class CursorFile {
   std::set<std::string> topics_;
   Origin origin_ = Origin::kMissing;
   std::string saved_;  // the text of the last save
+  uint64_t id_ = 0;    // random, since cursors in two containers can have the same path
   uint64_t saved_version_ = 0;
 };
 

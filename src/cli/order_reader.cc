@@ -53,7 +53,7 @@ Result<> OrderReader::renew_plan() {
   plan_.renew(std::move(description), std::exchange(has_plan_, true));
   check_version();
   for (const StreamDescription& stream : plan_.streams()) {
-    if (!checked_.contains(stream.source)) TRY(check(stream));
+    if (!checked_.contains(stream.source) && !is_in_doubt_) TRY(check(stream));
     if (checked_.contains(stream.source)) {
       plan_.catch_up(stream);
     } else if (plan_.has_any_role(stream) && reported_waiting_.insert(stream.source).second) {
@@ -63,15 +63,16 @@ Result<> OrderReader::renew_plan() {
   return {};
 }
 
-// The neighbours say what they remember before they send any entry. So the answer is final for the
-// orders that have been read by now, and for all orders of a stream that was ready before the call.
+// The neighbours say what they remember before they send any entry. So an old cursor is at least in
+// doubt by the time that an order has been read, or that a stream is ready.
 void OrderReader::check_version() {
   has_unchecked_order_ = false;
-  const uint64_t highest = client::register_cursor(options_.socket, cursor_.registration()).version;
-  if (highest <= cursor_.version) return;
-  cursor_.version = highest;
-  if (options_.from_start) return;
-  cursor_.discard_restored();
+  const auto known = client::register_cursor(options_.socket, cursor_.registration());
+  const bool is_old = known.version > cursor_.version;
+  cursor_.version = std::max(cursor_.version, known.version);
+  is_in_doubt_ = known.is_in_doubt && !options_.from_start;
+  if (options_.from_start || (!is_old && !is_in_doubt_)) return;
+  if (is_old) cursor_.discard_restored();
   queue_.drop_waiting();
   checked_.clear();
   followed_.clear();

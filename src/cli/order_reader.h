@@ -58,6 +58,7 @@ class OrderReader {
   bool has_plan_ = false;
   bool is_subscribed_ = false;
   bool has_more_ = false;
+  bool is_in_doubt_ = false;          // the cursor may be an old copy
   bool has_unchecked_order_ = false;  // taken since check_version(), which may have been too early
   std::set<Source> checked_;          // their streams are the cursor's
   std::set<Source> followed_;         // by the subscription

@@ -82,10 +82,14 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
 Session::Progress Session::handle(const request::RegisterCursor& request, Turn) {
   // With the user in the name, nobody can make another's cursor seem old, which would skip orders.
   Bytes name;
-  Writer{name}(uint32_t{user().value_or(UINT32_MAX)}, request.name);
-  const uint64_t version =
-      user() ? core_.assembly().cursor_versions().report(sha256(name), request.version) : 0;
-  return answer(reply::CursorRegistered{core_.cursors().add(request.name), version});
+  Writer{name}(uint32_t{user().value_or(UINT32_MAX)}, request.name, request.id);
+  reply::CursorRegistered reply{core_.cursors().add(request.name)};
+  if (user()) {
+    results::CursorVersions& versions = core_.assembly().cursor_versions();
+    reply.version = versions.report(sha256(name), request.version);
+    reply.is_in_doubt = versions.is_in_doubt(sha256(name));
+  }
+  return answer(reply);
 }
 
 }  // namespace toruscast

@@ -1,6 +1,7 @@
 #include "results/cursor_versions.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace toruscast::results {
 namespace {
@@ -26,9 +27,20 @@ uint64_t CursorVersions::report(const Digest& name, uint64_t version) {
   return own_.version_of(name);
 }
 
+bool CursorVersions::is_in_doubt(const Digest& name) const {
+  const size_t higher = std::ranges::count_if(neighbours_, [&](const Neighbour& each) {
+    return each.my_cursors.version_of(name) > own_.version_of(name);
+  });
+  const size_t lower = std::ranges::count_if(neighbours_, [&](const Neighbour& each) {
+    return each.is_heard && each.my_cursors.version_of(name) <= own_.version_of(name);
+  });
+  return higher > 0 && neighbours_.size() - lower > fault_budget_;
+}
+
 bool CursorVersions::receive(Port port, const CursorReport& frame) {
   if (frame.senders.size() > kMostCursors || frame.receivers.size() > kMostCursors) return false;
   Neighbour& neighbour = neighbours_[port.value];
+  neighbour.is_owed_a_report |= !std::exchange(neighbour.is_heard, true);
   for (const auto& [name, version] : frame.senders) neighbour.its_cursors.raise(name, version);
   for (const auto& [name, version] : frame.receivers) neighbour.my_cursors.raise(name, version);
   return true;
@@ -37,7 +49,7 @@ bool CursorVersions::receive(Port port, const CursorReport& frame) {
 void CursorVersions::link_up(Port port) {
   Neighbour& neighbour = neighbours_[port.value];
   neighbour.is_up = true;
-  neighbour.is_reminded = false;
+  neighbour.is_heard = neighbour.is_owed_a_report = neighbour.is_reminded = false;
   neighbour.sent_change = 0;
 }
 
@@ -45,13 +57,15 @@ void CursorVersions::send() {
   for (size_t i = 0; i < neighbours_.size(); ++i) {
     Neighbour& neighbour = neighbours_[i];
     const Port port(static_cast<uint8_t>(i));
-    const bool knows_all = neighbour.is_reminded && neighbour.sent_change == own_.last_change();
+    const bool knows_all = neighbour.is_reminded && !neighbour.is_owed_a_report &&
+                           neighbour.sent_change == own_.last_change();
     if (!neighbour.is_up || knows_all || !links_.has_room(port)) continue;
     CursorReport frame{.senders = own_.changed_after(neighbour.sent_change)};
     if (!neighbour.is_reminded) frame.receivers = neighbour.its_cursors.changed_after(0);
     neighbour.is_reminded = true;
     neighbour.sent_change = own_.last_change();
-    if (!frame.senders.empty() || !frame.receivers.empty())
+    if (std::exchange(neighbour.is_owed_a_report, false) || !frame.senders.empty() ||
+        !frame.receivers.empty())
       links_.send(port, ServiceFrame{encode_as_frame(frame)});
   }
 }

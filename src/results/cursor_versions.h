@@ -23,6 +23,8 @@ class CursorVersions {
   // Takes the version of one of this node's cursors, and returns the highest that it is known to
   // have had. The neighbours' word counts only as far as more of them agree than may be lying.
   uint64_t report(const Digest& name, uint64_t version);
+  // Some neighbours remember a higher version, and with those not yet heard they could be believed.
+  bool is_in_doubt(const Digest& name) const;
 
   bool receive(Port port, const CursorReport& frame);
   void link_up(Port port);
@@ -51,8 +53,10 @@ class CursorVersions {
     Table its_cursors;
     Table my_cursors;  // as it remembers them
     bool is_up = false;
-    bool is_reminded = false;  // of its own cursors, on this connection
-    uint64_t sent_change = 0;  // of `own_`
+    bool is_heard = false;
+    bool is_owed_a_report = false;  // even an empty one, so that it can count this node as heard
+    bool is_reminded = false;       // of its own cursors, on this connection
+    uint64_t sent_change = 0;       // of `own_`
   };
 
   Links& links_;

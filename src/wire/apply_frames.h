@@ -56,8 +56,9 @@ struct DescribeTopics {
 struct RegisterCursor {
   static constexpr uint8_t kType = 16;
   Digest name{};
+  uint64_t id = 0;
   uint64_t version = 0;  // as it is on disk
-  auto fields() { return std::tie(name, version); }
+  auto fields() { return std::tie(name, id, version); }
 };
 
 }  // namespace request
@@ -79,7 +80,8 @@ struct CursorRegistered {
   bool is_first_use = false;
   // The highest that this user's cursor of that name is known to have had.
   uint64_t version = 0;
-  auto fields() { return std::tie(is_first_use, version); }
+  bool is_in_doubt = false;  // neighbours that have yet to speak may raise it
+  auto fields() { return std::tie(is_first_use, version, is_in_doubt); }
 };
 // A subscription has sent all that it is going to send of `source` up to `seq`. The entry is the
 // node's newest, so its digest covers those messages and the one that may follow this reply.

@@ -8,7 +8,7 @@ from harness import known_issue, wait_until
 from test_orders import OrdersTest, order
 
 
-class RestoredCursor(OrdersTest):
+class BackupTest(OrdersTest):
     def setUp(self):
         super().setUp()
         self.neighbours = [self.nodes[id] for id in (2, 5, 6, 7)]
@@ -36,6 +36,8 @@ class RestoredCursor(OrdersTest):
         self.assertEqual(self.handed(), ["before", "since", "new"], "an order ran again")
         self.assertIn("source 0's orders up to seq 3 are not run", self.said.read_text())
 
+
+class RestoredCursor(BackupTest):
     def test_a_restored_host_runs_no_order_again(self):
         self.restore()
         self.node.start()
@@ -69,12 +71,37 @@ class RestoredCursor(OrdersTest):
         self.run_order("new")
         self.assertEqual(self.handed(), ["before", "since", "since", "last", "new"])
 
+    def test_another_cursor_of_the_same_path_does_not_make_this_one_old(self):
+        mine = self.cursor.read_bytes()
+        self.cursor.unlink()
+        self.assertEqual(self.apply("--from-start", "--count", "3").returncode, 0)
+        self.cursor.write_bytes(mine)
+        self.run_order("new")
+        self.assertEqual(self.handed()[5:], ["last"])
+
     @known_issue("an order ran again")
     def test_a_restored_host_whose_neighbours_have_restarted_meanwhile(self):
         self.restore()
         stop(self.neighbours)
         start([*self.neighbours, self.node])
         self.start_apply()
+        self.assert_nothing_runs_again()
+
+
+class BesideSilentNeighbours(BackupTest):
+    SHAPE = "3x3x3"
+
+    def test_orders_wait_until_enough_neighbours_have_spoken(self):
+        self.restore()
+        restarted, paused = self.neighbours[:2], self.neighbours[2:]
+        stop(restarted)
+        start(restarted)
+        send_signal(paused, signal.SIGSTOP)
+        self.node.start()
+        self.node.wait_delivered(0, 3)
+        self.start_apply()
+        wait_until(lambda: "waiting" in self.said.read_text() or len(self.handed()) > 2, "it has looked")
+        send_signal(paused, signal.SIGCONT)
         self.assert_nothing_runs_again()
 
 

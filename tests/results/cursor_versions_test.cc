@@ -29,6 +29,16 @@ TEST_F(CursorVersionsTest, ThreeNeighboursAreBelieved) {
   EXPECT_EQ(versions.report(name, 5), 9U);
 }
 
+TEST_F(CursorVersionsTest, ALiarAndADeadNeighbourCauseNoDoubt) {
+  remembers(0, UINT64_MAX);
+  versions.report(name, 5);
+  for (uint8_t port = 1; port < 5; ++port) {
+    EXPECT_TRUE(versions.is_in_doubt(name));
+    remembers(port, 5);
+  }
+  EXPECT_FALSE(versions.is_in_doubt(name));
+}
+
 TEST_F(CursorVersionsTest, TheCursorThatChangedLongestAgoMakesRoom) {
   versions.report(name, 5);
   for (int i = 0; i < 256; ++i) versions.report(Digest{2, static_cast<uint8_t>(i)}, 7);
