@@ -3,6 +3,9 @@
 namespace toruscast {
 namespace {
 
+// A neighbour that keeps up moves its window at least once in this many entries.
+constexpr uint64_t kCatchingUpEntries = kWindowEntries / 4;
+
 ShortestPathLinks links_at(const Settings& settings, NodeId root, AxisOrder order) {
   return shortest_path_links(settings.shape, root, settings.self, order);
 }
@@ -20,8 +23,9 @@ std::vector<uint32_t> places_in_first_tree(const Shape& shape, NodeId root) {
 
 }  // namespace
 
-MacTree::MacTree(Context& context, const Controller& controller)
+MacTree::MacTree(Context& context, const Controller& controller, const Relay& relay)
     : context_(context),
+      relay_(relay),
       source_(controller.source),
       links_{links_at(context.settings, controller.node, AxisOrder::kForward),
              links_at(context.settings, controller.node, AxisOrder::kReversed)} {
@@ -61,12 +65,22 @@ void MacTree::send(Index index, ByteSpan macs) {
   pass_on({source_, index, reordered, 1});
 }
 
+// Such a neighbour is short of bandwidth, checks one signature for many entries, and would pass
+// the MACs on late.
+bool MacTree::is_catching_up(Port port) const {
+  const ChildProgress& child = relay_.child(port);
+  // A controller's own neighbours never want shards, since they get its entries whole.
+  const bool is_controller = !links_[0].parent;
+  return !is_controller && child.is_open() && !child.wants_shards() &&
+         child.next() + kCatchingUpEntries < context_.store.next(source_);
+}
+
 void MacTree::pass_on(const SealMacs& frame) {
   size_t offset = sizeof(SealMac);
   for (const auto& [port, nodes] : links_[frame.tree].children) {
     const ByteSpan theirs = frame.macs.subspan(offset, nodes * sizeof(SealMac));
     offset += theirs.size();
-    if (context_.can_send(port))
+    if (context_.can_send(port) && !is_catching_up(port))
       context_.links.send(port, SealMacs{source_, frame.index, theirs, frame.tree});
   }
 }

@@ -3,6 +3,7 @@
 
 #include "base/limits.h"
 #include "broadcast/context.h"
+#include "broadcast/relay.h"
 #include "torus/shortest_paths.h"
 
 namespace toruscast {
@@ -12,7 +13,8 @@ namespace toruscast {
 // that has a good MAC from neither tree checks the signature.
 class MacTree {
  public:
-  MacTree(Context& context, const Controller& controller);
+  // The children's windows in `relay` tell how far each neighbour has decided.
+  MacTree(Context& context, const Controller& controller, const Relay& relay);
 
   // `next` is the stream's first undecided entry.
   void receive(Port port, const SealMacs& frame, Index next);
@@ -27,8 +29,10 @@ class MacTree {
 
  private:
   void pass_on(const SealMacs& frame);
+  bool is_catching_up(Port port) const;
 
   Context& context_;
+  const Relay& relay_;
   const Source source_;
   const std::array<ShortestPathLinks, kMacTrees> links_;
   std::array<Index, kMacTrees> last_;  // the highest that has been passed on

@@ -20,7 +20,7 @@ Stream::Stream(Context& context, const Controller& controller, Agenda::Item& age
       pull_server_(context, source()),
       heads_(context.settings),
       gaps_(context, controller, own_, heads_),
-      macs_(context, controller),
+      macs_(context, controller, own_.relay()),
       puller_(context, source(), own_, spares_),
       backfill_(context, source(), routes(), is_own()) {
   for (Port port : context.ports) own_.set_open(port, true);
