@@ -54,11 +54,12 @@ class Proposer {
   Time step(Time now);
 
   Source source() const { return stream_.source(); }
-  // The last message that is in its own log, and that outlasts two power cuts without it.
+  // The last message that is in its own log, and that outlasts two power cuts without it. A
+  // recovery that finds the epoch ended never finishes, but the trees have then decided that end.
   Seq acknowledgeable() const {
     return replicator_
                ? std::min(replicator_->durably_committed(), context_.store.delivered(source()))
-               : Seq();
+               : std::min(end_of_epoch().value_or(Seq()), context_.store.delivered(source()));
   }
   bool is_restarting() const { return !check_.may_publish(); }
   bool is_forked() const {
