@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/beat.h"
 #include "torus/shape.h"
 #include "wire/authenticator.h"
 #include "wire/erasure_coder.h"
@@ -160,6 +161,7 @@ struct Settings {
   Incarnation first_incarnation{1};
   uint64_t nonce = 0;                         // random, and new at every start
   std::function<void(const Entry&)> on_seal;  // if set, it is shown each entry that is proposed
+  std::optional<Beat> beat;                   // without one, each node keeps its own phases
 
   // A node that has heard of any other source has an old config.
   bool knows_of(Source source) const {

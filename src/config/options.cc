@@ -237,6 +237,7 @@ Result<Settings> make_settings(const Config& config) {
   settings.first_incarnation =
       Incarnation(std::chrono::system_clock::now().time_since_epoch() / 1ms);
   settings.nonce = random_number();
+  settings.beat = Beat::of_this_machine();
   settings.forgotten = config.forgotten;
   const Result<NodeKeyBytes> secret =
       read_secret_key(config.node_key_file).and_then(parse_node_key);

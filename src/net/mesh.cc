@@ -3,6 +3,7 @@
 #include <list>
 #include <random>
 
+#include "base/beat.h"
 #include "net/channel.h"
 #include "net/doorbell.h"
 #include "net/link_report.h"
@@ -16,6 +17,8 @@ namespace {
 // Patience is counted in ticks, not read off the clock. A pause of this process, however long, is
 // then one tick, and is not blamed on its neighbours.
 constexpr Duration kTick = 1s;
+// A tick that was late, or off the beat, is not followed by an early one.
+constexpr Duration kLeastTick = kTick * 3 / 4;
 constexpr int kSilenceTicks = 5;
 constexpr int kConnectTicks = 2;
 
@@ -346,7 +349,7 @@ class TlsMesh final : public Mesh {
 
   // All links share one tick, so an idle node sets one timer a second.
   void tick() {
-    next_tick_ = now_ + kTick;
+    next_tick_ = beat_.next_after(now_ + kLeastTick);
     pending_.tick();
     for (Link& link : links_) link.report.tick(now_);
     for (Connection& connection : connections_) {
@@ -392,6 +395,7 @@ class TlsMesh final : public Mesh {
   PendingConnections pending_;
   RateLimit strangers_handshakes_{200ms, 8};
   Time now_ = std::chrono::steady_clock::now();  // as of the last step
+  const Beat beat_ = Beat::of_this_machine();
   Time next_tick_;
   std::minstd_rand random_{std::random_device()()};
 };

@@ -1,6 +1,14 @@
 #include "quorum/issuer.h"
 
 namespace toruscast::quorum {
+namespace {
+
+// To change its phase costs a sentinel one statement, so it waits for this many heartbeats.
+constexpr int64_t kHeartbeatsUntilIdle = 3;
+// A statement that comes this soon after the beat counts as on it.
+constexpr Duration kOnTheBeat = 20ms;
+
+}  // namespace
 
 Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
                Gossip& gossip, uint64_t era, bool has_lost_disk, Time now)
@@ -8,6 +16,7 @@ Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Qu
       store_(store),
       quorum_(quorum),
       gossip_(gossip),
+      settings_(settings),
       started_(now),
       table_(table_hash(settings)),
       secrets_(settings, "heartbeats"),
@@ -95,12 +104,21 @@ Time Issuer::step(Time now) {
 
   refresh_all(now);
   const int64_t count = (now - issued_at_) / kHeartbeatInterval;
-  if (must_speak_ || count > kHeartbeatsPerStatement) {
+  const bool changes_phase = (next_heartbeat_ - issued_at_) % kHeartbeatInterval != 0s;
+  const std::optional<Beat>& beat = settings_.beat;
+  if (must_speak_ || changes_phase || count > kHeartbeatsPerStatement) {
+    const bool is_busy = must_speak_ && count == 1;
     issue(now);
+    // Busy sentinels take turns, or each node would check all their signatures in one step.
+    if (is_busy && beat && beat->since_last(now) < kOnTheBeat)
+      next_heartbeat_ -= kHeartbeatInterval * self_ / std::ssize(settings_.sentinels);
   } else {
     gossip_.publish({self_, version_, static_cast<uint8_t>(count),
                      hash_repeatedly(chain_seed_, kHeartbeatsPerStatement - count)});
     next_heartbeat_ = issued_at_ + (count + 1) * kHeartbeatInterval;
+    // Idle sentinels speak together, so that a node wakes once for all of them.
+    if (count >= kHeartbeatsUntilIdle && beat && beat->since_last(issued_at_) >= kOnTheBeat)
+      next_heartbeat_ = std::min(next_heartbeat_, beat->next_after(now));
   }
   return next_heartbeat_;
 }

@@ -55,6 +55,7 @@ class Issuer {
   Store& store_;
   const Quorum& quorum_;
   Gossip& gossip_;
+  const Settings& settings_;
   const Time started_;
   Time last_loss_ = started_;
   const ShortDigest table_;

@@ -37,6 +37,50 @@ TEST_F(Spread, AnIdleNodeGetsOneFrameASecondAndOneSignatureAMinuteFromEachSentin
   EXPECT_LE(signature_checks() - checks, sentinels.size() * nodes.size());
 }
 
+class SpreadOnABeat : public Spread {
+ protected:
+  SpreadOnABeat() {
+    for (Node& node : nodes) node.settings.beat = beat;
+  }
+
+  // For each tenth of a second after the next beat, by how much a count grows in it.
+  std::vector<uint64_t> by_tenths(const std::function<uint64_t()>& count) {
+    run_for(beat.next_after(now + 1ms) - 1ms - now);
+    std::vector<uint64_t> growth(10);
+    for (uint64_t& each : growth) {
+      const uint64_t before = count();
+      run_for(100ms);
+      each = count() - before;
+    }
+    return growth;
+  }
+
+  const Beat beat{now + 370ms};
+};
+
+TEST_F(SpreadOnABeat, IdleSentinelsMoveToItWithOneStatementAndAgeNoNode) {
+  const uint64_t checks = signature_checks();
+  EXPECT_LT(worst_age_during(20s), kHeartbeatInterval + 100ms);
+  EXPECT_LE(signature_checks() - checks, sentinels.size() * nodes.size());
+  const std::vector<uint64_t> frames = by_tenths([this] { return frames_sent; });
+  EXPECT_GT(frames.front(), 0u);
+  EXPECT_EQ(std::ranges::count(frames, 0u), 9);
+}
+
+TEST_F(SpreadOnABeat, BusySentinelsTakeTurns) {
+  run_for(10s);
+  EntryPtr last;
+  const auto log_and_count = [&] {
+    log_everywhere(last = entry_after(last, "", /*is_awaited=*/false));
+    return signature_checks();
+  };
+  by_tenths(log_and_count);
+  by_tenths(log_and_count);
+  const std::vector<uint64_t> checks = by_tenths(log_and_count);
+  EXPECT_GT(std::ranges::min(checks), 0u);
+  EXPECT_LE(std::ranges::max(checks), 2 * nodes.size());
+}
+
 TEST_F(Spread, TheAllowanceForDriftNeverAgesANode) {
   run_for(20min);
   EXPECT_LT(worst_age_during(3s), kOverdueAfter);
