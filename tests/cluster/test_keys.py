@@ -248,6 +248,18 @@ class Apply(Small):
         self.wait_applied({"b": b"2"})
         wait_until(lambda: self.outcome(self.seq).outcome == "succeeded", "the transaction has succeeded")
 
+    def test_one_that_falls_behind_by_more_deletions_than_the_node_remembers_misses_none(self):
+        applier = self.apply(self.node, "--deletions")
+        self.assertEqual(self.outcome(self.transact({"a": b"1", "b": b"2"})).outcome, "succeeded")
+        applier.send_signal(signal.SIGSTOP)
+        self.transact(delete="a")
+        for batch in range(8):
+            self.transact(delete=[f"{batch}/{key}".ljust(800) for key in range(64)])
+        self.node.wait_delivered(0, self.seq)
+        applier.send_signal(signal.SIGCONT)
+        self.wait_applied({"b": b"2"})
+        self.assertEqual(self.runs(), ["state a", "state b", "deleted a"])
+
     def test_the_deletion_of_a_rival_hands_over_the_other_value(self):
         self.apply(self.node, "--deletions")
         self.transact({"a": b"first"})
@@ -319,6 +331,14 @@ class Faults(Keys, StateCluster):
             self.transact({"a": b"", "b": b""}, "7")
         self.transact({"a": b"", "b": b""}, ["7", "8"])
         self.assertEqual(set(self.table(self.nodes[13])), {*map(str, range(4096)), "a", "b"} - {"7", "8"})
+
+    def test_a_deleted_large_value_frees_its_room(self):
+        self.seq = self.nodes[0].publish(os.urandom(300_000), topic="routes", key="large")["seq"]
+        node = self.nodes[13]
+        self.assertEqual(len(self.table(node)["large"]), 300_000)
+        self.transact(delete="large")
+        self.outlast_retention([node])
+        wait_until(lambda: not list(node.data.glob("blob-*")), "its files are gone")
 
     def test_keys_that_go_with_their_topic_are_not_handed_over_as_deleted(self):
         self.apply(self.nodes[13], "--deletions")

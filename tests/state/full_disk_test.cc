@@ -107,6 +107,22 @@ TEST(SmallDisk, DoesNotFillWhileNewValuesHoldBackTheTrim) {
   for (int i = 0; i < 500; i += 50) EXPECT_EQ(node.get(std::to_string(i)), std::to_string(i));
 }
 
+TEST(SmallDisk, DoesNotFillWhileDeletionsHoldBackTheTrim) {
+  Author author;
+  Holder node;
+  node.disk.set_capacity(384 * KiB);
+  node.open();
+  for (int i = 0; i < 500; ++i) {
+    const std::string key = std::to_string(i / 50);
+    const Result<> taken = offer(node, author.publish("launch", "", kFiller));
+    ASSERT_TRUE(taken) << taken.error();
+    if (i % 50 > 0 && i % 50 < 30) continue;
+    ASSERT_TRUE(offer(node, author.publish("routes", key, "", {.is_deletion = i % 50 > 0})));
+  }
+  node.open();
+  EXPECT_TRUE(node.table().rows().empty());
+}
+
 TEST(SmallDisk, ARoomyDiskNeverWaitsForState) {
   Author author;
   Holder node;
