@@ -53,6 +53,8 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
     keeper_->expect_trimming();  // even without limits, a start does not read all of the log
     return keeper_->keep_from(source);
   };
+  if (large_values_)
+    options.show_from = std::bind_front(&LargeValues::first_lacking, large_values_.get());
   options.settled = [this](Source source) {
     return quorum_ ? quorum_->settled_anywhere(source) : Index();
   };

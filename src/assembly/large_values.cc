@@ -9,6 +9,8 @@ void LargeValues::note_message(const blobs::BlobId& id, Index index, Seq seq,
   const auto controller = std::ranges::find(settings_.controllers, id.source, &Controller::source);
   const bool is_revoked = controller == settings_.controllers.end() || index <= controller->fence();
   store_.note_message(id, seq, key, is_revoked);
+  if (blobs::Blob* blob = store_.find(id); blob && blob->first_seq == seq)
+    blob->first_index = index;
 }
 
 void LargeValues::note_entry(const Entry& entry) {
@@ -93,6 +95,16 @@ SeqRange LargeValues::held_around(Source source, Seq seq) {
     }
   }
   return {last, last - std::min(last, before)};
+}
+
+std::optional<Index> LargeValues::first_lacking(Source source) const {
+  std::optional<Index> first;
+  for (const blobs::BlobId& id : store_.pending()) {
+    const blobs::Blob& blob = store_.blobs().at(id);
+    if (id.source == source && blob.is_lacking())
+      first = std::min(blob.first_index, first.value_or(blob.first_index));
+  }
+  return first;
 }
 
 // A stalled blob does not count, or a compromised controller could keep every node from being

@@ -28,6 +28,8 @@ class LargeValues final : private blobs::BlobHost {
 
   // The log's held_around(), without the messages whose blobs are not here.
   SeqRange held_around(Source source, Seq seq);
+  // The first entry that names a blob which is not here. Only the log tells a start of that blob.
+  std::optional<Index> first_lacking(Source source) const;
   // A node that is fetching blobs which it has missed is catching up.
   void add_to(Status& status) const;
   // What the log is to take for the disk's free bytes, if it is to make room.

@@ -56,6 +56,7 @@ struct Blob {
   // Of the messages that name it; 0 if none does.
   Seq first_seq;
   Seq last_seq;
+  Index first_index;  // of the entry with `first_seq`
   std::vector<Key> keys;
   Time used_at;  // when it was last named, stored, or tried in vain
   // Why the disk cannot take it, if the last try has shown that.

@@ -56,6 +56,8 @@ struct LogOptions {
   std::function<void(const Entry&)> on_append;
   // Retention leaves this entry of the source and all after it, and the next start shows them.
   std::function<Index(Source)> keep_from;
+  // The next start also shows this entry and all after it, unless retention has taken them.
+  std::function<std::optional<Index>(Source)> show_from;
   // How far the source is known to be settled. Retention writes later entries again, up to a share
   // of the log for each source in `rates`. Without it, all entries count as settled.
   std::function<Index(Source)> settled;

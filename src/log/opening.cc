@@ -68,9 +68,15 @@ void SegmentedLog::add_summary(SegmentHeader& header) {
 // A start shows nobody the entries of a segment that it does not scan. To the publish ids and the
 // current state that is the same as trimming it, so it is allowed on the same terms.
 void SegmentedLog::advance_scan_from() {
-  if (const size_t count = dispensable(retention_.before_scanned_end(segments_))) {
-    scan_from_ = std::max(scan_from_, segments_[count - 1].number + 1);
+  size_t count = dispensable(retention_.before_scanned_end(segments_));
+  for (const auto& [source, stream] : streams_) {
+    const auto shown = options_.show_from ? options_.show_from(source) : std::nullopt;
+    while (shown && count > 0 &&
+           stream.held().highest_in_segments_before(segments_[count - 1].number + 1) >= *shown) {
+      --count;
+    }
   }
+  if (count > 0) scan_from_ = std::max(scan_from_, segments_[count - 1].number + 1);
 }
 
 Checkpoint SegmentedLog::checkpoint() const {

@@ -340,6 +340,18 @@ class Disks(ValueCluster):
         self.assertIn(b"0:2 routes", done.stdout)
         self.assertIn(b"0:1: this node no longer keeps the value", done.stderr)
 
+    def test_a_restart_does_not_make_a_node_forget_that_it_lacks_an_old_value(self):
+        value = os.urandom(MIB)
+        self.controller.publish(value, "--id", "old", "--wait", "all")
+        self.restart_all(lambda node: (blob_files(node)[0].unlink(), configure(node, log={"segment_bytes": 4 * MIB})))
+        self.far.wait_delivered(0, self.controller.publish_lines([message_line(os.urandom(65536))] * 1400)[-1]["seq"])
+        self.far.stop()
+        self.far.start()
+        self.far.wait_ready()
+        done = self.controller.try_command("publish", "--topic", "launch", "--key", "k", "--wait", "[8]", input=b"new")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertEqual(self.far.status()["large_values"]["lacking"], 1)
+
     def test_state_that_was_skipped_is_still_fetched_once_a_neighbour_has_it(self):
         data = os.urandom(MIB)
         self.controller.publish(data, "--wait", "all", topic="routes")
