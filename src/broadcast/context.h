@@ -8,6 +8,7 @@
 #include "broadcast/read_budget.h"
 #include "broadcast/round_trips.h"
 #include "broadcast/settings.h"
+#include "broadcast/shard_pool.h"
 #include "broadcast/status.h"
 #include "broadcast/store.h"
 #include "wire/erasure_coder.h"
@@ -56,6 +57,7 @@ struct Context {
   LinkScheduler links;
   const Quorum* quorum = nullptr;  // set before the first step
   const ErasureCoder coder;
+  ShardPool shards;
   RoundTrips round_trips{*this};
   // How long each neighbour has lately taken to answer a pull, for any source.
   std::array<Duration, kMaxLinks> pull_times{};  // by port

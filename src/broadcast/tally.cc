@@ -18,18 +18,15 @@ auto place_of(auto& votes, Index index, Tree tree = {}) {
   });
 }
 
-std::unique_ptr<uint8_t[]> keep(ByteSpan shard) {
-  if (shard.empty()) return nullptr;
-  auto data = std::make_unique_for_overwrite<uint8_t[]>(shard.size());
-  copy_bytes(shard, data.get());
-  return data;
-}
-
 }  // namespace
 
 // planted: majority-of-three
-Tally::Tally(size_t trees, size_t lane_bytes, Index next)
-    : next_(next), lane_bytes_(lane_bytes), majority_(trees / 2 + 1) {}
+Tally::Tally(size_t trees, size_t lane_bytes, Index next, ShardPool& pool, size_t fixed_bytes)
+    : pool_(pool),
+      next_(next),
+      lane_bytes_(lane_bytes),
+      majority_(trees / 2 + 1),
+      fixed_places_(fixed_bytes / sizeof(Vote)) {}
 
 void Tally::advance(Index next) {
   INVARIANT(next >= next_);
@@ -66,7 +63,7 @@ void Tally::uncount(const Vote& vote) {
 }
 
 void Tally::release_places() {
-  if (votes_.capacity() > kPlacesPerVote * votes_.size() + kFixedBytes / sizeof(Vote)) {
+  if (votes_.capacity() > kPlacesPerVote * votes_.size() + fixed_places_) {
     votes_.shrink_to_fit();
   }
 }
@@ -95,8 +92,8 @@ Tally::Verdict Tally::add(Tree tree, const Copy& copy, const ErasureCoder& coder
   } else {
     place = votes_.emplace(place);
   }
-  *place = {copy.index,  copy.digest, keep(copy.shard), copy.entry_bytes,
-            shard_bytes, tree,        certified,        /*proven=*/false};
+  *place = {copy.index, copy.digest, pool_.keep(copy.shard), copy.entry_bytes, shard_bytes,
+            tree,       certified,   /*proven=*/false};
   lane.bytes += lane_cost(shard_bytes);
   lane.newest = std::max(lane.newest, copy.index);
   news_ = news_ || copy.index == next_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "broadcast/shard_pool.h"
 #include "wire/erasure_coder.h"
 #include "wire/frames.h"
 
@@ -18,7 +19,7 @@ class Tally {
   struct Vote {
     Index index;
     Digest digest;
-    std::unique_ptr<uint8_t[]> shard_data;  // null for a bare vote
+    ShardPool::Handle shard_data;  // null for a bare vote
     uint32_t entry_bytes;
     uint32_t shard_bytes;  // even for a bare vote, which keeps room for its shard
     Tree tree;
@@ -28,7 +29,7 @@ class Tally {
     ByteSpan shard() const { return {shard_data.get(), shard_data ? shard_bytes : 0}; }
   };
 
-  // What a tally may take beyond bytes(), however few votes it holds.
+  // What the tally of a source's own trees may take beyond bytes(), however few votes it holds.
   static constexpr size_t kFixedBytes = 32 * sizeof(Vote);
 
   enum class Verdict {
@@ -39,7 +40,8 @@ class Tally {
     kRefused,     // beyond the window or the lane's budget, or a shard of the wrong size
   };
 
-  Tally(size_t trees, size_t lane_bytes, Index next);
+  Tally(size_t trees, size_t lane_bytes, Index next, ShardPool& pool,
+        size_t fixed_bytes = kFixedBytes);
 
   // The lowest undecided index.
   Index next() const { return next_; }
@@ -109,11 +111,13 @@ class Tally {
   void uncount(const Vote& vote);
   void release_places();
 
+  ShardPool& pool_;
   // By index, and then by tree. So all that decides an entry is side by side, and at the front.
   std::vector<Vote> votes_;
   Index next_;
   size_t lane_bytes_;
   size_t majority_;
+  size_t fixed_places_;
   TreeSet suspects_;
   bool narrowed_ = false;  // ever, so that a parent may not have heard yet
   bool news_ = false;      // about next_

@@ -8,7 +8,8 @@ TreeFamily::TreeFamily(Context& context, Source source, Family family, NodeId ro
       source_(source),
       id_(family),
       routes_(routes_at(context.settings.shape, root, context.settings.self)),
-      tally_(context.ports.size(), lane_bytes, context.store.next(source)),
+      tally_(context.ports.size(), lane_bytes, context.store.next(source), context.shards,
+             family == kOwnFamily ? Tally::kFixedBytes : 0),
       relay_(context, source, family, root, routes_) {}
 
 void TreeFamily::set_open(Port port, bool open) {

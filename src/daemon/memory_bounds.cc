@@ -95,7 +95,8 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
 
   return {
       {"the program", kProgramBytes},
-      {"the tallies", settings.tally_bytes + kSpareReserveBytes + families * Tally::kFixedBytes},
+      {"the tallies", settings.tally_bytes + kSpareReserveBytes + sources * Tally::kFixedBytes +
+                          ShardPool::kMostBytes},
       {"the children's cursors", families * links * ChildProgress::kMostBytes +
                                      sources * links * kMaxPulls * sizeof(PullServer::Wanted)},
       {"MACs and their keys", sources * kWindowEntries / 2 * sizeof(ReceivedMacs) +

@@ -31,7 +31,8 @@ struct TallyTest : testing::Test {
   }
 
   ErasureCoder coder{6};
-  Tally tally{6, kLaneBytes, Index{1}};
+  ShardPool pool;
+  Tally tally{6, kLaneBytes, Index{1}, pool};
   Bytes scratch;
   unsigned inventions = 0;
   EntryPtr truth = SampleStream().next(1000);
@@ -84,6 +85,8 @@ TEST_F(TallyTest, ASprayFillsOnlyItsOwnLane) {
 // The smallest votes cost the most beside their shards, and so does a tally that has been fuller.
 TEST_F(TallyTest, TakesNoMoreMemoryThanItsLanesAreChargedFor) {
   constexpr size_t kKeptByMalloc = 16 * KiB;  // freed blocks that it still counts as in use
+  std::vector<ShardPool::Handle> pins(ShardPool::kBlocks);  // so that every shard is on the heap
+  for (auto& pin : pins) pin = pool.keep(Bytes(ShardPool::kBlockBytes - sizeof(void*)));
   const size_t before = mallinfo2().uordblks + mallinfo2().hblkhd;
   const auto taken = [&] { return mallinfo2().uordblks + mallinfo2().hblkhd - before; };
   tally.set_lane_bytes(kMaxLaneBytes);
