@@ -22,10 +22,6 @@ void ChildProgress::move_window(const Window& window) {
   rewind(next_);
 }
 
-bool ChildProgress::has_room() const {
-  return sent_.size() < kWindowEntries && sent_bytes_ + cursor_bytes_ <= lane_bytes_;
-}
-
 bool ChildProgress::has_room_for(size_t shard_bytes) {
   cursor_bytes_ = lane_cost(shard_bytes);
   return has_room();

@@ -29,7 +29,9 @@ class ChildProgress {
   // The copy at cursor() had been sent before the child closed its window.
   bool is_repeating() const { return cursor() < closed_at_; }
   // Whether the copy at cursor() fits, as far as its size is known.
-  bool has_room() const;
+  bool has_room() const {
+    return sent_.size() < kWindowEntries && sent_bytes_ + cursor_bytes_ <= lane_bytes_;
+  }
   // Remembers the size, so that the copy is not read again only to find that it does not fit.
   bool has_room_for(size_t shard_bytes);
   // The copy at cursor(), or an outdated one, has been sent. A bare vote takes the same room as a

@@ -19,24 +19,19 @@ Relay::Relay(Context& context, Source source, Family family, NodeId root, const 
       at_root_(root == context.settings.self),
       root_port_(context.settings.port_to(root)) {
   undecided_.fill(RateLimit::per_second(kRelayBytesPerS, kRelayBurstBytes));
+  for (Port port : context.ports) ports_by_tree_[routes.out[port.value].value] |= 1U << port.value;
 }
 
 void Relay::outdate(Tree tree, Index index) {
-  for (Port port : context_.ports) {
-    if (routes_.out[port.value] == tree) child(port).outdate(index);
-  }
+  for_each_child(tree, [=](ChildProgress& progress) { progress.outdate(index); });
 }
 
 void Relay::offer_shard(Tree tree, Index index) {
-  for (Port port : context_.ports) {
-    if (routes_.out[port.value] == tree) child(port).offer_shard(index);
-  }
+  for_each_child(tree, [=](ChildProgress& progress) { progress.offer_shard(index); });
 }
 
 void Relay::retract(Tree tree, Index from) {
-  for (Port port : context_.ports) {
-    if (routes_.out[port.value] == tree) child(port).retract(from);
-  }
+  for_each_child(tree, [=](ChildProgress& progress) { progress.retract(from); });
 }
 
 void Relay::earn(const Entry& decided) {
@@ -58,16 +53,6 @@ bool Relay::can_afford(Port port, const Tally& tally) {
   if (index >= tally.next()) return context_.can_afford(undecided_[port.value]);
   const bool would_read = index < progress.cursor() || progress.has_room();
   return !would_read || context_.may_read_for(port, source_, index);
-}
-
-bool Relay::has_next(Port port, const Tally& tally) const {
-  const ChildProgress& progress = child(port);
-  if (progress.owes_retraction()) return true;
-  const Index cursor = progress.cursor();
-  return progress.is_open() &&
-         (progress.due() < cursor ||
-          (progress.has_room() &&
-           (cursor < tally.next() || tally.find(routes_.out[port.value], cursor))));
 }
 
 Sending Relay::send_next(Port port, const Tally& tally) {

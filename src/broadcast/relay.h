@@ -1,6 +1,8 @@
 // Passing one source's stream on to the children in one family of trees.
 #pragma once
 
+#include <bit>
+
 #include "broadcast/child_progress.h"
 #include "broadcast/context.h"
 #include "broadcast/tally.h"
@@ -43,10 +45,20 @@ class Relay {
   void earn(const Entry& decided);
 
   // As in Flow.
-  bool has_next(Port port, const Tally& tally) const;
+  bool has_next(Port port, const Tally& tally) const {
+    const ChildProgress& progress = child(port);
+    if (progress.owes_retraction()) return true;
+    const Index cursor = progress.cursor();
+    const bool has_more = cursor < tally.next() || cursor <= tally.newest(routes_.out[port.value]);
+    return progress.is_open() && (progress.due() < cursor || (has_more && progress.has_room()));
+  }
   Sending send_next(Port port, const Tally& tally);
 
  private:
+  void for_each_child(Tree tree, const auto& visit) {
+    for (unsigned ports = ports_by_tree_[tree.value]; ports != 0; ports &= ports - 1)
+      visit(children_[std::countr_zero(ports)]);
+  }
   bool can_afford(Port port, const Tally& tally);
   bool may_pass_on(Tree tree, const Tally::Vote& vote, const Tally& tally) const;
   ByteSpan shard_for(const Tally::Vote& vote);
@@ -56,8 +68,9 @@ class Relay {
   Context& context_;
   Source source_;
   Family family_;
-  const Routes& routes_;
-  std::array<ChildProgress, kMaxLinks> children_;  // by port
+  const Routes routes_;
+  std::array<uint8_t, kMaxLinks> ports_by_tree_{};  // a bit for each child in that tree
+  std::array<ChildProgress, kMaxLinks> children_;   // by port
   // Limits the undecided copies forwarded on each port. Without it, a Byzantine ancestor could make
   // this node forward replacements without end.
   std::array<RateLimit, kMaxLinks> undecided_;

@@ -127,6 +127,7 @@ ErasureCoder::Rebuilt ErasureCoder::rebuild(const Digest& digest, size_t entry_b
     silent[row] = rows[row].empty();
     suspect[row] = suspects[tree.value];
   }
+  if (trees_ - silent.count() < majority_) return {};
 
   for (bool with_suspects : {false, true}) {
     for (const Decoder& decoder : code_.decoders) {
