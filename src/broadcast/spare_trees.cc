@@ -41,7 +41,9 @@ void SpareTrees::activate(SpareFamily& spare) {
 bool SpareTrees::receive(Port port, const Copy& copy) {
   ++context_.port_status[port.value].spare_copies;
   SpareFamily* spare = find(port, copy.family);
-  return spare && spare->trees().receive(port, copy);
+  if (spare == nullptr) return false;
+  const bool has_moved = spare->trees().relay().child(port).advance(copy.window_start);
+  return spare->trees().receive(port, copy) || has_moved;
 }
 
 void SpareTrees::receive(Port port, const Retract& retract) {

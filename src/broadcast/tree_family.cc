@@ -105,6 +105,16 @@ void TreeFamily::pass_gap(Index next) {
   tally_.advance(next);
 }
 
+Sending TreeFamily::send_next(Port port) {
+  const Sending outcome = relay_.send_next(port, tally_);
+  Parent& parent = parents_[port.value];
+  if (relay_.told_start(port) > parent.known_start) {
+    parent.known_start = relay_.told_start(port);
+    parent.decided_bytes = decided_bytes_;
+  }
+  return outcome;
+}
+
 // The decided bytes that a parent need not hear of yet. What is left of the lane must hold the
 // largest shard.
 size_t TreeFamily::unreported_limit() const {
@@ -131,9 +141,11 @@ bool TreeFamily::owes_window(Port port, bool urgent, Index overdue) const {
     return true;
   }
   if (told.next == window.next) return false;
+  if (urgent || parent.is_waiting) return true;
+  if (parent.known_start == window.next) return false;
   const ChildProgress& child = relay_.child(port);
-  return urgent || parent.is_waiting || (child.is_pulling() && child.next() < window.next) ||
-         window.next - told.next >= kWindowEntries / 4 ||
+  return (child.is_pulling() && child.next() < window.next) ||
+         window.next - parent.known_start >= kWindowEntries / 4 ||
          decided_bytes_ - parent.decided_bytes >= unreported_limit();
 }
 
@@ -144,6 +156,7 @@ void TreeFamily::send_window(Port port, Index overdue) {
   }
   if (!parent.open) return;
   context_.links.send(port, parent.told = window_for(port, overdue));
+  parent.known_start = tally_.next();
   parent.decided_bytes = decided_bytes_;
   parent.is_waiting = false;
 }

@@ -57,12 +57,13 @@ class TreeFamily {
   Index reported_next(Port port) const { return parents_[port.value].told.next; }
 
   bool has_next(Port port) const { return relay_.has_next(port, tally_); }
-  Sending send_next(Port port) { return relay_.send_next(port, tally_); }
+  Sending send_next(Port port);
 
  private:
   struct Parent {
     Window told{};
-    uint64_t decided_bytes = 0;  // at the time of `told`
+    Index known_start;           // from `told`, or from a later copy
+    uint64_t decided_bytes = 0;  // at that time
     bool open = false;
     bool is_waiting = false;  // for any news of the window
     bool must_start_over = false;
