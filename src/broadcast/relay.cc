@@ -1,3 +1,4 @@
+#include "base/trial.h"
 #include "broadcast/relay.h"
 
 namespace toruscast {
@@ -104,7 +105,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
     if (index == child(port).cursor() && !child(port).has_room_for(shard_bytes)) return false;
     if (!child(port).holds(index)) {
       Copy copy = make_copy();
-      copy.window_start = told_starts_[port.value] = tally.next();
+      if (!TRIAL("NO_POSITION")) copy.window_start = told_starts_[port.value] = tally.next();
       context_.links.send(port, copy);
     }
     if (index >= tally.next())

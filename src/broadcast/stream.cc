@@ -1,3 +1,4 @@
+#include "base/trial.h"
 #include "broadcast/stream.h"
 
 #include <algorithm>
@@ -42,7 +43,7 @@ void Stream::link_down(Port port) {
 
 // At the first frame that will make for a step.
 void Stream::prefetch() const {
-  if (agenda_.need() != Agenda::Need::kNothing) return;
+  if (TRIAL("NO_PREFETCH") || agenda_.need() != Agenda::Need::kNothing) return;
   toruscast::prefetch(this, &heads_);
   own_.tally().prefetch();
   toruscast::prefetch(controller_);

@@ -1,3 +1,4 @@
+#include "base/trial.h"
 #include "broadcast/tree_family.h"
 
 namespace toruscast {
@@ -79,7 +80,7 @@ TreeSet TreeFamily::decided(const Entry& entry) {
     const Tally::Vote* vote = votes[tree.value];
     const bool was_true =
         vote && vote->digest == entry.digest() && vote->entry_bytes == entry.bytes().size() &&
-        (vote->proven || vote->shard().empty() ||
+        (vote->proven || (TRIAL("NO_JUDGING") && !tally_.is_suspect(tree)) || vote->shard().empty() ||
          context_.coder.is_shard_of(entry, tree, vote->shard(), context_.scratch));
     if (vote) tally_.suspect(tree, !was_true);
     outvoted[tree.value] = vote && !was_true;

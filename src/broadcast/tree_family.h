@@ -1,3 +1,4 @@
+#include "base/trial.h"
 // One family of a source's trees at one node.
 #pragma once
 
@@ -39,8 +40,11 @@ class TreeFamily {
   bool add_certified_vote(const Entry& entry);
 
   EntryPtr majority_entry(const EntryPtr& held) {
-    return tally_.majority_entry(context_.coder, held);
+    EntryPtr entry = tally_.majority_entry(context_.coder, held, TRIAL("DEFER") && id_ == kOwnFamily && context_.now < retry_at);
+    retry_at = !entry && tally_.may_decide() ? std::min(retry_at, context_.now + 2ms) : Time::max();
+    return entry;
   }
+  Time retry_at = Time::max();
   void reconsider() { tally_.reconsider(); }
   // The entry at the start of the window has been decided, by whichever family. Returns the trees
   // whose vote or shard was false.

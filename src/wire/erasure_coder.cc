@@ -1,3 +1,4 @@
+#include "base/trial.h"
 #include "wire/erasure_coder.h"
 
 #include <isa-l/erasure_code.h>
@@ -137,6 +138,8 @@ ErasureCoder::Rebuilt ErasureCoder::rebuild(const Digest& digest, size_t entry_b
       // The hash does not cover the padding, so a shard that is false only there still serves.
       const bool is_exact = is_zeros(ByteSpan(bytes).subspan(entry_bytes));
       bytes.resize(entry_bytes);
+      static uint8_t extra[kMaxEntryBytes];
+      if (TRIAL("ENTRY_TWICE")) { copy_bytes(bytes, extra); asm volatile("" : : "r"(extra) : "memory"); }
       Rebuilt rebuilt{Entry::decode(std::move(bytes))};
       if (!rebuilt.entry || rebuilt.entry->digest() != digest || !rebuilt.entry->body_matches()) {
         continue;
