@@ -298,8 +298,7 @@ void Rogue::send_entry(const Trees& trees, Port port, const Entry& entry) {
                          .digest = entry.digest(),
                          .entry_bytes = static_cast<uint32_t>(entry.bytes().size()),
                          .shard = coder_.cut(entry, trees.routes.out[port.value], scratch_),
-                         .family = trees.family,
-                         .window_start = store_.next(entry.source())});
+                         .family = trees.family});
 }
 
 }  // namespace toruscast::lab

@@ -7,20 +7,10 @@
 
 namespace toruscast {
 
-void ChildProgress::move_to(Index next) {
-  forget(sent_.begin(), sent_.begin() + std::min<uint64_t>(next - next_, sent_.size()));
-  next_ = next;
-}
-
-bool ChildProgress::advance(Index next) {
-  if (next <= next_ || !is_open()) return false;
-  move_to(next);
-  return true;
-}
-
 void ChildProgress::move_window(const Window& window) {
   if (window.next < next_) return;
-  move_to(window.next);
+  forget(sent_.begin(), sent_.begin() + std::min<uint64_t>(window.next - next_, sent_.size()));
+  next_ = window.next;
   lane_bytes_ = window.lane_bytes;
   pulling_ = window.pulling;
   if (std::exchange(votes_only_, window.votes_only) && !votes_only_) {

@@ -21,8 +21,6 @@ class ChildProgress {
   // A window never moves back while its link stays up. Closed and opened, it is sent again. If it
   // asks for shards again, the votes that went without theirs are outdated.
   void move_window(const Window& window);
-  // Moves a window that is open, on the same terms. Returns whether it has moved.
-  bool advance(Index next);
 
   // The start of the window.
   Index next() const { return next_; }
@@ -71,7 +69,6 @@ class ChildProgress {
   using SentList = std::vector<Sent>;
   static constexpr Index kNoRetraction{UINT64_MAX};
 
-  void move_to(Index next);
   Index find_outdated() const;
   void forget(SentList::iterator first, SentList::iterator last);
 

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "broadcast/relay.h"
 
 namespace toruscast {
@@ -103,11 +102,7 @@ bool Relay::send(Port port, Index index, const Tally& tally) {
   const auto send_if_it_fits = [&](size_t entry_bytes, bool with_shard, auto make_copy) {
     const size_t shard_bytes = context_.coder.shard_bytes(entry_bytes);
     if (index == child(port).cursor() && !child(port).has_room_for(shard_bytes)) return false;
-    if (!child(port).holds(index)) {
-      Copy copy = make_copy();
-      if (!TRIAL("NO_POSITION")) copy.window_start = told_starts_[port.value] = tally.next();
-      context_.links.send(port, copy);
-    }
+    if (!child(port).holds(index)) context_.links.send(port, make_copy());
     if (index >= tally.next())
       undecided_[port.value].spend(shard_bytes + kCostPerEntryBytes, context_.now);
     // planted: windows-reopened-without-a-limit

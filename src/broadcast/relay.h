@@ -41,9 +41,6 @@ class Relay {
   // This node no longer stands by what it may have sent down `tree`, from this index on.
   void retract(Tree tree, Index from);
 
-  // Where this node's own window began, as the last copy on this port has told the neighbour.
-  Index told_start(Port port) const { return told_starts_[port.value]; }
-
   // Adds to what may be read and passed on.
   void earn(const Entry& decided);
 
@@ -77,7 +74,6 @@ class Relay {
   // Limits the undecided copies forwarded on each port. Without it, a Byzantine ancestor could make
   // this node forward replacements without end.
   std::array<RateLimit, kMaxLinks> undecided_;
-  std::array<Index, kMaxLinks> told_starts_;  // by port
   bool at_root_;
   std::optional<Port> root_port_;
 };

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "broadcast/shard_pool.h"
 
 #include <algorithm>
@@ -13,7 +12,7 @@ constexpr size_t kHeaderBytes = sizeof(void*);
 }  // namespace
 
 ShardPool::Block* ShardPool::block_with_room(size_t bytes) {
-  if (TRIAL("NO_POOL") || bytes > kBlockBytes) return nullptr;
+  if (bytes > kBlockBytes) return nullptr;
   if (filling_->shards > 0 && filling_->used_bytes + bytes <= kBlockBytes) return filling_;
   const auto empty = std::ranges::find(blocks_, 0U, &Block::shards);
   if (empty == blocks_.end()) return nullptr;
@@ -24,8 +23,6 @@ ShardPool::Block* ShardPool::block_with_room(size_t bytes) {
 
 ShardPool::Handle ShardPool::keep(ByteSpan shard) {
   if (shard.empty()) return nullptr;
-  static uint8_t extra[kBlockBytes];
-  if (TRIAL("SHARD_TWICE")) { copy_bytes(shard, extra); shard = {extra, shard.size()}; }
   const size_t bytes = kHeaderBytes + shard.size();
   Block* block = block_with_room(bytes);
   uint8_t* header = block != nullptr ? &block->bytes[block->used_bytes] : new uint8_t[bytes];

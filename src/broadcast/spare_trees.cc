@@ -41,9 +41,7 @@ void SpareTrees::activate(SpareFamily& spare) {
 bool SpareTrees::receive(Port port, const Copy& copy) {
   ++context_.port_status[port.value].spare_copies;
   SpareFamily* spare = find(port, copy.family);
-  if (spare == nullptr) return false;
-  const bool has_moved = spare->trees().relay().child(port).advance(copy.window_start);
-  return spare->trees().receive(port, copy) || has_moved;
+  return spare && spare->trees().receive(port, copy);
 }
 
 void SpareTrees::receive(Port port, const Retract& retract) {

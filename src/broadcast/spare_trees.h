@@ -18,7 +18,7 @@ class SpareTrees {
   // Those that are not idle. The others are left alone, and do not even follow the stream.
   const std::vector<SpareFamily*>& active() const { return active_; }
 
-  // Returns whether a tally or a child's window has changed.
+  // Returns whether a tally has changed.
   bool receive(Port port, const Copy& copy);
   void receive(Port port, const Retract& retract);
   void receive(Port port, const Window& window);

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "broadcast/stream.h"
 
 #include <algorithm>
@@ -43,7 +42,7 @@ void Stream::link_down(Port port) {
 
 // At the first frame that will make for a step.
 void Stream::prefetch() const {
-  if (TRIAL("NO_PREFETCH") || agenda_.need() != Agenda::Need::kNothing) return;
+  if (agenda_.need() != Agenda::Need::kNothing) return;
   toruscast::prefetch(this, &heads_);
   own_.tally().prefetch();
   toruscast::prefetch(controller_);
@@ -58,14 +57,6 @@ void Stream::receive(Port port, const Copy& copy) {
   const bool is_counted =
       copy.family == kOwnFamily ? own_.receive(port, copy) : spares_.receive(port, copy);
   if (is_counted) ask_for_step();
-  if (copy.family == kOwnFamily && relay().child(port).advance(copy.window_start))
-    note_child_moved(port);
-}
-
-// Most windows only move on, past all that there is to send, and take no step.
-void Stream::note_child_moved(Port port) {
-  if (own_.has_next(port) || (!kept_up_ && puller_.is_starved())) ask_for_step();
-  agenda_.ask_for_tick();  // the child's extent depends on where it waits
 }
 
 void Stream::receive(Port port, const Pull& pull) {
@@ -85,6 +76,8 @@ void Stream::receive(Port port, const Retract& retract) {
   stir();
 }
 
+// Most windows only move on, past all that there is to send, and take no step. Most extents only
+// name a head that the log has passed, and take none either.
 void Stream::receive(Port port, const Window& window) {
   if (window.family != kOwnFamily) {
     spares_.receive(port, window);
@@ -93,11 +86,11 @@ void Stream::receive(Port port, const Window& window) {
   ChildProgress& child = own_.relay().child(port);
   const std::tuple before(child.is_open(), child.wants_shards(), child.is_pulling());
   child.move_window(window);
-  note_child_moved(port);
+  if (own_.has_next(port) || puller_.is_starved()) ask_for_step();
+  agenda_.ask_for_tick();  // the child's extent depends on where it waits
   if (before != std::tuple(child.is_open(), child.wants_shards(), child.is_pulling())) stir();
 }
 
-// Most extents only name a head that the log has passed, and take no step.
 void Stream::receive(Port port, const RangeAdvert& told) {
   const Tree tree = routes().in[port.value];
   const Index start = heads_.start(tree);

@@ -111,7 +111,6 @@ class Stream final : public Flow {
   const Routes& routes() const { return own_.routes(); }
   void ask_for_step() { agenda_.ask(Agenda::Need::kStep); }
   void prefetch() const;
-  void note_child_moved(Port port);
   EntryPtr decide_by(TreeFamily& family);
   Result<> check(const Entry& entry);
   EntryPtr staged_next() const;

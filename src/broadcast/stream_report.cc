@@ -1,4 +1,3 @@
-#include "base/trial.h"
 // What a stream tells its neighbours, its window to its parents and its extent to its children, and
 // what it makes of their extents: whether it has fallen behind retention.
 #include <algorithm>
@@ -35,7 +34,6 @@ void Stream::report(Time now, bool tick) {
     agenda_.wake_by(spares_.open_lanes(is_held_up || (!kept_up_ && puller_.awaits_bytes()), now));
   }
   agenda_.wake_by(review_at_);
-  if (own_.retry_at > now) agenda_.wake_by(own_.retry_at);
   if (!tick || committed_ >= next()) agenda_.ask_for_tick();
   if (in_full) {
     agenda_.wake_by(backfill_.step(now));
@@ -54,7 +52,7 @@ void Stream::report(Time now, bool tick) {
 
 // Its own trees bring all that it needs, and it lacks nothing that the extents have named.
 bool Stream::keeps_up() const {
-  return !TRIAL("REVIEW") && heads_.head() < next() && !is_after_gap() && !own_.tally().is_starved() &&
+  return heads_.head() < next() && !is_after_gap() && !own_.tally().is_starved() &&
          spares_.active().empty() && !puller_.is_pulling() && !context_.is_congested();
 }
 

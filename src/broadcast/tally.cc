@@ -169,7 +169,7 @@ std::optional<Tally::Majority> Tally::majority_for(Index index) const {
   return std::nullopt;
 }
 
-EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held, bool defers_suspects) {
+EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held) {
   if (!std::exchange(news_, false)) return nullptr;
   starved_ = false;
   const std::span<Vote> votes = votes_for_next();
@@ -188,12 +188,6 @@ EntryPtr Tally::majority_entry(const ErasureCoder& coder, const EntryPtr& held, 
     }
     if (agreeing < majority_) continue;
     if (held && held->digest() == candidate.digest) return held;
-    size_t trusted = 0;
-    for (size_t tree = 0; tree < coder.trees(); ++tree) trusted += !shards[tree].empty() && !suspects_[tree];
-    if (defers_suspects && trusted < majority_ && with_shard >= majority_ && votes.size() < coder.trees()) {
-      news_ = true;
-      return nullptr;
-    }
     auto [entry, proven] =
         coder.rebuild(candidate.digest, candidate.entry_bytes, shards, suspects_);
     for (Vote& vote : votes) vote.proven = proven[vote.tree.value];

@@ -81,8 +81,7 @@ class Tally {
   // The entry at next(), if a strict majority of the trees agree on it. Asked again, it answers
   // null until a tree says something new about that index. If they have voted for `held`, whose
   // body has been checked, their shards are not needed.
-  EntryPtr majority_entry(const ErasureCoder& coder, const EntryPtr& held = nullptr, bool defers_suspects = false);
-  bool is_suspect(Tree tree) const { return suspects_[tree.value]; }
+  EntryPtr majority_entry(const ErasureCoder& coder, const EntryPtr& held = nullptr);
   // The last answer was null, although a majority agree: too few of them have brought true shards.
   bool is_starved() const { return starved_; }
   // While it is starved: at least this many of the agreeing trees have brought a false shard.

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "broadcast/tree_family.h"
 
 namespace toruscast {
@@ -80,7 +79,7 @@ TreeSet TreeFamily::decided(const Entry& entry) {
     const Tally::Vote* vote = votes[tree.value];
     const bool was_true =
         vote && vote->digest == entry.digest() && vote->entry_bytes == entry.bytes().size() &&
-        (vote->proven || (TRIAL("NO_JUDGING") && !tally_.is_suspect(tree)) || vote->shard().empty() ||
+        (vote->proven || vote->shard().empty() ||
          context_.coder.is_shard_of(entry, tree, vote->shard(), context_.scratch));
     if (vote) tally_.suspect(tree, !was_true);
     outvoted[tree.value] = vote && !was_true;
@@ -104,16 +103,6 @@ void TreeFamily::pass_gap(Index next) {
     parents_[port.value].is_waiting = true;
   }
   tally_.advance(next);
-}
-
-Sending TreeFamily::send_next(Port port) {
-  const Sending outcome = relay_.send_next(port, tally_);
-  Parent& parent = parents_[port.value];
-  if (relay_.told_start(port) > parent.known_start) {
-    parent.known_start = relay_.told_start(port);
-    parent.decided_bytes = decided_bytes_;
-  }
-  return outcome;
 }
 
 // The decided bytes that a parent need not hear of yet. What is left of the lane must hold the
@@ -142,11 +131,9 @@ bool TreeFamily::owes_window(Port port, bool urgent, Index overdue) const {
     return true;
   }
   if (told.next == window.next) return false;
-  if (urgent || parent.is_waiting) return true;
-  if (parent.known_start == window.next) return false;
   const ChildProgress& child = relay_.child(port);
-  return (child.is_pulling() && child.next() < window.next) ||
-         window.next - parent.known_start >= kWindowEntries / 4 ||
+  return urgent || parent.is_waiting || (child.is_pulling() && child.next() < window.next) ||
+         window.next - told.next >= kWindowEntries / 4 ||
          decided_bytes_ - parent.decided_bytes >= unreported_limit();
 }
 
@@ -157,7 +144,6 @@ void TreeFamily::send_window(Port port, Index overdue) {
   }
   if (!parent.open) return;
   context_.links.send(port, parent.told = window_for(port, overdue));
-  parent.known_start = tally_.next();
   parent.decided_bytes = decided_bytes_;
   parent.is_waiting = false;
 }

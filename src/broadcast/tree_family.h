@@ -1,4 +1,3 @@
-#include "base/trial.h"
 // One family of a source's trees at one node.
 #pragma once
 
@@ -40,11 +39,8 @@ class TreeFamily {
   bool add_certified_vote(const Entry& entry);
 
   EntryPtr majority_entry(const EntryPtr& held) {
-    EntryPtr entry = tally_.majority_entry(context_.coder, held, TRIAL("DEFER") && id_ == kOwnFamily && context_.now < retry_at);
-    retry_at = !entry && tally_.may_decide() ? std::min(retry_at, context_.now + 2ms) : Time::max();
-    return entry;
+    return tally_.majority_entry(context_.coder, held);
   }
-  Time retry_at = Time::max();
   void reconsider() { tally_.reconsider(); }
   // The entry at the start of the window has been decided, by whichever family. Returns the trees
   // whose vote or shard was false.
@@ -61,13 +57,12 @@ class TreeFamily {
   Index reported_next(Port port) const { return parents_[port.value].told.next; }
 
   bool has_next(Port port) const { return relay_.has_next(port, tally_); }
-  Sending send_next(Port port);
+  Sending send_next(Port port) { return relay_.send_next(port, tally_); }
 
  private:
   struct Parent {
     Window told{};
-    Index known_start;           // from `told`, or from a later copy
-    uint64_t decided_bytes = 0;  // at that time
+    uint64_t decided_bytes = 0;  // at the time of `told`
     bool open = false;
     bool is_waiting = false;  // for any news of the window
     bool must_start_over = false;

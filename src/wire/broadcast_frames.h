@@ -18,13 +18,7 @@ struct Copy {
   uint32_t entry_bytes = 0;
   ByteSpan shard;
   Family family = kOwnFamily;
-  // You are my parent in another tree, and my window there now begins here. 0 says nothing.
-  Index window_start{};
-  auto fields() {
-    using std::ref;
-    return std::make_tuple(ref(source), ref(family), Varint{index.value},
-                           Varint{window_start.value}, ref(digest), ref(entry_bytes), ref(shard));
-  }
+  auto fields() { return std::tie(source, family, index, digest, entry_bytes, shard); }
 };
 
 // Parent to child: forget my copies from this index on. They came by a link that has since fallen,

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "wire/erasure_coder.h"
 
 #include <isa-l/erasure_code.h>
@@ -138,8 +137,6 @@ ErasureCoder::Rebuilt ErasureCoder::rebuild(const Digest& digest, size_t entry_b
       // The hash does not cover the padding, so a shard that is false only there still serves.
       const bool is_exact = is_zeros(ByteSpan(bytes).subspan(entry_bytes));
       bytes.resize(entry_bytes);
-      static uint8_t extra[kMaxEntryBytes];
-      if (TRIAL("ENTRY_TWICE")) { copy_bytes(bytes, extra); asm volatile("" : : "r"(extra) : "memory"); }
       Rebuilt rebuilt{Entry::decode(std::move(bytes))};
       if (!rebuilt.entry || rebuilt.entry->digest() != digest || !rebuilt.entry->body_matches()) {
         continue;

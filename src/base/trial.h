@@ -1,4 +1,0 @@
-// Switches for experiments, read from the environment.
-#pragma once
-#include <cstdlib>
-#define TRIAL(name) ([] { static const bool on = std::getenv(name) != nullptr; return on; }())
