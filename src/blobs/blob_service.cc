@@ -311,7 +311,7 @@ bool BlobService::should_give_up(const Transfer& transfer, const Blob& blob) con
   if (has_stalled && blob.is_revoked) return true;
   if (blob.is_state || transfer.picker.is_complete()) return false;
   const size_t gone = transfer.count(BlobStatus::kGone);
-  if (has_stalled) return gone > settings_.fault_budget || (gone > 0 && settings_.skip_gaps);
+  if (has_stalled) return gone > settings_.fault_budget;
   const bool have_all_spoken = std::ranges::all_of(
       transfer.neighbours, [](const auto& neighbour) { return neighbour.holding.has_value(); });
   return gone >= settings_.shape.majority() && !transfer.picker.has_supplier() &&
