@@ -420,7 +420,7 @@ class Siege final : public Links {
         return Pulled{source, index, choose_.near(uint32_t{0}), bytes};
       case kKind<RangeAdvert>:
         return RangeAdvert{source, choose_.flag() ? index : choose_.near(Index{1}), index,
-                           choose_.near(uint8_t{0}), choose_.rarely() ? index : Index()};
+                           choose_.flag(), choose_.rarely() ? index : Index()};
       case kKind<SealMacs>:  // of a size that suits a leaf, a row or a plane, or none
         return SealMacs{source, index,
                         bytes.first(std::min(bytes.size(), sizeof(SealMac) * choose_.below(10)))};
