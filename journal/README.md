@@ -48,6 +48,10 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 **Being fast**
 
+- [ways-to-commit.md](ways-to-commit.md): Two ways to commit
+- [the-relays-path.md](the-relays-path.md): The protocol's share of a relay's CPU
+- [idle-nodes.md](idle-nodes.md): An idle node wakes on a beat
+- [cost-of-a-turn.md](cost-of-a-turn.md): What a turn costs, and what did not make it cheaper
 - [data-path-bounds.md](data-path-bounds.md): where time and CPU go at peak, and the most that each redesign could gain
 - [cost-after-deciding.md](cost-after-deciding.md): commits, subscribers, the heap and the cryptographic calls, and why BLAKE3 lost
 - [payload.md](payload.md): six copies, shards, or one path with pull
@@ -95,6 +99,11 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 - [targeted-orders.md](targeted-orders.md): room for attributes in a message, and what names a node
 - [apply.md](apply.md): deliveries with a kind, jobs, and where a new cursor begins
 - [results.md](results.md): the way back for an order's results, past liars and dead racks
+- [restored-cursors.md](restored-cursors.md): how a restored host learns that it has run those orders
+- [rollouts.md](rollouts.md): where a value on trial lives, and a lease without a wall clock
+- [large-values.md](large-values.md): the bytes travel beside the log, and ahead of their message
+- [transactions.md](transactions.md): several keys in one entry, deletions without stored tombstones, and reads of one moment without a copy
+- [one-command-for-a-stalled-restart.md](one-command-for-a-stalled-restart.md): how an operator's consent reaches five nodes
 - [hostlist-order.md](hostlist-order.md): Slurm's order for three brackets, without renumbering a site
 - [unread-standard-error.md](unread-standard-error.md): a log collector or supervisor that does not keep up
 
@@ -105,28 +114,32 @@ Each file says how the bug showed, who found it, its cause, the fix, its cost an
 
 **Open, wholly or in part**
 
+- [bug-stranded-on-three-sentinels.md](bug-stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
 - [bug-value-like-an-option.md](bug-value-like-an-option.md): The command line cut short a value that looked like an option
 - [bug-lost-right-to-an-unkept-topic.md](bug-lost-right-to-an-unkept-topic.md): A node with an old config denied a key that a controller had published without keeping it
 - [bug-apply-orders-beside-state.md](bug-apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
 - [bug-lock-beside-a-reimaged-neighbour.md](bug-lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [bug-promise-outlasts-a-stolen-key.md](bug-promise-outlasts-a-stolen-key.md): A promise that the thief of a node key has planted keeps that neighbour from staging, under its new key too
-- [bug-very-slow-links-wasted.md](bug-very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
 - [bug-restart-beside-two-faults.md](bug-restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
 - [bug-promise-strands-acknowledged-messages.md](bug-promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
 - [bug-lost-lock-spreads.md](bug-lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
 - [bug-promise-that-few-have.md](bug-promise-that-few-have.md): No node is ready for a source whose controller left a promise with a few neighbours, after the others restart
 - [bug-lock-across-the-controller.md](bug-lock-across-the-controller.md): Beside a dead controller and a dead neighbour, a restarted neighbour waits for an entry that only the opposite one holds
 - [bug-liar-fills-a-slow-link.md](bug-liar-fills-a-slow-link.md): On slow links, one liar keeps a controller `recovering` by asking two of its neighbours for an old entry
-- [bug-entry-signed-again.md](bug-entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
 - [bug-passed-descriptors.md](bug-passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [bug-state-holds-trim-disk-fills.md](bug-state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
-- [bug-cornered-and-unheard.md](bug-cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
 - [bug-too-many-closing-entries.md](bug-too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
 - [bug-slow-links-half-used.md](bug-slow-links-half-used.md): One controller uses only half of a slow link, and that link's queue is twice its least window
 - [bug-default-rates.md](bug-default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
 
 **Fixed**
 
+- [bug-word-outlasts-the-disk.md](bug-word-outlasts-the-disk.md): A sentinel's word outlasted its disk
+- [bug-slewed-clock-stops-settling.md](bug-slewed-clock-stops-settling.md): A slewed clock stopped settling
+- [bug-forced-quorum-of-one.md](bug-forced-quorum-of-one.md): A forced quorum of one
+- [bug-cornered-and-unheard.md](bug-cornered-and-unheard.md): Beside a dead node, a stream can wait for entries that a controller's neighbours trimmed before they had passed them on
+- [bug-entry-signed-again.md](bug-entry-signed-again.md): A thief of a signing key stalled a restart, by signing an undecided entry again
+- [bug-very-slow-links-wasted.md](bug-very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
 - [bug-restored-past-retention.md](bug-restored-past-retention.md): A block whose backup was older than retention acknowledged seqs that were taken, while the rest was up
 - [bug-restored-block.md](bug-restored-block.md): A block that came back from one backup acknowledged seqs that were taken, and never said `forked`
 - [bug-staged-entries-skipped.md](bug-staged-entries-skipped.md): Neighbours skipped acknowledged entries that they had staged, because the controller had trimmed them
