@@ -21,10 +21,12 @@ using client::Operation;
 Result<std::pair<std::string, std::string>> split(const std::string& word, const char* form) {
   const size_t equals = word.rfind('=');
   if (equals == word.npos) return fail("`{}` has no `=`; write {}", printable(word), form);
+  // An empty key is what a script makes of a variable that it lacks.
+  if (equals == 0) return fail("`{}` has no key; write {}", printable(word), form);
   return std::pair(word.substr(0, equals), word.substr(equals + 1));
 }
 
-Result<std::string> read_value(const std::string& path) {
+Result<std::string> read_value(const std::string& key, const std::string& path) try {
   const auto file = path == "-" ? client::ValueFile::from_descriptor(STDIN_FILENO)
                                 : client::ValueFile::open(path);
   if (file->size() <= kMaxDataBytes) return file->read();
@@ -32,6 +34,8 @@ Result<std::string> read_value(const std::string& path) {
       "{} has {} bytes, and a transaction's values may have {} together. Publish it first, "
       "under a key of its own, and switch to that in the transaction",
       path, file->size(), kMaxDataBytes);
+} catch (const client::Error& error) {
+  return fail("{}. Its key is `{}`, which ends at the last `=`", error.what(), printable(key));
 }
 
 Result<uint32_t> own_source(const std::string& socket) {
@@ -159,7 +163,7 @@ Result<> transact(const TransactionOptions& options) {
     TRY(parts);
     if (parts->second == "-" && std::exchange(has_read_input, true))
       return fail("only one --put can read standard input");
-    Result<std::string> data = read_value(parts->second);
+    Result<std::string> data = read_value(parts->first, parts->second);
     TRY(data);
     message.operations->push_back(Operation::put(parts->first, std::move(*data)));
   }

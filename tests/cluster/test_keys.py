@@ -95,6 +95,10 @@ class Commands(Small):
                          [{"source": 0, "seq": 4, "topic": "routes", "key": "b", "data": "b25l"}])
         self.assertEqual([each["key"] for each in self.node.dump() if each.get("deleted")], ["-x", "[a,b]", "never"])
 
+    def test_a_put_that_is_misread_says_how(self):
+        self.assert_fails(self.controller.try_command("txn", "routes", "--put", "=-"), "has no key")
+        self.assert_fails(self.controller.try_command("txn", "routes", "--put", "x=run=3/t"), "Its key is `x=run`")
+
     def test_a_prefix_is_deleted_only_of_this_controller(self):
         for batch in range(3):
             self.transact({f"old/{batch}/{key}": b"" for key in range(64)})
