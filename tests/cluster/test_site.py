@@ -485,7 +485,7 @@ class Layout(ClusterTest):
 
 
 class UnderTraffic(SiteTest):
-    ROTATION = ["rsa", "ed25519"]  # the algorithms of the first signing key and of the second
+    ROTATION = ["ed25519", "rsa"]  # the algorithms of the first signing key and of the second
 
     def setUp(self):
         super().setUp()
@@ -791,11 +791,11 @@ class UnderTraffic(SiteTest):
         self.assert_nothing_lost({(0, seq): b"old"})
 
 
-class FromEd25519(UnderTraffic):
-    """A site that began with Ed25519 keys moves to the default."""
+class FromRsa(UnderTraffic):
+    """A site that began with RSA keys moves to the default."""
 
-    INVENTORY = 'signing_algorithm = "ed25519"' + INVENTORY
-    ROTATION = ["ed25519", "rsa"]
+    INVENTORY = 'signing_algorithm = "rsa"' + INVENTORY
+    ROTATION = ["rsa", "ed25519"]
     test_replacing_nodes_and_rotating_a_node_key = None
     test_adding_a_controller = None
     test_apply_goes_on_while_a_controller_that_shares_its_topic_is_added = None
