@@ -133,10 +133,6 @@ Time Acceptor::step() {
   const Time wake = std::min(catch_up_at, termination_.step(leader_.has_value()));
   if (leader_ && (!leader_->unsynced.empty() || log_.durably_committed() != log_.committed()))
     context_.urgency.disk = true;
-  // The certificate follows within a round trip, and the whole torus then waits for the votes.
-  if (leader_ && leader_->answered.index > log_.committed().index)
-    context_.urgency.to_read.set(port_.value);
-  if (voted) context_.urgency.to_write.set();
   return voted ? context_.now : wake;
 }
 
