@@ -45,6 +45,8 @@ the copy first. A condition on the record would not do there, since that is rene
 - **Asking for the value's result throughout the soak.** A node keeps about 4,600 results, so a busy topic would push it out during a long soak. The probe's answer replaced it, and one phase went.
 - **Removing the undo file once the node is back.** A test stopped a canary's `apply` and started it again. The new one joined the open trial, and its success replaced the failure before
   the rollout had looked. The file now stays, without the value, until the trial is closed.
+- **Checking the key in the command, just before the keep.** A keep that was held up after that overwrote a newer publish, and undid a `rollback`. Hence the conditions above.
+- **Reading the key's seq only when the trial opens.** That is 5 s after the start if a dead rollout is waited out, and two random fault runs had a publish overwritten in that time.
 - **Counting the nodes before a plain `rollback`.** One dead node would have delayed the emergency by 3 s. It now publishes first.
 
 ## Times

@@ -16,6 +16,8 @@ constexpr const char* kUnderWay =
 }  // namespace
 
 TrialLease::TrialLease(const VersionedKey& key, Duration timeout) : key_(key), timeout_(timeout) {
+  // Before the wait below, so that a value which is published during it is not overwritten.
+  const Seq base = key_.stat().seq;
   stored_ = key_.read_record();
   if (stored_.record.trial.is_open()) {
     for (const Time end = steady_clock::now() + rollout::kDeadAfter; steady_clock::now() < end;) {
@@ -26,7 +28,7 @@ TrialLease::TrialLease(const VersionedKey& key, Duration timeout) : key_(key), t
                          steady_clock::now() + rollout::lease_for(timeout_));
     if (stored_.record.trial.is_open()) throw Error(kUnderWay);
   }
-  open();
+  open(base);
   renewer_ = std::thread([this] { renew_until_stopped(); });
 }
 
@@ -35,12 +37,12 @@ TrialLease::~TrialLease() {
   renewer_.join();
 }
 
-void TrialLease::open() {
+void TrialLease::open(Seq base) {
   std::random_device random;
   const Duration lease = rollout::lease_for(timeout_);
   stored_.record.trial = {.id = uint64_t{random()} << 32 | random() | 1,
                           .phase = rollout::Trial::kOpen,
-                          .base = key_.stat().seq,
+                          .base = base,
                           .lease_ms = static_cast<uint64_t>(lease / 1ms)};
   try {
     stored_.seq = key_.write_record(stored_, at(steady_clock::now() + lease));

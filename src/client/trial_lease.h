@@ -24,7 +24,7 @@ class TrialLease {
   std::string trouble() const;
 
  private:
-  void open();
+  void open(Seq base);
   void renew_until_stopped();
   // False, with trouble() set, if somebody else has changed the key or its record.
   bool is_still_ours();

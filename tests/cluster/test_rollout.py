@@ -253,6 +253,21 @@ class Rivals(RolloutTest):
         wait_until(lambda: self.ran(4).endswith("plain"), "the canary has it too")
         self.assertIn(self.ran(4), ("old new? plain", "old new? old plain"))
 
+    def test_so_does_one_while_a_rollout_waits_to_replace_a_dead_one(self):
+        self.soaking().kill()
+        rollout = self.spawn("rollout", "routes", "table", "/dev/null", "--socket", self.nodes[0].socket,
+                             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+        def has_begun_to_poll():
+            status = Path(f"/proc/{rollout.pid}/status").read_text()
+            return rollout.poll() is not None or int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0]) > 25
+
+        wait_until(has_begun_to_poll, "it watches the dead one's record")
+        rollout.send_signal(signal.SIGSTOP)
+        self.put(value("plain"))
+        rollout.send_signal(signal.SIGCONT)
+        self.assertEqual((rollout.wait(PATIENCE_S), self.get()), (1, value("plain")))
+
     def hold_up_the_keep(self, meanwhile):
         """A rollout's last publish is delayed on its way to the daemon, after all that the rollout could check."""
         is_held, may_pass, is_answered = threading.Event(), threading.Event(), threading.Event()
