@@ -14,6 +14,8 @@ using std::chrono::microseconds;
 // Pings then ride along with other frames.
 constexpr Duration kPingEvery = 20ms;
 constexpr size_t kEntriesPerPing = 4;
+// On slow links each ping takes a packet of its own, so they must not follow each other at once.
+constexpr int kRoundTripsPerPing = 4;
 // What was measured before such a lull says nothing of the queues now.
 constexpr Duration kLull = 1s;
 constexpr Duration kLongestRoundTrip = 1s;
@@ -39,6 +41,8 @@ constexpr int kMemoryOfLeast = 8192;
 
 constexpr Duration kShortestSpareTimeout = 10ms;
 constexpr Duration kLongestSpareTimeout = 400ms;
+// A round trip of this length is spent mostly in queues.
+constexpr Duration kQueuedRoundTrip = 4ms;
 
 uint32_t to_microseconds(Duration time) { return static_cast<uint32_t>(time / 1us); }
 
@@ -46,9 +50,10 @@ Duration lessened(uint32_t told_us) {
   return std::min<Duration>(microseconds(told_us), kLongestRoundTrip) * 3 / 4;
 }
 
-// A node pings all its idle links together, so that it wakes once. Each node has its own phase.
-Time next_idle_probe(Time after, uint64_t nonce) {
-  const Duration phase(nonce % kIdleProbeEvery.count());
+// A node pings all its idle links together, so that it wakes once.
+Time next_idle_probe(Time after, const Settings& settings) {
+  const Duration phase = settings.beat ? settings.beat->since_last(Time())
+                                       : Duration(settings.nonce % kIdleProbeEvery.count());
   return after + kIdleProbeEvery - (after.time_since_epoch() + phase) % kIdleProbeEvery;
 }
 
@@ -80,7 +85,8 @@ void RoundTrips::step() {
     for (Link& link : links_) std::tie(link.smoothed, link.told) = std::pair(0s, Figures());
     sum_up();
   }
-  const bool is_due = entries_ >= kEntriesPerPing && now >= last_pings_ + kPingEvery;
+  const Duration spacing = std::clamp(kRoundTripsPerPing * round_trip(), kPingEvery, kProbeEvery);
+  const bool is_due = entries_ >= kEntriesPerPing && now >= last_pings_ + spacing;
   if (is_due) {
     entries_ = 0;
     falling_ = std::max<int64_t>(2, kFallingTime / (now - std::exchange(last_pings_, now)));
@@ -127,7 +133,7 @@ void RoundTrips::smooth(Link& link, Duration took) const {
 bool RoundTrips::update_delay(Port port) {
   const Time now = context_.now;
   Link& link = links_[port.value];
-  const Time idle_probe_at = next_idle_probe(link.probe_at, context_.settings.nonce);
+  const Time idle_probe_at = next_idle_probe(link.probe_at, context_.settings);
   // A ping that finds no room on its link is waiting too.
   const bool is_blocked = now > idle_probe_at && link.number > 0 && !context_.can_send(port);
   const Duration waited = now - link.pinged_at.value_or(is_blocked ? idle_probe_at : now);
@@ -170,11 +176,14 @@ void RoundTrips::sum_up() {
 }
 
 // The spares add four and a half times an entry's bytes, so they are opened only well after the
-// time that it takes to cross the torus.
+// time that it takes to cross the torus. A short round trip is the nodes' turns, which vary little,
+// so twice that time is enough. Queues have long tails, and take six times.
 Duration RoundTrips::spare_timeout() const {
+  const double times = std::clamp(6.0 * round_trip() / kQueuedRoundTrip, 2.0, 6.0);
+  const auto wait = std::chrono::duration_cast<Duration>(across_ * times);
   // planted: spares-open-without-a-wait
   // planted: spares-ignore-the-round-trip
-  return std::clamp(across_ * 6, kShortestSpareTimeout, kLongestSpareTimeout);
+  return std::clamp(wait, kShortestSpareTimeout, kLongestSpareTimeout);
 }
 
 }  // namespace toruscast

@@ -42,8 +42,8 @@ BUGS = {
         ("open(port, asked);", "open_all(asked, now);"),
     ],
     "spares-open-without-a-wait": [
-        ("std::clamp(across_ * 6, kShortestSpareTimeout,",
-         "std::clamp<Duration>(across_ / 1000, kShortestSpareTimeout / 1000,"),
+        ("std::clamp(wait, kShortestSpareTimeout,",
+         "std::clamp<Duration>(wait / 1000, kShortestSpareTimeout / 1000,"),
     ],
     "spares-close-although-they-help": [
         ("for_itself_.note_entry(won, now);", "for_itself_.note_entry(false, now);"),
