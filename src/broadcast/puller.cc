@@ -25,7 +25,7 @@ constexpr int kPatience = 4;
 constexpr Duration kQuickestPull = 1ms;
 // The timeout may rest on queues that are gone by now, so the first pull does not wait for all of
 // it.
-constexpr Duration kLongestWaitForShards = 60ms;
+constexpr Duration kLongestWaitForShards = 35ms;
 // A source storms if it fills the widest lane in this time. With six links that is 32 MB/s, which
 // is the peak load of a whole site.
 constexpr Duration kStormLaneTime = 128ms;
@@ -183,9 +183,21 @@ std::optional<Tally::Majority> Puller::majority_for(Index index) const {
   return best;
 }
 
-// Whether enough trees may still bring their shards. Liars alone cannot make this false.
+// Whether enough trees may still bring their shards. While it takes all of them, liars alone cannot
+// make this false. Otherwise it does not wait for a tree that it knows to be broken, or one fault
+// would cost every entry a timeout.
 bool Puller::may_yet_be_rebuilt(const Tally::Majority& majority) const {
-  return !is_behind() && majority.votes - majority.shards <= context_.coder.parity_trees();
+  if (is_behind() || majority.votes - majority.shards > context_.coder.parity_trees()) return false;
+  const TreeSet wanted = wanted_shards(/*gets_entries_whole=*/false);
+  if (wanted.all()) return true;
+  const auto is_broken = [&](Port port) {
+    const Tree tree = own_.routes().in[port.value];
+    if (!wanted[tree.value]) return false;
+    if (const Tally::Vote* vote = own_.tally().find(tree, own_.tally().next()))
+      return vote->digest != majority.digest;
+    return !context_.port_status[port.value].up || context_.round_trips.delay(port) > timeout();
+  };
+  return majority.shards < wanted.count() && std::ranges::none_of(context_.ports, is_broken);
 }
 
 // The entries that have their majorities when a wait begins all share it. If each had its own, a
