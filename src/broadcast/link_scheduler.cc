@@ -99,6 +99,15 @@ void LinkScheduler::note_full(Port port, Time now) {
   }
 }
 
+bool LinkScheduler::is_backed_up(const Flow& flow) const {
+  size_t links = 0;
+  for (Port port; port.value < ports_; ++port) {
+    links += flow.accounts_[port.value].is_waiting &&
+             credit(port).queueing() > LinkCredit::kTargetQueueing / 2;
+  }
+  return links > fault_budget_;
+}
+
 void LinkScheduler::pong(Port port, uint32_t number) {
   send(port, Pong{number, static_cast<uint32_t>(step_gap_ / 1us)});
 }

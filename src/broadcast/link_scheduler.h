@@ -72,6 +72,9 @@ class LinkScheduler final : public Links {
   // a liar at the other end, or liars could bring back the delays that parity avoids.
   bool is_congested(Time now) const { return now < congested_until_; }
   Time congested_until() const { return congested_until_; }
+  // Whether the flow waits for links that have a standing queue, on more of them than may have a
+  // liar at the other end.
+  bool is_backed_up(const Flow& flow) const;
 
  private:
   struct Link {

@@ -11,6 +11,14 @@ namespace {
 
 // A pulled entry waits at each hop until all of it has come, so small ones cross the torus sooner.
 constexpr size_t kPulledBatchBytes = 16 * KiB;
+// This much keeps full links busy: an entry under way, one behind it, and one being sealed.
+constexpr size_t kMostBytesBehindFullLinks = 3 * kMaxDataBytes;
+
+size_t total_bytes(const std::deque<EntryPtr>& entries) {
+  size_t bytes = 0;
+  for (const EntryPtr& entry : entries) bytes += entry->bytes().size();
+  return bytes;
+}
 
 size_t counted_size(const MessageView& message) {
   const size_t hash_bytes = message.publish_id.empty() ? 0 : sizeof(StoredMessage::content_hash);
@@ -59,6 +67,14 @@ tl::expected<Seq, Refusal> Proposer::publish(const MessageView& message) {
   if (admission_ && !admission_->may_admit()) {
     batch_.header.marks |= Header::kBacklogged;
     return refuse(Refusal::kBusy, "this controller is held back until the cluster catches up");
+  }
+  // A storm shows on these links long before the roll call tells of it. Meanwhile the nodes would
+  // go on taking its shards, in the same queues as those of the other sources.
+  if (context_.links.is_backed_up(*replicator_) &&
+      unsealed_bytes_ + total_bytes(proposed_) > kMostBytesBehindFullLinks) {
+    batch_.header.marks |= Header::kBacklogged;
+    if (admission_) admission_->note_no_room();
+    return refuse(Refusal::kBusy, "this controller's links are full");
   }
   // Room is judged first, so that a message that has to wait is compressed and hashed only once.
   const bool has_id = !message.publish_id.empty();
@@ -177,7 +193,14 @@ void Proposer::close_batch(const BlobOffers* offers) {
              .ids = ids_after_batch_}};
 }
 
-bool Proposer::can_close_batch() { return batch_.header.count > 0 && stream_.within_rate(); }
+// A controller that is held back admits its messages one by one, and each entry costs a full link
+// its votes, windows and certificate. So, as in Nagle's algorithm, a small batch then waits until
+// the earlier ones are committed.
+bool Proposer::can_close_batch() {
+  const bool may_grow = (batch_.header.marks & Header::kBacklogged) && !proposed_.empty() &&
+                        batch_counted_size_ < kPulledBatchBytes * 3 / 4;
+  return batch_.header.count > 0 && !may_grow && stream_.within_rate();
+}
 
 bool Proposer::can_begin_seal() {
   return sealing_entries_ == 0 && (!drafts_.empty() || can_close_batch());

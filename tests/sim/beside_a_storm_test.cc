@@ -1,0 +1,49 @@
+// What the other sources pay while one storms on full links. All times are simulated.
+#include <gtest/gtest.h>
+
+#include "lab/sim/replay.h"
+
+namespace toruscast::lab {
+namespace {
+
+constexpr Source kStorming{13};
+constexpr Duration kStormBegins = 1200ms;
+constexpr Duration kLoadEnds = 2000ms;
+
+// Each node may receive 12.5 MB/s. Three sources send 4 MB/s in all, and then a fourth offers 20.
+// Returns how long the slowest of the three's messages took in the storm.
+Duration others_longest_wait(std::vector<NodeId> dead_nodes) {
+  Replay load{.shape = *Shape::parse("4x4x3"),
+              .controllers = {NodeId(0), NodeId(26), NodeId(47), NodeId(kStorming.value)},
+              .hop = 500us,
+              .sync = 500us,
+              .load_ends = kLoadEnds,
+              .bytes_per_s = 12'500'000,
+              .dead_nodes = std::move(dead_nodes),
+              .cores = 1};
+  for (size_t i = 0; i * 2500us < kLoadEnds; ++i) {
+    load.messages.push_back({i * 2500us, Source(load.controllers[i % 3].value), 10'000});
+    if (i * 2500us >= kStormBegins) load.messages.push_back({i * 2500us, kStorming, 50'000});
+  }
+  const ReplayOutcome outcome = replay(load).value();
+  EXPECT_EQ(outcome.missing, 0u);
+  Duration longest{};
+  for (size_t i = 0; i < load.messages.size(); ++i) {
+    const auto& [due, source, bytes] = load.messages[i];
+    if (source != kStorming && due >= kStormBegins && outcome.fates[i].sent)
+      longest = std::max(longest, outcome.fates[i].everywhere.value() - due);
+  }
+  return longest;
+}
+
+TEST(BesideAStorm, TheOtherSourcesDoNotWaitBehindItsShards) {
+  EXPECT_LT(others_longest_wait({}) / 1ms, 80);
+}
+
+// The dead nodes are the first of two trees that carry data shards.
+TEST(BesideAStorm, DeadNodesDoNotCostEachEntryATimeout) {
+  EXPECT_LT(others_longest_wait({NodeId(9), NodeId(12)}) / 1ms, 110);
+}
+
+}  // namespace
+}  // namespace toruscast::lab
