@@ -10,7 +10,8 @@
 namespace toruscast::cli {
 namespace {
 
-constexpr const char* kDefaultRemoteShell = "ssh -o BatchMode=yes -o ConnectTimeout=5 --";
+// Nothing is forwarded, or a compromised neighbour could use the operator's agent on the others.
+constexpr const char* kDefaultRemoteShell = "ssh -a -x -o BatchMode=yes -o ConnectTimeout=5 --";
 constexpr auto kPollInterval = 50ms;
 // Neighbours that have just been forced may be about to answer, so that no more consent is needed.
 constexpr auto kPatienceBeforeForcing = 1s;

@@ -35,6 +35,10 @@ def macs_spare_checks(record):
     if good := counted(record, "good"):
         over = [count for count in good if count["checks"] >= FEW * count["entries"]]
         yield None if len(over) < len(good) / 2 else f"{len(over)} of {len(good)} counts had {FEW:.0%} or more checked"
+    # Behind a fault in only one of the two trees, the other still brings the MACs.
+    if spared := counted(record, "one tree"):
+        over = [count for count in spared if count["checks"] >= MOST * count["entries"]]
+        yield None if len(over) < len(spared) / 2 else f"{describe(over[0])}, although one tree was whole"
 
 
 @promise
