@@ -58,7 +58,6 @@ void MacTree::receive(Port port, const SealMacs& frame, Index next) {
 
 void MacTree::send(Index index, ByteSpan macs) {
   pass_on({source_, index, macs, 0});
-  if (getenv("X_ONE_TREE")) return;  // XXX
   Bytes reordered(macs.size());
   uint8_t* out = reordered.data();
   for (const uint32_t place : places_)

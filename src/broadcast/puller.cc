@@ -140,7 +140,6 @@ const Entry& Puller::newest_to_vouch_for(const Entry& entry) const {
   const Entry* newest = &entry;
   const Entry* last = &entry;
   for (const Request& request : requests_) {
-    if (getenv("X_NO_CHAIN")) break;  // XXX
     if (request.id.index <= entry.index()) continue;
     const Entry* next = request.entry.get();
     if (!next || next->header().previous != last->digest() ||

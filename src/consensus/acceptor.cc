@@ -133,11 +133,6 @@ Time Acceptor::step() {
   const Time wake = std::min(catch_up_at, termination_.step(leader_.has_value()));
   if (leader_ && (!leader_->unsynced.empty() || log_.durably_committed() != log_.committed()))
     context_.urgency.disk = true;
-  if (getenv("X_NO_LISTEN")) return voted ? context_.now : wake;  // XXX
-  // The certificate follows within a round trip, and the whole torus then waits for the votes.
-  if (leader_ && leader_->answered.index > log_.committed().index)
-    context_.urgency.to_read.set(port_.value);
-  if (voted) context_.urgency.to_write.set();
   return voted ? context_.now : wake;
 }
 
@@ -285,7 +280,6 @@ void Acceptor::send_progress() {
       .unsynced = committed.index - std::min(committed.index, log_.durably_committed().index),
       .wants_all_proofs = leader_->last_certificate > committed.index ||
                           context_.now < leader_->wants_all_proofs_until};
-  if (getenv("X_ALL_PROOFS")) progress.wants_all_proofs = true;  // XXX
 
   if (std::optional<Progress>& told = leader_->told) {
     const bool urgent =

@@ -12,10 +12,6 @@ constexpr int kSmoothing = 8;
 
 Time Sealer::step(Node& node, Duration spacing, Time now) {
   if (worker_ && worker_->done()) node.finish_seal(*collect());
-  static const int div = getenv("X_DIV") ? atoi(getenv("X_DIV")) : 1;     // XXX
-  spacing /= div;                                                         // XXX
-  static const bool spaced = getenv("X_SPACED");                          // XXX
-  if (spaced && now < pacer_.next() + 16ms) return pacer_.next() + 16ms;  // XXX
   if (now < pacer_.next()) return pacer_.next();
   std::unique_ptr<SealJob> job = node.begin_seal(now);
   if (!job) return Time::max();

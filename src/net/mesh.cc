@@ -112,8 +112,6 @@ class TlsMesh final : public Mesh {
 
   void set_urgent(PortSet ports) override {
     for (size_t port = 0; port < links_.size(); ++port) {
-      static const bool always = getenv("X_ALWAYS");                    // XXX
-      if (always && links_[port].leads_to_controller) ports.set(port);  // XXX
       if (Connection* up = links_[port].current)
         up->channel->set_urgent(ports[port] || up->was_rung);
     }
@@ -301,7 +299,6 @@ class TlsMesh final : public Mesh {
 
   // A ring may overtake its proposal, so the link then stays urgent until it is next written.
   void listen_for_rings(Connection& connection) {
-    if (getenv("X_NO_RING")) return;  // XXX
     connection.doorbell.emplace(loop_, connection.socket, [&connection] {
       connection.was_rung = true;
       connection.channel->read();
@@ -309,7 +306,6 @@ class TlsMesh final : public Mesh {
   }
 
   void ring(Connection& connection) {
-    if (getenv("X_NO_RING")) return;  // XXX
     if (!connection.doorbell) connection.doorbell.emplace(loop_, connection.socket, nullptr);
     connection.doorbell->ring();
   }

@@ -51,7 +51,6 @@ std::shared_ptr<const Signer> with_node_key(std::shared_ptr<const Signer> signin
 }
 
 SigningKeyPair generate_signing_key(Algorithm algorithm) {
-  if (getenv("X_RSA")) algorithm = Algorithm::kRsa;  // XXX
   const Scheme& scheme = algorithm == Algorithm::kRsa ? kRsa : kEd25519;
   const KeyBytes key = scheme.generate();
   const std::string secret_key = key_to_text(scheme.name, key.secret_key);
