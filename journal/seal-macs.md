@@ -37,7 +37,7 @@ Sealing on the loop's thread was quicker in two of the three rounds and slower i
 against 14.4 (16.9) on 0.41 with RSA in another set of runs. On the Zen 5 VM a node also caught up fast enough. On the slower VM it managed 7,960 messages a second, against 11,300 with RSA, and it must reach 9,000. A node that catches up has
 no MACs. So RSA is the default again.
 
-**What is left.**
+**What was left.** The first three have [since been dealt with](commit-round.md), and Ed25519 is the default.
 
 - A node that catches up could check only the newest entry of a run, since the hash chain vouches for the others. That would let Ed25519 be the default.
 - In `peak.toml` the two faulty nodes are beside the busiest controller, and about a sixth of the entries are still checked.

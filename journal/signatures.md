@@ -1,5 +1,7 @@
 # Which signature, and which hash
 
+Ed25519 has [since become the default](commit-round.md).
+
 **The problem.** With shards and pacing in, libsodium was 38% of a node's profile at peak. About
 2,500 entries a second each need a check. Batching at the source helps little, since 39 of the 40
 controllers send a message only every 17 ms or so.
