@@ -20,4 +20,7 @@ heartbeats back at each hop until more have come, needs no clock. We did not bui
 checked sixteen signatures at the same moment, on shared cores, though that run also had fewer pings. So a sentinel with news in two seconds running moves to a phase of its own, and comes back after three heartbeats.
 Each move costs one statement, which comes early and never late, so no node's knowledge grows older than before. For the same reason the streams' tick of 200 ms is not aligned.
 
+What we kept was timed only on a crowded host, in two rounds of three clusters at once. It took 1.9 and 2.0 thousandths of a core, for 22 and 21 wake-ups a second.
+52be16f, which has the quorum and no beat, took 2.7 and 2.4, and 0cfc4eb took 1.3 and 1.4. In one round with the pings off the beat, there were 27 wake-ups.
+
 On a deep torus the sentinels' heartbeats reach a node up to a few milliseconds apart, so it will gain less. We did not measure that.
