@@ -33,3 +33,8 @@ Our first guess was that mending the slow nodes would be enough. It is not, beca
 The 66 ms are the wait before the spare trees open, once for each source, which a paused or killed block costs too. It is six round trips for each hop of the diameter.
 With two, the slow block had 35 ms (38) and a killed one 34 (36), against a calm 25, which meets the target. We kept six, because [two opened the spares in vain](round-trips.md) on several machines, and we could not measure that again.
 A timeout that follows the jitter of the round trips, and not only their length, might give both.
+
+## Later
+
+The multiple now grows with the round trip: two up to 1.3 ms, and six from 4 ms on. The machines on which two failed had round trips of 6 to 30 ms, so they keep the timeout that was measured there.
+A short round trip consists of the nodes' turns, which have no long tail. The range between has been tried only in the simulator.

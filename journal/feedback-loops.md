@@ -1,0 +1,24 @@
+# Which feedback loops the data path needs
+
+**The problem.** Thirteen parts each steered by what they measured, and reacted to one another. We switched some off, to see what they gain. Figures without a link are single simulated runs.
+
+| loop | what it steers | outcome |
+|---|---|---|
+| `Pacer` | rests, by CPU time, by the links' queues and by late wake-ups | Only the last is left. Following the queues [doubled the others' wait in a storm](storms.md), and gained no goodput there. |
+| `CommitPacer` | the time between commits | Deleted. |
+| `Committer` | the way to commit | Two ways are left, of four. |
+| `Sealer` | the thread that signs | Kept, and not tried again. |
+| `SendPool` | the threads that write | Kept: [162 MB/s against 129](flow-control.md#the-sending-threads). |
+| `LinkCredit` | the bytes under way on a link | Kept. With windows of 2 MiB and 127% offered, goodput fell from 86% to 61%, and the p99 from the acknowledgement rose from 390 to 1,154 ms. It had seemed useless because it was tried where cores, and not links, were the limit. |
+| `LinkScheduler` | parity, by congestion | Kept: six shards could use only two thirds of a link. |
+| `RoundTrips` | the timeouts | Kept. Its figure for queueing no longer steers anything, and is only shown. |
+| `OverdueTimer` | the spare trees | Kept, and not tried again. |
+| `Puller` | who supplies an entry | Kept. On four shards alone, 127% offered gave 62% against 82%, and 72% beside two dead nodes gave 44% against 72%. |
+| `LagBalancer` | the sources of a slow node | Kept. Without it, a node that caught up had 31% of its busiest source when it had all of the lightest. With it, it had half of each. Retention passes the worst one. |
+| `WindowAllocator` | the lanes | Kept, and not tried again. |
+| `BackPressure` | admission | Kept. |
+
+Two thresholds were added, [both for storms](storms.md): four shards above 32 MB/s, and the hold behind full links.
+
+**A liar can still hold an overloaded cluster to half of its capacity,** and no simpler rule ends that. The half is [the promise](../docs/back-pressure.md#what-is-promised) that an honest node of about that speed loses nothing.
+A liar can report exactly what such a node would. A larger fraction would only move the line between the nodes that are waited for and those that are dropped.

@@ -1,0 +1,63 @@
+# One controller's storm, and the sources beside it
+
+## The problems
+
+A storm had lost a sixth of its capacity since a9480c5, mostly because a node took six shards until it was congested. And on full links it made the other sources three to four times slower.
+
+The figures here are **single simulated runs**, unless they say otherwise. The machine at hand lost up to half of its CPU time to its host, so no change's own gain in capacity was measured on real daemons.
+`bench/storms` measures the whole, and [the results](../bench/RESULTS.md) have that.
+
+## Four shards of a source that storms
+
+A node that decides 4 MiB of one source within 128 ms takes only that source's data shards. It then receives each byte once, and not one and a half times.
+
+That gave a liar a new hold. The wait for a missing shard began anew with each entry, so a liar that let a shard go just before each timeout set the storm's pace. On full links this had limited itself, because the congestion ended.
+All entries that have their majorities now share one wait.
+
+A profile also showed that pulled bytes were copied one at a time, which took 3 to 6% of a pulling relay's CPU.
+
+## The sources beside it
+
+Each of 48 nodes may receive 12.5 MB/s. Eight sources send 5 MB/s, and one adds 20. The times are the others' p50 / p99 in ms, in the storm's first half second and after it. Calm is about 11 / 23 in one seed, and 11 / 33 in the other.
+Compare only within a table.
+
+| first seed | onset | later | goodput |
+|---|--:|--:|--:|
+| before | 68 / 98 | 79 / 141 | 79% |
+| **rests that no longer grow with the links' queues** | 67 / 98 | 41 / 65 | 79% |
+| and a least window of 8 KiB, with an overdraft for quiet flows | 41 / 102 | 29 / 81 | 65% |
+| or pulled pieces in only 30% of a window that aims for 1 ms | 68 / 96 | 26 / 738 | 46% |
+| or no mark, so that the storm stays on four shards | 68 / 101 | 68 / 108 | 90% |
+
+The last row tempted us to delete pulling. But with 127% offered by eight sources it delivered 63%, against 82%.
+Small windows lose goodput mostly because the queues become too short to count as congestion, so that parity comes back.
+
+The onset was the worse part. Back-pressure takes a burst on trust, and up to 4 MiB more were sealed without the mark. All that travelled as shards, in every queue.
+The controller now also holds a storm back when its own links have a standing queue.
+
+| second seed, with the short rests | onset | later | goodput | beside two dead nodes: onset | later |
+|---|--:|--:|--:|--:|--:|
+| none of the following | 54 / 85 | 42 / 60 | 76% | 97 / 152 | 83 / 134 |
+| **no wait for a tree that is known to be broken** | | | | 67 / 119 | 48 / 107 |
+| **and held back by its own links**, with the overdraft | 37 / 59 | 38 / 65 | 74% | 44 / 99 | 43 / 95 |
+| and shards awaited for 20 ms, not 60 | 36 / 58 | 38 / 58 | 72% | 44 / 74 | 43 / 64 |
+| or windows from 16 KiB, and congestion from 1 ms of queue | 29 / 47 | 28 / 55 | 70% | 36 / 95 | 29 / 103 |
+
+- **We chose a wait of 35 ms.** With 72% offered beside two dead nodes, the p99 was 537 ms before, and then 173, 120 and 362 with waits of 60, 35 and 20.
+- **The last row costs too much elsewhere.** Without any storm, two dead nodes gave a p99 of 71 ms in place of 32, because nodes gave up parity too soon.
+- **The overdraft is not kept.** It let a flow that had been idle exceed the window by 32 KiB. By itself it took 59 and 70 ms to 53 and 71, and many quiet flows together could lengthen the queue by half.
+
+In `BesideAStorm`, the rules that we kept took the others' longest wait from 85 to 66 ms, and beside two dead nodes from 161 to 66.
+What is left is the least window: 32 KiB on each of several links wait in one node's queue, at every hop.
+
+## Small messages in a pipeline
+
+`publish --jsonl` made one write for each message. A Unix socket holds about 170 writes however small they are, and a busy daemon empties it once a turn. Lines that were read together are now written together.
+With the same real daemons, on that starved machine, two alternating pairs of `bench/quorum --only pipelined` gave:
+
+| a second | before | after |
+|---|--:|--:|
+| orders | 9,870 and 11,332 | 14,312 and 18,405 |
+| state | 5,934 and 5,685 | 8,083 and 8,938 |
+
+We did not establish why the quorum had lowered these rates.
