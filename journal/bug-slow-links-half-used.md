@@ -1,15 +1,21 @@
-# One controller uses only half of a slow link, and that link's queue is twice its least window
+# One controller used only half of a slow link, and that link's queue was twice its least window
 
-This is **open**. It costs time on links of about 2 MB/s, and never a right answer.
+The queue is mended. The rate has risen to about 72%, and is still **open** against its aim of 75%.
 
-**How it showed.** In the simulator, one source that offers 2.5 MB/s to nodes that may each receive 2 MB/s gets 52% of that rate. And when a link slows to 2 MB/s, a frame waits up to 31 ms in its queue, where the least window takes 16 ms.
+**How it showed.** In the simulator, one source that offered 2.5 MB/s to nodes that may each receive 2 MB/s got 53 to 57% of that rate. And when a link slowed to 2 MB/s, a frame waited up to 31 ms in its queue, where the least window takes 16 ms.
 
-**Found by** the tests of [the first version of flow control](flow-control.md). They were loosened for the second: from three quarters of the rate to half, and to a queue of two least windows. Neither test existed at a9480c5.
+**Found by** the tests of [the first version of flow control](flow-control.md).
 
-**Cause.** For the rate it is not established. The link takes its own queue for a longer path, because even the least window fills it.
+**Causes and fixes.** Each figure is from one or two simulated runs, and includes the rows above it.
 
-**Fix.** None. [That page](flow-control.md#the-second-version) lists what was tried. A smaller least window would shorten the queue, but it cost goodput.
+| cause | trial | rate |
+|---|---|--:|
+| A certificate went to each acceptor three times, which added a quarter to its proposals. | It goes once. That raised only the first second, from 39% to 57%. | 57% |
+| After 32 slow answers, a link took its queue for a longer path, and widened its window. | It never does. | 70% |
+| Each node told all six neighbours of each entry, each in a packet of its own. | It tells those that lack it, and [asks each for less](bug-very-slow-links-wasted.md). | 74% |
+| A controller that was held back made an entry of each message, so packet headers took a sixth of the bytes. | A small batch waits for the earlier ones. | 76 to 83% |
 
-**Cost.** The publisher is held back sooner than the links require.
+Two of these trials went too far. A path can really grow longer, so a link is now drained and timed anew after 256 slow answers. And only a batch that has been held back waits: a longer wait, for every batch of a pulled stream, delayed lone messages.
+As built, three seeds give 71 to 74%. Four shards with no pulls gave 85%, but [lose where several sources overload the links](storms.md).
 
-**Test.** `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` and `KnownIssueOfASlowLink` in `tests/broadcast/link_credit_test.cc` have the stricter limits, and are expected to fail. The looser ones stay, so that it gets no worse.
+**Test.** `ASlowLinkDoesNotTakeItsOwnQueueForThePath` in `tests/broadcast/link_credit_test.cc`. `KnownIssueOfSlowLinks` in `tests/sim/pull_test.cc` asks for 75%, and is expected to fail.

@@ -32,17 +32,13 @@ TEST_F(StormShards, EachByteComesOnceAndParityReturnsAfterwards) {
   EXPECT_THAT(nodes_that_pulled(), testing::IsEmpty());
 }
 
-// The liar votes at once, and lets each shard go sooner after the last than a node would pull it.
+// The liar lets each copy go sooner after the last than a node would pull it.
 TEST_F(StormShards, ALiarThatTricklesItsShardsDoesNotSetThePace) {
   storm(140);
   std::array<Time, kMaxLinks> due{};
   replace<Copy>(root_a, [&](Port port, Copy copy) {
-    if (!copy.shard.empty()) {
-      due[port.value] = std::max(due[port.value], now()) + 3ms;
-      send_at(due[port.value], root_a, port, copy);
-    }
-    copy.shard = {};
-    world.machine(root_a).inject(port, copy);
+    due[port.value] = std::max(due[port.value], now()) + 3ms;
+    send_at(due[port.value], root_a, port, copy);
   });
   EXPECT_LE(storm(100), 25u);
 }
