@@ -147,6 +147,12 @@ class GoodInput(ClusterTest):
 
 
 class BadInput(ClusterTest):
+    def test_a_plain_publish_frame_of_over_64_kib_is_refused_and_the_connection_goes_on(self):
+        with raw.RawClient(self.nodes[0]) as client:
+            client.send(raw.publish_frame(bytes(LARGEST + 1)) + raw.publish_frame(bytes(LARGEST)))
+            self.assertIn(b"at most 65536", client.expect(raw.REFUSED))
+            self.assertEqual(client.acknowledged_seq(), 1)
+
     def test_a_refusal_says_what_to_change(self):
         def publish(node, topic="launch", key="k", data=b"", id=""):
             return self.nodes[node].try_command("publish", "--topic", topic, "--key", key,

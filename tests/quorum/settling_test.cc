@@ -289,6 +289,26 @@ TEST_F(Settling, AnOldConfigLearnsThatItIsOld) {
   EXPECT_LT(reader.age(), kFreshFor);
 }
 
+TEST_F(Settling, TwoSentinelsThatInventASourceConvinceNobodyAndThreeDo) {
+  const Controller invented{Source(5), NodeId(5), {"routes"}};
+  const auto invent = [&](std::span<Node* const> liars) {
+    for (Node* node : liars) {
+      stop(*node);
+      node->settings.controllers.push_back(invented);
+      start(*node);
+    }
+    log_on(liars, entry_after(nullptr, "", true, invented.source));
+    run_for(4s);
+  };
+  invent(some_sentinels(0, 2));
+  for (const Node& node : nodes) EXPECT_FALSE(node.service->unknown_source());
+  EXPECT_GT(reader.service->knows_all_sources_as_of(), now - kFreshFor);
+  EXPECT_GT(reader.service->has_same_table_as_of(), now - kFreshFor);
+
+  invent(some_sentinels(2, 3));
+  for (const Node* node : others) EXPECT_EQ(node->service->unknown_source(), invented.source);
+}
+
 TEST(Shapes, TinyAndOddOnesSettleAndStayFresh) {
   for (const char* shape : {"1", "2", "3", "2x2x2", "3x3x3", "2x3x4", "40", "3x3x3x3"}) {
     Rig rig(shape);

@@ -61,7 +61,7 @@ class StalenessWorld : public ScriptedWorld {
         inside, [&](NodeId from, Port port) { world.network().set_rate(from, port, bytes_per_s); });
   }
 
-  // The liar names this head, if one is given.
+  // The liar names this head, if one is given, and never admits that it is second-hand.
   void lie(NodeId node, std::optional<Index> head, bool answers_pings) {
     Machine& liar = world.machine(node);
     liar.intercept({.on_send = [=, &liar](Port port, const Frame& frame) {
@@ -69,6 +69,7 @@ class StalenessWorld : public ScriptedWorld {
       if (!std::holds_alternative<RangeAdvert>(frame)) return true;
       RangeAdvert claim = std::get<RangeAdvert>(frame);
       claim.head = head.value_or(claim.head);
+      claim.is_second_hand = false;
       liar.inject(port, claim);
       return false;
     }});
