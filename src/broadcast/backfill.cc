@@ -191,7 +191,9 @@ bool Backfill::give_up() {
 
 bool Backfill::give_up_shared_hole() {
   choose_hole();
-  const auto in_vain = [this](const Neighbour& each) { return has_waited_in_vain(each); };
+  const auto in_vain = [this](const Neighbour& each) {
+    return has_waited_in_vain(each, kSharedHolePatience);
+  };
   const auto lacks = [this](const Neighbour& each) { return lacking_radius(each) > 0; };
   return std::ranges::any_of(neighbours_, in_vain) &&
          size_t(std::ranges::count_if(neighbours_, lacks)) >= context_.settings.shape.majority() &&
@@ -212,9 +214,9 @@ uint32_t Backfill::own_lacking_radius() const {
   return least + 1;
 }
 
-bool Backfill::has_waited_in_vain(const Neighbour& neighbour) const {
+bool Backfill::has_waited_in_vain(const Neighbour& neighbour, Duration patience) const {
   return anchor_ && neighbour.shares_hole_since &&
-         context_.now >= *neighbour.shares_hole_since + kSharedHolePatience;
+         context_.now >= *neighbour.shares_hole_since + patience;
 }
 
 Time Backfill::answer(Port port, Time now) {
@@ -235,8 +237,12 @@ Time Backfill::answer(Port port, Time now) {
   const bool shares_hole = is_in_open_hole(wants->last);
   if (shares_hole && !asker.shares_hole_since) asker.shares_hole_since = now;
   // Requests end at the source, which refuses them once every node is known to lack the entry.
-  const bool is_nowhere = at_source_ && has_waited_in_vain(asker) && wants->last == wanted() &&
-                          own_lacking_radius() > context_.settings.shape.diameter();
+  // While a hole is not settled, nothing after it can settle, so that one is not kept open for
+  // long.
+  const bool is_settled = wants->last <= context_.quorum->settled_anywhere(source_);
+  const bool is_nowhere =
+      at_source_ && has_waited_in_vain(asker, is_settled ? kSharedHolePatience : kPatience) &&
+      wants->last == wanted() && own_lacking_radius() > context_.settings.shape.diameter();
   if (!entries.empty() || wants->last < context_.store.floor(source_) || is_nowhere) {
     context_.links.send(port, BackfillReply{source_, wants->last, entries});
     // planted: backfill-is-not-forwarded

@@ -52,7 +52,7 @@ class Backfill {
   bool give_up();
   uint32_t lacking_radius(const Neighbour& neighbour) const;
   uint32_t own_lacking_radius() const;
-  bool has_waited_in_vain(const Neighbour& neighbour) const;
+  bool has_waited_in_vain(const Neighbour& neighbour, Duration patience) const;
   Time answer(Port port, Time now);
   bool is_in_open_hole(Index index) const;
   Time forward(Port port, Time now);
