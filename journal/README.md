@@ -48,6 +48,9 @@ the ones to quote. [The bugs](#bugs) have a file each too.
 
 **Being fast**
 
+- [storms.md](storms.md): One controller's storm, and the sources beside it
+- [feedback-loops.md](feedback-loops.md): Which feedback loops the data path needs
+- [commit-round.md](commit-round.md): Taking the waits out of the commit round
 - [ways-to-commit.md](ways-to-commit.md): Two ways to commit
 - [the-relays-path.md](the-relays-path.md): The protocol's share of a relay's CPU
 - [idle-nodes.md](idle-nodes.md): An idle node wakes on a beat

@@ -120,3 +120,17 @@ Two models that had written none of the changes read the changed tests, up to 44
 - **Different by design.** Tests that expected no node to be `ready` beside a dead or stuck controller expect that all others are, and that the stall is named. Tests of one slow node declare a low site rate.
   Tests that retried an id with other bytes use the first bytes. Tests of `apply` that rely on a stop give `--stop-on-failure`. The simulator asks for no readiness while it has no quorum.
 - **Stricter.** The expected failures of a restored block, of staged entries that were skipped, of old configs and of liars behind a partition must now pass.
+
+## With the new data path, large values and rollouts
+
+A model that had written none of these changes read the tests that changed between 52be16f and about 150307e.
+
+- **Looser, and not restored.**
+  - The simulator waits for a wiped sentinel's doubt to end before the next fault, as an operator who waits for `ready` does. Two tests failed without that wait, and the later faults of a seed now come at other times.
+  - The bounds on staleness are back at 2,000 ms, but for two cases at 2,500. Those of 1,000 ms are not.
+  - Seeds 1000000402157 and 1000000402276 pass, but are no longer the runs that failed. The second one's cause has a scripted test.
+  - The independent check's message that is too long now has a long key, and that check sends no large value.
+- **Looser, and restored.** Invented sources had lost their tests with `OldConfigGuard`. Nothing sent over 64 KiB in a plain publish. The liars about staleness no longer claimed first-hand heads. Nodes behind a fault in one tree of MACs were not judged.
+- **Gone with their code.** The tests of hearsay, of `CommitPacer`, of the pacer's loops on CPU and queues, and one planted bug.
+- **Different by design.** 65,537 bytes are no longer refused. `--good-state-until` takes a receipt. One dead node no longer makes any node check a signature.
+- **Stricter.** The expected failures of an entry that is signed again, of cornered neighbours and of very slow links must now pass.
