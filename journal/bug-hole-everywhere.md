@@ -15,4 +15,5 @@ If such a node will not return, `skip-gap` gives the hole up, on a node where mo
 **Test.** `HoleEverywhere` in `tests/sim/backfill_test.cc`.
 
 **Later.** Since the quorum, a sentinel vouches for nothing after a hole that is not settled. In seed 1000000302625 every node had trimmed such an entry, and a restarted controller waited out the whole 10 s.
-A wait of 2 s for all shared holes broke the test that a settled one stays open. So only an unsettled hole has the short wait. It takes the same evidence: a radius that covers the torus.
+A wait of 2 s for all shared holes broke the test that a damaged one stays open, and so did one for all unsettled holes, since a restart forgets what was settled.
+So the short wait takes three of the controller's neighbours that have trimmed the entry, besides a radius that covers the torus.

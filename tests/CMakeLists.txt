@@ -32,9 +32,9 @@ add_test(NAME sim_failed_seeds COMMAND toruscast-lab sim --keep-going --jobs 2
                                        --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/sim/failed_seeds.txt)
 set_tests_properties(sim_failed_seeds PROPERTIES LABELS sim PROCESSORS 2)
 # A known issue. It passes only as long as its seed stalls in this way.
-add_test(NAME sim_known_issue_402157 COMMAND toruscast-lab sim --seed 1000000402157)
-set_tests_properties(sim_known_issue_402157 PROPERTIES LABELS sim
-                     PASS_REGULAR_EXPRESSION "stalled: catching up took over 5000 ms with 1 nodes faulty")
+add_test(NAME sim_known_issue COMMAND toruscast-lab sim --seed 1000000400875)
+set_tests_properties(sim_known_issue PROPERTIES LABELS sim
+                     PASS_REGULAR_EXPRESSION "stalled: catching up took over 5000 ms with 0 nodes faulty")
 add_test(NAME sim_pairs COMMAND toruscast-lab sim --pairs)
 add_test(NAME sim_full_size COMMAND toruscast-lab sim --full-size)
 set_tests_properties(sim_seeds sim_pairs PROPERTIES LABELS sim RUN_SERIAL ON)

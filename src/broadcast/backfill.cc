@@ -237,11 +237,12 @@ Time Backfill::answer(Port port, Time now) {
   const bool shares_hole = is_in_open_hole(wants->last);
   if (shares_hole && !asker.shares_hole_since) asker.shares_hole_since = now;
   // Requests end at the source, which refuses them once every node is known to lack the entry.
-  // While a hole is not settled, nothing after it can settle, so that one is not kept open for
+  // A restart may be waiting behind the hole, so one that retention has passed is not kept for
   // long.
-  const bool is_settled = wants->last <= context_.quorum->settled_anywhere(source_);
+  const bool is_trimmed = size_t(std::ranges::count(neighbours_, true, &Neighbour::lacks_wanted)) >
+                          context_.settings.fault_budget;
   const bool is_nowhere =
-      at_source_ && has_waited_in_vain(asker, is_settled ? kSharedHolePatience : kPatience) &&
+      at_source_ && has_waited_in_vain(asker, is_trimmed ? kPatience : kSharedHolePatience) &&
       wants->last == wanted() && own_lacking_radius() > context_.settings.shape.diameter();
   if (!entries.empty() || wants->last < context_.store.floor(source_) || is_nowhere) {
     context_.links.send(port, BackfillReply{source_, wants->last, entries});
