@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/trial.h"  // TRIAL
 #include "broadcast/claims.h"
 #include "broadcast/context.h"
 
@@ -48,7 +49,7 @@ Duration lessened(uint32_t told_us) {
 
 // A node pings all its idle links together, so that it wakes once. Each node has its own phase.
 Time next_idle_probe(Time after, uint64_t nonce) {
-  const Duration phase(nonce % kIdleProbeEvery.count());
+  const Duration phase(TRIAL("BEAT", 0) ? 0 : nonce % kIdleProbeEvery.count());
   return after + kIdleProbeEvery - (after.time_since_epoch() + phase) % kIdleProbeEvery;
 }
 
@@ -80,7 +81,7 @@ void RoundTrips::step() {
     for (Link& link : links_) std::tie(link.smoothed, link.told) = std::pair(0s, Figures());
     sum_up();
   }
-  const bool is_due = entries_ >= kEntriesPerPing && now >= last_pings_ + kPingEvery;
+  const bool is_due = entries_ >= (TRIAL("PING", 0) ? 32 : kEntriesPerPing) && now >= last_pings_ + kPingEvery;
   if (is_due) {
     entries_ = 0;
     falling_ = std::max<int64_t>(2, kFallingTime / (now - std::exchange(last_pings_, now)));
@@ -145,7 +146,7 @@ bool RoundTrips::update_delay(Port port) {
     return waited >= kLongestSilence && now >= link.probe_at;
   }
   const bool is_in_doubt =
-      link.delay >= kSlowDelay || link.copies_at_ping != context_.port_status[port.value].copies;
+      link.delay >= kSlowDelay || (!TRIAL("PING", 0) && link.copies_at_ping != context_.port_status[port.value].copies);
   const Time due = is_in_doubt ? link.probe_at : idle_probe_at;
   if (now < due) wake_at_ = std::min(wake_at_, due);
   return now >= due;

@@ -1,94 +1,103 @@
 #include "daemon/committer.h"
 
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
 #include "daemon/process.h"
+#include "base/trial.h"  // TRIAL
 
 namespace toruscast {
 namespace {
 
 using std::chrono::steady_clock;
 
-// Jobs that usually take less than this run on the loop's own thread, since handing them over would
-// cost about as much.
-constexpr Duration kQuickJobs = 300us;
-constexpr int kSmoothing = 16;
+// The loop waits for commits that usually take less than this, since the wake-ups of doing anything
+// else would cost about as much.
+constexpr Duration kQuickCommit = 150us;
+// One commit counts for no more than this, so that a hiccup does not make a disk slow.
+constexpr Duration kLongestCounted = 1ms;
+constexpr int kSmoothing = 8;
 
 }  // namespace
 
-Time Committer::step(bool is_urgent, Time now) {
-  const bool is_due = is_urgent || now >= pacer_.next();
-  if (is_due && !busy()) begin();
-  const bool has_successor = is_due && core_.log().written() != covered_;
-  worker_.set_urgent(is_urgent || has_successor || overwrite_ != nullptr);
-  return is_due || busy() ? Time::max() : pacer_.next();
+Committer::Committer(Core& core, EventLoop& loop, Standby& standby)
+    : core_(core),
+      loop_(loop),
+      standby_(standby),
+      returned_(::eventfd(0, EFD_CLOEXEC)),
+      write_(loop) {
+  INVARIANT(returned_);
+  loop_.watch(returned_.get(), EPOLLIN, [this](uint32_t) {
+    eventfd_t count = 0;
+    if (::eventfd_read(returned_.get(), &count) != 0) return;
+    const std::lock_guard lock(hand_back_);
+    state_ = State::kReturned;
+  });
 }
 
-Result<bool> Committer::proceed(Standby& standby) {
+Committer::~Committer() { loop_.forget(returned_.get()); }
+
+bool Committer::is_disk_quick() const { return typical_ < kQuickCommit && !TRIAL("SLOW", 0); }
+
+void Committer::begin(bool is_urgent) {
+  if (state_ == State::kIdle && (commit_ = core_.log().begin_commit(steady_wall_time()))) {
+    core_.trace({.event = TraceEvent::kCommitBegun});
+    covered_ = core_.log().written();
+    overwrite_ = !is_disk_quick() && write_.is_available() ? commit_->as_overwrite() : nullptr;
+    if (TRIAL("NOAIO", 0)) overwrite_ = nullptr;  // TRIAL
+    began_ = steady_clock::now();
+    state_ = State::kBegun;
+  }
+  loop_.set_urgent(returned_.get(), is_urgent || core_.log().written() != covered_);
+}
+
+Result<bool> Committer::proceed() {
   while (true) {
-    if (worker_.holds() && !worker_.run_held(standby)) return false;
-    if (worker_.done()) TRY(collect_job());
-    if (worker_.busy() || !write_.done()) return true;
-    begin_confirming();
+    if (state_ == State::kReturned) TRY(finish_call());
+    if (state_ != State::kBegun && (state_ != State::kInKernel || !write_.done())) return true;
+    state_ = State::kInCall;
+    const bool will_block = !overwrite_ && !is_disk_quick();
+    if (!standby_.attempt([this] { call(); }, will_block)) {
+      const std::lock_guard lock(hand_back_);
+      ::eventfd_write(returned_.get(), 1);
+      return false;
+    }
+    state_ = State::kReturned;
   }
 }
 
 Result<> Committer::drain() {
-  while (busy() || begin()) {
-    if (!worker_.busy()) begin_confirming();
-    if (worker_.holds()) worker_.hand_over();
-    TRY(collect_job());
+  if (state_ == State::kInCall || state_ == State::kReturned) TRY(finish_call());
+  for (begin(false); state_ != State::kIdle; begin(false)) {
+    call();
+    TRY(finish_call());
   }
   return {};
 }
 
-bool Committer::begin() {
-  commit_ = core_.log().begin_commit(steady_wall_time());
-  if (!commit_) return false;
-  core_.trace({.event = TraceEvent::kCommitBegun});
-  covered_ = core_.log().written();
-  pacer_.note_begin(steady_clock::now());
-  if (write_.is_available() && pacer_.waits_for_device()) overwrite_ = commit_->as_overwrite();
-  dispatch([this] { return run_or_submit(); });
-  return true;
-}
-
-Result<> Committer::run_or_submit() {
-  began_ = steady_clock::now();
-  is_in_kernel_ = overwrite_ && write_.start(overwrite_->encode());
-  return is_in_kernel_ ? Result<>() : commit_->run();
-}
-
-// A write that was cut short is made again in the ordinary way, which finishes it or finds the
-// reason. One that failed is not.
-void Committer::begin_confirming() {
-  INVARIANT(is_in_kernel_);
-  is_in_kernel_ = false;
-  dispatch([this, whole = write_.collect()] {
-    if (!whole) return with_advice(tl::unexpected(whole.error()));
-    return *whole ? overwrite_->confirm() : commit_->run();
-  });
+// An asynchronous write that was cut short is made again in the ordinary way, which finishes it or
+// finds the reason. One that failed is not.
+void Committer::call() {
+  if (std::exchange(is_in_kernel_, false)) {
+    const Result<bool> whole = write_.collect();
+    outcome_ = !whole   ? with_advice(tl::unexpected(whole.error()))
+               : *whole ? overwrite_->confirm()
+                        : commit_->run();
+  } else {
+    is_in_kernel_ = overwrite_ && write_.start(overwrite_->encode());
+    outcome_ = is_in_kernel_ ? Result<>() : commit_->run();
+  }
+  ended_ = steady_clock::now();
 }
 
 // A failed sync is never retried: the kernel may have dropped the pages, and would report success.
-Result<> Committer::collect_job() {
-  const Result<> ran = worker_.collect();
-  if (!ran) return fail("stopping, because the log cannot be written: {}", ran.error());
-  in_jobs_ += worker_.took();
+Result<> Committer::finish_call() {
+  if (!outcome_) return fail("stopping, because the log cannot be written: {}", outcome_.error());
+  state_ = is_in_kernel_ ? State::kInKernel : State::kIdle;
   if (is_in_kernel_) return {};
-
-  const Duration in_jobs = std::exchange(in_jobs_, {});
-  if (std::exchange(overwrite_, nullptr)) {
-    typical_async_jobs_ += (in_jobs - typical_async_jobs_) / kSmoothing;
-    pacer_.note_duration(steady_clock::now() - began_);
-  } else {
-    pacer_.note_duration(in_jobs);
-  }
+  typical_ += (std::min(ended_ - began_, kLongestCounted) - typical_) / kSmoothing;
   core_.finish_commit(std::move(commit_));
   return {};
-}
-
-void Committer::dispatch(Worker::Job job) {
-  worker_.hold(std::move(job));
-  if ((overwrite_ ? typical_async_jobs_ : pacer_.typical()) >= kQuickJobs) worker_.hand_over();
 }
 
 }  // namespace toruscast

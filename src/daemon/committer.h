@@ -1,51 +1,56 @@
 #pragma once
 
 #include "daemon/async_write.h"
-#include "daemon/commit_pacer.h"
 #include "daemon/core.h"
-#include "daemon/worker.h"
+#include "daemon/standby.h"
 
 namespace toruscast {
 
-// Runs the log's commits, one at a time: what arrives meanwhile makes up the next. A commit is one
-// job that blocks until the sync, or two short jobs around an asynchronous write. Jobs that are
-// usually quick run on the loop's own thread, and the others on a worker's.
+// Runs the log's commits, one at a time: what arrives meanwhile makes up the next. The thread that
+// has the loop makes every call itself, and the standby takes the loop over from a call that is
+// slow. A commit is one call that blocks until the sync, or two quick ones around an asynchronous
+// write.
 class Committer {
  public:
-  Committer(Core& core, EventLoop& loop) : core_(core), write_(loop), worker_(loop) {}
+  Committer(Core& core, EventLoop& loop, Standby& standby);
+  ~Committer();
 
-  // Begins a commit if one is due, or at once if it is urgent. Returns when to call it again.
-  Time step(bool is_urgent, Time now);
-  // Whether a job waits for the loop's thread.
-  bool holds() const { return worker_.holds(); }
-  // Takes the commit as far as it goes without waiting for the device. False if a job hung, and
-  // this thread has lost the loop.
-  Result<bool> proceed(Standby& standby);
-  bool busy() const { return commit_ != nullptr; }
-  // Commits until the log has nothing more to write, and waits for that.
+  // Begins a commit if there is something to write and none is under way. The end of one that is
+  // urgent wakes the loop from a rest.
+  void begin(bool is_urgent);
+  // Takes the commit as far as it goes without holding up the loop. False if this thread has lost
+  // the loop.
+  Result<bool> proceed();
+  // Commits until the log has nothing more to write, and waits for that. Call it only once the
+  // standby has finished.
   Result<> drain();
 
  private:
-  bool begin();
-  Result<> run_or_submit();
-  void begin_confirming();
-  Result<> collect_job();
-  void dispatch(Worker::Job job);
+  enum class State { kIdle, kBegun, kInCall, kReturned, kInKernel };
+
+  void call();
+  Result<> finish_call();
+  bool is_disk_quick() const;
 
   Core& core_;
-  CommitPacer pacer_;
-  Lsn covered_;  // by the last commit that began
-  Duration typical_async_jobs_{};
+  EventLoop& loop_;
+  Standby& standby_;
+  Fd returned_;  // an eventfd, for a call whose thread has lost the loop
+  State state_ = State::kIdle;
+  Lsn covered_;         // by the last commit that began
+  Duration typical_{};  // the recent mean of the commits' durations
 
-  // The commit under way. It outlasts the two that may be using it.
+  // The commit under way. In kInCall, these belong to the thread that makes the call.
   std::unique_ptr<Commit> commit_;
   Overwrite* overwrite_ = nullptr;  // if it is to be asynchronous
-  bool is_in_kernel_ = false;       // a job sets this, so only look at it between jobs
+  bool is_in_kernel_ = false;
+  Result<> outcome_;
   Time began_;
-  Duration in_jobs_{};
+  Time ended_;
+  AsyncWrite write_;  // after the commit, whose bytes the kernel may be writing
 
-  AsyncWrite write_;
-  Worker worker_;
+  // Passes the members above from a thread that has lost the loop to the one that has it.
+  std::mutex hand_back_;
 };
 
 }  // namespace toruscast

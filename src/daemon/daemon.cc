@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "base/trial.h"  // TRIAL
 #include "config/options.h"
 #include "daemon/client_server.h"
 #include "daemon/committer.h"
@@ -44,7 +45,7 @@ class Daemon {
   Daemon(const Config& config, Settings settings, const LinkLayerFactory& layer, Disk& disk,
          const ConfigReloader& reloader, int signals, size_t max_clients)
       : core_(config, std::move(settings), layer, disk, loop_),
-        committer_(core_, loop_),
+        committer_(core_, loop_, standby_),
         sealer_(loop_),
         clients_(core_, loop_, max_clients),
         pacer_(core_.assembly().pacer()),
@@ -75,40 +76,40 @@ class Daemon {
   }
 
  private:
-  // False if this thread has lost the loop to the other.
+  // False if this thread has lost the loop to the other. That happens only in a commit, so the
+  // other thread goes on where this one left off.
   Result<bool> loop() {
-    while (!stopping_ || committer_.holds()) {
-      const bool holds_job = committer_.holds();
-      const bool is_interrupted = !holds_job && is_rest_interrupted();
-      if (!holds_job && !is_interrupted) loop_.poll(wake_);
-      // A thread that takes the loop over begins with a turn.
-      const Time wake = std::exchange(wake_, Time::min());
-      if (Result<bool> kept = committer_.proceed(standby_); kept != true) return kept;
-      clients_.feed_after_large_commit();
-      if (holds_job && committer_.busy()) {
-        wake_ = wake;
-      } else if (holds_job || is_interrupted) {
-        if (is_interrupted || awaits_disk_) interrupt(steady_clock::now());
+    while (true) {
+      if (Result<bool> kept = committer_.proceed(); kept != true) return kept;
+      if (stopping_) return true;
+      if (std::exchange(log_version_, core_.log_version()) != core_.log_version()) {
+        clients_.feed_after_large_commit();
+        is_interrupted_ |= awaits_disk_ && phase_ != Phase::kStep;
+        wake_ = Time::min();
+      }
+      if (std::exchange(is_interrupted_, false)) {
+        interrupt(steady_clock::now());
+      } else if (phase_ == Phase::kRead) {
+        is_interrupted_ = is_rest_interrupted();
+        if (is_interrupted_) continue;
+        loop_.poll(wake_);
+        phase_ = Phase::kStep;
+      } else if (phase_ == Phase::kStep) {
+        wake_ = step(steady_clock::now());
+        phase_ = Phase::kServe;
       } else {
-        if (chore_worker_ && chore_worker_->done()) TRY(finish_chore());
-        TRY(check_files(steady_clock::now()));
-        reload_config();
-        wake_ = turn(steady_clock::now());
+        TRY(serve(steady_clock::now()));
+        phase_ = Phase::kRead;
       }
     }
-    return true;
   }
 
   // Until its next turn a busy node minds only what is urgent, and frames wait in the sockets.
   bool is_rest_interrupted() {
     const Duration rest = pacer_.next() - steady_clock::now();
     if (rest <= 0s) return false;
-    if (!pacer_.allow_interruption()) {
-      std::this_thread::sleep_for(rest);
-    } else if (loop_.poll_urgent(rest)) {
-      return true;
-    }
-    pacer_.note_lateness(std::max(steady_clock::now() - pacer_.next(), Duration()));
+    if (pacer_.allow_interruption()) return loop_.poll_urgent(rest);
+    std::this_thread::sleep_for(rest);
     return false;
   }
 
@@ -119,18 +120,17 @@ class Daemon {
   }
 
   // Returns when the next turn is due, if nothing happens before.
-  Time turn(Time now) {
+  Time step(Time now) {
     PortSet to_write = PortSet().set();
-    if (core_.assembly().begin_turn(now, process_cpu_time())) {
+    pacer_.begin_turn(now, static_cast<Router&>(core_.assembly().listener()).frames_received());
+    const Lsn before = core_.log().written();
+    if (pacer_.next() > now && TRIAL("RELAY_FIRST", 0)) {
+      core_.node().relay(now);
       core_.mesh().step(now, std::exchange(to_write, {}));
     }
-    const Time protocol = advance(now, to_write);
-    begin_chore();
-    const Time clients = clients_.serve(now);
-    news_.report(core_.assembly(), now);
-    const Time watchdog = supervisor_.step(core_.assembly(), now);
-    if (core_.assembly().has_new_damage()) return now;  // so that its repair begins at once
-    return std::min({protocol, clients, watchdog, now + kLongestSleep});
+    const Time wake = advance(now, to_write);
+    if (core_.log().written() != before) pacer_.note_decision();
+    return wake;
   }
 
   // Steps the protocol, and writes these links and the urgent ones. Returns when to do so again.
@@ -139,17 +139,34 @@ class Daemon {
     const Time sealer = sealer_.step(core_.node(), pacer_.seal_spacing(), now);
     const Time protocol = core_.step(now);
     const Urgency urgency = core_.node().take_urgency();
-    // Before the links, so that the disk's thread works while they are written.
-    awaits_disk_ = urgency.disk;
-    const Time disk = committer_.step(awaits_disk_, now);
     const Time links = core_.mesh().step(now, to_write | urgency.to_write);
     core_.mesh().set_urgent(urgency.to_read);
-    return std::min({sealer, protocol, disk, links});
+    awaits_disk_ = urgency.disk;
+    committer_.begin(awaits_disk_);
+    return std::min({sealer, protocol, links});
+  }
+
+  // The end of a turn: all that no neighbour waits for.
+  Result<> serve(Time now) {
+    if (chore_worker_ && chore_worker_->done()) {
+      TRY(finish_chore());
+      wake_ = now;
+    } else {
+      begin_chore(now);
+    }
+    TRY(check_files(now));
+    reload_config();
+    const Time clients = clients_.serve(now);
+    news_.report(core_.assembly(), now);
+    const Time watchdog = supervisor_.step(core_.assembly(), now);
+    if (core_.assembly().has_new_damage()) wake_ = now;  // so that its repair begins at once
+    wake_ = std::min({wake_, clients, watchdog, now + kLongestSleep});
+    return {};
   }
 
   // The thread starts with the first chore.
-  void begin_chore() {
-    auto chore = core_.assembly().begin_chore(steady_clock::now(), steady_wall_time());
+  void begin_chore(Time now) {
+    auto chore = core_.assembly().begin_chore(now, steady_wall_time());
     if (!chore) return;
     if (!chore_worker_) chore_worker_.emplace(loop_);
     chore_ = std::move(chore);
@@ -218,6 +235,7 @@ class Daemon {
 
   EventLoop loop_;
   Core core_;
+  Standby standby_;
   Committer committer_;
   std::unique_ptr<Commit> chore_;  // outlasts the worker that runs it
   std::optional<Worker> chore_worker_;
@@ -230,7 +248,11 @@ class Daemon {
   StateNews news_;
   Supervisor supervisor_;
   Time next_check_of_files_;
-  Standby standby_;
+  // A turn reads the links, steps the protocol and writes them, and then serves the clients. A quick
+  // commit runs between the last two, so subscribers get its entries in the same turn.
+  enum class Phase { kRead, kStep, kServe } phase_ = Phase::kRead;
+  bool is_interrupted_ = false;
+  uint64_t log_version_ = 0;
   Time wake_;
   bool awaits_disk_ = false;  // a controller waits for this node's commit
   bool stopping_ = false;

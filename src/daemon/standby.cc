@@ -12,6 +12,8 @@ namespace {
 // A call may take this long, and one that hangs holds the loop up for at most twice as long. The
 // alarm is put off only that often, and while calls keep coming it never wakes the follower.
 constexpr Duration kPatience = 3ms;
+// In place of the number of an attempt whose thread will not come back to the loop.
+constexpr uint64_t kGivenUp = UINT64_MAX;
 
 }  // namespace
 
@@ -23,11 +25,18 @@ void Standby::run(std::function<bool()> loop) {
   if (second_.joinable()) second_.join();
 }
 
-bool Standby::attempt(const std::function<void()>& call) {
+bool Standby::attempt(const std::function<void()>& call, bool will_block) {
+  const Time now = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);
   if (attempts_ == 0) second_ = std::thread([this] { lead_and_follow(/*leads=*/false); });
   const uint64_t number = under_way_ = ++attempts_;
-  if (alarm_at_ < std::chrono::steady_clock::now() + kPatience) set_alarm(2 * kPatience);
+  const bool is_rare = now - std::exchange(last_attempt_, now) > kPatience;
+  if (will_block) {
+    under_way_ = kGivenUp;
+    set_alarm(1ns);
+  } else if (alarm_at_ < now + kPatience) {
+    set_alarm(2 * kPatience);
+  }
   lock.unlock();
 
   call();
@@ -35,9 +44,11 @@ bool Standby::attempt(const std::function<void()>& call) {
   lock.lock();
   if (under_way_ != number) return false;
   under_way_ = 0;
+  if (is_rare) set_alarm(0s);  // or it would probably ring before the next call puts it off
   return true;
 }
 
+// Zero turns it off.
 void Standby::set_alarm(Duration after) {
   alarm_at_ = std::chrono::steady_clock::now() + after;
   const itimerspec once{.it_value = {0, after / 1ns}};

@@ -9,9 +9,9 @@
 
 namespace toruscast {
 
-// Lets the event loop's thread make a call that is nearly always quick, but may hang. If it does
-// hang, a second thread takes the loop over, and the first stands by once its call returns. This is
-// the leader/followers pattern. Only one thread runs the loop at any time.
+// Lets the event loop's thread make a call that may block. If it does, a second thread takes the
+// loop over, and the first stands by once its call returns. This is the leader/followers pattern.
+// Only one thread runs the loop at any time.
 class Standby {
  public:
   Standby();
@@ -21,8 +21,9 @@ class Standby {
   void run(std::function<bool()> loop);
 
   // From within the loop. `call` must share nothing with the loop that is not synchronized. False
-  // if this thread has lost the loop.
-  bool attempt(const std::function<void()>& call);
+  // if this thread has lost the loop. That is so at once if the call is known to block, and
+  // otherwise if it takes several milliseconds.
+  bool attempt(const std::function<void()>& call, bool will_block = false);
 
  private:
   void lead_and_follow(bool leads);
@@ -35,6 +36,7 @@ class Standby {
 
   std::mutex mutex_;
   Time alarm_at_;
+  Time last_attempt_;
   uint64_t attempts_ = 0;
   uint64_t under_way_ = 0;  // the number of the attempt that the loop is waiting for, or 0
   bool finished_ = false;

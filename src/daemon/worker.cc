@@ -22,30 +22,9 @@ Worker::~Worker() {
   loop_.forget(finished_.get());
 }
 
-void Worker::hold(Job job) {
+void Worker::start(Job job) {
   INVARIANT(!busy());
   job_ = std::move(job);
-  state_ = State::kHeld;
-}
-
-bool Worker::run_held(Standby& standby) {
-  INVARIANT(holds());
-  state_ = State::kRunning;
-  if (!standby.attempt([this] { run(); })) {
-    ::eventfd_write(finished_.get(), 1);
-    return false;
-  }
-  state_ = State::kDone;
-  return true;
-}
-
-void Worker::start(Job job) {
-  hold(std::move(job));
-  hand_over();
-}
-
-void Worker::hand_over() {
-  INVARIANT(holds());
   state_ = State::kRunning;
   {
     const std::lock_guard lock(mutex_);

@@ -7,7 +7,6 @@
 
 #include "base/fd.h"
 #include "base/result.h"
-#include "daemon/standby.h"
 #include "net/event_loop.h"
 
 namespace toruscast {
@@ -23,15 +22,8 @@ class Worker {
   ~Worker();
 
   void start(Job job);
-  // Like start(), but the loop is to run it on its own thread, with run_held().
-  void hold(Job job);
-  bool holds() const { return state_ == State::kHeld; }
-  // False if the job hung, and this thread has lost the loop. It then ends like a started one.
-  bool run_held(Standby& standby);
-  // Starts the held job on the worker's thread after all.
-  void hand_over();
 
-  // From start() or hold() until collect().
+  // From start() until collect().
   bool busy() const { return state_ != State::kIdle; }
   // The job has run, and the loop knows. collect() will not wait.
   bool done() const { return state_ == State::kDone; }
@@ -45,7 +37,7 @@ class Worker {
   Duration took() const { return took_; }
 
  private:
-  enum class State { kIdle, kHeld, kRunning, kDone };
+  enum class State { kIdle, kRunning, kDone };
 
   void work();
   void run();

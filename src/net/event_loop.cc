@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -10,6 +11,7 @@
 
 #include "base/fd.h"
 #include "base/result.h"
+#include "base/trial.h"  // TRIAL
 
 namespace toruscast {
 
@@ -52,6 +54,8 @@ struct EventLoop::Parts {
   }
 
   Fd epoll{epoll_create1(EPOLL_CLOEXEC)};
+  Fd timer{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)};
+  Time timer_at = Time::max();
   bool has_fine_timeouts = true;
   std::vector<Watch> watches;  // by descriptor
   // Kept to the end of the turn, since one of them may be running.
@@ -61,7 +65,10 @@ struct EventLoop::Parts {
   std::vector<epoll_event> ready{1};
 };
 
-EventLoop::EventLoop() : parts_(std::make_unique<Parts>()) { INVARIANT(parts_->epoll); }
+EventLoop::EventLoop() : parts_(std::make_unique<Parts>()) {
+  INVARIANT(parts_->epoll && parts_->timer);
+  watch(parts_->timer.get(), EPOLLIN | EPOLLET, [](uint32_t) {});
+}
 
 EventLoop::~EventLoop() = default;
 
@@ -85,6 +92,16 @@ void EventLoop::forget(int fd) {
 
 void EventLoop::poll(Time deadline) {
   const Time now = std::chrono::steady_clock::now();
+  if (TRIAL("TIMER", 0) && deadline > now) {
+    deadline = std::min(deadline, now + 24h);
+    if (deadline < parts_->timer_at || parts_->timer_at <= now) {
+      const Duration at = (parts_->timer_at = deadline).time_since_epoch();
+      const itimerspec once{.it_value = {at / 1s, at % 1s / 1ns}};
+      INVARIANT(timerfd_settime(parts_->timer.get(), TFD_TIMER_ABSTIME, &once, nullptr) == 0);
+    }
+    parts_->ready.resize(std::max(parts_->ready.size(), parts_->watches.size()));
+    return parts_->run_handlers(epoll_wait(parts_->epoll.get(), parts_->ready.data(), parts_->ready.size(), -1));
+  }
   parts_->run_handlers(parts_->wait(std::clamp(deadline, now, now + 24h) - now));
 }
 

@@ -25,6 +25,7 @@ void Router::link_down(Port port) {
 }
 
 void Router::receive(Port port, ByteSpan frame) {
+  ++frames_received_;
   Service* owner = frame.empty() ? nullptr : owners_[frame[0]];
   if (!owner) return protocol_.receive(port, frame);
   if (!owner->receive(port, frame)) protocol_.count_bad_frame(port);

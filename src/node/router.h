@@ -26,7 +26,10 @@ class Router final : public LinkListener {
   // Returns the earliest time at which the protocol or a service needs another step.
   Time step(Time now);
 
+  uint64_t frames_received() const { return frames_received_; }
+
  private:
+  uint64_t frames_received_ = 0;
   Node& protocol_;
   std::array<Service*, UINT8_MAX + 1> owners_{};  // by the type of frame
   std::vector<Service*> before_;
