@@ -24,6 +24,7 @@ static bool is_authentic(Bytes bytes) {
     Bytes closing = closing_body(entry->stamp(), nonce);
     if (as_text(entry->bytes()).ends_with(as_text(closing))) body = std::move(closing);
   }
+  if (const auto offers = entry->offers()) body = offers_body(entry->stamp(), *offers);
   INVARIANT(data_bytes < entry->uncompressed_size() &&
             entry->uncompressed_size() <= kMaxEntryBytes);
   INVARIANT(as_text(entry->bytes()).ends_with(as_text(body)));
