@@ -1,0 +1,69 @@
+// The manifest: all that must be the same on every node. See docs/manifest.md.
+#pragma once
+
+#include "manifest/controller.h"
+#include "manifest/node_keys.h"
+#include "torus/shape.h"
+
+namespace toruscast {
+
+// The highest level of formats that this release knows.
+constexpr uint32_t kHighestLevel = 1;
+constexpr size_t kMaxSiteKeys = 16;
+// Twice the peak of 3,000 messages of 10 KB a second.
+constexpr uint64_t kDefaultSiteBytesPerS = 64'000'000;
+
+// The trees, the sentinels and the quorums follow from these, so they change only in a full stop.
+struct Topology {
+  uint64_t epoch = 1;  // of the numbering
+  Shape shape;
+  size_t fault_budget = 0;  // at most shape.max_fault_budget()
+
+  bool operator==(const Topology&) const = default;
+};
+
+// What holds for the whole cluster, and may change while it runs. A change replaces it whole.
+struct SitePolicy {
+  std::string hosts;  // a hostlist in the order of the ids, or empty
+  uint32_t level = 1;
+  std::vector<NodeKeyBytes> site_keys;  // Ed25519, in the same form as node keys
+  uint32_t signatures_needed = 1;
+  // What every healthy node can take, of all streams together. See docs/back-pressure.md.
+  uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
+  uint64_t max_state_keys = kDefaultStateKeys;  // of each controller
+  uint64_t max_state_value_bytes = 4096 * MiB;  // of each controller's large values
+
+  bool operator==(const SitePolicy&) const = default;
+};
+
+struct Manifest;
+using ManifestPtr = std::shared_ptr<const Manifest>;
+
+// One version. A ManifestPtr comes from first_manifest() or apply_change(), and so is valid.
+struct Manifest {
+  std::string cluster;  // its name
+  ManifestVersion version{1};
+  // Names this version and all that was signed before it. It leaves out where the sentinels have
+  // put the fences, so that the next change can be signed offline.
+  Digest digest{};
+  Topology topology;
+  SitePolicy site;
+  NodeKeys node_keys;
+  // By rising source. A source never leaves this list, since nodes may still hold its entries.
+  std::vector<std::shared_ptr<const ControllerRecord>> controllers;
+
+  const ControllerRecord* controller(Source source) const;  // null if there is none
+  const ControllerRecord* running_on(NodeId node) const;    // likewise
+  // Adds the record, or replaces that of the same source.
+  void put(ControllerRecord record);
+  // Whether a controller is stopping. The only possible successor is then the one that fences it.
+  bool awaits_fence() const;
+};
+
+// Says what is wrong with a manifest, in words for an operator.
+Result<> check_manifest(const Manifest& manifest);
+
+// Checks the draft, and gives it version 1 and its digest.
+Result<ManifestPtr> first_manifest(Manifest draft);
+
+}  // namespace toruscast
