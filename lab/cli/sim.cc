@@ -44,6 +44,7 @@ struct Totals {
   StretchCounts stretches;
   uint64_t acknowledged = 0;
   uint64_t frames = 0;
+  uint64_t fingerprint = 0;  // A sum, so that the order in which the runs end does not matter.
   Duration slowest_catch_up{};
   Duration slowest_delivery{};
   std::map<uint64_t, Outcome> failures;
@@ -69,6 +70,7 @@ struct Totals {
     stretches.deaths_while_sealing += outcome.stretches.deaths_while_sealing;
     acknowledged += outcome.acknowledged;
     frames += outcome.frames;
+    fingerprint += outcome.fingerprint;
     slowest_catch_up = std::max(slowest_catch_up, outcome.slowest_catch_up);
     slowest_delivery = std::max(slowest_delivery, outcome.slowest_delivery);
     if (!outcome.violation.empty()) failures[seed] = outcome;
@@ -143,6 +145,7 @@ Result<> simulate(Options options) {
       "{} messages acknowledged, {} frames\n",
       totals.runs, totals.failures.size(), totals.stranded, totals.excused, totals.seeded,
       totals.forced, totals.acknowledged, totals.frames);
+  fmt::print("fingerprint of all traffic: {:016x}\n", totals.fingerprint);
   fmt::print("{} controllers died for good, and {} were compromised and replaced\n",
              totals.controllers_lost, totals.controllers_compromised);
   fmt::print("{} of the latter were excused for leaving nodes unready, {} of them by rival locks\n",
