@@ -16,7 +16,7 @@ toruscast_unit_tests(torus toruscast_torus toruscast_wire)
 toruscast_unit_tests(wire toruscast_wire)
 toruscast_unit_tests(broadcast toruscast_broadcast)
 toruscast_unit_tests(rollcall toruscast_lab_rogue)
-toruscast_unit_tests(log toruscast_lab_disk)
+toruscast_unit_tests(log toruscast_lab_disk toruscast_consensus)
 toruscast_unit_tests(state toruscast_state toruscast_lab_disk)
 
 toruscast_unit_tests(sim toruscast_lab_sim)

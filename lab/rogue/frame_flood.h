@@ -4,9 +4,9 @@
 
 #include <functional>
 
-#include "broadcast/store.h"
 #include "consensus/stamper.h"
 #include "node/node.h"
+#include "ports/store.h"
 
 namespace toruscast::lab {
 

@@ -9,7 +9,7 @@
 
 #include "base/limits.h"
 #include "base/time.h"
-#include "broadcast/links.h"
+#include "ports/links.h"
 #include "wire/entry.h"
 
 namespace toruscast::lab {

@@ -4,12 +4,12 @@
 #include <deque>
 #include <random>
 
-#include "broadcast/store.h"
 #include "daemon/daemon.h"
 #include "lab/rogue/frame_flood.h"
 #include "lab/rogue/lying_sentinel.h"
 #include "lab/rogue/plan.h"
 #include "lab/rogue/rogue_controller.h"
+#include "ports/store.h"
 #include "torus/trees.h"
 #include "wire/erasure_coder.h"
 

@@ -2,9 +2,9 @@
 // proposer inside sends to the acceptors, and signs with the controller's key.
 #pragma once
 
-#include "broadcast/links.h"
 #include "broadcast/settings.h"
 #include "lab/rogue/plan.h"
+#include "ports/links.h"
 #include "torus/trees.h"
 #include "wire/erasure_coder.h"
 

@@ -8,10 +8,10 @@
 #include <deque>
 #include <list>
 
-#include "broadcast/links.h"
 #include "lab/sim/bottleneck.h"
 #include "lab/sim/cpu.h"
 #include "lab/sim/random.h"
+#include "ports/links.h"
 #include "torus/shape.h"
 
 namespace toruscast::lab {

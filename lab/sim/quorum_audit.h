@@ -6,7 +6,7 @@
 
 #include "broadcast/quorum.h"
 #include "broadcast/settings.h"
-#include "broadcast/store.h"
+#include "ports/store.h"
 
 namespace toruscast::lab {
 

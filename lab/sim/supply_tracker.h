@@ -6,7 +6,7 @@
 #include <set>
 
 #include "broadcast/settings.h"
-#include "broadcast/store.h"
+#include "ports/store.h"
 
 namespace toruscast::lab {
 

@@ -3,14 +3,14 @@
 // that was ever proposed, which no real attacker would.
 #pragma once
 
-#include "broadcast/links.h"
 #include "broadcast/settings.h"
-#include "broadcast/store.h"
 #include "consensus/attestor.h"
 #include "lab/rogue/lying_sentinel.h"
 #include "lab/sim/interceptor.h"
 #include "lab/sim/ledger.h"
 #include "lab/sim/network.h"
+#include "ports/links.h"
+#include "ports/store.h"
 #include "torus/trees.h"
 
 namespace toruscast::lab {

@@ -5,10 +5,10 @@
 #include <bitset>
 #include <map>
 
-#include "broadcast/links.h"
 #include "broadcast/settings.h"
-#include "broadcast/store.h"
 #include "lab/sim/ledger.h"
+#include "ports/links.h"
+#include "ports/store.h"
 
 namespace toruscast::lab {
 

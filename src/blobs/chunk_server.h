@@ -6,8 +6,8 @@
 #include "base/rate_limit.h"
 #include "blobs/blob_disk.h"
 #include "blobs/frames.h"
-#include "broadcast/links.h"
 #include "broadcast/settings.h"
+#include "ports/links.h"
 
 namespace toruscast::blobs {
 

@@ -10,7 +10,7 @@
 #include "broadcast/settings.h"
 #include "broadcast/shard_pool.h"
 #include "broadcast/status.h"
-#include "broadcast/store.h"
+#include "ports/store.h"
 #include "wire/erasure_coder.h"
 
 namespace toruscast {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "broadcast/link_credit.h"
-#include "broadcast/links.h"
+#include "ports/links.h"
 
 namespace toruscast {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "broadcast/links.h"
+#include "ports/links.h"
 
 namespace toruscast {
 

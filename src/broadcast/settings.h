@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/beat.h"
+#include "base/source_rate.h"
 #include "torus/shape.h"
 #include "wire/authenticator.h"
 #include "wire/erasure_coder.h"
@@ -31,28 +32,6 @@ struct ControllerKey {
 struct RetiredTopic {
   std::string topic;
   std::optional<Seq> last_seq;  // none while the controller may still be sending
-};
-
-// What one source may send. The bytes are those of whole entries. The defaults carry 3,000 of the
-// largest messages a second.
-struct SourceRate {
-  // With less, one entry could keep a source in debt for longer than a second.
-  static constexpr uint64_t kMinBytesPerS = 100'000;
-  static constexpr uint64_t kMinEntriesPerS = 2;
-  // In either unit, this is more than any link carries.
-  static constexpr uint64_t kUnlimited = 1'000'000'000'000;
-
-  uint64_t bytes_per_s = 220'000'000;
-  uint64_t entries_per_s = 4000;
-  // Back-pressure never holds the source below this. One of the largest messages a second is
-  // enough for urgent orders, and 40 controllers then need only a tenth of a node's usual traffic.
-  uint64_t guaranteed_bytes_per_s = kMaxDataBytes;
-
-  // The limit for entries that could not have been packed into the one before, and so for all. Any
-  // two of those in a row hold more than the largest message, so this many carry `bytes_per_s`.
-  uint64_t full_entries_per_s() const {
-    return std::max<uint64_t>(entries_per_s, (2 * bytes_per_s + kMaxDataBytes - 1) / kMaxDataBytes);
-  }
 };
 
 // A node's MAC of one seal, as each tree has brought it.

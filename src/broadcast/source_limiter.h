@@ -1,8 +1,8 @@
 // Holds one source to its configured rate, in bytes and in entries.
 #pragma once
 
+#include "base/source_rate.h"
 #include "base/time.h"
-#include "broadcast/settings.h"
 
 namespace toruscast {
 
@@ -10,15 +10,16 @@ namespace toruscast {
 // paid, as in the generic cell rate algorithm. See docs/rate-limits.md.
 class SourceLimiter {
  public:
-  // A neighbour's buckets hold this much of the rate. Its debt is capped at as much again, plus one
-  // entry, so that catching up on history does not shut it out for long.
-  static constexpr Duration kBurst = 200ms;
   // A controller holds itself to this part of its rate and to half the burst, so that its entries
   // may bunch up on the way without putting a neighbour in debt.
   static constexpr double kOwnShare = 0.95;
 
-  static SourceLimiter at_neighbour(SourceRate rate) { return {rate, 1, kBurst}; }
-  static SourceLimiter at_controller(SourceRate rate) { return {rate, kOwnShare, kBurst / 2}; }
+  // A neighbour's buckets hold one burst. Its debt is capped at as much again, plus one entry, so
+  // that catching up on history does not shut it out for long.
+  static SourceLimiter at_neighbour(SourceRate rate) { return {rate, 1, SourceRate::kBurst}; }
+  static SourceLimiter at_controller(SourceRate rate) {
+    return {rate, kOwnShare, SourceRate::kBurst / 2};
+  }
 
   // For one entry of this size.
   void charge(size_t bytes, Time now);

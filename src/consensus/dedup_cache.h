@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/limits.h"
-#include "consensus/id_history.h"
 #include "consensus/refusal.h"
+#include "ports/id_history.h"
 
 namespace toruscast {
 

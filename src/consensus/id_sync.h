@@ -2,7 +2,7 @@
 #pragma once
 
 #include "broadcast/context.h"
-#include "consensus/id_history.h"
+#include "ports/id_history.h"
 
 namespace toruscast {
 

@@ -5,8 +5,8 @@
 #include <deque>
 #include <map>
 
-#include "consensus/id_history.h"
 #include "log/record.h"
+#include "ports/id_history.h"
 
 namespace toruscast {
 

@@ -6,10 +6,10 @@
 #include <optional>
 #include <set>
 
+#include "base/source_rate.h"
 #include "base/time.h"
-#include "broadcast/settings.h"
-#include "broadcast/store.h"
 #include "log/disk.h"
+#include "ports/store.h"
 
 namespace toruscast {
 

@@ -1,8 +1,8 @@
 // What each type of record says. The parsers give nothing for bytes that no writer would produce.
 #pragma once
 
-#include "broadcast/store.h"
 #include "log/record.h"
+#include "ports/store.h"
 
 namespace toruscast {
 

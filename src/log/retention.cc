@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "broadcast/source_limiter.h"
-
 namespace toruscast {
 namespace {
 
@@ -155,7 +153,7 @@ std::chrono::milliseconds Retention::least_time(SourceRate total) const {
         total.bytes_per_s + double(kMostEntryPaddingBytes) * total.entries_per_s;
     seconds = std::min(seconds, sure_bytes() / std::max(1.0, written_per_s));
   }
-  auto time = std::chrono::floor<std::chrono::milliseconds>(seconds * 1.0s - SourceLimiter::kBurst);
+  auto time = std::chrono::floor<std::chrono::milliseconds>(seconds * 1.0s - SourceRate::kBurst);
   if (limits_.retain_age > 0s) time = std::min<std::chrono::milliseconds>(time, limits_.retain_age);
   return std::max(time, 0ms);
 }

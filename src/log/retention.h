@@ -1,7 +1,7 @@
 // When to begin a new segment, and which old ones to give up then.
 #pragma once
 
-#include "broadcast/settings.h"
+#include "base/source_rate.h"
 #include "log/log.h"
 #include "log/segment.h"
 

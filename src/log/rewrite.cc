@@ -4,7 +4,6 @@
 // goes, and so are entries that are not settled, since one stream that is stuck must neither lose
 // them to the others' traffic nor hold up the trimming of all. See "Retention" in
 // docs/log-format.md.
-#include "broadcast/source_limiter.h"
 #include "log/segmented_log.h"
 
 namespace toruscast {
@@ -68,7 +67,7 @@ size_t SegmentedLog::plan_rewrites(size_t surplus, WallTime now) {
 Index SegmentedLog::first_young(Source source, SourceRate rate, std::chrono::milliseconds time,
                                 std::span<const RunOutline> runs) {
   EntryIndex& held = streams_[source].held();
-  const double seconds = (time + SourceLimiter::kBurst) / 1.0s;
+  const double seconds = (time + SourceRate::kBurst) / 1.0s;
   const auto most_entries = static_cast<uint64_t>(seconds * rate.full_entries_per_s()) + 1;
   const double most_bytes =
       seconds * rate.bytes_per_s + kIndexOverheadBytes * most_entries + kMaxEntryBytes;

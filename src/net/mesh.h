@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "broadcast/links.h"
 #include "net/event_loop.h"
+#include "ports/links.h"
 #include "torus/shape.h"
 
 namespace toruscast {

@@ -3,13 +3,13 @@
 
 #include <memory>
 
-#include "broadcast/links.h"
 #include "broadcast/round_trips.h"
 #include "broadcast/settings.h"
 #include "broadcast/status.h"
-#include "broadcast/store.h"
 #include "consensus/refusal.h"
 #include "consensus/seal_job.h"
+#include "ports/links.h"
+#include "ports/store.h"
 
 namespace toruscast {
 

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "broadcast/links.h"
+#include "ports/links.h"
 #include "quorum/signature_checker.h"
 
 namespace toruscast::quorum {

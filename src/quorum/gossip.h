@@ -1,7 +1,7 @@
 // Spreads each sentinel's newest statement and heartbeat to every node that has one honest path.
 #pragma once
 
-#include "broadcast/links.h"
+#include "ports/links.h"
 #include "quorum/signature_checker.h"
 
 namespace toruscast::quorum {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "broadcast/store.h"
+#include "ports/store.h"
 #include "quorum/gossip.h"
 
 namespace toruscast::quorum {

@@ -1,7 +1,7 @@
 // Compares the sentinels' positions in one stream with this node's log.
 #pragma once
 
-#include "broadcast/store.h"
+#include "ports/store.h"
 #include "quorum/statement.h"
 
 namespace toruscast::quorum {

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "broadcast/links.h"
 #include "broadcast/settings.h"
+#include "ports/links.h"
 #include "results/frames.h"
 
 namespace toruscast::results {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/rate_limit.h"
+#include "broadcast/settings.h"
 #include "log/log.h"
 #include "results/store.h"
 

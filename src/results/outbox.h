@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "broadcast/links.h"
+#include "ports/links.h"
 #include "results/frames.h"
 
 namespace toruscast::results {

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "broadcast/links.h"
+#include "ports/links.h"
 #include "rollcall/report.h"
 #include "torus/shape.h"
 

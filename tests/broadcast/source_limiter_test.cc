@@ -35,7 +35,7 @@ TEST(SourceLimiter, TheCapOnDebtNeverForgivesPartOfAnEntryThatWasAllowed) {
     limiter.charge(60'000, now);
     now = std::max(now, limiter.paid_at());
   }
-  EXPECT_GE(now, Time(60s - SourceLimiter::kBurst));
+  EXPECT_GE(now, Time(60s - SourceRate::kBurst));
 }
 
 TEST(SourceLimiter, ALowLimitOnEntriesLetsAControllerReachItsLimitOnBytes) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "broadcast/quorum.h"
-#include "broadcast/store.h"
+#include "ports/store.h"
 
 namespace toruscast::lab {
 

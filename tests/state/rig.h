@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/limits.h"
-#include "broadcast/links.h"
 #include "lab/disk/sim_disk.h"
+#include "ports/links.h"
 #include "state/notary.h"
 
 namespace toruscast::state {

@@ -1,4 +1,4 @@
-#include "consensus/id_history.h"
+#include "ports/id_history.h"
 
 #include "base/limits.h"
 
