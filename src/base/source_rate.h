@@ -30,6 +30,7 @@ struct SourceRate {
   uint64_t full_entries_per_s() const {
     return std::max<uint64_t>(entries_per_s, (2 * bytes_per_s + kMaxDataBytes - 1) / kMaxDataBytes);
   }
+  bool operator==(const SourceRate&) const = default;
 };
 
 }  // namespace toruscast

@@ -91,6 +91,8 @@ struct ControllerRecord {
   ControllerState state = ControllerState::kRunning;
   std::vector<GenerationFence> fences;   // one for each earlier generation, oldest first
   std::optional<Revocation> revocation;  // set exactly while it is stopping
+  // The signing keys and node keys that revocations took from it. No version may name them again.
+  std::vector<std::string> revoked_keys;
   PreManifestRules pre_manifest;
 
   bool is_running() const { return state == ControllerState::kRunning; }

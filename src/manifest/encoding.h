@@ -15,7 +15,8 @@ Bytes encode_change(const ManifestChange& change);
 Result<ManifestChange> decode_change(ByteSpan bytes);
 
 // The files that operators copy are text: a line that says what follows, and then base64 with a
-// checksum. White space and line ends do not matter. The errors do not name the file.
+// checksum. White space and line ends do not matter, and one file may hold a block of each kind.
+// The errors do not name the file.
 std::string change_to_text(const ManifestChange& change);
 Result<ManifestChange> change_from_text(std::string_view text);
 

@@ -49,7 +49,7 @@ struct Manifest {
   Topology topology;
   SitePolicy site;
   NodeKeys node_keys;
-  // By rising source. A source never leaves this list, since nodes may still hold its entries.
+  // By rising source. Nodes still catch up on a removed one, so it stays until the epoch ends.
   std::vector<std::shared_ptr<const ControllerRecord>> controllers;
 
   const ControllerRecord* controller(Source source) const;  // null if there is none
@@ -58,6 +58,7 @@ struct Manifest {
   void put(ControllerRecord record);
   // Whether a controller is stopping. The only possible successor is then the one that fences it.
   bool awaits_fence() const;
+  bool has_revoked(std::string_view public_key) const;
 };
 
 // Says what is wrong with a manifest, in words for an operator.

@@ -1,0 +1,180 @@
+// Finds the change that leads to a wanted manifest, and puts a change into words.
+#include <set>
+
+#include "manifest/change.h"
+
+namespace toruscast {
+namespace {
+
+class Description {
+ public:
+  template <class... Args>
+  void say(fmt::format_string<Args...> format, Args&&... args) {
+    lines_.push_back(subject_ + fmt::format(format, std::forward<Args>(args)...));
+  }
+  template <class T>
+  void compare(std::string_view name, const T& before, const T& after) {
+    if (before != after) say("change {} from {} to {}", name, before, after);
+  }
+  void turn_to(const ControllerPolicy& policy) {
+    subject_ = fmt::format("source {} on node {}: ", policy.source, policy.node);
+  }
+  std::vector<std::string> take() { return std::move(lines_); }
+
+ private:
+  std::string subject_;
+  std::vector<std::string> lines_;
+};
+
+template <class T>
+std::vector<T> only_in(std::vector<T> these, const std::vector<T>& not_in) {
+  const std::set<T> others(not_in.begin(), not_in.end());
+  std::erase_if(these, [&](const T& item) { return others.contains(item); });
+  return these;
+}
+
+void describe(Description& out, const Topology& before, const Topology& after) {
+  out.compare("epoch", before.epoch, after.epoch);
+  out.compare("shape", before.shape.to_string(), after.shape.to_string());
+  out.compare("fault_budget", before.fault_budget, after.fault_budget);
+}
+
+void describe(Description& out, const SitePolicy& before, const SitePolicy& after) {
+  out.compare("hosts", '"' + before.hosts + '"', '"' + after.hosts + '"');
+  out.compare("level", before.level, after.level);
+  for (const NodeKeyBytes& key : only_in(after.site_keys, before.site_keys)) {
+    out.say("add the site key {}", node_key_text(key));
+  }
+  for (const NodeKeyBytes& key : only_in(before.site_keys, after.site_keys)) {
+    out.say("remove the site key {}", node_key_text(key));
+  }
+  out.compare("signatures_needed", before.signatures_needed, after.signatures_needed);
+  out.compare("site_bytes_per_s", before.site_bytes_per_s, after.site_bytes_per_s);
+  out.compare("max_state_keys", before.max_state_keys, after.max_state_keys);
+  out.compare("max_state_value_bytes", before.max_state_value_bytes, after.max_state_value_bytes);
+}
+
+void describe(Description& out, const ControllerPolicy& before, const ControllerPolicy& after) {
+  for (const auto& topic : only_in(after.topics, before.topics)) out.say("add the topic {}", topic);
+  for (const auto& topic : only_in(after.state_topics, before.state_topics)) {
+    out.say("keep state for the topic {}", topic);
+  }
+  for (const auto& topic : only_in(before.topics, after.topics)) {
+    out.say("retire the topic {}", topic);
+  }
+  for (const auto& topic : only_in(before.state_topics, after.state_topics)) {
+    out.say("DELETE the state of the topic {} on every node", topic);
+  }
+  out.compare("max_bytes_per_s", before.rate.bytes_per_s, after.rate.bytes_per_s);
+  out.compare("max_entries_per_s", before.rate.entries_per_s, after.rate.entries_per_s);
+  out.compare("guaranteed_bytes_per_s", before.rate.guaranteed_bytes_per_s,
+              after.rate.guaranteed_bytes_per_s);
+  out.compare("weight", before.weight, after.weight);
+  if (after.signing_key != before.signing_key && !after.signing_key.empty()) {
+    out.say("use the signing key {}", after.signing_key);
+  }
+  out.compare("resume_after", before.resume_after, after.resume_after);
+  out.compare("the seq of its receipt", before.earlier_epoch_end, after.earlier_epoch_end);
+  out.compare("cancelled_end", before.cancelled_end, after.cancelled_end);
+}
+
+void describe(Description& out, const Revocation& revocation) {
+  out.say("REVOKE the controller and both its keys, and leave out {} seqs after its fence",
+          revocation.unused_seqs);
+  if (revocation.good_state_until == Seq()) {
+    out.say("withhold all its state");
+  } else {
+    out.say("keep its state up to seq {} in force, if the sentinels find that sound",
+            revocation.good_state_until);
+  }
+}
+
+}  // namespace
+
+ManifestChange diff(const Manifest& parent, const Manifest& wanted,
+                    std::vector<Revocation> revoked) {
+  ManifestChange change = change_after(parent);
+  change.revoked = std::move(revoked);
+  // The rest is compared with what the revocations leave. A wrong one is refused with the whole.
+  const Result<ManifestPtr> after_revocations = preview_change(parent, change);
+  const Manifest& base = after_revocations ? **after_revocations : parent;
+
+  if (wanted.topology != base.topology) change.topology = wanted.topology;
+  if (wanted.site != base.site) change.site = wanted.site;
+  // The site's files go on naming a revoked key until the host has made a new one.
+  const bool keeps_keys = wanted.topology.shape == base.topology.shape;
+  for (NodeId node; node.value < wanted.node_keys.size(); ++node) {
+    NodeKeyBytes key = wanted.node_keys[node];
+    if (base.has_revoked(node_key_text(key))) key = kNoNodeKey;
+    if (key != (keeps_keys ? base.node_keys[node] : kNoNodeKey)) {
+      change.node_keys.emplace_back(node, key);
+    }
+  }
+  std::set<Source> listed;
+  for (const auto& record : wanted.controllers) {
+    if (record->state == ControllerState::kRemoved) continue;
+    ControllerPolicy policy = record->policy;
+    listed.insert(policy.source);
+    if (base.has_revoked(policy.signing_key)) policy.signing_key.clear();
+    const ControllerRecord* old = base.controller(policy.source);
+    if (!old || old->state == ControllerState::kRemoved || old->policy != policy) {
+      change.controllers.push_back(std::move(policy));
+    }
+  }
+  for (const auto& record : base.controllers) {
+    if (record->state != ControllerState::kRemoved && !listed.contains(record->policy.source)) {
+      change.removed.push_back(record->policy.source);
+    }
+  }
+  return change;
+}
+
+std::vector<std::string> describe_change(const Manifest& parent, const ManifestChange& change) {
+  Description out;
+  const auto turn_to = [&](Source source) {
+    const ControllerRecord* record = parent.controller(source);
+    out.turn_to(record ? record->policy : ControllerPolicy{source, NodeId(source.value)});
+    return record;
+  };
+  if (change.topology) describe(out, parent.topology, *change.topology);
+  if (change.site) describe(out, parent.site, *change.site);
+  for (const auto& [node, key] : change.node_keys) {
+    if (key == kNoNodeKey) {
+      out.say("node {}: take away its key, and so its links", node);
+    } else {
+      out.say("node {}: use the node key {}", node, node_key_text(key));
+    }
+  }
+  for (const Revocation& revocation : change.revoked) {
+    turn_to(revocation.source);
+    describe(out, revocation);
+  }
+  for (const Source source : change.removed) {
+    const ControllerRecord* old = turn_to(source);
+    out.say("REMOVE the controller{}",
+            old && !old->policy.state_topics.empty() ? ", and its state with it" : "");
+  }
+  for (const ControllerPolicy& policy : change.controllers) {
+    const ControllerRecord* old = parent.controller(policy.source);
+    const bool is_new = !old || old->state == ControllerState::kRemoved;
+    out.turn_to(policy);
+    if (is_new) out.say("add the controller");
+    if (old) out.compare("node", old->policy.node, policy.node);
+    describe(out, is_new ? ControllerPolicy() : old->policy, policy);
+  }
+  for (const GoodState& good : change.good_state) {
+    turn_to(good.source);
+    if (good.receipt.empty()) {
+      out.say("withhold all its state from before the fence");
+    } else {
+      out.say("keep its earlier state in force, by the receipt {}", good.receipt);
+    }
+  }
+  for (const StreamEnd& end : change.ends) {
+    turn_to(end.source);
+    out.say("void all that its revoked keys signed after entry {}", to_string(end.last));
+  }
+  return out.take();
+}
+
+}  // namespace toruscast
