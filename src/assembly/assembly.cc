@@ -25,7 +25,7 @@ uint8_t find_troubles(const state::Courier& courier, const results::ResultStore&
 
 }  // namespace
 
-Assembly::Assembly(const Settings& settings, Disk& disk, AssemblyOptions options)
+Assembly::Assembly(Settings& settings, Disk& disk, AssemblyOptions options)
     : settings_(settings),
       disk_(disk),
       options_(std::move(options)),
@@ -121,6 +121,8 @@ void Assembly::start(Store& store, Links& links, Time now) {
                                                   *clerk_->back_pressure());
   node_->set_admission_control(*settle_window_);
 }
+
+void Assembly::adopt(Settings next, Time) { settings_.adopt(std::move(next)); }
 
 // No neighbour is asked for the stream of a controller that has been retired.
 void Assembly::give_up_retired_holes() {

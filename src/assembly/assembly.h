@@ -32,13 +32,18 @@ struct AssemblyOptions {
 class Assembly {
  public:
   // The settings and the disk must outlive it.
-  Assembly(const Settings& settings, Disk& disk, AssemblyOptions options);
+  Assembly(Settings& settings, Disk& disk, AssemblyOptions options);
 
   // The callbacks in `options` are called in addition to the state's own.
   Result<> open_log(LogOptions options, WallTime now);
   // `store` is log(), or something that passes everything on to it.
   void start(Store& store, Links& links, Time now);
   LinkListener& listener() const { return *router_; }
+
+  const Settings& settings() const { return settings_; }
+  // Goes on with a later version of the manifest, or with other secrets. It changes the settings in
+  // place, and restarts nothing that the change does not touch. Call it between steps.
+  void adopt(Settings next, Time now);
 
   // True if the node is busy, and has already
   // relayed the copies that had come: the links should then be written before the step.
@@ -78,7 +83,7 @@ class Assembly {
  private:
   void give_up_retired_holes();
 
-  const Settings& settings_;
+  Settings& settings_;
   Disk& disk_;
   const AssemblyOptions options_;
   Pacer pacer_;

@@ -34,6 +34,9 @@ using Incarnation = Number<struct IncarnationTag, uint64_t>;
 // Counts the times that a controller has been replaced after a compromise. It is the top 16 bits of
 // an incarnation, so that a new controller outranks whatever the old one said.
 using Generation = Number<struct GenerationTag, uint16_t>;
+// Counts the versions of the cluster's manifest from 1.
+using ManifestVersion = Number<struct ManifestVersionTag, uint32_t>;
+constexpr ManifestVersion kFirstManifest{1};
 // One of a source's spanning trees. Tree t leaves the source by port t.
 using Tree = Number<struct TreeTag, uint8_t>;
 // One set of independent trees with a common root: 0 is a source's own, and the others its spares.

@@ -5,113 +5,31 @@
 
 #include "torus/trees.h"
 #include "torus/verifier.h"
-#include "wire/end_of_epoch.h"
 
 namespace toruscast {
 
-bool Controller::may_publish(std::string_view topic) const {
-  return std::ranges::find(topics, topic) != topics.end();
+void Settings::adopt(Settings next) {
+  INVARIANT(next.manifest >= manifest && next.controllers.size() >= controllers.size());
+  controllers.resize(next.controllers.size());
+  std::ranges::move(next.controllers, controllers.begin());
+  controllers.swap(next.controllers);
+  *this = std::move(next);
 }
 
-std::optional<Seq> Controller::retired_after(std::string_view topic) const {
-  const auto retired = std::ranges::find(retired_topics, topic, &RetiredTopic::topic);
-  return retired == retired_topics.end() ? std::nullopt : retired->last_seq;
+const Controller* Settings::controller(Source source) const {
+  const auto found = std::ranges::find(controllers, source, &Controller::source);
+  return found == controllers.end() ? nullptr : &*found;
 }
 
-bool Controller::could_publish(std::string_view topic, Seq seq) const {
-  return may_publish(topic) || std::ranges::any_of(retired_topics, [&](const RetiredTopic& old) {
-           return old.topic == topic && seq <= old.last_seq.value_or(seq);
-         });
+const Controller* Settings::controller_at(NodeId node) const {
+  const auto found =
+      std::ranges::find(controllers.rbegin(), controllers.rend(), node, &Controller::node);
+  return found == controllers.rend() ? nullptr : &*found;
 }
 
-bool Controller::could_publish(const Entry& entry) const {
-  Seq seq = entry.header().first_seq;
-  for (const StoredMessage& message : entry.messages()) {
-    if (!could_publish(message.topic, seq)) return ended_epoch(entry).has_value();
-    ++seq;
-  }
-  return true;
-}
-
-bool Controller::has_ended(uint64_t epoch, const Entry* last) const {
-  return last && ended_epoch(*last) == epoch &&
-         last->header().first_seq > std::max(cancelled_end, earlier_epoch_end) &&
-         generation_of(last->header().incarnation) == generation();
-}
-
-bool Controller::belies_receipt(uint64_t epoch, Seq next, const Entry& entry) const {
-  const Header& header = entry.header();
-  if (earlier_epoch_end < next || header.next_seq() <= earlier_epoch_end) return false;
-  return ended_epoch(entry) != epoch - 1 || header.first_seq != earlier_epoch_end ||
-         generation_of(header.incarnation) < earlier_epoch_generation;
-}
-
-Generation Controller::generation() const {
-  return Generation(std::ranges::count_if(
-      keys, [](const ControllerKey& key) { return key.starts_after.has_value(); }));
-}
-
-Index Controller::fence() const {
-  Index last;
-  for (const ControllerKey& key : keys) last = key.starts_after ? key.starts_after->index : last;
-  return last;
-}
-
-bool Controller::is_void(const Entry& entry) const {
-  Generation owner;
-  for (const ControllerKey& key : keys) {
-    if (!key.starts_after) continue;
-    if (entry.index() == key.starts_after->index && entry.id() != *key.starts_after) return true;
-    if (entry.index() > key.starts_after->index) ++owner;
-  }
-  // planted: no-fence
-  return generation_of(entry.header().incarnation) != owner;
-}
-
-bool Controller::has_signed(const Entry& entry, const ClusterId& cluster) const {
-  VerifiedSeal none;
-  return has_signed(entry, cluster, none);
-}
-
-bool Controller::has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
-                            const ReceivedMacs* macs) const {
-  if (is_void(entry)) return false;
-  const Digest& seal = entry.seal_digest();
-  const auto by_any_key = [&](auto vouches) {
-    Generation generation;
-    for (const ControllerKey& key : keys) {
-      if (key.starts_after) ++generation;
-      if (generation != generation_of(entry.header().incarnation) ||
-          entry.header().last_seq() > key.last_seq || !vouches(key)) {
-        continue;
-      }
-      last.digest = seal;
-      last.verifier = key.verifier.get();
-      return true;
-    }
-    return false;
-  };
-  const auto is_known = [&](const ControllerKey& key) {
-    // planted: any-mac-is-good
-    const auto is_good = [&](const SealMac& mac) { return is_seal_mac(mac, *key.mac_key, seal); };
-    // planted: a-checked-seal-holds-for-every-key
-    return (last.verifier == key.verifier.get() && last.digest == seal) ||
-           (macs && key.mac_key && std::ranges::any_of(*macs, is_good));
-  };
-  // planted: a-checked-seal-covers-any-entry
-  if (by_any_key(is_known)) return entry.is_named_by_seal();
-  return by_any_key([&](const ControllerKey& key) {
-    ++last.signature_checks;
-    return entry.signed_by(cluster, *key.verifier);
-  });
-}
-
-bool Controller::has_countersigned(const Entry& entry, const ClusterId& cluster) const {
-  return std::ranges::any_of(keys, [&](const ControllerKey& key) {
-    return std::ranges::any_of(node_keys, [&](const auto& node_key) {
-      return entry.countersigned_by(cluster, *key.verifier, *node_key);
-    });
-  });
+const Controller* Settings::own_controller() const {
+  const Controller* own = controller_at(self);
+  return own && !own->is_removed() ? own : nullptr;
 }
 
 // Parity goes to the trees of the longest axis, one of which may take the long way round it.
@@ -140,10 +58,12 @@ Result<> check_controllers(const Settings& settings) {
     if (controller.node.value >= settings.shape.nodes()) {
       return fail("controller {} is not a node of {}", controller.node, settings.shape.to_string());
     }
-    if (!nodes.insert(controller.node).second || !sources.insert(controller.source).second) {
+    if ((!controller.is_removed() && !nodes.insert(controller.node).second) ||
+        !sources.insert(controller.source).second) {
       return fail("controller {} is listed twice; remove one", controller.node);
     }
-    if (controller.keys.empty()) return fail("give controller {} a public key", controller.node);
+    if (controller.keys.empty() && controller.is_running())
+      return fail("give controller {} a public key", controller.node);
     for (const ControllerKey& key : controller.keys) {
       if (!key.starts_after || key.starts_after->index <= controller.fence()) continue;
       return fail("list the keys of controller {} in the order of their `starts_after`",
@@ -153,9 +73,6 @@ Result<> check_controllers(const Settings& settings) {
       return fail("give this node the keys of the other neighbours of controller {}",
                   controller.node);
     }
-  }
-  if (nodes.contains(settings.self) && !settings.signer) {
-    return fail("node {} is a controller; give it its signing key", settings.self);
   }
   return {};
 }

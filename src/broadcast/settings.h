@@ -1,94 +1,20 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 #include <functional>
-#include <limits>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "base/beat.h"
-#include "base/source_rate.h"
+#include "broadcast/controller.h"
+#include "manifest/manifest.h"
 #include "torus/shape.h"
-#include "wire/authenticator.h"
 #include "wire/erasure_coder.h"
 #include "wire/seal_mac.h"
 
 namespace toruscast {
-
-struct ControllerKey {
-  std::shared_ptr<const Verifier> verifier;
-  // A revoked key still vouches for what it signed before, and for nothing after.
-  Seq last_seq{std::numeric_limits<uint64_t>::max()};
-  // If set, this key and those listed after it are the next generation. They sign all that follows
-  // this entry, the fence, and whatever the earlier keys signed past it is void.
-  std::optional<EntryId> starts_after;
-  std::optional<MacKey> mac_key;  // what this node shares with the key's holder
-  // With a fence: of the state from before it, nodes hand over only the values up to this seq.
-  Seq good_state_until;
-};
-
-// Takes no new message. The old ones stay valid, for a node that catches up on them.
-struct RetiredTopic {
-  std::string topic;
-  std::optional<Seq> last_seq;  // none while the controller may still be sending
-};
-
-// A node's MAC of one seal, as each tree has brought it.
-constexpr size_t kMacTrees = 2;
-using ReceivedMacs = std::array<SealMac, kMacTrees>;
-
-// The last seal whose signature was found good, so that the rest of its stretch needs no check.
-struct VerifiedSeal {
-  Digest digest{};
-  const Verifier* verifier = nullptr;
-  uint64_t signature_checks = 0;  // so far, good or bad
-};
-
-struct Controller {
-  Source source;
-  NodeId node;
-  std::vector<std::string> topics;
-  std::vector<ControllerKey> keys;
-  // It sent this much before it had its present neighbours, so they cannot vouch for it.
-  Seq resume_after;
-  std::vector<RetiredTopic> retired_topics;
-  SourceRate rate;
-  std::shared_ptr<const Authenticator> authenticator;  // only on the controller's neighbours
-  uint32_t weight = 1;                                 // its share of a link that is full
-  // The controller's own node key, or two while that is being replaced. Only it and its neighbours
-  // have them.
-  std::vector<std::shared_ptr<const Verifier>> node_keys;
-  uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
-  Seq earlier_epoch_end;                 // the seq of its receipt, or 0 if it has none
-  Generation earlier_epoch_generation;   // the last that could run in an earlier epoch
-  Seq cancelled_end;  // up to this seq, the end of an epoch is a message like any other
-
-  bool may_publish(std::string_view topic) const;
-  // The topic's last seq, if it is retired and that is known.
-  std::optional<Seq> retired_after(std::string_view topic) const;
-  bool could_publish(std::string_view topic, Seq seq) const;
-  bool could_publish(const Entry& entry) const;  // each of its messages
-  // Whether `last` ends that epoch, so that no entry may follow it there. A revoked controller's
-  // end does not bind its successor.
-  bool has_ended(uint64_t epoch, const Entry* last) const;
-  // Whether the entry takes the seq of the receipt, or leaves it out, and is not the end that the
-  // receipt stands for. `next` is the seq after the entry before it.
-  bool belies_receipt(uint64_t epoch, Seq next, const Entry& entry) const;
-  Generation generation() const;
-  Index fence() const;  // the last entry of the earlier generations, or 0
-  // Whether the entry is of another generation than its index, or a rival of a fence.
-  bool is_void(const Entry& entry) const;
-  bool has_signed(const Entry& entry, const ClusterId& cluster) const;
-  // The same, but it consults and updates `last`, and takes a good MAC in place of the signature.
-  // Whether the key may sign this entry is still judged each time, since a key's term can end
-  // inside a stretch.
-  bool has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
-                  const ReceivedMacs* macs = nullptr) const;
-  // Whether the controller itself sealed this entry, and so the chain before it, and no thief of
-  // its signing key. Demand this of an entry that neither a majority nor its own link has brought.
-  bool has_countersigned(const Entry& entry, const ClusterId& cluster) const;
-};
 
 // One of the nodes whose signed statements make the torus's quorum. See torus/sentinels.h.
 struct Sentinel {
@@ -97,9 +23,7 @@ struct Sentinel {
   std::vector<std::shared_ptr<const Verifier>> keys;
 };
 
-// Twice the peak of 3,000 messages of 10 KB a second.
-constexpr uint64_t kDefaultSiteBytesPerS = 64'000'000;
-
+// A node's identity, tuning and secrets, and what the manifest says, up to the version `manifest`.
 struct Settings {
   Shape shape;
   NodeId self;
@@ -107,7 +31,8 @@ struct Settings {
   uint64_t epoch = 1;         // of the numbering
   uint32_t node_key_tag = 0;  // changes with this node's key, and once its old one is revoked
   size_t fault_budget = 0;    // at most shape.max_fault_budget()
-  std::vector<Controller> controllers;
+  // In the order in which they were added. None ever leaves, so references to them stay good.
+  std::deque<Controller> controllers;
   std::vector<Source> forgotten{};    // sources that the cluster once had
   std::vector<Sentinel> sentinels{};  // by rising node
   size_t sentinel_quorum = 0;
@@ -142,6 +67,22 @@ struct Settings {
   std::function<void(const Entry&)> on_seal;  // if set, it is shown each entry that is proposed
   std::optional<Beat> beat;                   // without one, each node keeps its own phases
 
+  ManifestVersion manifest = kFirstManifest;    // the newest version that this node has
+  size_t max_state_keys = kDefaultStateKeys;    // of each controller
+  uint64_t max_state_value_bytes = 4096 * MiB;  // the large values of each controller's state
+  // A controller obeys those two. Every node keeps what any version so far has allowed.
+  size_t most_state_keys_ever = 0;
+  uint64_t most_state_value_bytes_ever = 0;
+
+  // Becomes `next`, whose controllers begin with these. Each of those keeps its address.
+  void adopt(Settings next);
+
+  // Null if no version so far has that source.
+  const Controller* controller(Source source) const;
+  // The one that was added last on that node, or null. Any earlier one there has been removed.
+  const Controller* controller_at(NodeId node) const;
+  // Null unless this node is a controller that has not been removed.
+  const Controller* own_controller() const;
   // A node that has heard of any other source has an old config.
   bool knows_of(Source source) const {
     return std::ranges::count(controllers, source, &Controller::source) > 0 ||

@@ -45,7 +45,7 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
     return answer(reply::Refused{fmt::format("name at most {} topics", kMaxDescribedTopics)});
   }
   const Status status = core_.status(core_.time_for_answer());
-  const std::vector<Controller>& controllers = core_.settings().controllers;
+  const auto& controllers = core_.settings().controllers;
   reply::Streams reply;
   std::set<std::string> configured;
   for (const Controller& controller : controllers) {

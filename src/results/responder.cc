@@ -11,8 +11,9 @@ constexpr Duration kDiskWait = 2ms;
 const ControllerKey* key_that_signed(const Controller& controller, ByteSpan statement,
                                      ByteSpan signature) {
   for (const ControllerKey& key : controller.keys | std::views::reverse) {
-    const bool is_revoked = key.last_seq != ControllerKey().last_seq;
-    if (!is_revoked && key.verifier->verify(statement, signature)) return &key;
+    const bool is_revoked = key.last_seq != ControllerKey().last_seq ||
+                            key.last_version != ControllerKey().last_version;
+    if (key.verifier && !is_revoked && key.verifier->verify(statement, signature)) return &key;
     if (key.starts_after) break;
   }
   return nullptr;

@@ -11,7 +11,7 @@
 namespace toruscast {
 namespace {
 
-constexpr size_t kHeaderBytes = 137;
+constexpr size_t kHeaderBytes = 137 + sizeof(ManifestVersion);  // at most
 
 constexpr size_t kMaxStretchBytes = (1 + kMaxStretchEntries) * sizeof(Digest);
 constexpr size_t kMaxSealBytes =
@@ -47,10 +47,10 @@ Digest hash_fields(Domain domain, const Fields&... fields) {
 // Leaves out `previous`, which depends on the signature if the entry before shares it.
 Digest content_hash(Header header) {
   header.previous = {};
-  Digest hash;
-  const auto take = [&](const auto&... fields) { hash = hash_fields(Domain::kContent, fields...); };
-  header_fields(take, header);
-  return hash;
+  FixedBuffer<1 + kHeaderBytes> buffer(static_cast<uint8_t>(Domain::kContent));
+  BasicWriter out(buffer);
+  header_fields(out, header);
+  return sha256(buffer.bytes());
 }
 
 Digest entry_digest(const Digest& content, const Digest& previous, const Digest& seal) {
@@ -230,7 +230,8 @@ Header header_after(Source source, const Entry* previous, Incarnation incarnatio
           .incarnation = incarnation,
           .first_seq = previous->header().next_seq(),
           .previous = previous->digest(),
-          .ids = previous->ids_after()};
+          .ids = previous->ids_after(),
+          .manifest = previous->header().manifest};
 }
 
 Seq seq_after(const Entry* previous) { return previous ? previous->header().next_seq() : Seq(1); }
@@ -246,8 +247,11 @@ std::vector<EntryPtr> Entry::seal_stretch(std::span<const Draft> drafts, const C
   Bytes digests;
   Writer{digests}(drafts.front().header.previous);
   for (const Draft& draft : drafts) {
-    headers.emplace_back(draft.header).body = sha256(draft.body);
-    Writer{digests}(content_hash(headers.back()));
+    Header& header = headers.emplace_back(draft.header);
+    header.body = sha256(draft.body);
+    header.marks &= ~Header::kNamesManifest;
+    if (header.manifest > kFirstManifest) header.marks |= Header::kNamesManifest;
+    Writer{digests}(content_hash(header));
   }
   Bytes countersignature;
   const Bytes signature =
@@ -293,8 +297,11 @@ EntryPtr Entry::decode(Bytes bytes) {
   // No counter may come near wrapping around.
   constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
   const Header& header = entry->header_;
+  constexpr uint8_t kAllMarks = Header::kBacklogged | Header::kAwaited | Header::kNamesManifest;
+  const bool names_manifest = header.marks & Header::kNamesManifest;
   // planted: an-entry-expands-without-a-bound
-  if (!in.ok() || header.marks > (Header::kBacklogged | Header::kAwaited) ||
+  if (!in.ok() || header.marks > kAllMarks ||
+      (names_manifest && header.manifest <= kFirstManifest) ||
       header.index.value - 1 >= kMaxCounter || header.first_seq.value - 1 >= kMaxCounter ||
       entry->signature_.size() > kMaxSignatureBytes ||
       entry->countersignature_.size() > kMaxCountersignatureBytes ||
@@ -399,7 +406,8 @@ bool follows(const Header& header, const Entry* previous) {
   const Header& before = previous->header();
   return header.source == before.source && header.index == before.index + 1 &&
          continues(before.next_seq(), before.incarnation) &&
-         header.incarnation >= before.incarnation && header.previous == previous->digest() &&
+         header.incarnation >= before.incarnation && header.manifest >= before.manifest &&
+         header.previous == previous->digest() &&
          (begins_ids || header.ids == previous->ids_after());
 }
 

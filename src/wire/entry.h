@@ -21,6 +21,9 @@ namespace toruscast {
 using ClusterId = Digest;
 ClusterId cluster_id(std::string_view name);
 
+// Every running controller may publish a change of the manifest in this topic.
+constexpr std::string_view kManifestTopic = "toruscast.manifest";
+
 // What a message of a state topic does, if that is more than to give its key a value by itself.
 struct Change {
   bool is_deletion = false;
@@ -105,12 +108,17 @@ struct Header {
   Digest previous{};   // the digest of entry index - 1; zeros for the first
   Digest body{};
   IdChain ids;        // the publish ids of the entries before this one
-  uint8_t marks = 0;  // any of these two
+  uint8_t marks = 0;  // any of the three below
+  // The version under which the entry was sealed, and by which it is judged for ever.
+  ManifestVersion manifest = kFirstManifest;
 
   // A publisher has had to wait for the cluster since the entry before. See docs/flow-control.md.
   static constexpr uint8_t kBacklogged = 1;
   // A publisher waits for this entry to settle. See docs/quorum.md.
   static constexpr uint8_t kAwaited = 2;
+  // Sealing sets this unless `manifest` is the first version, which then takes no bytes. So the
+  // entries from before there was a manifest belong to the first version.
+  static constexpr uint8_t kNamesManifest = 4;
 
   Seq next_seq() const { return first_seq + count; }
   Seq last_seq() const { return next_seq() - 1; }
@@ -121,6 +129,7 @@ void header_fields(auto& io, auto& header) {
   io(header.source, header.index, header.incarnation, header.first_seq, header.count,
      header.previous, header.body, header.ids.count, header.ids.last, header.ids.begins_after,
      header.marks);
+  if (header.marks & Header::kNamesManifest) io(header.manifest);
 }
 
 // Names one entry of a source and, through the hash chain, all before it.

@@ -1,0 +1,127 @@
+// One controller, as the versions of the manifest so far describe it.
+#pragma once
+
+#include <limits>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "manifest/controller.h"
+#include "wire/authenticator.h"
+#include "wire/entry.h"
+#include "wire/seal_mac.h"
+
+namespace toruscast {
+
+struct ControllerKey {
+  std::shared_ptr<const Verifier> verifier;  // null if this is only a fence
+  // A revoked key still vouches for what it signed before, and for nothing after.
+  Seq last_seq{std::numeric_limits<uint64_t>::max()};
+  // If set, this key and those listed after it are the next generation. They sign all that follows
+  // this entry, the fence, and whatever the earlier keys signed past it is void.
+  std::optional<EntryId> starts_after;
+  std::optional<MacKey> mac_key;  // what this node shares with the key's holder
+  // With a fence: of the state from before it, nodes hand over only the values up to this seq.
+  Seq good_state_until;
+  std::string public_key{};
+  // It signs the entries of the versions that list it.
+  ManifestVersion first_version = kFirstManifest;
+  ManifestVersion last_version{std::numeric_limits<uint32_t>::max()};
+};
+
+enum class TopicRight : uint8_t { kNone, kOrdered, kState };
+
+struct TopicChange {
+  ManifestVersion version;
+  TopicRight before = TopicRight::kNone;
+  TopicRight after = TopicRight::kNone;
+};
+
+// A topic that was retired before there was a manifest. Entries of the first version may have it.
+struct RetiredTopic {
+  std::string topic;
+  std::optional<Seq> last_seq;  // none while the controller may still be sending
+};
+
+// A node's MAC of one seal, as each tree has brought it.
+constexpr size_t kMacTrees = 2;
+using ReceivedMacs = std::array<SealMac, kMacTrees>;
+
+// The last seal whose signature was found good, so that the rest of its stretch needs no check.
+struct VerifiedSeal {
+  Digest digest{};
+  const Verifier* verifier = nullptr;
+  uint64_t signature_checks = 0;  // so far, good or bad
+};
+
+// What countersigned a controller's entries, up to the version before it was replaced.
+struct FormerNodeKeys {
+  ManifestVersion last_version;
+  std::vector<std::shared_ptr<const Verifier>> keys;
+};
+
+struct Controller {
+  Source source;
+  NodeId node;
+  std::vector<std::string> topics;  // in the newest version
+  std::vector<ControllerKey> keys;
+  // It sent this much before it had its present neighbours, so they cannot vouch for it.
+  Seq resume_after;
+  std::vector<RetiredTopic> retired_topics;
+  SourceRate rate;
+  std::shared_ptr<const Authenticator> authenticator;  // only on the controller's neighbours
+  uint32_t weight = 1;                                 // its share of a link that is full
+  // The node key of the controller in the newest version. The first version may have several.
+  std::vector<std::shared_ptr<const Verifier>> node_keys;
+  uint64_t unused_seqs_after_fence = 0;  // the first entry of a new generation leaves so many out
+  Seq earlier_epoch_end;                 // the seq of its receipt, or 0 if it has none
+  Generation earlier_epoch_generation;   // the last that could run in an earlier epoch
+  Seq cancelled_end;  // up to this seq, the end of an epoch is a message like any other
+  ControllerState state = ControllerState::kRunning;
+  ManifestVersion first_version = kFirstManifest;  // which added it
+  std::vector<std::string> state_topics{};         // in the newest version
+  // Since it was added, each by rising version.
+  std::map<std::string, std::vector<TopicChange>, std::less<>> topic_changes{};
+  std::vector<FormerNodeKeys> former_node_keys{};
+  // The last version that added it, fenced it or let it run again. Every node begins its work on
+  // the stream anew at that version, and two nodes speak of the stream only if both have got so
+  // far.
+  ManifestVersion restarted_at = kFirstManifest;
+
+  bool is_running() const { return state == ControllerState::kRunning; }
+  bool is_removed() const { return state == ControllerState::kRemoved; }
+  bool may_publish(std::string_view topic) const;
+  TopicRight right(std::string_view topic) const;
+  TopicRight right_under(ManifestVersion version, std::string_view topic) const;
+  // Whether an entry of that version or an earlier one may have the topic.
+  bool ever_had(std::string_view topic, ManifestVersion until) const;
+  // Whether a later version has taken away the keys that the topic had under this one.
+  bool has_dropped_state(std::string_view topic, ManifestVersion since) const;
+  // The topic's last seq, if it is retired and that is known.
+  std::optional<Seq> retired_after(std::string_view topic) const;
+  // Whether it may publish the topic, or the message at `seq` has it from before the manifest.
+  bool could_publish(std::string_view topic, Seq seq) const;
+  bool could_publish(const Entry& entry) const;  // each of its messages
+  // Whether `last` ends that epoch, so that no entry may follow it there. A revoked controller's
+  // end does not bind its successor.
+  bool has_ended(uint64_t epoch, const Entry* last) const;
+  // Whether the entry takes the seq of the receipt, or leaves it out, and is not the end that the
+  // receipt stands for. `next` is the seq after the entry before it.
+  bool belies_receipt(uint64_t epoch, Seq next, const Entry& entry) const;
+  Generation generation() const;
+  Index fence() const;  // the last entry of the earlier generations, or 0
+  // Whether the entry is of another generation than its index, or a rival of a fence.
+  bool is_void(const Entry& entry) const;
+  bool has_signed(const Entry& entry, const ClusterId& cluster) const;
+  // The same, but it consults and updates `last`, and takes a good MAC in place of the signature.
+  // Whether the key may sign this entry is still judged each time, since a key's term can end
+  // inside a stretch.
+  bool has_signed(const Entry& entry, const ClusterId& cluster, VerifiedSeal& last,
+                  const ReceivedMacs* macs = nullptr) const;
+  // Whether the controller itself sealed this entry, and so the chain before it, and no thief of
+  // its signing key. Demand this of an entry that neither a majority nor its own link has brought.
+  bool has_countersigned(const Entry& entry, const ClusterId& cluster) const;
+};
+
+}  // namespace toruscast
