@@ -2,7 +2,7 @@
 JOBS ?= $(shell nproc)
 SOURCES = $(shell find include src lab tests bench examples -name '*.cc' -o -name '*.h' 2>/dev/null)
 
-.PHONY: all configure programs packages test-packages demo check test package sanitize races fuzz lint peers \
+.PHONY: all configure programs packages test-packages demo slurm-demo check test package sanitize races fuzz lint peers \
         sanitize-build races-build fuzz-build format format-check clean
 
 # The programs, and the tests too if GoogleTest is installed.
@@ -19,10 +19,15 @@ packages:
 	@packaging/install-packages packaging/build-packages.txt
 
 test-packages: packages
-	@packaging/install-packages packaging/test-packages.txt packaging/deb-packages.txt
+	@packaging/install-packages packaging/test-packages.txt packaging/deb-packages.txt packaging/slurm-packages.txt
 
 demo: programs
 	build/bin/toruscast-lab demo
+
+# Real Slurm jobs through examples/slurm. It needs root.
+slurm-demo: programs
+	@packaging/install-packages packaging/slurm-packages.txt
+	examples/slurm/trial/run.py --programs build/bin
 
 # The unit tests, but for those that tests/slow.txt lists.
 check: test-packages
@@ -36,9 +41,9 @@ test: test-packages
 	cmake --build build -j $(JOBS)
 	ctest --test-dir build --output-on-failure --no-tests=error -j $(JOBS)
 
-package: all
+package: packages
 	@packaging/install-packages packaging/deb-packages.txt
-	cd build && cpack
+	DEB_BUILD_OPTIONS=parallel=$(JOBS) packaging/build-deb build
 
 # The tests that start no cluster, under AddressSanitizer and UndefinedBehaviorSanitizer.
 sanitize: sanitize-build
@@ -76,7 +81,7 @@ lint: test-packages
 
 # The systems that the benchmarks compare with.
 peers: packages
-	@packaging/install-packages packaging/peers-packages.txt
+	@packaging/install-packages packaging/peers-packages.txt packaging/slurm-packages.txt
 	cmake -S . -B build -G Ninja -DTORUSCAST_PEERS=ON
 	cmake --build build -j $(JOBS) --target toruscast-peer toruscast-peer-rank
 

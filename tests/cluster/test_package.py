@@ -23,11 +23,17 @@ def shell(*command, **options):
     return done.stdout
 
 
+def package_of_this_build():
+    shell(Path(__file__).parents[2] / "packaging/build-deb", WORK,
+          env=os.environ | {"PREBUILT": str(BIN.parent), "DEB_BUILD_OPTIONS": "noautodbgsym"})
+    (deb,) = WORK.glob("*.deb")
+    return deb
+
+
 def setUpModule():
     global WORK, DEB, USR, EXAMPLES, toruscast
     WORK = Path(unittest.enterModuleContext(tempfile.TemporaryDirectory(prefix="toruscast-")))
-    shell("cpack", "--config", BIN.parent / "CPackConfig.cmake", "-B", WORK)
-    (DEB,) = WORK.glob("*.deb")
+    DEB = os.environ.get("TORUSCAST_DEB") or package_of_this_build()
     shell("dpkg-deb", "--extract", DEB, WORK / "unpacked")
     USR = WORK / "unpacked/usr"
     EXAMPLES = USR / "share/doc/toruscast/examples"
@@ -36,6 +42,24 @@ def setUpModule():
 
 
 class Contents(unittest.TestCase):
+    def test_lintian_finds_no_error(self):
+        self.assertNotIn("E: ", shell("lintian", "--allow-root", "--fail-on", "error", DEB))
+
+    def test_it_has_the_version_of_its_programs(self):
+        self.assertIn(shell("dpkg-deb", "--field", DEB, "Version"), shell(USR / "bin/toruscastd", "--version"))
+
+    def test_every_link_in_its_documents_leads_to_one_of_its_files(self):
+        links = [(page, target) for page in USR.rglob("*.md")
+                 for target in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())]
+        self.assertGreater(len(links), 100)
+        self.assertEqual([(page.name, target) for page, target in links if not (page.parent / target).exists()], [])
+
+    def test_its_daemon_does_the_main_job(self):
+        programs = shutil.copytree(USR / "bin", WORK / "programs")
+        lab = shutil.copy(BIN / "toruscast-lab", programs)  # it starts the daemon that lies beside it
+        tests = Path(__file__).parents[1]
+        shell(sys.executable, tests / "cluster/run_scenario.py", lab, tests / "scenarios/lie.toml")
+
     @unittest.skipUnless(os.geteuid() == 0, "only root can install a package, even into a folder")
     def test_it_installs_twice_and_is_purged_in_a_scratch_root(self):
         root = WORK / "root"
@@ -77,12 +101,12 @@ class Contents(unittest.TestCase):
 
     def test_the_man_page_has_every_command_and_the_runbook_every_alert(self):
         listing = shell(USR / "bin/toruscast", "--help").split("Subcommands:")[1]
-        page = (USR / "share/man/man1/toruscast.1").read_text().replace("\\-", "-")
+        page = shell("zcat", USR / "share/man/man1/toruscast.1.gz").replace("\\-", "-")
         for command in re.findall(r"^  (\S+)", listing, re.MULTILINE):
             self.assertRegex(page, rf"\.TP\n(\.B |\\fB){command}\b")
         docs = USR / "share/doc/toruscast"
         self.assertEqual(set(re.findall(r"alert: (\w+)", (docs / "prometheus/alerts.yml").read_text())),
-                         set(re.findall(r"### (Toruscast\w+)", (docs / "runbook.md").read_text())))
+                         set(re.findall(r"### (Toruscast\w+)", (docs / "docs/runbook.md").read_text())))
 
 
 class Libraries(ClusterTest):
