@@ -38,6 +38,7 @@ class Stream final : public Flow {
   bool is_pulled() const { return puller_.is_behind(); }
   MacTree& macs() { return macs_; }
   Relay& relay() { return own_.relay(); }
+  TreeFamily& own_trees() { return own_; }
 
   void link_down(Port port);
   void receive(Port port, const Copy& copy);

@@ -56,7 +56,24 @@ bool TreeFamily::receive(Port port, const Copy& copy) {
   return verdict == Tally::Verdict::kCounted;
 }
 
+void TreeFamily::withdraw_votes() {
+  const Tree tree = routes_.in[root_port()->value];
+  tally_.clear(tree);
+  relay_.retract(tree, tally_.next());
+}
+
+// The root's own copies would be passed on as soon as an accomplice confirmed them.
+void TreeFamily::stop_voting() {
+  has_stopped_voting_ = true;
+  const Tree tree = routes_.in[root_port()->value];
+  Index end = tally_.next();
+  for (const Tally::Vote* vote; (vote = tally_.find(tree, end)) && vote->certified;) ++end;
+  tally_.clear(tree, end);
+}
+
 bool TreeFamily::add_certified_vote(const Entry& entry) {
+  // planted: acceptors-vote-while-the-fence-is-chosen
+  if (has_stopped_voting_) return false;
   const Tree tree = routes_.in[root_port()->value];
   return count(tree, copy_of(entry, id_, tree, context_), /*certified=*/true) ==
          Tally::Verdict::kCounted;

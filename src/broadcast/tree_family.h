@@ -37,6 +37,11 @@ class TreeFamily {
   // These two return whether the tally has changed.
   bool receive(Port port, const Copy& copy);
   bool add_certified_vote(const Entry& entry);
+  // At a neighbour of the root: takes back all that it has put into its own tree and not decided.
+  void withdraw_votes();
+  // At a neighbour of the root: its votes stand, and it puts no other undecided entry into its
+  // tree.
+  void stop_voting();
 
   EntryPtr majority_entry(const EntryPtr& held) {
     return tally_.majority_entry(context_.coder, held);
@@ -82,6 +87,7 @@ class TreeFamily {
   uint64_t decided_bytes_ = 0;
   TreeSet wanted_shards_ = TreeSet().set();
   bool is_pulling_ = false;
+  bool has_stopped_voting_ = false;
 };
 
 }  // namespace toruscast

@@ -26,12 +26,42 @@ Acceptor::Acceptor(Context& context, Stream& stream, Port port)
       stream_(stream),
       source_(stream.source()),
       port_(port),
+      node_key_tag_(context.settings.node_key_tag),
       log_(context, stream),
       termination_(context, stream, log_),
       poll_(context, stream, log_),
       catch_up_(context, stream, log_, poll_),
       requests_(RateLimit::per_second(kRequestsPerS, kRequestBurst)),
-      queries_(RateLimit::per_second(kMaxLinks * kQueriesPerS, kMaxLinks * kQueryBurst)) {}
+      queries_(RateLimit::per_second(kMaxLinks * kQueriesPerS, kMaxLinks * kQueryBurst)) {
+  // It cannot tell how long ago that began, and the sentinels may be choosing the fence.
+  if (stream.controller().state == ControllerState::kStopping) stop_voting_at_ = Time::min();
+}
+
+// A thief of the old key may have vouched in this node's name, and forged certificates to it. So a
+// new run takes back the votes and catches up, as after a restart. But it goes on vouching, since
+// it has either forgotten nothing or is one of the faults anyway.
+std::unique_ptr<Acceptor> Acceptor::adopt(std::unique_ptr<Acceptor> old) {
+  Context& context = old->context_;
+  if (old->stream_.controller().state == ControllerState::kStopping)
+    old->stop_voting_at_ = std::min(old->stop_voting_at_, context.now + kRevokedDrainTime);
+  // planted: a-new-node-key-begins-no-new-run
+  if (old->node_key_tag_ == context.settings.node_key_tag) return old;
+
+  old->stream_.own_trees().withdraw_votes();
+  old->stream_.stir();
+  auto next = std::make_unique<Acceptor>(context, old->stream_, old->port_);
+  next->log_.continue_after(old->log_);
+  next->stop_voting_at_ = old->stop_voting_at_;
+  next->candidate_ = std::move(old->candidate_);
+  next->leader_ = std::move(old->leader_);
+  if (next->leader_) next->leader_->released.clear();
+  return next;
+}
+
+bool Acceptor::cast_votes() {
+  if (context_.has_come(stop_voting_at_)) stream_.own_trees().stop_voting();
+  return log_.cast_votes();
+}
 
 void Acceptor::link_down() {
   candidate_ = {};
@@ -105,7 +135,7 @@ std::optional<std::string> Acceptor::obstacle() const {
 }
 
 Time Acceptor::catch_up() {
-  const bool abstained = log_.abstains();
+  const bool had_caught_up = log_.has_caught_up();
   const Time wake = catch_up_.step(leader_ ? &leader_->lead : nullptr);
   poll_at_ = poll_.step(catch_up_.wants_answers());
   if (leader_ && leader_->lead.incarnation < store_.acceptor_state(source_).promised) {
@@ -113,7 +143,7 @@ Time Acceptor::catch_up() {
     receive(Lead(std::exchange(leader_, {})->lead));
   }
   // It can now vouch for the entries that it has only inherited.
-  if (abstained && !log_.abstains()) {
+  if (!had_caught_up && log_.has_caught_up()) {
     if (leader_) {
       leader_->staged = 0;
     } else {

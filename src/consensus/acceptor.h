@@ -14,6 +14,9 @@ namespace toruscast {
 class Acceptor {
  public:
   Acceptor(Context& context, Stream& stream, Port port);
+  // Call it when the settings have changed. Returns the acceptor that goes on, which is a new run
+  // if this node has a new key.
+  static std::unique_ptr<Acceptor> adopt(std::unique_ptr<Acceptor> acceptor);
 
   void link_down();
   void receive(const Bid& bid);
@@ -37,7 +40,7 @@ class Acceptor {
   // its link falls, or its stream takes a step.
   Time idle_until() const;
   // The part of a step that puts committed entries into the tree. True if any vote is new.
-  bool cast_votes() { return log_.cast_votes(); }
+  bool cast_votes();
 
  private:
   struct Answer {
@@ -127,6 +130,8 @@ class Acceptor {
   Stream& stream_;
   const Source source_;
   const Port port_;  // to the controller
+  const uint32_t node_key_tag_;
+  Time stop_voting_at_ = Time::max();  // set once the controller has been revoked
 
   AcceptorLog log_;
   Termination termination_;

@@ -12,7 +12,10 @@ AcceptorLog::AcceptorLog(Context& context, Stream& stream)
       source_(stream.source()),
       epoch_(context.settings.epoch),
       attestor_(context.settings, stream.controller()) {
-  nonces_[attestor_.self().value] = context.settings.nonce | 1;  // 0 stands for none
+  // A version of the manifest or a new node key may begin another run in the same process.
+  const Settings& settings = context.settings;
+  const uint64_t run = uint64_t{settings.node_key_tag} << 31 | (settings.manifest - kFirstManifest);
+  nonces_[attestor_.self().value] = (settings.nonce + 2 * run) | 1;  // 0 stands for none
 
   // A revocation has made the certificates of earlier generations void.
   const EntryId saved = store_.certified(source_);
@@ -24,9 +27,15 @@ AcceptorLog::AcceptorLog(Context& context, Stream& stream)
   durably_committed_ = committed();
 }
 
+void AcceptorLog::continue_after(const AcceptorLog& earlier) {
+  vouches_from_ = earlier.vouches_from_;
+  promised_at_ = earlier.promised_at_;
+  staged_at_ = earlier.staged_at_;
+}
+
 Standing AcceptorLog::standing() const {
-  if (store_.acceptor_state(source_).forgot) return abstains() ? kLostDisk : kRefilling;
-  return abstains() ? kRestarted : kSound;
+  if (store_.acceptor_state(source_).forgot) return has_caught_up_ ? kRefilling : kLostDisk;
+  return has_caught_up_ ? kSound : kRestarted;
 }
 
 AcceptorReport AcceptorLog::report() const {
@@ -81,7 +90,9 @@ AcceptorLog::Stance AcceptorLog::stance(const EntryId& entry) {
   }
   if (abstains()) return Stance::kUnknown;
   const auto locks = locks_from(entry.index);
-  if (locks.empty() || locks.front()->id() != entry) return Stance::kDisowned;
+  // A thief of its former key may have vouched for the entry in its name.
+  if (locks.empty() || locks.front()->id() != entry)
+    return has_caught_up_ ? Stance::kDisowned : Stance::kUnknown;
   const bool is_vouched = find_staged(entry.index)->vouched && staged_at_ <= store_.durable() &&
                           locks.front()->header().incarnation >= *vouches_from_;
   return is_vouched ? Stance::kAccepted : Stance::kUnknown;

@@ -34,7 +34,13 @@ class AcceptorLog {
 
   // From its start until it has caught up, it says nothing about an undecided entry.
   bool abstains() const { return !vouches_from_; }
-  void stop_abstaining() { vouches_from_ = vouches_from_.value_or(promised()); }
+  void stop_abstaining() {
+    vouches_from_ = vouches_from_.value_or(promised());
+    has_caught_up_ = true;
+  }
+  bool has_caught_up() const { return has_caught_up_; }
+  // This run follows one in the same process, and has forgotten nothing. So it need not abstain.
+  void continue_after(const AcceptorLog& earlier);
   Standing standing() const;
   AcceptorReport report() const;
 
@@ -88,6 +94,7 @@ class AcceptorLog {
   // What it had promised when it caught up. It no longer says Accepted of an entry of an earlier
   // incarnation, since it may have disowned that entry while it ran on another copy of its disk.
   std::optional<Incarnation> vouches_from_;
+  bool has_caught_up_ = false;
   Lsn promised_at_;
   Lsn staged_at_;  // of the last entry to be staged
   std::optional<Certified> highest_;

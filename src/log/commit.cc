@@ -225,6 +225,7 @@ void SegmentedLog::note_durable(Location end) {
 // writes all of those again from memory. An expired segment is a reason only if it can then go.
 bool SegmentedLog::is_roll_due(WallTime now) const {
   return segments_.back().damaged || last_number_ < room_from_ ||
+         (last_file_ && last_file_->header.node_key_tag != options_.node_key_tag) ||
          (segments_.back().entries > 0 && retention_.has_spanned_its_share(began_, now)) ||
          (retention_.has_expired_segment(segments_, now) && without_unsaved_state(1) > 0);
 }

@@ -174,6 +174,8 @@ class Log : public Store {
   // Before a clean stop, call this and then commit until begin_commit() gives null. The last
   // commit is then an empty one, so that damage to the one before is not taken for a torn write.
   virtual void seal() = 0;
+  // With another tag, the notes and marks that were made under the old node key count no more.
+  virtual void set_node_key_tag(uint32_t tag) = 0;
 
   virtual std::vector<Source> sources() const = 0;
   // Of the delivered entries that these cursors come to next, the one that was logged first; null

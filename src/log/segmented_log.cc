@@ -231,6 +231,18 @@ void SegmentedLog::set_acceptor_state(Source source, AcceptorState acceptor) {
   streams_[source].set_acceptor_state(acceptor);
 }
 
+// A start ignores those in segments with the old tag, so nothing need be written. The next commits
+// begin a segment with the new one.
+void SegmentedLog::set_node_key_tag(uint32_t tag) {
+  if (std::exchange(options_.node_key_tag, tag) == tag) return;
+  for (auto& [source, stream] : streams_) {
+    AcceptorState acceptor = stream.facts().acceptor;
+    acceptor.complete_below = {};
+    stream.set_acceptor_state(acceptor);
+    stream.certified = {};
+  }
+}
+
 void SegmentedLog::set_certified(Source source, EntryId entry) {
   write(source, certified_record(source, entry));
   streams_[source].certified = entry;

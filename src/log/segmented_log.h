@@ -73,6 +73,7 @@ class SegmentedLog final : public Log {
   void finish_chore(std::unique_ptr<Commit> chore) override;
   Result<> check_files() const override;
   void seal() override { stopping_ = true; }
+  void set_node_key_tag(uint32_t tag) override;
 
   std::vector<Source> sources() const override;
   EntryPtr read_next(std::span<const Cursor> cursors) override {

@@ -1,6 +1,7 @@
 #include "manifest/change.h"
 
 #include "manifest/encoding.h"
+#include "torus/sentinels.h"
 #include "wire/codec.h"
 #include "wire/good_state.h"
 #include "wire/schemes.h"
@@ -178,6 +179,9 @@ Result<> set_good_state(Manifest& next, const GoodState& good) {
 Result<> edit(Manifest& next, const ManifestChange& change) {
   if (next.awaits_fence()) return fail("the sentinels have yet to fence a revoked controller");
   const bool renumbers = change.topology && change.topology->epoch != next.topology.epoch;
+  if (change.revoked.size() > kMaxRevocationsPerChange) {
+    return fail("one change can revoke at most {} controllers", kMaxRevocationsPerChange);
+  }
   // These come first, so that the same change can give out the places and keys that they free.
   for (const Revocation& revocation : change.revoked) TRY(revoke_controller(next, revocation));
   for (const Source source : change.removed) TRY(remove_controller(next, source));
@@ -189,6 +193,20 @@ Result<> edit(Manifest& next, const ManifestChange& change) {
   }
   for (const GoodState& good : change.good_state) TRY(set_good_state(next, good));
   return {};
+}
+
+// Such a version could never be followed by another, nor by its own fence.
+Result<> check_quorum_is_left(const Manifest& parent, const Manifest& next) {
+  const auto with_keys = [](const Manifest& manifest) -> size_t {
+    return std::ranges::count_if(sentinels_of(manifest.topology.shape), [&](NodeId node) {
+      return manifest.node_keys[node] != kNoNodeKey;
+    });
+  };
+  const size_t left = with_keys(next);
+  const size_t quorum = sentinel_quorum(next.topology.shape);
+  if (left >= std::min(quorum, with_keys(parent))) return {};
+  return fail("only {} sentinels would have a key, and a quorum is {}; give the others new keys",
+              left, quorum);
 }
 
 void drop_pre_manifest_rules(Manifest& next) {
@@ -249,6 +267,7 @@ Result<ManifestPtr> preview_change(const Manifest& parent, const ManifestChange&
   }
   drop_pre_manifest_rules(next);
   TRY(check_manifest(next));
+  if (!change.node_keys.empty() || !change.revoked.empty()) TRY(check_quorum_is_left(parent, next));
   return std::make_shared<const Manifest>(std::move(next));
 }
 

@@ -44,6 +44,11 @@ struct GenerationFence {
   bool operator==(const GenerationFence&) const = default;
 };
 
+// For this long after they learn of a revocation, the controller's neighbours still finish the
+// entries that were under way. Then they cast no more votes, so that a fence can be chosen.
+constexpr Duration kRevokedDrainTime = 1500ms;
+constexpr size_t kMaxRevocationsPerChange = 64;
+
 // The signed order to revoke a controller. It cannot name the fence, since the attacker may go on
 // publishing while it is being signed.
 struct Revocation {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/manifest/example.h"
+#include "torus/sentinels.h"
 #include "wire/good_state.h"
 
 namespace toruscast::example {
@@ -120,6 +121,14 @@ TEST_F(ChangeTest, ARemovedControllerStaysListedUntilTheEpochEnds) {
   ASSERT_EQ(push(signed_by(change())), "ok");
   EXPECT_EQ(newest().controller(Source(5)), nullptr);
   EXPECT_TRUE(change().changes_nothing());
+}
+
+TEST_F(ChangeTest, AQuorumOfSentinelsMustKeepAKey) {
+  const std::vector<NodeId> sentinels = sentinels_of(wanted.topology.shape);
+  for (size_t i = 0; i < 5; ++i) wanted.node_keys.set(sentinels[i], kNoNodeKey);
+  ASSERT_EQ(push(signed_by(change())), "ok");
+  wanted.node_keys.set(sentinels[5], kNoNodeKey);
+  EXPECT_THAT(push(signed_by(change())), HasSubstr("only 10 sentinels would have a key"));
 }
 
 TEST_F(ChangeTest, MoreThanAMessageIsNotPushed) {
