@@ -208,7 +208,7 @@ class SegmentedLog final : public Log {
   uint64_t salt_for(SegmentNumber number, WallTime now) const;
 
   Disk& disk_;
-  const LogOptions options_;
+  LogOptions options_;
   Retention retention_;
   const RetentionClock clock_;  // the private functions take its time, and not the caller's
   const LoggedStream unknown_stream_;
