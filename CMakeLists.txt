@@ -22,7 +22,8 @@ toruscast_folder(log       toruscast_ports Threads::Threads)
 toruscast_folder(state     toruscast_log toruscast_consensus)
 toruscast_folder(results   toruscast_log toruscast_broadcast)
 toruscast_folder(blobs     toruscast_broadcast)
-toruscast_folder(assembly  toruscast_quorum toruscast_rollcall toruscast_state toruscast_results
+toruscast_folder(reconfig  toruscast_log toruscast_quorum)
+toruscast_folder(assembly  toruscast_reconfig toruscast_rollcall toruscast_state toruscast_results
                            toruscast_blobs)
 toruscast_folder(net       toruscast_torus toruscast_ports OpenSSL::SSL spdlog::spdlog)
 toruscast_folder(config    toruscast_broadcast toruscast_log toruscast_net)
@@ -30,7 +31,7 @@ toruscast_folder(site      toruscast_config)
 toruscast_folder(daemon    toruscast_config toruscast_assembly nlohmann_json::nlohmann_json)
 toruscast_folder(client    Threads::Threads)
 toruscast_folder(cli       toruscast_client toruscast_site toruscast_rollcall toruscast_state
-                           nlohmann_json::nlohmann_json ${PROMETHEUS_CORE})
+                           toruscast_reconfig nlohmann_json::nlohmann_json ${PROMETHEUS_CORE})
 
 # The client library takes rollout/ and these files from wire/, so that its users need link nothing
 # else.
@@ -48,6 +49,7 @@ toruscast_program(toruscast  cli)
 foreach(program toruscastd toruscast)
   target_compile_definitions(${program} PRIVATE TORUSCAST_VERSION="${PROJECT_VERSION}")
 endforeach()
+set_property(SOURCE src/wire/release.cc PROPERTY COMPILE_DEFINITIONS TORUSCAST_VERSION="${PROJECT_VERSION}")
 
 include(cmake/install.cmake)
 

@@ -33,7 +33,8 @@ RollAnswer perjure(RollAnswer answer, Seq delivered, Bytes& scratch) {
       lie.held = UINT32_MAX;
     } else {
       lie.state = static_cast<uint8_t>(State::kCatchingUp);
-      lie.stuck_s = lie.alarm = lie.troubles = lie.links_down = lie.forged = lie.bad_frames = 0xff;
+      lie.stuck_s = lie.release = lie.troubles = lie.links_down = lie.forged = lie.bad_frames =
+          0xff;
     }
     append_report(scratch, lie);
   }

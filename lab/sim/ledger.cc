@@ -117,6 +117,11 @@ void SimLedger::check_messages(NodeId node, const Entry& entry) {
   Seq seq = entry.header().first_seq;
   std::vector<StoredMessage> parts;  // of one offer
   for (const StoredMessage& got : entry.messages()) {
+    if (Bytes scratch; got.topic == kManifestTopic &&
+                       manifest_audit_.note_published(decompress(got.data, scratch))) {
+      ++seq;
+      continue;
+    }
     parts.push_back(got);
     if (got.change.after > 0 && seq < entry.header().last_seq()) {
       ++seq;
@@ -194,6 +199,7 @@ StretchCounts SimLedger::stretches() const {
 
 void SimLedger::mark_everywhere() {
   quorum_audit_.forget_damage();
+  manifest_audit_.forget_damage();
   for (auto& [source, stream] : streams_) {
     if (!stream.decided.empty()) stream.everywhere = stream.decided.rbegin()->first;
   }

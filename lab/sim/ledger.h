@@ -7,6 +7,7 @@
 
 #include "lab/disk/sector_pool.h"
 #include "lab/sim/clock.h"
+#include "lab/sim/manifest_audit.h"
 #include "lab/sim/quorum_audit.h"
 #include "lab/sim/supply_tracker.h"
 #include "wire/transaction.h"
@@ -77,6 +78,7 @@ class SimLedger {
   bool ever_left_a_hole(NodeId node) const { return leapers_.contains(node); }
   SupplyTracker& supply() { return supply_; }
   QuorumAudit& quorum_audit() { return quorum_audit_; }
+  ManifestAudit& manifest_audit() { return manifest_audit_; }
 
   // From now on this controller may sign what no client sent. Nodes must still agree on it.
   void compromise(Source source) { streams_[source].compromised = true; }
@@ -137,6 +139,7 @@ class SimLedger {
   std::set<NodeId> leapers_;
   SupplyTracker supply_;
   QuorumAudit quorum_audit_;
+  ManifestAudit manifest_audit_;
   uint64_t acknowledgements_ = 0;
   uint64_t spare_decisions_ = 0;
   uint64_t spare_copies_ = 0;

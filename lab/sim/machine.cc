@@ -1,12 +1,14 @@
 #include "lab/sim/machine.h"
 
+#include "lab/sim/keys.h"
 #include "lab/sim/machine_process.h"
 
 namespace toruscast::lab {
 
-Machine::Machine(Settings settings, MachineOptions options, Clock& clock, Network& network,
-                 SimLedger& ledger, uint64_t seed)
+Machine::Machine(Settings settings, const SimSite& site, MachineOptions options, Clock& clock,
+                 Network& network, SimLedger& ledger, uint64_t seed)
     : settings_(std::move(settings)),
+      site_(site),
       options_(options),
       clock_(clock),
       network_(network),
@@ -36,6 +38,11 @@ const state::Keeper& Machine::keeper() const { return process_->assembly->keeper
 quorum::QuorumService& Machine::quorum() {
   wake();
   return process_->assembly->quorum();
+}
+
+reconfig::ManifestService& Machine::manifests() {
+  wake();
+  return process_->assembly->manifests();
 }
 
 bool Machine::may_have_voted_past_its_log(Source source) const {
@@ -68,6 +75,10 @@ void Machine::start() {
   if (process_) return;
   ++life_;
   clock_.trace("n{} starts", id());
+  options_.assembly.manifests = &manifests_.emplace(site_.installed(), disk_, site_.verifiers());
+  if (manifests_->saved_version() < adopted_ && !newly_damaged_)
+    ledger_.violate("not durable: n{} has come back without version {}", id(), adopted_);
+  adopt_saved_manifests();
   LogOptions options{settings_.cluster, id(), options_.log, {}, random_.next()};
   for (const Controller& controller : settings_.controllers) {
     for (Port port; port.value < settings_.shape.links(); ++port) {
@@ -101,6 +112,25 @@ void Machine::start() {
   wake();
 }
 
+// Before the assembly is made, or between its steps.
+void Machine::adopt_saved_manifests() {
+  adopted_ = manifests_->saved_version();
+  if (settings_.manifest >= adopted_) return;
+  if (!first_settings_) first_settings_ = settings_;
+  const ManifestHistory& history = manifests_->history();
+  Settings next = settings_;
+  while (next.manifest < adopted_) {
+    apply_manifest(next, history, next.manifest + 1, site_.verifiers());
+    const std::string broken =
+        ledger_.manifest_audit().check_adoption(id(), history, next.manifest);
+    if (!broken.empty()) ledger_.violate("{}", broken);
+  }
+  add_authenticators(next);
+  clock_.trace("n{} adopts version {}", id(), adopted_);
+  process_ ? process_->assembly->adopt(std::move(next), clock_.now())
+           : settings_.adopt(std::move(next));
+}
+
 void Machine::check_recovery(const Log& log) {
   for (const std::string& finding : log.findings()) clock_.trace("n{} finds: {}", id(), finding);
   if (log.has_holes() && !ever_damaged_ && !ledger_.ever_left_a_hole(id())) {
@@ -130,14 +160,20 @@ void Machine::check_readiness() {
 void Machine::check_quorum() {
   const quorum::QuorumService& quorum = process_->assembly->quorum();
   if (quorum.was_ever_forced()) return;
-  const std::string broken = ledger_.quorum_audit().check(settings_, process_->log, quorum,
-                                                          ledger_.rogues(), clock_.now());
+  std::string broken = ledger_.quorum_audit().check(settings_, process_->log, quorum,
+                                                    ledger_.rogues(), clock_.now());
+  if (broken.empty())
+    broken = ledger_.manifest_audit().check_step(settings_, quorum, ledger_.rogues());
   if (!broken.empty()) ledger_.violate("{}", broken);
 }
 
 void Machine::kill() {
   ++life_;
-  if (!process_) return;
+  if (process_) end_process();
+  if (first_settings_) settings_ = *std::exchange(first_settings_, std::nullopt);
+}
+
+void Machine::end_process() {
   clock_.trace("n{} dies", id());
   if (process_->commit_due != Time::max()) {
     disk_.fail_after(random_.below(4));
@@ -189,7 +225,15 @@ void Machine::set_costs(CpuCosts costs) {
 SimDisk& Machine::damage_disk() {
   newly_damaged_ = ever_damaged_ = true;
   ledger_.quorum_audit().note_damage(id());
+  ledger_.manifest_audit().note_damage(id());
   return disk_;
+}
+
+void Machine::wipe_disk() {
+  newly_damaged_ = ever_damaged_ = true;
+  ledger_.quorum_audit().note_damage(id());
+  ledger_.manifest_audit().note_wipe(id());
+  disk_.wipe();
 }
 
 void Machine::intercept(Interceptor interceptor) {

@@ -7,6 +7,7 @@
 #include "lab/sim/interceptor.h"
 #include "lab/sim/network.h"
 #include "lab/sim/publisher.h"
+#include "lab/sim/site.h"
 
 namespace toruscast::lab {
 
@@ -25,8 +26,8 @@ struct MachineOptions {
 
 class Machine final : public Host {
  public:
-  Machine(Settings settings, MachineOptions options, Clock& clock, Network& network,
-          SimLedger& ledger, uint64_t seed);
+  Machine(Settings settings, const SimSite& site, MachineOptions options, Clock& clock,
+          Network& network, SimLedger& ledger, uint64_t seed);
   ~Machine() override;
 
   NodeId id() const { return settings_.self; }
@@ -38,6 +39,8 @@ class Machine final : public Host {
   const state::Keeper& keeper() const;
   // The node takes a step afterwards.
   quorum::QuorumService& quorum();
+  reconfig::ManifestService& manifests();
+  ManifestVersion manifest_version() const { return settings_.manifest; }
   bool may_have_voted_past_its_log(Source source) const;
   // The node takes a step afterwards, so a round that is asked for begins.
   rollcall::Clerk& clerk();
@@ -60,6 +63,7 @@ class Machine final : public Host {
   SimDisk& disk() { return disk_; }
   // For those that do.
   SimDisk& damage_disk();
+  void wipe_disk();
   void set_extra_sync_time(Duration extra) { extra_sync_time_ = extra; }
 
   // The cores on which its costs are paid. Until this is called it has one to itself.
@@ -118,13 +122,19 @@ class Machine final : public Host {
   void finish_commit();
   void begin_chore();
   void run_chore();
+  void adopt_saved_manifests();
   void show_subscriber();
   void check_recovery(const Log& log);
   void check_readiness();
   void check_quorum();
+  void end_process();
   void fail(const std::string& why);
 
   Settings settings_;
+  std::optional<Settings> first_settings_;  // while a process runs with a later version
+  const SimSite& site_;
+  std::optional<reconfig::ManifestStore> manifests_;  // of the last start
+  ManifestVersion adopted_ = kFirstManifest;          // by the last process
   MachineOptions options_;
   Clock& clock_;
   Network& network_;

@@ -162,6 +162,7 @@ void Machine::run_chore() {
   std::unique_ptr<Commit> chore = std::move(process_->chore);
   if (const Result<> ran = chore->run(); !ran) return fail(ran.error());
   process_->assembly->finish_chore(std::move(chore), clock_.now());
+  adopt_saved_manifests();
   wake();
 }
 

@@ -28,6 +28,7 @@ World::World(WorldOptions options)
     settings.controllers.push_back({Source(node.value), node, {"routes"}, {{key.verifier}}});
     settings.controllers.back().rate.guaranteed_bytes_per_s = options_.guaranteed_bytes_per_s;
   }
+  site_.emplace(kCluster, settings);
   Random random(options_.seed);
   std::shared_ptr<Cpu> cpu;
   for (NodeId node : nodes()) {
@@ -36,8 +37,8 @@ World::World(WorldOptions options)
     settings.signer =
         key == signing_keys_.end() ? nullptr : controller_signer(key->second, node, Generation());
     add_authenticators(settings);
-    machines_.push_back(std::make_unique<Machine>(settings, options_.machine, clock_, network_,
-                                                  ledger_, random.next()));
+    machines_.push_back(std::make_unique<Machine>(settings, *site_, options_.machine, clock_,
+                                                  network_, ledger_, random.next()));
     if (node.value % options_.nodes_per_computer == 0) cpu = std::make_shared<Cpu>(options_.cores);
     machines_.back()->set_cpu(cpu);
     machines_.back()->start();

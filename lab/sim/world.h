@@ -49,6 +49,7 @@ class World {
   Clock& clock() { return clock_; }
   Network& network() { return network_; }
   SimLedger& ledger() { return ledger_; }
+  SimSite& site() { return *site_; }
   Machine& machine(NodeId node) { return *machines_[node.value]; }
   Machine& controller(Source source) { return machine(NodeId(source.value)); }
 
@@ -94,6 +95,7 @@ class World {
   Network network_;
   SimLedger ledger_;
   StolenKeys signing_keys_;
+  std::optional<SimSite> site_;
   std::map<Source, ControllerKey> new_keys_;
   std::vector<std::unique_ptr<Machine>> machines_;
 };

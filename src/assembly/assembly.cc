@@ -46,6 +46,7 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
       keeper_->apply(entry);
       if (large_values_) large_values_->note_entry(entry);
       if (quorum_) quorum_->note_logged(entry);
+      if (manifests_) manifests_->note_logged(entry);
       if (clerk_) clerk_->note_entry(entry);
     };
   }
@@ -71,6 +72,10 @@ Result<> Assembly::open_log(LogOptions options, WallTime now) {
     TRY(has_lost_disk);
     quorum_options_ = {static_cast<uint64_t>(now.time_since_epoch() / 1s), *has_lost_disk};
   }
+  if (options_.manifests) {
+    manifests_ = std::make_unique<reconfig::ManifestService>(settings_, *options_.manifests, disk_,
+                                                             quorum_options_.has_lost_disk);
+  }
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);
@@ -84,11 +89,14 @@ void Assembly::start(Store& store, Links& links, Time now) {
   disk_answered_ = now;
   node_ = std::make_unique<Node>(settings_, store, links, now);
   router_ = std::make_unique<Router>(*node_);
-  quorum_options_.logged_sources = log_->sources();
   quorum_ = std::make_unique<quorum::QuorumService>(settings_, store, node_->links(),
                                                     quorum_options_, now);
   node_->set_quorum(*quorum_);
   router_->add(*quorum_, Router::Order::kBeforeProtocol);
+  if (manifests_) {
+    manifests_->start(*quorum_, node_->links(), std::bind_front(&Node::publish, node_.get()), now);
+    router_->add(*manifests_, Router::Order::kAfterProtocol);
+  }
   reporter_ = std::make_unique<rollcall::NodeReporter>(
       settings_.self, *node_, *log_,
       [this](Time at) { return find_troubles(*courier_, result_store_, at); },
@@ -122,7 +130,10 @@ void Assembly::start(Store& store, Links& links, Time now) {
   node_->set_admission_control(*settle_window_);
 }
 
-void Assembly::adopt(Settings next, Time) { settings_.adopt(std::move(next)); }
+void Assembly::adopt(Settings next, Time now) {
+  settings_.adopt(std::move(next));
+  quorum_->adopt(now);
+}
 
 // No neighbour is asked for the stream of a controller that has been retired.
 void Assembly::give_up_retired_holes() {
@@ -203,14 +214,17 @@ std::unique_ptr<Commit> Assembly::begin_chore(Time now, WallTime wall_time) {
     free_after_state_ = free;
   if (const auto free = std::exchange(free_after_state_, {}))
     log_->note_other_files(*free, wall_time);
-  std::unique_ptr<Commit> chore = log_->begin_chore(wall_time);
+  std::unique_ptr<Commit> chore = manifests_ ? manifests_->begin_chore(now) : nullptr;
   if (chore) {
+    chore_ = Chore::kManifest;
+  } else if ((chore = log_->begin_chore(wall_time))) {
     chore_ = Chore::kLog;
   } else if (!log_->is_making_room() && (chore = result_file_->begin_chore(now))) {
     chore_ = Chore::kResults;
   } else if (!log_->is_making_room() && (chore = keeper_->shelf().begin_chore())) {
     chore_ = Chore::kState;
-  } else if (quorum_options_.has_lost_disk && !quorum_->is_in_doubt()) {
+  } else if (quorum_options_.has_lost_disk && !quorum_->is_in_doubt() &&
+             !(manifests_ && manifests_->is_in_doubt())) {
     quorum_options_.has_lost_disk = false;
     chore = std::make_unique<LostDiskMark>(disk_);
     chore_ = Chore::kMark;
@@ -225,6 +239,7 @@ void Assembly::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   if (chore_ == Chore::kProbe) disk_answered_ = now;
   node_->note_disk_wait(std::nullopt);
   const Chore kind = std::exchange(chore_, Chore::kNone);
+  if (kind == Chore::kManifest) manifests_->finish_chore(std::move(chore), now);
   if (kind == Chore::kResults) result_file_->finish_chore(std::move(chore));
   if (kind == Chore::kState) free_after_state_ = keeper_->shelf().finish_chore(std::move(chore));
   if (kind != Chore::kLog) return;

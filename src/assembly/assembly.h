@@ -7,6 +7,7 @@
 #include "assembly/settle_window.h"
 #include "node/router.h"
 #include "quorum/quorum_service.h"
+#include "reconfig/manifest_service.h"
 #include "results/file.h"
 #include "results/logged_results.h"
 #include "results/service.h"
@@ -25,6 +26,9 @@ struct AssemblyOptions {
   std::optional<Duration> pace;                // a fixed interval between turns
   blobs::BlobDisk* blob_disk = nullptr;        // without it the node carries no large values
   blobs::BlobLimits blob_limits{};
+  // The versions that the settings were made of. After finish_chore() it may have saved more, which
+  // the caller must then adopt(). Without it the node takes no part in changes.
+  reconfig::ManifestStore* manifests = nullptr;
 };
 
 // Call open_log() and then start(). After that, tell listener() what the links bring, and take
@@ -59,8 +63,8 @@ class Assembly {
   bool is_own_state_topic(std::string_view topic) const;
 
   void finish_commit(std::unique_ptr<Commit> commit, Time now);
-  // The log's, the results', the state's or a probe of an idle disk, one at a time: all change the
-  // directory.
+  // The manifest's, the log's, the results', the state's or a probe of an idle disk, one at a time:
+  // all change the directory.
   std::unique_ptr<Commit> begin_chore(Time now, WallTime wall_time);
   void finish_chore(std::unique_ptr<Commit> chore, Time now);
 
@@ -70,6 +74,7 @@ class Assembly {
   Log& log() const { return *log_; }
   Node& node() const { return *node_; }
   quorum::QuorumService& quorum() const { return *quorum_; }
+  reconfig::ManifestService& manifests() const { return *manifests_; }
   rollcall::Clerk& clerk() const { return *clerk_; }
   state::Keeper& keeper() const { return *keeper_; }
   LargeValues& large_values() const { return *large_values_; }
@@ -95,6 +100,7 @@ class Assembly {
   std::unique_ptr<Router> router_;
   quorum::QuorumOptions quorum_options_;  // `has_lost_disk` holds until its mark is removed
   std::unique_ptr<quorum::QuorumService> quorum_;
+  std::unique_ptr<reconfig::ManifestService> manifests_;  // may be null
   std::unique_ptr<rollcall::Reporter> reporter_;
   std::unique_ptr<rollcall::Clerk> clerk_;
   std::unique_ptr<SettleWindow> settle_window_;  // on a controller
@@ -105,7 +111,15 @@ class Assembly {
   std::unique_ptr<results::LoggedResults> logged_results_;
   std::unique_ptr<results::ResultService> result_service_;
 
-  enum class Chore { kNone, kLog, kResults, kState, kMark, kProbe } chore_ = Chore::kNone;
+  enum class Chore {
+    kNone,
+    kManifest,
+    kLog,
+    kResults,
+    kState,
+    kMark,
+    kProbe
+  } chore_ = Chore::kNone;
   Time chore_began_;
   std::optional<uint64_t> free_after_state_;  // until the log has been told
   Time disk_answered_;                        // when a commit or a probe last finished

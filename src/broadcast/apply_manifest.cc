@@ -32,7 +32,8 @@ void follow_fences(Controller& controller, const ControllerRecord& record, Manif
   }
   auto fence = record.fences.begin();
   for (ControllerKey& key : controller.keys) {
-    if (key.starts_after) key.good_state_until = (fence++)->good_state_until;
+    if (key.starts_after && fence != record.fences.end())
+      key.good_state_until = (fence++)->good_state_until;
   }
 }
 
@@ -146,6 +147,7 @@ void apply_manifest(Settings& settings, const ManifestHistory& history, Manifest
   const Manifest& manifest = *history.at(version);
   const Manifest* parent = is_first ? nullptr : history.at(version - 1).get();
   settings.manifest = version;
+  settings.manifest_digests.push_back(manifest.digest);
   settings.cluster = cluster_id(manifest.cluster);
   settings.shape = manifest.topology.shape;
   settings.epoch = manifest.topology.epoch;

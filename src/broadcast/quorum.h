@@ -41,15 +41,11 @@ class Quorum {
   // about index 0.
   virtual std::optional<Time> fresh_as_of(Source,
                                           const std::function<bool(const EntryId&)>& has) const = 0;
-  // Up to this time, nothing was settled by a source that this node's config lacks.
-  virtual std::optional<Time> knows_all_sources_as_of() const = 0;
-  // At this time a quorum had this node's table of controllers and topics. So nothing had been
-  // settled under a later table, and a topic can only be in the streams that this config names.
-  virtual std::optional<Time> has_same_table_as_of() const = 0;
-
-  // A source that this node's config lacks, and that more sentinels name than may lie. One that no
-  // `get` can depend on, and of which this log has all, does not count.
-  virtual std::optional<Source> unknown_source() const = 0;
+  // At this time a quorum had no version of the manifest that this node lacks, so none such was in
+  // force. No stream is fresh as of a later time.
+  virtual std::optional<Time> has_manifest_as_of() const = 0;
+  // A version that this node lacks, or has another of, and that more sentinels reach than may lie.
+  virtual std::optional<ManifestVersion> lacked_manifest() const = 0;
 
   // This node is a sentinel, and may have stated more in some stream than its log now has.
   virtual bool is_in_doubt() const = 0;

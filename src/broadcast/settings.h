@@ -68,6 +68,7 @@ struct Settings {
   std::optional<Beat> beat;                   // without one, each node keeps its own phases
 
   ManifestVersion manifest = kFirstManifest;    // the newest version that this node has
+  std::vector<Digest> manifest_digests{};       // of each version so far
   size_t max_state_keys = kDefaultStateKeys;    // of each controller
   uint64_t max_state_value_bytes = 4096 * MiB;  // the large values of each controller's state
   // A controller obeys those two. Every node keeps what any version so far has allowed.
@@ -83,11 +84,6 @@ struct Settings {
   const Controller* controller_at(NodeId node) const;
   // Null unless this node is a controller that has not been removed.
   const Controller* own_controller() const;
-  // A node that has heard of any other source has an old config.
-  bool knows_of(Source source) const {
-    return std::ranges::count(controllers, source, &Controller::source) > 0 ||
-           std::ranges::count(forgotten, source) > 0;
-  }
   ErasureCoder coder() const;
   size_t narrowest_lane_bytes() const;
   // What each of a source's own trees may always hold.

@@ -81,11 +81,17 @@ std::optional<Duration> Status::retention_left() const {
   return least;
 }
 
-std::string Status::describe_unknown_source() const {
+std::string Status::describe_lacked_manifest() const {
+  if (lacked_manifest <= manifest) {
+    return fmt::format(
+        "the sentinels have another version {} of the manifest than this node; give all hosts the "
+        "same manifest file",
+        *lacked_manifest);
+  }
   return fmt::format(
-      "this node hears of a stream that its config lacks, such as source {}; give it the "
-      "site's config",
-      *unknown_source);
+      "the sentinels have version {} of the manifest, and this node has version {}; if that lasts, "
+      "give it the manifest file of a host that is ready",
+      *lacked_manifest, manifest);
 }
 
 std::string Status::headline() const {

@@ -133,12 +133,11 @@ struct Status {
   std::vector<NodeId> locked_neighbours;  // of a controller: they cannot yet stage its chain
 
   bool has_quorum = true;  // it has heard one within kMaxReadyAge
-  // This long ago, a quorum had this node's table of controllers and topics.
-  Duration table_age{};
-  // This long ago, no source that its config lacks had settled anything.
-  Duration sources_age{};
-  // More sentinels than may lie have entries of sources that are not in its config.
-  std::optional<Source> unknown_source;
+  ManifestVersion manifest = kFirstManifest;
+  // This long ago, no later version was in force. No source's age is less.
+  Duration manifest_age{};
+  // Set if that is too long ago, and more sentinels than may lie have this version instead.
+  std::optional<ManifestVersion> lacked_manifest;
   // Of which some source has state, or may have, although this node's config does not give it them.
   std::vector<std::string> foreign_topics;
 
@@ -147,7 +146,7 @@ struct Status {
   void worsen(State to, std::string why);
   bool disk_hangs() const { return disk_wait >= kDiskHung; }
   std::optional<Duration> retention_left() const;  // the least of any source
-  std::string describe_unknown_source() const;
+  std::string describe_lacked_manifest() const;
   std::string headline() const;  // "catching-up: 3 entries behind source 0"
 };
 

@@ -101,7 +101,8 @@ Json to_json(const Findings& findings) {
           {"lacking_state", ids(findings.lacking_state)},
           {"failing_apply", ids(findings.failing_apply)},
           {"halted_apply", ids(findings.halted_apply)},
-          {"other_sources", ids(findings.other_sources)},
+          {"other_manifest", ids(findings.other_manifest)},
+          {"other_release", ids(findings.other_release)},
           {"cables_down", cables}};
 }
 

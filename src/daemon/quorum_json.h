@@ -18,7 +18,10 @@ inline nlohmann::ordered_json describe_quorum(const quorum::QuorumStatus& status
     sentinels.push_back({{"node", each.node.value},
                          {"state", state},
                          {"age_ms", each.age ? Json(*each.age / 1ms) : Json()},
-                         {"other_table", each.has_other_table}});
+                         {"manifest", each.manifest.value},
+                         {"ballot", each.ballot.in_doubt ? "in-doubt"
+                                    : each.ballot.choice ? to_hex(*each.ballot.choice)
+                                                         : ""}});
   }
   return {{"needed", status.quorum},
           {"heard", std::ranges::count_if(status.sentinels, &quorum::SentinelStatus::is_heard)},

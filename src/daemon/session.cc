@@ -285,6 +285,7 @@ Time Session::end_turn(Time now) {
                                ? subscription_->report_progress(core_, socket_, now)
                                : Time::max();
   socket_.wait_for(starved_ && !leaving_);
+  if (std::exchange(needs_step_, false)) return now;
   if (roll_.has_just_asked() || (snapshot_ && snapshot_->has_more() && can_answer())) return now;
   if (socket_.has_room() && !leaving_) {
     if (was_full) return now;

@@ -129,6 +129,8 @@ class Session {
   Progress handle(const request::ForgetApplier& request, Turn turn);
   Progress handle(const request::AskResults& request, Turn turn);
   Progress handle(const request::OpenValue& request, Turn turn);
+  Progress handle(const request::PushChange& request, Turn turn);
+  Progress handle(const request::ReadManifest& request, Turn turn);
 
   // Queues the reply, and returns kTaken.
   Progress answer(const Reply& reply);
@@ -151,6 +153,7 @@ class Session {
   bool starved_ = true;  // the next request has not arrived whole
   bool lacks_memory_ = false;
   bool waits_for_entry_ = false;  // that a FindEntry has asked the disk for
+  bool needs_step_ = false;       // of the node, for what a request has begun
   bool leaving_ = false;
   bool is_queued_ = false;
   bool awaits_settled_ = false;  // on every topic

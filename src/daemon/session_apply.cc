@@ -73,7 +73,7 @@ Session::Progress Session::handle(const request::DescribeTopics& request, Turn) 
   }
   reply.configured_topics.assign(configured.begin(), configured.end());
   for (const std::string_view topic : request.topics) {
-    if (status.unknown_source || std::ranges::count(status.foreign_topics, topic) > 0)
+    if (status.lacked_manifest || std::ranges::count(status.foreign_topics, topic) > 0)
       reply.foreign_topics.emplace_back(topic);
   }
   return answer(reply);

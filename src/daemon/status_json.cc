@@ -253,7 +253,7 @@ std::string status_json(const Core& core, Time now) {
                        {"kept", describe_state(core)},
                        {"large_values", describe_large_values(core)},
                        {"appliers", describe_appliers(core.assembly().result_store(), now)},
-                       {"lacks_a_source", status.unknown_source.has_value()},
+                       {"lacks_a_source", status.lacked_manifest.has_value()},
                        {"foreign_topics", status.foreign_topics},
                        {"tally_bytes", status.tally_bytes},
                        {"round_trip_us", status.round_trip / 1us},

@@ -8,7 +8,7 @@ Bytes encode_hello(const Hello& hello) {
   Bytes bytes;
   Writer{bytes}(hello.protocol_version, hello.oldest_protocol_version, hello.tree_rule_version,
                 std::string_view(hello.cluster), hello.epoch, std::string_view(hello.shape),
-                hello.trees, hello.from, hello.port, hello.to, hello.run);
+                hello.trees, hello.from, hello.port, hello.to, hello.run, hello.manifest);
   return bytes;
 }
 
@@ -24,7 +24,7 @@ std::optional<Hello> decode_hello(ByteSpan bytes) {
 
   std::string_view cluster, shape;
   in(hello.tree_rule_version, cluster, hello.epoch, shape, hello.trees, hello.from, hello.port,
-     hello.to, hello.run);
+     hello.to, hello.run, hello.manifest);
   if (!in.done_but_for_extensions()) return std::nullopt;
   hello.cluster = cluster;
   hello.shape = shape;

@@ -12,8 +12,8 @@ namespace toruscast {
 // This release speaks the versions from the oldest to the newest, and a link uses the newest that
 // both ends speak. Raise the newest whenever a frame or an entry changes its layout or its meaning.
 // A new extension or ignorable frame needs no new version.
-constexpr uint32_t kProtocolVersion = 17;
-constexpr uint32_t kOldestProtocolVersion = 17;
+constexpr uint32_t kProtocolVersion = 18;
+constexpr uint32_t kOldestProtocolVersion = 18;
 
 struct Hello {
   uint32_t protocol_version = kProtocolVersion;  // the newest that the sender speaks
@@ -27,6 +27,7 @@ struct Hello {
   NodeId to;
   uint64_t run = 0;  // drawn at each start
   uint32_t oldest_protocol_version = kOldestProtocolVersion;
+  ManifestVersion manifest{};  // the sender's newest
 
   // Whether the sender and this release have a protocol version in common.
   bool is_compatible() const {

@@ -44,6 +44,9 @@ struct Connection {
   Port port;                  // of an incoming connection, known from its Hello on
   State state = State::kAwaitingHello;
   uint64_t peer_run = 0;
+  // Versions of the manifest may still be on their way, so after a refusal the peer hangs up first.
+  bool has_handed_over = false;
+  bool has_sent_false_version = false;
 
   int ticks = 0;
   int silent_ticks = 0;
@@ -74,6 +77,7 @@ class TlsMesh final : public Mesh {
   TlsMesh(const MeshOptions& options, TopologyValidator validator, TlsContext tls, Fd listener,
           EventLoop& loop)
       : loop_(loop),
+        manifests_(options.manifests),
         validator_(std::move(validator)),
         tls_(std::move(tls)),
         pending_(loop, std::move(listener), std::bind_front(&TlsMesh::answer, this)) {
@@ -187,7 +191,13 @@ class TlsMesh final : public Mesh {
     connection.is_outgoing = true;
     connection.port = port;
     connection.channel->call(validator_.server_name(port));
-    connection.channel->queue_bytes(encode_hello(validator_.hello(port)));
+    connection.channel->queue_bytes(hello_on(port));
+  }
+
+  Bytes hello_on(Port port) const {
+    Hello hello = validator_.hello(port);
+    if (manifests_) hello.manifest = manifests_->newest_version();
+    return encode_hello(hello);
   }
 
   void dial_later(Link& link) {
@@ -223,12 +233,36 @@ class TlsMesh final : public Mesh {
       case Connection::State::kAwaitingHello:
         return receive_hello(connection, frame);
       case Connection::State::kAwaitingVerdict:
-        return receive_verdict(connection, as_text(frame));
       case Connection::State::kRefused:
-        connection.channel->flush(
-            now_);  // our verdict, if theirs came in the same read as their Hello
-        return connection.channel->close("refused");
+        if (!frame.empty() && kManifestRange.contains(frame[0]))
+          return take_over(connection, frame);
+        if (connection.state == Connection::State::kRefused) return end_refused(connection);
+        return receive_verdict(connection, as_text(frame));
     }
+  }
+
+  void end_refused(Connection& connection) {
+    connection.state = Connection::State::kRefused;
+    if (connection.has_handed_over) return;
+    connection.channel->flush(now_);  // our verdict, if theirs came in the same read as their Hello
+    connection.channel->close("refused");
+  }
+
+  // They go between the Hello and the verdict, whatever that is.
+  void hand_over(Connection& connection, const Hello& hello) {
+    if (!manifests_ || !hello.is_compatible()) return;
+    Channel& channel = *connection.channel;
+    for (const Bytes& frame :
+         manifests_->hand_over(hello.from, channel.peer_key(), hello.manifest)) {
+      channel.queue_bytes(frame);
+      connection.has_handed_over = true;
+    }
+  }
+
+  // So a forger gets one certificate checked for each handshake, and those are limited.
+  void take_over(Connection& connection, ByteSpan frame) {
+    if (!manifests_ || connection.has_sent_false_version) return;
+    connection.has_sent_false_version = !manifests_->take_over(frame);
   }
 
   void receive_hello(Connection& connection, ByteSpan frame) {
@@ -239,11 +273,12 @@ class TlsMesh final : public Mesh {
       const std::optional<Port> port = key_port ? key_port : validator_.port_claimed(*hello);
       if (!port) return connection.channel->close("it belongs on no port");
       connection.port = *port;
-      connection.channel->queue_bytes(encode_hello(validator_.hello(*port)));
+      connection.channel->queue_bytes(hello_on(*port));
     }
     connection.peer_run = hello->run;
     connection.silent_ticks = 0;
 
+    hand_over(connection, *hello);
     const Result<> verdict = judge(connection, *hello);
     connection.state = verdict ? Connection::State::kAwaitingVerdict : Connection::State::kRefused;
     connection.channel->queue_bytes(
@@ -281,7 +316,7 @@ class TlsMesh final : public Mesh {
     if (verdict != kWelcome) {
       if (!verdict.empty()) verdict.remove_prefix(1);
       link.report.refused("the other end refuses: " + printable(verdict, kMaxVerdictShown), now_);
-      return connection.channel->close("refused");
+      return end_refused(connection);
     }
     if (Connection* old = link.current) {
       if (old->peer_run != connection.peer_run) link.ousted_run = old->peer_run;
@@ -384,6 +419,7 @@ class TlsMesh final : public Mesh {
   }
 
   EventLoop& loop_;
+  ManifestExchange* const manifests_;
   const TopologyValidator validator_;
   const TlsContext tls_;
   LinkListener* listener_ = nullptr;

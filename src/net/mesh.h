@@ -7,6 +7,7 @@
 
 #include "net/event_loop.h"
 #include "ports/links.h"
+#include "ports/manifest_exchange.h"
 #include "torus/shape.h"
 
 namespace toruscast {
@@ -24,7 +25,8 @@ struct MeshOptions {
   NodeId self;
   std::string listen;  // "host:port"
   std::string secret_key;
-  std::vector<Neighbour> neighbours;  // by port
+  std::vector<Neighbour> neighbours;      // by port
+  ManifestExchange* manifests = nullptr;  // If set, it must outlive the mesh.
 };
 
 struct LinkStatus {

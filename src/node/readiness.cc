@@ -153,14 +153,15 @@ bool Readiness::has_all_within_reach(const Track& track, Time now) const {
 void Readiness::judge(Status& status, Time now) const {
   const Quorum& quorum = *context_.quorum;
   status.has_quorum = quorum.heard_since(now - kMaxReadyAge) >= quorum.size();
-  status.table_age = age(quorum.has_same_table_as_of(), now);
-  status.sources_age = age(quorum.knows_all_sources_as_of(), now);
-  status.unknown_source = quorum.unknown_source();
+  status.manifest = context_.settings.manifest;
+  status.manifest_age = age(quorum.has_manifest_as_of(), now);
+  if (status.manifest_age > kMaxReadyAge) status.lacked_manifest = quorum.lacked_manifest();
   if (status.paused) status.worsen(State::kCatchingUp, "this node has been paused");
   if (status.disk_wait >= kMaxLag) {
     status.worsen(State::kCatchingUp, fmt::format("a write has been waiting for the disk for {} s",
                                                   status.disk_wait / 1s));
   }
+  if (status.lacked_manifest) status.worsen(State::kCatchingUp, status.describe_lacked_manifest());
 
   for (size_t place = 0; place < tracks_.size(); ++place) {
     const Track& track = tracks_[place];
@@ -226,7 +227,6 @@ void Readiness::judge_state(Status& status, std::span<const KeptState> kept) {
         fmt::format("this node lacks part of the state of source {}, and is asking its neighbours",
                     each.source));
   }
-  if (status.unknown_source) status.worsen(State::kCatchingUp, status.describe_unknown_source());
 }
 
 // A controller can publish only once its recovery is over, and only while a majority of its

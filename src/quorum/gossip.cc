@@ -34,7 +34,7 @@ bool Gossip::is_news(Port port, SentinelId sentinel, Progress progress) {
   return false;
 }
 
-// A bad signature is not held against the link, since the neighbour's config may have another key.
+// A bad signature is not held against the link, since the neighbour may have another manifest.
 bool Gossip::receive(Port port, const SignedStatement& frame) {
   const SentinelId sentinel = frame.sentinel;
   if (sentinel >= origins_.size()) return false;
@@ -80,7 +80,25 @@ bool Gossip::receive(Port port, const Subscription& subscription) {
   Peer& peer = peers_[port.value];
   peer.wants = subscription.sentinels;
   peer.may_lack |= peer.wants;
+  if (subscription.manifest > std::max(peer.manifest, kFirstManifest)) {
+    peer.manifest = subscription.manifest;
+    peer.has = {};
+    peer.may_lack.set();
+  }
   return true;
+}
+
+void Gossip::adopt_keys() {
+  for (Peer& peer : peers_) peer.must_subscribe = peer.up;
+  for (Origin& origin : origins_) {
+    const auto kept = decode_as<SignedStatement>(origin.frame);
+    if (!kept) continue;
+    const Bytes text = signed_text(settings_, kept->sentinel, kept->statement);
+    if (checker_.verify(kept->sentinel, text, kept->signature)) continue;
+    origin.statement.version = {};
+    origin.heartbeat = {};
+    origin.frame = {};
+  }
 }
 
 void Gossip::publish(SentinelId self, Statement statement) {
@@ -125,13 +143,15 @@ Time Gossip::send(SentinelSet overdue, Time now) {
     if (!peer.up) continue;
     const SentinelSet wanted = peer.feeds | overdue | without_feeder_;
     const bool may_shrink = std::exchange(peer.has_sent_duplicate, false);
-    if ((wanted & ~peer.asked).any() || (may_shrink && wanted != peer.asked)) {
+    if (peer.must_subscribe || (wanted & ~peer.asked).any() ||
+        (may_shrink && wanted != peer.asked)) {
       if (!links_.has_room(port)) {
         wake = now;
         continue;
       }
       peer.asked = wanted;
-      const Subscription subscription{static_cast<uint32_t>(wanted.to_ulong())};
+      peer.must_subscribe = false;
+      const Subscription subscription{static_cast<uint32_t>(wanted.to_ulong()), settings_.manifest};
       links_.send(port, ServiceFrame{encode_as_frame(subscription)});
     }
     for (SentinelId sentinel = 0; sentinel < origins_.size() && peer.may_lack.any(); ++sentinel) {

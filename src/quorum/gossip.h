@@ -28,6 +28,10 @@ class Gossip {
   bool receive(Port port, const Heartbeat& heartbeat);
   bool receive(Port port, const Subscription& subscription);
 
+  // The settings have changed. A statement under a key that they no longer list is not passed on,
+  // and any other replaces it, however high a thief of that key has numbered it.
+  void adopt_keys();
+
   // For this node's own, if it is a sentinel.
   void publish(SentinelId self, Statement statement);
   void publish(const Heartbeat& heartbeat);
@@ -58,6 +62,8 @@ class Gossip {
     bool up = false;
     SentinelSet wants = SentinelSet().set();  // from this node
     SentinelSet asked = SentinelSet().set();  // of it, by this node
+    ManifestVersion manifest;                 // as its last subscription said
+    bool must_subscribe = false;
     SentinelSet feeds;
     bool has_sent_duplicate = false;
     SentinelSet may_lack;

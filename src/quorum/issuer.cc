@@ -18,22 +18,37 @@ Issuer::Issuer(const Settings& settings, SentinelId self, Store& store, const Qu
       gossip_(gossip),
       settings_(settings),
       started_(now),
-      table_(table_hash(settings)),
       secrets_(settings, "heartbeats"),
       version_{.era = era} {
   const ShortDigest random = secrets_.next();
   Reader{random}(version_.run);
-  for (const Controller& controller : settings.controllers) {
+  add_streams(has_lost_disk);
+}
+
+void Issuer::add_streams(bool has_lost_disk) {
+  for (const Controller& controller : settings_.controllers) {
     const Source source = controller.source;
-    const bool has_lost_end = store.next(source) < store.high_water_mark(source);
+    if (positions_.contains(source)) continue;
+    const bool has_lost_end = store_.next(source) < store_.high_water_mark(source);
     positions_[source] = {.source = source, .in_doubt = has_lost_disk || has_lost_end};
-    // All of the log is durable at a start, and a later step may find newer entries that are not.
-    if (const EntryPtr newest = store.newest(source)) positions_[source].last = newest->id();
+    // All of a stream is durable before this run appends to it, and a later step may find newer
+    // entries that are not.
+    if (const EntryPtr newest = store_.newest(source)) positions_[source].last = newest->id();
   }
 }
 
-void Issuer::add_unlisted(Source source) {
-  if (const EntryPtr newest = store_.newest(source)) unlisted_.push_back({source, newest->id()});
+// Until one of its doubts has ended, it may have known these streams before it lost its disk.
+void Issuer::adopt() {
+  // planted: a-wiped-sentinel-vouches-for-a-later-stream
+  add_streams(doubted().size() == positions_.size());
+  must_speak_ = true;
+}
+
+bool Issuer::set_ballot(const Ballot& ballot) {
+  if (ballot == ballot_) return false;
+  ballot_ = ballot;
+  must_speak_ = true;
+  return true;
 }
 
 std::vector<Source> Issuer::doubted() const {
@@ -131,13 +146,12 @@ void Issuer::issue(Time now) {
   issued_at_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
   chain_seed_ = secrets_.next();
-  Statement statement{version_, time_us(now), table_,
+  Statement statement{version_, time_us(now), manifest_id(settings_),
                       hash_repeatedly(chain_seed_, kHeartbeatsPerStatement)};
   for (const auto& [source, position] : positions_) {
     if (position != Position{.source = source}) statement.positions.push_back(position);
   }
-  statement.positions.insert(statement.positions.end(), unlisted_.begin(), unlisted_.end());
-  std::ranges::sort(statement.positions, {}, &Position::source);
+  statement.ballot = ballot_;
   statement.has_caught_up = has_caught_up_;
   gossip_.publish(self_, std::move(statement));
 }

@@ -16,9 +16,10 @@ class Issuer {
   Issuer(const Settings& settings, SentinelId self, Store& store, const Quorum& quorum,
          Gossip& gossip, uint64_t era, bool has_lost_disk, Time now);
 
-  // The log has a source that the config has lost without forgetting it. It is stated all the same,
-  // so that old configs show even where every sentinel has one.
-  void add_unlisted(Source source);
+  // The settings have changed. It takes up their new streams, and speaks at once.
+  void adopt();
+  // Returns whether that differs from the last, in which case it speaks at once.
+  bool set_ballot(const Ballot& ballot);
   // Somebody waits for this entry, so it is stated as soon as it is on disk.
   void hurry(Source source, Index index) {
     awaited_[source] = index;
@@ -45,6 +46,7 @@ class Issuer {
   uint64_t time_us(Time now) const { return (now - started_) / 1us; }
 
  private:
+  void add_streams(bool has_lost_disk);
   bool has_awaited_entry(Time now);
   // Returns whether the position has changed.
   bool refresh(Position& position, Time now);
@@ -58,11 +60,10 @@ class Issuer {
   const Settings& settings_;
   const Time started_;
   Time last_loss_ = started_;
-  const ShortDigest table_;
   SecretSequence secrets_;
 
   std::map<Source, Position> positions_;
-  std::vector<Position> unlisted_;
+  Ballot ballot_;
   std::map<Source, Index> awaited_;
   size_t awaited_entries_ = 0;  // since the last statement
   bool must_speak_ = true;

@@ -21,8 +21,7 @@ std::optional<Time> QuorumService::quorum_time(const SentinelTimes& times) const
 std::optional<Time> QuorumService::fresh_as_of(Source source) const {
   const std::optional<Stream>* stream = streams_.find(source);
   if (!stream) return std::nullopt;
-  return quorum_time(
-      (*stream)->tracker.covered_as_of(store_, newest_as_of_, forced_quorum_.has_value()));
+  return quorum_time(covered_as_of((*stream)->tracker, is_forced()));
 }
 
 std::optional<Time> QuorumService::fresh_as_of(
@@ -30,11 +29,12 @@ std::optional<Time> QuorumService::fresh_as_of(
   const std::optional<Stream>* stream = streams_.find(source);
   if (!stream) return std::nullopt;
   SentinelTimes times = no_times();
+  const SentinelTimes has_manifest = has_manifest_times(is_forced());
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
     const Position& position = (*stream)->tracker.newest(static_cast<SentinelId>(sentinel));
     if (newest_as_of_[sentinel] == Time::min() || (position.in_doubt && !forced_quorum_)) continue;
     if (position.last.index == Index() || has(position.last))
-      times[sentinel] = newest_as_of_[sentinel];
+      times[sentinel] = std::min(newest_as_of_[sentinel], has_manifest[sentinel]);
   }
   return quorum_time(times);
 }
@@ -52,35 +52,43 @@ std::optional<Time> QuorumService::as_of(const Agreement& agreement) const {
   return quorum_time(times_of(agreement));
 }
 
-std::optional<Time> QuorumService::knows_all_sources_as_of() const { return as_of(known_sources_); }
-
-std::optional<Time> QuorumService::has_same_table_as_of() const { return as_of(same_table_); }
-
-// An unknown source does no harm while this log has all of it, and no `get` can depend on it.
-bool QuorumService::shows_old_config(const Position& position) const {
-  if (streams_.find(position.source) || settings_.knows_of(position.source)) return false;
-  if (position.last.index >= store_.next(position.source)) return true;
-  const EntryPtr newest = store_.newest(position.source);
-  if (!newest || newest->header().last_seq() == Seq()) return false;
-  // Even if it keeps no state itself, it may publish a topic that another controller keeps.
-  return !newest->stamp().empty() ||
-         std::ranges::any_of(settings_.controllers, [this](const Controller& other) {
-           const EntryPtr last = store_.newest(other.source);
-           return last && !last->stamp().empty();
-         });
+SentinelTimes QuorumService::has_manifest_times(bool trusting) const {
+  return times_of(trusting ? has_manifest_ : has_manifest_of_sound_);
 }
 
-std::optional<Source> QuorumService::unknown_source() const {
-  std::optional<Source> found;
-  std::map<Source, size_t> named_by;
-  for (size_t sentinel = 0; sentinel < remotes_.size() && !found; ++sentinel) {
-    const Statement& statement = gossip_.statement(static_cast<SentinelId>(sentinel));
-    for (const Position& position : statement.positions) {
-      if (shows_old_config(position) && ++named_by[position.source] > settings_.fault_budget)
-        found = position.source;
-    }
+// For each sentinel, a time at which it had neither an entry nor a version that this node lacks.
+SentinelTimes QuorumService::covered_as_of(const StreamTracker& tracker, bool trusting) const {
+  SentinelTimes times = tracker.covered_as_of(store_, newest_as_of_, trusting);
+  std::ranges::transform(times, has_manifest_times(trusting), times.begin(), std::ranges::min);
+  return times;
+}
+
+std::optional<Time> QuorumService::has_manifest_as_of() const {
+  return quorum_time(has_manifest_times(is_forced()));
+}
+
+std::optional<ManifestVersion> QuorumService::lacked_manifest() const {
+  std::array<ManifestVersion, kMaxSentinels> versions{};
+  for (SentinelId sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    const Statement& statement = gossip_.statement(sentinel);
+    if (statement.version.number > 0 && !has_manifest(settings_, statement.manifest))
+      versions[sentinel] = statement.manifest.version;
   }
-  return found;
+  const ManifestVersion version = reached_by(settings_.fault_budget + 1, versions);
+  return version > ManifestVersion() ? std::optional(version) : std::nullopt;
+}
+
+std::vector<HeardBallot> QuorumService::ballots() const {
+  std::vector<HeardBallot> ballots(remotes_.size());
+  for (SentinelId sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+    if (!has_manifest_.newest[sentinel] || newest_as_of_[sentinel] == Time::min()) continue;
+    const Statement& statement = gossip_.statement(sentinel);
+    const bool is_level = statement.manifest.version == settings_.manifest;
+    ballots[sentinel] = {statement.manifest.version,
+                         is_level ? statement.ballot : Ballot{statement.ballot.in_doubt},
+                         newest_as_of_[sentinel] - suspended_};
+  }
+  return ballots;
 }
 
 size_t QuorumService::heard_since(Time time) const {
@@ -95,16 +103,14 @@ size_t QuorumService::heard_since(Time time) const {
 size_t QuorumService::covered_since(Source source, Time time) const {
   const std::optional<Stream>* stream = streams_.find(source);
   if (!stream) return 0;
-  return std::ranges::count_if(
-      (*stream)->tracker.covered_as_of(store_, newest_as_of_, forced_quorum_.has_value()),
-      [&](Time covered) { return covered >= time + suspended_; });
+  return std::ranges::count_if(covered_as_of((*stream)->tracker, is_forced()),
+                               [&](Time covered) { return covered >= time + suspended_; });
 }
 
 bool QuorumService::is_vouched_for_since(Source source, Time time) const {
   const std::optional<Stream>* stream = streams_.find(source);
   if (!stream) return false;
-  const SentinelTimes covered =
-      (*stream)->tracker.covered_as_of(store_, newest_as_of_, /*trusting=*/false);
+  const SentinelTimes covered = covered_as_of((*stream)->tracker, /*trusting=*/false);
   size_t count = 0;
   for (size_t sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
     count += covered[sentinel] >= time + suspended_ &&
@@ -210,7 +216,8 @@ QuorumStatus QuorumService::status(Time now) const {
     if (newest_as_of_[sentinel] > Time::min())
       each.age = now + suspended_ - newest_as_of_[sentinel];
     each.has_lost_disk = doubters_[sentinel];
-    each.has_other_table = !same_table_.newest[sentinel];
+    each.manifest = gossip_.statement(sentinel).manifest.version;
+    each.ballot = gossip_.statement(sentinel).ballot;
     for (const auto& [source, stream] : streams_) {
       each.is_behind |= stream->tracker.newest(sentinel).held < stream->common_before[0];
     }

@@ -24,7 +24,6 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
                              QuorumOptions options, Time now)
     : settings_(settings),
       store_(store),
-      table_(table_hash(settings)),
       started_(now),
       checker_(settings),
       nonces_(settings, "nonces"),
@@ -38,17 +37,40 @@ QuorumService::QuorumService(const Settings& settings, Store& store, Links& link
     remotes_.push_back({ChallengeRelay(settings, sentinel, links, checker_, nonces_)});
     if (settings.sentinels[sentinel].node == settings.self) self_ = sentinel;
   }
-  for (const Controller& controller : settings.controllers) {
-    streams_[controller.source] = {StreamTracker(controller.source, remotes_.size()),
-                                   planes_through(settings, controller.node)};
-  }
+  add_streams();
   if (self_) {
     issuer_.emplace(settings, *self_, store, *this, gossip_, options.era, options.has_lost_disk,
                     now);
-    for (const Source source : options.logged_sources) {
-      if (!settings.knows_of(source)) issuer_->add_unlisted(source);
+  }
+}
+
+void QuorumService::add_streams() {
+  for (const Controller& controller : settings_.controllers) {
+    std::optional<Stream>& stream = streams_[controller.source];
+    if (stream) continue;
+    stream = {StreamTracker(controller.source, remotes_.size()),
+              planes_through(settings_, controller.node), controller.first_version};
+    for (SentinelId sentinel = 0; sentinel < remotes_.size(); ++sentinel) {
+      if (stream->tracker.hear(sentinel, position_of(sentinel, *stream), Time::min(), false))
+        to_update_.insert(controller.source);
     }
   }
+}
+
+void QuorumService::adopt(Time now) {
+  take_news(now + suspended_);
+  add_streams();
+  for (SentinelId sentinel = 0; sentinel < remotes_.size(); ++sentinel) compare_manifest(sentinel);
+  checker_.forget_failures();
+  gossip_.adopt_keys();
+  if (issuer_) issuer_->adopt();
+  has_work_ = true;
+}
+
+bool QuorumService::state_ballot(const Ballot& ballot) {
+  const bool is_new = issuer_->set_ballot(ballot);
+  has_work_ |= is_new;
+  return is_new;
 }
 
 bool QuorumService::receive(Port port, ByteSpan frame) {
@@ -158,31 +180,37 @@ void QuorumService::take_statement(SentinelId sentinel) {
   const Statement& statement = gossip_.statement(sentinel);
   const Time previous_as_of = std::exchange(newest_as_of_[sentinel], Time::min());
   earlier_as_of_[sentinel] = std::max(earlier_as_of_[sentinel], previous_as_of);
-  const auto note = [&](Agreement& agreement, bool holds) {
-    Time& earlier = agreement.earlier_as_of[sentinel];
-    if (agreement.newest[sentinel]) earlier = std::max(earlier, previous_as_of);
-    agreement.newest[sentinel] = holds;
-  };
-  note(same_table_, statement.table == table_);
-  note(known_sources_, std::ranges::none_of(statement.positions, [this](const Position& position) {
-         return shows_old_config(position);
-       }));
+  for (Agreement* agreement : {&has_manifest_, &has_manifest_of_sound_}) {
+    Time& earlier = agreement->earlier_as_of[sentinel];
+    if (agreement->newest[sentinel]) earlier = std::max(earlier, previous_as_of);
+  }
   doubters_[sentinel] = std::ranges::any_of(statement.positions, &Position::in_doubt);
-  const bool may_have_forgotten =
+  amnesiacs_[sentinel] =
       doubters_[sentinel] && std::ranges::all_of(statement.positions, &Position::in_doubt);
-  note(known_by_sound_, known_sources_.newest[sentinel] && !may_have_forgotten);
+  compare_manifest(sentinel);
 
   const bool is_new_run =
       std::exchange(remotes_[sentinel].run, statement.version.run) != statement.version.run;
-  auto next = statement.positions.begin();
   for (auto& [source, stream] : streams_) {
-    while (next != statement.positions.end() && next->source < source) ++next;
-    const bool is_named = next != statement.positions.end() && next->source == source;
-    if (stream->tracker.hear(sentinel, is_named ? *next : Position{source}, previous_as_of,
-                             is_new_run)) {
+    if (stream->tracker.hear(sentinel, position_of(sentinel, *stream), previous_as_of, is_new_run))
       to_update_.insert(source);
-    }
   }
+}
+
+void QuorumService::compare_manifest(SentinelId sentinel) {
+  const bool has_it = has_manifest(settings_, gossip_.statement(sentinel).manifest);
+  has_manifest_.newest[sentinel] = has_it;
+  has_manifest_of_sound_.newest[sentinel] = has_it && !amnesiacs_[sentinel];
+}
+
+// A sentinel that has lost its disk cannot name the streams of the versions that it has lost.
+Position QuorumService::position_of(SentinelId sentinel, const Stream& stream) const {
+  const Statement& statement = gossip_.statement(sentinel);
+  const Source source = stream.tracker.source();
+  const auto found = std::ranges::lower_bound(statement.positions, source, {}, &Position::source);
+  if (found != statement.positions.end() && found->source == source) return *found;
+  return {.source = source,
+          .in_doubt = amnesiacs_[sentinel] && statement.manifest.version < stream.first_version};
 }
 
 // One rule covers drift, a sentinel that was suspended and a first response that was slow: news
@@ -234,8 +262,8 @@ Time QuorumService::update_streams(Time now) {
 
 // If it waited for a whole quorum of sound sentinels, six that were reimaged together would wait
 // for each other. So those in doubt may make up the number, beside enough sound ones to include an
-// honest member of every quorum. It may also have forgotten a stream that its config lacks, so only
-// those count that name no such stream. And they must have spoken after its own last word from
+// honest member of every quorum. It may also have forgotten a version of the manifest, so only
+// those count whose version it has. And they must have spoken after its own last word from
 // before the loss has expired everywhere, since until then that word can help to settle an entry.
 Time QuorumService::end_doubts(Time now) {
   if (!doubters_[*self_]) return Time::max();
@@ -248,16 +276,10 @@ Time QuorumService::end_doubts(Time now) {
   }
   const size_t count = remotes_.size();
   const size_t sound = std::min(witnesses(), count - 1);
-  const SentinelTimes known = times_of(known_sources_);
-  const SentinelTimes known_by_sound = times_of(known_by_sound_);
   for (const Source source : issuer_->doubted()) {
     const StreamTracker& tracker = (*streams_.find(source))->tracker;
-    SentinelTimes all = tracker.covered_as_of(store_, newest_as_of_, /*trusting=*/true);
-    SentinelTimes others = tracker.covered_as_of(store_, newest_as_of_, /*trusting=*/false);
-    for (size_t sentinel = 0; sentinel < count; ++sentinel) {
-      all[sentinel] = std::min(all[sentinel], known[sentinel]);
-      others[sentinel] = std::min(others[sentinel], known_by_sound[sentinel]);
-    }
+    SentinelTimes all = covered_as_of(tracker, /*trusting=*/true);
+    SentinelTimes others = covered_as_of(tracker, /*trusting=*/false);
     all[*self_] = Time::max();
     others[*self_] = Time::min();
     // planted: doubters-end-each-others-doubts

@@ -16,7 +16,8 @@ struct SentinelStatus {
   std::optional<Duration> age;  // of its newest word that this node can date
   bool has_lost_disk = false;   // and has not yet caught up in every stream
   bool is_behind = false;       // it lacks entries that many others have had for some seconds
-  bool has_other_table = false;
+  ManifestVersion manifest;
+  Ballot ballot;
 
   bool is_heard() const { return age && *age <= kFreshFor; }
   bool works() const { return is_heard() && !has_lost_disk && !is_behind; }
@@ -32,7 +33,14 @@ struct QuorumStatus {
 struct QuorumOptions {
   uint64_t era = 0;  // see Version
   bool has_lost_disk = false;
-  std::vector<Source> logged_sources{};  // also those that the config does not list
+};
+
+// What a sentinel's newest statement says about the version after this node's.
+struct HeardBallot {
+  ManifestVersion version;  // its own
+  Ballot ballot;            // with no choice, if it has yet to adopt this node's version
+  // The statement stood until this time. Time::min() if this node lacks the sentinel's version.
+  Time as_of = Time::min();
 };
 
 class QuorumService final : public Service, public Quorum {
@@ -47,6 +55,8 @@ class QuorumService final : public Service, public Quorum {
   void link_down(Port port) override;
   Time step(Time now) override;
 
+  // The settings have changed in place: they may have more streams, and other sentinels' keys.
+  void adopt(Time now);
   // Show it each entry that is appended to the log, or restored.
   void note_logged(const Entry& entry);
   // So much time has passed that the clock has not counted.
@@ -60,9 +70,8 @@ class QuorumService final : public Service, public Quorum {
   std::optional<Time> fresh_as_of(Source source) const override;
   std::optional<Time> fresh_as_of(Source source,
                                   const std::function<bool(const EntryId&)>& has) const override;
-  std::optional<Time> knows_all_sources_as_of() const override;
-  std::optional<Time> has_same_table_as_of() const override;
-  std::optional<Source> unknown_source() const override;
+  std::optional<Time> has_manifest_as_of() const override;
+  std::optional<ManifestVersion> lacked_manifest() const override;
   bool is_in_doubt() const override { return issuer_ && !issuer_->doubted().empty(); }
   size_t size() const override { return quorum(); }
   size_t heard_since(Time time) const override;
@@ -83,7 +92,16 @@ class QuorumService final : public Service, public Quorum {
   bool has_stopped_settling(Source source) const;
   // If so, what it has found settled or fresh may rest on less than a quorum.
   bool was_ever_forced() const { return was_ever_forced_; }
+  bool is_forced() const { return forced_quorum_.has_value(); }
   QuorumStatus status(Time now) const;
+
+  // This many sentinels include an honest member of every quorum.
+  size_t witnesses() const {
+    return remotes_.size() - settings_.sentinel_quorum + settings_.fault_budget + 1;
+  }
+  std::vector<HeardBallot> ballots() const;  // by sentinel
+  // On a sentinel: its statements say this from now on. Returns whether a step must follow.
+  bool state_ballot(const Ballot& ballot);
 
  private:
   // What this node knows of one sentinel, besides its statement.
@@ -102,7 +120,8 @@ class QuorumService final : public Service, public Quorum {
   };
   struct Stream {
     StreamTracker tracker;
-    std::vector<SentinelSet> planes;       // those in each plane through its controller
+    std::vector<SentinelSet> planes;  // those in each plane through its controller
+    ManifestVersion first_version;
     Index awaited;                         // the last entry that somebody waits for
     std::array<Index, 2> common_before{};  // common_end() at the last two reviews
     std::optional<Index> unsettled_after;  // at the last review, if the log had more
@@ -116,22 +135,22 @@ class QuorumService final : public Service, public Quorum {
   };
 
   size_t quorum() const { return forced_quorum_.value_or(settings_.sentinel_quorum); }
-  // This many sentinels include an honest member of every quorum.
-  size_t witnesses() const {
-    return remotes_.size() - settings_.sentinel_quorum + settings_.fault_budget + 1;
-  }
   std::optional<Time> quorum_time(const SentinelTimes& times) const;
   SentinelTimes times_of(const Agreement& agreement) const;
   std::optional<Time> as_of(const Agreement& agreement) const;
   Index common_end(const StreamTracker& tracker, SentinelSet among) const;
   Index logged_by(const StreamTracker& tracker, SentinelSet among) const;
   SentinelSet heard(Time now) const;
-  bool shows_old_config(const Position& position) const;
+  SentinelTimes has_manifest_times(bool trusting) const;
+  SentinelTimes covered_as_of(const StreamTracker& tracker, bool trusting) const;
   Index claimed_by(size_t count, Source source, Index (*field)(const Position&)) const;
 
   Time work(Time now);
   void take_news(Time now);
+  void add_streams();
   void take_statement(SentinelId sentinel);
+  void compare_manifest(SentinelId sentinel);
+  Position position_of(SentinelId sentinel, const Stream& stream) const;
   void date(SentinelId sentinel, bool has_news, Time now);
   void date_own_statement(Time now);
   Time adjust_forced_quorum(Time now);
@@ -144,7 +163,6 @@ class QuorumService final : public Service, public Quorum {
 
   const Settings& settings_;
   Store& store_;
-  const ShortDigest table_;
   const Time started_;
   std::optional<SentinelId> self_;
 
@@ -168,10 +186,10 @@ class QuorumService final : public Service, public Quorum {
   std::set<Source> to_update_;
   SentinelSet current_;  // heard(), as of the last update
   std::map<Source, Wait> waits_;
-  Agreement same_table_;
-  Agreement known_sources_;
-  Agreement known_by_sound_;  // the same, unless the sentinel is in doubt about all that it names
-  SentinelSet doubters_;      // in any stream
+  Agreement has_manifest_;           // This node has the sentinel's version.
+  Agreement has_manifest_of_sound_;  // the same, unless the sentinel is among `amnesiacs_`
+  SentinelSet amnesiacs_;  // They are in doubt about all streams, and so about the version too.
+  SentinelSet doubters_;   // in any stream
   Time challenged_in_doubt_at_ = Time::min();
   PortSet up_;
   std::optional<Time> connected_at_;  // since when a majority of the links are up

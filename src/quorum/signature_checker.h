@@ -7,7 +7,7 @@
 namespace toruscast::quorum {
 
 // Checks the sentinels' signatures, and bounds the work that a neighbour can cause with bad ones.
-// The bound is for each sentinel, so one key that two configs disagree on silences no other.
+// The bound is for each sentinel, so one key that two versions disagree on silences no other.
 class SignatureChecker {
  public:
   explicit SignatureChecker(const Settings& settings)
@@ -21,12 +21,20 @@ class SignatureChecker {
     return failures_[place(port, sentinel)].available_at() <= now_;
   }
   bool check(Port port, SentinelId sentinel, ByteSpan text, ByteSpan signature) {
+    if (verify(sentinel, text, signature)) return true;
+    failures_[place(port, sentinel)].spend(1, now_);
+    return false;
+  }
+  bool verify(SentinelId sentinel, ByteSpan text, ByteSpan signature) {
     for (const auto& key : settings_.sentinels[sentinel].keys) {
       ++checks_;
       if (key->verify(text, signature)) return true;
     }
-    failures_[place(port, sentinel)].spend(1, now_);
     return false;
+  }
+  // With a new manifest, what has failed may pass.
+  void forget_failures() {
+    for (RateLimit& limit : failures_) limit.refund(kBadSignatureBurst);
   }
   uint64_t checks() const { return checks_; }
 

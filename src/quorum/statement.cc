@@ -1,8 +1,5 @@
 #include "quorum/statement.h"
 
-#include <map>
-#include <set>
-
 namespace toruscast::quorum {
 namespace {
 
@@ -13,7 +10,31 @@ void version_fields(auto&& io, Version& version) {
 
 void head_fields(auto&& io, Statement& statement) {
   version_fields(io, statement.version);
-  io(Varint{statement.time_us}, statement.table, statement.anchor, statement.has_caught_up);
+  io(Varint{statement.time_us}, statement.manifest.version, statement.manifest.digest,
+     statement.anchor, statement.has_caught_up);
+}
+
+void write_ballot(Writer out, const Ballot& ballot) {
+  out(ballot.in_doubt, ballot.choice.has_value());
+  if (ballot.choice) out(*ballot.choice, ByteSpan(ballot.vote));
+}
+
+Ballot read_ballot(Reader& in) {
+  Ballot ballot;
+  bool has_choice = false;
+  ByteSpan vote;
+  in(ballot.in_doubt, has_choice);
+  if (has_choice) in(ballot.choice.emplace(), vote);
+  ballot.vote.assign(vote.begin(), vote.end());
+  return ballot;
+}
+
+ManifestId id_of(const Settings& settings, ManifestVersion version) {
+  const size_t place = version.value - kFirstManifest.value;
+  ManifestId id{version};
+  if (place < settings.manifest_digests.size())
+    std::copy_n(settings.manifest_digests[place].begin(), id.digest.size(), id.digest.begin());
+  return id;
 }
 
 void position_fields(auto&& io, Position& position) {
@@ -35,12 +56,14 @@ size_t most_statement_bytes(size_t positions) {
   static const size_t kHeadBytes = encode_statement({kLast, UINT64_MAX}).size();
   static const size_t kPositionBytes =
       encode_statement({kLast, UINT64_MAX, {}, {}, {{{}, {kMost}, kMost}}}).size() - kHeadBytes;
-  return kHeadBytes + positions * kPositionBytes;
+  constexpr size_t kVoteBytes = sizeof(Digest) + sizeof(uint32_t) + kMaxCountersignatureBytes;
+  return kHeadBytes + kVoteBytes + positions * kPositionBytes;
 }
 
 Bytes encode_statement(Statement statement) {
   Bytes bytes;
   head_fields(Writer(bytes), statement);
+  write_ballot(Writer(bytes), statement.ballot);
   for (Position& position : statement.positions) position_fields(Writer(bytes), position);
   return bytes;
 }
@@ -49,6 +72,7 @@ std::optional<Statement> decode_statement(ByteSpan bytes) {
   Statement statement;
   Reader in(bytes);
   head_fields(in, statement);
+  statement.ballot = read_ballot(in);
   while (in.ok() && !in.done()) {
     Position position;
     position_fields(in, position);
@@ -94,17 +118,11 @@ ShortDigest hash_repeatedly(ShortDigest preimage, unsigned times) {
   return preimage;
 }
 
-ShortDigest table_hash(const Settings& settings) {
-  std::map<Source, const Controller*> by_source;
-  for (const Controller& each : settings.controllers) by_source[each.source] = &each;
-  Bytes bytes;
-  Writer out(bytes);
-  for (const auto& [source, controller] : by_source) {
-    const std::set<std::string_view> topics(controller->topics.begin(), controller->topics.end());
-    out(source, controller->generation(), uint64_t{topics.size()});
-    for (const std::string_view topic : topics) out(topic);
-  }
-  return short_hash(bytes);
+ManifestId manifest_id(const Settings& settings) { return id_of(settings, settings.manifest); }
+
+bool has_manifest(const Settings& settings, const ManifestId& id) {
+  // planted: an-old-manifest-is-fresh
+  return id.version <= settings.manifest && id == id_of(settings, id.version);
 }
 
 // The signature is never sent, so it is as secret as the key.

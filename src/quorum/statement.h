@@ -24,14 +24,29 @@ struct Position {
   bool operator==(const Position&) const = default;
 };
 
+struct ManifestId {
+  ManifestVersion version = kFirstManifest;
+  ShortDigest digest{};
+  bool operator==(const ManifestId&) const = default;
+};
+
+// A sentinel's word on the version after its own. See reconfig/voter.h.
+struct Ballot {
+  bool in_doubt = false;         // It may have chosen a change that it no longer names.
+  std::optional<Digest> choice;  // the id of a change
+  Bytes vote;                    // its signature for that change, once it has given it
+  bool operator==(const Ballot&) const = default;
+};
+
 struct Statement {
   Version version;
   uint64_t time_us = 0;  // since the sentinel's start
-  ShortDigest table{};   // see table_hash()
+  ManifestId manifest;   // the newest that it has adopted
   ShortDigest anchor{};  // of the heartbeats' hash chain
   // By rising source. A stream that is left out has no entry, and is not in doubt.
   std::vector<Position> positions;
   bool has_caught_up = false;  // with every stream, at some time in this run
+  Ballot ballot{};
 };
 
 size_t most_statement_bytes(size_t positions);
@@ -48,8 +63,10 @@ Bytes signed_text(const Settings& settings, const Response& response, const Shor
 ShortDigest short_hash(ByteSpan bytes);
 // Walks a heartbeat's chain this many steps towards its anchor.
 ShortDigest hash_repeatedly(ShortDigest preimage, unsigned times);
-// Of the controllers' sources, generations and topics.
-ShortDigest table_hash(const Settings& settings);
+
+// The version that the node has adopted, and whether another is that one or an ancestor of it.
+ManifestId manifest_id(const Settings& settings);
+bool has_manifest(const Settings& settings, const ManifestId& id);
 
 // Values that nobody else can predict. Settings::nonce will not do alone, since neighbours see it.
 class SecretSequence {

@@ -38,13 +38,16 @@ Findings::Findings(const Shape& shape, NodeId caller, size_t budget, std::span<c
     const Report& report = survey[node.value];
     conditions.push_back(report.answered ? by_its_own_word(report)
                                          : by_its_neighbours(shape, node, survey));
-    if (report.alarm) alarms.push_back(node);
+    if (report.troubles & Report::kAlarm) alarms.push_back(node);
     if (is_stalled(shape, node, survey)) stalled_streams.push_back(node);
     if (report.troubles & Report::kLacksState) lacking_state.push_back(node);
     if (report.troubles & Report::kApplyFails) failing_apply.push_back(node);
     if (report.troubles & Report::kApplyIsHalted) halted_apply.push_back(node);
-    if (report.answered && report.sources != survey[caller.value].sources)
-      other_sources.push_back(node);
+    const Report& own = survey[caller.value];
+    if (report.answered &&
+        (report.manifest != own.manifest || (report.troubles & Report::kLacksManifest)))
+      other_manifest.push_back(node);
+    if (report.answered && report.release != own.release) other_release.push_back(node);
     outage.cut.push_back(report.links_down);
     for (Port port; report.answered && port.value < shape.links(); ++port) {
       const NodeId neighbour = shape.neighbour(node, port);

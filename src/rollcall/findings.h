@@ -36,7 +36,8 @@ struct Findings {
   std::vector<NodeId> halted_apply;
   // Controllers that are recovering, or whose neighbours say that the stream cannot go on.
   std::vector<NodeId> stalled_streams;
-  std::vector<NodeId> other_sources;  // their configs list other controllers than the caller's
+  std::vector<NodeId> other_manifest;  // than the caller's
+  std::vector<NodeId> other_release;
   std::vector<std::pair<NodeId, NodeId>> cables_down;  // between nodes that both answer
   Blame blame;
   Outage outage;  // all that cannot be counted on to relay

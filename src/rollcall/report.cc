@@ -4,6 +4,7 @@
 
 #include "broadcast/claims.h"
 #include "wire/codec.h"
+#include "wire/release.h"
 
 namespace toruscast::rollcall {
 namespace {
@@ -16,9 +17,11 @@ static_assert(bytes_of(static_cast<decltype(Report().fields())*>(nullptr)) == Re
 static_assert(bytes_of(static_cast<decltype(PositionReport().fields())*>(nullptr)) ==
               PositionReport::kBytes);
 
-// Never 0, so the sums of two lists that differ by one controller always differ.
-uint8_t checksum_of(const SourceStatus& source) {
-  return 1 + ((source.source.value * 65599 + source.node.value) * 2654435761u >> 16) % UINT8_MAX;
+// The factor is odd, so two numbers that differ in one digit have different checksums.
+uint8_t checksum_of(std::string_view release) {
+  uint8_t sum = 0;
+  for (const char letter : release) sum = static_cast<uint8_t>(sum * 11 + letter);
+  return sum;
 }
 
 uint8_t at_most_a_byte(uint64_t number) { return std::min<uint64_t>(number, UINT8_MAX); }
@@ -43,6 +46,9 @@ Ports believe_ports(std::span<const Report> versions, auto ports_of, size_t enou
 
 Report report_health(const Status& status, NodeId self, NodeId caller) {
   Report report{.answered = 1, .state = static_cast<uint8_t>(status.state)};
+  report.manifest = static_cast<uint8_t>(status.manifest.value);
+  report.release = checksum_of(release());
+  if (status.lacked_manifest) report.troubles |= Report::kLacksManifest;
   for (size_t port = 0; port < status.ports.size(); ++port) {
     report.links_down |= !status.ports[port].up << port;
     report.bad_frames |= status.ports[port].bad_frames_lately << port;
@@ -50,10 +56,9 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
   if (status.disk_hangs()) report.stuck_s = at_most_a_byte(status.disk_wait / 1s);
   std::vector<const SourceStatus*> others;
   for (const SourceStatus& source : status.sources) {
-    report.sources += checksum_of(source);
     report.stuck_s = std::max(report.stuck_s, at_most_a_byte(source.stuck_for / 1s));
     if (source.port && !source.stall.empty()) report.stalled |= 1 << source.port->value;
-    report.alarm |= !source.alarm.empty();
+    if (!source.alarm.empty()) report.troubles |= Report::kAlarm;
     if (source.node == caller) {
       report.forged = source.outvoted_lately.to_ulong();
     } else if (source.outvoted_lately.any()) {
@@ -106,7 +111,7 @@ Report believe(std::span<const Report> versions, size_t enough) {
   if (versions.size() < enough) return {};
   Report believed{.answered = static_cast<uint8_t>(versions.size())};
   believed.delivered = believe_number(versions, &Report::delivered, enough);
-  for (auto number : {&Report::state, &Report::sources, &Report::stuck_s, &Report::alarm}) {
+  for (auto number : {&Report::state, &Report::manifest, &Report::stuck_s, &Report::release}) {
     believed.*number = believe_number(versions, number, enough);
   }
   for (auto ports : {&Report::links_down, &Report::stalled, &Report::bad_frames, &Report::forged}) {

@@ -28,14 +28,16 @@ struct Report {
   // The low bits of its newest entry's. Past a fence, one seq can name two generations' messages.
   uint8_t generation = 0;
 
-  uint8_t state = 0;    // a State
-  uint8_t sources = 0;  // a checksum of the controllers that its config lists
-  uint8_t stuck_s = 0;  // the most of any source, up to 255
-  uint8_t alarm = 0;
+  uint8_t state = 0;     // a State
+  uint8_t manifest = 0;  // the low bits of its version
+  uint8_t release = 0;   // a checksum
+  uint8_t stuck_s = 0;   // the most of any source, up to 255
   enum Trouble : uint8_t {
     kLacksState = 1,  // it has yet to fetch part of the current state
     kApplyFails = 2,
     kApplyIsHalted = 4,  // stuck or dead
+    kAlarm = 8,
+    kLacksManifest = 16,  // the sentinels have a version that it lacks, perhaps of the same number
   };
   uint8_t troubles = 0;
   Ports links_down = 0;
@@ -48,10 +50,13 @@ struct Report {
   uint32_t other_root = 0;  // that other controller's node
 
   auto fields() {
-    return std::tie(round, answered, delivered, held, state, sources, stuck_s, alarm, links_down,
+    return std::tie(round, answered, delivered, held, state, manifest, stuck_s, release, links_down,
                     bad_frames, forged, other_forged, other_root, troubles, generation, stalled);
   }
   bool holds(Seq seq) const { return seq <= delivered && delivered - seq < held; }
+  bool lacks_manifest(ManifestVersion version) const {
+    return static_cast<int8_t>(manifest - version.value) < 0 || (troubles & kLacksManifest) != 0;
+  }
 };
 
 // The short report that back-pressure asks for. Zeros are that of a node that has not answered.
@@ -80,8 +85,8 @@ struct Position {
   Seq decided;
 };
 
-// All but `round`, `delivered`, `held`, `generation` and `troubles`, for the controller at
-// `caller`.
+// All but `round`, `delivered`, `held`, `generation` and the troubles that a Status does not show,
+// for the controller at `caller`.
 Report report_health(const Status& status, NodeId self, NodeId caller);
 
 void append_report(Bytes& out, Report report);

@@ -4,7 +4,7 @@ namespace toruscast::rollcall {
 
 Report NodeReporter::make_report(const Controller& caller, Seq seq, Time now) {
   Report report = report_health(node_.status(now), self_, caller.node);
-  report.troubles = troubles_(now);
+  report.troubles |= troubles_(now);
   const SeqRange range = held_around_(caller.source, seq);
   report.delivered = range.last;
   report.held = std::min<uint64_t>(range.count, UINT32_MAX);

@@ -56,19 +56,15 @@ struct Authorities {
   const Controller* revoked = nullptr;
 };
 
-// Whether the answer rests on this controller's stream. A config may be older than the right to
-// publish, so all streams count unless a quorum has the same.
-bool is_concerned(const Controller& controller, const Question& question, bool trusts_config) {
+// Whether a value rests on this controller's stream.
+bool is_concerned(const Controller& controller, const Question& question) {
   if (question.source) return controller.source == *question.source;
-  return !trusts_config || may_go_on_with(controller, question.topic);
+  return may_go_on_with(controller, question.topic);
 }
-
-bool is_config_confirmed(const Status& status) { return status.table_age <= kMaxReadyAge; }
 
 Result<Authorities> authorities(const Question& question, const Status& status,
                                 const Settings& settings, const Keeper& keeper) {
-  if (status.unknown_source && !question.source)
-    return fail("{}", status.describe_unknown_source());
+  if (status.lacked_manifest) return fail("{}", status.describe_lacked_manifest());
   Authorities found;
   for (const Controller& controller : settings.controllers) {
     const Source source = controller.source;
@@ -91,8 +87,7 @@ Result<Authorities> authorities(const Question& question, const Status& status,
         !(may_go_on_with(controller, question.topic) && table.topics().contains(question.topic))) {
       // It may have all that is settled, and be unready for another reason.
       const bool is_fresh = stream->age <= kMaxReadyAge;
-      if (!is_fresh && is_concerned(controller, question, is_config_confirmed(status)))
-        return not_caught_up(*stream);
+      if (!is_fresh && is_concerned(controller, question)) return not_caught_up(*stream);
       if (!is_fresh || (table.topics().contains(question.topic) && !table.is_proven()))
         found.unchecked = source;
       if (table.unkept_topics().contains(question.topic)) found.unlisted = source;
@@ -119,6 +114,8 @@ Result<Authorities> authorities(const Question& question, const Status& status,
     found.ready.push_back(source);
   }
   if (found.ready.empty() && !found.revoked) {
+    if (status.manifest_age > kMaxReadyAge)
+      return fail("this node cannot tell whether it has the newest manifest; see its status");
     return fail("no such controller has this topic in its state_topics");
   }
   return found;
@@ -202,12 +199,6 @@ Result<std::optional<Found>> look_up(const Question& question, const Status& sta
   const auto sources = publishers(question, *all, settings, keeper);
   TRY(sources);
   const Slot slot = question.slot;
-  if (sources->empty() && question.wants_certain_absence && !question.source &&
-      !is_config_confirmed(status)) {
-    return fail(
-        "this node has no such key, but its config's controllers and topics are not those of a "
-        "quorum of the sentinels. Give all nodes the site's config, or name a source");
-  }
   if (sources->empty()) return std::nullopt;
   if (sources->size() > 1) {
     return fail(
@@ -238,11 +229,6 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
   TRY(all);
   if (all->revoked) return refuse_unusable(*all->revoked);
   TRY(check_no_other_publisher(*all));
-  if (!question.source && !is_config_confirmed(status)) {
-    return fail(
-        "this node's config's controllers and topics are not those of a quorum of the sentinels, "
-        "so it may lack keys. Give all nodes the site's config, or name a source");
-  }
   WholeTopic whole{all->ready};
   for (const Source source : all->ready) {
     const Index since = keeper.table(source).topics().find(question.topic)->second;
@@ -257,21 +243,12 @@ Result<WholeTopic> find_whole_topic(const Question& question, const Status& stat
 
 Duration age_of_answer(const Question& question, bool is_denial, const Status& status,
                        const Settings& settings) {
-  const auto oldest_stream = [&](bool trusts_config) {
-    Duration age{};
-    for (const Controller& controller : settings.controllers) {
-      if (is_concerned(controller, question, trusts_config))
-        age = std::max(age, status.of(controller.source).age);
-    }
-    return age;
-  };
-  const Duration of_all = oldest_stream(/*trusts_config=*/false);
-  if (question.source) return of_all;
-  const Duration by_config = std::max(status.table_age, oldest_stream(/*trusts_config=*/true));
-  // A value needs either proof that no other controller has the key. A denial takes both, since the
-  // sentinels' configs may have gone back together, and a stream need not show all its topics.
-  return std::max(status.sources_age,
-                  is_denial ? std::max(of_all, by_config) : std::min(of_all, by_config));
+  Duration age = status.manifest_age;
+  for (const Controller& controller : settings.controllers) {
+    if (is_concerned(controller, question) || (is_denial && !question.source))
+      age = std::max(age, status.of(controller.source).age);
+  }
+  return age;
 }
 
 // A refusal makes `apply` wait for the whole topic. So withheld keys cause one only where no

@@ -10,6 +10,7 @@
 #include "wire/codec.h"
 #include "wire/entry.h"
 #include "wire/key_requests.h"
+#include "wire/manifest_requests.h"
 #include "wire/result_requests.h"
 #include "wire/value_requests.h"
 
@@ -168,13 +169,15 @@ struct FindEntry {
 
 }  // namespace request
 
-using Request = std::variant<
-    request::Publish, request::Subscribe, request::Status, request::SkipGaps, request::CallRoll,
-    request::Get, request::ListKeys, request::GetSlot, request::ForgetIds, request::ForceRecovery,
-    request::LimitWait, request::Follow, request::FindEntry, request::DescribeTopics,
-    request::RegisterCursor, request::ForceRecoveryOf, request::BeginApplying,
-    request::ReportResult, request::KeepAlive, request::ForgetApplier, request::AskResults,
-    request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys>;
+using Request =
+    std::variant<request::Publish, request::Subscribe, request::Status, request::SkipGaps,
+                 request::CallRoll, request::Get, request::ListKeys, request::GetSlot,
+                 request::ForgetIds, request::ForceRecovery, request::LimitWait, request::Follow,
+                 request::FindEntry, request::DescribeTopics, request::RegisterCursor,
+                 request::ForceRecoveryOf, request::BeginApplying, request::ReportResult,
+                 request::KeepAlive, request::ForgetApplier, request::AskResults,
+                 request::AwaitSettled, request::ForceQuorum, request::OpenValue, request::ReadKeys,
+                 request::PushChange, request::ReadManifest>;
 
 namespace reply {
 
@@ -277,11 +280,12 @@ struct FoundEntry {
 
 }  // namespace reply
 
-using Reply = std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done,
-                           reply::Delivery, reply::Status, reply::Goodbye, reply::Roll, reply::Keys,
-                           reply::Following, reply::Gap, reply::Streams, reply::CursorRegistered,
-                           reply::Progress, reply::FoundEntry, reply::Saved, reply::Results,
-                           reply::ValueOpened, reply::ValueProgress, reply::KeysRead>;
+using Reply =
+    std::variant<reply::Acknowledged, reply::Refused, reply::Unknown, reply::Done, reply::Delivery,
+                 reply::Status, reply::Goodbye, reply::Roll, reply::Keys, reply::Following,
+                 reply::Gap, reply::Streams, reply::CursorRegistered, reply::Progress,
+                 reply::FoundEntry, reply::Saved, reply::Results, reply::ValueOpened,
+                 reply::ValueProgress, reply::KeysRead, reply::ChangeProgress, reply::ManifestFile>;
 
 // These append a whole frame, its length first.
 void append_request(Bytes& out, const Request& request);

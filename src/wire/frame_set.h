@@ -18,7 +18,7 @@ struct FrameRange {
   constexpr bool contains(uint8_t type) const { return first <= type && type <= last; }
 };
 
-// Each feature numbers its frames within its own range. The types from 144 to 191 are unassigned.
+// Each feature numbers its frames within its own range. The types from 160 to 191 are unassigned.
 constexpr FrameRange kBroadcastRange{1, 31};
 constexpr FrameRange kConsensusRange{32, 63};
 constexpr FrameRange kRollCallRange{64, 79};
@@ -26,6 +26,7 @@ constexpr FrameRange kStateRange{80, 95};
 constexpr FrameRange kQuorumRange{96, 111};
 constexpr FrameRange kResultsRange{112, 127};
 constexpr FrameRange kBlobsRange{128, 143};
+constexpr FrameRange kManifestRange{144, 159};
 // A node drops a frame in this range that it does not know, and does not count it against the link.
 // A feature that neighbours can do without takes its range out of this one, and needs no new
 // protocol version.

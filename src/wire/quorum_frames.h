@@ -45,7 +45,9 @@ struct Heartbeat {
 struct Subscription {
   static constexpr uint8_t kType = 98;
   uint32_t sentinels = 0;  // a bit for each
-  auto fields() { return std::tie(sentinels); }
+  // My version of the manifest. When it rises, send all again, since I may have lacked their keys.
+  ManifestVersion manifest;
+  auto fields() { return std::tie(sentinels, manifest); }
 };
 
 // Have this sentinel sign something that depends on this token. It replaces my last one.

@@ -270,43 +270,62 @@ TEST_F(Settling, ForceLetsHalfATorusGoOnUntilTheRestIsBack) {
   EXPECT_FALSE(reader.service->status(now).forced_quorum);
 }
 
-TEST_F(Settling, AnOldConfigLearnsThatItIsOld) {
-  const Time changed_at = now;
-  for (Node* node : sentinels) {
-    stop(*node);
-    node->settings.controllers.push_back({Source(5), NodeId(5), {"routes"}});
-    start(*node);
-  }
-  run_for(4s);
-  EXPECT_LE(reader.service->has_same_table_as_of(), changed_at);
-  EXPECT_GT(reader.service->knows_all_sources_as_of(), now - kFreshFor);
+constexpr Source kAdded{5};
 
-  const Time published_at = now;
-  log_on(sentinels, entry_after(nullptr, "", true, Source(5)));
-  run_for(4s);
-  EXPECT_LE(reader.service->knows_all_sources_as_of(), published_at);
-  EXPECT_GT(sentinels[0]->service->has_same_table_as_of(), now - kFreshFor);
-  EXPECT_LT(reader.age(), kFreshFor);
+// Version 2 adds a controller.
+void adopt(Rig::Node& node, Time now) {
+  node.settings.controllers.push_back({kAdded, NodeId(5), {"routes"}});
+  node.settings.controllers.back().first_version = ++node.settings.manifest;
+  node.service->adopt(now);
+  node.wake_at = now;
 }
 
-TEST_F(Settling, TwoSentinelsThatInventASourceConvinceNobodyAndThreeDo) {
-  const Controller invented{Source(5), NodeId(5), {"routes"}};
-  const auto invent = [&](std::span<Node* const> liars) {
-    for (Node* node : liars) {
-      stop(*node);
-      node->settings.controllers.push_back(invented);
-      start(*node);
-    }
-    log_on(liars, entry_after(nullptr, "", true, invented.source));
-    run_for(4s);
-  };
-  invent(some_sentinels(0, 2));
-  for (const Node& node : nodes) EXPECT_FALSE(node.service->unknown_source());
-  EXPECT_GT(reader.service->knows_all_sources_as_of(), now - kFreshFor);
-  EXPECT_GT(reader.service->has_same_table_as_of(), now - kFreshFor);
+TEST_F(Settling, ANodeIsNotFreshWhileItLacksTheManifestOfAQuorum) {
+  const Time changed_at = now;
+  for (Node* node : sentinels) adopt(*node, now);
+  run_for(4s);
+  EXPECT_LE(reader.service->has_manifest_as_of(), changed_at);
+  EXPECT_LE(reader.service->fresh_as_of(kSource), changed_at);
+  EXPECT_EQ(reader.service->lacked_manifest(), ManifestVersion(2));
+  EXPECT_GT(sentinels[0]->service->has_manifest_as_of(), now - kFreshFor);
 
-  invent(some_sentinels(2, 3));
-  for (const Node* node : others) EXPECT_EQ(node->service->unknown_source(), invented.source);
+  adopt(reader, now);
+  EXPECT_LT(reader.age(), kFreshFor);
+  EXPECT_GT(reader.service->fresh_as_of(kAdded), now - kFreshFor);
+}
+
+TEST_F(Settling, AnotherManifestOfTheSameVersionMakesNobodyFresh) {
+  reader.settings.manifest_digests = {{1}};
+  start(reader);
+  run_for(4s);
+  EXPECT_FALSE(reader.service->fresh_as_of(kSource));
+  EXPECT_EQ(reader.service->lacked_manifest(), kFirstManifest);
+}
+
+TEST_F(Settling, TwoSentinelsThatInventAVersionConvinceNobodyAndThreeDo) {
+  for (Node* node : some_sentinels(0, 2)) adopt(*node, now);
+  run_for(4s);
+  for (const Node& node : nodes) EXPECT_FALSE(node.service->lacked_manifest());
+  EXPECT_GT(reader.service->has_manifest_as_of(), now - kFreshFor);
+
+  adopt(*sentinels[2], now);
+  run_for(4s);
+  for (const Node* node : others) EXPECT_EQ(node->service->lacked_manifest(), ManifestVersion(2));
+}
+
+// Six are wiped, and five others have never had the entry. That makes eleven which do not name it.
+TEST_F(Settling, WipedSentinelsDoNotVouchForTheStreamOfAVersionThatTheyHaveLost) {
+  for (Node* node : some_sentinels(6, 16)) adopt(*node, now);
+  adopt(reader, now);
+  log_on(some_sentinels(6, 11), entry_after(nullptr, "", true, kAdded));
+  const Time wiped_at = now;
+  for (Node* node : some_sentinels(0, 6)) start(*node, {.era = 1, .has_lost_disk = true});
+  run_for(1s);
+  EXPECT_LE(reader.service->fresh_as_of(kAdded), wiped_at);
+
+  for (Node* node : some_sentinels(0, 6)) adopt(*node, now);
+  run_for(4s);
+  EXPECT_LE(reader.service->fresh_as_of(kAdded), wiped_at);
 }
 
 TEST(Shapes, TinyAndOddOnesSettleAndStayFresh) {

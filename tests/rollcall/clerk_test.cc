@@ -56,7 +56,7 @@ TEST(RollCall, NoTwoLiarsCanVouchForANodeOrHideOne) {
       for (uint32_t id = 0; id < 48; ++id) {
         const Report& is = survey[id];
         ASSERT_TRUE(hall[id].lies ||
-                    !(is.state | is.stuck_s | is.alarm | is.links_down | is.forged));
+                    !(is.state | is.stuck_s | is.troubles | is.links_down | is.forged));
       }
     }
   }

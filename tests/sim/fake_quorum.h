@@ -27,9 +27,8 @@ class FakeQuorum final : public Quorum {
                                   const std::function<bool(const EntryId&)>&) const override {
     return now_;
   }
-  std::optional<Time> knows_all_sources_as_of() const override { return now_; }
-  std::optional<Time> has_same_table_as_of() const override { return now_; }
-  std::optional<Source> unknown_source() const override { return std::nullopt; }
+  std::optional<Time> has_manifest_as_of() const override { return now_; }
+  std::optional<ManifestVersion> lacked_manifest() const override { return std::nullopt; }
   bool is_in_doubt() const override { return false; }
   size_t size() const override { return 1; }
   size_t heard_since(Time) const override { return 1; }

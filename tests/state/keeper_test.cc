@@ -434,11 +434,13 @@ TEST_P(LookupBesideAStalledStream, GivesTheKeysOfOthersAndDeniesNone) {
   EXPECT_FALSE(get("none"));
 }
 
-TEST_P(LookupBesideAStalledStream, NeedsTheSourceNamedUnlessAQuorumHasTheSameConfig) {
-  status.table_age = kUnknownAge;
+TEST_P(LookupBesideAStalledStream, AnswersNothingOnAnOldManifest) {
+  status.manifest_age = kUnknownAge;
+  EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/false, status, settings), kUnknownAge);
+  status.lacked_manifest = ManifestVersion(2);
   ASSERT_FALSE(get("table"));
-  EXPECT_NE(get("table").error().find("on source 2"), std::string::npos);
-  EXPECT_TRUE(get("table", kKeeping).value_or(std::nullopt));
+  EXPECT_NE(get("table").error().find("version 2 of the manifest"), std::string::npos);
+  EXPECT_FALSE(get("table", kKeeping));
 }
 
 TEST_P(LookupBesideAStalledStream, DeniesAKeyOnceTheNodeHasAllThatIsSettled) {
@@ -446,8 +448,8 @@ TEST_P(LookupBesideAStalledStream, DeniesAKeyOnceTheNodeHasAllThatIsSettled) {
   ASSERT_TRUE(get("none"));
   EXPECT_FALSE(*get("none"));
   EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/true, status, settings), 300ms);
-  status.table_age = kUnknownAge;
-  EXPECT_FALSE(get("none"));
+  status.manifest_age = kUnknownAge;
+  EXPECT_EQ(age_of_answer({"routes"}, /*is_denial=*/true, status, settings), kUnknownAge);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LookupBesideAStalledStream,

@@ -1,0 +1,29 @@
+// The handlers of `toruscast config push` and `toruscast config show`.
+#include "daemon/session.h"
+#include "manifest/encoding.h"
+
+namespace toruscast {
+
+Session::Progress Session::handle(const request::PushChange& request, Turn turn) {
+  reconfig::ManifestService& service = core_.assembly().manifests();
+  const auto progress = decode_change(request.change).and_then([&](const ManifestChange& change) {
+    return service.pusher().push(change, turn.now);
+  });
+  if (!progress) return answer(reply::Refused{progress.error()});
+  needs_step_ = true;
+  using enum reconfig::ChangeProgress::Stage;
+  return answer(reply::ChangeProgress{progress->stage >= kCertified, progress->stage == kInForce,
+                                      core_.settings().manifest, progress->obstacle});
+}
+
+Session::Progress Session::handle(const request::ReadManifest&, Turn turn) {
+  const Assembly& assembly = core_.assembly();
+  const std::string text = history_to_text(assembly.manifests().store().history());
+  if (text.size() + KiB > kMaxReplyBytes) {
+    return answer(reply::Refused{"the history is too long for a reply; read it with --config"});
+  }
+  return answer(
+      reply::ManifestFile{assembly.quorum().has_manifest_as_of() >= turn.now - kMaxReadyAge, text});
+}
+
+}  // namespace toruscast

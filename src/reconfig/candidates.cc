@@ -1,0 +1,57 @@
+#include "reconfig/candidates.h"
+
+#include "manifest/encoding.h"
+#include "reconfig/tuning.h"
+
+namespace toruscast::reconfig {
+
+Candidates::Account& Candidates::account_of(Source source) {
+  const Account fresh{.refusals = RateLimit::per_second(kRefusalsPerS, kRefusalBurst)};
+  return accounts_.try_emplace(source, fresh).first->second;
+}
+
+void Candidates::note_logged(const Entry& entry) {
+  const ManifestVersion version = entry.header().manifest;
+  for (const StoredMessage& message : entry.messages()) {
+    if (message.topic != kManifestTopic) continue;
+    if (version <= account_of(entry.source()).last_parent) return;
+    Message& place = unchecked_[entry.source()];
+    if (version <= place.sealed_under) return;
+    Bytes scratch;
+    const ByteSpan data = decompress(message.data, scratch);
+    place = {version, Bytes(data.begin(), data.end())};
+  }
+}
+
+void Candidates::add(ManifestChange change) {
+  const Digest id = change.id();
+  valid_.try_emplace(id, std::move(change));
+}
+
+Time Candidates::review(const Manifest& parent, Time now) {
+  std::erase_if(valid_, [&](const auto& each) {
+    return each.second.version != parent.version + 1 || each.second.parent != parent.digest;
+  });
+  Time wake = Time::max();
+  std::erase_if(unchecked_, [&](const auto& each) {
+    const auto& [source, message] = each;
+    if (message.sealed_under != parent.version) return message.sealed_under < parent.version;
+    Account& account = account_of(source);
+    if (now < account.refusals.available_at()) {
+      wake = std::min(wake, account.refusals.available_at());
+      return false;
+    }
+    Result<ManifestChange> change = decode_change(message.data);
+    // planted: a-sentinel-chooses-an-unsigned-change
+    if (change && check_pushable(*change) && apply_change(parent, *change)) {
+      account.last_parent = parent.version;
+      add(std::move(*change));
+    } else {
+      account.refusals.spend(1, now);
+    }
+    return true;
+  });
+  return wake;
+}
+
+}  // namespace toruscast::reconfig

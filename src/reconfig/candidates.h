@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "base/rate_limit.h"
+#include "manifest/change.h"
+
+namespace toruscast::reconfig {
+
+// The valid successors of a sentinel's version that have reached its log. Only a majority of the
+// trees puts an entry there, so site keys are of no use without a controller.
+//
+// Each controller has one place for a message that is yet to be checked, and can bring one change
+// for each version. So a compromised one can neither fill the memory nor displace another's change.
+class Candidates {
+ public:
+  // Show it each entry that is appended to the log, or restored.
+  void note_logged(const Entry& entry);
+  // For a change that the sentinel has made or checked itself.
+  void add(ManifestChange change);
+
+  // Checks what has been logged, and forgets all that is not for the version after `parent`.
+  // Returns when to call it again.
+  Time review(const Manifest& parent, Time now);
+
+  // By ManifestChange::id(), as of the last review.
+  const std::map<Digest, ManifestChange>& valid() const { return valid_; }
+  bool is_empty() const { return valid_.empty() && unchecked_.empty(); }
+
+ private:
+  struct Message {
+    ManifestVersion sealed_under;
+    Bytes data;
+  };
+  struct Account {
+    ManifestVersion last_parent;  // of the last valid change that it has brought
+    RateLimit refusals;
+  };
+
+  Account& account_of(Source source);
+
+  std::map<Source, Message> unchecked_;
+  std::map<Source, Account> accounts_;
+  std::map<Digest, ManifestChange> valid_;
+};
+
+}  // namespace toruscast::reconfig

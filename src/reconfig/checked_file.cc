@@ -1,0 +1,48 @@
+#include "reconfig/checked_file.h"
+
+#include "base/limits.h"
+#include "log/block_buffer.h"
+#include "wire/codec.h"
+#include "wire/hash.h"
+
+namespace toruscast::reconfig {
+namespace {
+
+constexpr uint32_t kFormat = 1;
+constexpr uint64_t kMaxFileBytes = 2 * kMaxFrameBytes;
+constexpr char kDraftName[] = "draft-of-manifest";
+
+}  // namespace
+
+// A file is the format's number, the checksum, the content, and zeros to the end of the block.
+Result<> write_checked_file(Disk& disk, const std::string& name, ByteSpan content) {
+  Bytes bytes;
+  Writer{bytes}(kFormat, sha256(content), content);
+  bytes.resize((bytes.size() + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
+  BlockBuffer buffer;
+  const std::span<uint8_t> aligned = buffer.take(bytes.size());
+  std::ranges::copy(bytes, aligned.begin());
+
+  std::ignore = disk.remove(kDraftName);  // A crash may have left one.
+  const auto file = disk.create(kDraftName);
+  TRY(file);
+  TRY((*file)->write(0, aligned));
+  TRY((*file)->sync());
+  return disk.rename(kDraftName, name);
+}
+
+std::optional<Bytes> read_checked_file(Disk& disk, const std::string& name) {
+  const auto file = disk.open(name);
+  if (!file) return std::nullopt;
+  Bytes bytes(std::min((*file)->size().value_or(0), kMaxFileBytes));
+  bytes.resize((*file)->read(0, bytes).value_or(0));
+  uint32_t format = 0;
+  Digest checksum{};
+  ByteSpan content;
+  Reader in(bytes);
+  in(format, checksum, content);
+  if (!in.ok() || format != kFormat || checksum != sha256(content)) return std::nullopt;
+  return Bytes(content.begin(), content.end());
+}
+
+}  // namespace toruscast::reconfig

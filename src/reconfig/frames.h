@@ -1,0 +1,34 @@
+// The frames with which neighbours hand each other certified versions. See docs/manifest.md.
+#pragma once
+
+#include "wire/quorum_frames.h"
+
+namespace toruscast::reconfig {
+
+// One sentinel's signature of vote_text().
+struct Vote {
+  quorum::SentinelId sentinel = 0;
+  std::string signature;
+  auto fields() { return std::tie(sentinel, signature); }
+};
+
+// This is my newest version, so send me those that follow it.
+struct VersionAdvert {
+  static constexpr uint8_t kType = 144;
+  ManifestVersion version;
+  Digest digest{};
+  auto fields() { return std::tie(version, digest); }
+};
+
+// A change, and the votes of a quorum for it, by rising sentinel.
+struct CertifiedChange {
+  static constexpr uint8_t kType = 145;
+  ManifestVersion version;  // the one that it makes, so that a duplicate is cheap to recognise
+  ByteSpan change;
+  std::vector<Vote> votes;
+  auto fields() { return std::tie(version, change, votes); }
+};
+
+using Frames = FrameSet<kManifestRange, VersionAdvert, CertifiedChange>;
+
+}  // namespace toruscast::reconfig

@@ -1,0 +1,93 @@
+#include "reconfig/pusher.h"
+
+#include "manifest/encoding.h"
+#include "reconfig/tuning.h"
+
+namespace toruscast::reconfig {
+
+using enum ChangeProgress::Stage;
+
+Result<ChangeProgress> Pusher::push(const ManifestChange& change, Time now) {
+  const ManifestHistory& history = store_.history();
+  const bool is_ours = change.cluster == settings_.cluster;
+  if (is_ours && history.change_to(change.version)) return follow_certified(change, now);
+  if (const Result<ManifestPtr> next = apply_change(*history.newest(), change); !next) {
+    if (!is_ours || change.parent == history.newest()->digest) return fail("{}", next.error());
+    return fail(
+        "{}. The site's folder keeps each change under manifests/. To go on from the version in "
+        "force instead, save it with `config show --save FILE`, and sign with `--base FILE`",
+        next.error());
+  }
+  TRY(check_pushable(change));
+  if (history.version() > settings_.manifest)
+    return ChangeProgress{kValid, "this node has yet to save the version before it"};
+  if (!history.newest()->running_on(settings_.self))
+    return fail("node {} is not a controller; push the change on one that is", settings_.self);
+  const Result<size_t> supporters = count_supporters(change, now);
+  TRY(supporters);
+
+  const Digest id = change.id();
+  const bool is_taken = pending_.parent == settings_.manifest && pending_.id != id &&
+                        now < pending_.asked_at + kPushPatience;
+  if (is_taken) return ChangeProgress{kValid, "another draft is being pushed on this controller"};
+  if (pending_.id != id) pending_ = {id, settings_.manifest};
+  pending_.asked_at = now;
+  if (now >= pending_.published_at + kRepublishAfter) pending_.data = encode_change(change);
+  if (!pending_.refusal.empty()) return ChangeProgress{kValid, pending_.refusal};
+  return ChangeProgress{kValid, fmt::format("{} sentinels have chosen it, and it takes {}",
+                                            *supporters, settings_.sentinel_quorum)};
+}
+
+// A draft that would only split the vote is kept from the sentinels. Liars alone cannot cause that.
+Result<size_t> Pusher::count_supporters(const ManifestChange& change, Time now) const {
+  std::map<Digest, size_t> supporters;
+  for (const quorum::HeardBallot& heard : quorum_.ballots()) {
+    if (heard.ballot.choice && heard.as_of >= now - kFreshFor) ++supporters[*heard.ballot.choice];
+  }
+  const Digest id = change.id();
+  const bool is_published = pending_.id == id && pending_.published_at > Time::min();
+  if (supporters[id] > 0 || is_published) return supporters[id];
+  for (const auto& [rival, count] : supporters) {
+    if (count <= settings_.fault_budget) continue;
+    return fail("it is a second draft of version {}, and {} sentinels have chosen another",
+                change.version, count);
+  }
+  return 0;
+}
+
+Result<ChangeProgress> Pusher::follow_certified(const ManifestChange& change, Time now) const {
+  if (store_.history().change_to(change.version)->id() != change.id()) {
+    return fail(
+        "it is a second draft of version {}, and another is in force. Save that with `config show "
+        "--save FILE`, and sign the change again with `--base FILE`",
+        change.version);
+  }
+  const ManifestVersion last = change.last_version();
+  if (store_.history().version() < last)
+    return ChangeProgress{kCertified, "the sentinels have yet to agree on the fence"};
+  if (settings_.manifest < last) return ChangeProgress{kCertified, "this node has yet to save it"};
+  const size_t adopters =
+      std::ranges::count_if(quorum_.ballots(), [&](const quorum::HeardBallot& heard) {
+        return heard.version >= last && heard.as_of >= now - kFreshFor;
+      });
+  // planted: a-change-is-in-force-before-a-quorum-has-it
+  if (adopters >= quorum_.size()) return ChangeProgress{kInForce};
+  return ChangeProgress{kCertified, fmt::format("{} sentinels have adopted it, and it takes {}",
+                                                adopters, quorum_.size())};
+}
+
+Time Pusher::step(Time now) {
+  if (pending_.data.empty()) return Time::max();
+  if (now >= pending_.asked_at + kPushPatience || pending_.parent < store_.history().version()) {
+    pending_.data = Bytes();
+    return Time::max();
+  }
+  const auto seq = publish_({.topic = kManifestTopic, .data = pending_.data});
+  pending_.refusal = seq ? "" : seq.error().reason;
+  if (!seq) return Time::max();
+  pending_.data = Bytes();
+  pending_.published_at = now;
+  return now;
+}
+
+}  // namespace toruscast::reconfig

@@ -1,0 +1,173 @@
+#include "reconfig/voter.h"
+
+#include "manifest/encoding.h"
+#include "reconfig/checked_file.h"
+
+namespace toruscast::reconfig {
+
+using quorum::HeardBallot;
+using quorum::QuorumService;
+using quorum::SentinelId;
+
+Voter::Voter(const Settings& settings, ManifestStore& store, Disk& disk, bool has_lost_disk)
+    : settings_(settings),
+      store_(store),
+      self_(static_cast<SentinelId>(
+          std::ranges::find(settings.sentinels, settings.self, &Sentinel::node) -
+          settings.sentinels.begin())) {
+  // planted: a-wiped-sentinel-chooses-again
+  if (has_lost_disk || !load(disk)) doubt_ = Doubt();
+}
+
+// The file holds the node's id, the change and the vote, if any. False if it cannot be trusted.
+bool Voter::load(Disk& disk) {
+  const auto names = disk.list();
+  // planted: a-restart-forgets-the-choice
+  if (names && std::ranges::count(*names, kFileName) == 0) return true;
+  const std::optional<Bytes> bytes = read_checked_file(disk, kFileName);
+  if (!bytes) return false;
+  ByteSpan encoded, vote;
+  NodeId owner;
+  Reader in(*bytes);
+  in(owner, encoded, vote);
+  if (!in.done()) return false;
+  if (encoded.empty()) return true;
+  Result<ManifestChange> change = decode_change(encoded);
+  if (!change) return false;
+  // Root's word ends a vote. A renumbering is such a word, and may also have changed the id.
+  if (change->version <= store_.installed_version()) return true;
+  if (owner != settings_.self) return false;  // The directory is a copy of another sentinel's.
+  saved_ = {*change, change->id(), Bytes(vote.begin(), vote.end())};
+  return true;
+}
+
+std::optional<Bytes> Voter::unsaved_file() const {
+  if (!unsaved_) return std::nullopt;
+  const Bytes change = unsaved_->choice ? encode_change(*unsaved_->choice) : Bytes();
+  Bytes bytes;
+  Writer{bytes}(settings_.self, ByteSpan(change), ByteSpan(unsaved_->vote));
+  return bytes;
+}
+
+// Whatever is saved in doubt is the end of that doubt.
+void Voter::note_saved() {
+  saved_ = *std::exchange(unsaved_, std::nullopt);
+  doubt_.reset();
+}
+
+// A choice for a later version than the next shows that the files of some versions have been lost.
+quorum::Ballot Voter::ballot() const {
+  if (doubt_ || (saved_.choice && saved_.choice->version > version_ + 1)) return {.in_doubt = true};
+  if (!saved_.choice) return {};
+  return {.choice = saved_.id, .vote = saved_.vote};
+}
+
+Time Voter::step(QuorumService& quorum, Time now) {
+  if (std::exchange(version_, settings_.manifest) != settings_.manifest) {
+    votes_.clear();
+    checked_.reset();
+    if (doubt_ && doubt_->ends_with_version) doubt_.reset();
+  }
+  if (saved_.choice && saved_.choice->version <= version_) saved_ = {};
+  if (doubt_ && !doubt_->began) doubt_->began = now;
+
+  const bool has_work = doubt_ || saved_.choice || !candidates_.is_empty();
+  const bool is_level = store_.history().version() == version_;
+  const Time wake = has_work && is_level ? act(quorum, now) : Time::max();
+  return quorum.state_ballot(ballot()) ? now : wake;
+}
+
+Time Voter::act(QuorumService& quorum, Time now) {
+  if (saved_.choice && saved_.choice->version > version_ + 1) return Time::max();
+  if (saved_.choice && !candidates_.valid().contains(saved_.id)) candidates_.add(*saved_.choice);
+  const Time wake = candidates_.review(*store_.history().newest(), now);
+  const std::vector<HeardBallot> ballots = quorum.ballots();
+  for (const auto& [id, change] : candidates_.valid()) {
+    if (certify(ballots, id)) return now;
+  }
+  if (unsaved_) return wake;
+  if (doubt_) return std::min(wake, end_doubt(quorum, ballots, now));
+  if (candidates_.valid().empty()) return wake;
+  if (!saved_.choice) {
+    choose(favourite(ballots, now));
+  } else if (saved_.vote.empty()) {
+    vote_or_withdraw(quorum, ballots, now);
+  }
+  return wake;
+}
+
+void Voter::choose(const Digest& id) { unsaved_ = {candidates_.valid().at(id), id}; }
+
+size_t Voter::supporters(Ballots ballots, const Digest& id, Time now) const {
+  return std::ranges::count_if(ballots, [&](const HeardBallot& heard) {
+    // planted: expired-choices-count
+    return heard.as_of >= now - kFreshFor && heard.ballot.choice == id;
+  });
+}
+
+// Of equals it takes the lowest id, so that an even split has one winner.
+const Digest& Voter::favourite(Ballots ballots, Time now) const {
+  const auto support = [&](const auto& each) { return supporters(ballots, each.first, now); };
+  return std::ranges::max_element(candidates_.valid(), {}, support)->first;
+}
+
+// To withdraw is to act as if the disk had been lost, so it needs no argument of its own. It is
+// worth it only if the rival already has enough supporters to end the doubt.
+void Voter::vote_or_withdraw(const QuorumService& quorum, Ballots ballots, Time now) {
+  // planted: a-choice-is-a-vote
+  if (supporters(ballots, saved_.id, now) >= settings_.sentinel_quorum) {
+    const Bytes text = vote_text(*store_.history().newest(), self_, saved_.id);
+    unsaved_ = {saved_.choice, saved_.id, settings_.node_signer->sign(text)};
+  } else if (const Digest& rival = favourite(ballots, now);
+             rival != saved_.id && supporters(ballots, rival, now) >= quorum.witnesses()) {
+    doubt_ = Doubt{.ends_with_version = true};
+  }
+}
+
+// Any witnesses() sentinels include an honest member of every quorum. So if they name either a
+// given change or none, after this sentinel's old choice has expired, no other has had a quorum
+// with its help. Under a forced quorum, those that are in doubt count too.
+Time Voter::end_doubt(QuorumService& quorum, Ballots ballots, Time now) {
+  // planted: a-new-choice-while-the-old-one-counts
+  const Time expiry = *doubt_->began + quorum::kWordOutlastsDisk;
+  if (now < expiry) return expiry;
+  const bool must_challenge = !std::exchange(doubt_->has_challenged, true);
+  if (must_challenge) quorum.challenge();  // This saves the wait for their next heartbeats.
+
+  const size_t needed =
+      quorum.is_forced() ? quorum.size() - 1 : std::min(quorum.witnesses(), ballots.size() - 1);
+  const auto is_unrivalled = [&](const std::optional<Digest>& id) {
+    size_t witnesses = 0;
+    for (size_t sentinel = 0; sentinel < ballots.size(); ++sentinel) {
+      const auto& [version, ballot, as_of] = ballots[sentinel];
+      // planted: doubters-witness-for-each-other
+      const bool is_sound = !ballot.in_doubt || quorum.is_forced();
+      witnesses += sentinel != self_ && as_of >= expiry && is_sound &&
+                   (!ballot.choice || ballot.choice == id);
+    }
+    return witnesses >= needed;
+  };
+  if (is_unrivalled(std::nullopt)) unsaved_ = Record();
+  for (const auto& [id, change] : candidates_.valid()) {
+    if (!unsaved_ && is_unrivalled(id)) choose(id);
+  }
+  return must_challenge ? now : Time::max();
+}
+
+bool Voter::certify(Ballots ballots, const Digest& id) {
+  for (SentinelId sentinel = 0; sentinel < ballots.size(); ++sentinel) {
+    const quorum::Ballot& ballot = ballots[sentinel].ballot;
+    if (checked_[sentinel] || ballot.choice != id || ballot.vote.empty()) continue;
+    checked_.set(sentinel);
+    const Vote vote{sentinel, std::string(as_text(ballot.vote))};
+    if (store_.checker().is_valid(vote, id)) votes_[sentinel] = {id, vote};
+  }
+  std::vector<Vote> votes;
+  for (const auto& [sentinel, cast] : votes_) {
+    if (cast.first == id && votes.size() < settings_.sentinel_quorum) votes.push_back(cast.second);
+  }
+  return votes.size() == settings_.sentinel_quorum &&
+         store_.add(candidates_.valid().at(id), std::move(votes));
+}
+
+}  // namespace toruscast::reconfig

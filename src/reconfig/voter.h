@@ -1,0 +1,73 @@
+// A sentinel's part in certifying the next version. docs/manifest.md gives the argument.
+#pragma once
+
+#include "quorum/quorum_service.h"
+#include "reconfig/candidates.h"
+#include "reconfig/manifest_store.h"
+
+namespace toruscast::reconfig {
+
+// There are two phases, as in PBFT, and both travel in the sentinel's statements.
+//
+// 1. It chooses one valid successor of its version.
+// 2. Once the current statements of a quorum name the same choice, it signs a vote for it.
+//
+// A vote is good for ever, and a statement for only kFreshFor. So a sentinel that has lost its disk
+// can wait until its old choice has expired, and then learn from the others whether any change may
+// have had a quorum. It could never learn whether a liar holds one of its old votes.
+class Voter {
+ public:
+  static constexpr char kFileName[] = "manifest-ballot";
+
+  // All must outlive it.
+  Voter(const Settings& settings, ManifestStore& store, Disk& disk, bool has_lost_disk);
+
+  Candidates& candidates() { return candidates_; }
+  // It may have chosen a change that it no longer names, and so chooses none for now.
+  bool is_in_doubt() const { return doubt_.has_value(); }
+  // Returns when to call it again.
+  Time step(quorum::QuorumService& quorum, Time now);
+
+  // What must be in the file before the sentinel may state it. Nothing if the file is up to date.
+  std::optional<Bytes> unsaved_file() const;
+  bool has_unsaved_file() const { return unsaved_.has_value(); }
+  void note_saved();
+
+ private:
+  struct Record {
+    std::optional<ManifestChange> choice;
+    Digest id{};  // of the choice
+    Bytes vote;
+  };
+  struct Doubt {
+    bool ends_with_version = false;  // It has withdrawn a choice, and has forgotten nothing.
+    std::optional<Time> began;       // set by its first step
+    bool has_challenged = false;     // since the old choice expired
+  };
+  using Ballots = std::span<const quorum::HeardBallot>;
+
+  bool load(Disk& disk);
+  quorum::Ballot ballot() const;
+  Time act(quorum::QuorumService& quorum, Time now);
+  void choose(const Digest& id);
+  Time end_doubt(quorum::QuorumService& quorum, Ballots ballots, Time now);
+  void vote_or_withdraw(const quorum::QuorumService& quorum, Ballots ballots, Time now);
+  bool certify(Ballots ballots, const Digest& id);
+  size_t supporters(Ballots ballots, const Digest& id, Time now) const;
+  const Digest& favourite(Ballots ballots, Time now) const;
+
+  const Settings& settings_;
+  ManifestStore& store_;
+  const quorum::SentinelId self_;
+  Candidates candidates_;
+
+  Record saved_;
+  std::optional<Record> unsaved_;  // Nothing more is decided until this is on the disk.
+  std::optional<Doubt> doubt_;
+
+  ManifestVersion version_;  // that the next two members are for
+  std::map<quorum::SentinelId, std::pair<Digest, Vote>> votes_;
+  quorum::SentinelSet checked_;  // Each sentinel costs one signature check for each version.
+};
+
+}  // namespace toruscast::reconfig

@@ -1,0 +1,7 @@
+#include "wire/release.h"
+
+namespace toruscast {
+
+std::string_view release() { return TORUSCAST_VERSION; }
+
+}  // namespace toruscast
