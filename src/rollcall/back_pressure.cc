@@ -72,6 +72,17 @@ BackPressure::BackPressure(const Options& options)
   update_backstops();
 }
 
+void BackPressure::set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_bytes_per_s,
+                             double own_part) {
+  options_.guaranteed_bytes_per_s = guaranteed_bytes_per_s;
+  options_.site_bytes_per_s = site_bytes_per_s;
+  options_.own_part = own_part;
+  guarantee_.set_rate(double(guaranteed_bytes_per_s));
+  site_rate_.set_own_part(own_part);
+  site_rate_.set_rate(double(site_bytes_per_s));
+  half_capacity_.set_own_part(own_part);
+}
+
 size_t BackPressure::most_bytes(size_t nodes) {
   return nodes * sizeof(Follower) + kRoundsKept * sizeof(Round) + ByteOffsets::kMostBytes;
 }

@@ -64,6 +64,8 @@ class BackPressure final : public AdmissionControl {
   // it again.
   Time step(Time now, Seq committed);
 
+  // Changes these three options, for a new version of the manifest.
+  void set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_bytes_per_s, double own_part);
   // Changes these two options, as when the disk has less room than it had.
   void set_share(uint64_t most_window_bytes, bool has_backstop);
   // Says that a round may take this long, so that no round has to show it first.

@@ -23,12 +23,32 @@ constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
 Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
     : settings_(settings), links_(links), reporter_(reporter) {
-  const auto own = std::ranges::find(settings.controllers, settings.self, &Controller::node);
-  if (own == settings.controllers.end()) return;
-  own_ = &*own;
+  adopt();
+}
+
+void Clerk::adopt() {
+  const Controller* own = settings_.own_controller();
+  if (own && !own->is_running()) own = nullptr;
+  if (own_ && (own != own_ || own->restarted_at != own_since_)) {
+    std::erase_if(calls_, [this](const auto& each) { return each.first.first == own_->source; });
+    back_pressure_.reset();
+    own_ = nullptr;
+  }
+  if (!own) return;
+  double weights = 0;
+  for (const Controller& each : settings_.controllers)
+    weights += each.is_running() ? each.weight : 0;
+  const double own_part = own->weight / weights;
+  if (!std::exchange(own_, own)) return begin_calling(own_part);
+  back_pressure_->set_rates(own->rate.guaranteed_bytes_per_s, settings_.site_bytes_per_s, own_part);
+}
+
+void Clerk::begin_calling(double own_part) {
+  const Settings& settings = settings_;
+  own_since_ = own_->restarted_at;
   // Reports to an earlier run are not fresh.
-  health_.begun = health_.finished = static_cast<Round>(settings.nonce);
-  positions_ = health_;
+  const auto first = static_cast<Round>(settings.nonce);
+  positions_ = health_ = {.begun = first, .finished = first};
 
   const size_t nodes = settings.shape.nodes();
   places_.resize(settings.shape.links() * nodes);
@@ -39,14 +59,12 @@ Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
       places_[tree.value * nodes + all.nodes[place].value] = place;
     }
   }
-  double weights = 0;
-  for (const Controller& controller : settings.controllers) weights += controller.weight;
   back_pressure_.emplace(BackPressure::Options{
       .nodes = nodes,
       .fault_budget = settings.fault_budget,
-      .guaranteed_bytes_per_s = own->rate.guaranteed_bytes_per_s,
+      .guaranteed_bytes_per_s = own_->rate.guaranteed_bytes_per_s,
       .site_bytes_per_s = settings.site_bytes_per_s,
-      .own_part = own->weight / weights,
+      .own_part = own_part,
       .most_window_bytes = kMostWindowBytes,
       .retain_age = settings.retain_age,
       .usual_round = std::max(Branch::kLeastPatience * levels_, Branch::kLeastInterval + kSlack)});
@@ -56,7 +74,8 @@ Clerk::Clerk(const Settings& settings, Links& links, Reporter& reporter)
 // again.
 void Clerk::set_history_bytes(uint64_t bytes) {
   if (!back_pressure_) return;
-  const uint64_t share = bytes / 2 / settings_.controllers.size();
+  const uint64_t share =
+      bytes / 2 / std::ranges::count_if(settings_.controllers, &Controller::is_running);
   back_pressure_->set_share(std::clamp(share, kLeastShareBytes, kMostWindowBytes),
                             bytes >= kLeastHistoryBytes);
 }

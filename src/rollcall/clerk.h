@@ -30,6 +30,10 @@ class Clerk final : public Service {
  public:
   Clerk(const Settings& settings, Links& links, Reporter& reporter);
 
+  // The settings have a new version. If this node has become a controller, call
+  // set_history_bytes().
+  void adopt();
+
   FrameRange frames() const override { return RollCallFrames::kRange; }
   bool receive(Port port, ByteSpan frame) override;
   void link_up(Port port) override;
@@ -79,6 +83,7 @@ class Clerk final : public Service {
     Duration patience = Branch::kLeastPatience;
   };
 
+  void begin_calling(double own_part);
   Calls& calls_of(const Controller& controller, Question question);
   Branch& branch(Calls& calls, Tree tree);
   bool take(Port port, const RollCall& call);
@@ -104,6 +109,7 @@ class Clerk final : public Service {
 
   // For a controller.
   const Controller* own_ = nullptr;
+  ManifestVersion own_since_;
   std::vector<uint32_t> places_;  // by tree, and then by node
   uint32_t levels_ = 0;           // of the highest tree
   Report own_report_;

@@ -40,6 +40,7 @@ class SharedRate {
   SharedRate(double bytes_per_s, double own_part)
       : own_part_(own_part), all_(bytes_per_s), own_(bytes_per_s * own_part) {}
 
+  void set_own_part(double own_part) { own_part_ = own_part; }  // from the next set_rate() on
   void set_rate(double bytes_per_s) {
     all_.set_rate(bytes_per_s);
     own_.set_rate(bytes_per_s * own_part_);
