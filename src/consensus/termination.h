@@ -10,7 +10,7 @@ namespace toruscast {
 class Termination {
  public:
   // A longer trail is followed in parts, each from the certificate again.
-  static constexpr size_t kMaxTrailDigests = 16384;
+  static constexpr size_t kMaxTrailDigests = 8192;
 
   Termination(Context& context, Stream& stream, AcceptorLog& log);
 
