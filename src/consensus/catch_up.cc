@@ -9,6 +9,7 @@ namespace {
 
 using Answer = PeerPoll::Answer;
 using Answers = PeerPoll::Answers;
+using Link = ChainWalk::Link;
 
 // The trees get this long to bring an entry by themselves, and a peer this long to answer a Fetch.
 constexpr Duration kFetchInterval = 200ms;
@@ -47,7 +48,8 @@ CatchUp::CatchUp(Context& context, Stream& stream, AcceptorLog& log, const PeerP
       log_(log),
       poll_(poll),
       moved_at_(context.now),
-      controller_seen_at_(context.now) {}
+      controller_seen_at_(context.now),
+      fetcher_(context.ports.size(), kFetchInterval) {}
 
 size_t CatchUp::needed() const {
   return forced_at_ ? context_.settings.shape.majority() - 1 : context_.settings.poll_quorum();
@@ -270,9 +272,10 @@ void CatchUp::begin_transfer() {
   had_turn_.set(peer.value);
   const EntryId lock{answers[peer.value]->report.index, answers[peer.value]->report.digest};
   auto paused = paused_.extract(peer);
-  const bool resumes = paused && paused.mapped().chain.back().id == lock;
-  transfer_ = resumes ? std::move(paused.mapped()) : Transfer{.peer = peer, .wanted = lock};
-  transfer_->began_at = transfer_->moved_at = transfer_->fetch_at = context_.now;
+  const bool resumes = paused && paused.mapped().chain.links().back().id == lock;
+  transfer_ = resumes ? std::move(paused.mapped()) : Transfer{peer, ChainWalk(lock)};
+  transfer_->began_at = transfer_->moved_at = context_.now;
+  fetcher_.reset();
 }
 
 // Every peer is asked for each entry, so the transfer serves those whose locks it has passed.
@@ -280,7 +283,7 @@ bool CatchUp::is_turn_over() const {
   const auto is_waiting = [this](const Answer& a) {
     const auto is_its_lock = [&](const Link& link) { return link.id.digest == a.report.digest; };
     return !covers(a.report) && may_inherit(a.report) &&
-           std::ranges::none_of(transfer_->chain, is_its_lock);
+           std::ranges::none_of(transfer_->chain.links(), is_its_lock);
   };
   return context_.now >= transfer_->moved_at + kTransferPatience ||
          (context_.now >= transfer_->began_at + kTurn &&
@@ -290,60 +293,51 @@ bool CatchUp::is_turn_over() const {
 // There is room for the entries of only one chain. But with their digests, the peer's next turn
 // goes on where this one ends, so nothing that others do in their turns can set it back.
 void CatchUp::end_turn() {
-  for (Link& link : transfer_->chain) link.entry = {};
+  for (Link& link : transfer_->chain.links()) link.entry = {};
   if (!transfer_->chain.empty()) paused_[transfer_->peer] = *transfer_;
   transfer_.reset();
 }
 
 // It follows the chain down, and then fetches again, on the way up, the entries that it has let go.
-EntryId CatchUp::missing() const {
-  const bool is_going_up = transfer_->wanted.index < stream_.next() && !transfer_->chain.empty();
-  return is_going_up ? transfer_->chain.front().id : transfer_->wanted;
-}
-
 Time CatchUp::continue_transfer() {
   if (transfer_ && is_turn_over()) end_turn();
   if (!transfer_ && context_.now >= moved_at_ + kFetchInterval) begin_transfer();
   if (!transfer_) return context_.now + kFetchInterval;
 
-  while (transfer_->wanted.index >= stream_.next()) {
-    const StagedEntry* held = log_.find_staged(transfer_->wanted.index);
-    if (!held || held->entry->id() != transfer_->wanted) break;
-    add_to_transfer(held->entry);
+  ChainWalk& chain = transfer_->chain;
+  while (!chain.has_reached(stream_.next()) && log_.is_staged(chain.wanted())) {
+    add_to_transfer(log_.find_staged(chain.wanted().index)->entry);
   }
-  if (transfer_->wanted.index < stream_.next()) {
+  if (chain.has_reached(stream_.next())) {
     stage_transfer();
     if (!transfer_) return context_.now;
-    if (transfer_->chain.front().entry) return context_.now + kFetchInterval;
+    if (chain.lowest()) return context_.now + kFetchInterval;
   }
-  if (context_.now >= transfer_->fetch_at) {
-    const Fetch fetch{missing().index, missing().index};
-    const Port self = log_.attestor().self();
+  const Index index = chain.missing(stream_.next()).index;
+  const Fetch fetch{index, index};
+  const Port self = log_.attestor().self();
+  if (context_.now >= fetcher_.retry_at(transfer_->peer))
     send_detour(context_, stream_, *stream_.source_port(), transfer_->peer, fetch);
-    for (Port peer : context_.ports) {
-      if (has_detour(context_.settings.shape, self, peer)) {
-        send_detour(context_, stream_, peer, peer, fetch);
-      } else if (peer != self && peer != transfer_->peer) {
-        send_detour(context_, stream_, *stream_.source_port(), peer, fetch);
-      }
+  return fetcher_.ask_all(index, context_.now, [&](Port peer) {
+    if (has_detour(context_.settings.shape, self, peer)) {
+      send_detour(context_, stream_, peer, peer, fetch);
+    } else if (peer != self && peer != transfer_->peer) {
+      send_detour(context_, stream_, *stream_.source_port(), peer, fetch);
     }
-    transfer_->fetch_at = context_.now + kFetchInterval;
-  }
-  return transfer_->fetch_at;
+  });
 }
 
 // It takes only what it would stage if the controller proposed it, and nothing that a thief of the
 // signing key could have made. A flaw in the entry that was
 // asked for is the peer's, so the transfer then waits to be given up.
 void CatchUp::receive(const Fetched& fetched) {
-  if (!transfer_) return;
-  EntryPtr entry = Entry::decode_copy(fetched.entry);
-  if (!entry || entry->id() != missing() || !entry->body_matches()) return;
-  const bool is_new = entry->id() == transfer_->wanted;
-  if (!is_new && transfer_->chain.front().entry) return;
+  EntryPtr entry = transfer_ ? transfer_->chain.verify(fetched.entry, stream_.next()) : nullptr;
+  if (!entry) return;
+  const bool is_new = entry->id() == transfer_->chain.wanted();
+  if (!is_new && transfer_->chain.lowest()) return;
   const Controller& controller = stream_.controller();
   if (entry->source() == stream_.source() && entry->counted_size() <= kMaxEntryBytes &&
-      (!is_new || transfer_->bytes + entry->bytes().size() <= kMaxProposedBytes) &&
+      (!is_new || transfer_->chain.bytes() + entry->bytes().size() <= kMaxProposedBytes) &&
       entry->header().incarnation <= log_.promised() && !controller.is_void(*entry) &&
       controller.could_publish(*entry) &&
       controller.has_signed(*entry, context_.settings.cluster, verified_) &&
@@ -352,19 +346,15 @@ void CatchUp::receive(const Fetched& fetched) {
     add_to_transfer(std::move(entry));
   } else {
     has_refused_entry_ = true;
-    transfer_->wanted = {entry->index(), {}};
-    transfer_->chain.clear();
+    transfer_->chain = ChainWalk(EntryId{entry->index(), {}});
   }
 }
 
 void CatchUp::add_to_transfer(EntryPtr entry) {
-  if (entry->id() == transfer_->wanted) {
-    transfer_->wanted = {entry->index() - 1, entry->header().previous};
-    transfer_->bytes += entry->bytes().size();
-    transfer_->chain.push_front({entry->id(), entry->header().incarnation});
-  }
-  transfer_->chain.front().entry = std::move(entry);
-  transfer_->moved_at = transfer_->fetch_at = context_.now;
+  if (entry->id() == transfer_->chain.wanted()) transfer_->chain.add(entry);
+  transfer_->chain.links().front().entry = std::move(entry);
+  transfer_->moved_at = context_.now;
+  fetcher_.reset();
 }
 
 // An honest controller seals one entry for each index in an incarnation, but a compromised one
@@ -372,10 +362,11 @@ void CatchUp::add_to_transfer(EntryPtr entry) {
 // the true entry, so it leaves a chain alone if too few peers would remain.
 bool CatchUp::is_transfer_outvoted() const {
   const auto names_a_twin = [this](const Answer& a) {
-    return !covers(a.report) && std::ranges::any_of(transfer_->chain, [&](const Link& link) {
-      return link.id.index == a.report.index && link.incarnation == a.report.incarnation &&
-             link.id.digest != a.report.digest;
-    });
+    return !covers(a.report) &&
+           std::ranges::any_of(transfer_->chain.links(), [&](const Link& link) {
+             return link.id.index == a.report.index && link.incarnation == a.report.incarnation &&
+                    link.id.digest != a.report.digest;
+           });
   };
   return count_where(poll_.answers(), names_a_twin) + needed() >= context_.ports.size();
 }
@@ -384,8 +375,8 @@ bool CatchUp::is_transfer_outvoted() const {
 // given up. The node then abstains until the peers have settled that conflict.
 void CatchUp::stage_transfer() {
   if (is_transfer_outvoted()) return;
-  for (auto& chain = transfer_->chain; !chain.empty(); chain.pop_front()) {
-    auto& [id, incarnation, entry] = chain.front();
+  for (ChainWalk& chain = transfer_->chain; !chain.empty(); chain.drop_lowest()) {
+    auto& [id, incarnation, entry] = chain.links().front();
     const StagedEntry* held = log_.find_staged(id.index);
     const bool is_held = held && held->entry->id() == id;
     if (id.index < stream_.next() || (is_held && held->is_locked())) continue;

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "consensus/peer_poll.h"
+#include "fetch/chain_walk.h"
+#include "fetch/fetcher.h"
 
 namespace toruscast {
 
@@ -11,13 +13,6 @@ namespace toruscast {
 // either on its disk again, or can never become part of a certificate.
 class CatchUp {
  public:
-  // One link of a peer's chain. Its entry is let go when that peer's turn ends.
-  struct Link {
-    EntryId id;
-    Incarnation incarnation;
-    EntryPtr entry;
-  };
-
   CatchUp(Context& context, Stream& stream, AcceptorLog& log, const PeerPoll& poll);
 
   void receive(const Fetched& fetched);
@@ -39,12 +34,9 @@ class CatchUp {
   // A peer's last lock and the entries below it, on their way to this node's disk.
   struct Transfer {
     Port peer;
-    EntryId wanted;          // the next on the way down to what this node has decided
-    std::deque<Link> chain;  // from the one after that
-    size_t bytes = 0;
+    ChainWalk chain;  // Its entries are let go when the peer's turn ends.
     Time began_at;
     Time moved_at;
-    Time fetch_at;
   };
 
   size_t needed() const;
@@ -61,7 +53,6 @@ class CatchUp {
   void begin_transfer();
   bool is_turn_over() const;
   void end_turn();
-  EntryId missing() const;
   Time continue_transfer();
   void add_to_transfer(EntryPtr entry);
   bool is_transfer_outvoted() const;
@@ -83,6 +74,7 @@ class CatchUp {
   Time moved_at_;                  // when that last changed
   Time controller_seen_at_;        // at the other end of a link that was up
   Lsn marked_at_;
+  Fetcher fetcher_;
   std::optional<Transfer> transfer_;
   std::map<Port, Transfer> paused_;  // until their peers' next turns
   PortSet had_turn_;                 // in this round

@@ -11,42 +11,34 @@ constexpr Duration kPatience = 1s;
 }  // namespace
 
 void LateAccept::begin(const EntryId& entry) {
-  if (wanted_ || log_.abstains() || entry.index < stream_.next() ||
+  if (is_busy() || log_.abstains() || entry.index < stream_.next() ||
       entry.index - stream_.next() >= kMaxProposedEntries) {
     return;
   }
-  wanted_ = entry;
+  chain_ = ChainWalk(entry);
   moved_at_ = context_.now;
 }
 
-void LateAccept::give_up() {
-  wanted_.reset();
-  chain_.clear();
-  bytes_ = 0;
-}
-
 bool LateAccept::receive(const Fetched& fetched) {
-  if (!wanted_ || wanted_->index < stream_.next()) return false;
-  EntryPtr entry = Entry::decode_copy(fetched.entry);
-  return entry && entry->id() == *wanted_ && entry->body_matches() && add(std::move(entry));
+  EntryPtr entry = chain_.has_reached(stream_.next()) ? nullptr : chain_.verify(fetched.entry);
+  return entry && add(std::move(entry));
 }
 
 // It makes the checks that a proposal gets, and gives the chain up if one fails.
 bool LateAccept::add(EntryPtr entry) {
-  bytes_ += entry->bytes().size();
+  const size_t bytes = chain_.bytes() + entry->bytes().size();
   const Controller& controller = stream_.controller();
   const ClusterId& cluster = context_.settings.cluster;
   if (entry->source() != stream_.source() || entry->counted_size() > kMaxEntryBytes ||
-      bytes_ > kMaxProposedBytes || !controller.could_publish(*entry) ||
+      bytes > kMaxProposedBytes || !controller.could_publish(*entry) ||
       (chain_.empty() &&
        !(may_vouch_for(*entry) && controller.has_countersigned(*entry, cluster))) ||
       !controller.has_signed(*entry, cluster, verified_)) {
     give_up();
     return false;
   }
-  wanted_ = {entry->index() - 1, entry->header().previous};
   moved_at_ = context_.now;
-  chain_.push_front(std::move(entry));
+  chain_.add(std::move(entry));
   return true;
 }
 
@@ -59,26 +51,25 @@ bool LateAccept::may_vouch_for(const Entry& last) const {
 
 std::optional<Index> LateAccept::step() {
   if (context_.now >= moved_at_ + kPatience) give_up();
-  while (wanted_ && wanted_->index >= stream_.next()) {
-    if (!log_.is_staged(*wanted_)) return wanted_->index;
-    add(log_.find_staged(wanted_->index)->entry);
+  while (!chain_.has_reached(stream_.next())) {
+    if (!log_.is_staged(chain_.wanted())) return chain_.wanted().index;
+    add(log_.find_staged(chain_.wanted().index)->entry);
   }
-  if (wanted_) stage();
+  if (is_busy()) stage();
   return std::nullopt;
 }
 
 // It may have promised a new run of the controller since it took the last entry.
 void LateAccept::stage() {
-  if (chain_.empty() || !may_vouch_for(*chain_.back())) return give_up();
+  if (chain_.empty() || !may_vouch_for(*chain_.top())) return give_up();
   // On a disk from a backup, this may be an entry that has lost to a settled one.
   // planted: late-accept-without-the-sentinels
   if (!is_fresh_on(context_, stream_, chain_)) return;
-  const Incarnation incarnation = chain_.back()->header().incarnation;
+  const Incarnation incarnation = chain_.top()->header().incarnation;
   if (incarnation > context_.store.acceptor_state(stream_.source()).promised) {
     log_.record_promise(incarnation, /*nonce=*/0);
   }
-  for (; !chain_.empty(); chain_.pop_front()) {
-    const EntryPtr& entry = chain_.front();
+  for (; const EntryPtr entry = chain_.lowest(); chain_.drop_lowest()) {
     const bool vouched = entry->header().incarnation == incarnation;
     const bool is_held = log_.is_staged(entry->id());
     if (entry->index() < stream_.next() ||

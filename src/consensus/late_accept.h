@@ -1,9 +1,8 @@
 // How an acceptor joins the others on entries that their dead controller never got to it.
 #pragma once
 
-#include <deque>
-
 #include "consensus/acceptor_log.h"
+#include "fetch/chain_walk.h"
 
 namespace toruscast {
 
@@ -21,8 +20,10 @@ class LateAccept {
   bool receive(const Fetched& fetched);
   // Stages the chain once it is whole. Until then it returns the entry to be fetched.
   std::optional<Index> step();
-  bool is_busy() const { return wanted_.has_value(); }
-  void give_up();
+  bool is_busy() const { return !chain_.empty() || chain_.wanted().index > Index(); }
+  void give_up() {
+    if (is_busy()) chain_ = {};
+  }
 
  private:
   bool add(EntryPtr entry);
@@ -33,9 +34,7 @@ class LateAccept {
   Stream& stream_;
   AcceptorLog& log_;
 
-  std::optional<EntryId> wanted_;  // the entry before the chain
-  std::deque<EntryPtr> chain_;     // it grows downwards
-  size_t bytes_ = 0;
+  ChainWalk chain_;
   Time moved_at_;
   VerifiedSeal verified_;
 };

@@ -242,7 +242,9 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   const EntryPtr& tip = outcome.tail.empty() ? stream_.previous() : outcome.tail.back();
   if (tip) end_ = find_end(*tip, /*is_decided=*/outcome.tail.empty());
   if (end_ != End::kNotFound) return std::nullopt;
-  awaits_sentinels_ = !check_.may_adopt(outcome.tail);
+  ChainWalk tail;
+  for (auto entry = outcome.tail.rbegin(); entry != outcome.tail.rend(); ++entry) tail.add(*entry);
+  awaits_sentinels_ = !check_.may_adopt(tail);
   if (awaits_sentinels_) return std::nullopt;
   const Incarnation last = rank(tip).first;
   if (last < incarnation_) return outcome;

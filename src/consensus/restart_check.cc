@@ -6,12 +6,12 @@ namespace toruscast {
 
 // An entry that the log no longer holds is taken on its index. If that hides a fork, the log had
 // forked before, and nothing that is added to it can settle.
-bool is_fresh_on(Context& context, const Stream& stream, const std::deque<EntryPtr>& tail) {
+bool is_fresh_on(Context& context, const Stream& stream, const ChainWalk& tail) {
   const Source source = stream.source();
   const auto has = [&](const EntryId& id) {
     if (id.index >= stream.next()) {
-      const uint64_t place = tail.empty() ? 0 : id.index - tail.front()->index();
-      return place < tail.size() && tail[place]->digest() == id.digest;
+      const EntryPtr entry = tail.find(id.index);
+      return entry && entry->digest() == id.digest;
     }
     if (!context.store.is_at_hand(source, id.index))
       return context.has_come(context.now + kReadWait);
@@ -39,8 +39,8 @@ bool RestartCheck::has_dissent() const {
 
 // Within the budget, the neighbours' best chain has every entry that any node has logged. So even
 // an entry that is not settled stops it, if an honest sentinel has it.
-bool RestartCheck::may_adopt(const std::deque<EntryPtr>& tail) {
-  const Index tip = tail.empty() ? stream_.next() - 1 : tail.back()->index();
+bool RestartCheck::may_adopt(const ChainWalk& tail) {
+  const Index tip = tail.empty() ? stream_.next() - 1 : tail.top()->index();
   is_outvoted_ = logged_elsewhere() > tip || has_dissent();
   // planted: a-restart-adopts-without-the-sentinels
   return !is_outvoted_ && (forced_ || is_fresh_on(context_, stream_, tail));

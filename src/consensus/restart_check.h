@@ -1,15 +1,14 @@
 // What a controller asks of the sentinels at every start. See "Restarting" in docs/consensus.md.
 #pragma once
 
-#include <deque>
-
 #include "broadcast/stream.h"
+#include "fetch/chain_walk.h"
 
 namespace toruscast {
 
 // Whether a quorum have stated, since this node started, nothing that lies outside its log and
 // `tail`. The tail is a chain of undecided entries that goes on from that log.
-bool is_fresh_on(Context& context, const Stream& stream, const std::deque<EntryPtr>& tail);
+bool is_fresh_on(Context& context, const Stream& stream, const ChainWalk& tail);
 
 // The neighbours cannot show that they have not come back from one backup with their controller.
 // So it seals nothing until it is fresh on the chain that it has adopted, which lets such a block
@@ -21,7 +20,7 @@ class RestartCheck {
       : context_(context), stream_(stream), waiting_since_(now) {}
 
   // The tail is the undecided part of the chain that the controller would adopt.
-  bool may_adopt(const std::deque<EntryPtr>& tail);
+  bool may_adopt(const ChainWalk& tail);
   // Call it in every step from then on, with the closing entry and the last one that is sealed.
   void follow(Index closing, Index head);
   bool may_publish() const { return has_passed_; }

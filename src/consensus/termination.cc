@@ -57,7 +57,9 @@ Termination::Termination(Context& context, Stream& stream, AcceptorLog& log)
       stream_(stream),
       log_(log),
       gossip_at_(context.now + kGossipInterval),
-      late_(context, stream, log) {
+      trail_fetcher_(context.ports.size(), kFetchInterval),
+      late_(context, stream, log),
+      late_fetcher_(context.ports.size(), kFetchInterval) {
   const Shape& shape = context.settings.shape;
   for (Port port : context.ports) {
     if (has_detour(shape, log.attestor().self(), port)) peers_.push_back(port);
@@ -89,7 +91,7 @@ std::optional<Fetched> Termination::receive(Port via, const Detour& detour) {
   const auto* fetched = std::get_if<Fetched>(&*frame);
   if (!fetched) return {};
   receive(*fetched);
-  if (late_.receive(*fetched)) late_fetch_at_ = context_.now;
+  if (late_.receive(*fetched)) late_fetcher_.reset();
   return *fetched;
 }
 
@@ -143,17 +145,14 @@ void Termination::serve(Port via, const Detour& detour, const Fetch& fetch) {
 }
 
 void Termination::receive(const Fetched& fetched) {
-  if (trail_.empty()) return;
-  const EntryPtr entry = Entry::decode_copy(fetched.entry);
-  if (!entry || entry->id() != EntryId{wanted_, trail_.front()} || !entry->body_matches()) return;
-  if (wanted_ <= stream_.next()) {
+  const EntryPtr entry = trail_ ? trail_->verify(fetched.entry, next_) : nullptr;
+  if (!entry) return;
+  if (entry->index() <= stream_.next()) {
     stream_.vote(*entry);
-  } else {
-    trail_.push_front(entry->header().previous);
-    wanted_ = wanted_ - 1;
-    if (trail_.size() > kMaxTrailDigests) trail_.pop_back();
+  } else if (entry->id() == trail_->wanted()) {
+    trail_->pass(*entry, kMaxTrailDigests);
   }
-  fetch_at_ = context_.now;
+  trail_fetcher_.reset();
 }
 
 Time Termination::step(bool has_leader) {
@@ -161,20 +160,17 @@ Time Termination::step(bool has_leader) {
   if (std::exchange(next_, stream_.next()) != stream_.next()) moved_at_ = context_.now;
   if (context_.now >= gossip_at_) gossip();
   if (has_leader) late_.give_up();
-  return std::min({has_leader ? Time::max() : gossip_at_, fetch_missing(), accept_late()});
+  const Time wake = std::min(has_leader ? Time::max() : gossip_at_, fetch_missing());
+  // Once it has accepted late, its own statement goes round with the next gossip.
+  const std::optional<Index> wanted = late_.step();
+  return late_.is_busy() ? std::min(wake, fetch(late_fetcher_, wanted)) : wake;
 }
 
-// Its own statement then goes round with the next gossip.
-Time Termination::accept_late() {
-  const std::optional<Index> wanted = late_.step();
-  if (!late_.is_busy()) return Time::max();
-  if (context_.now >= late_fetch_at_) {
-    if (wanted) {
-      for (Port peer : peers_) send(peer, Fetch{*wanted, *wanted});
-    }
-    late_fetch_at_ = context_.now + kFetchInterval;
-  }
-  return late_fetch_at_;
+// With nothing wanted it only says when to look again.
+Time Termination::fetch(Fetcher& fetcher, std::optional<Index> wanted) {
+  return fetcher.ask_all(wanted.value_or(Index()), context_.now, [&](Port peer) {
+    if (wanted && std::ranges::count(peers_, peer) > 0) send(peer, Fetch{*wanted, *wanted});
+  });
 }
 
 // A leader normally supplies all the acceptors. But it may hang, or have trimmed what one of them
@@ -194,24 +190,20 @@ void Termination::gossip() {
 }
 
 Time Termination::fetch_missing() {
-  for (; !trail_.empty() && wanted_ < next_; ++wanted_) trail_.pop_front();
+  if (trail_) trail_->drop_below(next_);
+  if (trail_ && trail_->missing(next_).index < next_) trail_.reset();
   const auto& highest = log_.highest();
   if (!highest || highest->entry.index < next_ || stream_.has_voted(next_)) return Time::max();
 
   // A leader that is still proposing will bring the entry, and copies from four peers would only
   // fill the links that it has to cross.
   if (const Time at = proposed_at_ + kGossipInterval; context_.now < at) return at;
-  if (trail_.empty()) {
+  if (!trail_) {
     if (context_.now < moved_at_ + kFetchInterval) return moved_at_ + kFetchInterval;
-    trail_ = {highest->entry.digest};
-    wanted_ = highest->entry.index;
-    fetch_at_ = context_.now;
+    trail_.emplace(highest->entry);
+    trail_fetcher_.reset();
   }
-  if (context_.now >= fetch_at_) {
-    for (Port peer : peers_) send(peer, Fetch{wanted_, wanted_});
-    fetch_at_ = context_.now + kFetchInterval;
-  }
-  return fetch_at_;
+  return fetch(trail_fetcher_, trail_->missing(next_).index);
 }
 
 }  // namespace toruscast

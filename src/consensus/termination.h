@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consensus/late_accept.h"
+#include "fetch/fetcher.h"
 
 namespace toruscast {
 
@@ -32,7 +33,7 @@ class Termination {
   void gossip();
   void endorse(const EntryId& entry, OwnedProofs proofs);
   Time fetch_missing();
-  Time accept_late();
+  Time fetch(Fetcher& fetcher, std::optional<Index> wanted);
   void send(Port peer, const Frame& frame);
 
   Context& context_;
@@ -46,14 +47,13 @@ class Termination {
   Index next_;                      // the stream's, at the last step
   Time moved_at_;                   // when that last changed
 
-  // The digests of committed entries that it lacks, from `wanted_` up. The list grows downwards
-  // from a certificate, by the hash chain, until it meets the stream.
-  std::deque<Digest> trail_;
-  Index wanted_;
-  Time fetch_at_;
+  // The digests of committed entries that it lacks. The trail grows downwards from a certificate
+  // until it meets the stream, and the entries are then fetched again on the way up.
+  std::optional<ChainWalk> trail_;
+  Fetcher trail_fetcher_;
 
   LateAccept late_;
-  Time late_fetch_at_;
+  Fetcher late_fetcher_;
 };
 
 // Whether two acceptors have a common neighbour besides the controller, by its ports to them.

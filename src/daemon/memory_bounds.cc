@@ -112,8 +112,9 @@ std::vector<MemoryBound> memory_bounds(const Settings& settings, const LogLimits
       {"the quorum", quorum_bytes(settings)},
       // After it connects anew, a lying controller may propose rivals of all that is staged.
       {"proposals and staged entries",
-       beside * (2 * kMaxProposedBytes + Termination::kMaxTrailDigests * sizeof(CatchUp::Link) +
-                 (links - 1) * kMaxProposedEntries * sizeof(CatchUp::Link))},
+       beside * (2 * kMaxProposedBytes +
+                 (Termination::kMaxTrailDigests + (links - 1) * kMaxProposedEntries) *
+                     sizeof(ChainWalk::Link))},
       {"publish ids", id_records * sizeof(IdRecord)},
       {"recovering or leading", own * proposer_bytes(links)},
   };
