@@ -5,7 +5,7 @@ namespace toruscast {
 EntryPtr ChainWalk::verify(ByteSpan bytes, Index bottom) const {
   EntryPtr entry = Entry::decode_copy(bytes);
   if (!entry || entry->id() != missing(bottom) || !entry->body_matches()) return nullptr;
-  return entry;
+  return entry->id() != wanted_ || fits(*entry) ? entry : nullptr;
 }
 
 void ChainWalk::add(EntryPtr entry) {
@@ -16,6 +16,7 @@ void ChainWalk::add(EntryPtr entry) {
 
 void ChainWalk::pass(const Entry& entry, size_t max_links) {
   wanted_ = {entry.index() - 1, entry.header().previous};
+  above_ = entry.header();
   links_.push_front({entry.id(), entry.header().incarnation});
   if (links_.size() > max_links) links_.pop_back();
 }
@@ -23,6 +24,7 @@ void ChainWalk::pass(const Entry& entry, size_t max_links) {
 void ChainWalk::drop_below(Index index) {
   for (; !empty() && links_.front().id.index < index; drop_lowest()) {
     wanted_ = links_.front().id;
+    above_.reset();
   }
 }
 

@@ -30,6 +30,11 @@ class ChainWalk {
   }
   // Null unless the bytes are missing(bottom), with its true body. Any bytes are safe.
   EntryPtr verify(ByteSpan bytes, Index bottom = {}) const;
+  // Whether this is wanted(), and the entry above goes on from its seqs, incarnation and publish
+  // ids. Check the body first, since this hashes every id in it.
+  bool fits(const Entry& entry) const {
+    return entry.id() == wanted_ && (!above_ || follows(*above_, &entry));
+  }
 
   // These two go down by one entry, which must be wanted(). The second keeps only its digest, and
   // drops the highest link if there are then too many.
@@ -52,6 +57,7 @@ class ChainWalk {
 
  private:
   EntryId wanted_;
+  std::optional<Header> above_;  // Of the entry that named wanted_, while the walk goes down.
   std::deque<Link> links_;
   size_t bytes_ = 0;
 };
