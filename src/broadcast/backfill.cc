@@ -27,10 +27,12 @@ Backfill::Backfill(Context& context, Source source, const Routes& routes, bool a
       source_(source),
       routes_(routes),
       at_source_(at_source),
-      neighbours_(context.ports.size()) {}
+      neighbours_(context.ports.size()),
+      fetcher_(context.ports.size(), kAskAgain) {}
 
 void Backfill::link_down(Port port) {
   neighbours_[port.value] = {.may_forward_at = neighbours_[port.value].may_forward_at};
+  fetcher_.reset(port);
 }
 
 void Backfill::receive(Port port, const BackfillRequest& request) {
@@ -39,7 +41,6 @@ void Backfill::receive(Port port, const BackfillRequest& request) {
   if (request.lacking_radius > 0) neighbours_[port.value].own_request = request;
 }
 
-// Only one reply to each request is looked at, which bounds the hashing that a liar can cause.
 void Backfill::receive(Port port, const BackfillReply& reply) {
   for (Port child : context_.ports) {
     Neighbour& asker = neighbours_[child.value];
@@ -53,17 +54,13 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
   }
 
   Neighbour& neighbour = neighbours_[port.value];
-  if (!anchor_ || reply.last != neighbour.asked_for || !std::exchange(neighbour.owes_reply, false))
-    return;
+  if (!walk_ || !fetcher_.take_reply(port, reply.last)) return;
   if (reply.entries.empty() && reply.last == wanted()) {
     neighbour.lacks_wanted = true;
     neighbour.own_request = {};  // it may have given the hole up. If not, it will ask again
   }
   // Replies for all sources may come together, and must not overfill the backlog.
-  if (!reply.entries.empty() && context_.store.congested(source_)) {
-    neighbour.asked_for = {};  // so that it is asked again as soon as there is room
-    return;
-  }
+  if (!reply.entries.empty() && context_.store.congested(source_)) return fetcher_.reset(port);
 
   std::vector<EntryPtr> found;
   Reader in(reply.entries);
@@ -71,9 +68,9 @@ void Backfill::receive(Port port, const BackfillReply& reply) {
     ByteSpan bytes;
     in(bytes);
     if (index > wanted()) continue;  // a quicker neighbour has supplied it
-    EntryPtr entry = Entry::decode_copy(bytes);
     // planted: backfill-takes-any-entry
-    if (!entry || !entry->body_matches() || !follows(*anchor_, entry.get())) break;
+    EntryPtr entry = walk_->verify(bytes);
+    if (!entry) break;
     move_anchor(entry);
     found.push_back(std::move(entry));
   }
@@ -97,10 +94,10 @@ Time Backfill::step(Time now) {
   choose_hole();
   restore_own_entries();
   // With all of the hole fetched, it waits for the disk.
-  if (!anchor_ || wanted() < hole_from_) return wake;
+  if (!walk_ || wanted() < hole_from_) return wake;
   if (context_.store.congested(source_) && find_undecided(wanted())) return wake;
   wake = std::min(wake, consider_giving_up(now));
-  if (!anchor_ || context_.store.congested(source_)) return wake;
+  if (!walk_ || context_.store.congested(source_)) return wake;
   for (Port port : context_.ports) wake = std::min(wake, ask(port, now));
   return wake;
 }
@@ -110,13 +107,13 @@ void Backfill::choose_hole() {
   const std::vector<Hole>& holes = context_.store.holes(source_);
   const auto hole = std::ranges::find_if(holes, &Hole::is_open);
   if (hole == holes.end()) {
-    anchor_.reset();
+    walk_.reset();
     return;
   }
   // Once all that was fetched is on disk, the hole ends at the anchor, unless damage has widened
   // it.
   const bool is_settled = context_.store.durable() >= restored_at_;
-  if (!anchor_ || hole->from != hole_from_ || (is_settled && hole->to != anchor_->index)) {
+  if (!walk_ || hole->from != hole_from_ || (is_settled && hole->to != wanted() + 1)) {
     hole_from_ = hole->from;
     move_anchor(context_.store.read(source_, hole->to));  // null until that entry is decided
   }
@@ -124,9 +121,9 @@ void Backfill::choose_hole() {
 
 // This node may have staged the wanted entries before it leapt, and be the last to have them.
 void Backfill::restore_own_entries() {
-  while (anchor_ && wanted() >= hole_from_ && !context_.store.congested(source_)) {
+  while (walk_ && wanted() >= hole_from_ && !context_.store.congested(source_)) {
     const EntryPtr own = find_undecided(wanted());
-    if (!own || !follows(*anchor_, own.get())) return;
+    if (!own || !walk_->fits(*own)) return;
     move_anchor(own);
     context_.store.restore({own});
     restored_at_ = context_.store.written();
@@ -134,7 +131,7 @@ void Backfill::restore_own_entries() {
 }
 
 void Backfill::move_anchor(const EntryPtr& anchor) {
-  anchor_ = anchor ? std::optional(anchor->header()) : std::nullopt;
+  anchor ? walk_.emplace().pass(*anchor, /*max_links=*/0) : walk_.reset();
   out_of_reach_since_.reset();
   for (Neighbour& neighbour : neighbours_) {
     neighbour.lacks_wanted = false;
@@ -147,14 +144,9 @@ Time Backfill::ask(Port port, Time now) {
   // One that shares the hole needs the radius, even if it has passed a refusal on.
   const bool is_done = neighbour.lacks_wanted && neighbour.own_request.last != wanted();
   if (is_done || !context_.can_send(port)) return Time::max();
-  const bool has_new_question = !neighbour.owes_reply && neighbour.asked_for != wanted();
-  if (has_new_question || now >= neighbour.asked_at + kAskAgain) {
+  if (fetcher_.ask(port, wanted(), now))
     context_.links.send(port, BackfillRequest{source_, hole_from_, wanted(), own_lacking_radius()});
-    neighbour.asked_for = wanted();
-    neighbour.asked_at = now;
-    neighbour.owes_reply = true;
-  }
-  return neighbour.asked_at + kAskAgain;
+  return fetcher_.retry_at(port);
 }
 
 // As for a skip, silence is no evidence: it takes more neighbours' word than the fault budget.
@@ -183,9 +175,9 @@ Time Backfill::consider_giving_up(Time now) {
 bool Backfill::give_up() {
   // What has been fetched leaves the hole only once it is on disk.
   const std::vector<Hole>& holes = context_.store.holes(source_);
-  if (std::ranges::find_if(holes, &Hole::is_open)->to != anchor_->index) return false;
+  if (std::ranges::find_if(holes, &Hole::is_open)->to != wanted() + 1) return false;
   context_.store.give_up(source_, hole_from_);
-  anchor_.reset();
+  walk_.reset();
   return true;
 }
 
@@ -215,7 +207,7 @@ uint32_t Backfill::own_lacking_radius() const {
 }
 
 bool Backfill::has_waited_in_vain(const Neighbour& neighbour, Duration patience) const {
-  return anchor_ && neighbour.shares_hole_since &&
+  return walk_ && neighbour.shares_hole_since &&
          context_.now >= *neighbour.shares_hole_since + patience;
 }
 

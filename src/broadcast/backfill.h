@@ -2,6 +2,8 @@
 #pragma once
 
 #include "broadcast/context.h"
+#include "fetch/chain_walk.h"
+#include "fetch/fetcher.h"
 #include "torus/trees.h"
 
 namespace toruscast {
@@ -33,17 +35,14 @@ class Backfill {
     std::optional<Index> forwarded;        // the last entry of its request that went up the tree
     Time may_forward_at;
 
-    Index asked_for;  // the last entry of our latest request
-    Time asked_at;
-    bool owes_reply = false;
     bool lacks_wanted = false;  // it has said that it no longer keeps wanted()
     // When it first asked for an entry of an open hole, since the anchor last moved.
     std::optional<Time> shares_hole_since;
     BackfillRequest own_request;  // the latest that it did not just pass on
   };
 
-  // The entry that is needed next. Call it only while there is an anchor.
-  Index wanted() const { return anchor_->index - 1; }
+  // The entry that is needed next. Call it only while there is a walk.
+  Index wanted() const { return walk_->wanted().index; }
   void choose_hole();
   void restore_own_entries();
   void move_anchor(const EntryPtr& anchor);
@@ -65,8 +64,9 @@ class Backfill {
   const bool at_source_;
   std::vector<Neighbour> neighbours_;  // by port
 
-  // Of the lowest entry known so far above the hole that is being filled, if one is.
-  std::optional<Header> anchor_;
+  // Goes down from the anchor, which is the lowest entry known above the hole that is being filled.
+  std::optional<ChainWalk> walk_;
+  Fetcher fetcher_;
   Index hole_from_;
   Lsn restored_at_;  // when fetched entries were last given to the store
   // Since when so many neighbours have lacked wanted() that the others are no majority.

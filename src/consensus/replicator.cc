@@ -48,15 +48,15 @@ void Replicator::propose(EntryPtr entry) {
   proposal_bytes_ += entry->bytes().size();
   proposals_.push_back({std::move(entry), context_.now});
   if (has_room_for_trimmed()) return;
-  for (; trimmed_.size() > 1 && !has_room_for_trimmed(); trimmed_.pop_front()) {
-    trimmed_bytes_ -= trimmed_.front()->bytes().size();
-  }
-  for (Follower& follower : followers_) follower.asked_for = {};
+  while (trimmed_.links().size() > 1 && !has_room_for_trimmed())
+    trimmed_.drop_below(trimmed_.lowest()->index() + 1);
+  fetcher_.reset();
 }
 
 // Trimmed entries are of use only if an acceptor can stage both them and the proposals after them.
 bool Replicator::has_room_for_trimmed() const {
-  return trimmed_bytes_ + proposal_bytes_ <= kMaxProposedBytes;
+  const size_t not_trimmed = trimmed_.empty() ? 0 : trimmed_.top()->bytes().size();
+  return trimmed_.bytes() - not_trimmed + proposal_bytes_ <= kMaxProposedBytes;
 }
 
 Replicator::Proposal* Replicator::find(Index index) {
@@ -67,6 +67,7 @@ Replicator::Proposal* Replicator::find(Index index) {
 // The acceptor will say everything again, and may have forgotten all that it was told.
 void Replicator::link_down(Port port) {
   followers_[port.value] = {};
+  fetcher_.reset(port);
   for (Proposal& proposal : proposals_) {
     proposal.accepted.proofs[port.value].clear();
     proposal.accepted.unsent.set(port.value);
@@ -124,15 +125,14 @@ void Replicator::receive(Port port, const Disowned& disowned) {
   }
 }
 
-// The hash chain vouches for it. The body is checked first, since follows() hashes every id in it.
 void Replicator::receive(Port port, const Fetched& fetched) {
   if (const EntryPtr shown = unstaged_tail_ ? Entry::decode_copy(fetched.entry) : nullptr)
     followers_[port.value].has_shown_tail |= shown->id() == unstaged_tail_;
   if (trimmed_.empty() || !has_room_for_trimmed()) return;
-  EntryPtr entry = Entry::decode_copy(fetched.entry);
-  if (!entry || !entry->body_matches() || !trimmed_.front()->follows(entry.get())) return;
-  trimmed_bytes_ += fetched.entry.size();
-  trimmed_.push_front(std::move(entry));
+  if (EntryPtr entry = trimmed_.verify(fetched.entry)) {
+    trimmed_.add(std::move(entry));
+    fetcher_.reset();
+  }
 }
 
 Index Replicator::reached_by_majority(auto field) const {
@@ -214,7 +214,7 @@ void Replicator::ask_for_tail() {
     Follower& follower = followers_[port.value];
     if (has_tail(follower) || follower.cursor <= last || !context_.can_send(port)) continue;
     context_.links.send(port, Fetch{last, last});
-    follower.asked_for = {};  // this may take the place of a Fetch for a trimmed entry
+    fetcher_.reset(port);  // this may take the place of a Fetch for a trimmed entry
   }
 }
 
@@ -295,23 +295,20 @@ EntryPtr Replicator::read_for(Port port, Index index) {
 // cut and one lost disk, too few acceptors hold it to go on without this controller. So it fetches
 // the entry back from them, going down one by one from `end`, the next that it still has.
 EntryPtr Replicator::fetch_trimmed(Port asker, Index index, Index end) {
-  if (trimmed_.empty() || trimmed_.back()->index() < index) {
+  if (trimmed_.empty() || trimmed_.top()->index() < index) {
     const EntryPtr first = read_for(asker, end);
     if (!first) return nullptr;
-    trimmed_ = {first};
-    trimmed_bytes_ = 0;
-    for (Follower& follower : followers_) follower.asked_for = {};
+    trimmed_ = ChainWalk(first);
+    fetcher_.reset();
   }
-  if (const Index held = trimmed_.front()->index(); index >= held) return trimmed_[index - held];
+  if (trimmed_.has_reached(index)) return trimmed_.find(index);
 
   // While the log is congested, entries that have left `proposals_` may still be in memory.
   if (!has_room_for_trimmed() || context_.store.congested(stream_.source())) return nullptr;
-  const Index wanted = trimmed_.front()->index() - 1;
+  const Index wanted = trimmed_.wanted().index;
   for (Port port : context_.ports) {
-    if (context_.can_send(port) &&
-        std::exchange(followers_[port.value].asked_for, wanted) != wanted) {
+    if (context_.can_send(port) && fetcher_.ask(port, wanted, context_.now))
       context_.links.send(port, Fetch{wanted, wanted});
-    }
   }
   return nullptr;
 }

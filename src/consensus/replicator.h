@@ -6,6 +6,8 @@
 
 #include "broadcast/stream.h"
 #include "consensus/attestor.h"
+#include "fetch/chain_walk.h"
+#include "fetch/fetcher.h"
 
 namespace toruscast {
 
@@ -82,7 +84,6 @@ class Replicator final : public Flow {
     bool has_restated = false;  // and the others have yet to be sent that
     Index certified;            // the highest entry whose certificate it has been sent
     std::optional<Lock> lock;
-    Index asked_for;  // the last entry that it was sent a Fetch for
     bool has_shown_tail = false;
   };
 
@@ -113,8 +114,8 @@ class Replicator final : public Flow {
   // Entries that the log has trimmed or leapt over and an acceptor lacks, up to one that the log
   // still had. They stay once it has them, or a liar could have the others send them again and
   // again. They give way only to proposals.
-  std::deque<EntryPtr> trimmed_;
-  size_t trimmed_bytes_ = 0;
+  ChainWalk trimmed_;
+  Fetcher fetcher_{kMaxLinks};
   std::vector<Follower> followers_;           // by port
   std::array<Time, kMaxLinks> restate_at_{};  // by port: when it may next have them sent again
   std::vector<RateLimit> queries_;            // by the port that asks, across connections

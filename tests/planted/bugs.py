@@ -231,7 +231,8 @@ BUGS = {
         ("!at_source_) {", "false) {"),
     ],
     "backfill-takes-any-entry": [
-        ("!follows(*anchor_, entry.get())", "entry->index() != wanted()"),
+        ("walk_->verify(bytes);",
+         "Entry::decode_copy(bytes); if (!entry || !entry->body_matches() || entry->index() != wanted()) break;"),
     ],
     "delivery-before-the-sync": [
         ("to.set_newest(entry);", "to.set_newest(entry); to.delivered = to.frontier();"),
