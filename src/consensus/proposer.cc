@@ -259,9 +259,9 @@ std::optional<Seq> Proposer::end_of_epoch() const {
 void Proposer::lead(Recovery::Outcome outcome) {
   replicator_.emplace(context_, stream_, outcome.incarnation);
   stream_.close_window();
-  for (const EntryPtr& entry : outcome.tail) stream_.charge(*entry);
+  for (const auto& link : outcome.tail.links()) stream_.charge(*link.entry);
   // planted: reused-seq
-  for (EntryPtr& entry : outcome.tail) propose(std::move(entry));
+  for (const auto& link : outcome.tail.links()) propose(link.entry);
   resume_stamper();
 
   const EntryPtr last = proposed_.empty() ? stream_.previous() : proposed_.back();

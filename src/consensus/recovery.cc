@@ -41,6 +41,7 @@ Recovery::Recovery(Context& context, const Stream& stream, RestartCheck& check, 
     : context_(context),
       stream_(stream),
       check_(check),
+      fetcher_(context.ports.size(), kFetchAgain),
       nonce_(context.settings.nonce),
       progress_at_(now) {
   const Incarnation last = std::max(context.store.acceptor_state(stream.source()).promised,
@@ -68,13 +69,17 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
   quorum_since_.reset();
   last_recheck_.reset();
   neighbours_.assign(context_.ports.size(), {});
+  fetcher_.reset();
   if (is_out_of_numbers()) return;
   // Not needed for safety. It saves a later start the round trip of a bid that is too low.
   context_.store.set_acceptor_state(stream_.source(), {.promised = incarnation, .nonce = nonce_});
   recorded_ = context_.store.written();
 }
 
-void Recovery::link_down(Port port) { neighbours_[port.value] = {}; }
+void Recovery::link_down(Port port) {
+  neighbours_[port.value] = {};
+  fetcher_.reset(port);
+}
 
 void Recovery::receive(Port port, const Noted& noted) {
   neighbours_[port.value].noted |= noted.bid >= incarnation_;
@@ -85,6 +90,7 @@ void Recovery::receive(Port port, const Promise& promise) {
   Neighbour& neighbour = neighbours_[port.value];
   if (neighbour.forgot && !promise.forgot && promise.nonce == nonce_) {
     neighbour = {.was_bid = true, .noted = neighbour.noted, .asked = true};  // it has caught up
+    fetcher_.reset(port);
   }
   if (!neighbour.asked || neighbour.answered || promise.nonce != nonce_) return;
   neighbour.answered = true;  // even if falsely, or a liar could have signatures checked for ever
@@ -104,7 +110,7 @@ void Recovery::receive(Port port, const Promise& promise) {
           (tip->index() > own.fence() && !own.has_countersigned(*tip, context_.settings.cluster));
       // planted: a-tip-inside-a-gap-is-ignored
       neighbour.tip_rank = rank(tip);
-      neighbour.chain = {std::move(tip)};
+      neighbour.chain = ChainWalk(std::move(tip));
     }
   }
   neighbour.granted = promise.granted;
@@ -125,47 +131,41 @@ void Recovery::receive(Port port, const Rechecked& rechecked) {
 
 // The entry is offered to every chain, since there may be no room for the sender's own.
 void Recovery::receive(Port port, const Fetched& fetched) {
-  if (!neighbours_[port.value].fetched_at) return;
+  if (!fetcher_.has_asked(port)) return;
   const EntryPtr entry = Entry::decode_copy(fetched.entry);
   if (!entry || !entry->body_matches()) return;
-  for (Neighbour& neighbour : neighbours_) extend(neighbour, entry);
-}
-
-EntryPtr Recovery::Neighbour::find(Index index) const {
-  const uint64_t place = chain.empty() ? 0 : index - chain.front()->index();
-  return place < chain.size() ? chain[place] : nullptr;
+  for (Port each : context_.ports) extend(each, entry);
 }
 
 // The tip is signed, and each entry names the one before it, so these need no signature check.
-bool Recovery::extend(Neighbour& neighbour, EntryPtr entry) {
-  auto& chain = neighbour.chain;
-  if (!entry || !neighbour.fetched_at || chain.empty() ||
-      chain.front()->index() <= stream_.next() || !chain.front()->follows(entry.get())) {
+bool Recovery::extend(Port port, EntryPtr entry) {
+  Neighbour& neighbour = neighbours_[port.value];
+  ChainWalk& chain = neighbour.chain;
+  if (!entry || !fetcher_.has_asked(port) || chain.empty() || chain.has_reached(stream_.next()) ||
+      !chain.fits(*entry))
     return false;
-  }
   const auto holder = std::ranges::find_if(neighbours_, [&](const Neighbour& other) {
-    const EntryPtr held = other.find(entry->index());
+    const EntryPtr held = other.chain.find(entry->index());
     return held && held->digest() == entry->digest();
   });
   if (holder != neighbours_.end()) {
-    entry = holder->find(entry->index());
+    entry = holder->chain.find(entry->index());
   } else if (make_room(neighbour, entry->bytes().size())) {
     fetched_bytes_ += entry->bytes().size();
   } else {
     return false;
   }
   neighbour.is_unproven |= !stream_.controller().could_publish(*entry);
-  chain.push_front(std::move(entry));
+  chain.add(std::move(entry));
   return true;
 }
 
 // A neighbour may lack an entry below its own tip, after damage or a skip. The hash identifies the
 // entry, so it may come from any other neighbour's chain. False if none has it.
-bool Recovery::borrow_entry(Neighbour& neighbour) {
-  if (neighbour.chain.empty()) return false;
-  const Index wanted = neighbour.chain.front()->index() - 1;
+bool Recovery::borrow_entry(Port port) {
+  const Index wanted = neighbours_[port.value].chain.wanted().index;
   return std::ranges::any_of(
-      neighbours_, [&](const Neighbour& other) { return extend(neighbour, other.find(wanted)); });
+      neighbours_, [&](const Neighbour& other) { return extend(port, other.chain.find(wanted)); });
 }
 
 // Cutting a chain back is safe: it is then as if those entries had not come yet. But the chains of
@@ -174,8 +174,8 @@ bool Recovery::make_room(Neighbour& neighbour, size_t bytes) {
   if (fetched_bytes_ + bytes > kMaxTailBytes && &neighbour == &neighbours_[turn_] &&
       !is_quorum([&](const Neighbour& n) { return answer_counts(n); })) {
     for (Neighbour& other : neighbours_) {
-      if (&other == &neighbour || other.chain.size() <= 1) continue;
-      other.chain = {other.chain.back()};
+      if (&other == &neighbour || other.chain.links().size() <= 1) continue;
+      other.chain = ChainWalk(other.chain.top());
       other.crowded_out = true;
       fetched_bytes_ = count_fetched_bytes();
     }
@@ -188,10 +188,10 @@ bool Recovery::make_room(Neighbour& neighbour, size_t bytes) {
 size_t Recovery::count_fetched_bytes() const {
   size_t bytes = 0;
   for (auto neighbour = neighbours_.begin(); neighbour != neighbours_.end(); ++neighbour) {
-    for (size_t place = 0; place + 1 < neighbour->chain.size(); ++place) {
-      const EntryPtr& entry = neighbour->chain[place];
+    for (size_t place = 0; place + 1 < neighbour->chain.links().size(); ++place) {
+      const EntryPtr& entry = neighbour->chain.links()[place].entry;
       const auto has_it = [&](const Neighbour& other) {
-        return other.find(entry->index()) == entry;
+        return other.chain.find(entry->index()) == entry;
       };
       if (std::none_of(neighbours_.begin(), neighbour, has_it)) bytes += entry->bytes().size();
     }
@@ -210,7 +210,7 @@ void Recovery::pass_turn(Time now) {
   turn_began_ = now;
   wake_at_ = std::min(wake_at_, now + kTurn);
   // It is then asked again at once.
-  if (std::exchange(neighbours_[turn_].crowded_out, false)) neighbours_[turn_].fetched_at.reset();
+  if (std::exchange(neighbours_[turn_].crowded_out, false)) fetcher_.reset(Port(turn_));
 }
 
 std::optional<Recovery::Outcome> Recovery::step(Time now) {
@@ -219,9 +219,9 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   awaits_sentinels_ = false;
   if (std::exchange(next_seen_, stream_.next()) != stream_.next()) progress_at_ = now;
   if (is_outbid(now)) begin_round(higher_bid(), now);
-  for (Neighbour& neighbour : neighbours_) {
-    while (borrow_entry(neighbour)) continue;
-    prune(neighbour);
+  for (Port port : context_.ports) {
+    while (borrow_entry(port)) continue;
+    prune(neighbours_[port.value]);
   }
   fetched_bytes_ = count_fetched_bytes();
   pass_turn(now);
@@ -238,13 +238,11 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   // planted: promises-of-different-times-add-up
   if (!is_quorum_at_one_moment()) return std::nullopt;
 
-  Outcome outcome{incarnation_, best() ? best()->chain : std::deque<EntryPtr>()};
-  const EntryPtr& tip = outcome.tail.empty() ? stream_.previous() : outcome.tail.back();
+  Outcome outcome{incarnation_, best() ? best()->chain : ChainWalk()};
+  const EntryPtr tip = outcome.tail.empty() ? stream_.previous() : outcome.tail.top();
   if (tip) end_ = find_end(*tip, /*is_decided=*/outcome.tail.empty());
   if (end_ != End::kNotFound) return std::nullopt;
-  ChainWalk tail;
-  for (auto entry = outcome.tail.rbegin(); entry != outcome.tail.rend(); ++entry) tail.add(*entry);
-  awaits_sentinels_ = !check_.may_adopt(tail);
+  awaits_sentinels_ = !check_.may_adopt(outcome.tail);
   if (awaits_sentinels_) return std::nullopt;
   const Incarnation last = rank(tip).first;
   if (last < incarnation_) return outcome;
@@ -318,31 +316,27 @@ void Recovery::ask(Port port, Time now) {
     neighbour.rechecked_at = now;
   }
   if (neighbour.granted && !neighbour.is_unproven && !is_accounted_for(neighbour) &&
-      neighbour.chain.back()->index() - stream_.next() < kMaxTailEntries &&
-      waited(progress_at_, kMajorityFirst, now) &&
-      (!neighbour.fetched_at || waited(*neighbour.fetched_at, kFetchAgain, now))) {
-    context_.links.send(port, Fetch{stream_.next(), neighbour.chain.front()->index() - 1});
-    neighbour.fetched_at = now;
-    wake_at_ = std::min(wake_at_, now + kFetchAgain);
+      neighbour.chain.top()->index() - stream_.next() < kMaxTailEntries &&
+      waited(progress_at_, kMajorityFirst, now)) {
+    const Index wanted = neighbour.chain.wanted().index;
+    if (fetcher_.ask(port, wanted, now)) context_.links.send(port, Fetch{stream_.next(), wanted});
+    wake_at_ = std::min(wake_at_, fetcher_.retry_at(port));
   }
 }
 
 // Drops what has been decided, and a whole chain that turns out to fork from the decided one:
 // whatever a majority staged of such a chain lies before the fork.
 void Recovery::prune(Neighbour& neighbour) const {
-  auto& chain = neighbour.chain;
-  while (!chain.empty() && chain.front()->index() < stream_.next()) chain.pop_front();
-  if (is_anchored() && !chain.empty() && chain.front()->index() == stream_.next() &&
-      !is_complete(neighbour)) {
-    chain.clear();
-  }
+  ChainWalk& chain = neighbour.chain;
+  chain.drop_below(stream_.next());
+  if (is_anchored() && chain.find(stream_.next()) && !is_complete(neighbour)) chain = {};
 }
 
 bool Recovery::is_anchored() const { return stream_.previous() || stream_.next() == Index{1}; }
 
 // After a gap, the best chain shows how many seqs were decided before it.
 Seq Recovery::last_decided_seq() const {
-  if (!is_anchored() && best()) return best()->chain.front()->header().first_seq - 1;
+  if (!is_anchored() && best()) return best()->chain.lowest()->header().first_seq - 1;
   const EntryPtr& last = stream_.previous();
   return last ? last->header().next_seq() - 1 : Seq();
 }
@@ -362,7 +356,7 @@ bool Recovery::lacks_fence() const {
 // only staged that entry may be unable to vote for it without this controller.
 bool Recovery::is_complete(const Neighbour& neighbour) const {
   if (neighbour.chain.empty()) return false;
-  const Entry& first = *neighbour.chain.front();
+  const Entry& first = *neighbour.chain.lowest();
   return is_anchored() ? first.follows(stream_.previous().get()) : first.index() == stream_.next();
 }
 
@@ -372,7 +366,7 @@ const Recovery::Neighbour* Recovery::best() const {
     // planted: a-thiefs-tip-is-adopted
     // planted: longest-chain-wins
     if (is_complete(neighbour) && !neighbour.is_unproven &&
-        (!best || rank(neighbour.chain.back()) > rank(best->chain.back()))) {
+        (!best || rank(neighbour.chain.top()) > rank(best->chain.top()))) {
       best = &neighbour;
     }
   }
@@ -383,14 +377,14 @@ const Recovery::Neighbour* Recovery::best() const {
 // withholds the rest has merely not answered.
 bool Recovery::is_accounted_for(const Neighbour& neighbour) const {
   return neighbour.chain.empty() ||
-         rank(neighbour.chain.back()) <= rank(best() ? best()->chain.back() : stream_.previous());
+         rank(neighbour.chain.top()) <= rank(best() ? best()->chain.top() : stream_.previous());
 }
 
 // After a gap, the log cannot show that a chain has left the decided one. Only its rank can, so the
 // best chain must then also outrank the tips that lie inside the gap or before it.
 bool Recovery::answer_counts(const Neighbour& neighbour) const {
   return neighbour.granted && is_accounted_for(neighbour) &&
-         (is_anchored() || (best() && neighbour.tip_rank <= rank(best()->chain.back())));
+         (is_anchored() || (best() && neighbour.tip_rank <= rank(best()->chain.top())));
 }
 
 // A neighbour that forgot is one of the budget's faults. One that has not answered need not be, but
@@ -529,7 +523,7 @@ std::string Recovery::obstacle() const {
       return fmt::format(
           "this controller was ending the epoch, and waits for seq {} to be delivered. Bring up "
           "the other nodes. If it still waits, see \"If a controller waits\" in renumbering.md",
-          best() ? best()->chain.back()->header().first_seq : Seq());
+          best() ? best()->chain.top()->header().first_seq : Seq());
     }
     if (end_ == End::kRevoked) {
       return "this controller's `receipt` is from before its revocation. If the clean controller "

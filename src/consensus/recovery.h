@@ -1,10 +1,9 @@
 // How a controller finds out, at every start, what it may already have said.
 #pragma once
 
-#include <deque>
-
 #include "broadcast/stream.h"
 #include "consensus/restart_check.h"
+#include "fetch/fetcher.h"
 
 namespace toruscast {
 
@@ -15,7 +14,7 @@ class Recovery {
  public:
   struct Outcome {
     Incarnation incarnation;
-    std::deque<EntryPtr> tail;  // undecided, from the stream's next() on
+    ChainWalk tail;  // undecided, from the stream's next() on
   };
 
   Recovery(Context& context, const Stream& stream, RestartCheck& check, Time now);
@@ -66,11 +65,8 @@ class Recovery {
     std::optional<Time> rechecked_at;  // when it was sent a Recheck that it has yet to answer
     Incarnation promised;
     std::pair<Incarnation, Index> tip_rank;  // it is kept when the chain is pruned
-    std::deque<EntryPtr> chain;      // ends at its tip, and grows backwards as it is fetched
-    std::optional<Time> fetched_at;  // when it was last asked for the rest
-    bool crowded_out = false;        // the other chains have left no room for its own
-
-    EntryPtr find(Index index) const;
+    ChainWalk chain;                         // from its tip
+    bool crowded_out = false;                // the other chains have left no room for its own
   };
 
   uint64_t bid_step() const;
@@ -80,8 +76,8 @@ class Recovery {
   Incarnation higher_bid() const;
   bool bid_is_known() const;
   void ask(Port port, Time now);
-  bool extend(Neighbour& neighbour, EntryPtr entry);
-  bool borrow_entry(Neighbour& neighbour);
+  bool extend(Port port, EntryPtr entry);
+  bool borrow_entry(Port port);
   bool make_room(Neighbour& neighbour, size_t bytes);
   size_t count_fetched_bytes() const;
   void pass_turn(Time now);
@@ -109,6 +105,7 @@ class Recovery {
   const Stream& stream_;
   RestartCheck& check_;
   std::vector<Neighbour> neighbours_;  // by port
+  Fetcher fetcher_;
 
   // All chains together may hold kMaxTailBytes besides their tips, and an entry that several have
   // counts once. That is enough for any one of them. So if they differ too much they take turns,

@@ -295,8 +295,8 @@ BUGS = {
         ("is_complete(neighbour) && !neighbour.is_unproven", "is_complete(neighbour)"),
     ],
     "longest-chain-wins": [
-        ("rank(neighbour.chain.back()) > rank(best->chain.back())",
-         "neighbour.chain.size() > best->chain.size()"),
+        ("rank(neighbour.chain.top()) > rank(best->chain.top())",
+         "neighbour.chain.links().size() > best->chain.links().size()"),
     ],
     "old-incarnation-vouched-for": [
         ("vouched = entry->header().incarnation == leader_->lead.incarnation &&", "vouched ="),
