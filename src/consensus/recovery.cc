@@ -70,6 +70,7 @@ void Recovery::begin_round(Incarnation incarnation, Time now) {
   last_recheck_.reset();
   neighbours_.assign(context_.ports.size(), {});
   fetcher_.reset();
+  phase_ = is_out_of_numbers() ? Phase::kOutOfNumbers : Phase::kBidding;
   if (is_out_of_numbers()) return;
   // Not needed for safety. It saves a later start the round trip of a bid that is too low.
   context_.store.set_acceptor_state(stream_.source(), {.promised = incarnation, .nonce = nonce_});
@@ -215,8 +216,6 @@ void Recovery::pass_turn(Time now) {
 
 std::optional<Recovery::Outcome> Recovery::step(Time now) {
   wake_at_ = Time::max();
-  end_ = End::kNotFound;
-  awaits_sentinels_ = false;
   if (std::exchange(next_seen_, stream_.next()) != stream_.next()) progress_at_ = now;
   if (is_outbid(now)) begin_round(higher_bid(), now);
   for (Port port : context_.ports) {
@@ -227,42 +226,52 @@ std::optional<Recovery::Outcome> Recovery::step(Time now) {
   pass_turn(now);
   for (Port port : context_.ports) ask(port, now);
 
-  const auto counts = [&](const Neighbour& n) { return answer_counts(n); };
-  if (stream_.is_past_fence() || lacks_earlier_epoch() || lacks_fence() || !is_quorum(counts))
-    return std::nullopt;
-  if (!quorum_since_) quorum_since_ = now;
-  if (!std::ranges::all_of(neighbours_, counts) &&
-      !(waited(*quorum_since_, kWaitForAll, now) && are_marks_durable(now))) {
-    return std::nullopt;
-  }
-  // planted: promises-of-different-times-add-up
-  if (!is_quorum_at_one_moment()) return std::nullopt;
-
+  phase_ = advance(now);
+  if (phase_ != Phase::kAskingSentinels) return std::nullopt;
   Outcome outcome{incarnation_, best() ? best()->chain : ChainWalk()};
-  const EntryPtr tip = outcome.tail.empty() ? stream_.previous() : outcome.tail.top();
-  if (tip) end_ = find_end(*tip, /*is_decided=*/outcome.tail.empty());
-  if (end_ != End::kNotFound) return std::nullopt;
-  awaits_sentinels_ = !check_.may_adopt(outcome.tail);
-  if (awaits_sentinels_) return std::nullopt;
-  const Incarnation last = rank(tip).first;
+  phase_ = judge(outcome.tail);
+  if (phase_ != Phase::kDone) return std::nullopt;
+  const Incarnation last = rank(best() ? outcome.tail.top() : stream_.previous()).first;
   if (last < incarnation_) return outcome;
   begin_round(last + 1, now);
   return std::nullopt;
 }
 
+// Goes through the phases that depend on the neighbours.
+Recovery::Phase Recovery::advance(Time now) {
+  if (is_out_of_numbers()) return Phase::kOutOfNumbers;
+  if (!is_quorum([](const Neighbour& n) { return n.granted; }))
+    return bid_is_known() ? Phase::kPreparing : Phase::kBidding;
+  if (lacks_earlier_epoch()) return Phase::kFetchingEarlierEpoch;
+  if (lacks_fence()) return Phase::kFetchingFence;
+  const auto counts = [&](const Neighbour& n) { return answer_counts(n); };
+  if (stream_.is_past_fence() || !is_quorum(counts)) return Phase::kFetchingTails;
+  if (!quorum_since_) quorum_since_ = now;
+  if (!std::ranges::all_of(neighbours_, counts) &&
+      !(waited(*quorum_since_, kWaitForAll, now) && are_marks_durable(now))) {
+    return Phase::kConfirming;
+  }
+  // planted: promises-of-different-times-add-up
+  if (!is_quorum_at_one_moment()) return Phase::kConfirming;
+  return Phase::kAskingSentinels;
+}
+
 // Once an epoch's end is decided, the next epoch may go on from it, among other neighbours. But a
 // revoked controller's word does not bind its successor, which may thus have gone on in either.
-Recovery::End Recovery::find_end(const Entry& tip, bool is_decided) const {
-  const Controller& own = stream_.controller();
-  if (own.has_ended(context_.settings.epoch, &tip))
-    return is_decided ? End::kDecided : End::kUndecided;
-  const bool is_revoked = ended_epoch(tip) && tip.header().first_seq == own.earlier_epoch_end &&
-                          generation_of(tip.header().incarnation) < own.generation();
-  return is_revoked && !trusts_revoked_end_ ? End::kRevoked : End::kNotFound;
+Recovery::Phase Recovery::judge(const ChainWalk& tail) {
+  if (const EntryPtr tip = tail.empty() ? stream_.previous() : tail.top()) {
+    const Controller& own = stream_.controller();
+    if (own.has_ended(context_.settings.epoch, tip.get()))
+      return tail.empty() ? Phase::kEpochEnded : Phase::kEpochEnding;
+    const bool is_revoked = ended_epoch(*tip) && tip->header().first_seq == own.earlier_epoch_end &&
+                            generation_of(tip->header().incarnation) < own.generation();
+    if (is_revoked && !trusts_revoked_end_) return Phase::kRevokedReceipt;
+  }
+  return check_.may_adopt(tail) ? Phase::kDone : Phase::kAskingSentinels;
 }
 
 std::optional<Seq> Recovery::end_of_epoch() const {
-  return end_ == End::kDecided ? std::optional(last_decided_seq()) : std::nullopt;
+  return phase_ == Phase::kEpochEnded ? std::optional(last_decided_seq()) : std::nullopt;
 }
 
 // In the first rounds any refusal is worth another try, to have all neighbours on board.
@@ -448,8 +457,8 @@ bool Recovery::could_be_forced() const {
 }
 
 bool Recovery::force() {
-  if (end_ == End::kRevoked) return trusts_revoked_end_ = true;
-  if (awaits_sentinels_) return check_.force();
+  if (phase_ == Phase::kRevokedReceipt) return trusts_revoked_end_ = true;
+  if (phase_ == Phase::kAskingSentinels) return check_.force();
   if (!could_be_forced()) return false;
   return forced_ = true;
 }
@@ -495,10 +504,39 @@ std::string Recovery::obstacle_to_adopting() const {
 }
 
 std::string Recovery::obstacle() const {
-  if (is_out_of_numbers()) {
-    return "this controller has been given an incarnation past the last of its key's generation. "
-           "Give it the newest config; if it has that, it has been compromised: revoke it";
+  switch (phase_) {
+    case Phase::kBidding:
+    case Phase::kPreparing:
+      return obstacle_to_promises();
+    case Phase::kOutOfNumbers:
+      return "this controller has been given an incarnation past the last of its key's generation. "
+             "Give it the newest config; if it has that, it has been compromised: revoke it";
+    case Phase::kFetchingEarlierEpoch:
+      return fmt::format(
+          "this controller waits to get its stream back as far as seq {}, which its `receipt` or "
+          "`resume_after` names",
+          stream_.controller().resume_after);
+    case Phase::kEpochEnding:
+      return fmt::format(
+          "this controller was ending the epoch, and waits for seq {} to be delivered. Bring up "
+          "the other nodes. If it still waits, see \"If a controller waits\" in renumbering.md",
+          best() ? best()->chain.top()->header().first_seq : Seq());
+    case Phase::kRevokedReceipt:
+      return "this controller's `receipt` is from before its revocation. If the clean controller "
+             "has never been started in the earlier epoch, run `toruscast force-recovery`";
+    case Phase::kFetchingFence:
+      return fmt::format(
+          "this controller waits to get its stream back as far as entry {}, where its old key was "
+          "revoked",
+          stream_.controller().fence());
+    case Phase::kAskingSentinels:
+      return check_.obstacle();
+    default:
+      return obstacle_to_adopting();
   }
+}
+
+std::string Recovery::obstacle_to_promises() const {
   size_t promised = 0;
   size_t forgot = 0;
   bool is_any_restarted = false;
@@ -511,32 +549,6 @@ std::string Recovery::obstacle() const {
     forgot += neighbour.standing && has_forgotten(*neighbour.standing);
     is_any_restarted |=
         neighbour.standing == kRestarted && (!neighbour.granted || neighbour.forgot);
-  }
-  if (is_quorum([](const Neighbour& n) { return n.granted; })) {
-    if (lacks_earlier_epoch()) {
-      return fmt::format(
-          "this controller waits to get its stream back as far as seq {}, which its `receipt` or "
-          "`resume_after` names",
-          stream_.controller().resume_after);
-    }
-    if (end_ == End::kUndecided) {
-      return fmt::format(
-          "this controller was ending the epoch, and waits for seq {} to be delivered. Bring up "
-          "the other nodes. If it still waits, see \"If a controller waits\" in renumbering.md",
-          best() ? best()->chain.top()->header().first_seq : Seq());
-    }
-    if (end_ == End::kRevoked) {
-      return "this controller's `receipt` is from before its revocation. If the clean controller "
-             "has never been started in the earlier epoch, run `toruscast force-recovery`";
-    }
-    if (lacks_fence()) {
-      return fmt::format(
-          "this controller waits to get its stream back as far as entry {}, where its old key was "
-          "revoked",
-          stream_.controller().fence());
-    }
-    if (awaits_sentinels_) return check_.obstacle();
-    return obstacle_to_adopting();
   }
   const size_t budget = context_.settings.fault_budget;
   return fmt::format(

@@ -12,6 +12,24 @@ namespace toruscast {
 // incarnation, then longest. Meanwhile the decided part of its stream comes back to it by majority.
 class Recovery {
  public:
+  // What it waits for, in order. Each step works this out anew, so a link that goes down or a
+  // refusal that begins a new round takes it back to an earlier phase.
+  enum class Phase {
+    kBidding,               // for a majority to note its bid
+    kPreparing,             // for a quorum to promise
+    kFetchingEarlierEpoch,  // for its stream as far as the last renumbering
+    kFetchingFence,         // for its stream as far as the last revocation
+    kFetchingTails,         // for a chain as good as those of a quorum
+    kConfirming,            // a little for the others, and to hear that the promises still stand
+    kAskingSentinels,       // for them to show that the chain has all that is settled
+    kDone,
+    // It cannot go on from these by itself.
+    kOutOfNumbers,   // Its key's generation has no incarnation left.
+    kEpochEnding,    // The best chain ends this epoch, but that entry is only staged.
+    kEpochEnded,     // That entry is decided.
+    kRevokedReceipt  // The best chain ends the epoch before, with a key that is now revoked.
+  };
+
   struct Outcome {
     Incarnation incarnation;
     ChainWalk tail;  // undecided, from the stream's next() on
@@ -31,6 +49,7 @@ class Recovery {
   // sentinels, or from a receipt that is older than a revocation. False unless it waits for one of
   // these.
   bool force();
+  Phase phase() const { return phase_; }
   Time wake_at() const { return wake_at_; }
   std::string obstacle() const;
   // The seq of the message that has ended this epoch, if it has found that to be decided and to be
@@ -38,14 +57,6 @@ class Recovery {
   std::optional<Seq> end_of_epoch() const;
 
  private:
-  // Whether the best chain ends with the end of an epoch.
-  enum class End {
-    kNotFound,
-    kUndecided,  // it is the end of this epoch, and is only staged
-    kDecided,    // it is the end of this epoch, for good
-    kRevoked,    // it is the end of the epoch before, and its key has been revoked since
-  };
-
   struct Neighbour {
     bool was_bid = false;
     bool noted = false;
@@ -85,13 +96,15 @@ class Recovery {
   bool is_anchored() const;
   Seq last_decided_seq() const;
   bool lacks_earlier_epoch() const;
-  End find_end(const Entry& tip, bool is_decided) const;
+  Phase advance(Time now);
+  Phase judge(const ChainWalk& tail);
   bool lacks_fence() const;
   bool is_withholding(const Neighbour& neighbour) const;
   bool has_fallen_silent(const Neighbour& neighbour) const;
   bool is_overdue(const Neighbour& neighbour) const;
   bool could_be_forced() const;
   std::string obstacle_to_adopting() const;
+  std::string obstacle_to_promises() const;
   bool is_complete(const Neighbour& neighbour) const;
   const Neighbour* best() const;
   bool is_accounted_for(const Neighbour& neighbour) const;
@@ -121,8 +134,7 @@ class Recovery {
   unsigned rounds_ = 0;
   uint64_t promises_ = 0;  // how many have come, in all rounds, plus one for each last Recheck
   bool forced_ = false;
-  bool awaits_sentinels_ = false;  // as the last step found it
-  End end_ = End::kNotFound;       // as the last step found it
+  Phase phase_ = Phase::kBidding;
   bool trusts_revoked_end_ = false;
   Time round_began_;
   std::optional<Time> quorum_since_;
