@@ -10,6 +10,11 @@ LogCheck::LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& p
       held_(ledger.messages().size()) {}
 
 void LogCheck::read(Source source, Seq seq, const MessageView& message) {
+  // What lies before a reported gap counts as trimmed.
+  if (const auto gap = leeway_.skipped.find(source);
+      gap != leeway_.skipped.end() && seq <= gap->second + 1) {
+    firsts_.erase(source);
+  }
   const bool first = firsts_.try_emplace(source, seq).second;
   const Seq previous = heads_[source];
   const bool may_skip = leeway_.damaged || (first && leeway_.trimmed);

@@ -17,6 +17,7 @@ class LogCheck {
     bool damaged = false;  // a fault has spoiled its disk, and it never got the chance to repair it
     // For an equivocator: the data of all that it signs besides the planned messages.
     std::map<Source, std::set<std::string, std::less<>>> rivals;
+    Heads skipped;  // it may lack anything up to these, since it has reported a gap there
   };
 
   LogCheck(NodeId node, Leeway leeway, Ledger& ledger, const Payloads& payloads);

@@ -13,6 +13,7 @@ struct Options {
   std::string keys;
   std::string dir;
   std::string summary;
+  std::string checkpoint;
   bool excuse_silence = false;
   bool floor = false;
 };
@@ -26,7 +27,8 @@ Result<> host(const Options& options) {
   const Result<ClusterKeys> keys =
       load_keys(options.keys, {scenario->shape, scenario->controllers});
   TRY(keys);
-  const Membership membership{*roster, *keys, options.excuse_silence, options.floor};
+  const Membership membership{*roster, *keys, options.excuse_silence, options.floor,
+                              options.checkpoint};
   const Result<Summary> summary =
       run_host(*scenario, membership, Folder(options.dir), options.scenario.for_run());
   TRY(summary);
@@ -47,6 +49,8 @@ Action define_host(CLI::App& command) {
   command.add_option("--keys", options->keys, "The file from `keys`")->required();
   command.add_option("--dir", options->dir, "For this machine's nodes")->required();
   command.add_option("--summary", options->summary, "The file to write, for `merge`")->required();
+  command.add_option("--checkpoint", options->checkpoint,
+                     "A file of this machine, with which the run outlasts the loss of all");
   command.add_flag("--excuse-silence", options->excuse_silence,
                    "Count this machine as partitioned while it cannot hear the first");
   command

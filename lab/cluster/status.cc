@@ -13,6 +13,7 @@ Result<NodeStatus> ask_status(const Path& socket, std::chrono::milliseconds time
                       json.at("payload_bytes_delivered")};
     status.log_bytes_committed = json.at("log").value("committed_bytes", uint64_t{0});
     status.log_findings = json.at("log").at("findings").size();
+    status.held_back_ms = json.value("/back_pressure/held_back_ms"_json_pointer, uint64_t{0});
     for (const auto& source : json.at("sources")) {
       status.delivered[Source(source.at("source").get<uint32_t>())] =
           Seq(source.at("delivered").get<uint64_t>());

@@ -8,6 +8,8 @@ namespace toruscast::lab {
 namespace {
 
 constexpr RunTime kBeat = 50ms;
+// What a power cut loses is the newest, so the checkpoint must be newer than any beat.
+constexpr Duration kCheckpointEvery = 4ms;
 constexpr Duration kSilence = 2s;
 // Time for every host to hear of the start, set its clock and subscribe to its nodes.
 constexpr Duration kCountdown = 2s;
@@ -26,16 +28,42 @@ Beacon::Beacon(const Scenario& scenario, const Roster& roster, uint64_t run_id, 
       bulletin_(scenario, roster, books),
       peers_(roster.hosts()) {}
 
-Result<> Beacon::open() {
+Result<> Beacon::open(const Path& checkpoint) {
   socket_ = Fd(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in own = roster_.own_lab_address();
   if (::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&own), sizeof own) != 0) {
     return fail("cannot take UDP port {}: {}", ntohs(own.sin_port), std::strerror(errno));
   }
+  if (!checkpoint.empty()) {
+    TRY(checkpoint_.emplace(checkpoint, run_id_).open());
+    if (const auto saved = checkpoint_->read(bulletin_.notices().size())) resume(*saved);
+    checkpoint_thread_ = std::jthread([this](std::stop_token stop) { keep_checkpoint(stop); });
+  }
   thread_ = std::jthread([this](std::stop_token stop) { listen(stop); });
   if (roster_.hosts() == 1) return {};
   return await([&] { return introduced_ && (started_ || !away_since_); }, kPatience,
                keeps_time() ? "no other host has called" : "the first host does not answer");
+}
+
+// The other hosts learn the time from the first, as they do when they alone have been lost.
+void Beacon::resume(const Checkpoint::Contents& saved) {
+  bulletin_.read(saved.notices);
+  if (!keeps_time()) return;
+  start_clock(steady_now() + (saved.zero - std::chrono::system_clock::now()));
+  introduced_ = true;
+  away_since_ = saved.written;
+  for (Peer& peer : peers_) peer.heard = saved.written;
+}
+
+void Beacon::keep_checkpoint(std::stop_token stop) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kCheckpointEvery)) {
+    std::unique_lock lock(mutex_);
+    if (!started_ || peers_[roster_.own_place()].reached < Milestone::kReady) continue;
+    bulletin_.post();
+    const std::vector<Notice> notices(bulletin_.notices().begin(), bulletin_.notices().end());
+    lock.unlock();  // A slow write must not spoil the timing of the beats.
+    checkpoint_->write(clock_, notices);
+  }
 }
 
 Result<> Beacon::await_start() {

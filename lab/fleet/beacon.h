@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "lab/fleet/bulletin.h"
+#include "lab/fleet/checkpoint.h"
 #include "lab/fleet/clock_follower.h"
 
 namespace toruscast::lab {
@@ -16,8 +16,9 @@ class Beacon {
   // Datagrams with another `run_id` are ignored.
   Beacon(const Scenario&, const Roster&, uint64_t run_id, Books&);
 
-  // Returns once it knows whether the run is under way.
-  Result<> open();
+  // Returns once it knows whether the run is under way. With a checkpoint it knows that even if
+  // all machines have been lost. The path may be empty.
+  Result<> open(const Path& checkpoint);
   // If it was: when the others last heard from this machine.
   std::optional<RunTime> away_since() const;
 
@@ -48,6 +49,8 @@ class Beacon {
 
   bool keeps_time() const { return roster_.own_place() == 0; }
   Milestone slowest() const;
+  void resume(const Checkpoint::Contents& saved);
+  void keep_checkpoint(std::stop_token stop);
   void listen(std::stop_token stop);
   void beat();
   void receive();
@@ -72,6 +75,8 @@ class Beacon {
   std::optional<RunTime> away_since_;
   std::function<void(RunTime)> silence_began_;
   std::function<void()> silence_ended_;
+  std::optional<Checkpoint> checkpoint_;
+  std::jthread checkpoint_thread_;
   std::jthread thread_;
 };
 

@@ -25,7 +25,7 @@ class FleetMachine final : public Venue {
   Result<> join() {
     TRY(roster_.check_ports());
     disown([&](const Planned& message) { return !roster_.has_here(NodeId(message.source.value)); });
-    TRY(beacon_.open());
+    TRY(beacon_.open(membership_.checkpoint));
     if (!is_rejoining()) return folder_.clear();
     // Its publishers went with it. What they sent is in doubt, and what came due since is unsent.
     disown([&](const Planned& message) { return message.due < books_.clock.now(); });

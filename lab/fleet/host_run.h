@@ -14,6 +14,7 @@ struct Membership {
   // it cannot hear the first host.
   bool excuse_silence = false;
   bool floor = false;  // play the floor, and start no daemons
+  Path checkpoint;     // empty if the run need not outlast the loss of all machines
 };
 
 // If the run is under way, this machine rejoins it with whatever the folder still holds.

@@ -6,6 +6,9 @@
 namespace toruscast::lab {
 namespace {
 
+// Of many shared machines, one or two are usually starved of cores.
+constexpr size_t kSlowestPercent = 2;
+
 template <class T>
 void raise(T& most, T other) {
   most = std::max(most, other);
@@ -18,6 +21,7 @@ Merger::Merger(const Scenario& scenario, RunTime from)
       from_(from),
       ledger_(scenario.messages),
       waits_(scenario.messages, {}, kNever),
+      outside_slowest_(scenario.messages.size(), kNoWait),
       report_{.nodes = scenario.shape.nodes()} {
   for (size_t i = 0; i < scenario.messages.size(); ++i) ledger_.disown(i);
 }
@@ -41,7 +45,22 @@ Result<> Merger::add(const Summary& summary) {
   for (const auto& [node, waits] : summary.waits.sample.by_node)
     report_.host_of[node] = summary.place;
   report_.hosts[summary.place].figures.merge(figures_of_nodes(summary));
+  rank_host(summary);
   return {};
+}
+
+// The same hosts are left out for the whole run: those with the highest p99.
+void Merger::rank_host(const Summary& summary) {
+  const auto& figures = report_.hosts[summary.place].figures;
+  const auto p99 = figures.find("wait_p99_ms");
+  slowest_hosts_.push_back(
+      {p99 == figures.end() ? 0 : p99->second, uint32_t(summary.place), summary.waits.slowest});
+  std::ranges::sort(slowest_hosts_, std::greater(),
+                    [](const HostWaits& host) { return std::pair(host.p99_ms, host.place); });
+  if (slowest_hosts_.size() <= report_.hosts.size() * kSlowestPercent / 100) return;
+  for (size_t i = 0; i < outside_slowest_.size(); ++i)
+    raise(outside_slowest_[i], slowest_hosts_.back().slowest[i]);
+  slowest_hosts_.pop_back();
 }
 
 std::map<std::string, double> Merger::figures_of_nodes(const Summary& summary) const {
@@ -67,6 +86,7 @@ std::map<std::string, double> Merger::figures_of_nodes(const Summary& summary) c
 
 void Merger::add_report(const Report& part, size_t place) {
   report_.problems.insert(report_.problems.end(), part.problems.begin(), part.problems.end());
+  report_.unready.insert(report_.unready.end(), part.unready.begin(), part.unready.end());
   report_.cpu_cores.insert(part.cpu_cores.begin(), part.cpu_cores.end());
   ledger_.add_charges(part.wrong);
   report_.logs_checked += part.logs_checked;
@@ -108,6 +128,11 @@ Report Merger::finish() {
   report_.missing = count_missing(health);
   report_.distinct_logs = report_.endings.size();
   judge(scenario_, ledger_, health, waits_, report_);
+  for (const HostWaits& host : slowest_hosts_) report_.slowest_hosts.push_back(host.place);
+  for (const Waits::Wait& wait : report_.waits) {
+    if (const RunTime outside = outside_slowest_[wait.message]; outside != kNoWait)
+      report_.waits_outside_slowest.push_back({wait.message, outside});
+  }
   return std::move(report_);
 }
 

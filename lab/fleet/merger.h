@@ -18,6 +18,13 @@ class Merger {
   Report finish();
 
  private:
+  struct HostWaits {
+    double p99_ms = 0;
+    uint32_t place = 0;
+    std::vector<RunTime> slowest;  // by message
+  };
+
+  void rank_host(const Summary& summary);
   void add_report(const Report& part, size_t place);
   std::map<std::string, double> figures_of_nodes(const Summary& summary) const;
   uint64_t count_missing(const Health& health) const;
@@ -28,6 +35,8 @@ class Merger {
   std::set<size_t> places_;
   Ledger ledger_;
   Waits waits_;
+  std::vector<HostWaits> slowest_hosts_;  // so far, the slowest first
+  std::vector<RunTime> outside_slowest_;  // by message, the longest wait on any other host
   Report report_;
 };
 

@@ -6,6 +6,9 @@
 #include "wire/hash.h"
 
 namespace toruscast::lab {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unreadiness, node, first_s, last_s, answers, reason)
+
 namespace {
 
 using Json = nlohmann::json;
@@ -127,6 +130,7 @@ Json pack_report(const Report& report) {
                {"endings", Json::array()},
                {"outages", Json::array()}};
   each_plain_field(report, [&](const char* name, const auto& field) { json[name] = field; });
+  if (!report.unready.empty()) json["unready"] = report.unready;
   for (const auto& [node, cores] : report.cpu_cores)
     json["cpu_cores"].push_back({node.value, cores});
   for (const auto& [heads, logs] : report.endings) {
@@ -149,6 +153,7 @@ Report unpack_report(const Json& json) {
                 .drain = time(json.at("drain_us")),
                 .hosts = {HostUse()}};
   each_plain_field(report, [&](const char* name, auto& field) { json.at(name).get_to(field); });
+  if (json.contains("unready")) json["unready"].get_to(report.unready);
   for (const Json& cores : json.at("cpu_cores")) {
     report.cpu_cores[NodeId(cores.at(0).get<uint32_t>())] = cores.at(1);
   }

@@ -10,12 +10,16 @@ namespace {
 
 constexpr RunTime kRound = 20ms;
 constexpr size_t kPostsPerThread = 1024;
+// With the data, each node sends 30 MB/s at the peak, and its socket may hold only 200 KB.
+constexpr RunTime kRoundWithData = 3ms;
+constexpr size_t kPostsPerThreadWithData = 8;
 
 }  // namespace
 
 Watcher::Watcher(const Scenario& scenario, const Cluster& cluster, Ledger& ledger,
-                 const RunClock& clock)
+                 const Payloads& payloads, const RunClock& clock)
     : scenario_(scenario), cluster_(cluster), ledger_(ledger), clock_(clock) {
+  if (scenario.compares_deliveries) check_.emplace(ledger, payloads);
   for (NodeId node : cluster.nodes()) {
     posts_.try_emplace(node, node, scenario.strikes(node, &Fault::damages_disk),
                        scenario.messages.size());
@@ -41,7 +45,8 @@ Result<> Watcher::start(bool is_rejoining) {
   for (auto& [node, post] : posts_) {
     // Subscribing to a node that is starting can take long, and must not hold up the others.
     scenario_.strikes(node, &Fault::kills) ? launch({&post}) : steady.push_back(&post);
-    if (steady.size() == kPostsPerThread) launch(std::exchange(steady, {}));
+    if (steady.size() == (check_ ? kPostsPerThreadWithData : kPostsPerThread))
+      launch(std::exchange(steady, {}));
   }
   launch(steady);
   return {};
@@ -52,10 +57,14 @@ void Watcher::stop() {
   threads_.clear();
 }
 
+void Watcher::finish_comparing() {
+  if (check_) check_->finish();
+}
+
 void Watcher::patrol(const std::vector<Post*>& posts, std::stop_token stop) {
   std::vector<pollfd> sockets(posts.size());
   for (bool last_round = false; !last_round;) {
-    last_round = !clock_.sleep_until(clock_.now() + kRound, stop);
+    last_round = !clock_.sleep_until(clock_.now() + (check_ ? kRoundWithData : kRound), stop);
     for (size_t i = 0; i < posts.size(); ++i) {
       Post& post = *posts[i];
       // What came along with the answer to a subscription is in no socket any more.
@@ -70,7 +79,7 @@ void Watcher::patrol(const std::vector<Post*>& posts, std::stop_token stop) {
 }
 
 Result<> Watcher::subscribe(Post& post) {
-  client::Subscription subscription{.from_start = true, .with_data = false};
+  client::Subscription subscription{.from_start = true, .with_data = check_.has_value()};
   for (const auto& [source, seq] : heads(post.node)) subscription.after[source.value] = seq.value;
   try {
     post.subscriber =
@@ -98,11 +107,14 @@ void Watcher::note(Post& post, const client::Delivery& delivery) {
   if (std::exchange(post.heads[source], seq) + gap + 1 != seq) {
     ledger_.accuse(Wrong::kOutOfOrder, post.node, source, seq);
   }
+  post.gaps.messages += gap;
+  if (gap > 0) post.gaps.ends[source] = seq - 1;
   if (ledger_.is_unplanned(delivery.message.id, source)) {
     // Only the logs can show whether the nodes agree on it.
   } else if (const auto message = ledger_.identify(delivery.message.id, source, seq)) {
     const uint64_t stamp = delivery.durable_unix_ns;
     post.arrivals.note(*message, stamp != 0 ? clock_.from_unix_ns(stamp) : clock_.now());
+    if (check_) check_->note(post.node, *message, delivery.message);
   } else {
     ledger_.accuse(message.error(), post.node, source, seq);
   }

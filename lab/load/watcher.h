@@ -6,7 +6,7 @@
 
 #include "lab/cluster/cluster.h"
 #include "lab/load/arrivals.h"
-#include "lab/load/ledger.h"
+#include "lab/load/delivery_check.h"
 #include "lab/scenario/scenario.h"
 #include "toruscast/client.h"
 
@@ -16,7 +16,7 @@ namespace toruscast::lab {
 // the nodes.
 class Watcher {
  public:
-  Watcher(const Scenario&, const Cluster&, Ledger&, const RunClock&);
+  Watcher(const Scenario&, const Cluster&, Ledger&, const Payloads&, const RunClock&);
 
   // Subscribes everywhere, and collects until stop(). On a machine that is rejoining the run it
   // begins where the logs end, since to read them out again would slow the nodes' catching up.
@@ -29,7 +29,17 @@ class Watcher {
   const Heads& first_heads(NodeId node) const { return posts_.at(node).first_heads; }
   bool has_reached(NodeId node, const Heads& target) const;
   uint64_t deliveries() const { return deliveries_; }
-  const Arrivals& arrivals(NodeId node) const { return posts_.at(node).arrivals; }  // after stop()
+
+  // These are for after stop().
+  const Arrivals& arrivals(NodeId node) const { return posts_.at(node).arrivals; }
+  struct Gaps {
+    uint64_t messages = 0;
+    Heads ends;  // the last seq of each source's last gap
+  };
+  // What the node has told its subscriber that it cannot show.
+  const Gaps& gaps(NodeId node) const { return posts_.at(node).gaps; }
+  void finish_comparing();
+  uint64_t deliveries_compared() const { return check_ ? check_->compared() : 0; }
 
  private:
   struct Post {
@@ -42,6 +52,7 @@ class Watcher {
     mutable std::mutex mutex;
     Heads heads;
     Heads first_heads;
+    Gaps gaps;
   };
 
   void patrol(const std::vector<Post*>& posts, std::stop_token stop);
@@ -53,6 +64,7 @@ class Watcher {
   const Cluster& cluster_;
   Ledger& ledger_;
   const RunClock& clock_;
+  std::optional<DeliveryCheck> check_;
   std::map<NodeId, Post> posts_;
   std::atomic<uint64_t> deliveries_ = 0;
   std::vector<std::jthread> threads_;

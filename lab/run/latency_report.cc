@@ -289,6 +289,12 @@ Json latency_json(const Report& report, const Scenario& scenario, RunTime from) 
                {"by_second", by_second(all, scenario)},
                {"by_source", by_source(all, report, scenario, from)}});
   if (report.hosts.size() > 1) json["tail"] = tail(counted, sampled, distances, report, scenario);
+  if (!report.slowest_hosts.empty()) {
+    Json& outside = json["outside_slowest_hosts"] = {{"hosts", report.slowest_hosts}};
+    const Selection waits = select_all(report.waits_outside_slowest);
+    outside["last_node_ms"] = figures_of(last_node_times(due_from(waits, scenario, from)));
+    outside["by_second"] = by_second(waits, scenario);
+  }
   if (!report.steady_bytes_of_capped.empty()) json["capped"] = capped_nodes(report, scenario, from);
   if (!report.uncapped_waits.empty()) {
     json["uncapped"] = headline(select_all(report.uncapped_waits), report, scenario, from);

@@ -11,7 +11,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// The text names no more catch-ups, or hosts of the tail, than this.
+// The text names no more catch-ups or hosts of the tail than this, nor the report unready nodes.
 constexpr size_t kMostShown = 8;
 
 double rounded(double value) { return std::round(value * 1e4) / 1e4; }
@@ -128,6 +128,22 @@ Json hosts(const std::vector<HostUse>& uses) {
   return json;
 }
 
+Json unready_nodes(std::vector<Unreadiness> all) {
+  std::ranges::sort(all, {},
+                    [](const Unreadiness& each) { return std::pair(each.first_s, each.node); });
+  uint64_t answers = 0;
+  Json first = Json::array();
+  for (const Unreadiness& each : all) {
+    answers += each.answers;
+    if (first.size() == kMostShown) continue;
+    first.push_back({{"node", each.node},
+                     {"first_s", each.first_s},
+                     {"last_s", each.last_s},
+                     {"reason", each.reason}});
+  }
+  return {{"nodes", all.size()}, {"answers", answers}, {"first", first}};
+}
+
 Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
   const Json latency = latency_json(report, scenario, from);
   Json json = {{"ok", report.ok()},
@@ -155,6 +171,7 @@ Json build_json(const Report& report, const Scenario& scenario, RunTime from) {
                {"evidence", report.evidence},
                {"problems", report.problems}};
   if (report.least_retention) json["retention_s"] = to_seconds(*report.least_retention);
+  if (scenario.watches_readiness) json["unready"] = unready_nodes(report.unready);
   if (report.floor) json["floor"] = true;
   json.update(latency);
   if (!report.hosts.empty()) json["hosts"] = hosts(report.hosts);
@@ -268,6 +285,8 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
   line("logs", fmt::format("{} checked: {} wrong, {} missing", report.logs_checked,
                            report.wrong.total(), report.missing));
   line("last node", show_latency(json["last_node_ms"]));
+  if (json.contains("outside_slowest_hosts"))
+    line("  98% of hosts", show_latency(json["outside_slowest_hosts"]["last_node_ms"]));
   if (scenario.bursting) line("  of others", show_latency(json["others_last_node_ms"]));
   if (json.contains("uncapped"))
     line("  without cap", show_latency(json["uncapped"]["last_node_ms"]));
@@ -293,6 +312,7 @@ std::string to_text(const Report& report, const Scenario& scenario, RunTime from
                                      show(longest["node"]), show(longest["due_s"])));
   }
   line("stalled nodes", std::to_string(report.stalled_nodes));
+  if (scenario.watches_readiness) line("unready nodes", show(json["unready"]["nodes"]));
   line("a node",
        fmt::format("{} cores (at most {}), at most {} MiB", show(json["cpu_cores"]["mean"]),
                    show(json["cpu_cores"]["max"]), show(json["rss_mib"]["max"])));

@@ -9,6 +9,15 @@
 
 namespace toruscast::lab {
 
+// A node that said that it was not ready, while it was neither under a fault nor catching up.
+struct Unreadiness {
+  uint32_t node = 0;
+  double first_s = 0;
+  double last_s = 0;
+  uint64_t answers = 0;
+  std::string reason;  // in the first of them
+};
+
 // Everything in it is a sum, a maximum or a list, until it is printed.
 struct Report {
   std::vector<std::string> problems;  // none if every promise held
@@ -31,6 +40,10 @@ struct Report {
   // them delivered from the start of the measurement to the end of the load.
   std::vector<Waits::Wait> capped_waits, uncapped_waits;
   std::map<NodeId, uint64_t> steady_bytes_of_capped;
+  // After a merge: the slowest 2% of the hosts, and the waits of the nodes on all the others.
+  std::vector<uint32_t> slowest_hosts;
+  std::vector<Waits::Wait> waits_outside_slowest;
+  std::vector<Unreadiness> unready;
   std::vector<RunTime> acknowledged_at;  // by message; kNever or absent where it is not known
   WaitSample sample;
   Waits::Longest longest_wait;

@@ -11,6 +11,7 @@
 #include "lab/run/catch_up.h"
 #include "lab/run/cpu_meter.h"
 #include "lab/run/narrator.h"
+#include "lab/run/readiness_watch.h"
 #include "lab/run/sizing.h"
 #include "lab/run/venue.h"
 #include "lab/run/verdict.h"
@@ -32,6 +33,7 @@ class Run {
     TRY(bring_down());
     if (options_.stages) TRY(break_down_stages());
     options_.say(fmt::format("checking {} logs against what was sent", cluster_.nodes().size()));
+    watcher_.finish_comparing();
     check_logs(scenario_, cluster_, watcher_, health_, ledger_, payloads_, report_);
     set_capped_nodes_apart();
     return waits_of(cluster_.nodes());
@@ -75,6 +77,7 @@ class Run {
       config.pace = scenario_.pace;
       config.site_bytes_per_s = scenario_.site_bytes_per_s;
       config.prefer_pull = scenario_.prefer_pull;
+      config.skip_gaps = scenario_.skips_gaps;
       if (options_.stages) config.trace_file = folder_.trace(config.node).filename();
       set_rates(config);
       cabling_.reroute(config);
@@ -132,6 +135,7 @@ class Run {
                    [&](NodeId node) { return cpu_time(cluster_.pid(node)); });
     HostMeter host_meter({from, scenario_.duration}, clock_, folder_.root(),
                          [&] { return sample_memory(scenario_, cluster_, rss_bytes); });
+    ReadinessWatch readiness(scenario_, cluster_, health_, clock_);
     const std::jthread spares_counter([this](std::stop_token stop) {
       nodes_on_spares_ = count_nodes_on_spares(scenario_, cluster_, health_, clock_, stop);
     });
@@ -145,6 +149,7 @@ class Run {
     TRY(shaper_.follow(clock_.now()));
     report_.cpu_cores = meter.cores();
     report_.hosts = {host_meter.use()};
+    report_.unready = readiness.findings();
     drain();
     meet(Milestone::kDrained);
     return injector_.outcome();
@@ -254,7 +259,7 @@ class Run {
   Shaper shaper_{scenario_};
   Cabling cabling_{scenario_.shape, venue_.addresses()};
   Cluster cluster_{folder_, venue_.nodes(), Lifetime::kTied, options_.before_start};
-  Watcher watcher_{scenario_, cluster_, ledger_, clock_};
+  Watcher watcher_{scenario_, cluster_, ledger_, payloads_, clock_};
   Injector injector_{scenario_, cluster_, health_, bites_, clock_};
   Feeds feeds_;
   std::list<Flooder> flooders_;

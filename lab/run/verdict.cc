@@ -104,6 +104,7 @@ void survey_nodes(const Scenario& scenario, const Cluster& cluster, const Bites&
     report.evidence["reconnects"] += status.reconnects;
     report.evidence["log_findings"] += status.log_findings;
     report.evidence["links_down"] += status.links_down.size();
+    report.evidence["held_back_ms"] += status.held_back_ms;
     report.evidence["undecided"] += status.undecided;
     return {};
   });
@@ -119,7 +120,8 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
     const LogCheck::Leeway leeway{
         .trimmed = scenario.may_trim_logs,
         .damaged = !recovered && scenario.strikes(node, &Fault::damages_disk),
-        .rivals = rivals_of_equivocators(scenario)};
+        .rivals = rivals_of_equivocators(scenario),
+        .skipped = scenario.skips_gaps ? watcher.gaps(node).ends : Heads()};
     LogCheck check(node, leeway, ledger, payloads);
     const Result<> read = read_log(cluster.folder().data(node), check);
     check.compare_with_shown(watcher.heads(node));
@@ -135,6 +137,11 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
       report.evidence["flood_bytes"] += check.own().bytes;
     }
     if (!healthy) return {};
+    if (const uint64_t unshown = watcher.gaps(node).messages) {
+      ++report.evidence["nodes_with_gaps"];
+      report.evidence["messages_in_gaps"] += unshown;
+      if (!report.outages.contains(node)) report.evidence["gaps_without_a_fault"] += unshown;
+    }
     if (const std::optional<RunTime> due = check.newest_trimmed()) {
       const RunTime kept = scenario.duration - *due;
       report.least_retention = std::min(kept, report.least_retention.value_or(kept));
@@ -146,6 +153,7 @@ void check_logs(const Scenario& scenario, const Cluster& cluster, const Watcher&
     return {};
   });
   report.distinct_logs = report.endings.size();
+  report.evidence["deliveries_compared"] = watcher.deliveries_compared();
 }
 
 void judge(const Scenario& scenario, const Ledger& ledger, const Health& health, const Waits& waits,
@@ -168,6 +176,12 @@ void judge(const Scenario& scenario, const Ledger& ledger, const Health& health,
   if (report.missing > 0) {
     problems.push_back(fmt::format(
         "an acknowledged message is missing from a healthy node's log {} times", report.missing));
+  }
+  // Otherwise a trimmed log would hide that a node was passed over.
+  const auto unshown = report.evidence.find("gaps_without_a_fault");
+  if (unshown != report.evidence.end() && (scenario.compares_deliveries || scenario.skips_gaps)) {
+    problems.push_back(fmt::format(
+        "nodes that had no fault gave their subscribers gaps of {} messages", unshown->second));
   }
   if (turned_away > 0) {
     problems.push_back(

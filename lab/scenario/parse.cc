@@ -383,6 +383,9 @@ Scenario read_scenario(Table table, const Path& folder, const Overrides& overrid
     table.reject("expect", R"(must be "all-delivered" or "safe-only")");
   }
   scenario.longest_drain = from_seconds(table.number("drain_s", 0, 600, 60));
+  scenario.compares_deliveries = table.get<bool>("compare_deliveries", false);
+  scenario.watches_readiness = table.get<bool>("watch_readiness", false);
+  scenario.skips_gaps = table.get<bool>("skip_gaps", false);
   scenario.abandons_backlog = table.get<bool>("abandon_backlog", false);
   if (scenario.abandons_backlog) {
     scenario.abandons_after = table.seconds("abandon_after_s", to_seconds(kLongestRun));

@@ -46,6 +46,9 @@ struct Scenario {
   uint64_t disk_bytes = 0;  // of each node's own file system, or 0 if they share the lab's folder
   // The run may write more than a log keeps. Otherwise every log must hold all of it at the end.
   bool may_trim_logs = false;
+  bool compares_deliveries = false;  // every node's subscriber reads the data, and checks it
+  bool watches_readiness = false;
+  bool skips_gaps = false;  // the daemons' `skip_gaps`
   uint64_t site_bytes_per_s = kDefaultSiteBytesPerS;
 
   std::optional<std::chrono::microseconds> pace;  // of the daemons, if not their default

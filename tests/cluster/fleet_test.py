@@ -47,6 +47,7 @@ duration_s = 1
 retain_mib = 4
 segment_mib = 1
 """
+WATCHED = "compare_deliveries = true\nwatch_readiness = true\n"
 HOSTS = 3  # each has one plane of nine nodes, and one controller
 
 
@@ -70,7 +71,8 @@ class Fleet(unittest.TestCase):
         host = subprocess.Popen(
             [LAB, "host", self.scenario, "--hosts", self.hosts, "--index", str(place),
              "--keys", self.root / "keys", "--dir", self.root / str(place),
-             "--summary", self.summary(place), *options], stderr=subprocess.PIPE, text=True)
+             "--summary", self.summary(place), "--checkpoint", self.root / f"{place}.checkpoint", *options],
+            stderr=subprocess.PIPE, text=True)
         self.addCleanup(host.stderr.close)
         self.addCleanup(host.wait)
         self.addCleanup(host.kill)
@@ -148,6 +150,24 @@ class Fleet(unittest.TestCase):
         self.assertIn("two_contents", self.merge_altered(2, shift_seqs)["wrong_by_kind"])
         self.assertIn("refused_but_delivered", self.merge_altered(2, see_another_attempt)["wrong_by_kind"])
 
+    def test_every_delivery_is_compared(self):
+        self.begin(WATCHED + SCENARIO.format(seconds=2))
+        self.finish()
+        report = self.merge()
+        self.assert_whole(report)
+        self.assertEqual(report["evidence"]["deliveries_compared"], 27 * report["published"])
+
+    def test_a_node_whose_links_are_cut_is_reported_as_unready(self):
+        self.begin(WATCHED + SCENARIO.format(seconds=8) + '''
+            [[fault]]
+            kind = "cut"
+            at_s = 0.0
+            for_s = 8.0
+            links = [[10, 1], [10, 19], [10, 9], [10, 11], [10, 13], [10, 16]]''')
+        self.finish()
+        self.assertIn(10, [each["node"] for each in json.loads(self.summary(1).read_text())["report"]["unready"]])
+        self.assertGreater(self.merge()["unready"]["nodes"], 0)
+
     def test_the_floor_carries_one_copy_to_every_log_and_is_not_merged_with_a_run(self):
         self.begin(MORE_THAN_THE_LOGS_HOLD + LIAR_AND_CUT, "--floor")
         self.finish()
@@ -212,6 +232,21 @@ class Fleet(unittest.TestCase):
     def test_the_machine_that_keeps_the_time_is_switched_off(self):
         self.assert_caught_up(0, self.lose_and_rejoin(0, SCENARIO, keep_disk=True))
         self.assert_first_publisher_is_remembered(0)
+
+    def test_all_machines_are_switched_off_and_their_acknowledgements_are_still_owed(self):
+        self.begin(SCENARIO.format(seconds=8))
+        self.await_acknowledgements(0, 100)
+        for place in range(HOSTS):
+            self.switch_off(place)
+        for place in range(HOSTS):
+            self.start(place)
+        self.finish()
+        report = self.merge()
+        self.assert_whole(report)
+        self.assertEqual(sum(entry["ms"] is not None for entry in report["catch_up"]), 27)
+        for place in range(HOSTS):
+            self.assert_first_publisher_is_remembered(place)
+        self.assertEqual(list(self.root.glob("*.checkpoint")), [])
 
     def test_a_machine_is_replaced_by_an_empty_one(self):
         report = self.lose_and_rejoin(1, SCENARIO.replace("13, ", ""), keep_disk=False)

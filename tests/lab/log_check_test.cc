@@ -44,6 +44,13 @@ TEST_F(LogCheckTest, PassesAnExactLogWithOrWithoutTheUnansweredMessage) {
   EXPECT_EQ(ledger_.charges().total(), 0);
 }
 
+TEST_F(LogCheckTest, LetsALogLackOnlyTheGapThatItHasReported) {
+  EXPECT_TRUE(log_of({1, 3}, {.trimmed = true, .skipped = {{kSource, Seq(2)}}}).missing().empty());
+  EXPECT_EQ(ledger_.charges().total(), 0);
+  log_of({1, 4}, {.trimmed = true, .skipped = {{kSource, Seq(2)}}});
+  EXPECT_EQ(charged(Wrong::kOutOfOrder), 1);
+}
+
 TEST_F(LogCheckTest, FailsAMessageWithoutAnIdFromAnHonestController) {
   open().read(kSource, Seq(1), {.topic = "routes"});
   EXPECT_EQ(charged(Wrong::kInvented), 1);

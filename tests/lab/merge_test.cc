@@ -49,7 +49,8 @@ class Merge : public testing::Test {
       Arrivals arrivals(scenario.messages.size());
       for (size_t i = 0; i < scenario.messages.size(); ++i) {
         const RunTime due = scenario.messages[i].due;
-        arrivals.note(i, due + 1ms * std::min(node.value, 16 - node.value) + delay(node, due));
+        arrivals.note(
+            i, due + 1ms * int(hops_between(scenario.shape, NodeId(0), node)) + delay(node, due));
       }
       waits.add(node, arrivals);
       summary.report.cpu_cores[node] = node == NodeId(0) ? 0.5 : 0.1;
@@ -72,10 +73,26 @@ class Merge : public testing::Test {
   }
 
   Scenario scenario{.shape = *Shape::parse("16"), .controllers = {NodeId(0)}, .duration = 3s};
-  const std::vector<std::vector<NodeId>> blocks = *cut_into_blocks(scenario.shape, 8);
+  std::vector<std::vector<NodeId>> blocks = *cut_into_blocks(scenario.shape, 8);
   std::function<RunTime(NodeId, RunTime)> delay = [](NodeId, RunTime) { return 0us; };
   Outages outages;
 };
+
+TEST_F(Merge, LeavesOutTheSameSlowestHostsForTheWholeRun) {
+  EXPECT_FALSE(merged().contains("outside_slowest_hosts"));  // 2% of eight hosts is none
+  scenario.shape = *Shape::parse("10x10");
+  blocks = *cut_into_blocks(scenario.shape, 100);
+  delay = [](NodeId node, RunTime due) -> RunTime {
+    if (node == NodeId(1)) return due == 2s ? 900ms : 0ms;  // too seldom to raise its p99
+    return node == NodeId(3) ? 300ms : node == NodeId(70) ? 500ms : node == NodeId(90) ? 50ms : 0ms;
+  };
+  const Json report = merged();
+  EXPECT_NEAR(report["last_node_ms"]["p99"], 503, 6);
+  const Json& outside = report["outside_slowest_hosts"];
+  EXPECT_EQ(outside["hosts"], Json({70, 3}));
+  EXPECT_NEAR(outside["last_node_ms"]["p99"], 51, 1);
+  EXPECT_NEAR(outside["last_node_ms"]["max"], 901, 10);
+}
 
 TEST_F(Merge, GivesLatencyByHopsFromASampleAndEachHostsFigures) {
   const Json report = merged(1s);
