@@ -123,6 +123,8 @@ struct Delivery {
   std::optional<std::chrono::milliseconds> age;
   // Only from a Subscriber: the first and last seq of its transaction, if that has several keys.
   std::optional<std::pair<uint64_t, uint64_t>> transaction{};
+  // For a deletion whose seq the node has forgotten, and which has 0 there: the highest it can be.
+  uint64_t seq_at_most = 0;
 };
 
 // Messages that the node has trimmed, skipped or lost, whatever their topics were.

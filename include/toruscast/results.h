@@ -29,6 +29,8 @@ class Reporter {
                 bool will_retry = false);
   // In place of the two above, for a message that is passed over because it has expired.
   void expired(const Delivery& delivery);
+  // Of the source's deletions up to `seq`, those that it has not reported on left it nothing to do.
+  void passed_deletions(uint32_t source, const std::string& topic, uint64_t seq);
 
   // Call it at least once a second. It reconnects, and shows that the program is not stuck. Once
   // for each refusal, it returns why the daemon takes no reports from this program.

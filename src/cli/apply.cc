@@ -124,7 +124,9 @@ class Applier {
   void start_runs() {
     // A daemon that has come back may have another stream, or have revoked these orders.
     reader_->expect_same_daemon();
-    for (const auto& [topic, reconciler] : reconcilers_) {
+    for (auto& [topic, reconciler] : reconcilers_) {
+      if (reconciler.owes_report() && !queue_.has_state_turn(topic))
+        reconciler.report_passed_deletions();
       if (state_due_at(topic) <= steady_clock::now())
         queue_.add({.message = {.topic = topic}, .kind = Delivery::kState}, /*is_serial=*/true);
     }

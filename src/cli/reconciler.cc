@@ -102,6 +102,7 @@ void Reconciler::list_changes(Source source) try {
 
 // The node is asked about each in its turn, since it may also have gone with its topic.
 void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Seq, Digest>>& all) {
+  owes_report_.insert(source);
   std::set<Digest> present;
   for (const auto& [seq, slot] : all) present.insert(slot);
   for (const auto& [slot, held] : held_.by_slot()) {
@@ -109,6 +110,17 @@ void Reconciler::note_missing_keys(Source source, const std::vector<std::pair<Se
     keys_[slot].newest.try_emplace(source);
     note_change(slot);
   }
+}
+
+// Any key that still waits for a result may be one whose deleted value the program holds.
+void Reconciler::report_passed_deletions() {
+  const auto has_failed = [this](const auto& queued) {
+    const Key& key = keys_.at(queued.second);
+    return key.backoff > 0s && key.newest.size() == 1;
+  };
+  if (!std::ranges::all_of(queue_, has_failed)) return;
+  for (const Source source : std::exchange(owes_report_, {}))
+    reporter_.passed_deletions(source.value, topic_, forgotten_[source].value);
 }
 
 void Reconciler::note_record(const Delivery& record) {
@@ -120,6 +132,7 @@ void Reconciler::note_record(const Delivery& record) {
 
 void Reconciler::forget(Source source) {
   dates_.erase(source);
+  owes_report_.erase(source);
   listed_.erase(source);
   for (auto& [slot, key] : keys_) {
     if (key.newest.erase(source) > 0) note_change(slot);
@@ -263,6 +276,7 @@ std::vector<Delivery> Reconciler::fetch_unexpired(const Digest& slot,
     }
     if (value->kind == Delivery::kDeleted) {
       if (held) value->message.key = held->name;
+      if (value->seq == 0) value->seq_at_most = forgotten_[source].value;
       newest[source] = std::max(seq, Seq(value->seq));
       deletions.push_back(std::move(*value));
       continue;

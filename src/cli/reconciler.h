@@ -42,6 +42,9 @@ class Reconciler {
   // The program has failed on that value, so it comes again.
   void note_failure(const client::Delivery& value, std::string_view reason);
   void note_success(const client::Delivery& value);
+  bool owes_report() const { return !owes_report_.empty(); }
+  // Call it while no value of the topic is running.
+  void report_passed_deletions();
 
  private:
   using Queue = std::multimap<Time, Digest>;
@@ -79,6 +82,7 @@ class Reconciler {
   // until the node has answered for that source on this connection.
   std::map<Source, std::optional<Seq>> listed_;
   std::map<Source, Seq> forgotten_;  // of the last listing that is known to have missed no deletion
+  std::set<Source> owes_report_;     // on the deletions up to that seq, which were in no listing
   std::map<Source, rollout::ListingDates> dates_;
   // Nothing is handed over until every source has been listed once, because any of them may have
   // published the same key. What is known of that outlasts a restart of the daemon.

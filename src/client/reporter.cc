@@ -28,8 +28,11 @@ Bytes encode(const Request& request) {
 }
 
 request::ReportResult report_on(const Delivery& delivery, ResultGroup::Outcome outcome) {
-  return {Source(delivery.source), Seq(delivery.seq), delivery.message.topic, delivery.message.key,
-          static_cast<uint8_t>(outcome)};
+  request::ReportResult report{
+      Source(delivery.source), Seq(std::max(delivery.seq, delivery.seq_at_most)),
+      delivery.message.topic, delivery.message.key, static_cast<uint8_t>(outcome)};
+  if (delivery.seq_at_most > 0) report.scope = {request::ReportResult::kDeletionsOfKey};
+  return report;
 }
 
 }  // namespace
@@ -141,8 +144,8 @@ Reporter::~Reporter() {
 
 void Reporter::began(const Delivery& delivery, bool holds_up_others) {
   if (parts_->has_left) return;
-  Bytes& frame = parts_->running[{Source(delivery.source), Seq(delivery.seq)}];
   auto report = report_on(delivery, ResultGroup::kRunning);
+  Bytes& frame = parts_->running[{report.source, report.seq}];
   report.holds_up_others = holds_up_others;
   frame = encode(report);
   parts_->send(frame);
@@ -162,6 +165,14 @@ void Reporter::finished(const Delivery& delivery, int exit_code, std::string_vie
 
 void Reporter::expired(const Delivery& delivery) {
   if (!parts_->has_left) parts_->send_final(report_on(delivery, ResultGroup::kExpired));
+}
+
+void Reporter::passed_deletions(uint32_t source, const std::string& topic, uint64_t seq) {
+  if (parts_->has_left) return;
+  parts_->send_final({.source = Source(source),
+                      .seq = Seq(seq),
+                      .topic = topic,
+                      .scope = {request::ReportResult::kOtherDeletions}});
 }
 
 std::optional<std::string> Reporter::keep_alive() {

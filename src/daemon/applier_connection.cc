@@ -32,6 +32,8 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   if ((outcome == Outcome::kFailed) != (request.exit_code != 0)) {
     return fail("a failure has an exit code other than 0, and nothing else has");
   }
+  using enum request::ReportResult::Scope;
+  if (request.scope.value > kOtherDeletions) return fail("a report has no such scope");
   reports_ += outcome != Outcome::kRunning;
   // A message that the log lacks is from before the disk was lost, and its seq may be used again.
   if (request.seq == Seq() || request.seq > core_.log().delivered(request.source)) return {};
@@ -39,10 +41,12 @@ Result<> ApplierConnection::report(const request::ReportResult& request, Time no
   store().report(*name,
                  {request.source,
                   request.seq,
-                  results::hash_key(request.key),
+                  request.scope.value == kOtherDeletions ? results::kOtherKeys
+                                                         : results::hash_key(request.key),
                   {outcome, request.exit_code, error},
                   request.will_retry,
-                  request.holds_up_others},
+                  request.holds_up_others,
+                  request.scope.value != kMessage},
                  now);
   last_version_ = store().version();
   return {};

@@ -15,18 +15,17 @@ struct FoundOrder {
 };
 
 FoundOrder describe(Source source, Seq seq, const StoredMessage& message) {
-  return {{source, seq, std::string(message.topic), results::hash_key(message.key)},
-          {message.targets.begin(), message.targets.end()}};
+  results::Order order{source, seq, std::string(message.topic), results::hash_key(message.key)};
+  order.deletions = message.change.is_deletion ? 1 : 0;
+  if (message.change.after == 0) order.earlier_keys.resize(message.change.before);
+  return {std::move(order), {message.targets.begin(), message.targets.end()}};
 }
 
-std::vector<results::KeyHash> keys_between(const Entry& entry, Seq first, Seq end) {
-  std::vector<results::KeyHash> keys;
-  Seq seq = entry.header().first_seq;
-  for (const StoredMessage& message : entry.messages()) {
-    if (seq >= first && seq < end) keys.push_back(results::hash_key(message.key));
-    ++seq;
-  }
-  return keys;
+// Does nothing unless the message `seq` comes before the order in the transaction that this ends.
+void add_earlier(results::Order& order, Seq seq, std::string_view key, bool is_deletion) {
+  if (seq >= order.seq || order.seq - seq > order.earlier_keys.size()) return;
+  order.earlier_keys[order.earlier_keys.size() - (order.seq - seq)] = results::hash_key(key);
+  if (is_deletion) order.deletions |= uint64_t{1} << (order.seq - seq);
 }
 
 // The newest value of a key outlasts the log's retention. Nothing while the disk is being read.
@@ -40,8 +39,11 @@ Result<std::optional<FoundOrder>> find_in_state(Source source, Seq seq, state::K
     if (!value) break;
     const StoredMessage message = state::decode_value(*value)->message;
     FoundOrder found = describe(source, seq, message);
-    // Without their keys, a node can only not tell that one of them has been superseded.
-    if (message.change.after == 0) found.order.earlier_keys.resize(message.change.before);
+    // The other values' keys stay unknown, so a node cannot tell that one has been superseded.
+    const auto& deletions = table.tombstones().by_seq();
+    for (auto each = deletions.lower_bound(seq - found.order.earlier_keys.size());
+         each != deletions.end() && each->first < seq; ++each)
+      add_earlier(found.order, each->first, each->second.key, /*is_deletion=*/true);
     found.order.is_state = true;
     return found;
   }
@@ -62,8 +64,10 @@ Result<std::optional<FoundOrder>> find_order(Source source, Seq seq, Core& core)
       if (std::exchange(each, each + 1) != seq) continue;
       FoundOrder found = describe(source, seq, message);
       found.order.entry = next.entry->id();
-      if (message.change.after == 0)
-        found.order.earlier_keys = keys_between(*next.entry, seq - message.change.before, seq);
+      each = next.entry->header().first_seq;
+      for (const StoredMessage& other : next.entry->messages())
+        add_earlier(found.order, std::exchange(each, each + 1), other.key,
+                    other.change.is_deletion);
       found.order.is_state =
           state::decode_stamp(next.entry->stamp()).topics.contains(message.topic);
       return found;

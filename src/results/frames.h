@@ -23,7 +23,8 @@ struct ResultQuery {
   auto fields() {
     return std::tie(order.source, incarnation, number, nonce, order.seq, order.topic, order.key,
                     order.is_state, order.entry.index, order.entry.digest, order.earlier_keys,
-                    route.tree, route.barred_256ths, route.seed, wanted, signature);
+                    order.deletions, route.tree, route.barred_256ths, route.seed, wanted,
+                    signature);
   }
 };
 

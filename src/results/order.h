@@ -50,6 +50,7 @@ struct Order {
   EntryId entry;          // that holds it; the index is 0 if the controller has trimmed that
   // If it ends a transaction: the keys of the messages before it, for which the answer is too.
   std::vector<KeyHash> earlier_keys{};
+  uint64_t deletions = 0;  // bit N is set if the message `seq` - N deletes its key
 };
 
 // What this node has to say about orders.

@@ -10,6 +10,7 @@ using State = ApplierStatus::State;
 // A record's first byte. A result belongs to the applier whose record came last before it.
 constexpr uint8_t kApplierRecord = 1;
 constexpr uint8_t kResultRecord = 2;
+constexpr uint8_t kDeletionsRecord = 3;  // a result whose report `covers_deletions`
 
 constexpr size_t kMapNodeBytes = 112;
 // The sources that a cluster has had while one applier ran.
@@ -18,13 +19,14 @@ constexpr size_t kMaxHistories = 1024;
 size_t bytes_of(const NodeResult& result) { return kMapNodeBytes + result.error.size(); }
 
 void write_result(Bytes& out, const Report& report) {
-  Writer{out}(kResultRecord, report.source, report.seq, report.key,
-              static_cast<uint8_t>(report.result.outcome), report.result.exit_code,
+  Writer{out}(report.covers_deletions ? kDeletionsRecord : kResultRecord, report.source, report.seq,
+              report.key, static_cast<uint8_t>(report.result.outcome), report.result.exit_code,
               std::string_view(report.result.error), report.will_retry);
 }
 
-std::optional<Report> read_result(Reader& in) {
-  Report report;
+std::optional<Report> read_result(uint8_t kind, Reader& in) {
+  if (kind != kResultRecord && kind != kDeletionsRecord) return std::nullopt;
+  Report report{.covers_deletions = kind == kDeletionsRecord};
   uint8_t outcome = 0;
   in(report.source, report.seq, report.key, outcome, report.result.exit_code, report.result.error,
      report.will_retry);
@@ -58,7 +60,7 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
     applier.heard_at = now;
     for (auto& [source, history] : applier.histories) {
       const Seq last = delivered(source);
-      while (!history.results.empty() && history.results.rbegin()->first > last) {
+      while (!history.results.empty() && history.results.rbegin()->first.seq > last) {
         erase(applier, history, std::prev(history.results.end()));
         ++version_;
       }
@@ -116,10 +118,14 @@ bool ResultStore::may_track_more() const {
   return tracked < kMaxTracked;
 }
 
+ResultStore::MessageId ResultStore::id_of(const Report& report) {
+  return {report.source, {report.seq, report.covers_deletions ? report.key : KeyHash()}};
+}
+
 void ResultStore::report(const ApplierName& name, Report report, Time now) {
   Applier& applier = appliers_.at(name);
   applier.heard_at = now;
-  const MessageId message{report.source, report.seq};
+  const MessageId message = id_of(report);
   const Outcome outcome = report.result.outcome;
   if (outcome == Outcome::kRunning) {
     if (may_track_more()) applier.running[message] = {now, report.holds_up_others};
@@ -151,14 +157,15 @@ void ResultStore::put(Applier& applier, Report report) {
   }
   applier.failing.erase(report.key);
   if (report.result.outcome == Outcome::kFailed && report.will_retry && may_track_more()) {
-    applier.failing[report.key] = {report.source, report.seq};
+    applier.failing[report.key] = id_of(report);
   }
   History& history = applier.histories[report.source];
-  if (const auto old = history.results.find(report.seq); old != history.results.end()) {
+  const ResultId id = id_of(report).second;
+  if (const auto old = history.results.find(id); old != history.results.end()) {
     erase(applier, history, old);
   }
   applier.result_bytes += bytes_of(report.result);
-  history.results[report.seq] = {report.key, std::move(report.result)};
+  history.results[id] = {report.key, std::move(report.result)};
   make_room_for_results();
 }
 
@@ -181,7 +188,7 @@ void ResultStore::make_room_for_results() {
     if (total <= kMaxResultBytes) return;
     const auto count = [](const auto& each) { return each.second.results.size(); };
     History& history = std::ranges::max_element(largest->histories, {}, count)->second;
-    history.forgotten = std::max(history.forgotten, history.results.begin()->first);
+    history.forgotten = std::max(history.forgotten, history.results.begin()->first.seq);
     erase(*largest, history, history.results.begin());
   }
 }
@@ -214,18 +221,36 @@ const ResultStore::Finished* ResultStore::Applier::find(MessageId message) const
   return found == history->second.results.end() ? nullptr : &found->second;
 }
 
+// What later results say of a state message that has none under its own seq.
+std::optional<NodeResult> ResultStore::History::implied_result(const Order& order) const {
+  const bool is_deletion = (order.deletions & 1) != 0;
+  std::optional<NodeResult> of_its_key;
+  bool is_passed = false;
+  for (const auto& [id, later] :
+       std::ranges::subrange(results.upper_bound({order.seq}), results.end())) {
+    is_passed |= id.deleted_key == kOtherKeys;
+    if (later.key != order.key) continue;
+    if (!is_deletion || id.deleted_key == KeyHash())
+      return of_its_key.value_or(NodeResult{Outcome::kSuperseded});
+    of_its_key = later.result;  // a retry may come under a higher seq than the failure did
+    if (later.result.outcome == Outcome::kSucceeded) break;
+  }
+  if (of_its_key || !is_passed) return of_its_key;
+  if (is_deletion) return NodeResult{Outcome::kSucceeded};
+  // Not even the controller remembers what this message of a transaction did.
+  if (order.key == KeyHash()) return NodeResult{Outcome::kForgotten};
+  return std::nullopt;
+}
+
 // Nothing if this applier has no result for the order, and owes none.
 std::optional<NodeResult> ResultStore::Applier::result_of(const Order& order) const {
-  if (const Finished* finished = find({order.source, order.seq})) return finished->result;
-  if (running.contains({order.source, order.seq})) return NodeResult{Outcome::kRunning};
+  if (const Finished* finished = find({order.source, {order.seq}})) return finished->result;
+  if (running.contains({order.source, {order.seq}})) return NodeResult{Outcome::kRunning};
   if (const auto found = histories.find(order.source); found != histories.end()) {
     const History& history = found->second;
     if (order.seq <= history.forgotten) return NodeResult{Outcome::kForgotten};
-    const auto has_its_key = [&](const auto& later) { return later.second.key == order.key; };
-    if (order.is_state &&
-        std::any_of(history.results.upper_bound(order.seq), history.results.end(), has_its_key)) {
-      return NodeResult{Outcome::kSuperseded};
-    }
+    if (auto implied = order.is_state ? history.implied_result(order) : std::nullopt)
+      return implied;
   }
   if (has_left) return std::nullopt;
   return NodeResult{is_connected ? Outcome::kNotBegun : Outcome::kNoApply};
@@ -237,6 +262,7 @@ NodeResult ResultStore::result_of(const Order& order) const {
   for (const KeyHash key : order.earlier_keys | std::views::reverse) {
     earlier.seq = earlier.seq - 1;
     earlier.key = key;
+    earlier.deletions = order.deletions >> (order.seq - earlier.seq);
     NodeResult result = result_of_message(earlier);
     if (severity(result.outcome) >= severity(worst.outcome)) worst = std::move(result);
   }
@@ -265,7 +291,7 @@ NodeResult ResultStore::result_of_message(const Order& order) const {
 
 std::pair<State, std::string> ResultStore::Applier::health(Time now) const {
   const auto describe = [this](MessageId message) {
-    std::string text = fmt::format("it failed on {}:{}", message.first, message.second);
+    std::string text = fmt::format("it failed on {}:{}", message.first, message.second.seq);
     const Finished* finished = find(message);
     if (!finished) return text;
     const auto& [outcome, code, error] = finished->result;
@@ -287,7 +313,7 @@ std::pair<State, std::string> ResultStore::Applier::health(Time now) const {
     if (!run.holds_up_others || stuck_after == Duration() || now < run.since + stuck_after)
       continue;
     return {State::kStuck, fmt::format("it has been running {}:{} for {} s", message.first,
-                                       message.second, (now - run.since) / 1s)};
+                                       message.second.seq, (now - run.since) / 1s)};
   }
   if (!failing.empty()) return {State::kFailing, describe(failing.begin()->second)};
   if (failures_in_a_row < kFailuresInARow) return {State::kWell, ""};
@@ -362,11 +388,12 @@ Bytes ResultStore::snapshot() const {
   for (const auto& [name, applier] : appliers_) {
     write_applier(out, name, applier);
     for (const auto& [source, history] : applier.histories) {
-      for (const auto& [seq, finished] : history.results) {
+      for (const auto& [id, finished] : history.results) {
         const auto failing = applier.failing.find(finished.key);
         const bool will_retry =
-            failing != applier.failing.end() && failing->second == MessageId(source, seq);
-        write_result(out, {source, seq, finished.key, finished.result, will_retry});
+            failing != applier.failing.end() && failing->second == MessageId(source, id);
+        write_result(out, {source, id.seq, finished.key, finished.result, will_retry,
+                           /*holds_up_others=*/true, id.deleted_key != KeyHash()});
       }
     }
   }
@@ -379,7 +406,7 @@ void ResultStore::replay(ByteSpan records) {
     uint8_t kind = 0;
     in(kind);
     if (kind == kApplierRecord && (applier = replay_applier(in))) continue;
-    std::optional<Report> report = kind == kResultRecord ? read_result(in) : std::nullopt;
+    std::optional<Report> report = read_result(kind, in);
     if (!report || !applier) return;
     put(*applier, std::move(*report));
   }

@@ -24,7 +24,11 @@ struct Report {
   NodeResult result;            // kRunning, kSucceeded, kFailed or kExpired
   bool will_retry = false;      // after a failure
   bool holds_up_others = true;  // while it runs
+  // It is about every deletion of `key` up to `seq`, whose own seqs the node has forgotten.
+  bool covers_deletions = false;
 };
+// In such a report, this stands for all keys that have none: the applier had nothing to undo.
+constexpr KeyHash kOtherKeys{UINT64_MAX};
 
 struct ApplierStatus {
   enum class State { kWell, kStarting, kFailing, kStuck, kDead };
@@ -90,7 +94,12 @@ class ResultStore {
   void replay(ByteSpan records);
 
  private:
-  using MessageId = std::pair<Source, Seq>;
+  struct ResultId {
+    Seq seq;
+    KeyHash deleted_key;  // zero unless its report `covers_deletions`
+    auto operator<=>(const ResultId&) const = default;
+  };
+  using MessageId = std::pair<Source, ResultId>;
 
   struct Finished {
     KeyHash key;
@@ -103,7 +112,9 @@ class ResultStore {
   struct History {
     Seq joined_after;
     Seq forgotten;  // results up to this seq have been dropped for room
-    std::map<Seq, Finished> results;
+    std::map<ResultId, Finished> results;
+
+    std::optional<NodeResult> implied_result(const Order& order) const;
   };
   struct Applier {
     uint64_t run = 0;
@@ -128,12 +139,13 @@ class ResultStore {
     std::pair<ApplierStatus::State, std::string> health(Time now) const;
   };
 
+  static MessageId id_of(const Report& report);
   static void write_applier(Bytes& out, const ApplierName& name, const Applier& applier);
   Applier* replay_applier(Reader& in);
   void note_applier(const ApplierName& name);
   void note_record(const Bytes& record);
   void put(Applier& applier, Report report);
-  void erase(Applier& applier, History& history, std::map<Seq, Finished>::iterator result);
+  void erase(Applier& applier, History& history, std::map<ResultId, Finished>::iterator result);
   void make_room_for_results();
   bool make_room_for_applier();
   NodeResult result_of_message(const Order& order) const;

@@ -62,7 +62,8 @@ std::optional<std::string> cached(std::string_view key) {
 void Table::apply(const Entry& entry, const OnChange& on_change) {
   if (entry.index() > at_) {
     // The entries that it has not been shown may have deleted keys that it never had.
-    if (entry.index() > at_ + 1) tombstones_.note_missed(entry.index() - 1, Seq());
+    if (entry.index() > at_ + 1)
+      tombstones_.note_missed(entry.index() - 1, entry.header().first_seq - 1);
     at_ = entry.index();
     last_seq_ = entry.header().last_seq();
     Stamp stamp = decode_stamp(entry.stamp());

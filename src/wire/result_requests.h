@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "wire/codec.h"
 
 namespace toruscast {
 namespace request {
@@ -32,9 +33,12 @@ struct ReportResult {
   bool will_retry = false;       // after a failure
   bool holds_up_others = false;  // while it runs
   std::string_view error;
+  // A node forgets the seqs of old deletions. A report on those is for all up to `seq`.
+  enum Scope : uint8_t { kMessage, kDeletionsOfKey, kOtherDeletions };
+  Extension<1, uint8_t> scope{};
   auto fields() {
-    return std::tie(source, seq, topic, key, outcome, exit_code, will_retry, holds_up_others,
-                    error);
+    return std::tie(source, seq, topic, key, outcome, exit_code, will_retry, holds_up_others, error,
+                    scope);
   }
 };
 struct KeepAlive {

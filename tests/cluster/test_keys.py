@@ -10,7 +10,7 @@ import threading
 import unittest
 from pathlib import Path
 
-from faults import start, start_rogue, stop, wipe
+from faults import configure, start, start_rogue, stop, wipe
 from harness import ClusterTest, json_lines, succeed, wait_until
 from test_state import StateCluster
 
@@ -55,6 +55,11 @@ class Keys:
             except FileNotFoundError:
                 return False
         wait_until(has_them, f"the program has {list(wanted)}")
+
+    def wait_outcome(self, seq, node, wanted):
+        def outcome():
+            return toruscast.applied(seq, self.nodes[0].socket, nodes=str(node), until="answered").groups[0].outcome
+        wait_until(lambda: outcome() == wanted, f"seq {seq} shows as {wanted}")
 
     def runs(self):
         return (self.dir / "applied.runs").read_text().splitlines()
@@ -228,6 +233,13 @@ class Commands(Small):
 
 
 class Apply(Small):
+    def remember_few_deletions(self):
+        """That is the daemon's default, which the lab raises."""
+        stop([self.node])
+        configure(self.node, max_state_keys=4096)
+        start([self.node])
+        self.node.wait_ready()
+
     def test_the_result_of_a_transaction_is_that_of_all_its_keys(self):
         self.apply(self.node, "--deletions")
         self.assertEqual(self.outcome(self.transact({"a": b"bad\n", "b": b"1"})).outcome, "failed")
@@ -253,6 +265,7 @@ class Apply(Small):
         wait_until(lambda: self.outcome(self.seq).outcome == "succeeded", "the transaction has succeeded")
 
     def test_one_that_falls_behind_by_more_deletions_than_the_node_remembers_misses_none(self):
+        self.remember_few_deletions()
         applier = self.apply(self.node, "--deletions")
         self.assertEqual(self.outcome(self.transact({"a": b"1", "b": b"2"})).outcome, "succeeded")
         applier.send_signal(signal.SIGSTOP)
@@ -263,6 +276,27 @@ class Apply(Small):
         applier.send_signal(signal.SIGCONT)
         self.wait_applied({"b": b"2"})
         self.assertEqual(self.runs(), ["state a", "state b", "deleted a"])
+
+    def test_a_deletion_that_the_node_no_longer_remembers_has_its_own_result(self):
+        self.remember_few_deletions()
+        applier = self.apply(self.node)
+        self.assertEqual(self.outcome(self.transact({"held": b"1"})).outcome, "succeeded")
+        applier.send_signal(signal.SIGSTOP)
+        replaced = self.transact({"held": b"2"})
+        held, never_held = self.transact(delete="held"), self.transact(delete="never")
+        for batch in range(8):
+            self.transact(delete=[f"{batch}/{key}".ljust(800) for key in range(64)])
+        self.node.wait_delivered(0, self.seq)
+        applier.send_signal(signal.SIGCONT)
+        for seq, outcome in (held, "failed"), (never_held, "succeeded"), (replaced, "superseded"):
+            self.assertEqual(self.outcome(seq).outcome, outcome)
+        self.assertIn(b"--deletions", self.node.try_command("check").stdout)
+
+        applier.terminate()
+        applier.wait()
+        self.apply(self.node, "--deletions")
+        self.wait_outcome(held, 4, "succeeded")
+        self.assertEqual(self.runs(), ["state held", "deleted held"])
 
     def test_the_deletion_of_a_rival_hands_over_the_other_value(self):
         self.apply(self.node, "--deletions")
@@ -279,7 +313,7 @@ class Faults(Keys, StateCluster):
     NEW = {"replaced": b"new", "kept": b"old", "added": b"new"}
 
     def change(self):
-        self.transact({"replaced": b"new", "added": b"new"}, "deleted")
+        return self.transact({"replaced": b"new", "added": b"new"}, "deleted")
 
     def test_a_node_that_was_away_past_retention_learns_of_it_beside_two_liars(self):
         node = self.nodes[13]
@@ -292,12 +326,13 @@ class Faults(Keys, StateCluster):
         for liar in liars:
             start_rogue(liar, {"kind": "lie", "gang": 0})  # their pages lack a key that has not been deleted
             liar.wait_ready()
-        self.change()
+        change = self.change()
         self.outlast_retention(self.others([node, *liars]))
         start([node])
         self.assertEqual(self.table(node), self.NEW)
         self.wait_applied(self.NEW)
         self.assertEqual([run for run in self.runs() if run.startswith("deleted")], ["deleted deleted"])
+        self.wait_outcome(change, 13, "succeeded")
 
     def test_an_apply_that_was_away_learns_of_it_from_a_reimaged_node(self):
         node = self.nodes[13]

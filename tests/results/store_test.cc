@@ -52,6 +52,42 @@ class Store : public testing::Test {
   std::optional<ResultFile> file;
 };
 
+TEST_F(Store, AnswersForDeletionsWhoseSeqsTheNodeHasForgotten) {
+  const auto cover = [&](KeyHash key, uint64_t up_to, const NodeResult& outcome) {
+    store->report(
+        kRoutes, {.seq = Seq(up_to), .key = key, .result = outcome, .covers_deletions = true}, now);
+  };
+  const auto deletion = [&](uint64_t seq, std::string_view key) {
+    return store
+        ->result_of({.seq = Seq(seq),
+                     .topic = "routes",
+                     .key = hash_key(key),
+                     .is_state = true,
+                     .deletions = 1})
+        .outcome;
+  };
+  connect(kRoutes);
+  cover(hash_key("bad"), 20, kFailure);
+  cover(hash_key("good"), 20, {kSucceeded});
+  EXPECT_EQ(deletion(7, "other"), kNotBegun);
+  cover(kOtherKeys, 20, {kSucceeded});
+  save();
+  restart();
+  connect(kRoutes);
+  EXPECT_EQ(deletion(5, "bad"), kFailed);
+  EXPECT_EQ(deletion(20, "good"), kSucceeded);
+  EXPECT_EQ(deletion(7, "other"), kSucceeded);
+  EXPECT_EQ(deletion(21, "good"), kNotBegun);
+  EXPECT_EQ(result(kRoutes, 3, "good").outcome, kSuperseded);
+  EXPECT_EQ(result(kRoutes, 20, "value").outcome, kNotBegun);
+
+  cover(hash_key("bad"), 30, {kSucceeded});
+  cover(hash_key("good"), 30, kFailure);
+  EXPECT_EQ(deletion(5, "bad"), kSucceeded);
+  EXPECT_EQ(deletion(20, "good"), kSucceeded);
+  EXPECT_EQ(deletion(21, "good"), kFailed);
+}
+
 TEST_F(Store, SaysWhyAnOrderHasNoResultYet) {
   EXPECT_EQ(result(kFirst, 1).outcome, kNoApply);
   connect(kFirst);
