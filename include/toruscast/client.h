@@ -21,6 +21,9 @@ struct Error : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// $TORUSCAST_SOCKET, or else the socket of the packaged daemon.
+std::string default_socket();
+
 // One key's part in a transaction.
 struct Operation {
   std::string key;
@@ -35,14 +38,14 @@ struct Operation {
 struct Message {
   std::string topic;
   std::string key;
-  std::string data;              // up to 1 GiB
+  std::string data;              // up to 64 KiB
   std::string id;                // optional: a retry with the same id is not sent twice
   uint64_t expires_unix_ms = 0;  // 0: never
   // The nodes that are to act on it, as a hostlist of names or ids, such as "cn[01-16]". Every node
   // logs it all the same. Without one it is for every node. An empty list is refused, and so is any
   // on a state topic. In a Delivery the list has ids.
   std::optional<std::string> to;
-  // If it is set, this is the value, and `data` is not used.
+  // If it is set, this is the value, of up to 1 GiB, and `data` is not used.
   std::shared_ptr<const ValueFile> file{};
   // On a state topic: it is refused unless each of these keys has that seq, or with 0, no value.
   std::vector<std::pair<std::string, uint64_t>> only_if{};
@@ -78,7 +81,7 @@ class Publisher {
   // With `max_wait`, a message that the controller has not admitted within that time is kRefused,
   // instead of blocking for as long as the cluster pushes back. One with an id is kUnknown then,
   // since an earlier try may still be waiting.
-  explicit Publisher(const std::string& socket,
+  explicit Publisher(const std::string& socket = default_socket(),
                      std::optional<std::chrono::milliseconds> max_wait = std::nullopt,
                      Wait wait = Wait::kUsual);
   ~Publisher();
@@ -156,6 +159,8 @@ struct Subscription {
 class Subscriber {
  public:
   Subscriber(const std::string& socket, const Subscription& subscription);
+  explicit Subscriber(const Subscription& subscription = {})
+      : Subscriber(default_socket(), subscription) {}
   ~Subscriber();
 
   Delivery next();
@@ -183,7 +188,7 @@ std::optional<Delivery> get_in_file(const std::string& socket, const std::string
                                     std::chrono::milliseconds timeout = std::chrono::seconds(30));
 
 // The node's status, as one JSON object.
-std::string status(const std::string& socket,
+std::string status(const std::string& socket = default_socket(),
                    std::chrono::milliseconds timeout = std::chrono::seconds(5));
 
 // Tells a node that is behind its neighbours' retention to give up what they no longer keep.

@@ -28,9 +28,6 @@ Result<std::string> read_log(const std::string& data, Source source) {
 }  // namespace
 
 Result<> last_entry(const LastEntryOptions& options) {
-  if (options.data.empty() && options.socket.empty()) {
-    return fail("give --socket for a running node, or --data for a stopped one");
-  }
   const Source source(options.source);
   const Result<std::string> entry =
       options.data.empty() ? ask_node(options.socket, source) : read_log(options.data, source);

@@ -73,9 +73,10 @@ class Commands {
 };
 
 void add_socket(CLI::App* command, std::string& socket) {
+  socket = client::default_socket();
   command->add_option("--socket", socket, "The node's client socket")
       ->envname("TORUSCAST_SOCKET")
-      ->required();
+      ->capture_default_str();
 }
 
 // CLI11 would read 010 as eight, and hosts are often numbered with leading zeros.
@@ -508,8 +509,7 @@ void define_last_entry(CLI::App& app, Commands& commands) {
       "last-entry", "Print the last entry of a source that this node has, as INDEX:DIGEST");
   auto& options = commands.bind(command, last_entry);
   add_number(command, "--source", options.source, "The controller's source")->required();
-  command->add_option("--socket", options.socket, "A running node's client socket")
-      ->envname("TORUSCAST_SOCKET");
+  add_socket(command, options.socket);
   command->add_option("--data", options.data, "Read a stopped node's data folder instead");
 }
 

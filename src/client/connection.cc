@@ -35,6 +35,11 @@ std::string_view advice(int error) {
 
 }  // namespace
 
+std::string default_socket() {
+  const char* chosen = std::getenv("TORUSCAST_SOCKET");
+  return chosen && *chosen != '\0' ? chosen : "/run/toruscast/client.sock";
+}
+
 Time deadline_after(std::chrono::milliseconds timeout) {
   return timeout > 24h * 365 ? kNever : std::chrono::steady_clock::now() + timeout;
 }
