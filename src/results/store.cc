@@ -170,7 +170,7 @@ void ResultStore::put(Applier& applier, Report report) {
 }
 
 void ResultStore::erase(Applier& applier, History& history,
-                        std::map<Seq, Finished>::iterator result) {
+                        std::map<ResultId, Finished>::iterator result) {
   applier.result_bytes -= bytes_of(result->second.result);
   history.results.erase(result);
 }
