@@ -231,7 +231,8 @@ BUGS = {
         ("!at_source_) {", "false) {"),
     ],
     "backfill-takes-any-entry": [
-        ("!follows(*anchor_, entry.get())", "entry->index() != wanted()"),
+        ("walk_->verify(bytes);",
+         "Entry::decode_copy(bytes); if (!entry || !entry->body_matches() || entry->index() != wanted()) break;"),
     ],
     "delivery-before-the-sync": [
         ("to.set_newest(entry);", "to.set_newest(entry); to.delivered = to.frontier();"),
@@ -294,8 +295,8 @@ BUGS = {
         ("is_complete(neighbour) && !neighbour.is_unproven", "is_complete(neighbour)"),
     ],
     "longest-chain-wins": [
-        ("rank(neighbour.chain.back()) > rank(best->chain.back())",
-         "neighbour.chain.size() > best->chain.size()"),
+        ("rank(neighbour.chain.top()) > rank(best->chain.top())",
+         "neighbour.chain.links().size() > best->chain.links().size()"),
     ],
     "old-incarnation-vouched-for": [
         ("vouched = entry->header().incarnation == leader_->lead.incarnation &&", "vouched ="),
